@@ -86,7 +86,7 @@ generate: $(GENERATORS)
 check-generated: $(GENERATORS)
 	set -e; output_directory=$$(mktemp -d); trap 'rm -rf "$$output_directory"' EXIT; \
 	cd internal/wire; PATH="$(TOOL_DIRECTORY):$$PATH" buf generate --output "$$output_directory"; \
-	diff --brief --exclude='*.proto' --exclude='*.yaml' \
+	diff --brief --exclude=heptad --exclude='*.yaml' \
 		$$(ls *.go | grep -v '\.pb\.go$$' | sed 's/^/--exclude=/') . "$$output_directory" \
 		|| { echo 'generated code is stale: run `make generate`' >&2; exit 1; }
 

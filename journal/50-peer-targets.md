@@ -66,8 +66,8 @@ One client is the default. No member used over 1.9 of its 3 cores, so these figu
 ## Failures
 
 The first executable that linked both clients panicked at start: the protobuf registry is keyed by file path, and etcd also has a
-`membership.proto`. Any application with both clients would have failed likewise. Ours is now `member_list.proto`. The other files still
-have paths without a directory, such as `client.proto`, so another library can collide with them.
+`membership.proto`. Any application with both clients would have failed likewise. Ours is now `member_list.proto`. Later all files moved
+under `heptad/v1/`, because another library could also have a `client.proto`.
 
 ## Build time
 

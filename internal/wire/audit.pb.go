@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.37.0-rc.1
 // 	protoc        (unknown)
-// source: audit.proto
+// source: heptad/v1/audit.proto
 
 package wire
 
@@ -39,7 +39,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_audit_proto_msgTypes[0]
+	mi := &file_heptad_v1_audit_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -51,7 +51,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_audit_proto_msgTypes[0]
+	mi := &file_heptad_v1_audit_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -64,7 +64,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_audit_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_audit_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *AuditEntry) GetSequence() uint64 {
@@ -136,7 +136,7 @@ type AuditAnchor struct {
 
 func (x *AuditAnchor) Reset() {
 	*x = AuditAnchor{}
-	mi := &file_audit_proto_msgTypes[1]
+	mi := &file_heptad_v1_audit_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -148,7 +148,7 @@ func (x *AuditAnchor) String() string {
 func (*AuditAnchor) ProtoMessage() {}
 
 func (x *AuditAnchor) ProtoReflect() protoreflect.Message {
-	mi := &file_audit_proto_msgTypes[1]
+	mi := &file_heptad_v1_audit_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -161,7 +161,7 @@ func (x *AuditAnchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditAnchor.ProtoReflect.Descriptor instead.
 func (*AuditAnchor) Descriptor() ([]byte, []int) {
-	return file_audit_proto_rawDescGZIP(), []int{1}
+	return file_heptad_v1_audit_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *AuditAnchor) GetIndex() uint64 {
@@ -204,7 +204,7 @@ type AuditRun struct {
 
 func (x *AuditRun) Reset() {
 	*x = AuditRun{}
-	mi := &file_audit_proto_msgTypes[2]
+	mi := &file_heptad_v1_audit_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +216,7 @@ func (x *AuditRun) String() string {
 func (*AuditRun) ProtoMessage() {}
 
 func (x *AuditRun) ProtoReflect() protoreflect.Message {
-	mi := &file_audit_proto_msgTypes[2]
+	mi := &file_heptad_v1_audit_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +229,7 @@ func (x *AuditRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRun.ProtoReflect.Descriptor instead.
 func (*AuditRun) Descriptor() ([]byte, []int) {
-	return file_audit_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_audit_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AuditRun) GetFirstIndex() uint64 {
@@ -268,7 +268,7 @@ type AuditQuery struct {
 
 func (x *AuditQuery) Reset() {
 	*x = AuditQuery{}
-	mi := &file_audit_proto_msgTypes[3]
+	mi := &file_heptad_v1_audit_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +280,7 @@ func (x *AuditQuery) String() string {
 func (*AuditQuery) ProtoMessage() {}
 
 func (x *AuditQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_audit_proto_msgTypes[3]
+	mi := &file_heptad_v1_audit_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +293,7 @@ func (x *AuditQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditQuery.ProtoReflect.Descriptor instead.
 func (*AuditQuery) Descriptor() ([]byte, []int) {
-	return file_audit_proto_rawDescGZIP(), []int{3}
+	return file_heptad_v1_audit_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AuditQuery) GetSelector() isAuditQuery_Selector {
@@ -354,7 +354,7 @@ type AuditFetch struct {
 
 func (x *AuditFetch) Reset() {
 	*x = AuditFetch{}
-	mi := &file_audit_proto_msgTypes[4]
+	mi := &file_heptad_v1_audit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +366,7 @@ func (x *AuditFetch) String() string {
 func (*AuditFetch) ProtoMessage() {}
 
 func (x *AuditFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_audit_proto_msgTypes[4]
+	mi := &file_heptad_v1_audit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +379,7 @@ func (x *AuditFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditFetch.ProtoReflect.Descriptor instead.
 func (*AuditFetch) Descriptor() ([]byte, []int) {
-	return file_audit_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_audit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AuditFetch) GetSession() uint32 {
@@ -439,7 +439,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_audit_proto_msgTypes[5]
+	mi := &file_heptad_v1_audit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +451,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_audit_proto_msgTypes[5]
+	mi := &file_heptad_v1_audit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +464,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_audit_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_audit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AuditPage) GetFrames() [][]byte {
@@ -495,11 +495,11 @@ func (x *AuditPage) GetNewestSegment() uint64 {
 	return 0
 }
 
-var File_audit_proto protoreflect.FileDescriptor
+var File_heptad_v1_audit_proto protoreflect.FileDescriptor
 
-const file_audit_proto_rawDesc = "" +
+const file_heptad_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	"\vaudit.proto\x12\theptad.v1\"\xde\x01\n" +
+	"\x15heptad/v1/audit.proto\x12\theptad.v1\"\xde\x01\n" +
 	"\n" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12#\n" +
@@ -543,19 +543,19 @@ const file_audit_proto_rawDesc = "" +
 	"\x0enewest_segment\x18\x04 \x01(\x04R\rnewestSegmentB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
-	file_audit_proto_rawDescOnce sync.Once
-	file_audit_proto_rawDescData []byte
+	file_heptad_v1_audit_proto_rawDescOnce sync.Once
+	file_heptad_v1_audit_proto_rawDescData []byte
 )
 
-func file_audit_proto_rawDescGZIP() []byte {
-	file_audit_proto_rawDescOnce.Do(func() {
-		file_audit_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_audit_proto_rawDesc), len(file_audit_proto_rawDesc)))
+func file_heptad_v1_audit_proto_rawDescGZIP() []byte {
+	file_heptad_v1_audit_proto_rawDescOnce.Do(func() {
+		file_heptad_v1_audit_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_heptad_v1_audit_proto_rawDesc), len(file_heptad_v1_audit_proto_rawDesc)))
 	})
-	return file_audit_proto_rawDescData
+	return file_heptad_v1_audit_proto_rawDescData
 }
 
-var file_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
-var file_audit_proto_goTypes = []any{
+var file_heptad_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_heptad_v1_audit_proto_goTypes = []any{
 	(*AuditEntry)(nil),  // 0: heptad.v1.AuditEntry
 	(*AuditAnchor)(nil), // 1: heptad.v1.AuditAnchor
 	(*AuditRun)(nil),    // 2: heptad.v1.AuditRun
@@ -563,7 +563,7 @@ var file_audit_proto_goTypes = []any{
 	(*AuditFetch)(nil),  // 4: heptad.v1.AuditFetch
 	(*AuditPage)(nil),   // 5: heptad.v1.AuditPage
 }
-var file_audit_proto_depIdxs = []int32{
+var file_heptad_v1_audit_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
 	0, // [0:0] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
@@ -571,12 +571,12 @@ var file_audit_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for field type_name
 }
 
-func init() { file_audit_proto_init() }
-func file_audit_proto_init() {
-	if File_audit_proto != nil {
+func init() { file_heptad_v1_audit_proto_init() }
+func file_heptad_v1_audit_proto_init() {
+	if File_heptad_v1_audit_proto != nil {
 		return
 	}
-	file_audit_proto_msgTypes[3].OneofWrappers = []any{
+	file_heptad_v1_audit_proto_msgTypes[3].OneofWrappers = []any{
 		(*AuditQuery_MinIndex)(nil),
 		(*AuditQuery_BeforeTimeNs)(nil),
 	}
@@ -584,17 +584,17 @@ func file_audit_proto_init() {
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_audit_proto_rawDesc), len(file_audit_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_audit_proto_rawDesc), len(file_heptad_v1_audit_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_audit_proto_goTypes,
-		DependencyIndexes: file_audit_proto_depIdxs,
-		MessageInfos:      file_audit_proto_msgTypes,
+		GoTypes:           file_heptad_v1_audit_proto_goTypes,
+		DependencyIndexes: file_heptad_v1_audit_proto_depIdxs,
+		MessageInfos:      file_heptad_v1_audit_proto_msgTypes,
 	}.Build()
-	File_audit_proto = out.File
-	file_audit_proto_goTypes = nil
-	file_audit_proto_depIdxs = nil
+	File_heptad_v1_audit_proto = out.File
+	file_heptad_v1_audit_proto_goTypes = nil
+	file_heptad_v1_audit_proto_depIdxs = nil
 }

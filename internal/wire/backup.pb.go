@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.37.0-rc.1
 // 	protoc        (unknown)
-// source: backup.proto
+// source: heptad/v1/backup.proto
 
 package wire
 
@@ -35,7 +35,7 @@ type BackupFetch struct {
 
 func (x *BackupFetch) Reset() {
 	*x = BackupFetch{}
-	mi := &file_backup_proto_msgTypes[0]
+	mi := &file_heptad_v1_backup_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +47,7 @@ func (x *BackupFetch) String() string {
 func (*BackupFetch) ProtoMessage() {}
 
 func (x *BackupFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[0]
+	mi := &file_heptad_v1_backup_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +60,7 @@ func (x *BackupFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupFetch.ProtoReflect.Descriptor instead.
 func (*BackupFetch) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *BackupFetch) GetSession() uint32 {
@@ -98,7 +98,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_backup_proto_msgTypes[1]
+	mi := &file_heptad_v1_backup_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -110,7 +110,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[1]
+	mi := &file_heptad_v1_backup_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -123,7 +123,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{1}
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -174,7 +174,7 @@ type CheckpointCertificate struct {
 
 func (x *CheckpointCertificate) Reset() {
 	*x = CheckpointCertificate{}
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_heptad_v1_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +186,7 @@ func (x *CheckpointCertificate) String() string {
 func (*CheckpointCertificate) ProtoMessage() {}
 
 func (x *CheckpointCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_heptad_v1_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +199,7 @@ func (x *CheckpointCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointCertificate.ProtoReflect.Descriptor instead.
 func (*CheckpointCertificate) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CheckpointCertificate) GetMemberList() []byte {
@@ -241,7 +241,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_heptad_v1_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +253,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_heptad_v1_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +266,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{3}
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BackupHeader) GetManifest() []byte {
@@ -300,7 +300,7 @@ type RestorePlan struct {
 
 func (x *RestorePlan) Reset() {
 	*x = RestorePlan{}
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_heptad_v1_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +312,7 @@ func (x *RestorePlan) String() string {
 func (*RestorePlan) ProtoMessage() {}
 
 func (x *RestorePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_heptad_v1_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +325,7 @@ func (x *RestorePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePlan.ProtoReflect.Descriptor instead.
 func (*RestorePlan) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RestorePlan) GetFormatVersion() uint32 {
@@ -396,7 +396,7 @@ type RestoreApproval struct {
 
 func (x *RestoreApproval) Reset() {
 	*x = RestoreApproval{}
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_heptad_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +408,7 @@ func (x *RestoreApproval) String() string {
 func (*RestoreApproval) ProtoMessage() {}
 
 func (x *RestoreApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_heptad_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +421,7 @@ func (x *RestoreApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreApproval.ProtoReflect.Descriptor instead.
 func (*RestoreApproval) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestoreApproval) GetFormatVersion() uint32 {
@@ -456,7 +456,7 @@ type RestoreApprovalBody struct {
 
 func (x *RestoreApprovalBody) Reset() {
 	*x = RestoreApprovalBody{}
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_heptad_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +468,7 @@ func (x *RestoreApprovalBody) String() string {
 func (*RestoreApprovalBody) ProtoMessage() {}
 
 func (x *RestoreApprovalBody) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_heptad_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +481,7 @@ func (x *RestoreApprovalBody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreApprovalBody.ProtoReflect.Descriptor instead.
 func (*RestoreApprovalBody) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RestoreApprovalBody) GetCompany() string {
@@ -517,7 +517,7 @@ type KnownRevocation struct {
 
 func (x *KnownRevocation) Reset() {
 	*x = KnownRevocation{}
-	mi := &file_backup_proto_msgTypes[7]
+	mi := &file_heptad_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +529,7 @@ func (x *KnownRevocation) String() string {
 func (*KnownRevocation) ProtoMessage() {}
 
 func (x *KnownRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[7]
+	mi := &file_heptad_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +542,7 @@ func (x *KnownRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRevocation.ProtoReflect.Descriptor instead.
 func (*KnownRevocation) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KnownRevocation) GetCompany() string {
@@ -566,11 +566,11 @@ func (x *KnownRevocation) GetId() string {
 	return ""
 }
 
-var File_backup_proto protoreflect.FileDescriptor
+var File_heptad_v1_backup_proto protoreflect.FileDescriptor
 
-const file_backup_proto_rawDesc = "" +
+const file_heptad_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\theptad.v1\x1a\x11member_list.proto\"e\n" +
+	"\x16heptad/v1/backup.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\"e\n" +
 	"\vBackupFetch\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
@@ -620,19 +620,19 @@ const file_backup_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\tR\x02idB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
-	file_backup_proto_rawDescOnce sync.Once
-	file_backup_proto_rawDescData []byte
+	file_heptad_v1_backup_proto_rawDescOnce sync.Once
+	file_heptad_v1_backup_proto_rawDescData []byte
 )
 
-func file_backup_proto_rawDescGZIP() []byte {
-	file_backup_proto_rawDescOnce.Do(func() {
-		file_backup_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)))
+func file_heptad_v1_backup_proto_rawDescGZIP() []byte {
+	file_heptad_v1_backup_proto_rawDescOnce.Do(func() {
+		file_heptad_v1_backup_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_heptad_v1_backup_proto_rawDesc), len(file_heptad_v1_backup_proto_rawDesc)))
 	})
-	return file_backup_proto_rawDescData
+	return file_heptad_v1_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
-var file_backup_proto_goTypes = []any{
+var file_heptad_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_heptad_v1_backup_proto_goTypes = []any{
 	(*BackupFetch)(nil),           // 0: heptad.v1.BackupFetch
 	(*BackupPart)(nil),            // 1: heptad.v1.BackupPart
 	(*CheckpointCertificate)(nil), // 2: heptad.v1.CheckpointCertificate
@@ -646,7 +646,7 @@ var file_backup_proto_goTypes = []any{
 	(*Parameters)(nil),            // 10: heptad.v1.Parameters
 	(*GenesisMember)(nil),         // 11: heptad.v1.GenesisMember
 }
-var file_backup_proto_depIdxs = []int32{
+var file_heptad_v1_backup_proto_depIdxs = []int32{
 	8,  // 0: heptad.v1.BackupPart.chain:type_name -> heptad.v1.CertificateChain
 	9,  // 1: heptad.v1.CheckpointCertificate.signatures:type_name -> heptad.v1.MemberSignature
 	8,  // 2: heptad.v1.CheckpointCertificate.chains:type_name -> heptad.v1.CertificateChain
@@ -661,28 +661,28 @@ var file_backup_proto_depIdxs = []int32{
 	0,  // [0:7] is the sub-list for field type_name
 }
 
-func init() { file_backup_proto_init() }
-func file_backup_proto_init() {
-	if File_backup_proto != nil {
+func init() { file_heptad_v1_backup_proto_init() }
+func file_heptad_v1_backup_proto_init() {
+	if File_heptad_v1_backup_proto != nil {
 		return
 	}
-	file_member_list_proto_init()
-	file_backup_proto_msgTypes[0].OneofWrappers = []any{}
+	file_heptad_v1_member_list_proto_init()
+	file_heptad_v1_backup_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_backup_proto_rawDesc), len(file_heptad_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_backup_proto_goTypes,
-		DependencyIndexes: file_backup_proto_depIdxs,
-		MessageInfos:      file_backup_proto_msgTypes,
+		GoTypes:           file_heptad_v1_backup_proto_goTypes,
+		DependencyIndexes: file_heptad_v1_backup_proto_depIdxs,
+		MessageInfos:      file_heptad_v1_backup_proto_msgTypes,
 	}.Build()
-	File_backup_proto = out.File
-	file_backup_proto_goTypes = nil
-	file_backup_proto_depIdxs = nil
+	File_heptad_v1_backup_proto = out.File
+	file_heptad_v1_backup_proto_goTypes = nil
+	file_heptad_v1_backup_proto_depIdxs = nil
 }

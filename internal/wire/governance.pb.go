@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.37.0-rc.1
 // 	protoc        (unknown)
-// source: governance.proto
+// source: heptad/v1/governance.proto
 
 package wire
 
@@ -39,7 +39,7 @@ type ClusterChange struct {
 
 func (x *ClusterChange) Reset() {
 	*x = ClusterChange{}
-	mi := &file_governance_proto_msgTypes[0]
+	mi := &file_heptad_v1_governance_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -51,7 +51,7 @@ func (x *ClusterChange) String() string {
 func (*ClusterChange) ProtoMessage() {}
 
 func (x *ClusterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_governance_proto_msgTypes[0]
+	mi := &file_heptad_v1_governance_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -64,7 +64,7 @@ func (x *ClusterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterChange.ProtoReflect.Descriptor instead.
 func (*ClusterChange) Descriptor() ([]byte, []int) {
-	return file_governance_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_governance_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *ClusterChange) GetKind() isClusterChange_Kind {
@@ -183,7 +183,7 @@ type CompanyEntry struct {
 
 func (x *CompanyEntry) Reset() {
 	*x = CompanyEntry{}
-	mi := &file_governance_proto_msgTypes[1]
+	mi := &file_heptad_v1_governance_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +195,7 @@ func (x *CompanyEntry) String() string {
 func (*CompanyEntry) ProtoMessage() {}
 
 func (x *CompanyEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_governance_proto_msgTypes[1]
+	mi := &file_heptad_v1_governance_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +208,7 @@ func (x *CompanyEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompanyEntry.ProtoReflect.Descriptor instead.
 func (*CompanyEntry) Descriptor() ([]byte, []int) {
-	return file_governance_proto_rawDescGZIP(), []int{1}
+	return file_heptad_v1_governance_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *CompanyEntry) GetMember() *Member {
@@ -243,7 +243,7 @@ type SignedApproval struct {
 
 func (x *SignedApproval) Reset() {
 	*x = SignedApproval{}
-	mi := &file_governance_proto_msgTypes[2]
+	mi := &file_heptad_v1_governance_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +255,7 @@ func (x *SignedApproval) String() string {
 func (*SignedApproval) ProtoMessage() {}
 
 func (x *SignedApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_governance_proto_msgTypes[2]
+	mi := &file_heptad_v1_governance_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +268,7 @@ func (x *SignedApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedApproval.ProtoReflect.Descriptor instead.
 func (*SignedApproval) Descriptor() ([]byte, []int) {
-	return file_governance_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_governance_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SignedApproval) GetChain() *CertificateChain {
@@ -298,7 +298,7 @@ type Approve struct {
 
 func (x *Approve) Reset() {
 	*x = Approve{}
-	mi := &file_governance_proto_msgTypes[3]
+	mi := &file_heptad_v1_governance_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +310,7 @@ func (x *Approve) String() string {
 func (*Approve) ProtoMessage() {}
 
 func (x *Approve) ProtoReflect() protoreflect.Message {
-	mi := &file_governance_proto_msgTypes[3]
+	mi := &file_heptad_v1_governance_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +323,7 @@ func (x *Approve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approve.ProtoReflect.Descriptor instead.
 func (*Approve) Descriptor() ([]byte, []int) {
-	return file_governance_proto_rawDescGZIP(), []int{3}
+	return file_heptad_v1_governance_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Approve) GetChange() []byte {
@@ -360,7 +360,7 @@ type MemberListStep struct {
 
 func (x *MemberListStep) Reset() {
 	*x = MemberListStep{}
-	mi := &file_governance_proto_msgTypes[4]
+	mi := &file_heptad_v1_governance_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +372,7 @@ func (x *MemberListStep) String() string {
 func (*MemberListStep) ProtoMessage() {}
 
 func (x *MemberListStep) ProtoReflect() protoreflect.Message {
-	mi := &file_governance_proto_msgTypes[4]
+	mi := &file_heptad_v1_governance_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +385,7 @@ func (x *MemberListStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberListStep.ProtoReflect.Descriptor instead.
 func (*MemberListStep) Descriptor() ([]byte, []int) {
-	return file_governance_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_governance_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MemberListStep) GetSequence() uint64 {
@@ -428,7 +428,7 @@ type MemberListUpdate struct {
 
 func (x *MemberListUpdate) Reset() {
 	*x = MemberListUpdate{}
-	mi := &file_governance_proto_msgTypes[5]
+	mi := &file_heptad_v1_governance_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +440,7 @@ func (x *MemberListUpdate) String() string {
 func (*MemberListUpdate) ProtoMessage() {}
 
 func (x *MemberListUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_governance_proto_msgTypes[5]
+	mi := &file_heptad_v1_governance_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +453,7 @@ func (x *MemberListUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberListUpdate.ProtoReflect.Descriptor instead.
 func (*MemberListUpdate) Descriptor() ([]byte, []int) {
-	return file_governance_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_governance_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MemberListUpdate) GetBinding() *Binding {
@@ -484,7 +484,7 @@ type PendingApproval struct {
 
 func (x *PendingApproval) Reset() {
 	*x = PendingApproval{}
-	mi := &file_governance_proto_msgTypes[6]
+	mi := &file_heptad_v1_governance_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +496,7 @@ func (x *PendingApproval) String() string {
 func (*PendingApproval) ProtoMessage() {}
 
 func (x *PendingApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_governance_proto_msgTypes[6]
+	mi := &file_heptad_v1_governance_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +509,7 @@ func (x *PendingApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingApproval.ProtoReflect.Descriptor instead.
 func (*PendingApproval) Descriptor() ([]byte, []int) {
-	return file_governance_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_governance_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PendingApproval) GetApprover() uint32 {
@@ -551,7 +551,7 @@ type NextMemberList struct {
 
 func (x *NextMemberList) Reset() {
 	*x = NextMemberList{}
-	mi := &file_governance_proto_msgTypes[7]
+	mi := &file_heptad_v1_governance_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +563,7 @@ func (x *NextMemberList) String() string {
 func (*NextMemberList) ProtoMessage() {}
 
 func (x *NextMemberList) ProtoReflect() protoreflect.Message {
-	mi := &file_governance_proto_msgTypes[7]
+	mi := &file_heptad_v1_governance_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +576,7 @@ func (x *NextMemberList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextMemberList.ProtoReflect.Descriptor instead.
 func (*NextMemberList) Descriptor() ([]byte, []int) {
-	return file_governance_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_governance_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NextMemberList) GetBaseVersion() uint64 {
@@ -593,11 +593,11 @@ func (x *NextMemberList) GetStep() *MemberListStep {
 	return nil
 }
 
-var File_governance_proto protoreflect.FileDescriptor
+var File_heptad_v1_governance_proto protoreflect.FileDescriptor
 
-const file_governance_proto_rawDesc = "" +
+const file_heptad_v1_governance_proto_rawDesc = "" +
 	"\n" +
-	"\x10governance.proto\x12\theptad.v1\x1a\x11member_list.proto\x1a\vquota.proto\"\xd1\x02\n" +
+	"\x1aheptad/v1/governance.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\x1a\x15heptad/v1/quota.proto\"\xd1\x02\n" +
 	"\rClusterChange\x128\n" +
 	"\n" +
 	"add_member\x18\x01 \x01(\v2\x17.heptad.v1.CompanyEntryH\x00R\taddMember\x12%\n" +
@@ -636,19 +636,19 @@ const file_governance_proto_rawDesc = "" +
 	"\x04step\x18\x02 \x01(\v2\x19.heptad.v1.MemberListStepR\x04stepB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
-	file_governance_proto_rawDescOnce sync.Once
-	file_governance_proto_rawDescData []byte
+	file_heptad_v1_governance_proto_rawDescOnce sync.Once
+	file_heptad_v1_governance_proto_rawDescData []byte
 )
 
-func file_governance_proto_rawDescGZIP() []byte {
-	file_governance_proto_rawDescOnce.Do(func() {
-		file_governance_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_governance_proto_rawDesc), len(file_governance_proto_rawDesc)))
+func file_heptad_v1_governance_proto_rawDescGZIP() []byte {
+	file_heptad_v1_governance_proto_rawDescOnce.Do(func() {
+		file_heptad_v1_governance_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_heptad_v1_governance_proto_rawDesc), len(file_heptad_v1_governance_proto_rawDesc)))
 	})
-	return file_governance_proto_rawDescData
+	return file_heptad_v1_governance_proto_rawDescData
 }
 
-var file_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
-var file_governance_proto_goTypes = []any{
+var file_heptad_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_heptad_v1_governance_proto_goTypes = []any{
 	(*ClusterChange)(nil),    // 0: heptad.v1.ClusterChange
 	(*CompanyEntry)(nil),     // 1: heptad.v1.CompanyEntry
 	(*SignedApproval)(nil),   // 2: heptad.v1.SignedApproval
@@ -663,7 +663,7 @@ var file_governance_proto_goTypes = []any{
 	(*CertificateChain)(nil), // 11: heptad.v1.CertificateChain
 	(*Binding)(nil),          // 12: heptad.v1.Binding
 }
-var file_governance_proto_depIdxs = []int32{
+var file_heptad_v1_governance_proto_depIdxs = []int32{
 	1,  // 0: heptad.v1.ClusterChange.add_member:type_name -> heptad.v1.CompanyEntry
 	8,  // 1: heptad.v1.ClusterChange.set_addresses:type_name -> heptad.v1.Member
 	1,  // 2: heptad.v1.ClusterChange.replace_root:type_name -> heptad.v1.CompanyEntry
@@ -684,14 +684,14 @@ var file_governance_proto_depIdxs = []int32{
 	0,  // [0:13] is the sub-list for field type_name
 }
 
-func init() { file_governance_proto_init() }
-func file_governance_proto_init() {
-	if File_governance_proto != nil {
+func init() { file_heptad_v1_governance_proto_init() }
+func file_heptad_v1_governance_proto_init() {
+	if File_heptad_v1_governance_proto != nil {
 		return
 	}
-	file_member_list_proto_init()
-	file_quota_proto_init()
-	file_governance_proto_msgTypes[0].OneofWrappers = []any{
+	file_heptad_v1_member_list_proto_init()
+	file_heptad_v1_quota_proto_init()
+	file_heptad_v1_governance_proto_msgTypes[0].OneofWrappers = []any{
 		(*ClusterChange_AddMember)(nil),
 		(*ClusterChange_RemoveMember)(nil),
 		(*ClusterChange_SetAddresses)(nil),
@@ -703,17 +703,17 @@ func file_governance_proto_init() {
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_governance_proto_rawDesc), len(file_governance_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_governance_proto_rawDesc), len(file_heptad_v1_governance_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_governance_proto_goTypes,
-		DependencyIndexes: file_governance_proto_depIdxs,
-		MessageInfos:      file_governance_proto_msgTypes,
+		GoTypes:           file_heptad_v1_governance_proto_goTypes,
+		DependencyIndexes: file_heptad_v1_governance_proto_depIdxs,
+		MessageInfos:      file_heptad_v1_governance_proto_msgTypes,
 	}.Build()
-	File_governance_proto = out.File
-	file_governance_proto_goTypes = nil
-	file_governance_proto_depIdxs = nil
+	File_heptad_v1_governance_proto = out.File
+	file_heptad_v1_governance_proto_goTypes = nil
+	file_heptad_v1_governance_proto_depIdxs = nil
 }

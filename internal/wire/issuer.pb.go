@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.37.0-rc.1
 // 	protoc        (unknown)
-// source: issuer.proto
+// source: heptad/v1/issuer.proto
 
 package wire
 
@@ -63,11 +63,11 @@ func (x IssuerFailure_Reason) String() string {
 }
 
 func (IssuerFailure_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_issuer_proto_enumTypes[0].Descriptor()
+	return file_heptad_v1_issuer_proto_enumTypes[0].Descriptor()
 }
 
 func (IssuerFailure_Reason) Type() protoreflect.EnumType {
-	return &file_issuer_proto_enumTypes[0]
+	return &file_heptad_v1_issuer_proto_enumTypes[0]
 }
 
 func (x IssuerFailure_Reason) Number() protoreflect.EnumNumber {
@@ -76,7 +76,7 @@ func (x IssuerFailure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use IssuerFailure_Reason.Descriptor instead.
 func (IssuerFailure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_issuer_proto_rawDescGZIP(), []int{7, 0}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // IssuerRequest is one call on a TLS connection to an issuer. The connection has no client
@@ -93,7 +93,7 @@ type IssuerRequest struct {
 
 func (x *IssuerRequest) Reset() {
 	*x = IssuerRequest{}
-	mi := &file_issuer_proto_msgTypes[0]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -105,7 +105,7 @@ func (x *IssuerRequest) String() string {
 func (*IssuerRequest) ProtoMessage() {}
 
 func (x *IssuerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_issuer_proto_msgTypes[0]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -118,7 +118,7 @@ func (x *IssuerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerRequest.ProtoReflect.Descriptor instead.
 func (*IssuerRequest) Descriptor() ([]byte, []int) {
-	return file_issuer_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *IssuerRequest) GetFormatVersion() uint32 {
@@ -167,7 +167,7 @@ type IssuerCall struct {
 
 func (x *IssuerCall) Reset() {
 	*x = IssuerCall{}
-	mi := &file_issuer_proto_msgTypes[1]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -179,7 +179,7 @@ func (x *IssuerCall) String() string {
 func (*IssuerCall) ProtoMessage() {}
 
 func (x *IssuerCall) ProtoReflect() protoreflect.Message {
-	mi := &file_issuer_proto_msgTypes[1]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -192,7 +192,7 @@ func (x *IssuerCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerCall.ProtoReflect.Descriptor instead.
 func (*IssuerCall) Descriptor() ([]byte, []int) {
-	return file_issuer_proto_rawDescGZIP(), []int{1}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *IssuerCall) GetKind() isIssuerCall_Kind {
@@ -324,7 +324,7 @@ type CertificateRequest struct {
 
 func (x *CertificateRequest) Reset() {
 	*x = CertificateRequest{}
-	mi := &file_issuer_proto_msgTypes[2]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +336,7 @@ func (x *CertificateRequest) String() string {
 func (*CertificateRequest) ProtoMessage() {}
 
 func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_issuer_proto_msgTypes[2]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +349,7 @@ func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRequest.ProtoReflect.Descriptor instead.
 func (*CertificateRequest) Descriptor() ([]byte, []int) {
-	return file_issuer_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CertificateRequest) GetPublicKey() []byte {
@@ -376,7 +376,7 @@ type CreateTokensCall struct {
 
 func (x *CreateTokensCall) Reset() {
 	*x = CreateTokensCall{}
-	mi := &file_issuer_proto_msgTypes[3]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +388,7 @@ func (x *CreateTokensCall) String() string {
 func (*CreateTokensCall) ProtoMessage() {}
 
 func (x *CreateTokensCall) ProtoReflect() protoreflect.Message {
-	mi := &file_issuer_proto_msgTypes[3]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +401,7 @@ func (x *CreateTokensCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokensCall.ProtoReflect.Descriptor instead.
 func (*CreateTokensCall) Descriptor() ([]byte, []int) {
-	return file_issuer_proto_rawDescGZIP(), []int{3}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CreateTokensCall) GetWorkloadNames() []string {
@@ -427,7 +427,7 @@ type EnrollCall struct {
 
 func (x *EnrollCall) Reset() {
 	*x = EnrollCall{}
-	mi := &file_issuer_proto_msgTypes[4]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +439,7 @@ func (x *EnrollCall) String() string {
 func (*EnrollCall) ProtoMessage() {}
 
 func (x *EnrollCall) ProtoReflect() protoreflect.Message {
-	mi := &file_issuer_proto_msgTypes[4]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +452,7 @@ func (x *EnrollCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollCall.ProtoReflect.Descriptor instead.
 func (*EnrollCall) Descriptor() ([]byte, []int) {
-	return file_issuer_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EnrollCall) GetEntries() []*EnrollCall_Entry {
@@ -473,7 +473,7 @@ type WalPosition struct {
 
 func (x *WalPosition) Reset() {
 	*x = WalPosition{}
-	mi := &file_issuer_proto_msgTypes[5]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +485,7 @@ func (x *WalPosition) String() string {
 func (*WalPosition) ProtoMessage() {}
 
 func (x *WalPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_issuer_proto_msgTypes[5]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +498,7 @@ func (x *WalPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalPosition.ProtoReflect.Descriptor instead.
 func (*WalPosition) Descriptor() ([]byte, []int) {
-	return file_issuer_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WalPosition) GetKeyGeneration() uint64 {
@@ -524,7 +524,7 @@ type UnwrapCall struct {
 
 func (x *UnwrapCall) Reset() {
 	*x = UnwrapCall{}
-	mi := &file_issuer_proto_msgTypes[6]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +536,7 @@ func (x *UnwrapCall) String() string {
 func (*UnwrapCall) ProtoMessage() {}
 
 func (x *UnwrapCall) ProtoReflect() protoreflect.Message {
-	mi := &file_issuer_proto_msgTypes[6]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +549,7 @@ func (x *UnwrapCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnwrapCall.ProtoReflect.Descriptor instead.
 func (*UnwrapCall) Descriptor() ([]byte, []int) {
-	return file_issuer_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UnwrapCall) GetEntries() []*UnwrapCall_Entry {
@@ -570,7 +570,7 @@ type IssuerFailure struct {
 
 func (x *IssuerFailure) Reset() {
 	*x = IssuerFailure{}
-	mi := &file_issuer_proto_msgTypes[7]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +582,7 @@ func (x *IssuerFailure) String() string {
 func (*IssuerFailure) ProtoMessage() {}
 
 func (x *IssuerFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_issuer_proto_msgTypes[7]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +595,7 @@ func (x *IssuerFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerFailure.ProtoReflect.Descriptor instead.
 func (*IssuerFailure) Descriptor() ([]byte, []int) {
-	return file_issuer_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IssuerFailure) GetReason() IssuerFailure_Reason {
@@ -629,7 +629,7 @@ type IssuerResult struct {
 
 func (x *IssuerResult) Reset() {
 	*x = IssuerResult{}
-	mi := &file_issuer_proto_msgTypes[8]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +641,7 @@ func (x *IssuerResult) String() string {
 func (*IssuerResult) ProtoMessage() {}
 
 func (x *IssuerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_issuer_proto_msgTypes[8]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +654,7 @@ func (x *IssuerResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerResult.ProtoReflect.Descriptor instead.
 func (*IssuerResult) Descriptor() ([]byte, []int) {
-	return file_issuer_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IssuerResult) GetKind() isIssuerResult_Kind {
@@ -754,7 +754,7 @@ type IssuerResponse struct {
 
 func (x *IssuerResponse) Reset() {
 	*x = IssuerResponse{}
-	mi := &file_issuer_proto_msgTypes[9]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +766,7 @@ func (x *IssuerResponse) String() string {
 func (*IssuerResponse) ProtoMessage() {}
 
 func (x *IssuerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_issuer_proto_msgTypes[9]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +779,7 @@ func (x *IssuerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerResponse.ProtoReflect.Descriptor instead.
 func (*IssuerResponse) Descriptor() ([]byte, []int) {
-	return file_issuer_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IssuerResponse) GetFailure() *IssuerFailure {
@@ -806,7 +806,7 @@ type EnrollCall_Entry struct {
 
 func (x *EnrollCall_Entry) Reset() {
 	*x = EnrollCall_Entry{}
-	mi := &file_issuer_proto_msgTypes[10]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +818,7 @@ func (x *EnrollCall_Entry) String() string {
 func (*EnrollCall_Entry) ProtoMessage() {}
 
 func (x *EnrollCall_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_issuer_proto_msgTypes[10]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +831,7 @@ func (x *EnrollCall_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollCall_Entry.ProtoReflect.Descriptor instead.
 func (*EnrollCall_Entry) Descriptor() ([]byte, []int) {
-	return file_issuer_proto_rawDescGZIP(), []int{4, 0}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *EnrollCall_Entry) GetToken() string {
@@ -858,7 +858,7 @@ type UnwrapCall_Entry struct {
 
 func (x *UnwrapCall_Entry) Reset() {
 	*x = UnwrapCall_Entry{}
-	mi := &file_issuer_proto_msgTypes[11]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +870,7 @@ func (x *UnwrapCall_Entry) String() string {
 func (*UnwrapCall_Entry) ProtoMessage() {}
 
 func (x *UnwrapCall_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_issuer_proto_msgTypes[11]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +883,7 @@ func (x *UnwrapCall_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnwrapCall_Entry.ProtoReflect.Descriptor instead.
 func (*UnwrapCall_Entry) Descriptor() ([]byte, []int) {
-	return file_issuer_proto_rawDescGZIP(), []int{6, 0}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *UnwrapCall_Entry) GetNamespace() string {
@@ -900,11 +900,11 @@ func (x *UnwrapCall_Entry) GetVersion() uint64 {
 	return 0
 }
 
-var File_issuer_proto protoreflect.FileDescriptor
+var File_heptad_v1_issuer_proto protoreflect.FileDescriptor
 
-const file_issuer_proto_rawDesc = "" +
+const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\n" +
-	"\fissuer.proto\x12\theptad.v1\x1a\x11member_list.proto\"\xb5\x01\n" +
+	"\x16heptad/v1/issuer.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\"\xb5\x01\n" +
 	"\rIssuerRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\fR\x04call\x12>\n" +
@@ -965,20 +965,20 @@ const file_issuer_proto_rawDesc = "" +
 	"\aresults\x18\x02 \x03(\v2\x17.heptad.v1.IssuerResultR\aresultsB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
-	file_issuer_proto_rawDescOnce sync.Once
-	file_issuer_proto_rawDescData []byte
+	file_heptad_v1_issuer_proto_rawDescOnce sync.Once
+	file_heptad_v1_issuer_proto_rawDescData []byte
 )
 
-func file_issuer_proto_rawDescGZIP() []byte {
-	file_issuer_proto_rawDescOnce.Do(func() {
-		file_issuer_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_issuer_proto_rawDesc), len(file_issuer_proto_rawDesc)))
+func file_heptad_v1_issuer_proto_rawDescGZIP() []byte {
+	file_heptad_v1_issuer_proto_rawDescOnce.Do(func() {
+		file_heptad_v1_issuer_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_heptad_v1_issuer_proto_rawDesc), len(file_heptad_v1_issuer_proto_rawDesc)))
 	})
-	return file_issuer_proto_rawDescData
+	return file_heptad_v1_issuer_proto_rawDescData
 }
 
-var file_issuer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
-var file_issuer_proto_goTypes = []any{
+var file_heptad_v1_issuer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_heptad_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_heptad_v1_issuer_proto_goTypes = []any{
 	(IssuerFailure_Reason)(0),  // 0: heptad.v1.IssuerFailure.Reason
 	(*IssuerRequest)(nil),      // 1: heptad.v1.IssuerRequest
 	(*IssuerCall)(nil),         // 2: heptad.v1.IssuerCall
@@ -994,7 +994,7 @@ var file_issuer_proto_goTypes = []any{
 	(*UnwrapCall_Entry)(nil),   // 12: heptad.v1.UnwrapCall.Entry
 	(*CertificateChain)(nil),   // 13: heptad.v1.CertificateChain
 }
-var file_issuer_proto_depIdxs = []int32{
+var file_heptad_v1_issuer_proto_depIdxs = []int32{
 	13, // 0: heptad.v1.IssuerRequest.caller_chain:type_name -> heptad.v1.CertificateChain
 	4,  // 1: heptad.v1.IssuerCall.create_tokens:type_name -> heptad.v1.CreateTokensCall
 	5,  // 2: heptad.v1.IssuerCall.enroll:type_name -> heptad.v1.EnrollCall
@@ -1019,13 +1019,13 @@ var file_issuer_proto_depIdxs = []int32{
 	0,  // [0:17] is the sub-list for field type_name
 }
 
-func init() { file_issuer_proto_init() }
-func file_issuer_proto_init() {
-	if File_issuer_proto != nil {
+func init() { file_heptad_v1_issuer_proto_init() }
+func file_heptad_v1_issuer_proto_init() {
+	if File_heptad_v1_issuer_proto != nil {
 		return
 	}
-	file_member_list_proto_init()
-	file_issuer_proto_msgTypes[1].OneofWrappers = []any{
+	file_heptad_v1_member_list_proto_init()
+	file_heptad_v1_issuer_proto_msgTypes[1].OneofWrappers = []any{
 		(*IssuerCall_CreateTokens)(nil),
 		(*IssuerCall_Enroll)(nil),
 		(*IssuerCall_Renew)(nil),
@@ -1034,7 +1034,7 @@ func file_issuer_proto_init() {
 		(*IssuerCall_ReportPosition)(nil),
 		(*IssuerCall_Unwrap)(nil),
 	}
-	file_issuer_proto_msgTypes[8].OneofWrappers = []any{
+	file_heptad_v1_issuer_proto_msgTypes[8].OneofWrappers = []any{
 		(*IssuerResult_Failure)(nil),
 		(*IssuerResult_Token)(nil),
 		(*IssuerResult_Chain)(nil),
@@ -1045,18 +1045,18 @@ func file_issuer_proto_init() {
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_issuer_proto_rawDesc), len(file_issuer_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_issuer_proto_rawDesc), len(file_heptad_v1_issuer_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_issuer_proto_goTypes,
-		DependencyIndexes: file_issuer_proto_depIdxs,
-		EnumInfos:         file_issuer_proto_enumTypes,
-		MessageInfos:      file_issuer_proto_msgTypes,
+		GoTypes:           file_heptad_v1_issuer_proto_goTypes,
+		DependencyIndexes: file_heptad_v1_issuer_proto_depIdxs,
+		EnumInfos:         file_heptad_v1_issuer_proto_enumTypes,
+		MessageInfos:      file_heptad_v1_issuer_proto_msgTypes,
 	}.Build()
-	File_issuer_proto = out.File
-	file_issuer_proto_goTypes = nil
-	file_issuer_proto_depIdxs = nil
+	File_heptad_v1_issuer_proto = out.File
+	file_heptad_v1_issuer_proto_goTypes = nil
+	file_heptad_v1_issuer_proto_depIdxs = nil
 }

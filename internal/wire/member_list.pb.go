@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.37.0-rc.1
 // 	protoc        (unknown)
-// source: member_list.proto
+// source: heptad/v1/member_list.proto
 
 package wire
 
@@ -57,11 +57,11 @@ func (x Standing) String() string {
 }
 
 func (Standing) Descriptor() protoreflect.EnumDescriptor {
-	return file_member_list_proto_enumTypes[0].Descriptor()
+	return file_heptad_v1_member_list_proto_enumTypes[0].Descriptor()
 }
 
 func (Standing) Type() protoreflect.EnumType {
-	return &file_member_list_proto_enumTypes[0]
+	return &file_heptad_v1_member_list_proto_enumTypes[0]
 }
 
 func (x Standing) Number() protoreflect.EnumNumber {
@@ -70,7 +70,7 @@ func (x Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Standing.Descriptor instead.
 func (Standing) EnumDescriptor() ([]byte, []int) {
-	return file_member_list_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{0}
 }
 
 // Member is one company in the cluster.
@@ -90,7 +90,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_member_list_proto_msgTypes[0]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -102,7 +102,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_member_list_proto_msgTypes[0]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -115,7 +115,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_member_list_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Member) GetName() string {
@@ -187,7 +187,7 @@ type MemberList struct {
 
 func (x *MemberList) Reset() {
 	*x = MemberList{}
-	mi := &file_member_list_proto_msgTypes[1]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +199,7 @@ func (x *MemberList) String() string {
 func (*MemberList) ProtoMessage() {}
 
 func (x *MemberList) ProtoReflect() protoreflect.Message {
-	mi := &file_member_list_proto_msgTypes[1]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +212,7 @@ func (x *MemberList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberList.ProtoReflect.Descriptor instead.
 func (*MemberList) Descriptor() ([]byte, []int) {
-	return file_member_list_proto_rawDescGZIP(), []int{1}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *MemberList) GetFormatVersion() uint32 {
@@ -253,7 +253,7 @@ type CertificateChain struct {
 
 func (x *CertificateChain) Reset() {
 	*x = CertificateChain{}
-	mi := &file_member_list_proto_msgTypes[2]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +265,7 @@ func (x *CertificateChain) String() string {
 func (*CertificateChain) ProtoMessage() {}
 
 func (x *CertificateChain) ProtoReflect() protoreflect.Message {
-	mi := &file_member_list_proto_msgTypes[2]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +278,7 @@ func (x *CertificateChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateChain.ProtoReflect.Descriptor instead.
 func (*CertificateChain) Descriptor() ([]byte, []int) {
-	return file_member_list_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CertificateChain) GetCertificates() [][]byte {
@@ -300,7 +300,7 @@ type WrappingKey struct {
 
 func (x *WrappingKey) Reset() {
 	*x = WrappingKey{}
-	mi := &file_member_list_proto_msgTypes[3]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +312,7 @@ func (x *WrappingKey) String() string {
 func (*WrappingKey) ProtoMessage() {}
 
 func (x *WrappingKey) ProtoReflect() protoreflect.Message {
-	mi := &file_member_list_proto_msgTypes[3]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +325,7 @@ func (x *WrappingKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrappingKey.ProtoReflect.Descriptor instead.
 func (*WrappingKey) Descriptor() ([]byte, []int) {
-	return file_member_list_proto_rawDescGZIP(), []int{3}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WrappingKey) GetPublicKey() []byte {
@@ -362,7 +362,7 @@ type GenesisMember struct {
 
 func (x *GenesisMember) Reset() {
 	*x = GenesisMember{}
-	mi := &file_member_list_proto_msgTypes[4]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +374,7 @@ func (x *GenesisMember) String() string {
 func (*GenesisMember) ProtoMessage() {}
 
 func (x *GenesisMember) ProtoReflect() protoreflect.Message {
-	mi := &file_member_list_proto_msgTypes[4]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +387,7 @@ func (x *GenesisMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenesisMember.ProtoReflect.Descriptor instead.
 func (*GenesisMember) Descriptor() ([]byte, []int) {
-	return file_member_list_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GenesisMember) GetActiveKey() *CertificateChain {
@@ -432,7 +432,7 @@ type Parameters struct {
 
 func (x *Parameters) Reset() {
 	*x = Parameters{}
-	mi := &file_member_list_proto_msgTypes[5]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +444,7 @@ func (x *Parameters) String() string {
 func (*Parameters) ProtoMessage() {}
 
 func (x *Parameters) ProtoReflect() protoreflect.Message {
-	mi := &file_member_list_proto_msgTypes[5]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +457,7 @@ func (x *Parameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parameters.ProtoReflect.Descriptor instead.
 func (*Parameters) Descriptor() ([]byte, []int) {
-	return file_member_list_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Parameters) GetRotationIntervalNs() int64 {
@@ -506,7 +506,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_member_list_proto_msgTypes[6]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +518,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_member_list_proto_msgTypes[6]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +531,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_member_list_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Genesis) GetFormatVersion() uint32 {
@@ -596,7 +596,7 @@ type MemberKeys struct {
 
 func (x *MemberKeys) Reset() {
 	*x = MemberKeys{}
-	mi := &file_member_list_proto_msgTypes[7]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +608,7 @@ func (x *MemberKeys) String() string {
 func (*MemberKeys) ProtoMessage() {}
 
 func (x *MemberKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_member_list_proto_msgTypes[7]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +621,7 @@ func (x *MemberKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberKeys.ProtoReflect.Descriptor instead.
 func (*MemberKeys) Descriptor() ([]byte, []int) {
-	return file_member_list_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MemberKeys) GetActiveKey() []byte {
@@ -670,7 +670,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_member_list_proto_msgTypes[8]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +682,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_member_list_proto_msgTypes[8]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +695,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_member_list_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Epoch) GetFormatVersion() uint32 {
@@ -765,7 +765,7 @@ type MemberSignature struct {
 
 func (x *MemberSignature) Reset() {
 	*x = MemberSignature{}
-	mi := &file_member_list_proto_msgTypes[9]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +777,7 @@ func (x *MemberSignature) String() string {
 func (*MemberSignature) ProtoMessage() {}
 
 func (x *MemberSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_member_list_proto_msgTypes[9]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +790,7 @@ func (x *MemberSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberSignature.ProtoReflect.Descriptor instead.
 func (*MemberSignature) Descriptor() ([]byte, []int) {
-	return file_member_list_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MemberSignature) GetMember() uint32 {
@@ -820,7 +820,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_member_list_proto_msgTypes[10]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +832,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_member_list_proto_msgTypes[10]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +845,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_member_list_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Binding) GetChannelChain() *CertificateChain {
@@ -876,11 +876,11 @@ func (x *Binding) GetSigningSignature() []byte {
 	return nil
 }
 
-var File_member_list_proto protoreflect.FileDescriptor
+var File_heptad_v1_member_list_proto protoreflect.FileDescriptor
 
-const file_member_list_proto_rawDesc = "" +
+const file_heptad_v1_member_list_proto_rawDesc = "" +
 	"\n" +
-	"\x11member_list.proto\x12\theptad.v1\"\xbb\x02\n" +
+	"\x1bheptad/v1/member_list.proto\x12\theptad.v1\"\xbb\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\ftrust_domain\x18\x02 \x01(\tR\vtrustDomain\x12)\n" +
@@ -961,20 +961,20 @@ const file_member_list_proto_rawDesc = "" +
 	"\x10STANDING_REMOVED\x10\x02B+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
-	file_member_list_proto_rawDescOnce sync.Once
-	file_member_list_proto_rawDescData []byte
+	file_heptad_v1_member_list_proto_rawDescOnce sync.Once
+	file_heptad_v1_member_list_proto_rawDescData []byte
 )
 
-func file_member_list_proto_rawDescGZIP() []byte {
-	file_member_list_proto_rawDescOnce.Do(func() {
-		file_member_list_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_member_list_proto_rawDesc), len(file_member_list_proto_rawDesc)))
+func file_heptad_v1_member_list_proto_rawDescGZIP() []byte {
+	file_heptad_v1_member_list_proto_rawDescOnce.Do(func() {
+		file_heptad_v1_member_list_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_heptad_v1_member_list_proto_rawDesc), len(file_heptad_v1_member_list_proto_rawDesc)))
 	})
-	return file_member_list_proto_rawDescData
+	return file_heptad_v1_member_list_proto_rawDescData
 }
 
-var file_member_list_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_member_list_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
-var file_member_list_proto_goTypes = []any{
+var file_heptad_v1_member_list_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_heptad_v1_member_list_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_heptad_v1_member_list_proto_goTypes = []any{
 	(Standing)(0),            // 0: heptad.v1.Standing
 	(*Member)(nil),           // 1: heptad.v1.Member
 	(*MemberList)(nil),       // 2: heptad.v1.MemberList
@@ -988,7 +988,7 @@ var file_member_list_proto_goTypes = []any{
 	(*MemberSignature)(nil),  // 10: heptad.v1.MemberSignature
 	(*Binding)(nil),          // 11: heptad.v1.Binding
 }
-var file_member_list_proto_depIdxs = []int32{
+var file_heptad_v1_member_list_proto_depIdxs = []int32{
 	0,  // 0: heptad.v1.Member.standing:type_name -> heptad.v1.Standing
 	1,  // 1: heptad.v1.MemberList.members:type_name -> heptad.v1.Member
 	3,  // 2: heptad.v1.WrappingKey.chain:type_name -> heptad.v1.CertificateChain
@@ -1008,27 +1008,27 @@ var file_member_list_proto_depIdxs = []int32{
 	0,  // [0:12] is the sub-list for field type_name
 }
 
-func init() { file_member_list_proto_init() }
-func file_member_list_proto_init() {
-	if File_member_list_proto != nil {
+func init() { file_heptad_v1_member_list_proto_init() }
+func file_heptad_v1_member_list_proto_init() {
+	if File_heptad_v1_member_list_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_member_list_proto_rawDesc), len(file_member_list_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_member_list_proto_rawDesc), len(file_heptad_v1_member_list_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_member_list_proto_goTypes,
-		DependencyIndexes: file_member_list_proto_depIdxs,
-		EnumInfos:         file_member_list_proto_enumTypes,
-		MessageInfos:      file_member_list_proto_msgTypes,
+		GoTypes:           file_heptad_v1_member_list_proto_goTypes,
+		DependencyIndexes: file_heptad_v1_member_list_proto_depIdxs,
+		EnumInfos:         file_heptad_v1_member_list_proto_enumTypes,
+		MessageInfos:      file_heptad_v1_member_list_proto_msgTypes,
 	}.Build()
-	File_member_list_proto = out.File
-	file_member_list_proto_goTypes = nil
-	file_member_list_proto_depIdxs = nil
+	File_heptad_v1_member_list_proto = out.File
+	file_heptad_v1_member_list_proto_goTypes = nil
+	file_heptad_v1_member_list_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.37.0-rc.1
 // 	protoc        (unknown)
-// source: operation.proto
+// source: heptad/v1/operation.proto
 
 package wire
 
@@ -101,11 +101,11 @@ func (x Code) String() string {
 }
 
 func (Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_operation_proto_enumTypes[0].Descriptor()
+	return file_heptad_v1_operation_proto_enumTypes[0].Descriptor()
 }
 
 func (Code) Type() protoreflect.EnumType {
-	return &file_operation_proto_enumTypes[0]
+	return &file_heptad_v1_operation_proto_enumTypes[0]
 }
 
 func (x Code) Number() protoreflect.EnumNumber {
@@ -114,7 +114,7 @@ func (x Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Code.Descriptor instead.
 func (Code) EnumDescriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{0}
 }
 
 // Transaction is a list of 1 to MaxOperationCount operations that apply atomically and in order.
@@ -128,7 +128,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_operation_proto_msgTypes[0]
+	mi := &file_heptad_v1_operation_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -140,7 +140,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[0]
+	mi := &file_heptad_v1_operation_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -153,7 +153,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Transaction) GetOperations() []*Operation {
@@ -189,7 +189,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_operation_proto_msgTypes[1]
+	mi := &file_heptad_v1_operation_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +201,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[1]
+	mi := &file_heptad_v1_operation_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +214,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{1}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -473,7 +473,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_operation_proto_msgTypes[2]
+	mi := &file_heptad_v1_operation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +485,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[2]
+	mi := &file_heptad_v1_operation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +498,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Put) GetKey() string {
@@ -547,7 +547,7 @@ type VersionSelection struct {
 
 func (x *VersionSelection) Reset() {
 	*x = VersionSelection{}
-	mi := &file_operation_proto_msgTypes[3]
+	mi := &file_heptad_v1_operation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +559,7 @@ func (x *VersionSelection) String() string {
 func (*VersionSelection) ProtoMessage() {}
 
 func (x *VersionSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[3]
+	mi := &file_heptad_v1_operation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +572,7 @@ func (x *VersionSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionSelection.ProtoReflect.Descriptor instead.
 func (*VersionSelection) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{3}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *VersionSelection) GetKey() string {
@@ -599,7 +599,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_operation_proto_msgTypes[4]
+	mi := &file_heptad_v1_operation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +611,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[4]
+	mi := &file_heptad_v1_operation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +624,7 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Purge) GetKey() string {
@@ -645,7 +645,7 @@ type MetadataEntry struct {
 
 func (x *MetadataEntry) Reset() {
 	*x = MetadataEntry{}
-	mi := &file_operation_proto_msgTypes[5]
+	mi := &file_heptad_v1_operation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +657,7 @@ func (x *MetadataEntry) String() string {
 func (*MetadataEntry) ProtoMessage() {}
 
 func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[5]
+	mi := &file_heptad_v1_operation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +670,7 @@ func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataEntry.ProtoReflect.Descriptor instead.
 func (*MetadataEntry) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MetadataEntry) GetName() string {
@@ -704,7 +704,7 @@ type UpdateMetadata struct {
 
 func (x *UpdateMetadata) Reset() {
 	*x = UpdateMetadata{}
-	mi := &file_operation_proto_msgTypes[6]
+	mi := &file_heptad_v1_operation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +716,7 @@ func (x *UpdateMetadata) String() string {
 func (*UpdateMetadata) ProtoMessage() {}
 
 func (x *UpdateMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[6]
+	mi := &file_heptad_v1_operation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +729,7 @@ func (x *UpdateMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMetadata.ProtoReflect.Descriptor instead.
 func (*UpdateMetadata) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UpdateMetadata) GetKey() string {
@@ -793,7 +793,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_operation_proto_msgTypes[7]
+	mi := &file_heptad_v1_operation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +805,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[7]
+	mi := &file_heptad_v1_operation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +818,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Condition) GetKey() string {
@@ -853,7 +853,7 @@ type CreateNamespace struct {
 
 func (x *CreateNamespace) Reset() {
 	*x = CreateNamespace{}
-	mi := &file_operation_proto_msgTypes[8]
+	mi := &file_heptad_v1_operation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +865,7 @@ func (x *CreateNamespace) String() string {
 func (*CreateNamespace) ProtoMessage() {}
 
 func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[8]
+	mi := &file_heptad_v1_operation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +878,7 @@ func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespace.ProtoReflect.Descriptor instead.
 func (*CreateNamespace) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateNamespace) GetNamespace() string {
@@ -902,7 +902,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_operation_proto_msgTypes[9]
+	mi := &file_heptad_v1_operation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +914,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[9]
+	mi := &file_heptad_v1_operation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +927,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Grant) GetPrincipal() string {
@@ -966,7 +966,7 @@ type SetGrant struct {
 
 func (x *SetGrant) Reset() {
 	*x = SetGrant{}
-	mi := &file_operation_proto_msgTypes[10]
+	mi := &file_heptad_v1_operation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +978,7 @@ func (x *SetGrant) String() string {
 func (*SetGrant) ProtoMessage() {}
 
 func (x *SetGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[10]
+	mi := &file_heptad_v1_operation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +991,7 @@ func (x *SetGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGrant.ProtoReflect.Descriptor instead.
 func (*SetGrant) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetGrant) GetNamespace() string {
@@ -1027,7 +1027,7 @@ type RemoveGrant struct {
 
 func (x *RemoveGrant) Reset() {
 	*x = RemoveGrant{}
-	mi := &file_operation_proto_msgTypes[11]
+	mi := &file_heptad_v1_operation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1039,7 @@ func (x *RemoveGrant) String() string {
 func (*RemoveGrant) ProtoMessage() {}
 
 func (x *RemoveGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[11]
+	mi := &file_heptad_v1_operation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1052,7 @@ func (x *RemoveGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGrant.ProtoReflect.Descriptor instead.
 func (*RemoveGrant) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveGrant) GetNamespace() string {
@@ -1082,7 +1082,7 @@ type SetBlock struct {
 
 func (x *SetBlock) Reset() {
 	*x = SetBlock{}
-	mi := &file_operation_proto_msgTypes[12]
+	mi := &file_heptad_v1_operation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1094,7 @@ func (x *SetBlock) String() string {
 func (*SetBlock) ProtoMessage() {}
 
 func (x *SetBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[12]
+	mi := &file_heptad_v1_operation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1107,7 @@ func (x *SetBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBlock.ProtoReflect.Descriptor instead.
 func (*SetBlock) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetBlock) GetNamespace() string {
@@ -1145,7 +1145,7 @@ type KeyWrap struct {
 
 func (x *KeyWrap) Reset() {
 	*x = KeyWrap{}
-	mi := &file_operation_proto_msgTypes[13]
+	mi := &file_heptad_v1_operation_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1157,7 @@ func (x *KeyWrap) String() string {
 func (*KeyWrap) ProtoMessage() {}
 
 func (x *KeyWrap) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[13]
+	mi := &file_heptad_v1_operation_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1170,7 @@ func (x *KeyWrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyWrap.ProtoReflect.Descriptor instead.
 func (*KeyWrap) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyWrap) GetDataKeyVersion() uint64 {
@@ -1223,7 +1223,7 @@ type InstallDataKey struct {
 
 func (x *InstallDataKey) Reset() {
 	*x = InstallDataKey{}
-	mi := &file_operation_proto_msgTypes[14]
+	mi := &file_heptad_v1_operation_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1235,7 @@ func (x *InstallDataKey) String() string {
 func (*InstallDataKey) ProtoMessage() {}
 
 func (x *InstallDataKey) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[14]
+	mi := &file_heptad_v1_operation_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1248,7 @@ func (x *InstallDataKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallDataKey.ProtoReflect.Descriptor instead.
 func (*InstallDataKey) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InstallDataKey) GetNamespace() string {
@@ -1299,7 +1299,7 @@ type RepairWraps struct {
 
 func (x *RepairWraps) Reset() {
 	*x = RepairWraps{}
-	mi := &file_operation_proto_msgTypes[15]
+	mi := &file_heptad_v1_operation_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1311,7 @@ func (x *RepairWraps) String() string {
 func (*RepairWraps) ProtoMessage() {}
 
 func (x *RepairWraps) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[15]
+	mi := &file_heptad_v1_operation_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1324,7 @@ func (x *RepairWraps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairWraps.ProtoReflect.Descriptor instead.
 func (*RepairWraps) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RepairWraps) GetNamespace() string {
@@ -1356,7 +1356,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_operation_proto_msgTypes[16]
+	mi := &file_heptad_v1_operation_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1368,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[16]
+	mi := &file_heptad_v1_operation_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1381,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Revoke) GetTarget() isRevoke_Target {
@@ -1437,7 +1437,7 @@ type PublishWrappingKeys struct {
 
 func (x *PublishWrappingKeys) Reset() {
 	*x = PublishWrappingKeys{}
-	mi := &file_operation_proto_msgTypes[17]
+	mi := &file_heptad_v1_operation_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1449,7 @@ func (x *PublishWrappingKeys) String() string {
 func (*PublishWrappingKeys) ProtoMessage() {}
 
 func (x *PublishWrappingKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[17]
+	mi := &file_heptad_v1_operation_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1462,7 @@ func (x *PublishWrappingKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishWrappingKeys.ProtoReflect.Descriptor instead.
 func (*PublishWrappingKeys) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{17}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PublishWrappingKeys) GetIssuerKey() *WrappingKey {
@@ -1493,7 +1493,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_operation_proto_msgTypes[18]
+	mi := &file_heptad_v1_operation_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1505,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[18]
+	mi := &file_heptad_v1_operation_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1518,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{18}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OperationResult) GetVersion() uint64 {
@@ -1555,7 +1555,7 @@ type MembershipCommand struct {
 
 func (x *MembershipCommand) Reset() {
 	*x = MembershipCommand{}
-	mi := &file_operation_proto_msgTypes[19]
+	mi := &file_heptad_v1_operation_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1567,7 @@ func (x *MembershipCommand) String() string {
 func (*MembershipCommand) ProtoMessage() {}
 
 func (x *MembershipCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[19]
+	mi := &file_heptad_v1_operation_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1580,7 @@ func (x *MembershipCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipCommand.ProtoReflect.Descriptor instead.
 func (*MembershipCommand) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{19}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MembershipCommand) GetKind() isMembershipCommand_Kind {
@@ -1712,7 +1712,7 @@ type InstallKeys struct {
 
 func (x *InstallKeys) Reset() {
 	*x = InstallKeys{}
-	mi := &file_operation_proto_msgTypes[20]
+	mi := &file_heptad_v1_operation_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1724,7 @@ func (x *InstallKeys) String() string {
 func (*InstallKeys) ProtoMessage() {}
 
 func (x *InstallKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[20]
+	mi := &file_heptad_v1_operation_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1737,7 @@ func (x *InstallKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallKeys.ProtoReflect.Descriptor instead.
 func (*InstallKeys) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{20}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InstallKeys) GetGeneration() uint64 {
@@ -1773,7 +1773,7 @@ type RevokeKey struct {
 
 func (x *RevokeKey) Reset() {
 	*x = RevokeKey{}
-	mi := &file_operation_proto_msgTypes[21]
+	mi := &file_heptad_v1_operation_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1785,7 @@ func (x *RevokeKey) String() string {
 func (*RevokeKey) ProtoMessage() {}
 
 func (x *RevokeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[21]
+	mi := &file_heptad_v1_operation_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1798,7 @@ func (x *RevokeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKey.ProtoReflect.Descriptor instead.
 func (*RevokeKey) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{21}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RevokeKey) GetMember() uint32 {
@@ -1829,7 +1829,7 @@ type Suspend struct {
 
 func (x *Suspend) Reset() {
 	*x = Suspend{}
-	mi := &file_operation_proto_msgTypes[22]
+	mi := &file_heptad_v1_operation_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1841,7 @@ func (x *Suspend) String() string {
 func (*Suspend) ProtoMessage() {}
 
 func (x *Suspend) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[22]
+	mi := &file_heptad_v1_operation_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1854,7 @@ func (x *Suspend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspend.ProtoReflect.Descriptor instead.
 func (*Suspend) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{22}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Suspend) GetMember() uint32 {
@@ -1887,7 +1887,7 @@ type RequestRotation struct {
 
 func (x *RequestRotation) Reset() {
 	*x = RequestRotation{}
-	mi := &file_operation_proto_msgTypes[23]
+	mi := &file_heptad_v1_operation_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1899,7 @@ func (x *RequestRotation) String() string {
 func (*RequestRotation) ProtoMessage() {}
 
 func (x *RequestRotation) ProtoReflect() protoreflect.Message {
-	mi := &file_operation_proto_msgTypes[23]
+	mi := &file_heptad_v1_operation_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,14 +1912,14 @@ func (x *RequestRotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRotation.ProtoReflect.Descriptor instead.
 func (*RequestRotation) Descriptor() ([]byte, []int) {
-	return file_operation_proto_rawDescGZIP(), []int{23}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{23}
 }
 
-var File_operation_proto protoreflect.FileDescriptor
+var File_heptad_v1_operation_proto protoreflect.FileDescriptor
 
-const file_operation_proto_rawDesc = "" +
+const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\n" +
-	"\x0foperation.proto\x12\theptad.v1\x1a\x10governance.proto\x1a\x11member_list.proto\"C\n" +
+	"\x19heptad/v1/operation.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\"C\n" +
 	"\vTransaction\x124\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x14.heptad.v1.OperationR\n" +
@@ -2074,20 +2074,20 @@ const file_operation_proto_rawDesc = "" +
 	"\x13CODE_QUOTA_EXCEEDED\x10(B+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
-	file_operation_proto_rawDescOnce sync.Once
-	file_operation_proto_rawDescData []byte
+	file_heptad_v1_operation_proto_rawDescOnce sync.Once
+	file_heptad_v1_operation_proto_rawDescData []byte
 )
 
-func file_operation_proto_rawDescGZIP() []byte {
-	file_operation_proto_rawDescOnce.Do(func() {
-		file_operation_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_operation_proto_rawDesc), len(file_operation_proto_rawDesc)))
+func file_heptad_v1_operation_proto_rawDescGZIP() []byte {
+	file_heptad_v1_operation_proto_rawDescOnce.Do(func() {
+		file_heptad_v1_operation_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_heptad_v1_operation_proto_rawDesc), len(file_heptad_v1_operation_proto_rawDesc)))
 	})
-	return file_operation_proto_rawDescData
+	return file_heptad_v1_operation_proto_rawDescData
 }
 
-var file_operation_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_operation_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
-var file_operation_proto_goTypes = []any{
+var file_heptad_v1_operation_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_heptad_v1_operation_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_heptad_v1_operation_proto_goTypes = []any{
 	(Code)(0),                   // 0: heptad.v1.Code
 	(*Transaction)(nil),         // 1: heptad.v1.Transaction
 	(*Operation)(nil),           // 2: heptad.v1.Operation
@@ -2118,7 +2118,7 @@ var file_operation_proto_goTypes = []any{
 	(*PendingApproval)(nil),     // 27: heptad.v1.PendingApproval
 	(*CertificateChain)(nil),    // 28: heptad.v1.CertificateChain
 }
-var file_operation_proto_depIdxs = []int32{
+var file_heptad_v1_operation_proto_depIdxs = []int32{
 	2,  // 0: heptad.v1.Transaction.operations:type_name -> heptad.v1.Operation
 	3,  // 1: heptad.v1.Operation.put:type_name -> heptad.v1.Put
 	4,  // 2: heptad.v1.Operation.delete:type_name -> heptad.v1.VersionSelection
@@ -2156,14 +2156,14 @@ var file_operation_proto_depIdxs = []int32{
 	0,  // [0:30] is the sub-list for field type_name
 }
 
-func init() { file_operation_proto_init() }
-func file_operation_proto_init() {
-	if File_operation_proto != nil {
+func init() { file_heptad_v1_operation_proto_init() }
+func file_heptad_v1_operation_proto_init() {
+	if File_heptad_v1_operation_proto != nil {
 		return
 	}
-	file_governance_proto_init()
-	file_member_list_proto_init()
-	file_operation_proto_msgTypes[1].OneofWrappers = []any{
+	file_heptad_v1_governance_proto_init()
+	file_heptad_v1_member_list_proto_init()
+	file_heptad_v1_operation_proto_msgTypes[1].OneofWrappers = []any{
 		(*Operation_Put)(nil),
 		(*Operation_Delete)(nil),
 		(*Operation_Undelete)(nil),
@@ -2180,14 +2180,14 @@ func file_operation_proto_init() {
 		(*Operation_Revoke)(nil),
 		(*Operation_PublishWrappingKeys)(nil),
 	}
-	file_operation_proto_msgTypes[2].OneofWrappers = []any{}
-	file_operation_proto_msgTypes[6].OneofWrappers = []any{}
-	file_operation_proto_msgTypes[7].OneofWrappers = []any{}
-	file_operation_proto_msgTypes[16].OneofWrappers = []any{
+	file_heptad_v1_operation_proto_msgTypes[2].OneofWrappers = []any{}
+	file_heptad_v1_operation_proto_msgTypes[6].OneofWrappers = []any{}
+	file_heptad_v1_operation_proto_msgTypes[7].OneofWrappers = []any{}
+	file_heptad_v1_operation_proto_msgTypes[16].OneofWrappers = []any{
 		(*Revoke_Fingerprint)(nil),
 		(*Revoke_Id)(nil),
 	}
-	file_operation_proto_msgTypes[19].OneofWrappers = []any{
+	file_heptad_v1_operation_proto_msgTypes[19].OneofWrappers = []any{
 		(*MembershipCommand_InstallKeys)(nil),
 		(*MembershipCommand_RevokeKey)(nil),
 		(*MembershipCommand_Suspend)(nil),
@@ -2200,18 +2200,18 @@ func file_operation_proto_init() {
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operation_proto_rawDesc), len(file_operation_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_operation_proto_rawDesc), len(file_heptad_v1_operation_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_operation_proto_goTypes,
-		DependencyIndexes: file_operation_proto_depIdxs,
-		EnumInfos:         file_operation_proto_enumTypes,
-		MessageInfos:      file_operation_proto_msgTypes,
+		GoTypes:           file_heptad_v1_operation_proto_goTypes,
+		DependencyIndexes: file_heptad_v1_operation_proto_depIdxs,
+		EnumInfos:         file_heptad_v1_operation_proto_enumTypes,
+		MessageInfos:      file_heptad_v1_operation_proto_msgTypes,
 	}.Build()
-	File_operation_proto = out.File
-	file_operation_proto_goTypes = nil
-	file_operation_proto_depIdxs = nil
+	File_heptad_v1_operation_proto = out.File
+	file_heptad_v1_operation_proto_goTypes = nil
+	file_heptad_v1_operation_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.37.0-rc.1
 // 	protoc        (unknown)
-// source: provisioning.proto
+// source: heptad/v1/provisioning.proto
 
 package wire
 
@@ -35,7 +35,7 @@ type CompanyDescription struct {
 
 func (x *CompanyDescription) Reset() {
 	*x = CompanyDescription{}
-	mi := &file_provisioning_proto_msgTypes[0]
+	mi := &file_heptad_v1_provisioning_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +47,7 @@ func (x *CompanyDescription) String() string {
 func (*CompanyDescription) ProtoMessage() {}
 
 func (x *CompanyDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_provisioning_proto_msgTypes[0]
+	mi := &file_heptad_v1_provisioning_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +60,7 @@ func (x *CompanyDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompanyDescription.ProtoReflect.Descriptor instead.
 func (*CompanyDescription) Descriptor() ([]byte, []int) {
-	return file_provisioning_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_provisioning_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *CompanyDescription) GetFormatVersion() uint32 {
@@ -98,11 +98,11 @@ func (x *CompanyDescription) GetCreatedAtNs() int64 {
 	return 0
 }
 
-var File_provisioning_proto protoreflect.FileDescriptor
+var File_heptad_v1_provisioning_proto protoreflect.FileDescriptor
 
-const file_provisioning_proto_rawDesc = "" +
+const file_heptad_v1_provisioning_proto_rawDesc = "" +
 	"\n" +
-	"\x12provisioning.proto\x12\theptad.v1\x1a\x11member_list.proto\"\xef\x01\n" +
+	"\x1cheptad/v1/provisioning.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\"\xef\x01\n" +
 	"\x12CompanyDescription\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x06member\x18\x02 \x01(\v2\x11.heptad.v1.MemberR\x06member\x12,\n" +
@@ -113,25 +113,25 @@ const file_provisioning_proto_rawDesc = "" +
 	"\rcreated_at_ns\x18\x05 \x01(\x03R\vcreatedAtNsB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
-	file_provisioning_proto_rawDescOnce sync.Once
-	file_provisioning_proto_rawDescData []byte
+	file_heptad_v1_provisioning_proto_rawDescOnce sync.Once
+	file_heptad_v1_provisioning_proto_rawDescData []byte
 )
 
-func file_provisioning_proto_rawDescGZIP() []byte {
-	file_provisioning_proto_rawDescOnce.Do(func() {
-		file_provisioning_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_provisioning_proto_rawDesc), len(file_provisioning_proto_rawDesc)))
+func file_heptad_v1_provisioning_proto_rawDescGZIP() []byte {
+	file_heptad_v1_provisioning_proto_rawDescOnce.Do(func() {
+		file_heptad_v1_provisioning_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_heptad_v1_provisioning_proto_rawDesc), len(file_heptad_v1_provisioning_proto_rawDesc)))
 	})
-	return file_provisioning_proto_rawDescData
+	return file_heptad_v1_provisioning_proto_rawDescData
 }
 
-var file_provisioning_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
-var file_provisioning_proto_goTypes = []any{
+var file_heptad_v1_provisioning_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_heptad_v1_provisioning_proto_goTypes = []any{
 	(*CompanyDescription)(nil), // 0: heptad.v1.CompanyDescription
 	(*Member)(nil),             // 1: heptad.v1.Member
 	(*GenesisMember)(nil),      // 2: heptad.v1.GenesisMember
 	(*Parameters)(nil),         // 3: heptad.v1.Parameters
 }
-var file_provisioning_proto_depIdxs = []int32{
+var file_heptad_v1_provisioning_proto_depIdxs = []int32{
 	1, // 0: heptad.v1.CompanyDescription.member:type_name -> heptad.v1.Member
 	2, // 1: heptad.v1.CompanyDescription.keys:type_name -> heptad.v1.GenesisMember
 	3, // 2: heptad.v1.CompanyDescription.parameters:type_name -> heptad.v1.Parameters
@@ -142,27 +142,27 @@ var file_provisioning_proto_depIdxs = []int32{
 	0, // [0:3] is the sub-list for field type_name
 }
 
-func init() { file_provisioning_proto_init() }
-func file_provisioning_proto_init() {
-	if File_provisioning_proto != nil {
+func init() { file_heptad_v1_provisioning_proto_init() }
+func file_heptad_v1_provisioning_proto_init() {
+	if File_heptad_v1_provisioning_proto != nil {
 		return
 	}
-	file_member_list_proto_init()
+	file_heptad_v1_member_list_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_provisioning_proto_rawDesc), len(file_provisioning_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_provisioning_proto_rawDesc), len(file_heptad_v1_provisioning_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_provisioning_proto_goTypes,
-		DependencyIndexes: file_provisioning_proto_depIdxs,
-		MessageInfos:      file_provisioning_proto_msgTypes,
+		GoTypes:           file_heptad_v1_provisioning_proto_goTypes,
+		DependencyIndexes: file_heptad_v1_provisioning_proto_depIdxs,
+		MessageInfos:      file_heptad_v1_provisioning_proto_msgTypes,
 	}.Build()
-	File_provisioning_proto = out.File
-	file_provisioning_proto_goTypes = nil
-	file_provisioning_proto_depIdxs = nil
+	File_heptad_v1_provisioning_proto = out.File
+	file_heptad_v1_provisioning_proto_goTypes = nil
+	file_heptad_v1_provisioning_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.37.0-rc.1
 // 	protoc        (unknown)
-// source: query.proto
+// source: heptad/v1/query.proto
 
 package wire
 
@@ -69,11 +69,11 @@ func (x ChangeKind) String() string {
 }
 
 func (ChangeKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_query_proto_enumTypes[0].Descriptor()
+	return file_heptad_v1_query_proto_enumTypes[0].Descriptor()
 }
 
 func (ChangeKind) Type() protoreflect.EnumType {
-	return &file_query_proto_enumTypes[0]
+	return &file_heptad_v1_query_proto_enumTypes[0]
 }
 
 func (x ChangeKind) Number() protoreflect.EnumNumber {
@@ -82,7 +82,7 @@ func (x ChangeKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeKind.Descriptor instead.
 func (ChangeKind) EnumDescriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{0}
 }
 
 // Query is one read. All of it is evaluated at one sequence number. Any query returns
@@ -113,7 +113,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_query_proto_msgTypes[0]
+	mi := &file_heptad_v1_query_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -125,7 +125,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[0]
+	mi := &file_heptad_v1_query_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -138,7 +138,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Query) GetKind() isQuery_Kind {
@@ -407,7 +407,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_query_proto_msgTypes[1]
+	mi := &file_heptad_v1_query_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +419,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[1]
+	mi := &file_heptad_v1_query_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +432,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{1}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *QueryResult) GetCode() Code {
@@ -557,7 +557,7 @@ type ReadAnswer struct {
 
 func (x *ReadAnswer) Reset() {
 	*x = ReadAnswer{}
-	mi := &file_query_proto_msgTypes[2]
+	mi := &file_heptad_v1_query_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +569,7 @@ func (x *ReadAnswer) String() string {
 func (*ReadAnswer) ProtoMessage() {}
 
 func (x *ReadAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[2]
+	mi := &file_heptad_v1_query_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +582,7 @@ func (x *ReadAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAnswer.ProtoReflect.Descriptor instead.
 func (*ReadAnswer) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReadAnswer) GetEpochDigest() []byte {
@@ -637,7 +637,7 @@ type GetQuery struct {
 
 func (x *GetQuery) Reset() {
 	*x = GetQuery{}
-	mi := &file_query_proto_msgTypes[3]
+	mi := &file_heptad_v1_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +649,7 @@ func (x *GetQuery) String() string {
 func (*GetQuery) ProtoMessage() {}
 
 func (x *GetQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[3]
+	mi := &file_heptad_v1_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +662,7 @@ func (x *GetQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetQuery.ProtoReflect.Descriptor instead.
 func (*GetQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{3}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetQuery) GetKey() string {
@@ -690,7 +690,7 @@ type MultiGetQuery struct {
 
 func (x *MultiGetQuery) Reset() {
 	*x = MultiGetQuery{}
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_heptad_v1_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +702,7 @@ func (x *MultiGetQuery) String() string {
 func (*MultiGetQuery) ProtoMessage() {}
 
 func (x *MultiGetQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_heptad_v1_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +715,7 @@ func (x *MultiGetQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetQuery.ProtoReflect.Descriptor instead.
 func (*MultiGetQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MultiGetQuery) GetGets() []*GetQuery {
@@ -743,7 +743,7 @@ type VersionMetadata struct {
 
 func (x *VersionMetadata) Reset() {
 	*x = VersionMetadata{}
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_heptad_v1_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +755,7 @@ func (x *VersionMetadata) String() string {
 func (*VersionMetadata) ProtoMessage() {}
 
 func (x *VersionMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_heptad_v1_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +768,7 @@ func (x *VersionMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionMetadata.ProtoReflect.Descriptor instead.
 func (*VersionMetadata) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VersionMetadata) GetVersion() uint64 {
@@ -846,7 +846,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_heptad_v1_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +858,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_heptad_v1_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +871,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeyValue) GetCode() Code {
@@ -939,7 +939,7 @@ type MetadataQuery struct {
 
 func (x *MetadataQuery) Reset() {
 	*x = MetadataQuery{}
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_heptad_v1_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +951,7 @@ func (x *MetadataQuery) String() string {
 func (*MetadataQuery) ProtoMessage() {}
 
 func (x *MetadataQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_heptad_v1_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +964,7 @@ func (x *MetadataQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataQuery.ProtoReflect.Descriptor instead.
 func (*MetadataQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MetadataQuery) GetKey() string {
@@ -993,7 +993,7 @@ type KeyMetadata struct {
 
 func (x *KeyMetadata) Reset() {
 	*x = KeyMetadata{}
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_heptad_v1_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1005,7 @@ func (x *KeyMetadata) String() string {
 func (*KeyMetadata) ProtoMessage() {}
 
 func (x *KeyMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_heptad_v1_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1018,7 @@ func (x *KeyMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyMetadata.ProtoReflect.Descriptor instead.
 func (*KeyMetadata) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeyMetadata) GetCurrentVersion() uint64 {
@@ -1105,7 +1105,7 @@ type ListQuery struct {
 
 func (x *ListQuery) Reset() {
 	*x = ListQuery{}
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_heptad_v1_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1117,7 @@ func (x *ListQuery) String() string {
 func (*ListQuery) ProtoMessage() {}
 
 func (x *ListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_heptad_v1_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1130,7 @@ func (x *ListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuery.ProtoReflect.Descriptor instead.
 func (*ListQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListQuery) GetPrefix() string {
@@ -1180,7 +1180,7 @@ type NamespaceListQuery struct {
 
 func (x *NamespaceListQuery) Reset() {
 	*x = NamespaceListQuery{}
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_heptad_v1_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1192,7 @@ func (x *NamespaceListQuery) String() string {
 func (*NamespaceListQuery) ProtoMessage() {}
 
 func (x *NamespaceListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_heptad_v1_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1205,7 @@ func (x *NamespaceListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceListQuery.ProtoReflect.Descriptor instead.
 func (*NamespaceListQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NamespaceListQuery) GetCompany() string {
@@ -1240,7 +1240,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_heptad_v1_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1252,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_heptad_v1_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1265,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListPage) GetNames() []string {
@@ -1297,7 +1297,7 @@ type ChangesQuery struct {
 
 func (x *ChangesQuery) Reset() {
 	*x = ChangesQuery{}
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_heptad_v1_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1309,7 @@ func (x *ChangesQuery) String() string {
 func (*ChangesQuery) ProtoMessage() {}
 
 func (x *ChangesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_heptad_v1_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1322,7 @@ func (x *ChangesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesQuery.ProtoReflect.Descriptor instead.
 func (*ChangesQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangesQuery) GetKeyOrPrefix() string {
@@ -1371,7 +1371,7 @@ type ChangeCursor struct {
 
 func (x *ChangeCursor) Reset() {
 	*x = ChangeCursor{}
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_heptad_v1_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1383,7 @@ func (x *ChangeCursor) String() string {
 func (*ChangeCursor) ProtoMessage() {}
 
 func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_heptad_v1_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1396,7 @@ func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCursor.ProtoReflect.Descriptor instead.
 func (*ChangeCursor) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeCursor) GetSequence() uint64 {
@@ -1426,7 +1426,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_heptad_v1_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1438,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_heptad_v1_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1451,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Change) GetKey() string {
@@ -1501,7 +1501,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_heptad_v1_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1513,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_heptad_v1_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1526,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangePage) GetChanges() []*Change {
@@ -1553,7 +1553,7 @@ type DataKeyStatusQuery struct {
 
 func (x *DataKeyStatusQuery) Reset() {
 	*x = DataKeyStatusQuery{}
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_heptad_v1_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1565,7 @@ func (x *DataKeyStatusQuery) String() string {
 func (*DataKeyStatusQuery) ProtoMessage() {}
 
 func (x *DataKeyStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_heptad_v1_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1578,7 @@ func (x *DataKeyStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKeyStatusQuery.ProtoReflect.Descriptor instead.
 func (*DataKeyStatusQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DataKeyStatusQuery) GetNamespace() string {
@@ -1599,7 +1599,7 @@ type DataKeyStatus struct {
 
 func (x *DataKeyStatus) Reset() {
 	*x = DataKeyStatus{}
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_heptad_v1_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1611,7 @@ func (x *DataKeyStatus) String() string {
 func (*DataKeyStatus) ProtoMessage() {}
 
 func (x *DataKeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_heptad_v1_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1624,7 @@ func (x *DataKeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKeyStatus.ProtoReflect.Descriptor instead.
 func (*DataKeyStatus) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{17}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DataKeyStatus) GetVersion() uint64 {
@@ -1659,7 +1659,7 @@ type NamespaceQuery struct {
 
 func (x *NamespaceQuery) Reset() {
 	*x = NamespaceQuery{}
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_heptad_v1_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1671,7 @@ func (x *NamespaceQuery) String() string {
 func (*NamespaceQuery) ProtoMessage() {}
 
 func (x *NamespaceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_heptad_v1_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1684,7 @@ func (x *NamespaceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceQuery.ProtoReflect.Descriptor instead.
 func (*NamespaceQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{18}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NamespaceQuery) GetNamespace() string {
@@ -1713,7 +1713,7 @@ type Recipient struct {
 
 func (x *Recipient) Reset() {
 	*x = Recipient{}
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_heptad_v1_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1725,7 @@ func (x *Recipient) String() string {
 func (*Recipient) ProtoMessage() {}
 
 func (x *Recipient) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_heptad_v1_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1738,7 @@ func (x *Recipient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recipient.ProtoReflect.Descriptor instead.
 func (*Recipient) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{19}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Recipient) GetCompany() string {
@@ -1773,7 +1773,7 @@ type DataKey struct {
 
 func (x *DataKey) Reset() {
 	*x = DataKey{}
-	mi := &file_query_proto_msgTypes[20]
+	mi := &file_heptad_v1_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1785,7 @@ func (x *DataKey) String() string {
 func (*DataKey) ProtoMessage() {}
 
 func (x *DataKey) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[20]
+	mi := &file_heptad_v1_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1798,7 @@ func (x *DataKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKey.ProtoReflect.Descriptor instead.
 func (*DataKey) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{20}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DataKey) GetVersion() uint64 {
@@ -1837,7 +1837,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_query_proto_msgTypes[21]
+	mi := &file_heptad_v1_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1849,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[21]
+	mi := &file_heptad_v1_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1862,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{21}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Namespace) GetAccessVersion() uint64 {
@@ -1918,7 +1918,7 @@ type Subject struct {
 
 func (x *Subject) Reset() {
 	*x = Subject{}
-	mi := &file_query_proto_msgTypes[22]
+	mi := &file_heptad_v1_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +1930,7 @@ func (x *Subject) String() string {
 func (*Subject) ProtoMessage() {}
 
 func (x *Subject) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[22]
+	mi := &file_heptad_v1_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +1943,7 @@ func (x *Subject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subject.ProtoReflect.Descriptor instead.
 func (*Subject) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{22}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Subject) GetId() string {
@@ -1975,7 +1975,7 @@ type WrapsQuery struct {
 
 func (x *WrapsQuery) Reset() {
 	*x = WrapsQuery{}
-	mi := &file_query_proto_msgTypes[23]
+	mi := &file_heptad_v1_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +1987,7 @@ func (x *WrapsQuery) String() string {
 func (*WrapsQuery) ProtoMessage() {}
 
 func (x *WrapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[23]
+	mi := &file_heptad_v1_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2000,7 @@ func (x *WrapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrapsQuery.ProtoReflect.Descriptor instead.
 func (*WrapsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{23}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WrapsQuery) GetNamespace() string {
@@ -2042,7 +2042,7 @@ type WrappedDataKey struct {
 
 func (x *WrappedDataKey) Reset() {
 	*x = WrappedDataKey{}
-	mi := &file_query_proto_msgTypes[24]
+	mi := &file_heptad_v1_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2054,7 @@ func (x *WrappedDataKey) String() string {
 func (*WrappedDataKey) ProtoMessage() {}
 
 func (x *WrappedDataKey) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[24]
+	mi := &file_heptad_v1_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2067,7 @@ func (x *WrappedDataKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrappedDataKey.ProtoReflect.Descriptor instead.
 func (*WrappedDataKey) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{24}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WrappedDataKey) GetDataKey() *DataKey {
@@ -2095,7 +2095,7 @@ type AdmissionQuery struct {
 
 func (x *AdmissionQuery) Reset() {
 	*x = AdmissionQuery{}
-	mi := &file_query_proto_msgTypes[25]
+	mi := &file_heptad_v1_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2107,7 @@ func (x *AdmissionQuery) String() string {
 func (*AdmissionQuery) ProtoMessage() {}
 
 func (x *AdmissionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[25]
+	mi := &file_heptad_v1_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2120,7 @@ func (x *AdmissionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmissionQuery.ProtoReflect.Descriptor instead.
 func (*AdmissionQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{25}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AdmissionQuery) GetSubject() *Subject {
@@ -2140,7 +2140,7 @@ type EpochQuery struct {
 
 func (x *EpochQuery) Reset() {
 	*x = EpochQuery{}
-	mi := &file_query_proto_msgTypes[26]
+	mi := &file_heptad_v1_query_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2152,7 @@ func (x *EpochQuery) String() string {
 func (*EpochQuery) ProtoMessage() {}
 
 func (x *EpochQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[26]
+	mi := &file_heptad_v1_query_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2165,7 @@ func (x *EpochQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochQuery.ProtoReflect.Descriptor instead.
 func (*EpochQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{26}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EpochQuery) GetNumber() uint64 {
@@ -2193,7 +2193,7 @@ type EpochRecord struct {
 
 func (x *EpochRecord) Reset() {
 	*x = EpochRecord{}
-	mi := &file_query_proto_msgTypes[27]
+	mi := &file_heptad_v1_query_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2205,7 @@ func (x *EpochRecord) String() string {
 func (*EpochRecord) ProtoMessage() {}
 
 func (x *EpochRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[27]
+	mi := &file_heptad_v1_query_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2218,7 @@ func (x *EpochRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRecord.ProtoReflect.Descriptor instead.
 func (*EpochRecord) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{27}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EpochRecord) GetEpoch() []byte {
@@ -2253,7 +2253,7 @@ type MemberCertificates struct {
 
 func (x *MemberCertificates) Reset() {
 	*x = MemberCertificates{}
-	mi := &file_query_proto_msgTypes[28]
+	mi := &file_heptad_v1_query_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2265,7 @@ func (x *MemberCertificates) String() string {
 func (*MemberCertificates) ProtoMessage() {}
 
 func (x *MemberCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[28]
+	mi := &file_heptad_v1_query_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2278,7 @@ func (x *MemberCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberCertificates.ProtoReflect.Descriptor instead.
 func (*MemberCertificates) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{28}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MemberCertificates) GetActiveChain() *CertificateChain {
@@ -2303,7 +2303,7 @@ type MembershipQuery struct {
 
 func (x *MembershipQuery) Reset() {
 	*x = MembershipQuery{}
-	mi := &file_query_proto_msgTypes[29]
+	mi := &file_heptad_v1_query_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2315,7 @@ func (x *MembershipQuery) String() string {
 func (*MembershipQuery) ProtoMessage() {}
 
 func (x *MembershipQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[29]
+	mi := &file_heptad_v1_query_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2328,7 @@ func (x *MembershipQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipQuery.ProtoReflect.Descriptor instead.
 func (*MembershipQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{29}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{29}
 }
 
 type MembershipState struct {
@@ -2344,7 +2344,7 @@ type MembershipState struct {
 
 func (x *MembershipState) Reset() {
 	*x = MembershipState{}
-	mi := &file_query_proto_msgTypes[30]
+	mi := &file_heptad_v1_query_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2356,7 @@ func (x *MembershipState) String() string {
 func (*MembershipState) ProtoMessage() {}
 
 func (x *MembershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[30]
+	mi := &file_heptad_v1_query_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2369,7 @@ func (x *MembershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
 func (*MembershipState) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{30}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MembershipState) GetEpoch() []byte {
@@ -2421,7 +2421,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_query_proto_msgTypes[31]
+	mi := &file_heptad_v1_query_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2433,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[31]
+	mi := &file_heptad_v1_query_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2446,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{31}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MemberState) GetCheckpointRequestedAtNs() int64 {
@@ -2501,7 +2501,7 @@ type WrappingKeysQuery struct {
 
 func (x *WrappingKeysQuery) Reset() {
 	*x = WrappingKeysQuery{}
-	mi := &file_query_proto_msgTypes[32]
+	mi := &file_heptad_v1_query_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2513,7 @@ func (x *WrappingKeysQuery) String() string {
 func (*WrappingKeysQuery) ProtoMessage() {}
 
 func (x *WrappingKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[32]
+	mi := &file_heptad_v1_query_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2526,7 @@ func (x *WrappingKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrappingKeysQuery.ProtoReflect.Descriptor instead.
 func (*WrappingKeysQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{32}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WrappingKeysQuery) GetCompany() string {
@@ -2536,11 +2536,11 @@ func (x *WrappingKeysQuery) GetCompany() string {
 	return ""
 }
 
-var File_query_proto protoreflect.FileDescriptor
+var File_heptad_v1_query_proto protoreflect.FileDescriptor
 
-const file_query_proto_rawDesc = "" +
+const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\vquery.proto\x12\theptad.v1\x1a\vaudit.proto\x1a\x10governance.proto\x1a\x11member_list.proto\x1a\x0foperation.proto\x1a\vquota.proto\"\xd0\x06\n" +
+	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\"\xd0\x06\n" +
 	"\x05Query\x12'\n" +
 	"\x03get\x18\x01 \x01(\v2\x13.heptad.v1.GetQueryH\x00R\x03get\x127\n" +
 	"\tmulti_get\x18\x02 \x01(\v2\x18.heptad.v1.MultiGetQueryH\x00R\bmultiGet\x126\n" +
@@ -2754,20 +2754,20 @@ const file_query_proto_rawDesc = "" +
 	"\x12CHANGE_KIND_EXPIRE\x10\aB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
-	file_query_proto_rawDescOnce sync.Once
-	file_query_proto_rawDescData []byte
+	file_heptad_v1_query_proto_rawDescOnce sync.Once
+	file_heptad_v1_query_proto_rawDescData []byte
 )
 
-func file_query_proto_rawDescGZIP() []byte {
-	file_query_proto_rawDescOnce.Do(func() {
-		file_query_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)))
+func file_heptad_v1_query_proto_rawDescGZIP() []byte {
+	file_heptad_v1_query_proto_rawDescOnce.Do(func() {
+		file_heptad_v1_query_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_heptad_v1_query_proto_rawDesc), len(file_heptad_v1_query_proto_rawDesc)))
 	})
-	return file_query_proto_rawDescData
+	return file_heptad_v1_query_proto_rawDescData
 }
 
-var file_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
-var file_query_proto_goTypes = []any{
+var file_heptad_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_heptad_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_heptad_v1_query_proto_goTypes = []any{
 	(ChangeKind)(0),            // 0: heptad.v1.ChangeKind
 	(*Query)(nil),              // 1: heptad.v1.Query
 	(*QueryResult)(nil),        // 2: heptad.v1.QueryResult
@@ -2814,7 +2814,7 @@ var file_query_proto_goTypes = []any{
 	(*CertificateChain)(nil),   // 43: heptad.v1.CertificateChain
 	(*PendingApproval)(nil),    // 44: heptad.v1.PendingApproval
 }
-var file_query_proto_depIdxs = []int32{
+var file_heptad_v1_query_proto_depIdxs = []int32{
 	4,  // 0: heptad.v1.Query.get:type_name -> heptad.v1.GetQuery
 	5,  // 1: heptad.v1.Query.multi_get:type_name -> heptad.v1.MultiGetQuery
 	8,  // 2: heptad.v1.Query.metadata:type_name -> heptad.v1.MetadataQuery
@@ -2876,17 +2876,17 @@ var file_query_proto_depIdxs = []int32{
 	0,  // [0:54] is the sub-list for field type_name
 }
 
-func init() { file_query_proto_init() }
-func file_query_proto_init() {
-	if File_query_proto != nil {
+func init() { file_heptad_v1_query_proto_init() }
+func file_heptad_v1_query_proto_init() {
+	if File_heptad_v1_query_proto != nil {
 		return
 	}
-	file_audit_proto_init()
-	file_governance_proto_init()
-	file_member_list_proto_init()
-	file_operation_proto_init()
-	file_quota_proto_init()
-	file_query_proto_msgTypes[0].OneofWrappers = []any{
+	file_heptad_v1_audit_proto_init()
+	file_heptad_v1_governance_proto_init()
+	file_heptad_v1_member_list_proto_init()
+	file_heptad_v1_operation_proto_init()
+	file_heptad_v1_quota_proto_init()
+	file_heptad_v1_query_proto_msgTypes[0].OneofWrappers = []any{
 		(*Query_Get)(nil),
 		(*Query_MultiGet)(nil),
 		(*Query_Metadata)(nil),
@@ -2903,24 +2903,24 @@ func file_query_proto_init() {
 		(*Query_Quota)(nil),
 		(*Query_Audit)(nil),
 	}
-	file_query_proto_msgTypes[12].OneofWrappers = []any{}
-	file_query_proto_msgTypes[26].OneofWrappers = []any{}
+	file_heptad_v1_query_proto_msgTypes[12].OneofWrappers = []any{}
+	file_heptad_v1_query_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_query_proto_rawDesc), len(file_heptad_v1_query_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_query_proto_goTypes,
-		DependencyIndexes: file_query_proto_depIdxs,
-		EnumInfos:         file_query_proto_enumTypes,
-		MessageInfos:      file_query_proto_msgTypes,
+		GoTypes:           file_heptad_v1_query_proto_goTypes,
+		DependencyIndexes: file_heptad_v1_query_proto_depIdxs,
+		EnumInfos:         file_heptad_v1_query_proto_enumTypes,
+		MessageInfos:      file_heptad_v1_query_proto_msgTypes,
 	}.Build()
-	File_query_proto = out.File
-	file_query_proto_goTypes = nil
-	file_query_proto_depIdxs = nil
+	File_heptad_v1_query_proto = out.File
+	file_heptad_v1_query_proto_goTypes = nil
+	file_heptad_v1_query_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.37.0-rc.1
 // 	protoc        (unknown)
-// source: quota.proto
+// source: heptad/v1/quota.proto
 
 package wire
 
@@ -35,7 +35,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_quota_proto_msgTypes[0]
+	mi := &file_heptad_v1_quota_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +47,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_quota_proto_msgTypes[0]
+	mi := &file_heptad_v1_quota_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +60,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_quota_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_quota_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Quota) GetMaxBytes() uint64 {
@@ -102,7 +102,7 @@ type SetQuota struct {
 
 func (x *SetQuota) Reset() {
 	*x = SetQuota{}
-	mi := &file_quota_proto_msgTypes[1]
+	mi := &file_heptad_v1_quota_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -114,7 +114,7 @@ func (x *SetQuota) String() string {
 func (*SetQuota) ProtoMessage() {}
 
 func (x *SetQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_quota_proto_msgTypes[1]
+	mi := &file_heptad_v1_quota_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -127,7 +127,7 @@ func (x *SetQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuota.ProtoReflect.Descriptor instead.
 func (*SetQuota) Descriptor() ([]byte, []int) {
-	return file_quota_proto_rawDescGZIP(), []int{1}
+	return file_heptad_v1_quota_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *SetQuota) GetCompany() string {
@@ -153,7 +153,7 @@ type QuotaQuery struct {
 
 func (x *QuotaQuery) Reset() {
 	*x = QuotaQuery{}
-	mi := &file_quota_proto_msgTypes[2]
+	mi := &file_heptad_v1_quota_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -165,7 +165,7 @@ func (x *QuotaQuery) String() string {
 func (*QuotaQuery) ProtoMessage() {}
 
 func (x *QuotaQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_quota_proto_msgTypes[2]
+	mi := &file_heptad_v1_quota_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -178,7 +178,7 @@ func (x *QuotaQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaQuery.ProtoReflect.Descriptor instead.
 func (*QuotaQuery) Descriptor() ([]byte, []int) {
-	return file_quota_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_quota_proto_rawDescGZIP(), []int{2}
 }
 
 type QuotaStatus struct {
@@ -192,7 +192,7 @@ type QuotaStatus struct {
 
 func (x *QuotaStatus) Reset() {
 	*x = QuotaStatus{}
-	mi := &file_quota_proto_msgTypes[3]
+	mi := &file_heptad_v1_quota_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +204,7 @@ func (x *QuotaStatus) String() string {
 func (*QuotaStatus) ProtoMessage() {}
 
 func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_quota_proto_msgTypes[3]
+	mi := &file_heptad_v1_quota_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +217,7 @@ func (x *QuotaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaStatus.ProtoReflect.Descriptor instead.
 func (*QuotaStatus) Descriptor() ([]byte, []int) {
-	return file_quota_proto_rawDescGZIP(), []int{3}
+	return file_heptad_v1_quota_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *QuotaStatus) GetQuota() *Quota {
@@ -257,7 +257,7 @@ type UsageRecord struct {
 
 func (x *UsageRecord) Reset() {
 	*x = UsageRecord{}
-	mi := &file_quota_proto_msgTypes[4]
+	mi := &file_heptad_v1_quota_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +269,7 @@ func (x *UsageRecord) String() string {
 func (*UsageRecord) ProtoMessage() {}
 
 func (x *UsageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_quota_proto_msgTypes[4]
+	mi := &file_heptad_v1_quota_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +282,7 @@ func (x *UsageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRecord.ProtoReflect.Descriptor instead.
 func (*UsageRecord) Descriptor() ([]byte, []int) {
-	return file_quota_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_quota_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UsageRecord) GetChangeSequence() uint64 {
@@ -327,11 +327,11 @@ func (x *UsageRecord) GetOperatorRefillTimeNs() int64 {
 	return 0
 }
 
-var File_quota_proto protoreflect.FileDescriptor
+var File_heptad_v1_quota_proto protoreflect.FileDescriptor
 
-const file_quota_proto_rawDesc = "" +
+const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\n" +
-	"\vquota.proto\x12\theptad.v1\"\xa5\x01\n" +
+	"\x15heptad/v1/quota.proto\x12\theptad.v1\"\xa5\x01\n" +
 	"\x05Quota\x12\x1b\n" +
 	"\tmax_bytes\x18\x01 \x01(\x04R\bmaxBytes\x12\x19\n" +
 	"\bmax_keys\x18\x02 \x01(\x04R\amaxKeys\x125\n" +
@@ -357,26 +357,26 @@ const file_quota_proto_rawDesc = "" +
 	"\x17operator_refill_time_ns\x18\x06 \x01(\x03R\x14operatorRefillTimeNsB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
-	file_quota_proto_rawDescOnce sync.Once
-	file_quota_proto_rawDescData []byte
+	file_heptad_v1_quota_proto_rawDescOnce sync.Once
+	file_heptad_v1_quota_proto_rawDescData []byte
 )
 
-func file_quota_proto_rawDescGZIP() []byte {
-	file_quota_proto_rawDescOnce.Do(func() {
-		file_quota_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_quota_proto_rawDesc), len(file_quota_proto_rawDesc)))
+func file_heptad_v1_quota_proto_rawDescGZIP() []byte {
+	file_heptad_v1_quota_proto_rawDescOnce.Do(func() {
+		file_heptad_v1_quota_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_heptad_v1_quota_proto_rawDesc), len(file_heptad_v1_quota_proto_rawDesc)))
 	})
-	return file_quota_proto_rawDescData
+	return file_heptad_v1_quota_proto_rawDescData
 }
 
-var file_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
-var file_quota_proto_goTypes = []any{
+var file_heptad_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_heptad_v1_quota_proto_goTypes = []any{
 	(*Quota)(nil),       // 0: heptad.v1.Quota
 	(*SetQuota)(nil),    // 1: heptad.v1.SetQuota
 	(*QuotaQuery)(nil),  // 2: heptad.v1.QuotaQuery
 	(*QuotaStatus)(nil), // 3: heptad.v1.QuotaStatus
 	(*UsageRecord)(nil), // 4: heptad.v1.UsageRecord
 }
-var file_quota_proto_depIdxs = []int32{
+var file_heptad_v1_quota_proto_depIdxs = []int32{
 	0, // 0: heptad.v1.SetQuota.quota:type_name -> heptad.v1.Quota
 	0, // 1: heptad.v1.QuotaStatus.quota:type_name -> heptad.v1.Quota
 	0, // 2: heptad.v1.UsageRecord.quota:type_name -> heptad.v1.Quota
@@ -387,26 +387,26 @@ var file_quota_proto_depIdxs = []int32{
 	0, // [0:3] is the sub-list for field type_name
 }
 
-func init() { file_quota_proto_init() }
-func file_quota_proto_init() {
-	if File_quota_proto != nil {
+func init() { file_heptad_v1_quota_proto_init() }
+func file_heptad_v1_quota_proto_init() {
+	if File_heptad_v1_quota_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quota_proto_rawDesc), len(file_quota_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_quota_proto_rawDesc), len(file_heptad_v1_quota_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_quota_proto_goTypes,
-		DependencyIndexes: file_quota_proto_depIdxs,
-		MessageInfos:      file_quota_proto_msgTypes,
+		GoTypes:           file_heptad_v1_quota_proto_goTypes,
+		DependencyIndexes: file_heptad_v1_quota_proto_depIdxs,
+		MessageInfos:      file_heptad_v1_quota_proto_msgTypes,
 	}.Build()
-	File_quota_proto = out.File
-	file_quota_proto_goTypes = nil
-	file_quota_proto_depIdxs = nil
+	File_heptad_v1_quota_proto = out.File
+	file_heptad_v1_quota_proto_goTypes = nil
+	file_heptad_v1_quota_proto_depIdxs = nil
 }

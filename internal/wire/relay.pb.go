@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.37.0-rc.1
 // 	protoc        (unknown)
-// source: relay.proto
+// source: heptad/v1/relay.proto
 
 package wire
 
@@ -35,7 +35,7 @@ type RelayTicket struct {
 
 func (x *RelayTicket) Reset() {
 	*x = RelayTicket{}
-	mi := &file_relay_proto_msgTypes[0]
+	mi := &file_heptad_v1_relay_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +47,7 @@ func (x *RelayTicket) String() string {
 func (*RelayTicket) ProtoMessage() {}
 
 func (x *RelayTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[0]
+	mi := &file_heptad_v1_relay_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +60,7 @@ func (x *RelayTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayTicket.ProtoReflect.Descriptor instead.
 func (*RelayTicket) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_relay_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *RelayTicket) GetMember() uint32 {
@@ -104,7 +104,7 @@ type RelayedRead struct {
 
 func (x *RelayedRead) Reset() {
 	*x = RelayedRead{}
-	mi := &file_relay_proto_msgTypes[1]
+	mi := &file_heptad_v1_relay_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +116,7 @@ func (x *RelayedRead) String() string {
 func (*RelayedRead) ProtoMessage() {}
 
 func (x *RelayedRead) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[1]
+	mi := &file_heptad_v1_relay_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,7 +129,7 @@ func (x *RelayedRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedRead.ProtoReflect.Descriptor instead.
 func (*RelayedRead) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{1}
+	return file_heptad_v1_relay_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *RelayedRead) GetHandle() uint64 {
@@ -169,7 +169,7 @@ type RelayedReads struct {
 
 func (x *RelayedReads) Reset() {
 	*x = RelayedReads{}
-	mi := &file_relay_proto_msgTypes[2]
+	mi := &file_heptad_v1_relay_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +181,7 @@ func (x *RelayedReads) String() string {
 func (*RelayedReads) ProtoMessage() {}
 
 func (x *RelayedReads) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[2]
+	mi := &file_heptad_v1_relay_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +194,7 @@ func (x *RelayedReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedReads.ProtoReflect.Descriptor instead.
 func (*RelayedReads) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_relay_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RelayedReads) GetReads() []*RelayedRead {
@@ -218,7 +218,7 @@ type RelayedAnswer struct {
 
 func (x *RelayedAnswer) Reset() {
 	*x = RelayedAnswer{}
-	mi := &file_relay_proto_msgTypes[3]
+	mi := &file_heptad_v1_relay_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +230,7 @@ func (x *RelayedAnswer) String() string {
 func (*RelayedAnswer) ProtoMessage() {}
 
 func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[3]
+	mi := &file_heptad_v1_relay_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +243,7 @@ func (x *RelayedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswer.ProtoReflect.Descriptor instead.
 func (*RelayedAnswer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{3}
+	return file_heptad_v1_relay_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RelayedAnswer) GetHandle() uint64 {
@@ -290,7 +290,7 @@ type RelayedAnswers struct {
 
 func (x *RelayedAnswers) Reset() {
 	*x = RelayedAnswers{}
-	mi := &file_relay_proto_msgTypes[4]
+	mi := &file_heptad_v1_relay_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +302,7 @@ func (x *RelayedAnswers) String() string {
 func (*RelayedAnswers) ProtoMessage() {}
 
 func (x *RelayedAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[4]
+	mi := &file_heptad_v1_relay_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +315,7 @@ func (x *RelayedAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedAnswers.ProtoReflect.Descriptor instead.
 func (*RelayedAnswers) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_relay_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RelayedAnswers) GetAnswers() []*RelayedAnswer {
@@ -325,11 +325,11 @@ func (x *RelayedAnswers) GetAnswers() []*RelayedAnswer {
 	return nil
 }
 
-var File_relay_proto protoreflect.FileDescriptor
+var File_heptad_v1_relay_proto protoreflect.FileDescriptor
 
-const file_relay_proto_rawDesc = "" +
+const file_heptad_v1_relay_proto_rawDesc = "" +
 	"\n" +
-	"\vrelay.proto\x12\theptad.v1\"v\n" +
+	"\x15heptad/v1/relay.proto\x12\theptad.v1\"v\n" +
 	"\vRelayTicket\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1e\n" +
 	"\n" +
@@ -356,26 +356,26 @@ const file_relay_proto_rawDesc = "" +
 	"\aanswers\x18\x01 \x03(\v2\x18.heptad.v1.RelayedAnswerR\aanswersB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
-	file_relay_proto_rawDescOnce sync.Once
-	file_relay_proto_rawDescData []byte
+	file_heptad_v1_relay_proto_rawDescOnce sync.Once
+	file_heptad_v1_relay_proto_rawDescData []byte
 )
 
-func file_relay_proto_rawDescGZIP() []byte {
-	file_relay_proto_rawDescOnce.Do(func() {
-		file_relay_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)))
+func file_heptad_v1_relay_proto_rawDescGZIP() []byte {
+	file_heptad_v1_relay_proto_rawDescOnce.Do(func() {
+		file_heptad_v1_relay_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_heptad_v1_relay_proto_rawDesc), len(file_heptad_v1_relay_proto_rawDesc)))
 	})
-	return file_relay_proto_rawDescData
+	return file_heptad_v1_relay_proto_rawDescData
 }
 
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
-var file_relay_proto_goTypes = []any{
+var file_heptad_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_heptad_v1_relay_proto_goTypes = []any{
 	(*RelayTicket)(nil),    // 0: heptad.v1.RelayTicket
 	(*RelayedRead)(nil),    // 1: heptad.v1.RelayedRead
 	(*RelayedReads)(nil),   // 2: heptad.v1.RelayedReads
 	(*RelayedAnswer)(nil),  // 3: heptad.v1.RelayedAnswer
 	(*RelayedAnswers)(nil), // 4: heptad.v1.RelayedAnswers
 }
-var file_relay_proto_depIdxs = []int32{
+var file_heptad_v1_relay_proto_depIdxs = []int32{
 	0, // 0: heptad.v1.RelayedRead.ticket:type_name -> heptad.v1.RelayTicket
 	1, // 1: heptad.v1.RelayedReads.reads:type_name -> heptad.v1.RelayedRead
 	3, // 2: heptad.v1.RelayedAnswers.answers:type_name -> heptad.v1.RelayedAnswer
@@ -386,26 +386,26 @@ var file_relay_proto_depIdxs = []int32{
 	0, // [0:3] is the sub-list for field type_name
 }
 
-func init() { file_relay_proto_init() }
-func file_relay_proto_init() {
-	if File_relay_proto != nil {
+func init() { file_heptad_v1_relay_proto_init() }
+func file_heptad_v1_relay_proto_init() {
+	if File_heptad_v1_relay_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_relay_proto_rawDesc), len(file_heptad_v1_relay_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_relay_proto_goTypes,
-		DependencyIndexes: file_relay_proto_depIdxs,
-		MessageInfos:      file_relay_proto_msgTypes,
+		GoTypes:           file_heptad_v1_relay_proto_goTypes,
+		DependencyIndexes: file_heptad_v1_relay_proto_depIdxs,
+		MessageInfos:      file_heptad_v1_relay_proto_msgTypes,
 	}.Build()
-	File_relay_proto = out.File
-	file_relay_proto_goTypes = nil
-	file_relay_proto_depIdxs = nil
+	File_heptad_v1_relay_proto = out.File
+	file_heptad_v1_relay_proto_goTypes = nil
+	file_heptad_v1_relay_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.37.0-rc.1
 // 	protoc        (unknown)
-// source: request.proto
+// source: heptad/v1/request.proto
 
 package wire
 
@@ -32,7 +32,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_request_proto_msgTypes[0]
+	mi := &file_heptad_v1_request_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +44,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[0]
+	mi := &file_heptad_v1_request_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +57,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_request_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Request) GetBody() []byte {
@@ -93,7 +93,7 @@ type RequestBody struct {
 
 func (x *RequestBody) Reset() {
 	*x = RequestBody{}
-	mi := &file_request_proto_msgTypes[1]
+	mi := &file_heptad_v1_request_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -105,7 +105,7 @@ func (x *RequestBody) String() string {
 func (*RequestBody) ProtoMessage() {}
 
 func (x *RequestBody) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[1]
+	mi := &file_heptad_v1_request_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -118,7 +118,7 @@ func (x *RequestBody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBody.ProtoReflect.Descriptor instead.
 func (*RequestBody) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{1}
+	return file_heptad_v1_request_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *RequestBody) GetFormatVersion() uint32 {
@@ -207,7 +207,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_request_proto_msgTypes[2]
+	mi := &file_heptad_v1_request_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +219,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[2]
+	mi := &file_heptad_v1_request_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +232,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_request_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Result) GetCode() Code {
@@ -291,7 +291,7 @@ type Executed struct {
 
 func (x *Executed) Reset() {
 	*x = Executed{}
-	mi := &file_request_proto_msgTypes[3]
+	mi := &file_heptad_v1_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +303,7 @@ func (x *Executed) String() string {
 func (*Executed) ProtoMessage() {}
 
 func (x *Executed) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[3]
+	mi := &file_heptad_v1_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +316,7 @@ func (x *Executed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Executed.ProtoReflect.Descriptor instead.
 func (*Executed) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{3}
+	return file_heptad_v1_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Executed) GetEpochDigest() []byte {
@@ -368,7 +368,7 @@ type ResultProof struct {
 
 func (x *ResultProof) Reset() {
 	*x = ResultProof{}
-	mi := &file_request_proto_msgTypes[4]
+	mi := &file_heptad_v1_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +380,7 @@ func (x *ResultProof) String() string {
 func (*ResultProof) ProtoMessage() {}
 
 func (x *ResultProof) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[4]
+	mi := &file_heptad_v1_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +393,7 @@ func (x *ResultProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultProof.ProtoReflect.Descriptor instead.
 func (*ResultProof) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ResultProof) GetRequestDigest() []byte {
@@ -444,7 +444,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_request_proto_msgTypes[5]
+	mi := &file_heptad_v1_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +456,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[5]
+	mi := &file_heptad_v1_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +469,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Receipt) GetFormatVersion() uint32 {
@@ -500,11 +500,11 @@ func (x *Receipt) GetSignatures() []*MemberSignature {
 	return nil
 }
 
-var File_request_proto protoreflect.FileDescriptor
+var File_heptad_v1_request_proto protoreflect.FileDescriptor
 
-const file_request_proto_rawDesc = "" +
+const file_heptad_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\theptad.v1\x1a\x11member_list.proto\x1a\x0foperation.proto\";\n" +
+	"\x17heptad/v1/request.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\";\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x84\x03\n" +
@@ -557,19 +557,19 @@ const file_request_proto_rawDesc = "" +
 	"signaturesB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
-	file_request_proto_rawDescOnce sync.Once
-	file_request_proto_rawDescData []byte
+	file_heptad_v1_request_proto_rawDescOnce sync.Once
+	file_heptad_v1_request_proto_rawDescData []byte
 )
 
-func file_request_proto_rawDescGZIP() []byte {
-	file_request_proto_rawDescOnce.Do(func() {
-		file_request_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)))
+func file_heptad_v1_request_proto_rawDescGZIP() []byte {
+	file_heptad_v1_request_proto_rawDescOnce.Do(func() {
+		file_heptad_v1_request_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_heptad_v1_request_proto_rawDesc), len(file_heptad_v1_request_proto_rawDesc)))
 	})
-	return file_request_proto_rawDescData
+	return file_heptad_v1_request_proto_rawDescData
 }
 
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
-var file_request_proto_goTypes = []any{
+var file_heptad_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_heptad_v1_request_proto_goTypes = []any{
 	(*Request)(nil),          // 0: heptad.v1.Request
 	(*RequestBody)(nil),      // 1: heptad.v1.RequestBody
 	(*Result)(nil),           // 2: heptad.v1.Result
@@ -581,7 +581,7 @@ var file_request_proto_goTypes = []any{
 	(*OperationResult)(nil),  // 8: heptad.v1.OperationResult
 	(*MemberSignature)(nil),  // 9: heptad.v1.MemberSignature
 }
-var file_request_proto_depIdxs = []int32{
+var file_heptad_v1_request_proto_depIdxs = []int32{
 	6, // 0: heptad.v1.RequestBody.signer_chain:type_name -> heptad.v1.CertificateChain
 	7, // 1: heptad.v1.Result.code:type_name -> heptad.v1.Code
 	8, // 2: heptad.v1.Result.operations:type_name -> heptad.v1.OperationResult
@@ -595,28 +595,28 @@ var file_request_proto_depIdxs = []int32{
 	0, // [0:6] is the sub-list for field type_name
 }
 
-func init() { file_request_proto_init() }
-func file_request_proto_init() {
-	if File_request_proto != nil {
+func init() { file_heptad_v1_request_proto_init() }
+func file_heptad_v1_request_proto_init() {
+	if File_heptad_v1_request_proto != nil {
 		return
 	}
-	file_member_list_proto_init()
-	file_operation_proto_init()
+	file_heptad_v1_member_list_proto_init()
+	file_heptad_v1_operation_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_request_proto_rawDesc), len(file_heptad_v1_request_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_request_proto_goTypes,
-		DependencyIndexes: file_request_proto_depIdxs,
-		MessageInfos:      file_request_proto_msgTypes,
+		GoTypes:           file_heptad_v1_request_proto_goTypes,
+		DependencyIndexes: file_heptad_v1_request_proto_depIdxs,
+		MessageInfos:      file_heptad_v1_request_proto_msgTypes,
 	}.Build()
-	File_request_proto = out.File
-	file_request_proto_goTypes = nil
-	file_request_proto_depIdxs = nil
+	File_heptad_v1_request_proto = out.File
+	file_heptad_v1_request_proto_goTypes = nil
+	file_heptad_v1_request_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.37.0-rc.1
 // 	protoc        (unknown)
-// source: snapshot.proto
+// source: heptad/v1/snapshot.proto
 
 package wire
 
@@ -33,7 +33,7 @@ type SnapshotManifest struct {
 
 func (x *SnapshotManifest) Reset() {
 	*x = SnapshotManifest{}
-	mi := &file_snapshot_proto_msgTypes[0]
+	mi := &file_heptad_v1_snapshot_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +45,7 @@ func (x *SnapshotManifest) String() string {
 func (*SnapshotManifest) ProtoMessage() {}
 
 func (x *SnapshotManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[0]
+	mi := &file_heptad_v1_snapshot_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +58,7 @@ func (x *SnapshotManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotManifest.ProtoReflect.Descriptor instead.
 func (*SnapshotManifest) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_snapshot_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *SnapshotManifest) GetFormatVersion() uint32 {
@@ -94,7 +94,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_snapshot_proto_msgTypes[1]
+	mi := &file_heptad_v1_snapshot_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +106,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_snapshot_proto_msgTypes[1]
+	mi := &file_heptad_v1_snapshot_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,7 +119,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_heptad_v1_snapshot_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *SnapshotChunk) GetStartKey() []byte {
@@ -143,11 +143,11 @@ func (x *SnapshotChunk) GetDigest() []byte {
 	return nil
 }
 
-var File_snapshot_proto protoreflect.FileDescriptor
+var File_heptad_v1_snapshot_proto protoreflect.FileDescriptor
 
-const file_snapshot_proto_rawDesc = "" +
+const file_heptad_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x0esnapshot.proto\x12\theptad.v1\"\x87\x01\n" +
+	"\x18heptad/v1/snapshot.proto\x12\theptad.v1\"\x87\x01\n" +
 	"\x10SnapshotManifest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x120\n" +
@@ -159,23 +159,23 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digestB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
-	file_snapshot_proto_rawDescOnce sync.Once
-	file_snapshot_proto_rawDescData []byte
+	file_heptad_v1_snapshot_proto_rawDescOnce sync.Once
+	file_heptad_v1_snapshot_proto_rawDescData []byte
 )
 
-func file_snapshot_proto_rawDescGZIP() []byte {
-	file_snapshot_proto_rawDescOnce.Do(func() {
-		file_snapshot_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_snapshot_proto_rawDesc), len(file_snapshot_proto_rawDesc)))
+func file_heptad_v1_snapshot_proto_rawDescGZIP() []byte {
+	file_heptad_v1_snapshot_proto_rawDescOnce.Do(func() {
+		file_heptad_v1_snapshot_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_heptad_v1_snapshot_proto_rawDesc), len(file_heptad_v1_snapshot_proto_rawDesc)))
 	})
-	return file_snapshot_proto_rawDescData
+	return file_heptad_v1_snapshot_proto_rawDescData
 }
 
-var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
-var file_snapshot_proto_goTypes = []any{
+var file_heptad_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_heptad_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotManifest)(nil), // 0: heptad.v1.SnapshotManifest
 	(*SnapshotChunk)(nil),    // 1: heptad.v1.SnapshotChunk
 }
-var file_snapshot_proto_depIdxs = []int32{
+var file_heptad_v1_snapshot_proto_depIdxs = []int32{
 	1, // 0: heptad.v1.SnapshotManifest.chunks:type_name -> heptad.v1.SnapshotChunk
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
@@ -184,26 +184,26 @@ var file_snapshot_proto_depIdxs = []int32{
 	0, // [0:1] is the sub-list for field type_name
 }
 
-func init() { file_snapshot_proto_init() }
-func file_snapshot_proto_init() {
-	if File_snapshot_proto != nil {
+func init() { file_heptad_v1_snapshot_proto_init() }
+func file_heptad_v1_snapshot_proto_init() {
+	if File_heptad_v1_snapshot_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_snapshot_proto_rawDesc), len(file_snapshot_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_snapshot_proto_rawDesc), len(file_heptad_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_snapshot_proto_goTypes,
-		DependencyIndexes: file_snapshot_proto_depIdxs,
-		MessageInfos:      file_snapshot_proto_msgTypes,
+		GoTypes:           file_heptad_v1_snapshot_proto_goTypes,
+		DependencyIndexes: file_heptad_v1_snapshot_proto_depIdxs,
+		MessageInfos:      file_heptad_v1_snapshot_proto_msgTypes,
 	}.Build()
-	File_snapshot_proto = out.File
-	file_snapshot_proto_goTypes = nil
-	file_snapshot_proto_depIdxs = nil
+	File_heptad_v1_snapshot_proto = out.File
+	file_heptad_v1_snapshot_proto_goTypes = nil
+	file_heptad_v1_snapshot_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.37.0-rc.1
 // 	protoc        (unknown)
-// source: state.proto
+// source: heptad/v1/state.proto
 
 package wire
 
@@ -42,7 +42,7 @@ type HeadRecord struct {
 
 func (x *HeadRecord) Reset() {
 	*x = HeadRecord{}
-	mi := &file_state_proto_msgTypes[0]
+	mi := &file_heptad_v1_state_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -54,7 +54,7 @@ func (x *HeadRecord) String() string {
 func (*HeadRecord) ProtoMessage() {}
 
 func (x *HeadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[0]
+	mi := &file_heptad_v1_state_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -67,7 +67,7 @@ func (x *HeadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRecord.ProtoReflect.Descriptor instead.
 func (*HeadRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *HeadRecord) GetFormatVersion() uint32 {
@@ -178,7 +178,7 @@ type KeyRecord struct {
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_state_proto_msgTypes[1]
+	mi := &file_heptad_v1_state_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +190,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[1]
+	mi := &file_heptad_v1_state_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +203,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{1}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *KeyRecord) GetCurrent() *VersionRecord {
@@ -322,7 +322,7 @@ type VersionGap struct {
 
 func (x *VersionGap) Reset() {
 	*x = VersionGap{}
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_heptad_v1_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +334,7 @@ func (x *VersionGap) String() string {
 func (*VersionGap) ProtoMessage() {}
 
 func (x *VersionGap) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_heptad_v1_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +347,7 @@ func (x *VersionGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionGap.ProtoReflect.Descriptor instead.
 func (*VersionGap) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *VersionGap) GetPreviousVersion() uint64 {
@@ -376,7 +376,7 @@ type VersionRecord struct {
 
 func (x *VersionRecord) Reset() {
 	*x = VersionRecord{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_heptad_v1_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +388,7 @@ func (x *VersionRecord) String() string {
 func (*VersionRecord) ProtoMessage() {}
 
 func (x *VersionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_heptad_v1_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +401,7 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
 func (*VersionRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *VersionRecord) GetMetadata() *VersionMetadata {
@@ -443,7 +443,7 @@ type PurgeRecord struct {
 
 func (x *PurgeRecord) Reset() {
 	*x = PurgeRecord{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_heptad_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +455,7 @@ func (x *PurgeRecord) String() string {
 func (*PurgeRecord) ProtoMessage() {}
 
 func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_heptad_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +468,7 @@ func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRecord.ProtoReflect.Descriptor instead.
 func (*PurgeRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PurgeRecord) GetSequence() uint64 {
@@ -496,7 +496,7 @@ type ChangeRecord struct {
 
 func (x *ChangeRecord) Reset() {
 	*x = ChangeRecord{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_heptad_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +508,7 @@ func (x *ChangeRecord) String() string {
 func (*ChangeRecord) ProtoMessage() {}
 
 func (x *ChangeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_heptad_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +521,7 @@ func (x *ChangeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRecord.ProtoReflect.Descriptor instead.
 func (*ChangeRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChangeRecord) GetChanges() []*Change {
@@ -541,7 +541,7 @@ type GrantRecord struct {
 
 func (x *GrantRecord) Reset() {
 	*x = GrantRecord{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_heptad_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +553,7 @@ func (x *GrantRecord) String() string {
 func (*GrantRecord) ProtoMessage() {}
 
 func (x *GrantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_heptad_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +566,7 @@ func (x *GrantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRecord.ProtoReflect.Descriptor instead.
 func (*GrantRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GrantRecord) GetGrant() *Grant {
@@ -604,7 +604,7 @@ type NamespaceRecord struct {
 
 func (x *NamespaceRecord) Reset() {
 	*x = NamespaceRecord{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_heptad_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +616,7 @@ func (x *NamespaceRecord) String() string {
 func (*NamespaceRecord) ProtoMessage() {}
 
 func (x *NamespaceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_heptad_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +629,7 @@ func (x *NamespaceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceRecord.ProtoReflect.Descriptor instead.
 func (*NamespaceRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NamespaceRecord) GetCreatedSequence() uint64 {
@@ -720,7 +720,7 @@ type WrapsRecord struct {
 
 func (x *WrapsRecord) Reset() {
 	*x = WrapsRecord{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_heptad_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +732,7 @@ func (x *WrapsRecord) String() string {
 func (*WrapsRecord) ProtoMessage() {}
 
 func (x *WrapsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_heptad_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +745,7 @@ func (x *WrapsRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrapsRecord.ProtoReflect.Descriptor instead.
 func (*WrapsRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WrapsRecord) GetWraps() []*KeyWrap {
@@ -774,7 +774,7 @@ type CompanyRecord struct {
 
 func (x *CompanyRecord) Reset() {
 	*x = CompanyRecord{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_heptad_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +786,7 @@ func (x *CompanyRecord) String() string {
 func (*CompanyRecord) ProtoMessage() {}
 
 func (x *CompanyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_heptad_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +799,7 @@ func (x *CompanyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompanyRecord.ProtoReflect.Descriptor instead.
 func (*CompanyRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CompanyRecord) GetIssuerKey() *WrappingKey {
@@ -839,7 +839,7 @@ type RevocationRecord struct {
 
 func (x *RevocationRecord) Reset() {
 	*x = RevocationRecord{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_heptad_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +851,7 @@ func (x *RevocationRecord) String() string {
 func (*RevocationRecord) ProtoMessage() {}
 
 func (x *RevocationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_heptad_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +864,7 @@ func (x *RevocationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationRecord.ProtoReflect.Descriptor instead.
 func (*RevocationRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RevocationRecord) GetSequence() uint64 {
@@ -889,7 +889,7 @@ type SignerRecord struct {
 
 func (x *SignerRecord) Reset() {
 	*x = SignerRecord{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_heptad_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +901,7 @@ func (x *SignerRecord) String() string {
 func (*SignerRecord) ProtoMessage() {}
 
 func (x *SignerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_heptad_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +914,7 @@ func (x *SignerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignerRecord.ProtoReflect.Descriptor instead.
 func (*SignerRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SignerRecord) GetId() string {
@@ -970,7 +970,7 @@ type OutcomeRecord struct {
 
 func (x *OutcomeRecord) Reset() {
 	*x = OutcomeRecord{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_heptad_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +982,7 @@ func (x *OutcomeRecord) String() string {
 func (*OutcomeRecord) ProtoMessage() {}
 
 func (x *OutcomeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_heptad_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +995,7 @@ func (x *OutcomeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRecord.ProtoReflect.Descriptor instead.
 func (*OutcomeRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OutcomeRecord) GetOperationsDigest() []byte {
@@ -1022,7 +1022,7 @@ type TimerRecord struct {
 
 func (x *TimerRecord) Reset() {
 	*x = TimerRecord{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_heptad_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1034,7 @@ func (x *TimerRecord) String() string {
 func (*TimerRecord) ProtoMessage() {}
 
 func (x *TimerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_heptad_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1047,7 @@ func (x *TimerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerRecord.ProtoReflect.Descriptor instead.
 func (*TimerRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TimerRecord) GetKeys() [][]byte {
@@ -1068,7 +1068,7 @@ type SigningKeyRecord struct {
 
 func (x *SigningKeyRecord) Reset() {
 	*x = SigningKeyRecord{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_heptad_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1080,7 @@ func (x *SigningKeyRecord) String() string {
 func (*SigningKeyRecord) ProtoMessage() {}
 
 func (x *SigningKeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_heptad_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1093,7 @@ func (x *SigningKeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningKeyRecord.ProtoReflect.Descriptor instead.
 func (*SigningKeyRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SigningKeyRecord) GetCompany() string {
@@ -1124,7 +1124,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_heptad_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1136,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_heptad_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1149,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MembershipRecord) GetChangeSequence() uint64 {
@@ -1198,7 +1198,7 @@ type ApprovalRecord struct {
 
 func (x *ApprovalRecord) Reset() {
 	*x = ApprovalRecord{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_heptad_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1210,7 @@ func (x *ApprovalRecord) String() string {
 func (*ApprovalRecord) ProtoMessage() {}
 
 func (x *ApprovalRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_heptad_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1223,7 @@ func (x *ApprovalRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRecord.ProtoReflect.Descriptor instead.
 func (*ApprovalRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ApprovalRecord) GetApproval() *PendingApproval {
@@ -1247,11 +1247,11 @@ func (x *ApprovalRecord) GetSigned() *SignedApproval {
 	return nil
 }
 
-var File_state_proto protoreflect.FileDescriptor
+var File_heptad_v1_state_proto protoreflect.FileDescriptor
 
-const file_state_proto_rawDesc = "" +
+const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\theptad.v1\x1a\x10governance.proto\x1a\x11member_list.proto\x1a\x0foperation.proto\x1a\vquery.proto\"\xd4\x03\n" +
+	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\"\xd4\x03\n" +
 	"\n" +
 	"HeadRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1360,19 +1360,19 @@ const file_state_proto_rawDesc = "" +
 	"\x06signed\x18\x03 \x01(\v2\x19.heptad.v1.SignedApprovalR\x06signedB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
-	file_state_proto_rawDescOnce sync.Once
-	file_state_proto_rawDescData []byte
+	file_heptad_v1_state_proto_rawDescOnce sync.Once
+	file_heptad_v1_state_proto_rawDescData []byte
 )
 
-func file_state_proto_rawDescGZIP() []byte {
-	file_state_proto_rawDescOnce.Do(func() {
-		file_state_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)))
+func file_heptad_v1_state_proto_rawDescGZIP() []byte {
+	file_heptad_v1_state_proto_rawDescOnce.Do(func() {
+		file_heptad_v1_state_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_heptad_v1_state_proto_rawDesc), len(file_heptad_v1_state_proto_rawDesc)))
 	})
-	return file_state_proto_rawDescData
+	return file_heptad_v1_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
-var file_state_proto_goTypes = []any{
+var file_heptad_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_heptad_v1_state_proto_goTypes = []any{
 	(*HeadRecord)(nil),       // 0: heptad.v1.HeadRecord
 	(*KeyRecord)(nil),        // 1: heptad.v1.KeyRecord
 	(*VersionGap)(nil),       // 2: heptad.v1.VersionGap
@@ -1402,7 +1402,7 @@ var file_state_proto_goTypes = []any{
 	(*PendingApproval)(nil),  // 26: heptad.v1.PendingApproval
 	(*SignedApproval)(nil),   // 27: heptad.v1.SignedApproval
 }
-var file_state_proto_depIdxs = []int32{
+var file_heptad_v1_state_proto_depIdxs = []int32{
 	3,  // 0: heptad.v1.KeyRecord.current:type_name -> heptad.v1.VersionRecord
 	17, // 1: heptad.v1.KeyRecord.custom_metadata:type_name -> heptad.v1.MetadataEntry
 	2,  // 2: heptad.v1.KeyRecord.gaps:type_name -> heptad.v1.VersionGap
@@ -1427,30 +1427,30 @@ var file_state_proto_depIdxs = []int32{
 	0,  // [0:17] is the sub-list for field type_name
 }
 
-func init() { file_state_proto_init() }
-func file_state_proto_init() {
-	if File_state_proto != nil {
+func init() { file_heptad_v1_state_proto_init() }
+func file_heptad_v1_state_proto_init() {
+	if File_heptad_v1_state_proto != nil {
 		return
 	}
-	file_governance_proto_init()
-	file_member_list_proto_init()
-	file_operation_proto_init()
-	file_query_proto_init()
+	file_heptad_v1_governance_proto_init()
+	file_heptad_v1_member_list_proto_init()
+	file_heptad_v1_operation_proto_init()
+	file_heptad_v1_query_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_state_proto_rawDesc), len(file_heptad_v1_state_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_state_proto_goTypes,
-		DependencyIndexes: file_state_proto_depIdxs,
-		MessageInfos:      file_state_proto_msgTypes,
+		GoTypes:           file_heptad_v1_state_proto_goTypes,
+		DependencyIndexes: file_heptad_v1_state_proto_depIdxs,
+		MessageInfos:      file_heptad_v1_state_proto_msgTypes,
 	}.Build()
-	File_state_proto = out.File
-	file_state_proto_goTypes = nil
-	file_state_proto_depIdxs = nil
+	File_heptad_v1_state_proto = out.File
+	file_heptad_v1_state_proto_goTypes = nil
+	file_heptad_v1_state_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.37.0-rc.1
 // 	protoc        (unknown)
-// source: wal.proto
+// source: heptad/v1/wal.proto
 
 package wire
 
@@ -36,7 +36,7 @@ type VotingState struct {
 
 func (x *VotingState) Reset() {
 	*x = VotingState{}
-	mi := &file_wal_proto_msgTypes[0]
+	mi := &file_heptad_v1_wal_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -48,7 +48,7 @@ func (x *VotingState) String() string {
 func (*VotingState) ProtoMessage() {}
 
 func (x *VotingState) ProtoReflect() protoreflect.Message {
-	mi := &file_wal_proto_msgTypes[0]
+	mi := &file_heptad_v1_wal_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -61,7 +61,7 @@ func (x *VotingState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VotingState.ProtoReflect.Descriptor instead.
 func (*VotingState) Descriptor() ([]byte, []int) {
-	return file_wal_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_wal_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *VotingState) GetEpoch() uint64 {
@@ -112,7 +112,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_wal_proto_msgTypes[1]
+	mi := &file_heptad_v1_wal_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -124,7 +124,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_wal_proto_msgTypes[1]
+	mi := &file_heptad_v1_wal_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -137,7 +137,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_wal_proto_rawDescGZIP(), []int{1}
+	return file_heptad_v1_wal_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ReplicaState) GetIsRecovering() bool {
@@ -187,7 +187,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_wal_proto_msgTypes[2]
+	mi := &file_heptad_v1_wal_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +199,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_wal_proto_msgTypes[2]
+	mi := &file_heptad_v1_wal_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +212,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_wal_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_wal_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Record) GetIndex() uint64 {
@@ -315,12 +315,11 @@ func (*Record_Commit) isRecord_Body() {}
 
 func (*Record_ReplicaState) isRecord_Body() {}
 
-var File_wal_proto protoreflect.FileDescriptor
+var File_heptad_v1_wal_proto protoreflect.FileDescriptor
 
-const file_wal_proto_rawDesc = "" +
+const file_heptad_v1_wal_proto_rawDesc = "" +
 	"\n" +
-	"\twal.proto\x12\theptad.v1\x1a\n" +
-	"peer.proto\"\xc5\x01\n" +
+	"\x13heptad/v1/wal.proto\x12\theptad.v1\x1a\x14heptad/v1/peer.proto\"\xc5\x01\n" +
 	"\vVotingState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x121\n" +
@@ -343,19 +342,19 @@ const file_wal_proto_rawDesc = "" +
 	"\x04bodyB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
-	file_wal_proto_rawDescOnce sync.Once
-	file_wal_proto_rawDescData []byte
+	file_heptad_v1_wal_proto_rawDescOnce sync.Once
+	file_heptad_v1_wal_proto_rawDescData []byte
 )
 
-func file_wal_proto_rawDescGZIP() []byte {
-	file_wal_proto_rawDescOnce.Do(func() {
-		file_wal_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_wal_proto_rawDesc), len(file_wal_proto_rawDesc)))
+func file_heptad_v1_wal_proto_rawDescGZIP() []byte {
+	file_heptad_v1_wal_proto_rawDescOnce.Do(func() {
+		file_heptad_v1_wal_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_heptad_v1_wal_proto_rawDesc), len(file_heptad_v1_wal_proto_rawDesc)))
 	})
-	return file_wal_proto_rawDescData
+	return file_heptad_v1_wal_proto_rawDescData
 }
 
-var file_wal_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
-var file_wal_proto_goTypes = []any{
+var file_heptad_v1_wal_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_heptad_v1_wal_proto_goTypes = []any{
 	(*VotingState)(nil),    // 0: heptad.v1.VotingState
 	(*ReplicaState)(nil),   // 1: heptad.v1.ReplicaState
 	(*Record)(nil),         // 2: heptad.v1.Record
@@ -363,7 +362,7 @@ var file_wal_proto_goTypes = []any{
 	(*Checkpoint)(nil),     // 4: heptad.v1.Checkpoint
 	(*Certificate)(nil),    // 5: heptad.v1.Certificate
 }
-var file_wal_proto_depIdxs = []int32{
+var file_heptad_v1_wal_proto_depIdxs = []int32{
 	3, // 0: heptad.v1.VotingState.anchor:type_name -> heptad.v1.BlockReference
 	4, // 1: heptad.v1.ReplicaState.checkpoints:type_name -> heptad.v1.Checkpoint
 	0, // 2: heptad.v1.Record.voting_state:type_name -> heptad.v1.VotingState
@@ -377,13 +376,13 @@ var file_wal_proto_depIdxs = []int32{
 	0, // [0:6] is the sub-list for field type_name
 }
 
-func init() { file_wal_proto_init() }
-func file_wal_proto_init() {
-	if File_wal_proto != nil {
+func init() { file_heptad_v1_wal_proto_init() }
+func file_heptad_v1_wal_proto_init() {
+	if File_heptad_v1_wal_proto != nil {
 		return
 	}
-	file_peer_proto_init()
-	file_wal_proto_msgTypes[2].OneofWrappers = []any{
+	file_heptad_v1_peer_proto_init()
+	file_heptad_v1_wal_proto_msgTypes[2].OneofWrappers = []any{
 		(*Record_Block)(nil),
 		(*Record_VotingState)(nil),
 		(*Record_Lock)(nil),
@@ -394,17 +393,17 @@ func file_wal_proto_init() {
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wal_proto_rawDesc), len(file_wal_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_wal_proto_rawDesc), len(file_heptad_v1_wal_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_wal_proto_goTypes,
-		DependencyIndexes: file_wal_proto_depIdxs,
-		MessageInfos:      file_wal_proto_msgTypes,
+		GoTypes:           file_heptad_v1_wal_proto_goTypes,
+		DependencyIndexes: file_heptad_v1_wal_proto_depIdxs,
+		MessageInfos:      file_heptad_v1_wal_proto_msgTypes,
 	}.Build()
-	File_wal_proto = out.File
-	file_wal_proto_goTypes = nil
-	file_wal_proto_depIdxs = nil
+	File_heptad_v1_wal_proto = out.File
+	file_heptad_v1_wal_proto_goTypes = nil
+	file_heptad_v1_wal_proto_depIdxs = nil
 }
