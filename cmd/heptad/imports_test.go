@@ -16,7 +16,7 @@ const modulePath = "github.com/rivenmoor/heptad/"
 var layers = []string{
 	"cmd", "internal/endtoend", "internal/harness", "internal/cli", "internal/backup", "internal/delivery", "internal/transfer", "internal/secretfile", "internal/devcluster", "internal/provisioning",
 	"internal/agent", "internal/vaultdata", "internal/issuer", "internal/replica", "internal/monitoring", "client", "internal/connection", "internal/issuerapi", "internal/config",
-	"internal/hugepage", "internal/auditlog", "internal/storage", "internal/transport",
+	"internal/heap", "internal/auditlog", "internal/storage", "internal/transport",
 	firstDeterministicLayer, "internal/consensus", "internal/state", "internal/audit", "internal/quorum", "internal/envelope",
 	"internal/operation", "internal/membership", "internal/pki", "internal/signature", "internal/wire",
 }

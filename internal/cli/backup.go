@@ -16,12 +16,13 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/backup"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/heap"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/state/layered"
 )
 
 func newBackupCommand() *cobra.Command {
-	return newGroupCommand("backup", "Take and verify backups", newCreateBackupCommand(), newVerifyBackupCommand(), newExportBackupCommand())
+	return newGroupCommand("backup", "Take and verify backups", heap.ShortCommand.AttachTo(newCreateBackupCommand()), newVerifyBackupCommand(), newExportBackupCommand())
 }
 
 // newByteProgress returns a progress bar on standard error, or nil if that is not a terminal.

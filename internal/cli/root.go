@@ -13,11 +13,12 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/rivenmoor/heptad/internal/heap"
 )
 
 // Run executes the command line in arguments and returns the process's exit status.
 func Run(arguments []string) int {
-	configureHeap(arguments)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	// Restores the default handlers after the first signal, so a second one ends the process at once.
@@ -50,7 +51,8 @@ func Run(arguments []string) int {
 
 func newRootCommand() *cobra.Command {
 	root := newGroupCommand("heptad", "A Byzantine fault-tolerant secrets store",
-		newDevCommand(), newReplicaCommand(), newIssuerCommand(), newAgentCommand(), newStatusCommand(), newKVCommand(), newExecCommand(), newSyncCommand(),
+		newDevCommand(), heap.Replica.AttachTo(newReplicaCommand()), newIssuerCommand(), newAgentCommand(), newStatusCommand(),
+		heap.ShortCommand.AttachTo(newKVCommand()), newExecCommand(), newSyncCommand(),
 		newNamespaceCommand(), newWorkloadCommand(), newMemberCommand(), newProposalCommand(), newReceiptCommand(), newAuditCommand(), newQuotaCommand(), newCompanyCommand(),
 		newBackupCommand(), newRestoreCommand())
 	root.Long = `Heptad is a secrets store shared by several companies, each of which runs one replica.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/harness/byzantine"
+	"github.com/rivenmoor/heptad/internal/heap"
 )
 
 // NewReplicaCommand returns the subcommand "replica".
@@ -30,5 +31,5 @@ func NewReplicaCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&configPath, "config", "", "the replica's configuration `file`")
 	command.Flags().StringVar(&controlPath, "control-file", "", "write the loopback address that switches the mode to this `file`")
-	return command
+	return heap.Replica.AttachTo(command)
 }

@@ -50,7 +50,7 @@ func newRunCommand() *cobra.Command {
 		}
 		return runner.Run(ctx, options, startSystem)
 	})
-	run.PreRunE = func(*cobra.Command, []string) error { return checkTargetName(targetName) }
+	run.Args = cobra.MatchAll(run.Args, func(*cobra.Command, []string) error { return checkTargetName(targetName) })
 	flags := run.Flags()
 	flags.StringVar(&targetName, "target", "heptad", fmt.Sprintf("the system under test, one of %v", targetNames))
 	flags.IntVar(&etcdClientCount, "etcd-clients", defaultEtcdClientCount, "etcd clients, each with one connection per member")

@@ -1,4 +1,4 @@
-package hugepage
+package heap
 
 import (
 	"os"
@@ -8,13 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAdviseHeapMarksTheRange(t *testing.T) {
+func TestAdviseHugePagesMarksTheRange(t *testing.T) {
 	isAdvised := func() bool {
 		mappings, err := os.ReadFile("/proc/self/smaps")
 		require.NoError(t, err)
 		return regexp.MustCompile(`VmFlags:.* hg`).Match(mappings)
 	}
 	_, err := os.Stat("/sys/kernel/mm/transparent_hugepage")
-	AdviseHeap(64 << 20)
+	adviseHugePages(64 << 20)
 	require.Equal(t, err == nil, isAdvised())
 }

@@ -1,4 +1,4 @@
-package hugepage
+package heap
 
 import (
 	"runtime"
@@ -6,9 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// AdviseHeap asks for huge pages in the next byteCount bytes of heap, or a quarter of the machine's
+// adviseHugePages asks for huge pages in the next byteCount bytes of heap, or a quarter of the machine's
 // memory if that is less. It reserves address space only, and affects only speed.
-func AdviseHeap(byteCount uint64) {
+func adviseHugePages(byteCount uint64) {
 	var system unix.Sysinfo_t
 	if unix.Sysinfo(&system) != nil {
 		return

@@ -1,0 +1,57 @@
+// Package heap holds the garbage collector settings of every command. They trade memory for CPU.
+package heap
+
+import (
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+)
+
+// Policy is the heap configuration of one kind of process.
+type Policy struct {
+	// gcPercent applies unless GOGC is set. GOMEMLIMIT is never changed.
+	gcPercent int
+	// hugePageBytes is how much of the heap is backed by transparent huge pages. Where those are opt-in,
+	// the Go runtime does not ask for them, and a virtual machine spends much of its time on page walks.
+	hugePageBytes uint64
+}
+
+// The policies.
+var (
+	// ShortCommand spares a process the two collections that its start would trigger, each of which wakes
+	// a thread on every core. It also suits a stream of chunks, nearly each of which would trigger one.
+	ShortCommand = Policy{gcPercent: 800}
+	// Replica suits a live heap that is bounded by caches. At the default, a tenth of the CPU goes to marking.
+	Replica = Policy{gcPercent: 200, hugePageBytes: 3 << 30}
+	// Tool is the default of the harness's commands.
+	Tool = Policy{gcPercent: 400}
+	// Generator makes collections rare. All hosts share the process, so each collection delays them all.
+	Generator = Policy{gcPercent: 400, hugePageBytes: 6 << 30}
+)
+
+// Apply configures this process.
+func (p Policy) Apply() {
+	if p.hugePageBytes > 0 {
+		adviseHugePages(p.hugePageBytes)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(p.gcPercent)
+	}
+}
+
+// AttachTo adds Apply to the pre-run hooks of command and its subcommands, and returns command.
+func (p Policy) AttachTo(command *cobra.Command) *cobra.Command {
+	previousHook := command.PreRunE
+	command.PreRunE = func(command *cobra.Command, arguments []string) error {
+		p.Apply()
+		if previousHook == nil {
+			return nil
+		}
+		return previousHook(command, arguments)
+	}
+	for _, subcommand := range command.Commands() {
+		p.AttachTo(subcommand)
+	}
+	return command
+}
