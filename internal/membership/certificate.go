@@ -29,7 +29,7 @@ type SignedMessage struct {
 // VerifySignature checks one signature under the member's active key in this epoch.
 func (e *Epoch) VerifySignature(verifier *signature.Verifier, signed SignedMessage) error {
 	key := e.GetActiveKey(int(signed.Member))
-	if key == nil || !verifier.Verify(key, signed.Message, signed.Signature) {
+	if key == nil || !verifier.VerifyMemberSignature(key, signed.Message, signed.Signature) {
 		return fmt.Errorf("%w: member=%d epoch=%d", ErrInvalidSignature, signed.Member, e.Number)
 	}
 	return nil

@@ -78,8 +78,41 @@ func FuzzVerify(f *testing.F) {
 	f.Fuzz(func(t *testing.T, key, message, signature []byte) {
 		isValid := verifier.Verify(key, message, signature)
 		require.Equal(t, Verify(key, message, signature), isValid)
+		require.Equal(t, isValid, NewVerifier(1).VerifyMemberSignature(key, message, signature))
 		if bytes.Equal(key, signer.GetPublicKey()) {
 			require.Equal(t, bytes.Equal(signature, ed25519.Sign(privateKey, message)), isValid)
 		}
 	})
+}
+
+func TestBatchFindsExactlyTheInvalidEntries(t *testing.T) {
+	identityPoint := append([]byte{1}, make([]byte, 31)...)
+	corruptions := map[string]func(*Entry){
+		"message":   func(entry *Entry) { entry.Message = []byte("other") },
+		"signature": func(entry *Entry) { entry.Signature[len(entry.Signature)/2+2] ^= 1 },
+		"empty key": func(entry *Entry) { entry.PublicKey = nil },
+		"small-order key": func(entry *Entry) {
+			entry.PublicKey, entry.Signature = identityPoint, slices.Concat(identityPoint, make([]byte, 32))
+		},
+	}
+	signers := generateSigners(t)
+	for name, corrupt := range corruptions {
+		for _, entryCount := range []int{2, 2 * minBatchSize, 200} {
+			for invalidIndex := range len(signers) {
+				entries := make([]Entry, entryCount)
+				for index := range entries {
+					signer, message := signers[index%len(signers)], fmt.Append(nil, index)
+					entries[index] = Entry{PublicKey: signer.GetPublicKey(), Message: message, Signature: signer.Sign(message)}
+				}
+				require.Nil(t, NewVerifier(8).FindInvalid(entries))
+				corrupt(&entries[invalidIndex])
+				verifier := NewVerifier(entryCount)
+				for range 2 {
+					require.Equal(t, []int{invalidIndex}, verifier.FindInvalid(entries), name)
+				}
+				invalid := entries[invalidIndex]
+				require.False(t, verifier.VerifyMemberSignature(invalid.PublicKey, invalid.Message, invalid.Signature), name)
+			}
+		}
+	}
 }
