@@ -8,6 +8,8 @@ package checker
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/harness/history"
@@ -68,6 +70,15 @@ func (v *Violations) Add(kind ViolationKind, format string, arguments ...any) {
 	}
 }
 
+// Merge adds each of others that the list lacks.
+func (v *Violations) Merge(others Violations) {
+	for _, other := range others {
+		if !slices.Contains(*v, other) {
+			v.Add(other.Kind, "%s", other.Description)
+		}
+	}
+}
+
 // Options configures Check.
 type Options struct {
 	// ClockError bounds the difference between the clocks of any two machines.
@@ -94,8 +105,13 @@ type Result struct {
 // Check verifies a history that starts with every key absent. Apart from the search over writes
 // with an unknown outcome, it takes O(n log n) time. It does not modify operations.
 func Check(operations []history.Operation, options Options) Result {
+	var crossCheck Result
+	var group sync.WaitGroup
+	group.Go(func() { crossCheckKeys(operations, options.ClockError, &crossCheck) })
 	result := checkOrder(operations, options)
-	crossCheckKeys(operations, options.ClockError, &result)
+	group.Wait()
+	result.Violations.Merge(crossCheck.Violations)
+	result.PorcupineKeyCount, result.PorcupineOperationCount = crossCheck.PorcupineKeyCount, crossCheck.PorcupineOperationCount
 	return result
 }
 
@@ -154,8 +170,12 @@ func checkOrder(operations []history.Operation, options Options) Result {
 	computeFloors(entries, options.ClockError)
 	entries, observations := entries[:entryCount], append(entries[entryCount:], untimedObservations...)
 	resolveReads(entries, &result.Violations)
+	var keyViolations Violations
+	var group sync.WaitGroup
+	group.Go(func() { checkKeys(entries, &keyViolations) })
 	checkWritePositions(entries, &result.Violations)
-	checkKeys(entries, &result.Violations)
+	group.Wait()
+	result.Violations.Merge(keyViolations)
 	checkObservations(entries, observations, &result)
 	return result
 }

@@ -21,9 +21,11 @@ const (
 	bulkTimeout      = 90 * time.Second
 )
 
-// getBulkSession spreads workers over hosts and companies.
-func (g *Generator) getBulkSession(worker int) int {
-	return worker % bulkSessionCount * g.definition.SessionCount / bulkSessionCount
+// sendBulkRequest spreads workers over hosts and companies.
+func (g *Generator) sendBulkRequest(ctx context.Context, worker int, operations []history.Operation) error {
+	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
+	defer cancel()
+	return g.sendRequest(ctx, worker%bulkSessionCount*g.definition.SessionCount/bulkSessionCount, operations)
 }
 
 // LoadKeys writes this machine's part of the keys, in transactions that each stay within one
@@ -55,21 +57,14 @@ func (g *Generator) LoadKeys(ctx context.Context, log *progress.Log, machineCoun
 	}
 	title := fmt.Sprintf("load %d keys in transactions", len(g.operations))
 	return log.RunTasks(ctx, title, len(batches), loadWorkerCount, func(ctx context.Context, worker, index int) error {
-		return g.sendRequest(ctx, g.getBulkSession(worker), g.operations[batches[index].start:batches[index].end], time.Now().Add(bulkTimeout))
+		return g.sendBulkRequest(ctx, worker, g.operations[batches[index].start:batches[index].end])
 	})
 }
 
-// ReadBack reads every key that requests wrote or tried to write, and a random sample of at most
-// sampleSize other keys. The reads enter the history, where a lost write makes them stale.
-func (g *Generator) ReadBack(ctx context.Context, log *progress.Log, requests []Request, sampleSize int) (writtenCount, sampledCount int, err error) {
-	isWritten := make([]bool, g.definition.KeyCount)
-	for _, request := range requests {
-		if request.IsWrite {
-			for _, operation := range g.operations[request.firstOperation:][:request.operationCount] {
-				isWritten[operation.Key] = true
-			}
-		}
-	}
+// ReadBack reads every key that a scheduled request wrote or tried to write, and a random sample of at
+// most sampleSize other keys. The reads enter the history, where a lost write makes them stale.
+func (g *Generator) ReadBack(ctx context.Context, log *progress.Log, sampleSize int) (writtenCount, sampledCount int, err error) {
+	isWritten := g.isWritten
 	first := len(g.operations)
 	for _, key := range rand.New(rand.NewPCG(^g.definition.Seed, uint64(g.machine))).Perm(len(isWritten)) {
 		switch {
@@ -84,7 +79,7 @@ func (g *Generator) ReadBack(ctx context.Context, log *progress.Log, requests []
 	}
 	reads := g.operations[first:]
 	err = log.RunTasks(ctx, "read back keys", len(reads), readWorkerCount, func(ctx context.Context, worker, index int) error {
-		return g.sendRequest(ctx, g.getBulkSession(worker), reads[index:index+1], time.Now().Add(bulkTimeout))
+		return g.sendBulkRequest(ctx, worker, reads[index:index+1])
 	})
 	return writtenCount, sampledCount, err
 }

@@ -14,7 +14,7 @@ import (
 // that it sent. Their intended times become their send times, so latencies exclude queueing.
 func (g *Generator) RunClosedLoop(ctx context.Context, requests []Request, start time.Time, workerCount int) ([]Request, error) {
 	defer g.finishObservations()
-	if err := waitUntil(ctx, start); err != nil {
+	if _, err := NewPacer(start).WaitUntil(ctx, 0); err != nil {
 		return nil, err
 	}
 	duration := g.definition.GetDuration()
@@ -22,15 +22,15 @@ func (g *Generator) RunClosedLoop(ctx context.Context, requests []Request, start
 	var group sync.WaitGroup
 	for range workerCount {
 		group.Go(func() {
-			ctx, cancel := context.WithCancel(ctx) // As in sendRequests, this avoids the parent's lock.
-			defer cancel()
+			var deadlines deadlineCache
+			defer deadlines.releaseContext()
 			for now := time.Since(start); now < duration && ctx.Err() == nil; now = time.Since(start) {
 				index := int(startedCount.Add(1)) - 1
 				if index >= len(requests) {
 					return
 				}
 				request := &requests[index]
-				_, err := g.sendScheduledRequest(ctx, request, start.Add(now+requestTimeout))
+				_, err := g.sendScheduledRequest(deadlines.getContext(ctx, start.Add(now+requestTimeout)), request, g.operations)
 				request.IntendedTime, request.SendTime, request.EndTime, request.IsAnswered = now, now, time.Since(start), err == nil
 			}
 		})

@@ -3,6 +3,7 @@ package generator
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 
@@ -16,6 +17,8 @@ const (
 	inverseWriteIDMultiplier = 0xf1de83e19937733d
 	keyIDLength              = 8
 	keyAlphabet              = "abcdefghijklmnopqrstuvwxyz234567"
+	// stackKeyBytes is the longest key that BuildKey assembles on the stack.
+	stackKeyBytes = 128
 )
 
 // Dataset derives key names from key indexes and values from write IDs, so neither is stored.
@@ -51,30 +54,46 @@ func NewDataset(definition *workload.Workload, companies []string) (*Dataset, er
 func (d *Dataset) BuildKey(index uint32) string {
 	random := rand.NewPCG(^d.seed, uint64(index)*writeIDMultiplier)
 	length := d.keyLength.Min + int(random.Uint64()%uint64(d.keyLength.Max-d.keyLength.Min+1))
-	key := fmt.Appendf(make([]byte, 0, length), "%s/%08x", d.Namespaces[int(index)%len(d.Namespaces)], index*keyMultiplier)
+	var scrambled [keyIDLength / 2]byte
+	binary.BigEndian.PutUint32(scrambled[:], index*keyMultiplier)
+	key := append(make([]byte, 0, stackKeyBytes), d.Namespaces[int(index)%len(d.Namespaces)]...)
+	key = hex.AppendEncode(append(key, '/'), scrambled[:])
 	for len(key) < length {
 		key = append(key, keyAlphabet[random.Uint64()%uint64(len(keyAlphabet))])
 	}
 	return string(key)
 }
 
+// startValue returns the size of the value with this header, and the generator of its other bytes.
+func (d *Dataset) startValue(header uint64) (size int, random rand.PCG) {
+	random.Seed(d.seed, header)
+	size = d.valueSizes[d.sizeChoice.findIndex(float64(random.Uint64()>>11)/(1<<53))].Bytes
+	return size, random
+}
+
 // BuildValue returns the scrambled writeID followed by pseudorandom bytes.
 func (d *Dataset) BuildValue(writeID uint64) []byte {
 	header := writeID * writeIDMultiplier
-	random := rand.NewPCG(d.seed, header)
-	size := d.valueSizes[d.sizeChoice.findIndex(float64(random.Uint64()>>11)/(1<<53))].Bytes
-	value := binary.LittleEndian.AppendUint64(make([]byte, 0, size+8), header)
+	size, random := d.startValue(header)
+	value := binary.LittleEndian.AppendUint64(make([]byte, 0, (size+7)&^7), header)
 	for len(value) < size {
 		value = binary.LittleEndian.AppendUint64(value, random.Uint64())
 	}
 	return value[:size]
 }
 
-// IdentifyValue returns the write ID that generates exactly value, if there is one.
+// IdentifyValue returns the write ID that generates exactly value, if there is one. It does not allocate.
 func (d *Dataset) IdentifyValue(value []byte) (writeID uint64, isValid bool) {
 	if len(value) < workload.MinValueBytes {
 		return 0, false
 	}
-	writeID = binary.LittleEndian.Uint64(value) * inverseWriteIDMultiplier
-	return writeID, bytes.Equal(value, d.BuildValue(writeID))
+	header := binary.LittleEndian.Uint64(value)
+	size, random := d.startValue(header)
+	isValid = len(value) == size
+	for value = value[8:]; isValid && len(value) >= 8; value = value[8:] {
+		isValid = binary.LittleEndian.Uint64(value) == random.Uint64()
+	}
+	var lastWord [8]byte
+	binary.LittleEndian.PutUint64(lastWord[:], random.Uint64())
+	return header * inverseWriteIDMultiplier, isValid && bytes.HasPrefix(lastWord[:], value)
 }

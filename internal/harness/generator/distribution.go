@@ -51,6 +51,14 @@ func newPopulation(itemCount int) *population {
 	return &population{itemCount: itemCount, zipfByTheta: map[float64]weightedChoice{}}
 }
 
+// recordWrites retains the last itemCount writes or more, which is the highest age that is drawn.
+func (p *population) recordWrites(items ...uint32) {
+	if len(p.written) >= 2*p.itemCount {
+		p.written = p.written[:copy(p.written, p.written[p.itemCount:])]
+	}
+	p.written = append(p.written, items...)
+}
+
 func (p *population) getZipfChoice(theta float64) weightedChoice {
 	if p.zipfByTheta[theta] == nil {
 		p.zipfByTheta[theta] = newZipfChoice(p.itemCount, theta)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,7 +59,12 @@ type Generator struct {
 	// operations has one preallocated element per operation, so concurrent requests need no lock.
 	operations []history.Operation
 	// latestVersions holds the highest version seen of each key, which a compare-and-swap expects.
+	// It is nil if the workload has none.
 	latestVersions []atomic.Uint64
+	// isWritten marks the keys of the scheduled writes.
+	isWritten []bool
+	// operationCount includes the operations that have left the history.
+	operationCount uint64
 	// lastWriteSequence is the highest block of an answered write.
 	lastWriteSequence atomic.Uint64
 
@@ -72,11 +78,15 @@ type Generator struct {
 
 // New returns a generator. The machine index makes its write IDs unique within a run.
 func New(definition *workload.Workload, dataset *Dataset, target Target, machine uint16) *Generator {
-	return &Generator{
+	created := &Generator{
 		definition: definition, dataset: dataset, target: target, machine: machine, origin: time.Now(),
-		latestVersions: make([]atomic.Uint64, definition.KeyCount), errorCounts: map[string]int{},
+		isWritten: make([]bool, definition.KeyCount), errorCounts: map[string]int{},
 		watchers: watcherSet{random: rand.New(rand.NewPCG(definition.Seed, ^uint64(machine))), byKey: map[uint32]*keyChanges{}},
 	}
+	if slices.ContainsFunc(definition.Phases, func(phase workload.Phase) bool { return phase.Mix.CAS > 0 }) {
+		created.latestVersions = make([]atomic.Uint64, definition.KeyCount)
+	}
+	return created
 }
 
 // GetOperations returns the history so far.
@@ -102,9 +112,14 @@ func (g *Generator) countError(err error) {
 // readClock returns Unix time from the monotonic clock, so a clock step cannot reorder a history.
 func (g *Generator) readClock() int64 { return g.origin.UnixNano() + int64(time.Since(g.origin)) }
 
+func (g *Generator) convertTime(moment time.Time) int64 {
+	return g.origin.UnixNano() + int64(moment.Sub(g.origin))
+}
+
 // addRequest appends the operations of one request. They count as failed until they are sent.
 func (g *Generator) addRequest(kind history.Kind, keys ...uint32) {
-	requestID := uint64(g.machine)<<operationIndexBits | uint64(len(g.operations)+1)
+	requestID := uint64(g.machine)<<operationIndexBits | (g.operationCount + 1)
+	g.operationCount += uint64(len(keys))
 	for offset, key := range keys {
 		operation := history.Operation{Kind: kind, Outcome: history.Failed, Machine: g.machine, Key: key}
 		if kind != history.Get {
@@ -115,9 +130,7 @@ func (g *Generator) addRequest(kind history.Kind, keys ...uint32) {
 }
 
 // sendRequest executes the operations of one request and records the answer in them.
-func (g *Generator) sendRequest(ctx context.Context, session int, operations []history.Operation, deadline time.Time) error {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
+func (g *Generator) sendRequest(ctx context.Context, session int, operations []history.Operation) error {
 	var answer Answer
 	var err error
 	var invokeNs int64
@@ -167,10 +180,10 @@ func (g *Generator) recordAnswer(operation *history.Operation, answer Answer, in
 	operation.Outcome, operation.Position, operation.LastChange = answer.Outcome, answer.Position, answer.LastChange
 	if index < len(answer.Versions) {
 		operation.Version = answer.Versions[index]
-		// A lost update here only causes a conflict, which is an answer like any other.
-		if latest := &g.latestVersions[operation.Key]; operation.Version > latest.Load() {
-			latest.Store(operation.Version)
-		}
+	}
+	// A lost update here only causes a conflict, which is an answer like any other.
+	if g.latestVersions != nil && operation.Version > g.latestVersions[operation.Key].Load() {
+		g.latestVersions[operation.Key].Store(operation.Version)
 	}
 	if operation.Kind == history.Get && answer.Outcome == history.OK {
 		var isValid bool

@@ -20,7 +20,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/harness/workload"
 )
 
-func buildGenerator(t *testing.T, target Target, phases string) *Generator {
+func buildGenerator(t testing.TB, target Target, phases string) *Generator {
 	definition, err := workload.Parse(fmt.Appendf(nil, `{"name": "test", "seed": 3, "replica_count": 4, "session_count": 10, "key_count": 1000,
 		"key_length": {"min": 20, "max": 40}, "value_sizes": [{"bytes": 13, "weight": 3}, {"bytes": 99, "weight": 0}, {"bytes": 1024, "weight": 1}],
 		"rotation_interval": "1m", "phases": [%s]}`, phases))

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/harness/history"
@@ -18,8 +19,8 @@ type Request struct {
 	IsWrite      bool
 	// IsAnswered is false after an error, a refusal or a timeout.
 	IsAnswered bool
+	Session    uint32
 
-	session        uint32
 	firstOperation uint32
 	operationCount uint32
 	listLimit      uint32
@@ -38,13 +39,24 @@ func findArrivalTime(phase *workload.Phase, expectedCount float64) (float64, boo
 	return 2 * expectedCount / (phase.Rate + math.Sqrt(max(0, phase.Rate*phase.Rate+2*slope*expectedCount))), true
 }
 
-// BuildSchedule draws every request of every phase in advance, so that pacing does no other work.
-// The schedule depends only on the workload and the machine index.
-func (g *Generator) BuildSchedule() []Request {
+// Segment is a contiguous part of a schedule.
+type Segment struct {
+	Requests []Request
+	// Operations holds at least the operations of Requests.
+	Operations []history.Operation
+	// EndTime is above the intended time of every request, and no later segment has an earlier one.
+	EndTime time.Duration
+
+	outstanding sync.WaitGroup
+}
+
+// drawRequests yields every request of every phase in order, with its kind and keys. The keys are
+// valid until the next request. The schedule depends only on the workload and the machine index.
+func (g *Generator) drawRequests(yield func(request Request, kind history.Kind, keys []uint32) bool) {
 	random := rand.New(rand.NewPCG(g.definition.Seed, uint64(g.machine)))
 	keys, sessions := newPopulation(g.definition.KeyCount), newPopulation(g.definition.SessionCount)
-	var requests []Request
 	var phaseStart time.Duration
+	var drawnKeys []uint32
 	for phaseIndex := range g.definition.Phases {
 		phase := &g.definition.Phases[phaseIndex]
 		drawReadKey, drawWriteKey := keys.newSampler(phase.ReadKeys, random), keys.newSampler(phase.WriteKeys, random)
@@ -64,27 +76,44 @@ func (g *Generator) BuildSchedule() []Request {
 			request := Request{
 				IntendedTime: phaseStart + time.Duration(seconds*float64(time.Second)),
 				IsWrite:      kinds[choice] != history.Get && kinds[choice] != history.List,
-				listLimit:    uint32(*phase.ListLimit),
-				session:      drawSession(), firstOperation: uint32(len(g.operations)), operationCount: uint32(keyCounts[choice]),
+				Session:      drawSession(), listLimit: uint32(*phase.ListLimit), operationCount: uint32(keyCounts[choice]),
 			}
 			if request.IsWrite {
-				writeKeys := drawDistinctKeys(drawWriteKey, keyCounts[choice], keys.itemCount)
-				g.addRequest(kinds[choice], writeKeys...)
-				keys.written, sessions.written = append(keys.written, writeKeys...), append(sessions.written, request.session)
+				drawnKeys = drawDistinctKeys(drawnKeys[:0], drawWriteKey, keyCounts[choice], keys.itemCount)
+				keys.recordWrites(drawnKeys...)
+				sessions.recordWrites(request.Session)
+				for _, key := range drawnKeys {
+					g.isWritten[key] = true
+				}
 			} else {
-				g.addRequest(kinds[choice], drawReadKey())
+				drawnKeys = append(drawnKeys[:0], drawReadKey())
 			}
-			requests = append(requests, request)
+			if !yield(request, kinds[choice], drawnKeys) {
+				return
+			}
 		}
 		phaseStart += phase.Duration.Duration
 	}
+}
+
+// BuildSchedule draws every request of every phase in advance, so that pacing does no other work.
+func (g *Generator) BuildSchedule() []Request {
+	// The margin is far above the Poisson deviation, and spares the read-back a copy of the history.
+	capacity := int(1.02*g.definition.GetExpectedRequestCount()) + 1000
+	requests := make([]Request, 0, capacity)
+	g.operations = slices.Grow(g.operations, capacity+min(capacity, g.definition.KeyCount))
+	g.drawRequests(func(request Request, kind history.Kind, keys []uint32) bool {
+		request.firstOperation = uint32(len(g.operations))
+		g.addRequest(kind, keys...)
+		requests = append(requests, request)
+		return true
+	})
 	return requests
 }
 
-// drawDistinctKeys replaces a repeated key with the next rank, because a distribution may have
-// fewer than count keys.
-func drawDistinctKeys(drawKey func() uint32, count, keyCount int) []uint32 {
-	keys := make([]uint32, 0, count)
+// drawDistinctKeys appends count keys to the empty keys. It replaces a repeated key with the next rank,
+// because a distribution may have fewer than count keys.
+func drawDistinctKeys(keys []uint32, drawKey func() uint32, count, keyCount int) []uint32 {
 	for range count {
 		key := drawKey()
 		for slices.Contains(keys, key) {

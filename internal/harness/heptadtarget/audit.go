@@ -3,6 +3,7 @@ package heptadtarget
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/rivenmoor/heptad/internal/harness/checker"
 	"github.com/rivenmoor/heptad/internal/membership"
@@ -40,6 +41,7 @@ func (s *system) AuditReceipts(ctx context.Context) (int, checker.Violations, er
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.Log.Printf("verify %d receipts against %d epochs", len(s.savedWrites), len(epochs))
-	return len(s.savedWrites), checker.CheckReceipts(s.cluster.Genesis, epochs, s.revocations, s.savedWrites), nil
+	writes := slices.Concat(s.savedWrites...)
+	s.Log.Printf("verify %d receipts against %d epochs", len(writes), len(epochs))
+	return len(writes), checker.CheckReceipts(s.cluster.Genesis, epochs, s.revocations, writes), nil
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+const savedWriteChunkLength = 1024
+
 func (s *system) Get(ctx context.Context, session int, key string) (generator.Answer, error) {
 	secret, err := s.sessions[session].Get(ctx, key)
 	switch {
@@ -64,7 +66,11 @@ func (s *system) Write(ctx context.Context, session int, writes []generator.Writ
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.savedWrites = append(s.savedWrites, checker.SavedWrite{Receipt: receipt, Code: code, Position: answer.Position, Versions: answer.Versions})
+	if len(s.savedWrites) == 0 || len(s.savedWrites[len(s.savedWrites)-1]) == savedWriteChunkLength {
+		s.savedWrites = append(s.savedWrites, make([]checker.SavedWrite, 0, savedWriteChunkLength))
+	}
+	chunk := &s.savedWrites[len(s.savedWrites)-1]
+	*chunk = append(*chunk, checker.SavedWrite{Receipt: receipt, Code: code, Position: answer.Position, Versions: answer.Versions})
 	return answer, nil
 }
 

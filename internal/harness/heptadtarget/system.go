@@ -50,7 +50,7 @@ type system struct {
 	byzantineClients map[int]*byzantine.Client
 
 	mutex              sync.Mutex
-	savedWrites        []checker.SavedWrite
+	savedWrites        [][]checker.SavedWrite // In chunks, since copying one slice would stall every write.
 	revocations        []checker.Revocation
 	exits              []error
 	handshakeCounts    map[incarnation]uint64

@@ -4,6 +4,7 @@ package monitor
 import (
 	"context"
 	"os"
+	"runtime/metrics"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -16,12 +17,21 @@ const samplesPerSecond = 5
 type Usage struct {
 	CPUCores float64 `json:"cpu_cores"`
 	RSSBytes int     `json:"rss_bytes"` // The highest sample.
+	// DiskWriteBytes is what the process caused to be sent to storage.
+	DiskWriteBytes uint64 `json:"disk_write_bytes"`
+	// IOCallCount counts the system calls that read or write a file or a socket.
+	IOCallCount uint64 `json:"io_call_count"`
 }
 
 // Interval holds the usage of the replicas and of this process.
 type Interval struct {
 	Replicas  []Usage `json:"replicas"`
 	Generator Usage   `json:"generator"`
+	// NetworkBytes and NetworkPacketCount are what all processes of this machine sent, with headers.
+	NetworkBytes       uint64 `json:"network_bytes"`
+	NetworkPacketCount uint64 `json:"network_packet_count"`
+	// GeneratorCollectionCount counts the garbage collections of this process, each of which delays all hosts.
+	GeneratorCollectionCount uint64 `json:"generator_collection_count"`
 }
 
 // Measurement holds the usage over a whole run and in each second of it.
@@ -30,12 +40,15 @@ type Measurement struct {
 	Seconds []Interval
 }
 
-// sampler converts the cumulative CPU times of processes to increments.
-type sampler struct{ cpuSecondsByPID map[int]float64 }
+// sampler converts cumulative counters to increments.
+type sampler struct {
+	totalsByPID   map[int]Usage
+	machineTotals Interval
+}
 
-// addSample adds a process's CPU seconds since its previous sample, or since its start, to usages.
+// addSample adds a process's usage since its previous sample, or since its start, to usages.
 // A process that does not exist adds nothing.
-func (s sampler) addSample(pid int, usages ...*Usage) {
+func (s *sampler) addSample(pid int, usages ...*Usage) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return
@@ -44,11 +57,37 @@ func (s sampler) addSample(pid int, usages ...*Usage) {
 	if err != nil {
 		return
 	}
+	previous := s.totalsByPID[pid]
+	totals := previous
+	totals.CPUCores = stat.CPUTime()
+	if counters, err := process.IO(); err == nil { // A kernel can lack these counters.
+		totals.DiskWriteBytes, totals.IOCallCount = counters.WriteBytes, counters.SyscR+counters.SyscW
+	}
 	for _, usage := range usages {
-		usage.CPUCores += stat.CPUTime() - s.cpuSecondsByPID[pid]
+		usage.CPUCores += totals.CPUCores - previous.CPUCores
+		usage.DiskWriteBytes += totals.DiskWriteBytes - previous.DiskWriteBytes
+		usage.IOCallCount += totals.IOCallCount - previous.IOCallCount
 		usage.RSSBytes = max(usage.RSSBytes, stat.ResidentMemory())
 	}
-	s.cpuSecondsByPID[pid] = stat.CPUTime()
+	s.totalsByPID[pid] = totals
+}
+
+// addMachineSample adds the traffic and the collections since the previous sample to intervals.
+func (s *sampler) addMachineSample(intervals ...*Interval) {
+	previous, totals := s.machineTotals, &s.machineTotals
+	if process, err := procfs.Self(); err == nil {
+		if devices, err := process.NetDev(); err == nil {
+			totals.NetworkBytes, totals.NetworkPacketCount = devices.Total().TxBytes, devices.Total().TxPackets
+		}
+	}
+	collections := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(collections)
+	totals.GeneratorCollectionCount = collections[0].Value.Uint64()
+	for _, interval := range intervals {
+		interval.NetworkBytes += totals.NetworkBytes - previous.NetworkBytes
+		interval.NetworkPacketCount += totals.NetworkPacketCount - previous.NetworkPacketCount
+		interval.GeneratorCollectionCount += totals.GeneratorCollectionCount - previous.GeneratorCollectionCount
+	}
 }
 
 // convertToCores divides the accumulated CPU seconds by duration.
@@ -62,7 +101,7 @@ func (i *Interval) convertToCores(duration time.Duration) {
 // MeasureUsage samples from start for duration. getPIDs returns the current process ID of each
 // replica, or 0 for one that is stopped.
 func MeasureUsage(ctx context.Context, start time.Time, duration time.Duration, getPIDs func() []int) Measurement {
-	processes := sampler{cpuSecondsByPID: map[int]float64{}}
+	processes := sampler{totalsByPID: map[int]Usage{}}
 	waitUntil := func(offset time.Duration) {
 		select {
 		case <-ctx.Done():
@@ -75,6 +114,7 @@ func MeasureUsage(ctx context.Context, start time.Time, duration time.Duration, 
 		processes.addSample(pid)
 	}
 	processes.addSample(os.Getpid())
+	processes.addMachineSample()
 
 	measurement := Measurement{Total: Interval{Replicas: make([]Usage, len(initialPIDs))}}
 	for offset := time.Duration(0); offset < duration && ctx.Err() == nil; {
@@ -87,6 +127,7 @@ func MeasureUsage(ctx context.Context, start time.Time, duration time.Duration, 
 			}
 			processes.addSample(os.Getpid(), &second.Generator, &measurement.Total.Generator)
 		}
+		processes.addMachineSample(&second, &measurement.Total)
 		second.convertToCores(offset - secondStart)
 		measurement.Seconds = append(measurement.Seconds, second)
 	}

@@ -48,6 +48,7 @@ type Report struct {
 	Coverage     Coverage         `json:"coverage"`
 	SetupSeconds float64          `json:"setup_seconds"`
 	Usage        monitor.Interval `json:"usage"`
+	Cost         Cost             `json:"cost_per_operation"`
 	Timeline     []Second         `json:"timeline"`
 	Capacity     *Capacity        `json:"capacity,omitempty"`
 }
@@ -142,7 +143,7 @@ func (r *Report) AddMeasurements(phases []workload.Phase, requests []generator.R
 		r.GeneratorLagP99Ms = *lag
 	}
 
-	r.Usage = usage.Total
+	r.Usage, r.Cost = usage.Total, computeCost(usage.Total, phaseStart, r.Read.Count+r.Write.Count-r.Read.ErrorCount-r.Write.ErrorCount)
 	for _, replica := range usage.Total.Replicas {
 		r.ReplicaCPUCoresMax, r.ReplicaRSSBytesMax = max(r.ReplicaCPUCoresMax, replica.CPUCores), max(r.ReplicaRSSBytesMax, replica.RSSBytes)
 	}
@@ -175,8 +176,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	r.Write.writeRow(output, "write")
 	r.Watches.WriteSummary(output)
 	r.Capacity.writeSummary(output)
-	fmt.Fprintf(output, "replica maximum: %.2f cores, %d MiB; generator: %.2f cores, lag p99 %.2f ms\n",
-		r.ReplicaCPUCoresMax, r.ReplicaRSSBytesMax>>20, r.Usage.Generator.CPUCores, r.GeneratorLagP99Ms)
+	fmt.Fprintf(output, "replica maximum: %.2f cores, %d MiB; generator: %.2f cores, lag p99 %.2f ms, %d collections\n",
+		r.ReplicaCPUCoresMax, r.ReplicaRSSBytesMax>>20, r.Usage.Generator.CPUCores, r.GeneratorLagP99Ms, r.Usage.GeneratorCollectionCount)
+	r.Cost.writeSummary(output)
 	fmt.Fprintf(output, "view changes: %d, epochs: %d, TLS handshakes: %d\n", r.ViewChangeCount, r.EpochCount, r.TLSHandshakeCount)
 	r.WriteFaults(output)
 	if len(r.RuleCounts) > 0 {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"runtime"
 
 	"github.com/rivenmoor/heptad/internal/harness/report"
 	"github.com/rivenmoor/heptad/internal/harness/workload"
@@ -76,13 +75,8 @@ func (r *run) measureLoad(ctx context.Context) error {
 	initialReport, isFirstStep := *r.report, true
 	capacity, err := SearchCapacity(r.Workload, func() (*report.Report, error) {
 		if !isFirstStep {
-			for _, request := range r.requests {
-				if request.IsWrite {
-					r.earlierWrites = append(r.earlierWrites, request)
-				}
-			}
 			*r.report, r.requests = initialReport, r.generator.BuildSchedule()
-			runtime.GC() // The garbage of the previous step is not part of the measurement.
+			r.reserveHeap()
 			if err := r.waitUntilReady(ctx); err != nil {
 				return nil, err
 			}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"runtime"
 	"runtime/pprof"
 	"sync"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/harness/progress"
 	"github.com/rivenmoor/heptad/internal/harness/report"
 	"github.com/rivenmoor/heptad/internal/harness/workload"
+	"github.com/rivenmoor/heptad/internal/heap"
 )
 
 const (
@@ -27,6 +27,9 @@ const (
 	recoveryTimeout = 3 * time.Minute
 	// minAnsweredFraction of the measured requests must be answered, or the check covers too little.
 	minAnsweredFraction = 0.5
+	// heapBytesPerRequest exceeds what a client allocates for a request, on average.
+	heapBytesPerRequest = 12 << 10
+	maxHeapReserveBytes = 12 << 30
 )
 
 // Options configures Run.
@@ -64,8 +67,6 @@ type run struct {
 	report    *report.Report
 	// initialCounters were read before the first phase.
 	initialCounters report.Counters
-	// earlierWrites holds the writes of the previous steps of a capacity search, for the read-back.
-	earlierWrites []generator.Request
 }
 
 // Run returns a report if the measured phases ran; later failures are violations in that report.
@@ -99,14 +100,15 @@ func Run(ctx context.Context, options Options, startSystem StartSystem) (*report
 	if err == nil {
 		current.inspectCluster(ctx)
 	}
-	exits := system.Close()
 	if err = errors.Join(err, ctx.Err()); err != nil {
-		return nil, errors.Join(err, errors.Join(exits...))
+		return nil, errors.Join(err, errors.Join(system.Close()...))
 	}
-	for _, exit := range exits {
+	closed := make(chan []error)
+	go func() { closed <- system.Close() }()
+	current.checkHistory()
+	for _, exit := range <-closed {
 		current.report.Violations.Add(checker.ProcessExit, "%v", exit)
 	}
-	current.checkHistory()
 	return current.report, nil
 }
 
@@ -125,15 +127,26 @@ func (r *run) prepareLoad(ctx context.Context) error {
 	if err := r.generator.LoadKeys(ctx, r.Log, max(1, r.Share.MachineCount)); err != nil {
 		return err
 	}
-	if err := r.system.WarmSessions(ctx, dataset.Namespaces); err != nil {
+	var schedule sync.WaitGroup
+	schedule.Go(func() { r.requests = r.generator.BuildSchedule() })
+	err = r.system.WarmSessions(ctx, dataset.Namespaces)
+	schedule.Wait()
+	if err != nil {
 		return err
 	}
 	if err := r.generator.StartWatchers(ctx, r.Log); err != nil {
 		return err
 	}
-	r.requests = r.generator.BuildSchedule()
-	runtime.GC() // The garbage of the set-up is not part of the measurement.
+	r.reserveHeap()
 	return r.waitUntilReady(ctx)
+}
+
+// reserveHeap keeps page faults and most collections out of the measurement. Real hosts have a small heap
+// each, while a collection here delays all of them at once.
+func (r *run) reserveHeap() {
+	start := time.Now()
+	heap.Reserve(min(uint64(r.Workload.GetExpectedRequestCount())*heapBytesPerRequest, maxHeapReserveBytes))
+	r.Log.Printf("reserve the heap: done in %.1fs", time.Since(start).Seconds())
 }
 
 func (r *run) waitUntilReady(ctx context.Context) error {
@@ -207,7 +220,7 @@ func (r *run) inspectCluster(ctx context.Context) {
 	if counters, err := r.system.ReadCounters(ctx); err == nil {
 		r.report.RuleCounts = counters.Subtract(r.initialCounters).RuleCounts
 	}
-	writtenCount, sampledCount, err := r.generator.ReadBack(ctx, r.Log, append(r.earlierWrites, r.requests...), r.ReadBackSampleSize)
+	writtenCount, sampledCount, err := r.generator.ReadBack(ctx, r.Log, r.ReadBackSampleSize)
 	if err != nil {
 		violations.Add(checker.IncompleteCheck, "%v", err)
 	} else {

@@ -57,19 +57,17 @@ func (w *Workload) validate() error {
 	); err != nil {
 		return err
 	}
-	var operationCount float64
 	for index, phase := range w.Phases {
 		if err := phase.validate(w); err != nil {
 			return fmt.Errorf("phases[%d]: %w", index, err)
 		}
-		operationCount += (phase.Rate + *phase.EndRate) / 2 * phase.Duration.Seconds()
 	}
 	for index, fault := range w.Faults {
 		if err := fault.validate(w.ReplicaCount, w.GetDuration()); err != nil {
 			return fmt.Errorf("faults[%d]: %w", index, err)
 		}
 	}
-	return checkRange("the expected operation count", operationCount, 1, maxOperationCount)
+	return checkRange("the expected operation count", w.GetExpectedRequestCount(), 1, maxOperationCount)
 }
 
 func (w *Workload) validateValueSizes() error {

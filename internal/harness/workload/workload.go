@@ -222,6 +222,14 @@ func (w *Workload) GetDuration() time.Duration {
 	return total
 }
 
+// GetExpectedRequestCount returns the mean number of requests in the phases.
+func (w *Workload) GetExpectedRequestCount() (count float64) {
+	for _, phase := range w.Phases {
+		count += (phase.Rate + *phase.EndRate) / 2 * phase.Duration.Seconds()
+	}
+	return count
+}
+
 // ScaleRates multiplies the arrival rate of every phase by scale.
 func (w *Workload) ScaleRates(scale float64) error {
 	if !(scale > 0) {

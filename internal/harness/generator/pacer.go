@@ -1,0 +1,76 @@
+package generator
+
+import (
+	"context"
+	"runtime"
+	"runtime/metrics"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// spinDuration exceeds the kernel's usual timer slack and wake-up latency.
+	spinDuration = 200 * time.Microsecond
+	// maxSleepDuration bounds the reaction time to a canceled context.
+	maxSleepDuration = 50 * time.Millisecond
+	// runnablePerCore is how long the scheduler's queues may be before further requests wait.
+	runnablePerCore = 4
+	// requestsPerCheck spaces the checks of those queues, each of which takes the scheduler's lock.
+	requestsPerCheck = 16
+)
+
+// Pacer releases requests at their intended times. One goroutine uses it.
+type Pacer struct {
+	start time.Time
+	// now is the last reading of the clock, which is not read again while requests are overdue.
+	now time.Duration
+	// overdueCount is the number of consecutive requests that were released without a wait.
+	overdueCount  int
+	samples       [1]metrics.Sample
+	runnableLimit uint64
+}
+
+// NewPacer returns a pacer whose times count from start.
+func NewPacer(start time.Time) *Pacer {
+	return &Pacer{
+		start: start, now: time.Since(start), runnableLimit: uint64(runnablePerCore * runtime.GOMAXPROCS(0)),
+		samples: [1]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}},
+	}
+}
+
+// WaitUntil returns the current time, which is at least intendedTime. It sleeps in the kernel and then
+// spins, because a Go timer can overshoot by a millisecond.
+func (p *Pacer) WaitUntil(ctx context.Context, intendedTime time.Duration) (time.Duration, error) {
+	if p.now < intendedTime {
+		p.now = time.Since(p.start)
+	}
+	if p.now >= intendedTime {
+		if p.overdueCount++; p.overdueCount%requestsPerCheck == 0 {
+			p.waitForProcessors()
+		}
+		return p.now, ctx.Err()
+	}
+	p.overdueCount = 0
+	// The goroutine that the caller has just woken is queued on this processor. Another processor would
+	// take it only after a sleep of about 50 µs, so it runs here, and the pacer continues on any.
+	runtime.Gosched()
+	for p.now = time.Since(p.start); p.now < intendedTime && ctx.Err() == nil; p.now = time.Since(p.start) {
+		if remaining := intendedTime - p.now - spinDuration; remaining > 0 {
+			timeout := unix.NsecToTimeval(int64(min(remaining, maxSleepDuration)))
+			_, _ = unix.Select(0, nil, nil, nil, &timeout) // After EINTR the loop repeats.
+		}
+	}
+	return p.now, ctx.Err()
+}
+
+// waitForProcessors keeps a generator that is short of CPU from queueing its requests inside the Go
+// scheduler. There they would delay the replies to earlier requests, which the clients would take for
+// slow replicas and answer with further requests. A request that waits here is still timed from its
+// intended send time, and the wait is reported as generator lag.
+func (p *Pacer) waitForProcessors() {
+	for metrics.Read(p.samples[:]); p.samples[0].Value.Uint64() > p.runnableLimit; metrics.Read(p.samples[:]) {
+		runtime.Gosched()
+	}
+	p.now = time.Since(p.start)
+}

@@ -1,0 +1,51 @@
+package heap
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// Reserve collects garbage, and lets the heap grow by about byteCount, or an eighth of the machine's
+// memory if that is less, before each later collection. It touches those pages now, since a page fault
+// can take a millisecond in a virtual machine. If GOGC is set, it only collects garbage.
+func Reserve(byteCount uint64) {
+	runtime.GC()
+	if byteCount = min(byteCount, getMemoryBytes()/8); byteCount == 0 || os.Getenv("GOGC") != "" {
+		return
+	}
+	if reservedBytes.Swap(byteCount) == 0 {
+		adjustAfterEachCollection()
+	}
+	touchPages(byteCount)
+	runtime.GC()
+}
+
+// reservedBytes is the argument of the last Reserve.
+var reservedBytes atomic.Uint64
+
+// adjustAfterEachCollection keeps the reserve constant, which a fixed percentage would multiply as the
+// live heap grows. A memory limit would instead make collections continuous once that heap reaches it.
+func adjustAfterEachCollection() {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	metrics.Read(samples)
+	debug.SetGCPercent(max(100, int(100*reservedBytes.Load()/(samples[0].Value.Uint64()+samples[1].Value.Uint64()))))
+	runtime.AddCleanup(new(*byte), func(struct{}) { adjustAfterEachCollection() }, struct{}{})
+}
+
+func touchPages(byteCount uint64) {
+	pages, pageSize := allocateHugePages(byteCount), os.Getpagesize()
+	var group sync.WaitGroup
+	for part := range slices.Chunk(pages, len(pages)/runtime.GOMAXPROCS(0)+1) {
+		group.Go(func() {
+			for offset := 0; offset < len(part); offset += pageSize {
+				part[offset] = 1
+			}
+		})
+	}
+	group.Wait()
+}
