@@ -51,7 +51,7 @@ const (
 	ChangeExpire   ChangeKind = "expire"
 )
 
-var changeKinds = map[wire.ChangeKind]ChangeKind{
+var changeKinds = [...]ChangeKind{
 	wire.ChangeKind_CHANGE_KIND_PUT:      ChangePut,
 	wire.ChangeKind_CHANGE_KIND_DELETE:   ChangeDelete,
 	wire.ChangeKind_CHANGE_KIND_UNDELETE: ChangeUndelete,
@@ -59,6 +59,14 @@ var changeKinds = map[wire.ChangeKind]ChangeKind{
 	wire.ChangeKind_CHANGE_KIND_PURGE:    ChangePurge,
 	wire.ChangeKind_CHANGE_KIND_METADATA: ChangeMetadata,
 	wire.ChangeKind_CHANGE_KIND_EXPIRE:   ChangeExpire,
+}
+
+// convertChangeKind returns "" for a kind of a later protocol version.
+func convertChangeKind(kind wire.ChangeKind) ChangeKind {
+	if kind < 0 || int(kind) >= len(changeKinds) {
+		return ""
+	}
+	return changeKinds[kind]
 }
 
 // Change is one entry of the change log. It has no value: read that with GetVersion or Get.
@@ -107,16 +115,22 @@ func (s *Session) Watch(ctx context.Context, keyOrPrefix string, options WatchOp
 // ErrNoQuorum every few seconds. After that, or after the end of ctx, call it again: nothing is lost.
 // ErrCursorTooOld, ErrDenied and ErrClosed end the watch.
 func (w *Watcher) Next(ctx context.Context) ([]Change, error) {
-	records, err := w.watch.Next(ctx)
+	pages, err := w.watch.Next(ctx)
 	if err != nil {
 		return nil, convertWatchError(err, w.keyOrPrefix)
 	}
-	changes := make([]Change, len(records))
-	for index, record := range records {
-		position := record.GetPosition()
-		changes[index] = Change{
-			Key: record.Key, Kind: changeKinds[record.Kind], Version: record.Version, Sequence: position.GetSequence(), Index: record.Index,
-			Cursor: Cursor{Sequence: position.GetSequence(), Offset: position.GetOffset() + 1},
+	changeCount := 0
+	for _, page := range pages {
+		changeCount += page.GetChangeCount()
+	}
+	changes := make([]Change, 0, changeCount)
+	for _, page := range pages {
+		for index := range page.GetChangeCount() {
+			change := page.GetChange(index)
+			changes = append(changes, Change{
+				Key: w.keyOrPrefix + change.Suffix, Kind: convertChangeKind(change.Kind), Version: change.Version, Sequence: change.Sequence, Index: change.Index,
+				Cursor: Cursor{Sequence: change.Sequence, Offset: change.Offset + 1},
+			})
 		}
 	}
 	return changes, nil

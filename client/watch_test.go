@@ -41,8 +41,9 @@ func TestR6PeriodicReadDeliversWithoutHints(t *testing.T) {
 	watcher, err := session.Watch(c.ctx, testKey, client.WatchOptions{})
 	require.NoError(t, err)
 	c.requirePut(session, "value")
-	change := &wire.Change{Key: testKey, Kind: wire.ChangeKind_CHANGE_KIND_PUT, Version: 1, Position: &wire.ChangeCursor{Sequence: 1}}
-	c.setScript(answerWatchReads(&wire.QueryResult{Code: wire.Code_CODE_OK, Changes: &wire.ChangePage{Changes: []*wire.Change{change}}}), allMembers...)
+	page := &wire.ChangePage{}
+	page.AppendChange(wire.PagedChange{Kind: wire.ChangeKind_CHANGE_KIND_PUT, Version: 1, Sequence: 1})
+	c.setScript(answerWatchReads(&wire.QueryResult{Code: wire.Code_CODE_OK, Changes: page}), allMembers...)
 	c.setScript(answerWatchReads(&wire.QueryResult{Code: wire.Code_CODE_OK}), 0, 1) // These hide the change.
 	changes, err := watcher.Next(c.ctx)
 	require.NoError(t, err)

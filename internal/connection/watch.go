@@ -41,7 +41,9 @@ type Watch struct {
 	readCursor, deliveredCursor Cursor
 	// targetSequence is a block that a correct replica has executed, and through which the watch must read.
 	targetSequence uint64
-	changes        []*wire.Change
+	// pages hold the changeCount changes that Next has not returned.
+	pages       []*wire.ChangePage
+	changeCount int
 	// outageErr is returned once. finalErr ends the watch, after its changes.
 	outageErr, finalErr error
 }
@@ -83,12 +85,13 @@ func (s *Session) readWatchStart(ctx context.Context, keyOrPrefix string) (seque
 	return answer.Result.GetChanges().GetNext().GetSequence() - 1, nil
 }
 
-// Next waits for changes and returns all that have been read. After ErrNoQuorum or the end of ctx the
+// Next waits for changes and returns all that have been read, in pages that are not empty.
+// After ErrNoQuorum or the end of ctx the
 // watch continues without a gap; any other error is final.
-func (w *Watch) Next(ctx context.Context) ([]*wire.Change, error) {
+func (w *Watch) Next(ctx context.Context) ([]*wire.ChangePage, error) {
 	for {
-		if changes, err := w.takeChanges(); len(changes) > 0 || err != nil {
-			return changes, err
+		if pages, err := w.takePages(); len(pages) > 0 || err != nil {
+			return pages, err
 		}
 		select {
 		case <-w.wakeup:
@@ -98,22 +101,23 @@ func (w *Watch) Next(ctx context.Context) ([]*wire.Change, error) {
 	}
 }
 
-func (w *Watch) takeChanges() (changes []*wire.Change, err error) {
+func (w *Watch) takePages() (pages []*wire.ChangePage, err error) {
 	set := &w.session.pool.watches
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	changes, w.changes, w.deliveredCursor = w.changes, nil, w.readCursor
+	pages, changeCount := w.pages, w.changeCount
+	w.pages, w.changeCount, w.deliveredCursor = nil, 0, w.readCursor
 	switch {
-	case len(changes) >= maxBufferedChangeCount:
+	case changeCount >= maxBufferedChangeCount:
 		set.scheduleRead(w) // Its reads were suspended.
-	case len(changes) > 0:
+	case changeCount > 0:
 	case w.finalErr != nil:
 		err = w.finalErr
 		signalWakeup(w.wakeup) // For a concurrent Next.
 	default:
 		err, w.outageErr = w.outageErr, nil
 	}
-	return changes, err
+	return pages, err
 }
 
 // GetCursor returns the position that follows the changes that Next has returned.
@@ -121,7 +125,7 @@ func (w *Watch) GetCursor() Cursor {
 	set := &w.session.pool.watches
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	if len(w.changes) == 0 {
+	if w.changeCount == 0 {
 		return w.readCursor
 	}
 	return w.deliveredCursor

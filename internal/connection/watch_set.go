@@ -119,7 +119,7 @@ func (s *watchSet) getSessions() []*Session {
 
 // scheduleRead requires s.mutex.
 func (s *watchSet) scheduleRead(watch *Watch) {
-	if watch.finalErr != nil || watch.targetSequence < watch.readCursor.Sequence || len(watch.changes) >= maxBufferedChangeCount {
+	if watch.finalErr != nil || watch.targetSequence < watch.readCursor.Sequence || watch.changeCount >= maxBufferedChangeCount {
 		return
 	}
 	if len(s.due) == 0 {
@@ -313,15 +313,15 @@ func (s *watchSet) applyPage(watch *Watch, page *wire.ChangePage, throughSequenc
 	if watch.finalErr != nil {
 		return
 	}
-	if len(watch.changes) == 0 {
+	if watch.changeCount == 0 {
 		watch.deliveredCursor = watch.readCursor
 	}
 	watch.readCursor, watch.outageErr = Cursor{Sequence: throughSequence + 1}, nil
 	if next := page.GetNext(); next != nil {
 		watch.readCursor = Cursor{Sequence: next.Sequence, Offset: next.Offset}
 	}
-	if len(page.GetChanges()) > 0 {
-		watch.changes = append(watch.changes, page.Changes...)
+	if changeCount := page.GetChangeCount(); changeCount > 0 {
+		watch.pages, watch.changeCount = append(watch.pages, page), watch.changeCount+changeCount
 		signalWakeup(watch.wakeup)
 	}
 }

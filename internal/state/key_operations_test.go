@@ -98,7 +98,7 @@ func TestFailedTransactionChangesNothing(t *testing.T) {
 	require.Equal(t, uint32(3), result.FailedOperationIndex)
 	require.Equal(t, "one", string(f.readAsOwner(buildGet(testKey, 0)).Value.Ciphertext))
 	require.False(t, f.readDataKeyStatus().IsStale)
-	require.Empty(t, f.readAsOwner(buildChangesQuery(testPrefix, from, 0)).Changes.Changes)
+	require.Empty(t, f.readAsOwner(buildChangesQuery(testPrefix, from, 0)).Changes.GetChangeCount())
 	f.requireRead(wire.Code_CODE_NAMESPACE_NOT_FOUND, f.owner, buildNamespaceQuery("org1/new"))
 }
 
@@ -135,10 +135,10 @@ func TestExpiryIsExactDespiteTimerBacklog(t *testing.T) {
 	require.True(t, f.requireRead(wire.Code_CODE_NOT_FOUND, f.owner, buildGet(lastKey, 0)).Value.Version.IsDeleted)
 	require.Empty(t, f.listAllPages(&wire.ListQuery{Prefix: testPrefix}))
 	require.Len(t, f.listAllPages(&wire.ListQuery{Prefix: testPrefix, IncludeDeleted: true}), keyCount)
-	require.Empty(t, f.readAsOwner(buildChangesQuery(lastKey, from, 0)).Changes.Changes, "one block fired every timer")
+	require.Empty(t, f.readAsOwner(buildChangesQuery(lastKey, from, 0)).Changes.GetChangeCount(), "one block fired every timer")
 
 	f.advanceTime(0)
-	require.Equal(t, wire.ChangeKind_CHANGE_KIND_EXPIRE, f.readAsOwner(buildChangesQuery(lastKey, from, 0)).Changes.Changes[0].Kind)
+	require.Equal(t, wire.ChangeKind_CHANGE_KIND_EXPIRE, f.readAsOwner(buildChangesQuery(lastKey, from, 0)).Changes.GetChange(0).Kind)
 }
 
 func TestUndeleteRestartsDeleteVersionAfter(t *testing.T) {

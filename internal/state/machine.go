@@ -39,6 +39,7 @@ type Machine struct {
 	// commitMutex makes a commit and the replacement of latest one step for readers.
 	commitMutex sync.RWMutex
 	latest      atomic.Pointer[publishedState]
+	changeCache changeCache
 }
 
 type publishedState struct {

@@ -35,7 +35,7 @@ func (m *Machine) Read(reader *membership.Identity, query *wire.Query, sequence 
 	if state.view.Sequence > state.head.Sequence {
 		return Answer{}, fmt.Errorf("%w: a snapshot is being installed", layered.ErrHistoryUnavailable)
 	}
-	evaluator := queryEvaluator{recordReader: &state.recordReader, view: state.view, reader: reader}
+	evaluator := queryEvaluator{recordReader: &state.recordReader, view: state.view, reader: reader, changeCache: &m.changeCache}
 	result := evaluator.evaluateQuery(query)
 	if state.err != nil {
 		return Answer{}, state.err
@@ -46,9 +46,10 @@ func (m *Machine) Read(reader *membership.Identity, query *wire.Query, sequence 
 // queryEvaluator answers one query, and collects the last change of all that it looks at.
 type queryEvaluator struct {
 	*recordReader
-	view       *layered.View
-	reader     *membership.Identity
-	lastChange uint64
+	view        *layered.View
+	reader      *membership.Identity
+	changeCache *changeCache
+	lastChange  uint64
 	// headRecord is loaded on first use; most queries do not need it.
 	headRecord *wire.HeadRecord
 }

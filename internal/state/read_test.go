@@ -40,6 +40,13 @@ func TestListRespectsPathBoundaries(t *testing.T) {
 	f.requireRead(wire.Code_CODE_INVALID, f.owner, wrapList(&wire.ListQuery{Prefix: testPrefix, After: "org1/a"}))
 }
 
+func listChanges(page *wire.ChangePage) (changes []wire.PagedChange) {
+	for index := range page.GetChangeCount() {
+		changes = append(changes, page.GetChange(index))
+	}
+	return changes
+}
+
 func TestChangesArePagedWithoutGaps(t *testing.T) {
 	f := newFixture(t)
 	f.applyOperations(buildPut(testPrefix+"pay/a", "x"), buildPut(testPrefix+"pay2/a", "x"), buildPut(testPrefix+"pay", "x"), buildPut(testPrefix+"pay/b", "x"))
@@ -48,8 +55,8 @@ func TestChangesArePagedWithoutGaps(t *testing.T) {
 		var changes []string
 		for cursor := (&wire.ChangeCursor{}); cursor != nil; {
 			page := f.readAsOwner(buildChangesQuery(testPrefix+"pay/", cursor, limit)).Changes
-			for _, change := range page.Changes {
-				changes = append(changes, strings.TrimPrefix(change.Kind.String(), "CHANGE_KIND_")+" "+strings.TrimPrefix(change.Key, testPrefix))
+			for _, change := range listChanges(page) {
+				changes = append(changes, strings.TrimPrefix(change.Kind.String(), "CHANGE_KIND_")+" "+"pay/"+change.Suffix)
 			}
 			cursor = page.Next
 		}
@@ -144,18 +151,19 @@ func TestChangesOfKeyEqualThoseOfItsPrefixInEveryRange(t *testing.T) {
 		head := f.machine.GetHead().Sequence
 		for first := range head + 2 {
 			for last := range head + 2 {
-				readChanges := func(name string) []*wire.Change {
+				readChanges := func(name string) []wire.PagedChange {
 					query := buildChangesQuery(name, &wire.ChangeCursor{Sequence: first, Offset: uint32(last % 2)}, 0)
 					query.GetChanges().ThroughSequence = &last
-					return f.readAsOwner(query).Changes.Changes
+					return listChanges(f.readAsOwner(query).Changes)
 				}
 				changes := readChanges(key)
-				require.Equal(t, readChanges(prefix), changes, "head=%d first=%d last=%d", head, first, last)
-				for _, change := range changes {
-					require.LessOrEqual(t, change.Position.Sequence, last)
+				for index, change := range changes {
+					require.LessOrEqual(t, change.Sequence, last)
+					changes[index].Suffix += "key"
 				}
+				require.Equal(t, readChanges(prefix), changes, "head=%d first=%d last=%d", head, first, last)
 			}
 		}
 	}
-	require.Len(t, f.readAsOwner(buildChangesQuery(key, nil, 0)).Changes.Changes, 7)
+	require.Equal(t, 7, f.readAsOwner(buildChangesQuery(key, nil, 0)).Changes.GetChangeCount())
 }

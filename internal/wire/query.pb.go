@@ -1413,13 +1413,13 @@ func (x *ChangeCursor) GetOffset() uint32 {
 	return 0
 }
 
+// Change is an entry of a stored ChangeRecord.
 type Change struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Kind          ChangeKind             `protobuf:"varint,2,opt,name=kind,proto3,enum=heptad.v1.ChangeKind" json:"kind,omitempty"`
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"` // The version affected; the current one for a purge or a metadata update.
-	Position      *ChangeCursor          `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
-	Index         uint32                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"` // Of the request in its block.
+	Index         uint32                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`     // Of the request in its block.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1475,13 +1475,6 @@ func (x *Change) GetVersion() uint64 {
 	return 0
 }
 
-func (x *Change) GetPosition() *ChangeCursor {
-	if x != nil {
-		return x.Position
-	}
-	return nil
-}
-
 func (x *Change) GetIndex() uint32 {
 	if x != nil {
 		return x.Index
@@ -1489,9 +1482,14 @@ func (x *Change) GetIndex() uint32 {
 	return 0
 }
 
+// ChangePage has no message per change, because every watcher of a frequently written key decodes
+// each of its changes.
 type ChangePage struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Five for each change: its cursor's sequence and offset, and Change's index, kind and version.
+	Numbers []uint64 `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	// For each change, the part of its key that follows the prefix. Empty in the page of a key.
+	Suffixes []string `protobuf:"bytes,3,rep,name=suffixes,proto3" json:"suffixes,omitempty"`
 	// Set if the page ended early. Otherwise it is complete up to the lower of through_sequence and
 	// the sequence number that was read.
 	Next          *ChangeCursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
@@ -1529,9 +1527,16 @@ func (*ChangePage) Descriptor() ([]byte, []int) {
 	return file_heptad_v1_query_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *ChangePage) GetChanges() []*Change {
+func (x *ChangePage) GetNumbers() []uint64 {
 	if x != nil {
-		return x.Changes
+		return x.Numbers
+	}
+	return nil
+}
+
+func (x *ChangePage) GetSuffixes() []string {
+	if x != nil {
+		return x.Suffixes
 	}
 	return nil
 }
@@ -2654,16 +2659,16 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x11_through_sequence\"B\n" +
 	"\fChangeCursor\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\rR\x06offset\"\xaa\x01\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\"u\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.heptad.v1.ChangeKindR\x04kind\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\x123\n" +
-	"\bposition\x18\x04 \x01(\v2\x17.heptad.v1.ChangeCursorR\bposition\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\rR\x05index\"f\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\rR\x05index\"o\n" +
 	"\n" +
-	"ChangePage\x12+\n" +
-	"\achanges\x18\x01 \x03(\v2\x11.heptad.v1.ChangeR\achanges\x12+\n" +
+	"ChangePage\x12\x18\n" +
+	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12\x1a\n" +
+	"\bsuffixes\x18\x03 \x03(\tR\bsuffixes\x12+\n" +
 	"\x04next\x18\x02 \x01(\v2\x17.heptad.v1.ChangeCursorR\x04next\"2\n" +
 	"\x12DataKeyStatusQuery\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"d\n" +
@@ -2852,28 +2857,26 @@ var file_heptad_v1_query_proto_depIdxs = []int32{
 	6,  // 34: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
 	14, // 35: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
 	0,  // 36: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
-	14, // 37: heptad.v1.Change.position:type_name -> heptad.v1.ChangeCursor
-	15, // 38: heptad.v1.ChangePage.changes:type_name -> heptad.v1.Change
-	14, // 39: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
-	40, // 40: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
-	18, // 41: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	41, // 42: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
-	20, // 43: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
-	21, // 44: heptad.v1.Namespace.data_keys:type_name -> heptad.v1.DataKey
-	23, // 45: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
-	21, // 46: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
-	42, // 47: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	23, // 48: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
-	29, // 49: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
-	43, // 50: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
-	43, // 51: heptad.v1.MemberCertificates.standby_chain:type_name -> heptad.v1.CertificateChain
-	32, // 52: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
-	44, // 53: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	14, // 37: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
+	40, // 38: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
+	18, // 39: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	41, // 40: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
+	20, // 41: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
+	21, // 42: heptad.v1.Namespace.data_keys:type_name -> heptad.v1.DataKey
+	23, // 43: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
+	21, // 44: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
+	42, // 45: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	23, // 46: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
+	29, // 47: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
+	43, // 48: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
+	43, // 49: heptad.v1.MemberCertificates.standby_chain:type_name -> heptad.v1.CertificateChain
+	32, // 50: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
+	44, // 51: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_query_proto_init() }

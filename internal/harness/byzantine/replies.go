@@ -99,15 +99,18 @@ func forgePage(answer *wire.ReadAnswer) *wire.QueryResult {
 		return nil
 	}
 	isHiding := answer.ResultDigest[0]%2 == 0
-	switch names, changes := result.List.GetNames(), result.Changes.GetChanges(); {
+	switch names, changes := result.List.GetNames(), result.Changes; {
 	case len(names) > 0 && isHiding:
 		result.List.Names = names[1:]
 	case len(names) > 0:
 		result.List.Names = append(names, names[len(names)-1]+"-forged")
-	case len(changes) > 0 && isHiding:
-		result.Changes.Changes = changes[1:]
-	case len(changes) > 0:
-		result.Changes.Changes = append(changes, changes[0])
+	case changes.GetChangeCount() > 0 && isHiding:
+		result.Changes = &wire.ChangePage{Next: changes.Next}
+		for index := 1; index < changes.GetChangeCount(); index++ {
+			result.Changes.AppendChange(changes.GetChange(index))
+		}
+	case changes.GetChangeCount() > 0:
+		changes.AppendChange(changes.GetChange(0))
 	default:
 		return nil
 	}

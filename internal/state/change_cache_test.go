@@ -1,0 +1,61 @@
+package state
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// The log is several windows long, so that reads extend, replace and overflow the window.
+func TestCachedChangesEqualTheLog(t *testing.T) {
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
+	var log []wire.PagedChange
+	firstSequence := f.machine.GetHead().Sequence + 1
+	for range 150 {
+		var puts []*wire.Operation
+		var names []string
+		for range 1 + random.IntN(wire.MaxOperationCount/4) {
+			names = append(names, fmt.Sprintf("%d/%d", random.IntN(20), random.IntN(3)))
+			puts = append(puts, buildPut(testPrefix+names[len(names)-1], "x"))
+		}
+		f.applyOperations(puts...)
+		head := f.machine.GetHead().Sequence
+		for offset, name := range names {
+			log = append(log, wire.PagedChange{Suffix: name, Sequence: head, Offset: uint32(offset)})
+		}
+		for range 4 {
+			first := head - min(head-firstSequence, random.Uint64N(1<<random.IntN(8)))
+			last := first + random.Uint64N(head-first+1)
+			prefix, suffix := fmt.Sprint(random.IntN(20), "/"), []string{"", "0"}[random.IntN(2)]
+			var expected, actual []wire.ChangeCursor
+			for _, change := range log {
+				if first <= change.Sequence && change.Sequence <= last && change.Suffix[:len(change.Suffix)-1+len(suffix)] == prefix+suffix {
+					expected = append(expected, wire.ChangeCursor{Sequence: change.Sequence, Offset: change.Offset})
+				}
+			}
+			for cursor := (&wire.ChangeCursor{Sequence: first}); cursor != nil; {
+				query := buildChangesQuery(testPrefix+prefix+suffix, cursor, 50)
+				query.GetChanges().ThroughSequence = &last
+				page := f.readAsOwner(query).Changes
+				for _, change := range listChanges(page) {
+					actual = append(actual, wire.ChangeCursor{Sequence: change.Sequence, Offset: change.Offset})
+				}
+				cursor = page.Next
+			}
+			require.Equal(t, expected, actual, "name=%s first=%d last=%d", prefix+suffix, first, last)
+		}
+	}
+	require.Greater(t, len(log)*cachedChangeOverheadBytes, 2*maxChangeWindowBytes)
+}
+
+func TestChangeCacheIsEmptiedAtItsLimit(t *testing.T) {
+	var cache changeCache
+	window := cache.getWindow(testNamespace)
+	require.Same(t, window, cache.getWindow(testNamespace))
+	cache.chargeBytes(maxChangeCacheBytes)
+	require.NotSame(t, window, cache.getWindow(testNamespace))
+}

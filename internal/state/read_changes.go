@@ -1,0 +1,144 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"strings"
+
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// readChanges serves R6.
+func (q *queryEvaluator) readChanges(query *wire.ChangesQuery) *wire.QueryResult {
+	parse, isPrefix := operation.ParseKey, strings.HasSuffix(query.GetKeyOrPrefix(), "/")
+	if isPrefix {
+		parse = operation.ParsePrefix
+	}
+	name, access := q.authorizeReader(parse, query.GetKeyOrPrefix(), permissionRead)
+	if access.code != wire.Code_CODE_OK {
+		return &wire.QueryResult{Code: access.code}
+	}
+	head := q.getHeadRecord()
+	if query.IsStart {
+		q.observeChange(head.Sequence)
+		return &wire.QueryResult{Code: wire.Code_CODE_OK, Changes: &wire.ChangePage{Next: &wire.ChangeCursor{Sequence: head.Sequence + 1}}}
+	}
+	first, last := query.From.GetSequence(), head.Sequence
+	if head.ChangeLogHorizon != 0 && first <= head.ChangeLogHorizon {
+		return &wire.QueryResult{Code: wire.Code_CODE_CURSOR_TOO_OLD}
+	}
+	if query.ThroughSequence != nil {
+		last = min(last, *query.ThroughSequence)
+	}
+	filter := changeFilter{name: query.KeyOrPrefix[len(name.Namespace)+1:], isPrefix: isPrefix, from: query.From, limit: getPageLimit(query.Limit)}
+	page := &wire.ChangePage{}
+	window := q.changeCache.getWindow(name.Namespace)
+	if !isPrefix && !window.isContiguousWith(first) {
+		first, last = q.narrowChangeRange(query.KeyOrPrefix, first, last)
+	}
+	if first <= last {
+		if changes, isCached := q.loadCachedChanges(window, name.Namespace, first, last); isCached {
+			q.appendMatches(page, &filter, changes)
+		} else {
+			if !isPrefix { // The scan budget must not depend on the cache.
+				first, last = q.narrowChangeRange(query.KeyOrPrefix, first, last)
+			}
+			q.scanChanges(page, &filter, name.Namespace, first, last)
+		}
+	}
+	return &wire.QueryResult{Code: wire.Code_CODE_OK, Changes: page}
+}
+
+// changeFilter selects the changes of one page. name is relative to the namespace.
+type changeFilter struct {
+	name     string
+	isPrefix bool
+	from     *wire.ChangeCursor
+	limit    int
+}
+
+func (f *changeFilter) isMatch(change *wire.PagedChange) bool {
+	return (change.Suffix == f.name || f.isPrefix && strings.HasPrefix(change.Suffix, f.name)) &&
+		(change.Sequence != f.from.GetSequence() || change.Offset >= f.from.GetOffset())
+}
+
+// appendMatches sets page.Next when the page is full. The suffixes of changes follow the namespace.
+func (q *queryEvaluator) appendMatches(page *wire.ChangePage, filter *changeFilter, changes []wire.PagedChange) {
+	matchCount := 0
+	for index := range changes {
+		if filter.isMatch(&changes[index]) {
+			matchCount++
+		}
+	}
+	matchCount = min(matchCount, filter.limit-page.GetChangeCount())
+	page.Grow(matchCount)
+	for index := 0; matchCount > 0; index++ {
+		if !filter.isMatch(&changes[index]) {
+			continue
+		}
+		change := changes[index]
+		change.Suffix = change.Suffix[len(filter.name):]
+		page.AppendChange(change)
+		q.observeChange(change.Sequence)
+		if matchCount--; page.GetChangeCount() == filter.limit {
+			page.Next = &wire.ChangeCursor{Sequence: change.Sequence, Offset: change.Offset + 1}
+		}
+	}
+}
+
+// scanChanges fills page from the stored records, within a scanBudget.
+func (q *queryEvaluator) scanChanges(page *wire.ChangePage, filter *changeFilter, namespace string, first, last uint64) {
+	var changes []wire.PagedChange
+	budget, name := scanBudget{}, []byte(filter.name)
+	q.visitChangeRecords(namespace, first, last, func(key, value []byte) bool {
+		if bytes.Contains(value, name) { // Most records name only other keys, and need no decoding.
+			changes = q.appendRecordChanges(changes[:0], key, value)
+			q.appendMatches(page, filter, changes)
+		}
+		if page.Next == nil && budget.chargeRecord(len(value)) {
+			page.Next = &wire.ChangeCursor{Sequence: getChangeRecordSequence(key) + 1}
+			q.observeChange(getChangeRecordSequence(key))
+		}
+		return page.Next == nil
+	})
+}
+
+func getChangeRecordSequence(key []byte) uint64 {
+	return binary.BigEndian.Uint64(key[len(key)-numberSize:])
+}
+
+// appendRecordChanges decodes a ChangeRecord. The result does not alias value.
+func (q *queryEvaluator) appendRecordChanges(changes []wire.PagedChange, key, value []byte) []wire.PagedChange {
+	var record wire.ChangeRecord
+	q.decodeRecord(key, bytes.Clone(value), &record)
+	for offset, change := range record.Changes {
+		changes = append(changes, wire.PagedChange{
+			Suffix: change.Key, Sequence: getChangeRecordSequence(key), Offset: uint32(offset), Index: change.Index, Kind: change.Kind, Version: change.Version,
+		})
+	}
+	return changes
+}
+
+// narrowChangeRange excludes blocks that the key's record shows not to have changed it. A key without
+// a record has no change in the log, because its tombstone is removed after the purge's log record.
+func (q *queryEvaluator) narrowChangeRange(key string, first, last uint64) (narrowedFirst, narrowedLast uint64) {
+	record := &wire.KeyRecord{}
+	q.loadRecord(buildKey(tableKey, key), record)
+	if record.PreviousChangeSequence < first {
+		first = max(first, record.ChangeSequence)
+	}
+	return first, min(last, record.ChangeSequence)
+}
+
+func (q *queryEvaluator) visitChangeRecords(namespace string, first, last uint64, visit func(key, value []byte) bool) {
+	switch {
+	case first < last: // Block n creates the record with number n.
+		q.setError(q.view.ScanCreatedSince(first, buildNumberedKey(tableChange, namespace, first), buildNumberedKey(tableChange, namespace, last+1), visit))
+	case first == last: // A lookup costs less than an iterator.
+		key := buildNumberedKey(tableChange, namespace, first)
+		if value := q.getBytes(key); value != nil {
+			visit(key, value)
+		}
+	}
+}
