@@ -37,9 +37,12 @@ type Watch struct {
 
 	// watchSet.mutex guards the rest.
 	hints quorum.HintTally
+	// isDue is set from the scheduling of a read until its end. Hints are only recorded meanwhile.
+	isDue bool
 	// readCursor follows the last verified read, and deliveredCursor what Next has returned.
 	readCursor, deliveredCursor Cursor
 	// targetSequence is a block that a correct replica has executed, and through which the watch must read.
+	// Hints raise it in updateTarget.
 	targetSequence uint64
 	// pages hold the changeCount changes that Next has not returned.
 	pages       []*wire.ChangePage
@@ -118,6 +121,12 @@ func (w *Watch) takePages() (pages []*wire.ChangePage, err error) {
 		err, w.outageErr = w.outageErr, nil
 	}
 	return pages, err
+}
+
+// updateTarget requires watchSet.mutex.
+func (w *Watch) updateTarget() uint64 {
+	w.targetSequence = max(w.targetSequence, w.hints.GetSequence(w.session.pool.GetMembers()))
+	return w.targetSequence
 }
 
 // GetCursor returns the position that follows the changes that Next has returned.

@@ -37,14 +37,14 @@ type watchSet struct {
 	mutex     sync.Mutex
 	watches   map[uint32]*Watch
 	bySession map[*Session]map[uint32]*Watch
-	due       map[*Watch]struct{}
+	due       []*Watch
 	lastID    uint32
 	isRunning bool
 }
 
 func (s *watchSet) initialize(pool *Pool) {
 	s.pool, s.wakeup = pool, make(chan struct{}, 1)
-	s.watches, s.bySession, s.due = map[uint32]*Watch{}, map[*Session]map[uint32]*Watch{}, map[*Watch]struct{}{}
+	s.watches, s.bySession = map[uint32]*Watch{}, map[*Session]map[uint32]*Watch{}
 }
 
 func (s *watchSet) addWatch(watch *Watch) error {
@@ -78,7 +78,6 @@ func (s *watchSet) endWatch(watch *Watch, cause error) {
 	if isActive {
 		watch.finalErr = cause
 		delete(s.watches, watch.id)
-		delete(s.due, watch)
 		if delete(s.bySession[watch.session], watch.id); len(s.bySession[watch.session]) == 0 {
 			delete(s.bySession, watch.session)
 		}
@@ -119,13 +118,13 @@ func (s *watchSet) getSessions() []*Session {
 
 // scheduleRead requires s.mutex.
 func (s *watchSet) scheduleRead(watch *Watch) {
-	if watch.finalErr != nil || watch.targetSequence < watch.readCursor.Sequence || watch.changeCount >= maxBufferedChangeCount {
+	if watch.isDue || watch.finalErr != nil || watch.changeCount >= maxBufferedChangeCount || watch.updateTarget() < watch.readCursor.Sequence {
 		return
 	}
 	if len(s.due) == 0 {
 		signalWakeup(s.wakeup)
 	}
-	s.due[watch] = struct{}{}
+	watch.isDue, s.due = true, append(s.due, watch)
 }
 
 func (s *watchSet) handleHints(member int, hints *wire.Hints) {
@@ -133,8 +132,9 @@ func (s *watchSet) handleHints(member int, hints *wire.Hints) {
 	defer s.mutex.Unlock()
 	for index := range min(len(hints.GetSubscriptions()), len(hints.GetSequences())) {
 		if watch := s.watches[hints.Subscriptions[index]]; watch != nil {
-			watch.targetSequence = max(watch.targetSequence, watch.hints.HandleHint(s.pool.GetMembers(), member, hints.Sequences[index]))
-			s.scheduleRead(watch)
+			if watch.hints.RecordHint(member, hints.Sequences[index]); hints.Sequences[index] >= watch.readCursor.Sequence {
+				s.scheduleRead(watch)
+			}
 		}
 	}
 }
@@ -143,7 +143,9 @@ func (s *watchSet) handleHints(member int, hints *wire.Hints) {
 func (s *watchSet) checkWork() (hasWatches, hasDueWatches bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isRunning = len(s.watches) > 0
+	if s.isRunning = len(s.watches) > 0; !s.isRunning {
+		s.due = nil
+	}
 	return s.isRunning, len(s.due) > 0
 }
 
@@ -248,11 +250,11 @@ func (s *watchSet) reportOutage(cause error) {
 // readDueWatches reports whether a page ended early, so that the next read must not wait.
 func (s *watchSet) readDueWatches() (hasBacklog bool) {
 	s.mutex.Lock()
-	watches := slices.Collect(maps.Keys(s.due))
-	clear(s.due)
+	watches := slices.DeleteFunc(s.due, func(watch *Watch) bool { return watch.finalErr != nil })
+	s.due = nil
 	var throughSequence uint64
 	for _, watch := range watches {
-		throughSequence = max(throughSequence, watch.targetSequence)
+		throughSequence = max(throughSequence, watch.updateTarget())
 	}
 	s.mutex.Unlock()
 	for batch := range slices.Chunk(watches, wire.MaxWatchReadCount) {
@@ -269,20 +271,20 @@ func (s *watchSet) readDueWatches() (hasBacklog bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, watch := range watches {
-		delete(s.due, watch) // A hint during the read may name a block that it covered.
+		watch.isDue = false
 		s.scheduleRead(watch)
 	}
 	return hasBacklog
 }
 
 func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64) (isTruncated bool, err error) {
-	batch := &watchBatch{throughSequence: throughSequence}
-	for _, watch := range watches { // Only this goroutine changes readCursor.
-		batch.sessions = append(batch.sessions, watch.session)
-		batch.reads = append(batch.reads, &wire.WatchRead{
-			Session: watch.session.number, KeyOrPrefix: watch.keyOrPrefix,
-			From: &wire.ChangeCursor{Sequence: watch.readCursor.Sequence, Offset: watch.readCursor.Offset},
-		})
+	batch := &watchBatch{throughSequence: throughSequence, sessions: make([]*Session, len(watches)), reads: make([]*wire.WatchRead, len(watches))}
+	reads, cursors := make([]wire.WatchRead, len(watches)), make([]wire.ChangeCursor, len(watches))
+	for index, watch := range watches { // Only this goroutine changes readCursor.
+		read, from := &reads[index], &cursors[index]
+		from.Sequence, from.Offset = watch.readCursor.Sequence, watch.readCursor.Offset
+		read.Session, read.KeyOrPrefix, read.From = watch.session.number, watch.keyOrPrefix, from
+		batch.sessions[index], batch.reads[index] = watch.session, read
 	}
 	ctx, cancel := context.WithTimeout(s.pool.lifetime, watchReadTimeout)
 	defer cancel()

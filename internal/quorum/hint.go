@@ -13,16 +13,25 @@ type HintTally struct {
 	sequences []uint64 // The highest that each member has named.
 }
 
-// HandleHint returns the highest sequence number that f+1 voters have named or exceeded.
-func (t *HintTally) HandleHint(members *membership.MemberList, member int, sequence uint64) uint64 {
-	t.sequences = append(t.sequences, make([]uint64, max(0, max(member+1, members.GetMemberCount())-len(t.sequences)))...)
+// RecordHint notes that member has named sequence.
+func (t *HintTally) RecordHint(member int, sequence uint64) {
+	if member >= len(t.sequences) {
+		t.sequences = append(t.sequences, make([]uint64, member+1-len(t.sequences))...)
+	}
 	t.sequences[member] = max(t.sequences[member], sequence)
+}
+
+// GetSequence returns the highest sequence number that f+1 voters have named or exceeded, or zero.
+func (t *HintTally) GetSequence(members *membership.MemberList) uint64 {
 	var buffer [wire.MaxMemberCount]uint64
 	sorted := buffer[:0]
-	for index, named := range t.sequences {
-		if members.IsVoter(index) {
-			sorted = append(sorted, named)
+	for _, member := range members.GetVoters() {
+		if member < len(t.sequences) {
+			sorted = append(sorted, t.sequences[member])
 		}
+	}
+	if len(sorted) <= members.GetFaultCount() {
+		return 0
 	}
 	slices.Sort(sorted)
 	return sorted[len(sorted)-1-members.GetFaultCount()]

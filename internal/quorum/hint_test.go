@@ -14,12 +14,16 @@ import (
 func TestR6LiarsCannotPromptReadOrChooseItsBlock(t *testing.T) {
 	members := pkitest.NewCluster(pkitest.Options{MemberCount: 7}).Genesis.Epoch.MemberList
 	var tally quorum.HintTally
-	for range 3 {
-		require.Zero(t, tally.HandleHint(members, 0, math.MaxUint64))
-		require.Zero(t, tally.HandleHint(members, 1, math.MaxUint64))
+	handleHint := func(member int, sequence uint64) uint64 {
+		tally.RecordHint(member, sequence)
+		return tally.GetSequence(members)
 	}
-	require.EqualValues(t, 9, tally.HandleHint(members, 2, 9))
-	require.EqualValues(t, 9, tally.HandleHint(members, 0, 0), "a hint cannot be withdrawn")
+	for range 3 {
+		require.Zero(t, handleHint(0, math.MaxUint64))
+		require.Zero(t, handleHint(1, math.MaxUint64))
+	}
+	require.EqualValues(t, 9, handleHint(2, 9))
+	require.EqualValues(t, 9, handleHint(0, 0), "a hint cannot be withdrawn")
 }
 
 func TestPacerAllowsBurstAndThenOneEventPerInterval(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,7 +23,7 @@ const (
 	// A connection gets about one message of hints per hintInterval, after a burst of hintBurstCount.
 	hintInterval   = 280 * time.Millisecond
 	hintBurstCount = 4
-	// hintRoundInterval lets the changes of a frequently written key share one pass over its subscriptions.
+	// hintRoundInterval lets many blocks share one pass over the subscribers that wait.
 	hintRoundInterval = 20 * time.Millisecond
 	// hintAuthorizationInterval bounds how long a reader that lost its access learns when a key changes.
 	hintAuthorizationInterval = 10 * time.Second
@@ -35,40 +36,69 @@ const (
 	maxSubscriptionBytesPerCompany    = 64 << 20
 )
 
-// subscription is one watch on one connection.
+// subscription is one watch on one connection. It is either in its topic's idle list or in its
+// subscriber's pending list, so further changes cost nothing until its hint has been sent.
 type subscription struct {
 	subscriber  *subscriber
+	topic       *topic
 	id, session uint32
 	reader      *membership.Identity
-	keyOrPrefix string
 
-	isPending bool // Guarded by hintSender.mutex.
+	// hintSender.mutex guards these.
+	list      *subscriptionList
+	listIndex int
 	// Only the hint goroutine uses these.
-	sequence          uint64
-	authorizationTime time.Time
+	sequence        uint64
+	authorizedUntil time.Time
+}
+
+// topic is a key or prefix that has subscriptions. hintSender.mutex guards all but keyOrPrefix.
+type topic struct {
+	keyOrPrefix       string
+	sequence          uint64 // Of its last change.
+	subscriptionCount int
+	idle              subscriptionList
 }
 
 // subscriber is the part of a connection that hintSender.mutex guards.
 type subscriber struct {
 	client        *clientConn
 	subscriptions map[uint32]*subscription
-	bySession     subscriptionIndex[uint32]
-	pending       map[*subscription]struct{}
+	bySession     subscriptionIndex
+	pending       subscriptionList
+	isWaiting     bool // It is in hintSender.waitingSubscribers.
 	pacer         quorum.Pacer
 }
 
-type subscriptionIndex[Key comparable] map[Key]map[*subscription]struct{}
+// subscriptionList is unordered.
+type subscriptionList []*subscription
 
-func (i subscriptionIndex[Key]) add(key Key, entry *subscription) {
-	if i[key] == nil {
-		i[key] = map[*subscription]struct{}{}
+// moveTo removes the subscription from its list, if any, and adds it to list, unless that is nil.
+func (s *subscription) moveTo(list *subscriptionList) {
+	if previous := s.list; previous != nil {
+		lastIndex := len(*previous) - 1
+		last := (*previous)[lastIndex]
+		(*previous)[s.listIndex], last.listIndex = last, s.listIndex
+		*previous = slices.Delete(*previous, lastIndex, lastIndex+1)
 	}
-	i[key][entry] = struct{}{}
+	if s.list = list; list != nil {
+		s.listIndex, *list = len(*list), append(*list, s)
+	}
 }
 
-func (i subscriptionIndex[Key]) remove(key Key, entry *subscription) {
-	if delete(i[key], entry); len(i[key]) == 0 {
-		delete(i, key)
+// subscriptionIndex maps a session number to its subscriptions.
+type subscriptionIndex map[uint32]map[*subscription]struct{}
+
+func (i subscriptionIndex) add(session uint32, entry *subscription) {
+	if i[session] == nil {
+		i[session] = map[*subscription]struct{}{}
+	}
+	i[session][entry] = struct{}{}
+}
+
+func (i subscriptionIndex) remove(session uint32, entry *subscription) {
+	if delete(i[session], entry); len(i[session]) == 0 {
+		delete(i, session)
 	}
 }
 
@@ -81,14 +111,14 @@ type hintSender struct {
 	subscriptionCount atomic.Int64
 
 	mutex              sync.Mutex
-	byName             subscriptionIndex[string]
-	pendingSubscribers map[*subscriber]struct{}
+	topics             map[string]*topic
+	waitingSubscribers []*subscriber
 }
 
 func newHintSender(r *replica) *hintSender {
 	return &hintSender{
 		replica: r, changes: make(chan []state.ChangedKey, maxChangeBatches), hasPendingHints: newWakeup(),
-		byName: subscriptionIndex[string]{}, pendingSubscribers: map[*subscriber]struct{}{},
+		topics: map[string]*topic{},
 	}
 }
 
@@ -116,28 +146,29 @@ func (h *hintSender) subscribe(client *clientConn, request *wire.Subscribe) erro
 	h.unsubscribe(client, request.GetSubscription())
 	if client.subscriber == nil {
 		client.subscriber = &subscriber{
-			client: client, subscriptions: map[uint32]*subscription{}, bySession: subscriptionIndex[uint32]{}, pending: map[*subscription]struct{}{},
+			client: client, subscriptions: map[uint32]*subscription{}, bySession: subscriptionIndex{},
 			// Unequal intervals keep the connections that watch a hot key from being due together.
 			pacer: quorum.Pacer{Interval: hintInterval - rand.N(hintInterval/4), BurstCount: hintBurstCount},
 		}
 	}
-	// The name must not retain the frame.
-	entry := &subscription{subscriber: client.subscriber, id: request.GetSubscription(), session: request.GetSession(), reader: reader, keyOrPrefix: strings.Clone(request.GetKeyOrPrefix())}
+	entry := &subscription{subscriber: client.subscriber, id: request.GetSubscription(), session: request.GetSession(), reader: reader}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if len(entry.subscriber.subscriptions) >= wire.MaxSubscriptionsPerConnection || !client.subscriptionQuota.acquire(entry.getByteCount()) {
+	if len(entry.subscriber.subscriptions) >= wire.MaxSubscriptionsPerConnection || !client.subscriptionQuota.acquire(subscriptionOverheadBytes+len(request.GetKeyOrPrefix())) {
 		return fmt.Errorf("%w: too many subscriptions", errOverloaded)
 	}
+	if entry.topic = h.topics[request.GetKeyOrPrefix()]; entry.topic == nil {
+		entry.topic = &topic{keyOrPrefix: strings.Clone(request.GetKeyOrPrefix())} // The name must not retain the frame.
+		h.topics[entry.topic.keyOrPrefix] = entry.topic
+	}
+	entry.topic.subscriptionCount++
 	entry.subscriber.subscriptions[entry.id] = entry
 	entry.subscriber.bySession.add(entry.session, entry)
-	h.byName.add(entry.keyOrPrefix, entry)
 	h.subscriptionCount.Add(1)
 	h.markPending(entry) // Its authorization supplies the sequence number.
 	h.hasPendingHints.signal()
 	return nil
 }
-
-func (s *subscription) getByteCount() int { return subscriptionOverheadBytes + len(s.keyOrPrefix) }
 
 func (h *hintSender) unsubscribe(client *clientConn, id uint32) {
 	if client.subscriber == nil {
@@ -165,42 +196,43 @@ func (h *hintSender) unsubscribeSession(client *clientConn, session uint32) {
 func (h *hintSender) removeSubscription(entry *subscription) {
 	owner := entry.subscriber
 	delete(owner.subscriptions, entry.id)
-	delete(owner.pending, entry)
+	entry.moveTo(nil)
 	owner.bySession.remove(entry.session, entry)
-	h.byName.remove(entry.keyOrPrefix, entry)
+	if entry.topic.subscriptionCount--; entry.topic.subscriptionCount == 0 {
+		delete(h.topics, entry.topic.keyOrPrefix)
+	}
 	h.subscriptionCount.Add(-1)
-	owner.client.subscriptionQuota.release(entry.getByteCount())
+	owner.client.subscriptionQuota.release(subscriptionOverheadBytes + len(entry.topic.keyOrPrefix))
 }
 
 // markPending requires h.mutex.
 func (h *hintSender) markPending(entry *subscription) {
-	if !entry.isPending {
-		entry.isPending = true
-		entry.subscriber.pending[entry] = struct{}{}
-		h.pendingSubscribers[entry.subscriber] = struct{}{}
+	owner := entry.subscriber
+	entry.moveTo(&owner.pending)
+	if !owner.isWaiting {
+		owner.isWaiting, h.waitingSubscribers = true, append(h.waitingSubscribers, owner)
 	}
 }
 
 func (h *hintSender) run(ctx context.Context) {
-	sequences := map[string]uint64{}
 	for isIdle := true; ; {
 		if isIdle {
 			select {
 			case changes := <-h.changes:
-				collectChangedNames(sequences, changes)
+				h.markChanges(changes)
 			case <-h.hasPendingHints:
 			case <-ctx.Done():
 				return
 			}
 		}
 		for range len(h.changes) {
-			collectChangedNames(sequences, <-h.changes)
+			h.markChanges(<-h.changes)
 		}
+		now := time.Now()
 		var due []*subscriber
-		due, isIdle = h.takeDueSubscribers(sequences, time.Now())
-		clear(sequences)
+		due, isIdle = h.takeDueSubscribers(now)
 		for _, owner := range due {
-			h.sendHints(owner, time.Now())
+			h.sendHints(owner, now)
 		}
 		if !sleepFor(ctx, hintRoundInterval) {
 			return
@@ -208,50 +240,50 @@ func (h *hintSender) run(ctx context.Context) {
 	}
 }
 
-// collectChangedNames records the last change of each key and of each of its prefixes.
-func collectChangedNames(sequences map[string]uint64, changes []state.ChangedKey) {
+// markChanges makes the subscriptions to each changed key and to each of its prefixes pending.
+func (h *hintSender) markChanges(changes []state.ChangedKey) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	for _, change := range changes {
-		sequences[change.Key] = change.Sequence
 		for index := range len(change.Key) {
-			if change.Key[index] == '/' {
-				sequences[change.Key[:index+1]] = change.Sequence
+			if change.Key[index] != '/' && index < len(change.Key)-1 {
+				continue
+			}
+			if changed := h.topics[change.Key[:index+1]]; changed != nil {
+				changed.sequence = max(changed.sequence, change.Sequence)
+				for len(changed.idle) > 0 {
+					h.markPending(changed.idle[len(changed.idle)-1])
+				}
 			}
 		}
 	}
 }
 
-// takeDueSubscribers marks the subscriptions to changed names. isIdle reports that no subscriber
-// waits for its pacer.
-func (h *hintSender) takeDueSubscribers(sequences map[string]uint64, now time.Time) (due []*subscriber, isIdle bool) {
+// takeDueSubscribers also reports whether no subscriber is left to wait for its pacer.
+func (h *hintSender) takeDueSubscribers(now time.Time) (due []*subscriber, isIdle bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for name, sequence := range sequences {
-		for entry := range h.byName[name] {
-			entry.sequence = max(entry.sequence, sequence)
-			h.markPending(entry)
-		}
-	}
-	for owner := range h.pendingSubscribers {
-		if owner.pacer.GetDelay(now) <= 0 {
+	h.waitingSubscribers = slices.DeleteFunc(h.waitingSubscribers, func(owner *subscriber) bool {
+		if owner.isWaiting = owner.pacer.GetDelay(now) > 0; !owner.isWaiting {
 			owner.pacer.RecordEvent(now)
 			due = append(due, owner)
-			delete(h.pendingSubscribers, owner)
 		}
-	}
-	return due, len(h.pendingSubscribers) == 0
+		return !owner.isWaiting
+	})
+	return due, len(h.waitingSubscribers) == 0
 }
 
 func (h *hintSender) sendHints(owner *subscriber, now time.Time) {
 	h.mutex.Lock()
-	entries := make([]*subscription, 0, len(owner.pending))
-	for entry := range owner.pending {
-		entry.isPending, entries = false, append(entries, entry)
+	entries := slices.Clone(owner.pending)
+	for _, entry := range slices.Backward(entries) {
+		entry.sequence = max(entry.sequence, entry.topic.sequence)
+		entry.moveTo(&entry.topic.idle)
 	}
-	clear(owner.pending)
 	h.mutex.Unlock()
-	hints := &wire.Hints{}
+	hints := &wire.Hints{Subscriptions: make([]uint32, 0, len(entries)), Sequences: make([]uint64, 0, len(entries))}
 	for _, entry := range entries {
-		if h.authorizeHint(entry, now) {
+		if now.Before(entry.authorizedUntil) || h.authorizeHint(entry, now) {
 			hints.Subscriptions, hints.Sequences = append(hints.Subscriptions, entry.id), append(hints.Sequences, entry.sequence)
 		}
 	}
@@ -261,16 +293,13 @@ func (h *hintSender) sendHints(owner *subscriber, now time.Time) {
 	}
 }
 
-// authorizeHint reports whether the reader had access within hintAuthorizationInterval. The first
+// authorizeHint checks the reader's access, which then holds for hintAuthorizationInterval. The first
 // success raises the hint to the executed sequence number, which covers the time before the subscription.
 func (h *hintSender) authorizeHint(entry *subscription, now time.Time) bool {
 	if now.After(entry.reader.NotAfter) {
 		return false
 	}
-	if now.Sub(entry.authorizationTime) < hintAuthorizationInterval {
-		return true
-	}
-	query := &wire.Query{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: entry.keyOrPrefix, IsStart: true}}}
+	query := &wire.Query{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: entry.topic.keyOrPrefix, IsStart: true}}}
 	answer, err := h.replica.node.Read(entry.reader, query, layered.Latest, true)
 	if errors.Is(err, node.ErrReadHeld) { // An epoch hand-over is brief.
 		h.retryHint(entry)
@@ -279,10 +308,10 @@ func (h *hintSender) authorizeHint(entry *subscription, now time.Time) bool {
 	if err != nil || result.UnmarshalVTUnsafe(answer.Result) != nil || result.Code != wire.Code_CODE_OK {
 		return false
 	}
-	if entry.authorizationTime.IsZero() {
+	if entry.authorizedUntil.IsZero() {
 		entry.sequence = max(entry.sequence, answer.ExecutedSequence)
 	}
-	entry.authorizationTime = now
+	entry.authorizedUntil = now.Add(min(hintAuthorizationInterval, entry.reader.NotAfter.Sub(now)))
 	return true
 }
 

@@ -62,7 +62,7 @@ func TestR6HintsReachOnlyAuthorizedMatchingSubscriptions(t *testing.T) {
 	require.Eventually(t, func() bool { return f.hints.subscriptionCount.Load() == 0 }, testTimeout, pollInterval)
 	f.hints.mutex.Lock()
 	defer f.hints.mutex.Unlock()
-	require.Empty(t, f.hints.byName)
+	require.Empty(t, f.hints.topics)
 }
 
 func TestSubscriptionsAreBounded(t *testing.T) {
