@@ -73,7 +73,7 @@ func (s *stateBenchmark) writeKeys(b *testing.B, count int, getIndex func(int) i
 			longestPersist = max(longestPersist, time.Since(start))
 		}
 	}()
-	bytesBefore, value := s.getWrittenBytes(), make([]byte, benchmarkValueBytes)
+	bytesBefore, value := getWrittenBytes(b), make([]byte, benchmarkValueBytes)
 	for written := 0; written < count; {
 		batch := s.database.Begin()
 		for range benchmarkBlockKeys {
@@ -96,14 +96,7 @@ func (s *stateBenchmark) writeKeys(b *testing.B, count int, getIndex func(int) i
 	<-finished
 	b.ReportMetric(float64(count)/b.Elapsed().Seconds(), "keys/s")
 	b.ReportMetric(float64(longestPersist.Milliseconds()), "longest-persist-ms")
-	b.ReportMetric(float64(s.getWrittenBytes()-bytesBefore)/float64(count), "disk-B/key")
-}
-
-func (s *stateBenchmark) getWrittenBytes() (byteCount uint64) {
-	for _, level := range s.store.database.Metrics().Levels {
-		byteCount += level.TableBytesFlushed + level.TableBytesCompacted + level.BlobBytesFlushed + level.BlobBytesCompacted
-	}
-	return byteCount
+	b.ReportMetric(float64(getWrittenBytes(b)-bytesBefore)/float64(count), "disk-B/key")
 }
 
 func (s *stateBenchmark) readKeys(b *testing.B, count int, getIndex func(int) int) {

@@ -13,8 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const writeRetryInterval = 50 * time.Millisecond
-
 // guardedFS applies C6 to Pebble, which exits the process if a write to its manifest fails and
 // retries other failed writes and syncs without end. Here a write to a full disk waits for space.
 // Any other failure is recorded, and from then on every modification blocks forever, so the files

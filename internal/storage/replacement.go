@@ -13,7 +13,7 @@ import (
 var ErrEmptyDirectory = errors.New("data directory holds no data")
 
 // CloneDirectory creates a data directory at outputPath with the WAL and the state of the closed one
-// at path, but not its keys. Pebble's immutable files are hard links where that is possible.
+// at path, but not its keys. The state files, which no later process changes, are hard links where possible.
 func CloneDirectory(fileSystem vfs.FS, path, outputPath string) error {
 	source, output := fileSystem.PathJoin(path, currentDirectoryName), fileSystem.PathJoin(outputPath, currentDirectoryName)
 	if _, err := fileSystem.Stat(source); errors.Is(err, fs.ErrNotExist) {
@@ -31,7 +31,7 @@ func CloneDirectory(fileSystem vfs.FS, path, outputPath string) error {
 		}
 		for _, name := range names {
 			cloneFile := vfs.Copy
-			if strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob") {
+			if strings.HasSuffix(name, valueFileSuffix) || strings.HasSuffix(name, indexFileSuffix) {
 				cloneFile = vfs.LinkOrCopy
 			} else if strings.HasSuffix(name, temporarySuffix) {
 				continue

@@ -1,183 +1,151 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"strings"
+	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/storage/keyindex"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // corruptionFileName marks damage that a read found after the store was opened. Without it a restart
-// would succeed and then stop at the same block again.
+// would succeed and then stop at the same value again.
 const corruptionFileName = "CORRUPT"
 
-// Store implements layered.Store on Pebble. On a full disk its writes wait until there is space.
+// Store implements layered.Store with an index of all keys in memory and the values in append-only
+// files. On a full disk its writes wait until there is space.
 type Store struct {
 	directory *Directory
-	guard     *guardedFS
-	database  *pebble.DB
-	staging   rangeStaging
+	guard     writeGuard
+	files     storeFiles
 
-	// userCount counts the calls that are using database, which panics once it is closed.
-	userCount atomic.Int64
-	isClosed  atomic.Bool
+	// writeMutex serializes the writes and guards the fields below it.
+	writeMutex sync.Mutex
+	values     valueLog
+	// indexHeaders describes the index files that are needed, oldest first. It is not empty.
+	indexHeaders []indexHeader
+	staged       map[wire.Digest]stagedRange
+	// olderVersions holds the predecessors of current that may still have snapshots.
+	olderVersions []*storeVersion
 
-	snapshotMutex sync.Mutex
-	snapshots     map[*pebble.Snapshot]struct{}
+	// versionMutex makes loading current and counting its snapshot atomic. Writers hold both mutexes.
+	versionMutex sync.Mutex
+	current      *storeVersion
 
+	// readMutex is held for reading while a snapshot reads a file, so that Close can wait for that.
+	readMutex      sync.RWMutex
+	isClosed       atomic.Bool
 	corruptionOnce sync.Once
 }
 
 var _ layered.Store = (*Store)(nil)
 
-// OpenStore opens the state store. It returns ErrCorrupt if the store's metadata is damaged or an
-// earlier process found a damaged block.
+// OpenStore opens the state store. It returns ErrCorrupt if the index is damaged, a value file is
+// missing or truncated, or an earlier process found a damaged value.
 func (d *Directory) OpenStore(options StoreOptions) (*Store, error) {
 	if _, err := d.fileSystem.Stat(d.joinPath(corruptionFileName)); err == nil {
 		return nil, fmt.Errorf("%w: an earlier run found damage, see %s", ErrCorrupt, d.joinPath(corruptionFileName))
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	s := &Store{directory: d, guard: newGuardedFS(d.fileSystem, options.Logger), snapshots: map[*pebble.Snapshot]struct{}{}}
-	pebbleOptions := buildPebbleOptions(options, s.guard)
-	pebbleOptions.EventListener = &pebble.EventListener{
-		DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.recordCorruption(info.Details) },
-	}
-	pebbleOptions.EnsureDefaults()
-	if err := s.initializeStaging(pebbleOptions.MakeWriterOptions(0, sstable.TableFormatPebblev7)); err != nil {
-		return nil, err
-	}
-	err := s.guard.runUntilFailure(func() (err error) {
-		s.database, err = pebble.Open(d.joinPath(stateDirectoryName), pebbleOptions)
-		if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || isSizeMismatch(err) {
-			return fmt.Errorf("%w: %w", ErrCorrupt, err)
-		}
-		return err
-	})
+	directory, err := d.fileSystem.OpenDir(d.joinPath(stateDirectoryName))
 	if err != nil {
-		s.guard.stopModifications()
 		return nil, fmt.Errorf("open state store: %w", err)
+	}
+	s := &Store{directory: d, staged: map[wire.Digest]stagedRange{}}
+	s.guard.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	s.files = storeFiles{fileSystem: d.fileSystem, path: d.joinPath(stateDirectoryName), guard: &s.guard, directory: directory}
+	s.values = valueLog{directory: &s.files, targetFileBytes: defaultValueFileBytes, files: map[uint64]*valueFile{}}
+	if err := s.loadFiles(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open state store: %w", err), s.Close())
 	}
 	return s, nil
 }
 
-// isSizeMismatch recognizes a truncated table, for which Pebble has no error value.
-func isSizeMismatch(err error) bool {
-	return err != nil && strings.Contains(err.Error(), "size mismatch")
-}
-
-// recordCorruption fails the store, now and at the next start, and returns cause as an ErrCorrupt.
-func (s *Store) recordCorruption(cause error) error {
-	err := fmt.Errorf("%w: %w", ErrCorrupt, cause)
-	s.corruptionOnce.Do(func() {
-		markerError := writeFileAtomically(s.directory.fileSystem, s.directory.joinPath(corruptionFileName), []byte(cause.Error()+"\n"))
-		s.guard.recordFailure(errors.Join(err, markerError))
-	})
+// recordIfCorrupt returns err. If it is an ErrCorrupt, the store fails, now and at the next start.
+func (s *Store) recordIfCorrupt(err error) error {
+	if errors.Is(err, ErrCorrupt) {
+		s.corruptionOnce.Do(func() {
+			markerError := writeFileAtomically(s.directory.fileSystem, s.directory.joinPath(corruptionFileName), []byte(err.Error()+"\n"))
+			_ = s.guard.recordFailure(errors.Join(err, markerError))
+		})
+	}
 	return err
 }
 
-func (s *Store) classifyReadError(err error) error {
-	if !pebble.IsCorruptionError(err) {
+// runWrite makes any error of write final, because write may leave the bookkeeping half updated.
+func (s *Store) runWrite(write func() error) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if err := s.guard.getFailure(); err != nil {
 		return err
 	}
-	return s.recordCorruption(err)
-}
-
-// beginUse must be paired with endUse if it succeeds.
-func (s *Store) beginUse() error {
-	s.userCount.Add(1)
-	if s.isClosed.Load() {
-		s.endUse()
-		return ErrClosed
+	if err := s.recordIfCorrupt(write()); err != nil {
+		return s.guard.recordFailure(err)
 	}
 	return nil
 }
 
-func (s *Store) endUse() { s.userCount.Add(-1) }
+// IsDiskFull reports whether a write is waiting for disk space, or for a file descriptor.
+func (s *Store) IsDiskFull() bool { return s.guard.isWaiting.Load() }
 
-func (s *Store) runWrite(write func() error) error {
-	if err := s.beginUse(); err != nil {
+// commitIndex makes index durable through file, publishes it, and removes the files that it obsoletes.
+func (s *Store) commitIndex(index keyindex.Tree, file indexFile) error {
+	if err := s.values.syncValues(); err != nil {
 		return err
 	}
-	defer s.endUse()
-	return s.guard.runUntilFailure(write)
-}
-
-// IsDiskFull reports whether a write is waiting for disk space, or for a file descriptor.
-func (s *Store) IsDiskFull() bool { return s.guard.waitingWriteCount.Load() > 0 }
-
-// ApplyWrites implements layered.Store. The batch becomes durable in one flush, which is atomic.
-func (s *Store) ApplyWrites(writes []layered.Write) error {
-	return s.runWrite(func() error {
-		const batchHeaderBytes, recordOverheadBytes = 12, 11
-		byteCount := batchHeaderBytes
-		for _, write := range writes {
-			byteCount += len(write.Key) + len(write.Value) + recordOverheadBytes
-		}
-		batch := s.database.NewBatchWithSize(byteCount)
-		defer batch.Close()
-		for _, write := range writes {
-			var err error
-			if write.Value == nil {
-				err = batch.Delete(write.Key, nil)
-			} else {
-				err = batch.Set(write.Key, write.Value, nil)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if err := batch.Commit(pebble.NoSync); err != nil {
+	if err := s.files.writeIndexFile(file); err != nil {
+		return err
+	}
+	s.publishIndex(index)
+	for s.indexHeaders = append(s.indexHeaders, file.indexHeader); file.supersedes(s.indexHeaders[0]); s.indexHeaders = s.indexHeaders[1:] {
+		if err := s.files.removeFile(s.indexHeaders[0].number, indexFileSuffix); err != nil {
 			return err
 		}
-		return s.database.Flush()
+	}
+	return s.removeUnusedValueFiles()
+}
+
+func (s *Store) removeUnusedValueFiles() error {
+	s.olderVersions = slices.DeleteFunc(s.olderVersions, func(version *storeVersion) bool { return version.snapshotCount.Load() == 0 })
+	return s.values.removeUnusedFiles(func(number uint64) bool {
+		hasFile := func(version *storeVersion) bool { return version.files[number] != nil }
+		return hasFile(s.current) || slices.ContainsFunc(s.olderVersions, hasFile)
 	})
 }
 
-// Close releases all snapshots and closes the store; later calls return ErrClosed. It waits for
-// calls in progress, but not for disk space. After a failure, Pebble's memory and file descriptors
-// are freed only when the process exits.
+func (s *Store) publishIndex(index keyindex.Tree) {
+	version := &storeVersion{store: s, index: index, files: make(map[uint64]*valueFile, len(s.values.files))}
+	for number, file := range s.values.files {
+		if file.liveBytes > 0 {
+			version.files[number] = file
+		}
+	}
+	if s.current != nil {
+		s.olderVersions = append(s.olderVersions, s.current)
+	}
+	s.versionMutex.Lock()
+	defer s.versionMutex.Unlock()
+	s.current = version
+}
+
+// Close closes the store; later calls, also of its snapshots, return ErrClosed. It waits for calls in
+// progress, but not for disk space.
 func (s *Store) Close() error {
 	if s.isClosed.Swap(true) {
 		return nil
 	}
-	defer s.guard.stopModifications()
-	closed := make(chan error, 1)
-	go func() { closed <- s.guard.runUntilFailure(s.closeDatabase) }()
-	for {
-		select {
-		case err := <-closed:
-			if s.guard.getFailure() != nil {
-				return nil // The failed call has reported it, and no durable data is at stake.
-			}
-			return err
-		case <-time.After(writeRetryInterval):
-			if s.IsDiskFull() {
-				s.guard.recordFailure(ErrClosed)
-			}
-		}
-	}
-}
-
-func (s *Store) closeDatabase() error {
-	for s.userCount.Load() > 0 {
-		time.Sleep(time.Millisecond)
-	}
-	if err := s.guard.getFailure(); err != nil {
-		return err // An abandoned write may still be inside Pebble.
-	}
-	s.staging.waitForWriters()
-	var err error
-	for snapshot := range s.snapshots {
-		err = errors.Join(err, snapshot.Close())
-	}
-	return errors.Join(err, s.database.Close())
+	_ = s.guard.recordFailure(ErrClosed)
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	return errors.Join(s.values.closeFiles(), s.files.directory.Close())
 }

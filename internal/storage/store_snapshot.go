@@ -1,129 +1,80 @@
 package storage
 
 import (
-	"errors"
-
-	"github.com/cockroachdb/pebble/v2"
+	"bytes"
+	"sync/atomic"
 
 	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/storage/keyindex"
 )
 
-type storeSnapshot struct {
-	store    *Store
-	snapshot *pebble.Snapshot
+// storeVersion is the store's content after one commit. All snapshots of that commit share it.
+type storeVersion struct {
+	store *Store
+	index keyindex.Tree
+	// files holds the value files that index refers to. They stay while snapshotCount is positive.
+	files         map[uint64]*valueFile
+	snapshotCount atomic.Int64
 }
 
 // OpenSnapshot implements layered.Store.
 func (s *Store) OpenSnapshot() (layered.StoreSnapshot, error) {
-	if err := s.beginUse(); err != nil {
-		return nil, err
+	if s.isClosed.Load() {
+		return nil, ErrClosed
 	}
-	defer s.endUse()
-	snapshot := s.database.NewSnapshot()
-	s.snapshotMutex.Lock()
-	defer s.snapshotMutex.Unlock()
-	s.snapshots[snapshot] = struct{}{}
-	return &storeSnapshot{store: s, snapshot: snapshot}, nil
+	s.versionMutex.Lock()
+	defer s.versionMutex.Unlock()
+	s.current.snapshotCount.Add(1)
+	return s.current, nil
 }
 
-func (s *storeSnapshot) Get(key []byte) (_ []byte, err error) {
-	if err := s.store.beginUse(); err != nil {
-		return nil, err
+// Release leaves the removal of files to the next commit, because its caller may be a reader.
+func (v *storeVersion) Release() { v.snapshotCount.Add(-1) }
+
+// readValue returns the value of reference. It is immutable if it is inline, and otherwise in buffer's
+// spare capacity or in new memory.
+func (v *storeVersion) readValue(buffer, reference []byte) ([]byte, error) {
+	location, isInFile := decodeLocation(reference)
+	if !isInFile {
+		return reference[1:], nil
 	}
-	defer s.store.endUse()
-	defer s.store.recoverBlobPanic(&err)
-	value, closer, err := s.snapshot.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, s.store.classifyReadError(err)
+	v.store.readMutex.RLock()
+	defer v.store.readMutex.RUnlock()
+	if v.store.isClosed.Load() {
+		return nil, ErrClosed
 	}
-	value = append([]byte{}, value...)
-	// Pebble's Get returns an empty value and no error if it cannot read a separated value. Only Close
-	// reports that.
-	if err := closer.Close(); err != nil {
-		return nil, s.store.classifyReadError(err)
-	}
-	return value, nil
+	value, err := v.files[location.fileNumber].readValue(buffer, location)
+	return value, v.store.recordIfCorrupt(err)
 }
 
-// GetSorted keeps one iterator open, so neighboring keys share their tables and index blocks.
-func (s *storeSnapshot) GetSorted(keys [][]byte) ([][]byte, error) {
+func (v *storeVersion) Get(key []byte) ([]byte, error) { return v.AppendValue(nil, key) }
+
+func (v *storeVersion) AppendValue(buffer, key []byte) ([]byte, error) {
+	if v.store.isClosed.Load() {
+		return nil, ErrClosed
+	}
+	if reference := v.index.Get(key); reference != nil {
+		return v.readValue(buffer, reference)
+	}
+	return nil, nil
+}
+
+func (v *storeVersion) GetSorted(keys [][]byte) (_ [][]byte, err error) {
 	values := make([][]byte, len(keys))
-	return values, s.useIterator(&pebble.IterOptions{UseL6Filters: true}, func(iterator *pebble.Iterator) error {
-		for index, key := range keys {
-			// The default comparer's prefix is the whole key.
-			if iterator.SeekPrefixGE(key) {
-				value, err := iterator.ValueAndErr()
-				if err != nil {
-					return err
-				}
-				values[index] = append([]byte{}, value...)
-			} else if err := iterator.Error(); err != nil {
-				return err
-			}
-		}
-		return nil
+	for index := 0; index < len(keys) && err == nil; index++ {
+		values[index], err = v.Get(keys[index])
+	}
+	return values, err
+}
+
+func (v *storeVersion) Scan(start, end []byte, visit func(key, value []byte) bool) (err error) {
+	if v.store.isClosed.Load() {
+		return ErrClosed
+	}
+	v.index.Scan(start, end, func(key, reference []byte) bool {
+		var value []byte
+		value, err = v.readValue(nil, reference)
+		return err == nil && visit(bytes.Clone(key), value)
 	})
-}
-
-func (s *storeSnapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {
-	return s.useIterator(&pebble.IterOptions{LowerBound: start, UpperBound: end}, func(iterator *pebble.Iterator) error {
-		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-			value, err := iterator.ValueAndErr()
-			if err != nil {
-				return err
-			}
-			key := iterator.Key()
-			record := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
-			if !visit(record[:len(key):len(key)], record[len(key):]) {
-				break
-			}
-		}
-		return iterator.Error()
-	})
-}
-
-func (s *storeSnapshot) useIterator(options *pebble.IterOptions, use func(*pebble.Iterator) error) (err error) {
-	if err := s.store.beginUse(); err != nil {
-		return err
-	}
-	defer s.store.endUse()
-	defer s.store.recoverBlobPanic(&err)
-	iterator, err := s.snapshot.NewIter(options)
-	if err != nil {
-		return s.store.classifyReadError(err)
-	}
-	err = use(iterator)
-	if closeError := iterator.Close(); err == nil {
-		err = closeError
-	}
-	return s.store.classifyReadError(err)
-}
-
-// recoverBlobPanic turns into ErrCorrupt the panic with which Pebble v2.1 reports a blob file that is
-// missing or has a damaged footer.
-func (s *Store) recoverBlobPanic(err *error) {
-	switch value := recover(); value {
-	case nil:
-	case "unknown metadata type: <nil>":
-		*err = s.recordCorruption(errors.New("a blob file is missing or has a damaged footer"))
-	default:
-		panic(value)
-	}
-}
-
-// Release closes the snapshot in the background: that takes Pebble's main mutex, and the last
-// reference may be a reader's.
-func (s *storeSnapshot) Release() {
-	if s.store.beginUse() != nil {
-		return // Close releases it.
-	}
-	go func() {
-		defer s.store.endUse()
-		s.store.snapshotMutex.Lock()
-		delete(s.store.snapshots, s.snapshot)
-		s.store.snapshotMutex.Unlock()
-		_ = s.snapshot.Close() // It fails only by panicking on a second call.
-	}()
+	return err
 }

@@ -1,102 +1,96 @@
 package storage
 
 import (
-	"context"
-	"errors"
+	"bytes"
 	"fmt"
-	"sync"
-
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"slices"
 
 	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/storage/keyindex"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// maxStagingWriterCount bounds the ranges that are being written, and so their memory.
-const maxStagingWriterCount = 8
-
-// rangeStaging writes each staged range as one sorted table with a range deletion. Pebble ingests a
-// set of such tables atomically and by hard link, so a restore writes its data once.
-type rangeStaging struct {
-	writerOptions sstable.WriterOptions
-	// mutex serializes the staging calls, not the background writers.
-	mutex sync.Mutex
-	// writerSlots holds one element per background writer.
-	writerSlots chan struct{}
-	writers     sync.WaitGroup
+// stagedRange indexes values that are already in the value log, so a restore writes them once. No
+// index file refers to them before InstallRanges, so a restart discards them.
+type stagedRange struct {
+	start, end []byte
+	leaves     []keyindex.Leaf
 }
 
-func (r *rangeStaging) waitForWriters() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.writers.Wait()
+func visitReferences(index keyindex.Tree, start, end []byte, visit func(reference []byte)) {
+	index.Scan(start, end, func(_, reference []byte) bool {
+		visit(reference)
+		return true
+	})
 }
 
-func (s *Store) initializeStaging(writerOptions sstable.WriterOptions) error {
-	s.staging.writerOptions, s.staging.writerSlots = writerOptions, make(chan struct{}, maxStagingWriterCount)
-	path := s.directory.joinPath(stagingDirectoryName)
-	if err := s.directory.fileSystem.RemoveAll(path); err != nil {
-		return classifyWriteError(err)
-	}
-	return createDirectory(s.directory.fileSystem, path)
+// copyRange returns new leaves with the entries in [start, end).
+func copyRange(index keyindex.Tree, start, end []byte) []keyindex.Leaf {
+	var builder keyindex.Builder
+	index.Scan(start, end, func(key, reference []byte) bool {
+		builder.Add(key, reference)
+		return true
+	})
+	return builder.Finish()
 }
 
-func (s *Store) getStagedPath(id wire.Digest) string {
-	return s.directory.joinPath(stagingDirectoryName, id.String()+".sst")
-}
-
-// StageRange implements layered.Store. It writes in the background, so that the disk works while the
-// caller verifies the next chunk; a later call reports a failure.
+// StageRange implements layered.Store.
 func (s *Store) StageRange(id wire.Digest, content layered.Range) error {
-	return s.runWrite(func() error {
-		s.staging.mutex.Lock()
-		defer s.staging.mutex.Unlock()
-		s.staging.writerSlots <- struct{}{}
-		s.staging.writers.Go(func() {
-			if err := s.writeTable(s.getStagedPath(id), content); err != nil {
-				s.guard.recordFailure(classifyFatalError(fmt.Errorf("stage range %s: %w", id, err)))
+	return s.runWrite(func() (err error) {
+		s.unstageRange(id, 0)
+		var builder keyindex.Builder
+		var reference []byte
+		for _, record := range content.Records {
+			if reference, err = s.values.appendValue(reference[:0], record.Value); err != nil {
+				return err
 			}
-			<-s.staging.writerSlots
-		})
+			s.values.addStagedBytes(reference, 1)
+			builder.Add(record.Key, reference)
+		}
+		s.staged[id] = stagedRange{start: content.Start, end: content.End, leaves: builder.Finish()}
 		return nil
 	})
 }
 
-func (s *Store) writeTable(path string, content layered.Range) error {
-	file, err := s.guard.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.staging.writerOptions)
-	// The deletion gets the same sequence number as the records, so it covers only older data.
-	err = writer.DeleteRange(content.Start, content.End)
-	for index := 0; index < len(content.Records) && err == nil; index++ {
-		err = writer.Set(content.Records[index].Key, content.Records[index].Value)
-	}
-	return errors.Join(err, writer.Close()) // Close syncs the file.
+// unstageRange forgets a range, if it is staged. Its values become live if liveSign is 1.
+func (s *Store) unstageRange(id wire.Digest, liveSign int64) {
+	visitReferences(keyindex.NewTree(s.staged[id].leaves), nil, nil, func(reference []byte) {
+		s.values.addStagedBytes(reference, -1)
+		s.values.addLiveBytes(reference, liveSign)
+	})
+	delete(s.staged, id)
 }
 
 // DiscardRange implements layered.Store.
 func (s *Store) DiscardRange(id wire.Digest) error {
 	return s.runWrite(func() error {
-		s.staging.waitForWriters()
-		return removeIfPresent(s.guard, s.getStagedPath(id))
+		s.unstageRange(id, 0)
+		return s.removeUnusedValueFiles()
 	})
 }
 
-// InstallRanges implements layered.Store.
+// InstallRanges implements layered.Store. Its index file holds the whole index.
 func (s *Store) InstallRanges(ids []wire.Digest) error {
-	paths := make([]string, len(ids))
-	for index, id := range ids {
-		paths[index] = s.getStagedPath(id)
-	}
 	return s.runWrite(func() error {
-		s.staging.waitForWriters()
-		if err := s.guard.getFailure(); err != nil {
-			return err
+		ranges := make([]stagedRange, len(ids))
+		for index, id := range ids {
+			content, isStaged := s.staged[id]
+			if !isStaged {
+				return fmt.Errorf("range is not staged: id=%s", id)
+			}
+			ranges[index] = content
+			s.unstageRange(id, 1)
 		}
-		return s.database.Ingest(context.Background(), paths)
+		slices.SortFunc(ranges, func(first, second stagedRange) int { return bytes.Compare(first.start, second.start) })
+		var leaves []keyindex.Leaf
+		var keptStart []byte
+		for _, content := range ranges {
+			visitReferences(s.current.index, content.start, content.end, func(reference []byte) { s.values.addLiveBytes(reference, -1) })
+			leaves = append(append(leaves, copyRange(s.current.index, keptStart, content.start)...), content.leaves...)
+			keptStart = content.end
+		}
+		leaves = append(leaves, copyRange(s.current.index, keptStart, nil)...)
+		last := s.getLastHeader()
+		return s.commitIndex(keyindex.NewTree(leaves), indexFile{indexHeader: indexHeader{number: last.number + 1, cycle: last.cycle + 1}, rangeContent: leaves})
 	})
 }

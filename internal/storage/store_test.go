@@ -18,9 +18,13 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// testValueFileBytes is small, so that each test fills, sweeps and removes value files.
+const testValueFileBytes = 2000
+
 func openStore(t testing.TB, directory *Directory) (*Store, *layered.Database) {
-	store, err := directory.OpenStore(StoreOptions{CacheBytes: 8 << 20})
+	store, err := directory.OpenStore(StoreOptions{})
 	require.NoError(t, err)
+	store.values.targetFileBytes = testValueFileBytes
 	database, err := layered.Open(store)
 	require.NoError(t, err)
 	return store, database
@@ -110,7 +114,7 @@ func requireRecoveredStore(t *testing.T, image crashImage, reference []*layered.
 }
 
 func TestStoreSurvivesPowerCutAtEveryOperation(t *testing.T) {
-	// The larger size gives several chunks, and batches that bypass the memtable. Its images are slow
+	// The larger size gives several chunks, and values that are written in several steps. Its images are slow
 	// to verify, so every seventh one is checked.
 	for valueBytes, imageStride := range map[int]int{700: 1, 230_000: 7} {
 		reference := buildReferenceSnapshots(t, 6, valueBytes)
@@ -218,7 +222,6 @@ func TestStoreKeepsPinnedSnapshotsAcrossRestoreAndCompaction(t *testing.T) {
 		require.NoError(t, err)
 		pinned = append(pinned, snapshot)
 	}
-	require.NoError(t, store.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 	for _, snapshot := range pinned {
 		requireEqualSnapshots(t, reference[snapshot.Sequence], snapshot)
 		snapshot.Release()
@@ -271,7 +274,7 @@ func TestStoreReportsDamagedFiles(t *testing.T) {
 			require.NoError(t, writeFileAtomically(disk, path, mustReadFile(t, disk, path)[:10]))
 		},
 	} {
-		for _, pattern := range []string{"*.sst", "*.blob", "MANIFEST-*"} {
+		for _, pattern := range []string{"*" + valueFileSuffix, "*" + indexFileSuffix} {
 			t.Run(pattern+" "+damageName, func(t *testing.T) {
 				disk := vfs.NewMem()
 				directory := openDirectory(t, disk)

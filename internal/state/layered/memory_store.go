@@ -115,6 +115,8 @@ func (s memorySnapshot) Get(key []byte) ([]byte, error) {
 	return value, nil
 }
 
+func (s memorySnapshot) AppendValue(_, key []byte) ([]byte, error) { return s.Get(key) }
+
 func (s memorySnapshot) GetSorted(keys [][]byte) ([][]byte, error) {
 	values := make([][]byte, len(keys))
 	for index, key := range keys {

@@ -39,6 +39,9 @@ type Range struct {
 // StoreSnapshot is an immutable version of a Store. It is safe for concurrent use.
 type StoreSnapshot interface {
 	Reader
+	// AppendValue is Get without an allocation: the value is in buffer's spare capacity if it fits,
+	// and otherwise in other memory, which the caller must not modify.
+	AppendValue(buffer, key []byte) (value []byte, err error)
 	// GetSorted returns what Get would for each of keys, which are in ascending order.
 	GetSorted(keys [][]byte) (values [][]byte, err error)
 	Release()

@@ -1,0 +1,53 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	valueFileSuffix = ".values"
+	indexFileSuffix = ".index"
+)
+
+// storeFiles names, creates and removes the files of the state store.
+type storeFiles struct {
+	fileSystem vfs.FS
+	path       string
+	guard      *writeGuard
+	// directory stays open, so that its sync needs no file descriptor.
+	directory vfs.File
+}
+
+func (f *storeFiles) getPath(number uint64, suffix string) string {
+	return f.fileSystem.PathJoin(f.path, fmt.Sprintf("%010d%s", number, suffix))
+}
+
+// listNumbers returns, in ascending order, the numbers of the files with suffix.
+func (f *storeFiles) listNumbers(suffix string) ([]uint64, error) {
+	names, err := f.fileSystem.List(f.path)
+	var numbers []uint64
+	for _, name := range names {
+		if digits, hasSuffix := strings.CutSuffix(name, suffix); hasSuffix {
+			if number, err := strconv.ParseUint(digits, 10, 64); err == nil {
+				numbers = append(numbers, number)
+			}
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+func (f *storeFiles) createFile(number uint64, suffix string) (*fileAppender, error) {
+	return createAppender(f.guard, f.fileSystem, f.getPath(number, suffix))
+}
+
+func (f *storeFiles) removeFile(number uint64, suffix string) error {
+	return f.guard.retryWrite(func() error { return removeIfPresent(f.fileSystem, f.getPath(number, suffix)) })
+}
+
+func (f *storeFiles) syncDirectory() error { return classifyFatalError(f.directory.Sync()) }

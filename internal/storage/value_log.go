@@ -1,0 +1,197 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	valueFileMagic = "HEPTADVA"
+
+	defaultValueFileBytes = 64 << 20
+	// maxInlineValueBytes is the longest value that the index holds itself.
+	maxInlineValueBytes = 64
+)
+
+// The index maps a key to a reference, whose first byte is its kind.
+const (
+	inlineReference = 0 // The value follows.
+	fileReference   = 1 // The value's checksum, file number, offset and length follow.
+)
+
+// valueLocation is a decoded fileReference. The checksum is in the index, not beside the value, so
+// it also detects a lost or misdirected write.
+type valueLocation struct {
+	checksum                   uint32
+	fileNumber, offset, length uint64
+}
+
+func (l valueLocation) appendReference(output []byte) []byte {
+	output = binary.LittleEndian.AppendUint32(append(output, fileReference), l.checksum)
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(output, l.fileNumber), l.offset), l.length)
+}
+
+func decodeLocation(reference []byte) (location valueLocation, isInFile bool) {
+	if reference[0] != fileReference {
+		return valueLocation{}, false
+	}
+	fields := reference[1+checksumBytes:]
+	fileNumber, numberBytes := binary.Uvarint(fields)
+	offset, offsetBytes := binary.Uvarint(fields[numberBytes:])
+	length, _ := binary.Uvarint(fields[numberBytes+offsetBytes:])
+	return valueLocation{checksum: binary.LittleEndian.Uint32(reference[1:]), fileNumber: fileNumber, offset: offset, length: length}, true
+}
+
+// valueFile is an envelope followed by values. Only the process that created it appends to it.
+type valueFile struct {
+	file vfs.File
+	// The fields below belong to the store's writer.
+	length int64
+	// liveBytes counts the values of the newest index, and stagedBytes those of staged ranges.
+	liveBytes, stagedBytes int64
+}
+
+// readValue reads into buffer's spare capacity if the value fits.
+func (f *valueFile) readValue(buffer []byte, location valueLocation) ([]byte, error) {
+	value := buffer[len(buffer):cap(buffer)]
+	if uint64(len(value)) < location.length {
+		value = make([]byte, location.length)
+	}
+	value = value[:location.length]
+	if _, err := f.file.ReadAt(value, int64(location.offset)); errors.Is(err, io.EOF) || err == nil && computeChecksum(value) != location.checksum {
+		return nil, fmt.Errorf("%w: value file %d is damaged: offset=%d length=%d", ErrCorrupt, location.fileNumber, location.offset, location.length)
+	} else if err != nil {
+		return nil, fmt.Errorf("read value file %d: %w", location.fileNumber, err)
+	}
+	return value, nil
+}
+
+// valueLog is the set of value files. It belongs to the store's writer.
+type valueLog struct {
+	directory       *storeFiles
+	targetFileBytes int64
+	files           map[uint64]*valueFile
+	lastNumber      uint64
+	// appender writes the file lastNumber. It is nil if every file is complete.
+	appender *fileAppender
+}
+
+// openFile opens an existing file in which the index has liveBytes, up to endOffset.
+func (l *valueLog) openFile(number uint64, liveBytes, endOffset int64) error {
+	file, err := l.directory.fileSystem.Open(l.directory.getPath(number, valueFileSuffix), vfs.RandomReadsOption)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
+		return err
+	}
+	l.files[number] = &valueFile{file: file, liveBytes: liveBytes}
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if l.files[number].length = info.Size(); info.Size() < endOffset {
+		return fmt.Errorf("%w: the file has %d bytes, expected at least %d", ErrCorrupt, info.Size(), endOffset)
+	}
+	header := make([]byte, envelopeHeaderBytes+checksumBytes)
+	if _, err := file.ReadAt(header, 0); err != nil {
+		return err
+	}
+	_, _, err = decodeEnvelope(valueFileMagic, header)
+	return err
+}
+
+// appendValue appends a reference to value to output. The value is readable and durable after
+// syncValues. The caller accounts for it with addLiveBytes or addStagedBytes.
+func (l *valueLog) appendValue(output, value []byte) ([]byte, error) {
+	if len(value) <= maxInlineValueBytes {
+		return append(append(output, inlineReference), value...), nil
+	}
+	if l.appender == nil || l.appender.getLength() >= l.targetFileBytes {
+		if err := l.startFile(); err != nil {
+			return nil, err
+		}
+	}
+	location := valueLocation{checksum: computeChecksum(value), fileNumber: l.lastNumber, offset: uint64(l.appender.getLength()), length: uint64(len(value))}
+	l.appender.appendBytes(value)
+	return location.appendReference(output), l.appender.err
+}
+
+func (l *valueLog) startFile() error {
+	if err := l.syncValues(); err != nil {
+		return err
+	}
+	appender, err := l.directory.createFile(l.lastNumber+1, valueFileSuffix)
+	if err != nil {
+		return err
+	}
+	vfs.RandomReadsOption.Apply(appender.file)
+	l.lastNumber++
+	l.appender, l.files[l.lastNumber] = appender, &valueFile{file: appender.file}
+	appender.appendBytes(encodeEnvelope(valueFileMagic, formatVersion, nil))
+	return l.directory.syncDirectory()
+}
+
+func (l *valueLog) syncValues() error {
+	if l.appender == nil {
+		return nil
+	}
+	l.files[l.lastNumber].length = l.appender.getLength()
+	return l.appender.syncFile()
+}
+
+// addLiveBytes adds sign times the length of a referenced value to its file's count.
+func (l *valueLog) addLiveBytes(reference []byte, sign int64) {
+	if location, isInFile := decodeLocation(reference); isInFile {
+		l.files[location.fileNumber].liveBytes += sign * int64(location.length)
+	}
+}
+
+// addStagedBytes is addLiveBytes for a staged value.
+func (l *valueLog) addStagedBytes(reference []byte, sign int64) {
+	if location, isInFile := decodeLocation(reference); isInFile {
+		l.files[location.fileNumber].stagedBytes += sign * int64(location.length)
+	}
+}
+
+func (l *valueLog) sumLiveBytes() (byteCount int64) {
+	for _, file := range l.files {
+		byteCount += file.liveBytes
+	}
+	return byteCount
+}
+
+func (l *valueLog) isAppending(number uint64) bool {
+	return l.appender != nil && number == l.lastNumber
+}
+
+// isSparse reports whether a file's values should move, so that it can be removed. A short file, which
+// each restart leaves, counts as one of the target length.
+func (l *valueLog) isSparse(number uint64) bool {
+	file := l.files[number]
+	return !l.isAppending(number) && 2*(file.liveBytes+file.stagedBytes) < max(file.length, l.targetFileBytes)
+}
+
+// removeUnusedFiles removes the files that neither a staged range nor a readable index refers to.
+func (l *valueLog) removeUnusedFiles(isReadable func(number uint64) bool) error {
+	for number, file := range l.files {
+		if file.stagedBytes == 0 && !l.isAppending(number) && !isReadable(number) {
+			delete(l.files, number)
+			if err := errors.Join(file.file.Close(), l.directory.removeFile(number, valueFileSuffix)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *valueLog) closeFiles() (err error) {
+	for _, file := range l.files {
+		err = errors.Join(err, file.file.Close())
+	}
+	return err
+}
