@@ -121,12 +121,11 @@ func (w *Watcher) Next(ctx context.Context) ([]Change, error) {
 	}
 	changeCount := 0
 	for _, page := range pages {
-		changeCount += page.GetChangeCount()
+		changeCount += int(page.ChangeCount)
 	}
 	changes := make([]Change, 0, changeCount)
 	for _, page := range pages {
-		for index := range page.GetChangeCount() {
-			change := page.GetChange(index)
+		for change := range page.IterateChanges() {
 			changes = append(changes, Change{
 				Key: w.keyOrPrefix + change.Suffix, Kind: convertChangeKind(change.Kind), Version: change.Version, Sequence: change.Sequence, Index: change.Index,
 				Cursor: Cursor{Sequence: change.Sequence, Offset: change.Offset + 1},

@@ -322,7 +322,7 @@ func (s *watchSet) applyPage(watch *Watch, page *wire.ChangePage, throughSequenc
 	if next := page.GetNext(); next != nil {
 		watch.readCursor = Cursor{Sequence: next.Sequence, Offset: next.Offset}
 	}
-	if changeCount := page.GetChangeCount(); changeCount > 0 {
+	if changeCount := int(page.GetChangeCount()); changeCount > 0 {
 		watch.pages, watch.changeCount = append(watch.pages, page), watch.changeCount+changeCount
 		signalWakeup(watch.wakeup)
 	}

@@ -138,7 +138,7 @@ func TestExpiryIsExactDespiteTimerBacklog(t *testing.T) {
 	require.Empty(t, f.readAsOwner(buildChangesQuery(lastKey, from, 0)).Changes.GetChangeCount(), "one block fired every timer")
 
 	f.advanceTime(0)
-	require.Equal(t, wire.ChangeKind_CHANGE_KIND_EXPIRE, f.readAsOwner(buildChangesQuery(lastKey, from, 0)).Changes.GetChange(0).Kind)
+	require.Equal(t, wire.ChangeKind_CHANGE_KIND_EXPIRE, listChanges(f.readAsOwner(buildChangesQuery(lastKey, from, 0)).Changes)[0].Kind)
 }
 
 func TestUndeleteRestartsDeleteVersionAfter(t *testing.T) {

@@ -71,7 +71,7 @@ func (q *queryEvaluator) appendMatches(page *wire.ChangePage, filter *changeFilt
 			matchCount++
 		}
 	}
-	matchCount = min(matchCount, filter.limit-page.GetChangeCount())
+	matchCount = min(matchCount, filter.limit-int(page.ChangeCount))
 	page.Grow(matchCount)
 	for index := 0; matchCount > 0; index++ {
 		if !filter.isMatch(&changes[index]) {
@@ -81,7 +81,7 @@ func (q *queryEvaluator) appendMatches(page *wire.ChangePage, filter *changeFilt
 		change.Suffix = change.Suffix[len(filter.name):]
 		page.AppendChange(change)
 		q.observeChange(change.Sequence)
-		if matchCount--; page.GetChangeCount() == filter.limit {
+		if matchCount--; int(page.ChangeCount) == filter.limit {
 			page.Next = &wire.ChangeCursor{Sequence: change.Sequence, Offset: change.Offset + 1}
 		}
 	}

@@ -40,11 +40,8 @@ func TestListRespectsPathBoundaries(t *testing.T) {
 	f.requireRead(wire.Code_CODE_INVALID, f.owner, wrapList(&wire.ListQuery{Prefix: testPrefix, After: "org1/a"}))
 }
 
-func listChanges(page *wire.ChangePage) (changes []wire.PagedChange) {
-	for index := range page.GetChangeCount() {
-		changes = append(changes, page.GetChange(index))
-	}
-	return changes
+func listChanges(page *wire.ChangePage) []wire.PagedChange {
+	return slices.Collect(page.IterateChanges())
 }
 
 func TestChangesArePagedWithoutGaps(t *testing.T) {
@@ -165,5 +162,5 @@ func TestChangesOfKeyEqualThoseOfItsPrefixInEveryRange(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, 7, f.readAsOwner(buildChangesQuery(key, nil, 0)).Changes.GetChangeCount())
+	require.EqualValues(t, 7, f.readAsOwner(buildChangesQuery(key, nil, 0)).Changes.GetChangeCount())
 }

@@ -1,9 +1,13 @@
 package wire
 
-import "slices"
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+)
 
-// numbersPerChange is the stride of ChangePage.Numbers.
-const numbersPerChange = 5
+// typicalChangeBytes is the usual size of one change in ChangePage.Numbers.
+const typicalChangeBytes = 10
 
 // PagedChange is one change of a ChangePage.
 type PagedChange struct {
@@ -14,27 +18,43 @@ type PagedChange struct {
 	Kind              ChangeKind
 }
 
-// GetChangeCount accepts a nil page.
-func (x *ChangePage) GetChangeCount() int { return len(x.GetNumbers()) / numbersPerChange }
-
-// GetChange requires an index below GetChangeCount.
-func (x *ChangePage) GetChange(index int) PagedChange {
-	numbers := x.Numbers[index*numbersPerChange:][:numbersPerChange]
-	change := PagedChange{Sequence: numbers[0], Offset: uint32(numbers[1]), Index: uint32(numbers[2]), Kind: ChangeKind(numbers[3]), Version: numbers[4]}
-	if index < len(x.Suffixes) {
-		change.Suffix = x.Suffixes[index]
+// IterateChanges accepts a nil page. It stops at a malformed change.
+func (x *ChangePage) IterateChanges() iter.Seq[PagedChange] {
+	return func(yield func(PagedChange) bool) {
+		rest := x.GetNumbers()
+		for index := 0; len(rest) > 0; index++ {
+			var numbers [5]uint64
+			for field := range numbers {
+				var byteCount int
+				if numbers[field], byteCount = binary.Uvarint(rest); byteCount <= 0 {
+					return
+				}
+				rest = rest[byteCount:]
+			}
+			change := PagedChange{Sequence: numbers[0], Offset: uint32(numbers[1]), Index: uint32(numbers[2]), Kind: ChangeKind(numbers[3]), Version: numbers[4]}
+			if index < len(x.Suffixes) {
+				change.Suffix = x.Suffixes[index]
+			}
+			if !yield(change) {
+				return
+			}
+		}
 	}
-	return change
 }
 
-// Grow makes room for changeCount more changes.
+// Grow makes room for about changeCount more changes.
 func (x *ChangePage) Grow(changeCount int) {
-	x.Numbers = slices.Grow(x.Numbers, changeCount*numbersPerChange)
+	x.Numbers = slices.Grow(x.Numbers, changeCount*typicalChangeBytes)
 }
 
 // AppendChange adds change at the end.
 func (x *ChangePage) AppendChange(change PagedChange) {
-	x.Numbers = append(x.Numbers, change.Sequence, uint64(change.Offset), uint64(change.Index), uint64(change.Kind), change.Version)
+	numbers := x.Numbers
+	for _, number := range [...]uint64{change.Sequence, uint64(change.Offset), uint64(change.Index), uint64(change.Kind), change.Version} {
+		numbers = binary.AppendUvarint(numbers, number)
+	}
+	x.Numbers = numbers
+	x.ChangeCount++
 	if change.Suffix != "" {
 		x.Suffixes = append(x.Suffixes, change.Suffix)
 	}

@@ -1486,8 +1486,9 @@ func (x *Change) GetIndex() uint32 {
 // each of its changes.
 type ChangePage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Five for each change: its cursor's sequence and offset, and Change's index, kind and version.
-	Numbers []uint64 `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	// Five varints for each change: its cursor's sequence and offset, and Change's index, kind and version.
+	Numbers     []byte `protobuf:"bytes,1,opt,name=numbers,proto3" json:"numbers,omitempty"`
+	ChangeCount uint32 `protobuf:"varint,4,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
 	// For each change, the part of its key that follows the prefix. Empty in the page of a key.
 	Suffixes []string `protobuf:"bytes,3,rep,name=suffixes,proto3" json:"suffixes,omitempty"`
 	// Set if the page ended early. Otherwise it is complete up to the lower of through_sequence and
@@ -1527,11 +1528,18 @@ func (*ChangePage) Descriptor() ([]byte, []int) {
 	return file_heptad_v1_query_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *ChangePage) GetNumbers() []uint64 {
+func (x *ChangePage) GetNumbers() []byte {
 	if x != nil {
 		return x.Numbers
 	}
 	return nil
+}
+
+func (x *ChangePage) GetChangeCount() uint32 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
 }
 
 func (x *ChangePage) GetSuffixes() []string {
@@ -2664,10 +2672,11 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.heptad.v1.ChangeKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\rR\x05index\"o\n" +
+	"\x05index\x18\x05 \x01(\rR\x05index\"\x92\x01\n" +
 	"\n" +
 	"ChangePage\x12\x18\n" +
-	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12\x1a\n" +
+	"\anumbers\x18\x01 \x01(\fR\anumbers\x12!\n" +
+	"\fchange_count\x18\x04 \x01(\rR\vchangeCount\x12\x1a\n" +
 	"\bsuffixes\x18\x03 \x03(\tR\bsuffixes\x12+\n" +
 	"\x04next\x18\x02 \x01(\v2\x17.heptad.v1.ChangeCursorR\x04next\"2\n" +
 	"\x12DataKeyStatusQuery\x12\x1c\n" +

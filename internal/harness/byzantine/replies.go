@@ -2,6 +2,7 @@ package byzantine
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
 	"github.com/rivenmoor/heptad/internal/harness/workload"
@@ -99,18 +100,18 @@ func forgePage(answer *wire.ReadAnswer) *wire.QueryResult {
 		return nil
 	}
 	isHiding := answer.ResultDigest[0]%2 == 0
-	switch names, changes := result.List.GetNames(), result.Changes; {
+	switch names, changes := result.List.GetNames(), slices.Collect(result.Changes.IterateChanges()); {
 	case len(names) > 0 && isHiding:
 		result.List.Names = names[1:]
 	case len(names) > 0:
 		result.List.Names = append(names, names[len(names)-1]+"-forged")
-	case changes.GetChangeCount() > 0 && isHiding:
-		result.Changes = &wire.ChangePage{Next: changes.Next}
-		for index := 1; index < changes.GetChangeCount(); index++ {
-			result.Changes.AppendChange(changes.GetChange(index))
+	case len(changes) > 0 && isHiding:
+		result.Changes = &wire.ChangePage{Next: result.Changes.Next}
+		for _, change := range changes[1:] {
+			result.Changes.AppendChange(change)
 		}
-	case changes.GetChangeCount() > 0:
-		changes.AppendChange(changes.GetChange(0))
+	case len(changes) > 0:
+		result.Changes.AppendChange(changes[0])
 	default:
 		return nil
 	}

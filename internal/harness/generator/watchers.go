@@ -33,6 +33,7 @@ type WatchTarget interface {
 // Watcher follows one key.
 type Watcher interface {
 	// Next waits for changes. Each sets Kind, Outcome, Version and Position as a history.Change does.
+	// They are valid until the next call.
 	Next(ctx context.Context) ([]history.Operation, error)
 	// GetSequence returns the last block all of whose changes Next has returned, or that precedes the watch.
 	GetSequence() uint64

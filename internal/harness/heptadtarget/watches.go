@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/harness/generator"
@@ -23,17 +24,18 @@ func (s *system) Reconnect(host int) { s.hosts[host].Reconnect() }
 
 func (s *system) Watch(ctx context.Context, session int, key string) (generator.Watcher, error) {
 	watcher, err := s.sessions[session].Watch(ctx, key, client.WatchOptions{})
-	return keyWatcher{Watcher: watcher, key: key}, err
+	return &keyWatcher{Watcher: watcher, key: key}, err
 }
 
 type keyWatcher struct {
 	*client.Watcher
-	key string
+	key        string
+	operations []history.Operation
 }
 
-func (w keyWatcher) GetSequence() uint64 { return w.GetCursor().Sequence - 1 }
+func (w *keyWatcher) GetSequence() uint64 { return w.GetCursor().Sequence - 1 }
 
-func (w keyWatcher) Next(ctx context.Context) ([]history.Operation, error) {
+func (w *keyWatcher) Next(ctx context.Context) ([]history.Operation, error) {
 	changes, err := w.Watcher.Next(ctx)
 	if errors.Is(err, client.ErrNoQuorum) || err != nil && ctx.Err() != nil {
 		return nil, removeKey(err, w.key)
@@ -41,7 +43,8 @@ func (w keyWatcher) Next(ctx context.Context) ([]history.Operation, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", generator.ErrWatchEnded, removeKey(err, w.key))
 	}
-	operations := make([]history.Operation, len(changes))
+	w.operations = slices.Grow(w.operations[:0], len(changes))
+	operations := w.operations[:len(changes)]
 	for index, change := range changes {
 		outcome := history.Corrupt
 		switch {
