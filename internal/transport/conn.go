@@ -105,7 +105,7 @@ func (c *Conn) flushAndRead(buffer []byte) (int, error) {
 			return 0, err
 		}
 	}
-	return c.socket.Conn.Read(buffer)
+	return c.socket.waitAndRead(buffer)
 }
 
 func (c *Conn) sendKeepalive() {

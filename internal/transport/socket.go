@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -24,9 +25,16 @@ type socket struct {
 	isBuffering bool
 	ciphertext  *pooledBuffer
 
+	raw syscall.RawConn // Nil if Conn has no file descriptor.
+	// These closures are kept here so that a call allocates none.
+	readOnce, writeOnce func(fd uintptr) bool
+
+	// Only the Conn's reader uses these.
+	readBuffer []byte
+	readCount  int
+	readErr    error
+
 	// Only the Conn's current writer uses these.
-	raw          syscall.RawConn       // Nil if Conn has no file descriptor.
-	writeOnce    func(fd uintptr) bool // Kept here so that a write allocates no closure.
 	unsent       *pooledBuffer
 	unsentOffset int
 }
@@ -58,7 +66,7 @@ func (s *socket) Write(records []byte) (int, error) {
 func (s *socket) startBuffering(carriesBulk bool) {
 	s.isBuffering = true
 	conn, hasDescriptor := s.Conn.(syscall.Conn)
-	if !hasDescriptor {
+	if !hasDescriptor || !hasNonblockingCalls {
 		return
 	}
 	raw, err := conn.SyscallConn()
@@ -66,13 +74,37 @@ func (s *socket) startBuffering(carriesBulk bool) {
 		return
 	}
 	s.raw = raw
+	s.readOnce = func(fd uintptr) bool {
+		for s.readErr = syscall.EINTR; errors.Is(s.readErr, syscall.EINTR); {
+			s.readCount, s.readErr = readWithoutBlocking(fd, s.readBuffer)
+		}
+		return !errors.Is(s.readErr, syscall.EAGAIN)
+	}
 	s.writeOnce = func(fd uintptr) bool {
-		s.unsentOffset += writeWithoutBlocking(fd, s.unsent.data[s.unsentOffset:])
+		count, _ := writeWithoutBlocking(fd, s.unsent.data[s.unsentOffset:])
+		s.unsentOffset += max(0, count)
 		return true
 	}
 	if carriesBulk {
 		_ = raw.Control(limitUnsentBytes) // Affects only latency.
 	}
+}
+
+// waitAndRead is Conn.Read after the handshake.
+func (s *socket) waitAndRead(buffer []byte) (int, error) {
+	if s.raw == nil {
+		return s.Conn.Read(buffer)
+	}
+	s.readBuffer = buffer
+	switch err := s.raw.Read(s.readOnce); {
+	case err != nil:
+		return 0, err
+	case s.readErr != nil:
+		return 0, &net.OpError{Op: "read", Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: s.readErr}
+	case s.readCount == 0:
+		return 0, io.EOF
+	}
+	return s.readCount, nil
 }
 
 // loadUnsent reports whether any ciphertext waits.

@@ -2,7 +2,13 @@
 
 package transport
 
-// writeWithoutBlocking takes nothing on this platform, which leaves every write to a goroutine.
-func writeWithoutBlocking(uintptr, []byte) int { return 0 }
+import "errors"
+
+// hasNonblockingCalls is false, which leaves every write to a goroutine.
+const hasNonblockingCalls = false
+
+func readWithoutBlocking(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }
+
+func writeWithoutBlocking(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }
 
 func limitUnsentBytes(uintptr) {}
