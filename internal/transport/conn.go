@@ -41,11 +41,12 @@ type Options struct {
 // Conn is an established connection. One goroutine calls ReadFrame; every other method is safe
 // for concurrent use.
 type Conn struct {
-	socket        *socket
+	socket        socket
 	tls           *tls.Conn
 	exporterValue []byte
 	options       Options
 	reader        frameReader
+	idleDeadline  time.Time
 
 	mutex     sync.Mutex
 	queue     sendQueue
@@ -55,24 +56,24 @@ type Conn struct {
 	closeErr  error
 }
 
-func newConn(socket *socket, tlsConn *tls.Conn, exporterValue []byte, options Options) *Conn {
+// start ends the handshake.
+func (c *Conn) start(options Options) {
 	if options.MaxQueuedBytes == 0 {
 		options.MaxQueuedBytes = defaultMaxQueuedBytes
 	}
 	if options.WriteTimeout == 0 {
 		options.WriteTimeout = defaultWriteTimeout
 	}
-	c := &Conn{socket: socket, tls: tlsConn, exporterValue: exporterValue, options: options}
-	c.reader = newFrameReader(tlsConn, options.MaxFrameBytes, options.MaxBulkBytes > 0)
+	c.options = options
+	c.reader = newFrameReader(c.tls, options.MaxFrameBytes, options.MaxBulkBytes > 0)
 	c.dequeued.L = &c.mutex
-	socket.read = c.flushAndRead
-	socket.startBuffering(options.MaxBulkBytes > 0)
+	c.socket.reader = c
+	c.socket.startBuffering(options.MaxBulkBytes > 0)
 	if options.KeepaliveInterval > 0 {
 		c.mutex.Lock()
 		c.keepalive = time.AfterFunc(options.KeepaliveInterval, c.sendKeepalive)
 		c.mutex.Unlock()
 	}
-	return c
 }
 
 // GetExporterValue returns the value that bindings and sessions sign. It is unique to this
@@ -86,8 +87,11 @@ func (c *Conn) GetRemoteAddress() net.Addr { return c.socket.RemoteAddr() }
 //
 // It calls Flush before it waits for the network. So a server that replies with Queue writes all
 // its replies to one batch of requests in one system call.
-func (c *Conn) ReadFrame() ([]byte, error) {
-	frame, err := c.reader.readFrame()
+func (c *Conn) ReadFrame() ([]byte, error) { return c.ReadFrameInto(nil) }
+
+// ReadFrameInto is ReadFrame that allocates nothing for a message that fits the capacity of buffer.
+func (c *Conn) ReadFrameInto(buffer []byte) ([]byte, error) {
+	frame, err := c.reader.readFrame(buffer)
 	if err != nil {
 		return nil, c.closeWithError(err)
 	}
@@ -98,10 +102,13 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 // goroutine that calls ReadFrame may call it.
 func (c *Conn) SetMaxFrameBytes(maxFrameBytes int) { c.reader.maxFrameBytes = maxFrameBytes }
 
-func (c *Conn) flushAndRead(buffer []byte) (int, error) {
+// readCiphertext flushes first, since crypto/tls calls it only when it has no complete record.
+func (c *Conn) readCiphertext(buffer []byte) (int, error) {
 	c.Flush()
-	if c.options.IdleTimeout > 0 {
-		if err := c.socket.SetReadDeadline(time.Now().Add(c.options.IdleTimeout)); err != nil {
+	if timeout := c.options.IdleTimeout; timeout > 0 && time.Until(c.idleDeadline) < timeout {
+		// The margin lets most reads keep the timer as it is.
+		c.idleDeadline = time.Now().Add(timeout + timeout/32)
+		if err := c.socket.SetReadDeadline(c.idleDeadline); err != nil {
 			return 0, err
 		}
 	}

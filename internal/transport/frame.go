@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,18 +19,14 @@ const (
 	kindLastBulkFragment = 2 << 30
 )
 
-const (
-	// readBufferBytes is small because crypto/tls buffers whole records; it only saves calls.
-	readBufferBytes = 512
-	// initialPayloadBytes is the most that a header alone makes the reader allocate.
-	initialPayloadBytes = 8 << 10
-)
+// initialPayloadBytes is the most that a header alone makes the reader allocate.
+const initialPayloadBytes = 8 << 10
 
 // ErrInvalidFrame reports a frame that is too long or of an unexpected kind.
 var ErrInvalidFrame = errors.New("invalid frame")
 
 type frameReader struct {
-	input         *bufio.Reader
+	input         io.Reader // Needs no buffer: crypto/tls holds a whole record.
 	maxFrameBytes int
 	acceptsBulk   bool
 	header        [headerSize]byte
@@ -39,11 +34,11 @@ type frameReader struct {
 }
 
 func newFrameReader(input io.Reader, maxFrameBytes int, acceptsBulk bool) frameReader {
-	return frameReader{input: bufio.NewReaderSize(input, readBufferBytes), maxFrameBytes: maxFrameBytes, acceptsBulk: acceptsBulk}
+	return frameReader{input: input, maxFrameBytes: maxFrameBytes, acceptsBulk: acceptsBulk}
 }
 
-// readFrame returns the next complete message that is not empty.
-func (r *frameReader) readFrame() ([]byte, error) {
+// readFrame returns the next complete message that is not empty. It uses buffer for one that fits.
+func (r *frameReader) readFrame(buffer []byte) ([]byte, error) {
 	for {
 		if _, err := io.ReadFull(r.input, r.header[:]); err != nil {
 			return nil, err
@@ -54,7 +49,7 @@ func (r *frameReader) readFrame() ([]byte, error) {
 		var err error
 		switch {
 		case kind == kindMessage:
-			message, err = r.appendPayload(nil, length)
+			message, err = r.appendPayload(buffer[:0], length)
 		case kind == kindBulkFragment && r.acceptsBulk:
 			r.bulk, err = r.appendPayload(r.bulk, length)
 		case kind == kindLastBulkFragment && r.acceptsBulk:
@@ -78,7 +73,10 @@ func (r *frameReader) appendPayload(message []byte, length int) ([]byte, error) 
 	for len(message) < totalLength {
 		start := len(message)
 		end := min(totalLength, max(initialPayloadBytes, 8*start))
-		message = slices.Grow(message, end-start)[:end]
+		if start == 0 && cap(message) < end {
+			message = make([]byte, end) // Faster than growing.
+		}
+		message = slices.Grow(message[:start], end-start)[:end]
 		if _, err := io.ReadFull(r.input, message[start:]); err != nil {
 			return nil, fmt.Errorf("read a frame of %d bytes: %w", length, err)
 		}

@@ -15,11 +15,15 @@ const maxCiphertextBytes = 2 * writeChunkBytes
 
 var errCiphertextOverflow = errors.New("the other end does not read its TLS records")
 
+type ciphertextReader interface {
+	readCiphertext(buffer []byte) (int, error)
+}
+
 // socket lies between crypto/tls and TCP. A tls.Conn cannot resume a partial write, so after the
 // handshake socket buffers its records, and the Conn's writer passes them to the kernel.
 type socket struct {
 	net.Conn
-	read func(buffer []byte) (int, error) // Replaces Conn.Read if not nil.
+	reader ciphertextReader // Replaces Conn.Read if not nil.
 
 	mutex       sync.Mutex // The reader also writes records: alerts and key updates.
 	isBuffering bool
@@ -40,8 +44,8 @@ type socket struct {
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	if s.read != nil {
-		return s.read(buffer)
+	if s.reader != nil {
+		return s.reader.readCiphertext(buffer)
 	}
 	return s.Conn.Read(buffer)
 }

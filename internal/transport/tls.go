@@ -107,8 +107,9 @@ func Dial(ctx context.Context, address string, config *tls.Config, options Optio
 
 // Connect completes the client's side of the handshake on tcp, and closes tcp if that fails.
 func Connect(ctx context.Context, tcp net.Conn, config *tls.Config, options Options) (*Conn, error) {
-	socket := &socket{Conn: tcp}
-	return completeHandshake(ctx, socket, tls.Client(socket, config), options)
+	conn := &Conn{socket: socket{Conn: tcp}}
+	conn.tls = tls.Client(&conn.socket, config)
+	return conn.completeHandshake(ctx, options)
 }
 
 // HandshakeLimiter bounds the number of handshakes that compute at once (R1). A handshake that
@@ -120,45 +121,56 @@ func NewHandshakeLimiter(coreCount int) HandshakeLimiter {
 	return make(HandshakeLimiter, max(1, coreCount))
 }
 
-// Accept completes the server's side of the handshake on tcp, and closes tcp if that fails.
-func Accept(ctx context.Context, tcp net.Conn, config *tls.Config, limiter HandshakeLimiter, options Options) (*Conn, error) {
-	socket := &socket{Conn: tcp}
-	hasSlot := false
-	releaseSlot := func() {
-		if hasSlot {
-			<-limiter
-			hasSlot = false
-		}
-	}
-	defer releaseSlot()
-	socket.read = func(buffer []byte) (int, error) {
-		releaseSlot()
-		count, err := tcp.Read(buffer)
-		if err != nil {
-			return count, err
-		}
-		select {
-		case limiter <- struct{}{}:
-			hasSlot = true
-			return count, nil
-		case <-ctx.Done():
-			return 0, ctx.Err()
-		}
-	}
-	return completeHandshake(ctx, socket, tls.Server(socket, config), options)
+// limitedHandshake holds a slot of its limiter from each read to the next.
+type limitedHandshake struct {
+	ctx     context.Context
+	tcp     net.Conn
+	limiter HandshakeLimiter
+	hasSlot bool
 }
 
-func completeHandshake(ctx context.Context, socket *socket, tlsConn *tls.Conn, options Options) (*Conn, error) {
-	var exporterValue []byte
-	err := tlsConn.HandshakeContext(ctx)
+func (h *limitedHandshake) releaseSlot() {
+	if h.hasSlot {
+		<-h.limiter
+		h.hasSlot = false
+	}
+}
+
+func (h *limitedHandshake) readCiphertext(buffer []byte) (int, error) {
+	h.releaseSlot()
+	count, err := h.tcp.Read(buffer)
+	if err != nil {
+		return count, err
+	}
+	select {
+	case h.limiter <- struct{}{}:
+		h.hasSlot = true
+		return count, nil
+	case <-h.ctx.Done():
+		return 0, h.ctx.Err()
+	}
+}
+
+// Accept completes the server's side of the handshake on tcp, and closes tcp if that fails.
+func Accept(ctx context.Context, tcp net.Conn, config *tls.Config, limiter HandshakeLimiter, options Options) (*Conn, error) {
+	handshake := &limitedHandshake{ctx: ctx, tcp: tcp, limiter: limiter}
+	defer handshake.releaseSlot()
+	conn := &Conn{socket: socket{Conn: tcp, reader: handshake}}
+	conn.tls = tls.Server(&conn.socket, config)
+	return conn.completeHandshake(ctx, options)
+}
+
+func (c *Conn) completeHandshake(ctx context.Context, options Options) (*Conn, error) {
+	err := c.tls.HandshakeContext(ctx)
 	if err == nil {
 		// The label differs by protocol, so a proof for one kind of connection is useless on another.
-		state := tlsConn.ConnectionState()
-		exporterValue, err = state.ExportKeyingMaterial("EXPORTER-"+state.NegotiatedProtocol, nil, exporterValueSize)
+		state := c.tls.ConnectionState()
+		c.exporterValue, err = state.ExportKeyingMaterial("EXPORTER-"+state.NegotiatedProtocol, nil, exporterValueSize)
 	}
 	if err != nil {
-		_ = socket.Close()
-		return nil, fmt.Errorf("TLS handshake with %s: %w", socket.RemoteAddr(), err)
+		_ = c.socket.Close()
+		return nil, fmt.Errorf("TLS handshake with %s: %w", c.socket.RemoteAddr(), err)
 	}
-	return newConn(socket, tlsConn, exporterValue, options), nil
+	c.start(options)
+	return c, nil
 }

@@ -262,7 +262,7 @@ func TestInvalidFramesAreRejected(t *testing.T) {
 		"fragments too long": {input: bytes.Repeat(buildFrame(kindBulkFragment|5, "12345"), 2), acceptsBulk: true},
 	} {
 		reader := newFrameReader(bytes.NewReader(test.input), 8, test.acceptsBulk)
-		_, err := reader.readFrame()
+		_, err := reader.readFrame(nil)
 		require.ErrorIs(t, err, ErrInvalidFrame, name)
 	}
 }
@@ -271,7 +271,7 @@ func TestClaimedLengthIsNotAllocated(t *testing.T) {
 	reader := newFrameReader(bytes.NewReader(buildFrame(kindBulkFragment|lengthMask, "x")), lengthMask, true)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	_, err := reader.readFrame()
+	_, err := reader.readFrame(nil)
 	runtime.ReadMemStats(&after)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(lengthMask/100))
@@ -284,7 +284,7 @@ func FuzzFrameReader(f *testing.F) {
 		const maxFrameBytes = 64
 		reader := newFrameReader(bytes.NewReader(input), maxFrameBytes, true)
 		consumedBytes := 0
-		for frame, err := reader.readFrame(); err == nil; frame, err = reader.readFrame() {
+		for frame, err := reader.readFrame(nil); err == nil; frame, err = reader.readFrame(nil) {
 			require.NotEmpty(t, frame)
 			require.LessOrEqual(t, len(frame), maxFrameBytes)
 			consumedBytes += headerSize + len(frame)
