@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -76,22 +75,16 @@ func getCPUTime(b *testing.B) time.Duration {
 func BenchmarkColdConnections(b *testing.B) {
 	const connectionCount, inFlightCount = 3000, 16
 	clients, inFlight := make([]*Conn, connectionCount), make(chan struct{}, inFlightCount)
-	processorCount := runtime.GOMAXPROCS(runtime.NumCPU()) // Shortens the set-up.
-	var handshakes sync.WaitGroup
 	for index := range clients {
-		handshakes.Go(func() {
-			client, server := connectPair(b, largeOptions, largeOptions)
-			clients[index] = client
-			go echoFrames(server)
-			go func() {
-				for _, err := client.ReadFrame(); err == nil; _, err = client.ReadFrame() {
-					<-inFlight
-				}
-			}()
-		})
+		client, server := connectPair(b, largeOptions, largeOptions)
+		clients[index] = client
+		go echoFrames(server)
+		go func() {
+			for _, err := client.ReadFrame(); err == nil; _, err = client.ReadFrame() {
+				<-inFlight
+			}
+		}()
 	}
-	handshakes.Wait()
-	runtime.GOMAXPROCS(processorCount)
 	var request Message = Encoded(make([]byte, 400))
 	runtime.GC()
 	startTime := getCPUTime(b)
