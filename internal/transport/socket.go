@@ -89,7 +89,6 @@ func (s *socket) startBuffering(carriesBulk bool) {
 		s.unsentOffset += max(0, count)
 		return true
 	}
-	_ = raw.Control(disablePacing)
 	if carriesBulk {
 		_ = raw.Control(limitUnsentBytes) // Affects only latency.
 	}

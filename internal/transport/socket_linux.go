@@ -25,7 +25,3 @@ func transferBytes(call, fd uintptr, buffer []byte, flags uintptr) (int, error) 
 	}
 	return int(count), nil
 }
-
-func disablePacing(fd uintptr) {
-	_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
-}
