@@ -80,19 +80,25 @@ func (l *link) send(request pendingRequest, now time.Time) (requestID uint64, er
 		return 0, l.lastErr
 	}
 	l.lastRequestID++
-	requestID, conn := l.lastRequestID, l.conn
+	requestID = l.lastRequestID
 	request.message.RequestId = requestID
-	if conn != nil {
+	if l.conn != nil {
 		err = l.queueRequest(request, now)
 	}
 	if err == nil {
 		l.pending[requestID] = request
 	}
+	l.unlockAndFlush()
+	return requestID, err
+}
+
+// unlockAndFlush releases l.mutex and sends what is queued, in batches while the link is busy.
+func (l *link) unlockAndFlush() {
+	conn, pendingCount := l.conn, len(l.pending)
 	l.mutex.Unlock()
 	if conn != nil {
-		conn.Flush()
+		conn.FlushBatched(pendingCount)
 	}
-	return requestID, err
 }
 
 // queueRequest requires l.mutex and a connection.

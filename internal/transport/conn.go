@@ -48,12 +48,14 @@ type Conn struct {
 	reader        frameReader
 	idleDeadline  time.Time
 
-	mutex     sync.Mutex
-	queue     sendQueue
-	isWriting bool      // One goroutine at a time encrypts and writes.
-	dequeued  sync.Cond // Signaled when the queue shrinks or the connection closes.
-	keepalive *time.Timer
-	closeErr  error
+	mutex      sync.Mutex
+	queue      sendQueue
+	isWriting  bool      // One goroutine at a time encrypts and writes.
+	dequeued   sync.Cond // Signaled when the queue shrinks or the connection closes.
+	isBatching bool      // batchTimer will flush.
+	batchTimer *time.Timer
+	keepalive  *time.Timer
+	closeErr   error
 }
 
 // start ends the handshake.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 )
 
 const (
@@ -17,6 +18,10 @@ const (
 	bulkFragmentBytes = 64 << 10
 	// maxPooledBytes keeps the buffers of rare large messages out of the pool.
 	maxPooledBytes = 2 << 20
+
+	// FlushBatched writes once 1/batchDivisor of the outstanding requests wait, or after maxBatchDelay.
+	batchDivisor  = 4
+	maxBatchDelay = time.Millisecond
 )
 
 // Message is an encoder, such as any generated message of package wire.
@@ -49,9 +54,10 @@ func (b *pooledBuffer) release() {
 }
 
 type sendQueue struct {
-	frames    *pooledBuffer // Nil if no message waits.
-	bulk      [][]byte      // What remains of each bulk message.
-	bulkBytes int
+	frames     *pooledBuffer // Nil if no message waits.
+	frameCount int
+	bulk       [][]byte // What remains of each bulk message.
+	bulkBytes  int
 }
 
 func (q *sendQueue) getFrameBytes() int {
@@ -67,6 +73,7 @@ func (q *sendQueue) appendFrame(kind uint32, message Message, size int) {
 	if q.frames == nil {
 		q.frames = acquireBuffer()
 	}
+	q.frameCount++
 	data := binary.BigEndian.AppendUint32(slices.Grow(q.frames.data, headerSize+size), kind|uint32(size))
 	start := len(data)
 	q.frames.data = data[:start+size]
@@ -89,7 +96,7 @@ func (q *sendQueue) takeFrames() *pooledBuffer {
 		q.appendFrame(kind, Encoded(fragment), len(fragment))
 	}
 	frames := q.frames
-	q.frames = nil
+	q.frames, q.frameCount = nil, 0
 	return frames
 }
 
@@ -155,6 +162,33 @@ func (c *Conn) WaitForSpace(maxBytes int) {
 // is writing; whatever the kernel does not take at once is left to a temporary goroutine.
 func (c *Conn) Flush() {
 	c.mutex.Lock()
+	c.flushAndUnlock()
+}
+
+// FlushBatched is Flush for a client with outstandingCount unanswered requests on the connection,
+// including the queued ones. While it has many, requests share a write: they wait until they are a
+// quarter of that count, which by Little's law adds at most a quarter to their latency, or until the
+// next reply arrives. A sequential caller never waits.
+func (c *Conn) FlushBatched(outstandingCount int) {
+	c.mutex.Lock()
+	if c.queue.frames == nil || c.queue.frameCount >= outstandingCount/batchDivisor || c.queue.getFrameBytes() > maxDirectWriteBytes/4 {
+		c.flushAndUnlock()
+		return
+	}
+	defer c.mutex.Unlock()
+	if c.batchTimer == nil {
+		c.batchTimer = time.AfterFunc(maxBatchDelay, c.Flush)
+	} else if !c.isBatching {
+		c.batchTimer.Reset(maxBatchDelay)
+	}
+	c.isBatching = true
+}
+
+func (c *Conn) flushAndUnlock() {
+	if c.isBatching {
+		c.isBatching = false
+		c.batchTimer.Stop()
+	}
 	if c.isWriting || c.queue.frames == nil || len(c.queue.bulk) > 0 || c.queue.getFrameBytes() > maxDirectWriteBytes {
 		c.startWriter()
 		c.mutex.Unlock()

@@ -227,6 +227,27 @@ func TestRepliesToOneBatchShareOneWrite(t *testing.T) {
 	require.EqualValues(t, 1, counter.writeCount.Load())
 }
 
+func TestBatchedRequestsAreSentWithoutAnotherFlush(t *testing.T) {
+	client, server := connectPair(t, largeOptions, largeOptions)
+	for _, outstandingCount := range []int{1, 1000, 1000, 8, 1} { // Only the timer can send a lone request of many.
+		require.NoError(t, client.Queue(Encoded("request")))
+		client.FlushBatched(outstandingCount)
+		require.Equal(t, "request", string(requireFrame(t, server)))
+	}
+}
+
+func TestFrameIsReadIntoBufferIfItFits(t *testing.T) {
+	client, server := connectPair(t, largeOptions, largeOptions)
+	require.NoError(t, client.Send(Encoded("fits"), Encoded("does not fit")))
+	buffer := make([]byte, 4)
+	for _, expected := range []string{"fits", "does not fit"} {
+		frame, err := server.ReadFrameInto(buffer)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(frame))
+		require.Equal(t, "fits", string(buffer))
+	}
+}
+
 func echoFrames(conn *Conn) {
 	for {
 		frame, err := conn.ReadFrame()
