@@ -1,9 +1,13 @@
 package state
 
 import (
-	"crypto/rand"
+	"context"
+	"flag"
 	"fmt"
-	mathrand "math/rand/v2"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"runtime/pprof"
 	"testing"
 	"time"
 
@@ -18,18 +22,26 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+var benchmarkKeyCount = flag.Int("keys", 300_000, "the number of keys in BenchmarkMachine")
+
 const (
-	benchmarkKeyCount   = 200_000
-	benchmarkValueBytes = 550
-	loadPutCount        = 500
+	benchmarkNamespaceCount = 70
+	benchmarkSessionCount   = 10_000
+	benchmarkRequestCount   = 30
+	benchmarkQueryCount     = 1 << 18
+	// benchmarkBlockInterval is long so that outcomes and changes expire during the benchmark.
+	benchmarkBlockInterval = 400 * time.Millisecond
 )
 
-// benchmarkFixture runs on Pebble, and times execution apart from checkpoints, which a replica
-// persists on another goroutine.
+// benchmarkFixture has the namespaces, grants, value sizes and key popularity of workloads/rivenmoor.json.
 type benchmarkFixture struct {
 	*fixture
-	workload                       pkitest.Key
-	executionTime, persistenceTime time.Duration
+	random     *rand.Rand
+	sessions   []pkitest.Key
+	namespaces []string
+	value      []byte
+	// durations holds the time spent in each step. It is nil during the setup.
+	durations map[string]time.Duration
 }
 
 func newBenchmarkFixture(b *testing.B) *benchmarkFixture {
@@ -37,121 +49,184 @@ func newBenchmarkFixture(b *testing.B) *benchmarkFixture {
 	require.NoError(b, err)
 	store, err := directory.OpenStore(storage.StoreOptions{})
 	require.NoError(b, err)
-	f := &benchmarkFixture{fixture: newEmptyFixture(b, pkitest.NewCluster(pkitest.Options{MemberCount: 7}), store)}
+	f := &benchmarkFixture{
+		fixture: newEmptyFixture(b, pkitest.NewCluster(pkitest.Options{MemberCount: 7}), store),
+		random:  rand.New(rand.NewPCG(1, 1)), value: make([]byte, 8<<10),
+	}
 	b.Cleanup(func() {
 		f.machine.GetDatabase().Close()
 		require.NoError(b, store.Close())
 		require.NoError(b, directory.Close())
 	})
-	f.installDataKey(f.owner, testNamespace)
-	for _, company := range f.Companies {
-		f.applyOperations(f.buildGrant(company.Name, spiffeScheme+company.TrustDomain+"/", permissionAny))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(f.value)
+	for index := range benchmarkNamespaceCount {
+		f.createNamespace(index)
 	}
-	f.workload = f.issueKey(1, pki.RoleWorkload, "billing/api")
-	f.requireWrite(wire.Code_CODE_OK, f.workload, buildPut(testKey, "x"))
-	f.workload.Chain = nil
+	for index := range benchmarkSessionCount {
+		f.sessions = append(f.sessions, f.issueKey(index%len(f.Companies), pki.RoleWorkload, fmt.Sprintf("host-%d/service-%d", index%1000, index)))
+	}
+	// The first request of each session also records its signer.
+	putCount := *benchmarkKeyCount/benchmarkSessionCount + 1
+	for index := range f.sessions {
+		puts := make([]*wire.Operation, putCount)
+		for offset := range puts {
+			puts[offset] = f.buildRandomPut(index*putCount + offset)
+		}
+		f.executeRequests(f.buildRequest(f.sessions[index], puts...))
+		f.sessions[index].Chain = nil
+	}
+	f.executePuts(int(changeLogRetention/benchmarkBlockInterval+100) * benchmarkRequestCount)
 	return f
 }
 
-// buildBenchmarkKey scatters consecutive indexes over the key space.
-func buildBenchmarkKey(index int) string {
-	return fmt.Sprintf("%sservice/%016x/password", testPrefix, uint64(index)*0x9e3779b97f4a7c15)
+func (f *benchmarkFixture) createNamespace(index int) {
+	owner := f.Companies[index%len(f.Companies)]
+	name := fmt.Sprintf("%s/ns-%d", owner.Name, index)
+	operations := []*wire.Operation{buildCreateNamespace(name)}
+	for _, company := range f.Companies {
+		grant := &wire.Grant{Principal: spiffeScheme + company.TrustDomain + "/", CanRead: true, CanWrite: true}
+		operations = append(operations, &wire.Operation{Kind: &wire.Operation_SetGrant{SetGrant: &wire.SetGrant{Namespace: name, Grant: grant}}})
+	}
+	f.requireWrite(wire.Code_CODE_OK, owner.Operator, operations...)
+	f.installDataKey(owner.Operator, name)
+	f.namespaces = append(f.namespaces, name)
 }
 
-// executePuts executes one block of requestCount transactions with putCount puts each.
-func (f *benchmarkFixture) executePuts(requestCount, putCount int, getNextIndex func() int) {
-	requests := make([]*operation.Request, requestCount)
-	for index := range requests {
-		puts := make([]*wire.Operation, putCount)
-		for putIndex := range puts {
-			ciphertext := make([]byte, benchmarkValueBytes)
-			_, _ = rand.Read(ciphertext)
-			puts[putIndex] = wrapPut(&wire.Put{Key: buildBenchmarkKey(getNextIndex()), Ciphertext: ciphertext, DataKeyVersion: 1})
-		}
-		requests[index] = f.signTransaction(f.workload, puts...)
+func (f *benchmarkFixture) buildKeyName(index int) string {
+	return fmt.Sprintf("%s/service/%016x/database/password", f.namespaces[index%len(f.namespaces)], uint64(index)*0x9e3779b97f4a7c15)
+}
+
+// drawKeyIndex approximates a Zipf distribution with exponent 1.
+func (f *benchmarkFixture) drawKeyIndex() int {
+	return int(math.Pow(float64(*benchmarkKeyCount), f.random.Float64())) - 1
+}
+
+func (f *benchmarkFixture) buildRandomPut(keyIndex int) *wire.Operation {
+	const envelopeBytes = 48
+	valueBytes := 4096
+	switch percentile := f.random.IntN(100); {
+	case percentile < 30:
+		valueBytes = 64
+	case percentile < 65:
+		valueBytes = 256
+	case percentile < 95:
+		valueBytes = 1024
 	}
-	f.now = f.now.Add(10 * time.Millisecond)
-	block := f.buildBlock(requests...)
-	start := time.Now()
-	execution, err := f.machine.Execute(block)
-	f.executionTime += time.Since(start)
+	return wrapPut(&wire.Put{Key: f.buildKeyName(keyIndex), Ciphertext: f.value[f.random.IntN(1024):][:valueBytes+envelopeBytes], DataKeyVersion: 1})
+}
+
+// buildRequest omits the signature, which the machine does not check.
+func (f *benchmarkFixture) buildRequest(signer pkitest.Key, operations ...*wire.Operation) *operation.Request {
+	body := f.buildBody(signer)
+	body.FormatVersion, body.ClusterId, body.SignerKey = wire.FormatVersion, f.Genesis.ClusterID[:], signer.Identity.PublicKey
+	body.Transaction = wire.Encode(&wire.Transaction{Operations: operations})
+	return &operation.Request{Body: body, Encoded: wire.Encode(&wire.Request{Body: wire.Encode(body), Signature: f.value[:64]})}
+}
+
+// measureStep times run, and labels it for pprof's -tagfocus.
+func (f *benchmarkFixture) measureStep(step string, run func()) {
+	if f.durations == nil {
+		run()
+		return
+	}
+	pprof.Do(context.Background(), pprof.Labels("step", step), func(context.Context) {
+		start := time.Now()
+		run()
+		f.durations[step] += time.Since(start)
+	})
+}
+
+// executeRequests takes one block through the steps that it takes in a replica.
+func (f *benchmarkFixture) executeRequests(requests ...*operation.Request) {
+	block, err := f.buildBlock(requests...), error(nil)
+	f.measureStep("decode", func() { block, err = operation.DecodeCommittedBlock(block.Encoded, f.Genesis.ClusterID) })
 	require.NoError(f, err)
+	f.measureStep("admit", func() {
+		for _, request := range block.Requests {
+			if _, err = f.machine.AdmitRequest(request, f.now); err != nil {
+				return
+			}
+		}
+	})
+	require.NoError(f, err)
+	var execution *Execution
+	f.measureStep("execute", func() { execution, err = f.machine.Execute(block) })
+	require.NoError(f, err)
+	f.measureStep("prove", func() {
+		results := operation.NewBlockResults(execution.Head.Epoch.Digest, block, execution.Results)
+		for index := range requests {
+			results.BuildProof(index)
+		}
+	})
 	var result wire.Result
 	require.NoError(f, result.UnmarshalVT(execution.Results[0]))
 	require.Equal(f, wire.Code_CODE_OK, result.Code)
 	if execution.Checkpoint != nil {
-		start = time.Now()
-		snapshot, err := execution.Checkpoint.Persist()
-		f.persistenceTime += time.Since(start)
+		var snapshot *layered.Snapshot
+		f.measureStep("persist", func() { snapshot, err = execution.Checkpoint.Persist() })
 		require.NoError(f, err)
 		snapshot.Release()
 	}
 }
 
-func (f *benchmarkFixture) loadKeys(keyCount int) {
-	for index := 0; index < keyCount; {
-		f.executePuts(3, loadPutCount, func() int {
-			index++
-			return index - 1
-		})
+func (f *benchmarkFixture) executePuts(putCount int) {
+	requests := make([]*operation.Request, benchmarkRequestCount)
+	for range putCount/benchmarkRequestCount + 1 {
+		f.now = f.now.Add(benchmarkBlockInterval)
+		for index := range requests {
+			requests[index] = f.buildRequest(f.sessions[f.random.IntN(len(f.sessions))], f.buildRandomPut(f.drawKeyIndex()))
+		}
+		f.executeRequests(requests...)
 	}
 }
 
-func (f *benchmarkFixture) reportPutCost(b *testing.B) {
-	b.ReportMetric(0, "ns/op") // It would include the building and signing of requests.
-	b.ReportMetric(float64(f.executionTime)/float64(b.N), "execute-ns/put")
-	b.ReportMetric(float64(f.persistenceTime)/float64(b.N), "persist-ns/put")
-}
-
-// BenchmarkLoad creates b.N keys; select their number with -benchtime, such as 2000000x.
-func BenchmarkLoad(b *testing.B) {
-	f := newBenchmarkFixture(b)
-	f.loadKeys(b.N)
-	f.reportPutCost(b)
-}
-
-func BenchmarkSinglePut(b *testing.B) {
-	const requestCount = 30
-	f := newBenchmarkFixture(b)
-	f.loadKeys(benchmarkKeyCount)
-	f.executionTime, f.persistenceTime = 0, 0
-	for range b.N/requestCount + 1 {
-		f.executePuts(requestCount, 1, func() int { return mathrand.IntN(benchmarkKeyCount) })
+func (f *benchmarkFixture) benchmarkPuts(b *testing.B) {
+	clear(f.durations)
+	b.ReportAllocs() // They include those that build the requests.
+	f.executePuts(b.N)
+	b.ReportMetric(0, "ns/op")
+	for step, duration := range f.durations {
+		b.ReportMetric(float64(duration)/float64(b.N), step+"-ns/put")
 	}
-	f.reportPutCost(b)
 }
 
-func BenchmarkRead(b *testing.B) {
-	f := newBenchmarkFixture(b)
-	f.loadKeys(benchmarkKeyCount)
-	gets, storedKeys := make([]*wire.Query, benchmarkKeyCount), make([][]byte, benchmarkKeyCount)
-	for index := range gets {
-		gets[index], storedKeys[index] = buildGet(buildBenchmarkKey(index), 0), buildKey(tableKey, buildBenchmarkKey(index))
+// benchmarkReads answers queries for random sessions, with the digest that a replica sends.
+func (f *benchmarkFixture) benchmarkReads(b *testing.B, name string, queryCount int, buildQuery func() *wire.Query) {
+	queries := make([]*wire.Query, queryCount)
+	for index := range queries {
+		queries[index] = buildQuery()
 	}
-	runQueries := func(name string, queries ...*wire.Query) {
-		f.requireRead(wire.Code_CODE_OK, f.workload, queries[0])
-		b.Run(name, func(b *testing.B) {
-			b.ReportAllocs()
-			for b.Loop() {
-				if _, err := f.machine.Read(f.workload.Identity, queries[mathrand.IntN(len(queries))], layered.Latest); err != nil {
+	f.requireRead(wire.Code_CODE_OK, f.sessions[0], queries[0])
+	runtime.GC()
+	b.Run(name, func(b *testing.B) {
+		b.ReportAllocs()
+		f.measureStep(name, func() {
+			for index := 0; b.Loop(); index++ {
+				answer, err := f.machine.Read(f.sessions[f.random.IntN(len(f.sessions))].Identity, queries[index%queryCount], layered.Latest)
+				if err != nil {
 					b.Fatal(err)
 				}
+				operation.ComputeResultDigest(answer.Result)
 			}
 		})
-	}
-	b.Run("StoreLookupOnly", func(b *testing.B) {
-		view, err := f.machine.GetDatabase().Acquire(layered.Latest)
-		require.NoError(b, err)
-		defer view.Release()
-		for b.Loop() {
-			if _, err := view.Get(storedKeys[mathrand.IntN(len(storedKeys))]); err != nil {
-				b.Fatal(err)
-			}
-		}
 	})
-	runQueries("Get", gets...)
-	runQueries("DataKeyStatus", buildStatusQuery())
-	runQueries("ListPage", wrapList(&wire.ListQuery{Prefix: testPrefix, IsRecursive: true}))
-	f.requireWrite(wire.Code_CODE_OK, f.Companies[1].Operator, buildRevokeID("spiffe://org2.example/other"))
-	runQueries("GetAfterRevocation", gets...)
+}
+
+// BenchmarkMachine needs a count that spans several checkpoints, such as -benchtime 200000x.
+func BenchmarkMachine(b *testing.B) {
+	f := newBenchmarkFixture(b)
+	f.durations = map[string]time.Duration{}
+	b.Run("Put", f.benchmarkPuts)
+	buildRandomGet := func() *wire.Query { return buildGet(f.buildKeyName(f.drawKeyIndex()), 0) }
+	f.benchmarkReads(b, "Get", benchmarkQueryCount, buildRandomGet)
+	f.benchmarkReads(b, "DataKeyStatus", benchmarkNamespaceCount, func() *wire.Query {
+		return &wire.Query{Kind: &wire.Query_DataKeyStatus{DataKeyStatus: &wire.DataKeyStatusQuery{Namespace: f.namespaces[f.random.IntN(len(f.namespaces))]}}}
+	})
+	f.benchmarkReads(b, "ListOf10", benchmarkNamespaceCount, func() *wire.Query {
+		return wrapList(&wire.ListQuery{Prefix: f.namespaces[f.random.IntN(len(f.namespaces))] + "/", IsRecursive: true, Limit: 10})
+	})
+	for _, company := range f.Companies {
+		f.requireWrite(wire.Code_CODE_OK, company.Operator, buildRevokeID(spiffeScheme+company.TrustDomain+"/other"))
+	}
+	f.benchmarkReads(b, "GetAfterRevocation", benchmarkQueryCount, buildRandomGet)
 }
