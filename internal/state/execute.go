@@ -16,6 +16,10 @@ import (
 const (
 	transactionDomain wire.Domain = "transaction"
 	commandDomain     wire.Domain = "membership-command"
+
+	// A block that writes more than maxWriteAmplification times its size brings the next checkpoint
+	// forward, because memory holds every write until then.
+	maxWriteAmplification = 4
 )
 
 // ErrUnexpectedBlock reports a block that is not the head's child in the head's epoch.
@@ -41,7 +45,7 @@ type Execution struct {
 // executor holds the working state of one block.
 type executor struct {
 	recordReader
-	writes     *writeBuffer
+	writes     *meteredBatch
 	chains     *chainVerifier
 	parameters *wire.Parameters
 	// versionFloor is below every new version number (C5).
@@ -67,7 +71,7 @@ type executor struct {
 }
 
 func (m *Machine) newExecutor(epoch *membership.Epoch, chains *chainVerifier, cache *accessCache, head *wire.HeadRecord) *executor {
-	writes := &writeBuffer{batch: m.database.Begin()}
+	writes := &meteredBatch{batch: m.database.Begin()}
 	return &executor{
 		recordReader: recordReader{source: writes, members: epoch.MemberList, cache: cache},
 		writes:       writes,
@@ -129,7 +133,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 
 func (e *executor) countTowardCheckpoint(blockBytes int) (isCheckpoint bool) {
 	e.head.BlocksSinceCheckpoint++
-	e.head.BytesSinceCheckpoint += uint64(blockBytes)
+	e.head.BytesSinceCheckpoint += uint64(max(blockBytes, e.writes.batch.GetByteCount()/maxWriteAmplification))
 	isDue := e.head.BlocksSinceCheckpoint >= e.parameters.CheckpointIntervalBlocks || e.head.BytesSinceCheckpoint >= e.parameters.CheckpointIntervalBytes
 	if !isDue && len(e.checkpointRequesters) == 0 {
 		return false
@@ -149,7 +153,7 @@ func (e *executor) executeRequest(body *wire.RequestBody) []byte {
 		if !bytes.Equal(outcome.OperationsDigest, digest[:]) {
 			return encodeUnrecorded(wire.Code_CODE_REQUEST_NUMBER_REUSED)
 		}
-		return outcome.Result
+		return bytes.Clone(outcome.Result)
 	}
 	switch {
 	case signer.isUsedSigningKey:
@@ -203,7 +207,7 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 	defer meter.chargeWork()
 	cache, changeCount, hasAdmissionChanged := e.cache, len(e.changes), e.hasAdmissionChanged
 	e.selectedVersionCount = 0
-	e.writes.beginTransaction(len(transaction.Operations))
+	savepoint := e.writes.batch.GetSavepoint()
 	results := make([]*wire.OperationResult, len(transaction.Operations))
 	for index, entry := range transaction.Operations {
 		results[index] = &wire.OperationResult{}
@@ -213,7 +217,7 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 		}
 		if code != wire.Code_CODE_OK {
 			meter.restoreUsage()
-			e.writes.endTransaction(false)
+			e.writes.batch.RollBack(savepoint)
 			e.cache, e.changes, e.hasAdmissionChanged = cache, e.changes[:changeCount], hasAdmissionChanged
 			failure := &wire.Result{Code: code, FailedOperationIndex: uint32(index)}
 			if code == wire.Code_CODE_CONFLICT {
@@ -222,7 +226,6 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 			return failure
 		}
 	}
-	e.writes.endTransaction(true)
 	e.auditOperations(transaction.Operations, results)
 	return &wire.Result{Code: wire.Code_CODE_OK, Operations: results}
 }
@@ -266,11 +269,7 @@ func (e *executor) executeOperation(entry *wire.Operation, result *wire.Operatio
 
 func (e *executor) getTime() time.Time { return time.Unix(0, e.head.TimeNs) }
 
-type encodable interface{ MarshalVT() ([]byte, error) }
-
-func (e *executor) saveRecord(key []byte, record encodable) {
-	e.writes.setValue(key, wire.Encode(record))
-}
+func (e *executor) saveRecord(key []byte, record encodable) { e.writes.setRecord(key, record) }
 
 // saveAccessRecord must write every record that loadCached reads. The earlier cache stays valid for
 // the readers of earlier states, and for a transaction that is rolled back.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"sync"
@@ -112,7 +113,7 @@ func loadCached[T any](r *recordReader, key []byte, decode func(value []byte) *T
 	var entry *T
 	value := r.getBytes(key)
 	if value != nil {
-		entry = decode(value)
+		entry = decode(bytes.Clone(value)) // The value would pin the memory around it.
 	}
 	if r.cache != nil && r.err == nil {
 		// Decoded messages take a few times the size of their encoding.

@@ -22,8 +22,9 @@ type PendingCheckpoint struct {
 func (d *Database) Freeze() *PendingCheckpoint {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.current.overlays[0].rollBack(0)
 	pending := &PendingCheckpoint{Sequence: d.getNewestEntry().sequence, database: d, changes: d.current.overlays[0]}
-	d.current.overlays = prependOverlay(newOverlay(pending.changes.records.Len()), d.current.overlays)
+	d.current.overlays, d.current.limit = slices.Concat([]*overlay{newOverlay(pending.changes.keyCount)}, d.current.overlays), 0
 	return pending
 }
 
@@ -59,7 +60,7 @@ func (p *PendingCheckpoint) Persist() (*Snapshot, error) {
 	durable.cache.Load().inheritEntries(previous.cache.Swap(nil), builder.writes)
 	snapshot := newSnapshot(durable)
 	d.mutex.Lock()
-	d.current = version{overlays: slices.Clone(d.current.overlays[:len(d.current.overlays)-1]), base: durable}
+	d.current.overlays, d.current.base = slices.Clone(d.current.overlays[:len(d.current.overlays)-1]), durable
 	d.mutex.Unlock()
 	previous.release()
 	p.changes = nil
@@ -106,11 +107,15 @@ func (b *checkpointBuilder) applyChanges() error {
 }
 
 func (b *checkpointBuilder) collectWrites() error {
-	keys, values := make([][]byte, 0, b.changes.records.Len()), make([][]byte, 0, b.changes.records.Len())
-	b.changes.records.Scan(func(key string, value []byte) bool {
-		keys, values = append(keys, encodeKey(dataPrefix, key)), append(values, value)
-		return true
+	changes := make([]Write, 0, b.changes.keyCount)
+	b.changes.visitChanges(func(key, value []byte) {
+		changes = append(changes, Write{Key: encodeKey(dataPrefix, key), Value: value})
 	})
+	slices.SortFunc(changes, func(first, second Write) int { return bytes.Compare(first.Key, second.Key) })
+	keys, values := make([][]byte, len(changes)), make([][]byte, len(changes))
+	for index, change := range changes {
+		keys[index], values[index] = change.Key, change.Value
+	}
 	oldValues, err := b.previous.snapshot.GetSorted(keys)
 	if err != nil {
 		return err
@@ -160,7 +165,7 @@ func (b *checkpointBuilder) splitChunk(start, end []byte, byteCount uint64) erro
 		piece.digest = piece.sum.computeDigest()
 		b.appendChunk(piece)
 	}
-	err := version{overlays: []*overlay{b.changes}, base: b.previous}.Scan(start, end, func(key, value []byte) bool {
+	err := version{overlays: []*overlay{b.changes}, limit: unlimited, base: b.previous}.Scan(start, end, func(key, value []byte) bool {
 		recordBytes := computeRecordBytes(key, value)
 		if piece.byteCount > pieceBytes || (piece.byteCount > 0 && piece.byteCount+recordBytes > b.getSplitBytes()) {
 			finishPiece()

@@ -2,7 +2,6 @@ package layered
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"sort"
 	"sync"
@@ -17,8 +16,6 @@ const (
 	historyDuration = 2 * time.Second
 	maxHistoryCount = 16384
 	maxHistoryBytes = 128 << 20
-	// writeOverheadBytes estimates the B-tree nodes that one write copies.
-	writeOverheadBytes = 1024
 )
 
 var (
@@ -147,74 +144,27 @@ func (d *Database) Acquire(sequence uint64) (*View, error) {
 	return &View{version: entry.version, Sequence: sequence}, nil
 }
 
-// Batch collects the writes of one commit. It implements Reader and sees its own writes. A batch
-// that is never committed has no effect and needs no cleanup.
-type Batch struct {
-	database *Database
-	// version borrows the newest history entry's reference to its base.
-	version   version
-	active    *overlay
-	byteCount int
+// Version refers to a version without keeping it readable.
+type Version struct {
+	view View
 }
 
-// Begin starts a batch on the newest version. It invalidates any earlier batch.
-func (d *Database) Begin() *Batch {
+// GetLatestVersion returns the newest version.
+func (d *Database) GetLatestVersion() Version {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	batch := &Batch{database: d, version: d.getNewestEntry().version, active: d.current.overlays[0]}
-	if batch.version.overlays[0] != batch.active { // Freeze has started a new overlay.
-		batch.version.overlays = prependOverlay(batch.active, batch.version.overlays)
-	}
-	return batch
+	entry := d.getNewestEntry()
+	return Version{View{version: entry.version, Sequence: entry.sequence}}
 }
 
-func prependOverlay(newest *overlay, older []*overlay) []*overlay {
-	return append(append(make([]*overlay, 0, 1+len(older)), newest), older...)
-}
-
-// Get implements Reader.
-func (b *Batch) Get(key []byte) ([]byte, error) { return b.version.Get(key) }
-
-// Scan implements Reader. visit may write to the batch; the scan does not see those writes.
-func (b *Batch) Scan(start, end []byte, visit func(key, value []byte) bool) error {
-	scanned := version{overlays: prependOverlay(b.active.clone(), b.version.overlays[1:]), base: b.version.base}
-	return scanned.Scan(start, end, visit)
-}
-
-// Set stores a copy of value under a copy of key. An empty or nil value is stored as empty.
-func (b *Batch) Set(key, value []byte) { b.addWrite(key, append([]byte{}, value...)) }
-
-// Delete removes key, if it is present.
-func (b *Batch) Delete(key []byte) { b.addWrite(key, nil) }
-
-func (b *Batch) addWrite(key, value []byte) {
-	if b.byteCount == 0 {
-		b.active = b.active.clone()
-		b.version.overlays = prependOverlay(b.active, b.version.overlays[1:])
+// TryAcquire is Database.Acquire without a lock or an allocation. It can fail once the version has
+// left the history.
+func (v *Version) TryAcquire(view *View) bool {
+	isRetained := v.view.base.tryRetain()
+	if isRetained {
+		*view = v.view
 	}
-	b.active.setValue(key, value)
-	b.byteCount += len(key) + len(value) + writeOverheadBytes
-}
-
-// Commit publishes the batch as the version of sequence, at log time timeNs. sequence must exceed
-// the newest version's, except for a genesis commit at 0. The batch must not be used afterwards.
-func (b *Batch) Commit(sequence uint64, timeNs int64) {
-	d := b.database
-	d.mutex.Lock()
-	if newest := d.getNewestEntry().sequence; sequence <= newest && newest != 0 {
-		d.mutex.Unlock()
-		panic(fmt.Sprintf("commit is out of order: sequence=%d newest=%d", sequence, newest))
-	}
-	if b.byteCount > 0 {
-		d.current.overlays = prependOverlay(b.active, d.current.overlays[1:])
-	}
-	d.current.base.retain()
-	d.history = append(d.history, historyEntry{version: d.current, sequence: sequence, timeNs: timeNs, byteCount: b.byteCount})
-	d.historyBytes += b.byteCount
-	expired := d.trimHistory(timeNs)
-	d.mutex.Unlock()
-	releaseEntries(expired)
-	*b = Batch{}
+	return isRetained
 }
 
 // trimHistory removes and returns the entries beyond the history's bounds. An entry's age counts

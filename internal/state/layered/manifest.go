@@ -64,10 +64,9 @@ func (r chunkReader) Get(key []byte) (value []byte, err error) {
 }
 
 func (r chunkReader) Scan(start, end []byte, visit func(key, value []byte) bool) error {
-	isBelowEnd := func(key []byte) bool { return end == nil || bytes.Compare(key, end) < 0 }
 	for index, entry := range r.table.chunks {
 		chunkEnd := r.table.getEnd(index)
-		if !isBelowEnd(entry.start) || chunkEnd != nil && bytes.Compare(chunkEnd, start) <= 0 {
+		if !isBelowEnd(entry.start, end) || chunkEnd != nil && bytes.Compare(chunkEnd, start) <= 0 {
 			continue
 		}
 		data, err := r.readChunk(index)
@@ -79,7 +78,7 @@ func (r chunkReader) Scan(start, end []byte, visit func(key, value []byte) bool)
 			return fmt.Errorf("chunk %d: %w", index, err)
 		}
 		for _, record := range records {
-			if key := record.Key[1:]; bytes.Compare(key, start) >= 0 && isBelowEnd(key) && !visit(key, record.Value) {
+			if key := record.Key[1:]; bytes.Compare(key, start) >= 0 && isBelowEnd(key, end) && !visit(key, record.Value) {
 				return nil
 			}
 		}

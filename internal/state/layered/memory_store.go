@@ -4,8 +4,16 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/tidwall/btree"
+
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+// tree is a copy-on-write B-tree.
+type tree = btree.Map[string, []byte]
+
+// treeDegree is low because every checkpoint copies one node per level and written key.
+const treeDegree = 4
 
 // MemoryStore is a Store for tests and the simulator. Every completed write counts as durable.
 type MemoryStore struct {
@@ -17,7 +25,7 @@ type MemoryStore struct {
 
 // NewMemoryStore returns an empty MemoryStore.
 func NewMemoryStore() *MemoryStore {
-	return &MemoryStore{records: newTree(), staged: map[wire.Digest]Range{}}
+	return &MemoryStore{records: btree.NewMap[string, []byte](treeDegree), staged: map[wire.Digest]Range{}}
 }
 
 // Clone returns, in constant time, an independent store with what would survive a crash now.

@@ -71,8 +71,7 @@ type modelTest struct {
 	restore            *Restore
 }
 
-func commitWrites(database *Database, writes []Write) {
-	batch := database.Begin()
+func addWrites(batch *Batch, writes []Write) {
 	for _, write := range writes {
 		if write.Value == nil {
 			batch.Delete(write.Key)
@@ -80,6 +79,11 @@ func commitWrites(database *Database, writes []Write) {
 			batch.Set(write.Key, write.Value)
 		}
 	}
+}
+
+func commitWrites(database *Database, writes []Write) {
+	batch := database.Begin()
+	addWrites(batch, writes)
 	batch.Commit(database.GetSequence()+1, 0)
 }
 
@@ -106,7 +110,17 @@ func (m *modelTest) executeBlock(t *rapid.T) {
 	if sequence == uint64(len(m.blocks)) {
 		m.appendBlock(t)
 	}
-	commitWrites(m.replica, m.blocks[sequence].writes)
+	// Only the replica has a batch that is abandoned and writes that are rolled back.
+	writes, discarded := m.blocks[sequence].writes, rapid.SampledFrom(m.blocks).Draw(t, "discarded").writes
+	addWrites(m.replica.Begin(), discarded)
+	batch := m.replica.Begin()
+	addWrites(batch, writes[:len(writes)/2])
+	savepoint := batch.GetSavepoint()
+	addWrites(batch, discarded)
+	batch.RollBack(savepoint)
+	addWrites(batch, writes[len(writes)/2:])
+	batch.Commit(sequence, 0)
+	addWrites(m.replica.Begin(), discarded)
 	if m.blocks[sequence].snapshot != nil {
 		m.pending = append(m.pending, m.replica.Freeze())
 	}

@@ -1,97 +1,153 @@
 package layered
 
 import (
+	"bytes"
+	"hash/maphash"
+	"math"
 	"math/bits"
 	"sync/atomic"
-
-	"github.com/cespare/xxhash/v2"
-	"github.com/tidwall/btree"
 )
 
-// An overlay's filter has at least 16 bits per expected key, within these bounds.
+// A slot of the hash table is 0, or holds the high bits of a key's hash and the position of the key's
+// newest entry. voidFlag marks an entry that was rolled back and only supplies the key.
 const (
-	keysPerFilterWord  = 4
-	minFilterWordCount = 16
-	maxFilterWordCount = 1 << 16
+	positionMask = 1<<positionBits - 1
+	voidFlag     = 1 << positionBits
+	hashMask     = math.MaxUint64 &^ (voidFlag | positionMask)
+
+	minSlotCount = 16
+	// unlimited selects every entry of a frozen overlay.
+	unlimited position = math.MaxUint64
 )
 
-// overlay is one version of the changes between two checkpoints. A nil value is a deletion.
+// hashSeed keeps clients from choosing keys that collide. No result depends on it.
+var hashSeed = maphash.MakeSeed()
+
+func hashKey(key []byte) uint64 { return maphash.Bytes(hashSeed, key) & hashMask }
+
+// overlay holds every version of the changes between two checkpoints. A version is a limit: it
+// consists of the entries up to that position. One goroutine writes, and lookups take no lock.
 type overlay struct {
-	records *tree
-	// filter is a blocked Bloom filter that spares most absent keys the B-tree's cache misses. All
-	// versions of an overlay share it, so it holds a superset of the keys of each.
-	filter []atomic.Uint64
+	arena
+	// slots is a hash table with linear probing, at most half full. A reader may keep using a table that
+	// has been replaced, because that has all the versions that existed when the reader loaded it.
+	slots atomic.Pointer[[]atomic.Uint64]
+	// indexes orders the keys, by their first byte.
+	indexes [math.MaxUint8 + 1]keyIndex
+
+	// These belong to the writer.
+	keyCount int
+	// highestLimit is the highest limit that a version or a scan has.
+	highestLimit position
+	// undoLog holds, for each uncommitted write, the slot content that restores its key.
+	undoLog []uint64
 }
 
 func newOverlay(expectedKeyCount int) *overlay {
-	wordCount := min(max(1<<bits.Len(uint(expectedKeyCount/keysPerFilterWord)), minFilterWordCount), maxFilterWordCount)
-	return &overlay{records: newTree(), filter: make([]atomic.Uint64, wordCount)}
+	o := &overlay{}
+	o.blocks.Store(&[][]byte{nil}) // Block 0 stays empty, so that no entry has position 0.
+	o.slots.Store(new(make([]atomic.Uint64, max(2<<bits.Len(uint(expectedKeyCount)), minSlotCount))))
+	return o
 }
 
-// clone takes constant time.
-func (o *overlay) clone() *overlay { return &overlay{records: o.records.Copy(), filter: o.filter} }
-
-func (o *overlay) getFilterBits(keyHash uint64) (word *atomic.Uint64, mask uint64) {
-	return &o.filter[keyHash&uint64(len(o.filter)-1)], 1<<(keyHash>>58) | 1<<(keyHash>>52&63) | 1<<(keyHash>>46&63)
+func getFirstSlot(keyHash uint64, slotCount int) int {
+	index, _ := bits.Mul64(keyHash&hashMask, uint64(slotCount))
+	return int(index)
 }
 
-func (o *overlay) setValue(key, value []byte) {
-	word, mask := o.getFilterBits(xxhash.Sum64(key))
-	word.Or(mask)
-	o.records.Set(string(key), value)
+// findSlot returns the slot of key with its content, or the empty slot that key would take.
+func (o *overlay) findSlot(keyHash uint64, key []byte) (slot *atomic.Uint64, content uint64) {
+	slots := *o.slots.Load()
+	for index := getFirstSlot(keyHash, len(slots)); ; index = (index + 1) & (len(slots) - 1) {
+		content = slots[index].Load()
+		if content == 0 || content&hashMask == keyHash && bytes.Equal(o.getEntry(position(content&positionMask)).getKey(), key) {
+			return &slots[index], content
+		}
+	}
 }
 
-// findChange returns the value of key in the first overlay that changes it.
-func findChange(overlays []*overlay, key []byte) (value []byte, isChanged bool) {
-	keyHash := xxhash.Sum64(key)
-	for _, changes := range overlays {
-		if word, mask := changes.getFilterBits(keyHash); word.Load()&mask == mask {
-			if value, isChanged = changes.records.Get(string(key)); isChanged {
-				return value, true
+func getNewestPosition(content uint64) position {
+	if content&voidFlag != 0 {
+		return 0
+	}
+	return position(content & positionMask)
+}
+
+// findChange returns the value of key in the version at limit, which is nil for a deletion.
+func (o *overlay) findChange(keyHash uint64, key []byte, limit position) (value []byte, isChanged bool) {
+	_, content := o.findSlot(keyHash, key)
+	at := getNewestPosition(content)
+	for at > limit {
+		at = o.getEntry(at).getPosition(previousVersionOffset)
+	}
+	if at == 0 {
+		return nil, false
+	}
+	return o.getEntry(at).getValue(), true
+}
+
+// addWrite returns the memory for the value of key, which the caller fills before the next commit or read.
+func (o *overlay) addWrite(key []byte, valueLength int) (value []byte) {
+	if 2*o.keyCount >= len(*o.slots.Load()) {
+		o.doubleSlots()
+	}
+	keyHash := hashKey(key)
+	slot, content := o.findSlot(keyHash, key)
+	added := o.appendEntry(key, valueLength)
+	previous := getNewestPosition(content)
+	if previous > o.highestLimit { // No version can see that entry, so a read of an old one passes one entry per commit.
+		previous = o.getEntry(previous).getPosition(previousVersionOffset)
+	}
+	added.setPosition(previousVersionOffset, previous)
+	if content == 0 {
+		index := &o.indexes[getFirstByte(key)]
+		added.setPosition(previousKeyOffset, position(index.newestKey.Load()))
+		index.newestKey.Store(uint64(o.lastPosition))
+		o.keyCount++
+		content = keyHash | voidFlag | uint64(o.lastPosition)
+	}
+	o.undoLog = append(o.undoLog, content)
+	slot.Store(keyHash | uint64(o.lastPosition))
+	return added.getValue()
+}
+
+func (o *overlay) doubleSlots() {
+	previous := *o.slots.Load()
+	slots := make([]atomic.Uint64, 2*len(previous))
+	for previousIndex := range previous {
+		if content := previous[previousIndex].Load(); content != 0 {
+			index := getFirstSlot(content, len(slots))
+			for slots[index].Load() != 0 {
+				index = (index + 1) & (len(slots) - 1)
 			}
+			slots[index].Store(content)
 		}
 	}
-	return nil, false
+	o.slots.Store(&slots)
 }
 
-// overlayIterator merges overlays in key order. For equal keys, the first overlay wins.
-type overlayIterator struct {
-	cursors []overlayCursor
-	key     string
-	value   []byte
-	isValid bool
-}
-
-type overlayCursor struct {
-	btree.MapIter[string, []byte]
-	isValid bool
-}
-
-func newOverlayIterator(overlays []*overlay, start []byte) *overlayIterator {
-	iterator := &overlayIterator{cursors: make([]overlayCursor, len(overlays))}
-	for index, changes := range overlays {
-		cursor := &iterator.cursors[index]
-		cursor.MapIter = changes.records.Iter()
-		cursor.isValid = cursor.Seek(string(start))
+// rollBack undoes all but the first writeCount uncommitted writes.
+func (o *overlay) rollBack(writeCount int) {
+	for ; len(o.undoLog) > writeCount; o.undoLog = o.undoLog[:len(o.undoLog)-1] {
+		content := o.undoLog[len(o.undoLog)-1]
+		slot, _ := o.findSlot(content&hashMask, o.getEntry(position(content&positionMask)).getKey())
+		slot.Store(content)
 	}
-	iterator.selectLowestKey()
-	return iterator
 }
 
-func (i *overlayIterator) advance() {
-	for index := range i.cursors {
-		if cursor := &i.cursors[index]; cursor.isValid && cursor.Key() == i.key {
-			cursor.isValid = cursor.Next()
-		}
-	}
-	i.selectLowestKey()
+// takeLimit returns a limit that covers the writes so far and no later one.
+func (o *overlay) takeLimit() position {
+	o.highestLimit = o.lastPosition
+	return o.highestLimit
 }
 
-func (i *overlayIterator) selectLowestKey() {
-	i.isValid = false
-	for index := range i.cursors {
-		if cursor := &i.cursors[index]; cursor.isValid && (!i.isValid || cursor.Key() < i.key) {
-			i.key, i.value, i.isValid = cursor.Key(), cursor.Value(), true
+// visitChanges visits the newest change to each key of a frozen overlay, in no particular order.
+func (o *overlay) visitChanges(visit func(key, value []byte)) {
+	slots := *o.slots.Load()
+	for index := range slots {
+		if at := getNewestPosition(slots[index].Load()); at != 0 {
+			change := o.getEntry(at)
+			visit(change.getKey(), change.getValue())
 		}
 	}
 }

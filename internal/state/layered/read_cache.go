@@ -75,7 +75,7 @@ func (c *readCache) inheritEntries(previous *readCache, writes []Write) {
 		key := write.Key[1:]
 		if slot := c.getSlot(key); slot.Load() != nil && bytes.Equal(slot.Load().key, key) {
 			slot.Store(nil)
-			c.addValue(key, write.Value)
+			c.addValue(key, bytes.Clone(write.Value))
 		}
 	}
 }

@@ -1,6 +1,6 @@
 // Package layered is a versioned, ordered key-value space with an incremental digest.
 //
-// A version is a stack of copy-on-write B-trees, which hold the changes since the last durable
+// A version is a stack of overlays, which hold the changes since the last durable
 // checkpoint, over a snapshot of a Store. Only checkpoints reach the Store; the replica's WAL is the
 // redo log for everything after them. docs/storage.md describes the formats.
 package layered

@@ -1,20 +1,13 @@
 package layered
 
 import (
+	"bytes"
 	"sync/atomic"
-
-	"github.com/tidwall/btree"
 )
 
-// tree is a copy-on-write B-tree.
-type tree = btree.Map[string, []byte]
-
-// treeDegree is low because every commit copies one node per level and written key.
-const treeDegree = 4
-
-func newTree() *tree { return btree.NewMap[string, []byte](treeDegree) }
-
-func isBelowEnd(key string, end []byte) bool { return end == nil || key < string(end) }
+func isBelowEnd[Key string | []byte](key Key, end []byte) bool {
+	return end == nil || string(key) < string(end)
+}
 
 // base is a reference-counted durable checkpoint.
 type base struct {
@@ -50,6 +43,16 @@ func (b *base) retain() *base {
 	return b
 }
 
+// tryRetain is retain for a caller that holds no reference. It fails once the last one is released.
+func (b *base) tryRetain() bool {
+	for count := b.referenceCount.Load(); count > 0; count = b.referenceCount.Load() {
+		if b.referenceCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+	return false
+}
+
 func (b *base) release() {
 	if b.referenceCount.Add(-1) == 0 {
 		b.snapshot.Release()
@@ -59,13 +62,25 @@ func (b *base) release() {
 // version is a stack of overlays, newest first, over a base.
 type version struct {
 	overlays []*overlay
-	base     *base
+	// limit applies to the first overlay. The others are frozen.
+	limit position
+	base  *base
+}
+
+func (v version) getLimit(overlayIndex int) position {
+	if overlayIndex == 0 {
+		return v.limit
+	}
+	return unlimited
 }
 
 // Get implements Reader.
 func (v version) Get(key []byte) ([]byte, error) {
-	if value, isChanged := findChange(v.overlays, key); isChanged {
-		return value, nil
+	keyHash := hashKey(key)
+	for index, changes := range v.overlays {
+		if value, isChanged := changes.findChange(keyHash, key, v.getLimit(index)); isChanged {
+			return value, nil
+		}
 	}
 	return v.base.Get(key)
 }
@@ -78,20 +93,20 @@ func (v version) Scan(start, end []byte, visit func(key, value []byte) bool) err
 // ScanCreatedSince is Scan for a range that held no key in any version below firstSequence. It opens
 // no iterator on a checkpoint of such a version.
 func (v version) ScanCreatedSince(firstSequence uint64, start, end []byte, visit func(key, value []byte) bool) error {
-	if !isBelowEnd(string(start), end) {
+	if !isBelowEnd(start, end) {
 		return nil
 	}
-	changes := newOverlayIterator(v.overlays, start)
+	changes := newOverlayIterator(v, start, end)
 	shouldContinue := true
 	// visitChanges visits the changes below limit, and reports whether the next one is at limit.
 	visitChanges := func(limit []byte) bool {
 		for shouldContinue && changes.isValid && isBelowEnd(changes.key, limit) {
 			if changes.value != nil {
-				shouldContinue = visit([]byte(changes.key), changes.value)
+				shouldContinue = visit(changes.key, changes.value)
 			}
 			changes.advance()
 		}
-		return changes.isValid && changes.key == string(limit)
+		return changes.isValid && bytes.Equal(changes.key, limit)
 	}
 	if v.base.table.sequence < firstSequence {
 		visitChanges(end)
