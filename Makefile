@@ -7,7 +7,7 @@ MODULE_DIRECTORIES := $(dir $(wildcard go.mod */go.mod))
 SOURCE_MODULE_DIRECTORIES := $(filter-out tools/,$(MODULE_DIRECTORIES))
 GENERATORS := $(addprefix $(TOOL_DIRECTORY)/,buf protoc-gen-go protoc-gen-go-vtproto)
 
-.PHONY: build test fixtures fuzz mutation-test independent-check test-peers build-peers bench bench-vault lint generate check-generated check-modules
+.PHONY: build test fixtures fuzz mutation-test independent-check test-peers build-peers bench bench-capacity bench-vault lint generate check-generated check-modules
 
 build:
 	go build -o bin/ ./cmd/...
@@ -36,6 +36,12 @@ BENCH = bin/heptad-harness-peers bench $(BENCH_WORKLOAD) --targets $(BENCH_TARGE
 bench: BENCH_WORKLOAD ?= workloads/rivenmoor.json
 bench: BENCH_TARGETS ?= heptad,etcd,floor
 bench: build-peers
+	$(BENCH)
+
+bench-capacity: BENCH_WORKLOAD ?= workloads/capacity-search.json
+bench-capacity: BENCH_TARGETS ?= heptad,etcd,floor
+bench-capacity: BENCH_FLAGS ?= --search-capacity
+bench-capacity: build-peers
 	$(BENCH)
 
 bench-vault: BENCH_WORKLOAD ?= workloads/vault-reads.json

@@ -31,6 +31,13 @@ type Record struct {
 	Errors  []string `json:"errors,omitempty"`
 	// Details splits EffectCount by kind and adds measurements, summed over the targets.
 	Details map[string]int `json:"details,omitempty"`
+
+	// EndMs is when the fault was undone, and RejoinMs the time from then until its targets were healthy.
+	EndMs    *float64 `json:"end_ms,omitempty"`
+	RejoinMs *float64 `json:"rejoin_ms,omitempty"`
+	// The report sets the times from AtMs and from EndMs until requests were on time again.
+	RecoveryFromStartMs *float64 `json:"recovery_from_start_ms,omitempty"`
+	RecoveryFromEndMs   *float64 `json:"recovery_from_end_ms,omitempty"`
 }
 
 // Injector applies the faults of one run.
@@ -39,6 +46,7 @@ type Injector struct {
 	cluster    Cluster
 	log        *progress.Log
 	random     *rand.Rand
+	start      time.Time
 	// causes holds, for each replica and condition, the fault that caused it, or nil.
 	causes [][conditionCount]*Record
 	// current is the fault whose synchronous step is running.
@@ -99,6 +107,7 @@ func (i *Injector) buildEvents() []event {
 // Run applies each fault at start plus its offset, and returns one record per fault once all have
 // been undone or ctx is canceled.
 func (i *Injector) Run(ctx context.Context, start time.Time) []Record {
+	i.start = start
 	records := make([]Record, len(i.definition.Faults))
 	// A stopped replica rotates its keys only once it runs again, which may be after the last phase.
 	ctx, cancel := context.WithDeadline(ctx, start.Add(i.definition.GetDuration()+clusterTimeout))
@@ -114,7 +123,7 @@ func (i *Injector) Run(ctx context.Context, start time.Time) []Record {
 		if next.isUndo {
 			i.undoFault(ctx, i.current)
 		} else {
-			i.applyFault(ctx, i.definition.Faults[next.faultIndex], i.current, start)
+			i.applyFault(ctx, i.definition.Faults[next.faultIndex], i.current)
 		}
 	}
 	return records
@@ -128,13 +137,13 @@ func (i *Injector) RunOnReplica(ctx context.Context, start time.Time, replica in
 	})
 }
 
-func (i *Injector) applyFault(ctx context.Context, fault workload.Fault, record *Record, start time.Time) {
+func (i *Injector) applyFault(ctx context.Context, fault workload.Fault, record *Record) {
 	targets, err := i.resolveTargets(ctx, fault.Target)
 	if i.localReplica != nil {
 		targets = slices.DeleteFunc(slices.Clone(targets), func(replica int) bool { return replica != *i.localReplica })
 	}
 	applyTime := time.Now()
-	*record = Record{AtMs: applyTime.Sub(start).Seconds() * 1000, Action: fault.Action, Mode: fault.Mode, Targets: append([]int{}, targets...)}
+	*record = Record{AtMs: applyTime.Sub(i.start).Seconds() * 1000, Action: fault.Action, Mode: fault.Mode, Targets: append([]int{}, targets...)}
 	if err != nil {
 		record.Errors = append(record.Errors, err.Error())
 	}
@@ -162,10 +171,16 @@ func (i *Injector) applyFault(ctx context.Context, fault workload.Fault, record 
 			applyToReplica()
 		}
 	}
+	if fault.Action == workload.Restart {
+		record.EndMs = new(record.AtMs)
+		i.measureRejoin(ctx, record)
+	}
 }
 
 func (i *Injector) undoFault(ctx context.Context, record *Record) {
 	row := actions[record.Action]
+	i.recordEnd(record)
+	defer i.measureRejoin(ctx, record)
 	if row.undoOnAll != nil {
 		i.log.Printf("fault: undo %s on replicas %v", record.Action, record.Targets)
 		i.recordError(record, row.undoOnAll(i, record))
@@ -208,6 +223,9 @@ func (i *Injector) resolveTargets(ctx context.Context, target *workload.Target) 
 	}
 	if target.Role == workload.RolePrimary {
 		return []int{primary}, nil
+	}
+	if target.Role == workload.RoleNextPrimary {
+		return []int{(primary + 1) % len(replicas)}, nil
 	}
 	backups := slices.DeleteFunc(replicas, func(replica int) bool {
 		return replica == primary || i.causes[replica] != [conditionCount]*Record{}

@@ -3,12 +3,16 @@ package generator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
+
+// ErrScheduleExhausted reports a closed loop that ended early. Its requests are still returned.
+var ErrScheduleExhausted = errors.New("the closed loop sent all scheduled requests")
 
 // RunClosedLoop keeps workerCount requests outstanding for the workload's duration, and returns those
 // that it sent. Their intended times become their send times, so latencies exclude queueing.
@@ -36,10 +40,10 @@ func (g *Generator) RunClosedLoop(ctx context.Context, requests []Request, start
 		})
 	}
 	group.Wait()
-	if int(startedCount.Load()) > len(requests) {
-		return nil, fmt.Errorf("the closed loop sent all %d scheduled requests in less than %v: increase --rate-scale", len(requests), duration)
-	}
-	sent := requests[:startedCount.Load()]
+	sent := requests[:min(int(startedCount.Load()), len(requests))]
 	slices.SortFunc(sent, func(a, b Request) int { return cmp.Compare(a.IntendedTime, b.IntendedTime) })
+	if int(startedCount.Load()) > len(requests) {
+		return sent, fmt.Errorf("%w, %d, in less than %v: increase --rate-scale", ErrScheduleExhausted, len(requests), duration)
+	}
 	return sent, ctx.Err()
 }

@@ -19,7 +19,9 @@ type Request struct {
 	IsWrite      bool
 	// IsAnswered is false after an error, a refusal or a timeout.
 	IsAnswered bool
-	Session    uint32
+	// Company is the index of the company of Session.
+	Company uint8
+	Session uint32
 
 	firstOperation uint32
 	operationCount uint32
@@ -78,6 +80,7 @@ func (g *Generator) drawRequests(yield func(request Request, kind history.Kind, 
 				IsWrite:      kinds[choice] != history.Get && kinds[choice] != history.List,
 				Session:      drawSession(), listLimit: uint32(*phase.ListLimit), operationCount: uint32(keyCounts[choice]),
 			}
+			request.Company = uint8(int(request.Session) * g.definition.ReplicaCount / g.definition.SessionCount)
 			if request.IsWrite {
 				drawnKeys = drawDistinctKeys(drawnKeys[:0], drawWriteKey, keyCounts[choice], keys.itemCount)
 				keys.recordWrites(drawnKeys...)

@@ -20,11 +20,23 @@ func (s *system) RestartGracefully(ctx context.Context, replica int) error {
 	if err := company.Replica.Start(); err != nil {
 		return err
 	}
-	if err := s.waitForStatus(ctx, func(status *client.ClusterStatus) error { return status.Members[replica].CheckHealthy() }); err != nil {
+	if err := s.WaitUntilHealthy(ctx, []int{replica}); err != nil {
 		return fmt.Errorf("wait until it is healthy: %w", err)
 	}
 	s.Log.Printf("%s stopped in %s and was healthy %s later", company.Replica.Name, startTime.Sub(stopTime).Round(time.Millisecond), time.Since(startTime).Round(time.Millisecond))
 	return nil
+}
+
+func (s *system) WaitUntilHealthy(ctx context.Context, replicas []int) error {
+	return s.waitForStatus(ctx, func(status *client.ClusterStatus) (err error) {
+		for _, replica := range replicas {
+			member := &status.Members[replica]
+			if err = errors.Join(err, member.CheckHealthy()); member.IsRecovering || member.IsFetchingSnapshot {
+				err = errors.Join(err, errors.New("recovering"))
+			}
+		}
+		return err
+	})
 }
 
 func (s *system) waitForStatus(ctx context.Context, check func(*client.ClusterStatus) error) error {

@@ -20,7 +20,7 @@ const (
 	enrollmentWorkerCount = 16
 	enrollmentBatchSize   = 256
 	// Replicas cap their unauthenticated connections, so only this many hosts connect at a time.
-	hostWorkerCount = 32
+	hostWorkerCount = 64
 )
 
 // findBlock returns the index of the block that holds item, when itemCount items are spread over

@@ -11,3 +11,6 @@ import (
 func ReserveCores(_, _ int) ([][]int, error) {
 	return nil, fmt.Errorf("%w: CPU affinity requires Linux", errors.ErrUnsupported)
 }
+
+// RunOnAllCores calls run.
+func RunOnAllCores(_ [][]int, run func() error) error { return run() }

@@ -3,6 +3,9 @@ package report
 import (
 	"fmt"
 	"io"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/harness/generator"
 )
 
 const (
@@ -15,6 +18,23 @@ type Capacity struct {
 	// Best is the step with the highest rate within limits, or nil if every step exceeded them.
 	Best  *CapacityStep  `json:"best"`
 	Steps []CapacityStep `json:"steps"`
+	// SaturationRate is the highest rate of answers in a closed loop, at any latency, and
+	// SaturationOutstandingCount the number of outstanding requests that gave it.
+	SaturationRate             float64 `json:"saturation_rate"`
+	SaturationOutstandingCount int     `json:"saturation_outstanding_count"`
+}
+
+// AddSaturation takes the requests of one closed loop.
+func (c *Capacity) AddSaturation(outstandingCount int, requests []generator.Request) {
+	answeredCount, duration := 0, time.Microsecond
+	for _, request := range requests {
+		if request.IsAnswered {
+			answeredCount, duration = answeredCount+1, max(duration, request.EndTime)
+		}
+	}
+	if rate := float64(answeredCount) / duration.Seconds(); rate > c.SaturationRate {
+		c.SaturationRate, c.SaturationOutstandingCount = rate, outstandingCount
+	}
 }
 
 // CapacityStep is the measurement at one rate.
@@ -38,6 +58,9 @@ func (c *Capacity) writeSummary(output io.Writer) {
 		fmt.Fprintf(output, "rate %.0f: within limits: %t; generator lag p99 %.2f ms\n", step.Rate, step.IsWithinLimits(), step.GeneratorLagP99Ms)
 		step.Read.writeRow(output, "read")
 		step.Write.writeRow(output, "write")
+	}
+	if c.SaturationRate > 0 {
+		fmt.Fprintf(output, "saturation: %.0f op/s with %d outstanding\n", c.SaturationRate, c.SaturationOutstandingCount)
 	}
 	if c.Best == nil {
 		fmt.Fprintln(output, "capacity: no rate was within limits")

@@ -24,6 +24,18 @@ type Latency struct {
 	LongestStallMs float64  `json:"longest_stall_ms"`
 }
 
+func isLate(request *generator.Request) bool {
+	return !request.IsAnswered || request.EndTime-request.IntendedTime > lateThreshold
+}
+
+// getClassIndex returns 0 for a read and 1 for a write.
+func getClassIndex(request *generator.Request) int {
+	if request.IsWrite {
+		return 1
+	}
+	return 0
+}
+
 func convertToMs(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
 
 // findPercentile returns the nearest-rank percentile of totalCount samples, of which those that are
@@ -94,7 +106,7 @@ func (c class) summarizeInterval(start, end time.Duration) Latency {
 		} else {
 			summary.ErrorCount++
 		}
-		if !request.IsAnswered || latency > lateThreshold {
+		if isLate(&request) {
 			summary.LateCount++
 		}
 	}

@@ -51,6 +51,8 @@ type Report struct {
 	Cost         Cost             `json:"cost_per_operation"`
 	Timeline     []Second         `json:"timeline"`
 	Capacity     *Capacity        `json:"capacity,omitempty"`
+
+	lateness latenessIndex
 }
 
 // Classes holds the latencies of one interval.
@@ -78,12 +80,6 @@ func (c Counters) Subtract(earlier Counters) Counters {
 		}
 	}
 	return Counters{c.ViewChangeCount - earlier.ViewChangeCount, c.EpochCount - earlier.EpochCount, c.TLSHandshakeCount - earlier.TLSHandshakeCount, ruleCounts}
-}
-
-// Phase holds the requests that were intended during one phase.
-type Phase struct {
-	Name string `json:"name"`
-	Classes
 }
 
 // Second holds the requests that were intended during one second, and the usage in that second.
@@ -124,10 +120,10 @@ func (r *Report) AddMeasurements(phases []workload.Phase, requests []generator.R
 		return Classes{Read: reads.summarizeInterval(start, end), Write: writes.summarizeInterval(start, end)}
 	}
 	r.Classes = summarizeClasses(0, math.MaxInt64)
-	var phaseStart time.Duration
-	for _, phase := range phases {
-		r.Phases = append(r.Phases, Phase{phase.Name, summarizeClasses(phaseStart, phaseStart+phase.Duration.Duration)})
-		phaseStart += phase.Duration.Duration
+	tallies := newPhaseTallies(phases)
+	r.tallyRequests(tallies, requests)
+	for _, tally := range tallies {
+		r.Phases = append(r.Phases, tally.buildPhase(summarizeClasses(tally.start, tally.end), r.lateness))
 	}
 	for second, interval := range usage.Seconds {
 		start := time.Duration(second) * time.Second
@@ -142,17 +138,37 @@ func (r *Report) AddMeasurements(phases []workload.Phase, requests []generator.R
 	if lag := findPercentile(lags, len(lags), 990); lag != nil {
 		r.GeneratorLagP99Ms = *lag
 	}
+	r.addUsage(usage, tallies[len(tallies)-1].end)
+}
 
-	r.Usage, r.Cost = usage.Total, computeCost(usage.Total, phaseStart, r.Read.Count+r.Write.Count-r.Read.ErrorCount-r.Write.ErrorCount)
+func (r *Report) tallyRequests(tallies []*phaseTally, requests []generator.Request) {
+	for index := range requests {
+		tallies[findPhase(tallies, &requests[index])].addRequest(&requests[index])
+		r.lateness.addRequest(&requests[index])
+	}
+}
+
+// GetAnsweredCount returns the number of reads and writes with an answer.
+func (c Classes) GetAnsweredCount() int {
+	return c.Read.Count + c.Write.Count - c.Read.ErrorCount - c.Write.ErrorCount
+}
+
+func (r *Report) addUsage(usage monitor.Measurement, duration time.Duration) {
+	r.Usage, r.Cost = usage.Total, computeCost(usage.Total, duration, r.GetAnsweredCount())
 	for _, replica := range usage.Total.Replicas {
 		r.ReplicaCPUCoresMax, r.ReplicaRSSBytesMax = max(r.ReplicaCPUCoresMax, replica.CPUCores), max(r.ReplicaRSSBytesMax, replica.RSSBytes)
 	}
 }
 
-// AddFaults records the faults, and a violation for each that had no effect or an error.
+// AddFaults records the faults, and a violation for each that had no effect or an error. It follows
+// AddMeasurements, from which it takes the recovery times.
 func (r *Report) AddFaults(records []fault.Record) {
 	r.Faults = records
 	for index, record := range records {
+		records[index].RecoveryFromStartMs = r.lateness.findRecoveryMs(record.AtMs)
+		if record.EndMs != nil {
+			records[index].RecoveryFromEndMs = r.lateness.findRecoveryMs(*record.EndMs)
+		}
 		if record.EffectCount == 0 || len(record.Errors) > 0 {
 			r.Violations.Add(checker.FailedFault, "faults[%d] (%s) had %d effects and these errors: [%s]", index, record.Action, record.EffectCount, strings.Join(record.Errors, "; "))
 		}
@@ -174,6 +190,14 @@ func (r *Report) WriteSummary(output io.Writer) {
 	fmt.Fprintf(output, "%-6s %9s %7s %7s %9s %9s %9s %9s\n", "", "count", "errors", "late", "p50 ms", "p99 ms", "p99.9 ms", "stall ms")
 	r.Read.writeRow(output, "read")
 	r.Write.writeRow(output, "write")
+	if count := r.Read.Count + r.Write.Count; count > 0 {
+		fmt.Fprintf(output, "on time: %.4f%%\n", 100*float64(count-r.Read.LateCount-r.Write.LateCount)/float64(count))
+	}
+	for _, phase := range r.Phases {
+		if len(r.Phases) > 1 || phase.Reconnect != nil || phase.Goodput < phase.Rate {
+			phase.writeSummary(output)
+		}
+	}
 	r.Watches.WriteSummary(output)
 	r.Capacity.writeSummary(output)
 	fmt.Fprintf(output, "replica maximum: %.2f cores, %d MiB; generator: %.2f cores, lag p99 %.2f ms, %d collections\n",
@@ -200,6 +224,13 @@ func (r *Report) WriteSummary(output io.Writer) {
 func (r *Report) WriteFaults(output io.Writer) {
 	for _, record := range r.Faults {
 		fmt.Fprintf(output, "fault at %.1f s: %s on %v, %d effects in %.0f ms\n", record.AtMs/1000, record.Action, record.Targets, record.EffectCount, record.ApplyMs)
+		if record.RecoveryFromStartMs != nil || record.EndMs != nil {
+			fmt.Fprintf(output, "  from its start, on time: %s", formatDelay(record.RecoveryFromStartMs))
+			if record.EndMs != nil {
+				fmt.Fprintf(output, "; from its end at %.1f s, on time: %s, targets healthy: %s", *record.EndMs/1000, formatDelay(record.RecoveryFromEndMs), formatDelay(record.RejoinMs))
+			}
+			fmt.Fprintln(output)
+		}
 		if len(record.Details) > 0 {
 			fmt.Fprintf(output, "  %s: %s\n", cmp.Or(record.Mode, string(record.Action)), formatCounts(record.Details))
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/harness/fault"
 	"github.com/rivenmoor/heptad/internal/harness/generator"
 	"github.com/rivenmoor/heptad/internal/harness/monitor"
 	"github.com/rivenmoor/heptad/internal/harness/workload"
@@ -69,4 +70,31 @@ func TestReportHasFixedFields(t *testing.T) {
 	} {
 		require.JSONEq(t, expected, string(fields[name]), name)
 	}
+}
+
+func TestRecoveryTimesFollowAnOutage(t *testing.T) {
+	// Reads from 1 s to 2.5 s are answered at 2.5 s. Company 1 has every tenth read, and its last one fails.
+	var requests []generator.Request
+	for intendedMs := range 5000 {
+		request := buildRead(intendedMs, intendedMs+1, intendedMs != 4999)
+		if intendedMs >= 1000 && intendedMs < 2500 {
+			request.EndTime = 2500 * time.Millisecond
+		}
+		request.Session, request.Company = uint32(intendedMs%10), uint8(intendedMs%10/9)
+		requests = append(requests, request)
+	}
+	built := New(&workload.Workload{})
+	built.AddMeasurements([]workload.Phase{
+		{Duration: workload.Duration{Duration: time.Second}}, {Duration: workload.Duration{Duration: 4 * time.Second}, ReconnectFraction: 1},
+	}, requests, monitor.Measurement{})
+	built.AddFaults([]fault.Record{{AtMs: 1000, EndMs: new(2000.0)}, {AtMs: 3000, EndMs: new(4500.0)}})
+
+	require.Equal(t, new(1500.0), built.Faults[0].RecoveryFromStartMs)
+	require.Equal(t, new(500.0), built.Faults[0].RecoveryFromEndMs)
+	require.Equal(t, new(0.0), built.Faults[1].RecoveryFromStartMs)
+	require.Nil(t, built.Faults[1].RecoveryFromEndMs, "less than a second remains")
+	phase := built.Phases[1]
+	require.Equal(t, &Reconnect{SessionCount: 10, AllAnsweredMs: new(1500.0), RecoveryMs: new(1500.0)}, phase.Reconnect)
+	require.Equal(t, []Company{{3600, 3600, 2340}, {400, 399, 259}}, phase.Companies)
+	require.InDeltaSlice(t, []float64{1000, 999.75, 649.75, 1}, []float64{phase.Rate, phase.Goodput, phase.OnTimeRate, phase.ErrorP99Ms}, 0.001)
 }

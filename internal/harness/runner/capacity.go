@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"time"
 
+	"github.com/rivenmoor/heptad/internal/harness/generator"
 	"github.com/rivenmoor/heptad/internal/harness/report"
 	"github.com/rivenmoor/heptad/internal/harness/workload"
 )
@@ -14,7 +17,12 @@ const (
 	maxSearchStepCount = 10
 	// searchPrecision is the ratio of the lowest failed rate to the highest passed rate that ends a search.
 	searchPrecision = 1.1
+	// saturationRateScale sizes the closed loops' schedule, relative to the last step.
+	saturationRateScale = 4
 )
+
+// saturationWorkerCounts are the numbers of outstanding requests with which the saturation is measured.
+var saturationWorkerCounts = []int{1024, 4096}
 
 // CheckLoadMode returns an error if the workload does not suit a closed loop or a capacity search.
 func (o *Options) CheckLoadMode() error {
@@ -84,6 +92,27 @@ func (r *run) measureLoad(ctx context.Context) error {
 		isFirstStep = false
 		return r.report, r.runPhases(ctx)
 	})
+	if err != nil {
+		return err
+	}
 	r.report.Capacity = capacity
-	return err
+	return r.measureSaturation(ctx, capacity)
+}
+
+// measureSaturation finds the throughput regardless of latency, with a closed loop on the same cluster.
+func (r *run) measureSaturation(ctx context.Context, capacity *report.Capacity) error {
+	r.Workload.Seed++
+	if err := errors.Join(r.Workload.ScaleRates(saturationRateScale), r.waitUntilReady(ctx)); err != nil {
+		return err
+	}
+	requests := r.generator.BuildSchedule()
+	for index, part := range slices.Collect(slices.Chunk(requests, len(requests)/len(saturationWorkerCounts)+1)) {
+		r.Log.Printf("keep %d requests outstanding", saturationWorkerCounts[index])
+		sent, err := r.generator.RunClosedLoop(ctx, part, time.Now(), saturationWorkerCounts[index])
+		if err != nil && !errors.Is(err, generator.ErrScheduleExhausted) {
+			return err
+		}
+		capacity.AddSaturation(saturationWorkerCounts[index], sent)
+	}
+	return nil
 }

@@ -60,11 +60,12 @@ func CheckSupport(definition *workload.Workload) error {
 
 type run struct {
 	Options
-	runID     [32]byte
-	system    System
-	generator *generator.Generator
-	requests  []generator.Request
-	report    *report.Report
+	runID        [32]byte
+	replicaCores [][]int
+	system       System
+	generator    *generator.Generator
+	requests     []generator.Request
+	report       *report.Report
 	// initialCounters were read before the first phase.
 	initialCounters report.Counters
 }
@@ -92,7 +93,7 @@ func Run(ctx context.Context, options Options, startSystem StartSystem) (*report
 	if err != nil {
 		return nil, err
 	}
-	current := &run{Options: options, runID: runID, system: system, report: report.New(options.Workload)}
+	current := &run{Options: options, runID: runID, replicaCores: environment.ReplicaCores, system: system, report: report.New(options.Workload)}
 	if err = current.prepareLoad(ctx); err == nil {
 		current.report.SetupSeconds, current.report.ReplicaCores = time.Since(setupStart).Seconds(), options.ReplicaCores
 		err = current.measureLoad(ctx)
@@ -129,7 +130,7 @@ func (r *run) prepareLoad(ctx context.Context) error {
 	}
 	var schedule sync.WaitGroup
 	schedule.Go(func() { r.requests = r.generator.BuildSchedule() })
-	err = r.system.WarmSessions(ctx, dataset.Namespaces)
+	err = monitor.RunOnAllCores(r.replicaCores, func() error { return r.system.WarmSessions(ctx, dataset.Namespaces) })
 	schedule.Wait()
 	if err != nil {
 		return err
@@ -257,9 +258,11 @@ func (r *run) checkHistory() {
 		r.checkOperations(operations)
 	}
 	// The minimum applies to the measured phases, since set-up alone would satisfy one on the history.
-	answeredCount := len(r.requests) - r.report.Read.ErrorCount - r.report.Write.ErrorCount
+	answeredCount := r.report.GetAnsweredCount()
 	r.report.CheckedOperationCount = answeredCount
-	if answeredCount == 0 || float64(answeredCount) < minAnsweredFraction*float64(len(r.requests)) {
+	// The last step of a search may be an overload, while its best step had no error.
+	hasCapacity := r.report.Capacity != nil && r.report.Capacity.Best != nil
+	if !hasCapacity && (answeredCount == 0 || float64(answeredCount) < minAnsweredFraction*float64(len(r.requests))) {
 		r.report.Violations.Add(checker.IncompleteCheck, "%d of %d measured requests were answered, expected at least %g%%", answeredCount, len(r.requests), 100*minAnsweredFraction)
 	}
 	if r.HistoryPath != "" {

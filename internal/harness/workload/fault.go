@@ -31,8 +31,10 @@ const (
 // The values of Target.Role.
 const (
 	RolePrimary = "primary"
-	RoleBackup  = "backup"
-	RoleAll     = "all"
+	// RoleNextPrimary is the primary of the next view.
+	RoleNextPrimary = "next_primary"
+	RoleBackup      = "backup"
+	RoleAll         = "all"
 )
 
 // Fault is one scheduled fault.
@@ -62,10 +64,10 @@ func (t *Target) UnmarshalJSON(content []byte) error {
 	if json.Unmarshal(content, &t.Indexes) == nil && len(t.Indexes) > 0 {
 		return nil
 	}
-	if json.Unmarshal(content, &t.Role) == nil && slices.Contains([]string{RolePrimary, RoleBackup, RoleAll}, t.Role) {
+	if json.Unmarshal(content, &t.Role) == nil && slices.Contains([]string{RolePrimary, RoleNextPrimary, RoleBackup, RoleAll}, t.Role) {
 		return nil
 	}
-	return fmt.Errorf("target is %s, expected primary, backup, all, a replica index or a list of indexes", content)
+	return fmt.Errorf("target is %s, expected primary, next_primary, backup, all, a replica index or a list of indexes", content)
 }
 
 type actionSyntax struct {

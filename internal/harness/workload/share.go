@@ -16,7 +16,7 @@ func (w *Workload) CheckSeparateMachines() error {
 		switch {
 		case fault.Action == Partition || fault.Action == Heal || fault.Action == Proxy:
 			return fmt.Errorf("faults[%d]: action %q is not supported on separate machines", index, fault.Action)
-		case !fault.isClientAction() && (fault.Target == nil || fault.Target.Role == RoleBackup):
+		case !fault.isClientAction() && (fault.Target == nil || fault.Target.Role == RoleBackup || fault.Target.Role == RoleNextPrimary):
 			// No machine knows which backups have an active fault.
 			return fmt.Errorf("faults[%d]: on separate machines the target of %q is %q, %q or replica indexes", index, fault.Action, RoleAll, RolePrimary)
 		case fault.Action == RollingRestart && fault.Target.Role != RolePrimary && len(fault.Target.Indexes) != 1:

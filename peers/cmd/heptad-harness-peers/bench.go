@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/harness/workload"
 )
 
-const benchRowFormat = "%-7s %3v %9s %9s %9s %9s %9s %7v %6s %7s %6s\n"
+const benchRowFormat = "%-7s %3v %9s %10s %9s %9s %9s %9s %7v %6s %7s %6s\n"
 
 type benchFlags struct {
 	targetNames     []string
@@ -31,7 +32,7 @@ func newBenchCommand() *cobra.Command {
 	bench := &cobra.Command{
 		Use:     "bench WORKLOAD.json [-- FLAGS OF run]",
 		Short:   "Run a workload on several targets alternately, and print the results side by side",
-		Example: "  heptad-harness-peers bench workloads/capacity.json --repeats 3 -- --replica-cores 3 --search-capacity",
+		Example: "  heptad-harness-peers bench workloads/capacity-search.json --repeats 3 -- --replica-cores 3 --search-capacity",
 		Args:    cobra.MinimumNArgs(1),
 		RunE:    flags.runBench,
 	}
@@ -58,8 +59,8 @@ func (f *benchFlags) runBench(command *cobra.Command, arguments []string) error 
 	// The table is printed last, after the progress of all runs, and also after a failed run.
 	var table strings.Builder
 	defer func() { fmt.Fprint(command.OutOrStdout(), table.String()) }()
-	fmt.Fprintf(&table, benchRowFormat, "target", "run", "op/s", "read p50", "read p99", "write p50", "write p99", "errors", "cores", "lag p99", "load")
-	rates := make([][]float64, len(f.targetNames))
+	fmt.Fprintf(&table, benchRowFormat, "target", "run", "op/s", "saturation", "read p50", "read p99", "write p50", "write p99", "errors", "cores", "lag p99", "load")
+	rates, saturationRates := make([][]float64, len(f.targetNames)), make([][]float64, len(f.targetNames))
 	for run := 1; run <= f.repeatCount; run++ {
 		for index, name := range f.targetNames {
 			result, err := f.runTarget(command, name, run, arguments)
@@ -68,12 +69,17 @@ func (f *benchFlags) runBench(command *cobra.Command, arguments []string) error 
 			}
 			step := selectStep(result, definition)
 			rates[index] = append(rates[index], step.Rate)
-			writeRow(&table, name, run, step)
+			saturationRate := cmp.Or(result.Capacity, &report.Capacity{}).SaturationRate
+			saturationRates[index] = append(saturationRates[index], saturationRate)
+			writeRow(&table, name, run, step, saturationRate)
 		}
 	}
 	for index := 1; index < len(rates); index++ {
 		if divisor := computeMedian(rates[index]); divisor > 0 {
 			fmt.Fprintf(&table, "median op/s, %s / %s: %.2f\n", f.targetNames[0], f.targetNames[index], computeMedian(rates[0])/divisor)
+		}
+		if divisor := computeMedian(saturationRates[index]); divisor > 0 {
+			fmt.Fprintf(&table, "median op/s of %s / saturation of %s: %.2f\n", f.targetNames[0], f.targetNames[index], computeMedian(rates[0])/divisor)
 		}
 	}
 	return nil
@@ -112,7 +118,7 @@ func selectStep(result *report.Report, definition *workload.Workload) report.Cap
 	return step
 }
 
-func writeRow(output io.Writer, name string, run int, step report.CapacityStep) {
+func writeRow(output io.Writer, name string, run int, step report.CapacityStep, saturationRate float64) {
 	formatLatency := func(class report.Latency, milliseconds *float64) string {
 		switch {
 		case class.Count == 0:
@@ -122,8 +128,11 @@ func writeRow(output io.Writer, name string, run int, step report.CapacityStep) 
 		}
 		return fmt.Sprintf("%.2f", *milliseconds)
 	}
-	read, write := step.Read, step.Write
-	fmt.Fprintf(output, benchRowFormat, name, run, fmt.Sprintf("%.0f", step.Rate),
+	read, write, saturation := step.Read, step.Write, "-"
+	if saturationRate > 0 {
+		saturation = fmt.Sprintf("%.0f", saturationRate)
+	}
+	fmt.Fprintf(output, benchRowFormat, name, run, fmt.Sprintf("%.0f", step.Rate), saturation,
 		formatLatency(read, read.P50Ms), formatLatency(read, read.P99Ms), formatLatency(write, write.P50Ms), formatLatency(write, write.P99Ms),
 		read.ErrorCount+write.ErrorCount, fmt.Sprintf("%.2f", step.ReplicaCPUCoresMax), fmt.Sprintf("%.2f", step.GeneratorLagP99Ms), readLoadAverage())
 }
