@@ -25,6 +25,8 @@ const (
 	pingTimeout = 3 * time.Second
 	// openSessionFlag marks the request ID of an OpenSession, whose low bits are the session number.
 	openSessionFlag = 1 << 63
+	// cachedChainCount covers a member's channel key and signing key, before and after a rotation.
+	cachedChainCount = 4
 )
 
 var errUnresponsive = errors.New("the replica does not answer pings")
@@ -53,6 +55,7 @@ type link struct {
 	mutex         sync.Mutex
 	conn          *transport.Conn        // Nil unless connected.
 	members       *membership.MemberList // The list under which conn was dialed.
+	chains        *membership.ChainCache // For members. It outlives conn.
 	isRunning     bool                   // A goroutine is dialing or reading.
 	relayKey      transport.RelayKey     // Of conn.
 	receiver      *receiver              // Of conn.
@@ -199,7 +202,10 @@ func (l *link) startDial(session *Session, now time.Time) {
 	case l.pool.lifetime.Err() != nil:
 		l.lastErr = ErrClosed
 	default:
-		l.isRunning, l.members = true, l.pool.GetMembers()
+		if members := l.pool.GetMembers(); members != l.members {
+			l.members, l.chains = members, members.NewChainCache(cachedChainCount)
+		}
+		l.isRunning = true
 		l.pool.goroutines.Go(func() { l.runConnection(session) })
 	}
 }
@@ -228,7 +234,7 @@ func (l *link) dial() (*transport.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := transport.NewClientConfig(transport.ClientProtocol, l.members, l.member)
+	config := transport.NewClientConfig(transport.ClientProtocol, l.chains, l.member)
 	return transport.Connect(ctx, tcp, config, transport.Options{MaxFrameBytes: wire.MaxReplicaMessageBytes})
 }
 

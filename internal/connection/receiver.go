@@ -109,7 +109,7 @@ func (r *receiver) handleBinding(encoded *wire.Binding, now time.Time) error {
 }
 
 func (r *receiver) verifyBinding(encoded *wire.Binding, now time.Time) (*membership.Binding, error) {
-	binding, err := r.link.members.VerifyRebinding(r.binding, r.link.pool.config.ClusterID, r.conn.GetExporterValue(), encoded, now)
+	binding, err := membership.VerifyRebinding(r.link.chains, r.binding, r.link.pool.config.ClusterID, r.conn.GetExporterValue(), encoded, now)
 	if err == nil && binding.Member != r.link.member {
 		return nil, fmt.Errorf("%w: member=%d, expected %d", membership.ErrInvalidBinding, binding.Member, r.link.member)
 	}

@@ -51,15 +51,15 @@ func SignBinding(clusterID wire.Digest, exporterValue []byte, channel, signing C
 // VerifyBinding checks that a channel key and a signing key of one member signed exporterValue.
 // The caller checks the keys against revocations and its epoch.
 func (l *MemberList) VerifyBinding(clusterID wire.Digest, exporterValue []byte, binding *wire.Binding, now time.Time) (*Binding, error) {
-	return l.VerifyRebinding(nil, clusterID, exporterValue, binding, now)
+	return VerifyRebinding(l, nil, clusterID, exporterValue, binding, now)
 }
 
 // VerifyRebinding is VerifyBinding for a connection on which previous, if not nil, was verified under
-// this list. It skips the channel key's proof if only the signing key has changed.
-func (l *MemberList) VerifyRebinding(previous *Binding, clusterID wire.Digest, exporterValue []byte, binding *wire.Binding, now time.Time) (*Binding, error) {
+// the same member list. It skips the channel key's proof if only the signing key has changed.
+func VerifyRebinding(chains ChainVerifier, previous *Binding, clusterID wire.Digest, exporterValue []byte, binding *wire.Binding, now time.Time) (*Binding, error) {
 	message := wire.BuildSignedBytes(bindingDomain, clusterID, exporterValue)
 	verifyProof := func(chain *wire.CertificateChain, proof []byte, role pki.Role) (*Identity, error) {
-		identity, err := l.VerifyChain(chain, now, role)
+		identity, err := chains.VerifyChain(chain, now, role)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalidBinding, err)
 		}

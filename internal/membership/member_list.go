@@ -28,12 +28,17 @@ type MemberList struct {
 	// Version orders the member lists of a cluster.
 	Version uint64
 	// EarlierDigests holds the digest of every earlier version, so a list vouches for its history.
-	EarlierDigests   [][]byte
-	Encoded          []byte
-	Digest           wire.Digest
-	roots            []*x509.CertPool
-	rootFingerprints []wire.Digest
-	voters           []int
+	EarlierDigests [][]byte
+	Encoded        []byte
+	Digest         wire.Digest
+	roots          []memberRoot
+	voters         []int
+}
+
+type memberRoot struct {
+	certificate *x509.Certificate
+	pool        *x509.CertPool // Holds certificate.
+	fingerprint wire.Digest
 }
 
 // Identity is a verified identity and the index of the member whose root vouches for it.
@@ -98,7 +103,7 @@ func DecodeMemberList(encoded []byte) (*MemberList, error) {
 		}
 		pool := x509.NewCertPool()
 		pool.AddCert(root)
-		list.roots, list.rootFingerprints = append(list.roots, pool), append(list.rootFingerprints, pki.ComputeFingerprint(root))
+		list.roots = append(list.roots, memberRoot{certificate: root, pool: pool, fingerprint: pki.ComputeFingerprint(root)})
 		if _, isKnown := wire.Standing_name[int32(member.Standing)]; !isKnown {
 			return nil, fmt.Errorf("%w: %s has standing %d", ErrInvalidMemberList, member.Name, member.Standing)
 		}
@@ -132,7 +137,7 @@ func (l *MemberList) IsCandidate(member int) bool {
 func (l *MemberList) GetVoters() []int { return l.voters }
 
 // GetRootFingerprint identifies the key of a member's root.
-func (l *MemberList) GetRootFingerprint(member int) wire.Digest { return l.rootFingerprints[member] }
+func (l *MemberList) GetRootFingerprint(member int) wire.Digest { return l.roots[member].fingerprint }
 
 // IsRemoved reports whether an index names a removed member.
 func (l *MemberList) IsRemoved(member int) bool {
@@ -165,7 +170,10 @@ func (l *MemberList) findTrustDomain(trustDomain string) int {
 // one of roles. It does not know about revocations. A company that does not vote has no clients:
 // its root vouches only for what its replica needs to follow the log.
 func (l *MemberList) VerifyChain(encoded *wire.CertificateChain, now time.Time, roles ...pki.Role) (*Identity, error) {
-	identity, err := l.VerifyChainOfAnyStanding(encoded, now, roles...)
+	return l.checkStanding(l.VerifyChainOfAnyStanding(encoded, now, roles...))
+}
+
+func (l *MemberList) checkStanding(identity *Identity, err error) (*Identity, error) {
 	if err == nil && !l.IsVoter(identity.Member) && (identity.Role == pki.RoleOperator || identity.Role == pki.RoleWorkload) {
 		return nil, fmt.Errorf("%w: %s is not a voting member", pki.ErrUntrustedChain, l.Members[identity.Member].Name)
 	}
@@ -175,6 +183,10 @@ func (l *MemberList) VerifyChain(encoded *wire.CertificateChain, now time.Time, 
 // VerifyChainOfAnyStanding is VerifyChain for an issuer, which leaves admission to the cluster. The
 // identity's last fingerprint is that of the root.
 func (l *MemberList) VerifyChainOfAnyStanding(encoded *wire.CertificateChain, now time.Time, roles ...pki.Role) (*Identity, error) {
+	return l.verifyChain(encoded, nil, now, roles)
+}
+
+func (l *MemberList) verifyChain(encoded *wire.CertificateChain, issuers []pki.IssuerCache, now time.Time, roles []pki.Role) (*Identity, error) {
 	chain, err := pki.ParseChain(encoded)
 	if err != nil {
 		return nil, err
@@ -183,10 +195,14 @@ func (l *MemberList) VerifyChainOfAnyStanding(encoded *wire.CertificateChain, no
 	if member < 0 {
 		return nil, fmt.Errorf("%w: no member has trust domain %q", pki.ErrUntrustedChain, chain.TrustDomain)
 	}
-	identity, err := chain.Verify(l.roots[member], now, roles...)
+	var issuer *pki.IssuerCache
+	if issuers != nil {
+		issuer = &issuers[member]
+	}
+	identity, err := chain.Verify(l.roots[member].pool, issuer, now, roles...)
 	if err != nil {
 		return nil, err
 	}
-	identity.Fingerprints = append(slices.Clip(identity.Fingerprints), l.rootFingerprints[member])
+	identity.Fingerprints = append(slices.Clip(identity.Fingerprints), l.roots[member].fingerprint)
 	return &Identity{Identity: *identity, Member: member}, nil
 }

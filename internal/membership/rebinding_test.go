@@ -24,11 +24,11 @@ func TestRebindingSkipsOnlyProofOfSameUnexpiredChannelKey(t *testing.T) {
 
 	rotated := signBinding(channel, company.StandbyKey)
 	rotated.ChannelSignature = nil
-	binding, err := epoch.VerifyRebinding(previous, epoch.ClusterID, exporterValue, rotated, cluster.Time)
+	binding, err := membership.VerifyRebinding(epoch, previous, epoch.ClusterID, exporterValue, rotated, cluster.Time)
 	require.NoError(t, err)
 	require.Equal(t, company.StandbyKey.Identity.PublicKey, binding.Signing.PublicKey)
 	require.Equal(t, previous.NotAfter, binding.NotAfter)
-	_, err = epoch.VerifyRebinding(previous, epoch.ClusterID, exporterValue, rotated, cluster.Time.Add(2*time.Minute))
+	_, err = membership.VerifyRebinding(epoch, previous, epoch.ClusterID, exporterValue, rotated, cluster.Time.Add(2*time.Minute))
 	require.ErrorIs(t, err, membership.ErrInvalidBinding)
 
 	unprovenChannel, unprovenSigning := signBinding(company.Issue(pki.RoleReplicaChannel, "", cluster.Time), company.StandbyKey), signBinding(channel, company.StandbyKey)
@@ -40,7 +40,7 @@ func TestRebindingSkipsOnlyProofOfSameUnexpiredChannelKey(t *testing.T) {
 		"signing key of another member": signBinding(channel, cluster.Companies[2].ActiveKey),
 		"absent":                        nil,
 	} {
-		_, err := epoch.VerifyRebinding(previous, epoch.ClusterID, exporterValue, invalid, cluster.Time)
+		_, err := membership.VerifyRebinding(epoch, previous, epoch.ClusterID, exporterValue, invalid, cluster.Time)
 		require.ErrorIs(t, err, membership.ErrInvalidBinding, name)
 	}
 }

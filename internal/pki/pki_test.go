@@ -6,6 +6,7 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -29,7 +30,19 @@ func verifyChain(company *pkitest.Company, encoded *wire.CertificateChain, now t
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(company.Root.Certificate)
-	return chain.Verify(roots, now, roles...)
+	identity, err := chain.Verify(roots, nil, now, roles...)
+
+	// Every test also checks that a cached issuer changes no verdict.
+	var cache pki.IssuerCache
+	if operator, parseErr := pki.ParseChain(company.Operator.Chain); parseErr == nil {
+		_, _ = operator.Verify(roots, &cache, pkitest.DefaultTime, pki.RoleOperator)
+	}
+	for range 2 {
+		if _, cachedErr := chain.Verify(roots, &cache, now, roles...); (cachedErr == nil) != (err == nil) {
+			panic(fmt.Sprintf("the error is %v with a cache and %v without", cachedErr, err))
+		}
+	}
+	return identity, err
 }
 
 func newCompany() *pkitest.Company { return pkitest.NewCluster(pkitest.Options{}).Companies[0] }

@@ -114,29 +114,39 @@ func (c *Chain) GetNotBefore() time.Time { return c.identity.NotBefore }
 func (c *Chain) GetUnverifiedIdentity() Identity { return c.identity }
 
 // Verify checks that the chain leads to one of roots, is valid at now, and has one of roles. The
-// caller passes only the root of the chain's own trust domain.
-func (c *Chain) Verify(roots *x509.CertPool, now time.Time, roles ...Role) (*Identity, error) {
+// caller passes only the root of the chain's own trust domain, and a cache that serves no other root.
+func (c *Chain) Verify(roots *x509.CertPool, cache *IssuerCache, now time.Time, roles ...Role) (*Identity, error) {
 	identity := c.identity
-	if !slices.Contains(roles, identity.Role) {
-		return nil, fmt.Errorf("%w: id=%s role=%s expected=%v", ErrWrongRole, identity.ID, identity.Role, roles)
+	if err := identity.CheckRole(roles...); err != nil {
+		return nil, err
 	}
 	if err := identity.CheckValidity(now); err != nil {
 		return nil, err
 	}
-	intermediates := x509.NewCertPool()
-	for _, certificate := range c.certificates[1:] {
-		intermediates.AddCert(certificate)
+	options := x509.VerifyOptions{CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	if options.Roots = cache.findIssuer(c.certificates, now); options.Roots != nil {
+		if _, err := c.certificates[0].Verify(options); err == nil {
+			return &identity, nil
+		}
 	}
-	_, err := c.certificates[0].Verify(x509.VerifyOptions{
-		Roots:         roots,
-		Intermediates: intermediates,
-		CurrentTime:   now,
-		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
-	})
+	options.Roots, options.Intermediates = roots, x509.NewCertPool()
+	for _, certificate := range c.certificates[1:] {
+		options.Intermediates.AddCert(certificate)
+	}
+	paths, err := c.certificates[0].Verify(options)
 	if err != nil {
 		return nil, fmt.Errorf("%w: id=%s: %w", ErrUntrustedChain, identity.ID, err)
 	}
+	cache.addPath(paths[0])
 	return &identity, nil
+}
+
+// CheckRole returns ErrWrongRole unless the identity has one of roles.
+func (i *Identity) CheckRole(roles ...Role) error {
+	if !slices.Contains(roles, i.Role) {
+		return fmt.Errorf("%w: id=%s role=%s expected=%v", ErrWrongRole, i.ID, i.Role, roles)
+	}
+	return nil
 }
 
 // CheckValidity returns ErrExpired or ErrNotYetValid unless the identity is valid at now.

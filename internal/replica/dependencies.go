@@ -7,7 +7,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
-	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -21,7 +20,7 @@ type Node interface {
 	Close()
 
 	// The goroutines of connections call these concurrently.
-	transport.ChainVerifier
+	membership.ChainVerifier
 	DecodeMessage(member int, message *wire.PeerMessage) (node.MessageReceived, error)
 	AdmitRequest(encoded []byte, now time.Time) (node.RequestReceived, error)
 	GetServingState() *node.ServingState

@@ -85,7 +85,7 @@ func (s admittedSigner) buildOutcomeKey(body *wire.RequestBody) []byte {
 	return buildOutcomeKey(s.ID, body)
 }
 
-func (r *recordReader) admitSigner(chains *chainVerifier, body *wire.RequestBody, now time.Time) (admittedSigner, error) {
+func (r *recordReader) admitSigner(chains *membership.ChainCache, body *wire.RequestBody, now time.Time) (admittedSigner, error) {
 	var stored *membership.Identity
 	if record := (&wire.SignerRecord{}); r.loadRecord(buildKey(tableSigner, body.SignerKey), record) {
 		stored = r.decodeSigner(record, body.SignerKey)
@@ -106,8 +106,8 @@ func (r *recordReader) admitSigner(chains *chainVerifier, body *wire.RequestBody
 	return signer, nil
 }
 
-func (r *recordReader) admitChain(chains *chainVerifier, body *wire.RequestBody, stored *membership.Identity, now time.Time) (admittedSigner, error) {
-	identity, err := chains.verifyChain(body.SignerChain, now)
+func (r *recordReader) admitChain(chains *membership.ChainCache, body *wire.RequestBody, stored *membership.Identity, now time.Time) (admittedSigner, error) {
+	identity, err := chains.VerifyChain(body.SignerChain, now, signerRoles...)
 	if err != nil {
 		return admittedSigner{}, err
 	}

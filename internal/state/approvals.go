@@ -74,7 +74,7 @@ func (e *executor) executeApprove(record *wire.MembershipRecord, approve *wire.A
 	if code != wire.Code_CODE_OK {
 		return code
 	}
-	signed := &wire.SignedApproval{Chain: copyChain(approve.Approval.Chain), Signature: approve.Approval.Signature}
+	signed := &wire.SignedApproval{Chain: membership.CopyChain(approve.Approval.Chain), Signature: approve.Approval.Signature}
 	approvals := e.addApproval(record, &wire.PendingApproval{Change: approve.Change}, signed)
 	result.Version = uint64(len(approvals))
 	if len(approvals) < e.members.GetQuorumSize() {

@@ -132,7 +132,7 @@ func (e *executor) verifyWrappingKey(members *membership.MemberList, member int,
 	if err != nil {
 		return nil, nil
 	}
-	return &wire.WrappingKey{PublicKey: key.PublicKey, Chain: copyChain(key.Chain), Signature: key.Signature}, identity
+	return &wire.WrappingKey{PublicKey: key.PublicKey, Chain: membership.CopyChain(key.Chain), Signature: key.Signature}, identity
 }
 
 // invalidateDataKeys makes every data key that is wrapped to company stale (S4), and replaces the

@@ -46,7 +46,7 @@ type Execution struct {
 type executor struct {
 	recordReader
 	writes     *meteredBatch
-	chains     *chainVerifier
+	chains     *membership.ChainCache
 	parameters *wire.Parameters
 	// versionFloor is below every new version number (C5).
 	versionFloor uint64
@@ -70,7 +70,7 @@ type executor struct {
 	selectedVersionCount int
 }
 
-func (m *Machine) newExecutor(epoch *membership.Epoch, chains *chainVerifier, cache *accessCache, head *wire.HeadRecord) *executor {
+func (m *Machine) newExecutor(epoch *membership.Epoch, chains *membership.ChainCache, cache *accessCache, head *wire.HeadRecord) *executor {
 	writes := &meteredBatch{batch: m.database.Begin()}
 	return &executor{
 		recordReader: recordReader{source: writes, members: epoch.MemberList, cache: cache},

@@ -47,7 +47,7 @@ type publishedState struct {
 	record *wire.HeadRecord
 	cache  *accessCache
 	// chains verifies against the member list of head.Epoch.
-	chains *chainVerifier
+	chains *membership.ChainCache
 }
 
 // Open returns the machine at the last durable checkpoint of store, or at genesis if there is none.
@@ -114,12 +114,8 @@ func (m *Machine) loadLatestState() error {
 	if err := errors.Join(digestErr, epochErr); err != nil {
 		return fmt.Errorf("%w: %w", ErrCorruptState, err)
 	}
-	chains, err := newChainVerifier(epoch.MemberList)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrCorruptState, err)
-	}
 	m.latest.Store(&publishedState{
-		chains: chains,
+		chains: epoch.NewChainCache(chainCacheSize),
 		head:   Head{Sequence: record.Sequence, Digest: digest, Time: record.TimeNs, BlockEpoch: record.BlockEpoch, Epoch: epoch},
 		record: record,
 		cache:  &accessCache{firstSequence: record.Sequence},
@@ -148,7 +144,7 @@ type stateView struct {
 	recordReader
 	view   *layered.View
 	head   Head
-	chains *chainVerifier
+	chains *membership.ChainCache
 }
 
 func (m *Machine) acquireView(sequence uint64) (*stateView, error) {

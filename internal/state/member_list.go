@@ -44,13 +44,9 @@ func (e *executor) prepareStep(record *wire.MembershipRecord, step *wire.MemberL
 	if len(step.Change) > 0 && countKeylessVoters(next, keys) > next.GetFaultCount() {
 		return nil, wire.Code_CODE_CONFLICT
 	}
-	chains, err := newChainVerifier(next)
-	if err != nil {
-		return nil, wire.Code_CODE_INVALID
-	}
 	return func() {
 		previous := e.members
-		e.members, e.keys, e.chains, e.hasAdmissionChanged = next, keys, chains, true
+		e.members, e.keys, e.chains, e.hasAdmissionChanged = next, keys, next.NewChainCache(chainCacheSize), true
 		e.saveMemberList()
 		e.saveRecord(buildNumberedKey(tableListStep, "", next.Version), step)
 		for member := range next.Members {

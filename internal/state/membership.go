@@ -40,7 +40,7 @@ func (r *recordReader) loadSigningKey(publicKey []byte) *wire.SigningKeyRecord {
 }
 
 func (e *executor) saveSigningKey(member int, publicKey []byte, chain *wire.CertificateChain) {
-	e.saveAccessRecord(buildKey(tableSigningKey, publicKey), &wire.SigningKeyRecord{Company: e.getCompanyName(member), Chain: copyChain(chain)})
+	e.saveAccessRecord(buildKey(tableSigningKey, publicKey), &wire.SigningKeyRecord{Company: e.getCompanyName(member), Chain: membership.CopyChain(chain)})
 }
 
 // buildNextEpoch returns the epoch of the next block, which is a new one if this block changed keys
@@ -120,7 +120,7 @@ func (e *executor) executeInstallKeys(record *wire.MembershipRecord, install *wi
 	if install.Generation != keys.Generation {
 		return wire.Code_CODE_CONFLICT
 	}
-	standby, err := e.chains.verifyChain(install.StandbyChain, e.getTime())
+	standby, err := e.chains.VerifyChain(install.StandbyChain, e.getTime(), signerRoles...)
 	if err != nil || standby.Role != pki.RoleReplicaSigning || standby.Member != member || e.findRevocation(standby) != 0 ||
 		bytes.Equal(standby.PublicKey, activeKey) || e.loadSigningKey(standby.PublicKey) != nil ||
 		!signature.Verify(standby.PublicKey, operation.BuildStandbyProofBytes(e.epoch.ClusterID, activeKey), install.StandbyProof) {

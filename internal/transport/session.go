@@ -25,14 +25,9 @@ func (c *Conn) SignSession(clusterID wire.Digest, session uint32, credential mem
 	}
 }
 
-// ChainVerifier is a *membership.MemberList, or a cache in front of one.
-type ChainVerifier interface {
-	VerifyChain(chain *wire.CertificateChain, now time.Time, roles ...pki.Role) (*membership.Identity, error)
-}
-
 // VerifySession returns the identity that message proves on this connection. Revocations are
 // checked at each read, against the state that answers it.
-func (c *Conn) VerifySession(clusterID wire.Digest, chains ChainVerifier, message *wire.OpenSession, now time.Time) (*membership.Identity, error) {
+func (c *Conn) VerifySession(clusterID wire.Digest, chains membership.ChainVerifier, message *wire.OpenSession, now time.Time) (*membership.Identity, error) {
 	identity, err := chains.VerifyChain(message.GetChain(), now, pki.RoleWorkload, pki.RoleOperator, pki.RoleIssuer)
 	if err != nil {
 		return nil, err

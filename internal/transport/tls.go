@@ -53,7 +53,7 @@ func NewServerConfig(protocol Protocol, getCertificate func() *tls.Certificate) 
 
 // NewClientConfig returns the TLS configuration for dialing one member. The server's certificate
 // must chain to that member's root and have the role that serves protocol. Host names are ignored.
-func NewClientConfig(protocol Protocol, members *membership.MemberList, member int) *tls.Config {
+func NewClientConfig(protocol Protocol, chains membership.ChainVerifier, member int) *tls.Config {
 	role := pki.RoleReplicaChannel
 	if protocol == IssuerProtocol {
 		role = pki.RoleIssuer
@@ -68,12 +68,12 @@ func NewClientConfig(protocol Protocol, members *membership.MemberList, member i
 		for _, certificate := range state.PeerCertificates {
 			chain.Certificates = append(chain.Certificates, certificate.Raw)
 		}
-		identity, err := members.VerifyChain(chain, time.Now(), role)
+		identity, err := chains.VerifyChain(chain, time.Now(), role)
 		if err != nil {
 			return err
 		}
 		if identity.Member != member {
-			return fmt.Errorf("%w: id=%s, expected member %s", ErrWrongMember, identity.ID, members.Members[member].Name)
+			return fmt.Errorf("%w: id=%s member=%d, expected %d", ErrWrongMember, identity.ID, identity.Member, member)
 		}
 		return nil
 	}
