@@ -35,6 +35,7 @@ type checkpointState struct {
 	// pending holds the frozen checkpoints that are not durable yet, oldest first.
 	pending      []*layered.PendingCheckpoint
 	isPersisting bool
+	pause        func(isBehind bool)
 }
 
 func (c *checkpointState) find(sequence uint64) *layered.Snapshot {
@@ -82,6 +83,7 @@ func (n *Node) persistNextCheckpoint() {
 	}
 	checkpoints.isPersisting = true
 	checkpoint := checkpoints.pending[0]
+	checkpoint.Pause = checkpoints.pause
 	n.outbox.RunAfterSync(func() {
 		n.startJob(CheckpointLane, func() (func(), error) {
 			snapshot, err := checkpoint.Persist()

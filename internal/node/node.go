@@ -33,6 +33,8 @@ type Config struct {
 	IssuerPosition Position
 	// IsDiskDamaged reports that the caller replaced a corrupt disk with an empty one.
 	IsDiskDamaged bool
+	// PauseCheckpoint is layered.PendingCheckpoint.Pause. It may be nil.
+	PauseCheckpoint func(isBehind bool)
 	Limits        Limits
 }
 

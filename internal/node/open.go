@@ -33,6 +33,7 @@ func Open(config Config, now time.Time) (*Node, error) {
 		clock:     consensus.Clock{Now: now},
 		keys:      keyring{keys: slices.Clone(config.Keys)},
 	}
+	n.checkpoints.pause = config.PauseCheckpoint
 	if err := n.restore(config); err != nil {
 		n.Close()
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
@@ -39,6 +40,7 @@ func (r *replica) openNode(settings *config.Replica, dependencies Dependencies, 
 	limits.RetainedLogBytes = cmp.Or(int(settings.RetainedLogBytes), limits.RetainedLogBytes)
 	limits.SegmentBytes = cmp.Or(int(settings.SegmentBytes), limits.SegmentBytes)
 	nodeConfig := node.Config{Genesis: r.genesis, Self: r.self, TrustedMembers: r.members.Load(), Verifier: r.verifier, IssuerPosition: issuerPosition, Limits: limits}
+	nodeConfig.PauseCheckpoint = pauseCheckpoint
 	d, err := r.openNodeOnce(settings, dependencies, nodeConfig)
 	if !errors.Is(err, storage.ErrCorrupt) && !errors.Is(err, node.ErrCorruptLog) {
 		return d, err
@@ -79,4 +81,17 @@ func (r *replica) openNodeOnce(settings *config.Replica, dependencies Dependenci
 	}
 	r.walWriter = newWALWriter(d.wal, r)
 	return d, nil
+}
+
+// checkpointPause is about as long as the work between two pauses.
+const checkpointPause = 250 * time.Microsecond
+
+// pauseCheckpoint keeps a checkpoint, which all replicas take at the same moment, from holding a core.
+// Only a sleep lets the scheduler poll the network, but a checkpoint that is late would stall execution.
+func pauseCheckpoint(isBehind bool) {
+	if isBehind {
+		runtime.Gosched()
+	} else {
+		time.Sleep(checkpointPause)
+	}
 }

@@ -67,6 +67,8 @@ func (s failingSnapshot) Get(key []byte) ([]byte, error) {
 	return s.StoreSnapshot.Get(key)
 }
 
+func (s failingSnapshot) AppendValue(_, key []byte) ([]byte, error) { return s.Get(key) }
+
 func TestStorageErrorIsNeverAnAnswer(t *testing.T) {
 	store := &failingStore{Store: layered.NewMemoryStore()}
 	f := newCheckpointingFixture(t, store)

@@ -12,8 +12,10 @@ type meteredBatch struct {
 	workCount int64
 }
 
-func (w *meteredBatch) Get(key []byte) (value []byte, err error) {
-	value, err = w.batch.Get(key)
+func (w *meteredBatch) Get(key []byte) ([]byte, error) { return w.AppendValue(nil, key) }
+
+func (w *meteredBatch) AppendValue(buffer, key []byte) (value []byte, err error) {
+	value, err = w.batch.AppendValue(buffer, key)
 	w.workCount += computeRecordWork(key, value)
 	return value, err
 }

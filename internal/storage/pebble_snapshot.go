@@ -49,26 +49,6 @@ func (s *pebbleSnapshot) Get(key []byte) (_ []byte, err error) {
 
 func (s *pebbleSnapshot) AppendValue(_, key []byte) ([]byte, error) { return s.Get(key) }
 
-// GetSorted keeps one iterator open, so neighboring keys share their tables and index blocks.
-func (s *pebbleSnapshot) GetSorted(keys [][]byte) ([][]byte, error) {
-	values := make([][]byte, len(keys))
-	return values, s.useIterator(&pebble.IterOptions{UseL6Filters: true}, func(iterator *pebble.Iterator) error {
-		for index, key := range keys {
-			// The default comparer's prefix is the whole key.
-			if iterator.SeekPrefixGE(key) {
-				value, err := iterator.ValueAndErr()
-				if err != nil {
-					return err
-				}
-				values[index] = append([]byte{}, value...)
-			} else if err := iterator.Error(); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
 func (s *pebbleSnapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	return s.useIterator(&pebble.IterOptions{LowerBound: start, UpperBound: end}, func(iterator *pebble.Iterator) error {
 		for isValid := iterator.First(); isValid; isValid = iterator.Next() {

@@ -59,14 +59,6 @@ func (v *storeVersion) AppendValue(buffer, key []byte) ([]byte, error) {
 	return nil, nil
 }
 
-func (v *storeVersion) GetSorted(keys [][]byte) (_ [][]byte, err error) {
-	values := make([][]byte, len(keys))
-	for index := 0; index < len(keys) && err == nil; index++ {
-		values[index], err = v.Get(keys[index])
-	}
-	return values, err
-}
-
 func (v *storeVersion) Scan(start, end []byte, visit func(key, value []byte) bool) (err error) {
 	if v.store.isClosed.Load() {
 		return ErrClosed

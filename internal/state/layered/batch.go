@@ -31,6 +31,11 @@ func (d *Database) Begin() *Batch {
 // Get implements Reader.
 func (b *Batch) Get(key []byte) ([]byte, error) { return b.version.Get(key) }
 
+// AppendValue implements Reader.
+func (b *Batch) AppendValue(buffer, key []byte) ([]byte, error) {
+	return b.version.AppendValue(buffer, key)
+}
+
 // Scan implements Reader. visit may write to the batch; the scan does not see those writes.
 func (b *Batch) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	scanned := b.version

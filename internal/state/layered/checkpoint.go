@@ -10,9 +10,23 @@ import (
 // of the format version.
 const defaultTargetChunkBytes = 1 << 20
 
+// These estimates of CPU time only determine when a checkpoint pauses.
+const (
+	pauseIntervalNs = 250_000
+	compareKeysNs   = 20
+	copyKeyNs       = 200
+	readRecordNs    = 2000
+	hashRecordNs    = 1000 // And one nanosecond per byte.
+)
+
+const oldValueBufferBytes = 16 << 10
+
 // PendingCheckpoint is a version that is frozen but not yet durable.
 type PendingCheckpoint struct {
 	Sequence uint64
+	// Pause, if set, is called by Persist after about every 250 microseconds of work, so that the caller can
+	// leave the core to requests. isBehind reports that a third of the changes for the next checkpoint exist.
+	Pause    func(isBehind bool)
 	database *Database
 	changes  *overlay
 }
@@ -41,7 +55,7 @@ func (p *PendingCheckpoint) Persist() (*Snapshot, error) {
 		return nil, fmt.Errorf("checkpoint is not the oldest pending one: sequence=%d", p.Sequence)
 	}
 
-	builder := checkpointBuilder{previous: previous, changes: p.changes, targetChunkBytes: d.targetChunkBytes}
+	builder := checkpointBuilder{previous: previous, changes: p.changes, targetChunkBytes: d.targetChunkBytes, pause: p.pause}
 	if err := builder.applyChanges(); err != nil {
 		return nil, fmt.Errorf("digest checkpoint %d: %w", p.Sequence, err)
 	}
@@ -57,7 +71,6 @@ func (p *PendingCheckpoint) Persist() (*Snapshot, error) {
 		return nil, err
 	}
 	durable := newBase(storeSnapshot, table)
-	durable.cache.Load().inheritEntries(previous.cache.Swap(nil), builder.writes)
 	snapshot := newSnapshot(durable)
 	d.mutex.Lock()
 	d.current.overlays, d.current.base = slices.Clone(d.current.overlays[:len(d.current.overlays)-1]), durable
@@ -67,16 +80,28 @@ func (p *PendingCheckpoint) Persist() (*Snapshot, error) {
 	return snapshot, nil
 }
 
+func (p *PendingCheckpoint) pause() {
+	if p.Pause != nil {
+		p.database.mutex.RLock()
+		isBehind := len(p.database.current.overlays) > 2 || p.database.current.limit > p.changes.lastPosition/3
+		p.database.mutex.RUnlock()
+		p.Pause(isBehind)
+	}
+}
+
 // checkpointBuilder derives a checkpoint's chunks and data writes from its predecessor.
 type checkpointBuilder struct {
 	previous         *base
 	changes          *overlay
 	targetChunkBytes uint64
+	// pause is called whenever workNs reaches pauseIntervalNs.
+	pause  func()
+	workNs int
 
 	chunks []*chunk
-	// writes holds the changes that have an effect, in key order, and oldValues what they replace.
-	writes    []Write
-	oldValues [][]byte
+	// writes holds the changes that have an effect, in key order.
+	writes         []Write
+	oldValueBuffer []byte
 	// splitBudget is how many more bytes this checkpoint may rehash in splits that could wait. Evenly
 	// spread writes fill all chunks at once, and one checkpoint must not rehash the whole state.
 	splitBudget int64
@@ -88,71 +113,85 @@ func (b *checkpointBuilder) getSplitBytes() uint64 { return b.targetChunkBytes *
 // getMaxChunkBytes returns the size above which a chunk splits at once.
 func (b *checkpointBuilder) getMaxChunkBytes() uint64 { return b.targetChunkBytes * 4 }
 
-func (b *checkpointBuilder) applyChanges() error {
-	if err := b.collectWrites(); err != nil {
-		return err
+func (b *checkpointBuilder) addWork(durationNs int) {
+	if b.workNs += durationNs; b.workNs >= pauseIntervalNs {
+		b.workNs = 0
+		b.pause()
 	}
-	first := 0
+}
+
+func (b *checkpointBuilder) applyChanges() error {
+	changes := b.sortChanges()
+	b.writes, b.oldValueBuffer = changes[:0], make([]byte, 0, oldValueBufferBytes)
 	for index, entry := range b.previous.table.chunks {
-		end, limit := b.previous.table.getEnd(index), first
-		for limit < len(b.writes) && (end == nil || bytes.Compare(b.writes[limit].Key[1:], end) < 0) {
-			limit++
+		end, changeCount := b.previous.table.getEnd(index), 0
+		for changeCount < len(changes) && isBelowEnd(changes[changeCount].Key[1:], end) {
+			changeCount++
 		}
-		if err := b.updateChunk(entry, end, b.writes[first:limit], b.oldValues[first:limit]); err != nil {
+		if err := b.updateChunk(entry, end, changes[:changeCount]); err != nil {
 			return err
 		}
-		first = limit
+		changes = changes[changeCount:]
 	}
 	return nil
 }
 
-func (b *checkpointBuilder) collectWrites() error {
-	changes := make([]Write, 0, b.changes.keyCount)
+// sortChanges copies the keys next to each other, which spares the sort most cache misses.
+func (b *checkpointBuilder) sortChanges() []Write {
+	changes, keys := make([]Write, 0, b.changes.keyCount), make([]byte, 0, b.changes.keyCount+b.changes.keyByteCount)
 	b.changes.visitChanges(func(key, value []byte) {
-		changes = append(changes, Write{Key: encodeKey(dataPrefix, key), Value: value})
+		start := len(keys)
+		keys = append(append(keys, dataPrefix), key...)
+		changes = append(changes, Write{Key: slices.Clip(keys[start:]), Value: value})
+		b.splitBudget += 2 * int64(computeRecordBytes(key, value))
+		b.addWork(copyKeyNs)
 	})
-	slices.SortFunc(changes, func(first, second Write) int { return bytes.Compare(first.Key, second.Key) })
-	keys, values := make([][]byte, len(changes)), make([][]byte, len(changes))
-	for index, change := range changes {
-		keys[index], values[index] = change.Key, change.Value
-	}
-	oldValues, err := b.previous.snapshot.GetSorted(keys)
-	if err != nil {
-		return err
-	}
-	for index, value := range values {
-		if oldValue := oldValues[index]; (oldValue == nil) != (value == nil) || !bytes.Equal(oldValue, value) {
-			b.writes, b.oldValues = append(b.writes, Write{Key: keys[index], Value: value}), append(b.oldValues, oldValue)
-			b.splitBudget += 2 * int64(computeRecordBytes(keys[index][1:], value))
-		}
-	}
-	return nil
+	slices.SortFunc(changes, func(first, second Write) int {
+		b.addWork(compareKeysNs)
+		return bytes.Compare(first.Key, second.Key)
+	})
+	return changes
 }
 
-// updateChunk appends the chunks that succeed entry, whose range ends at end, after writes.
-func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, writes []Write, oldValues [][]byte) error {
-	if len(writes) == 0 && b.previous.table.manifest != nil {
+// updateChunk appends the chunks that succeed entry, whose range ends at end, after changes.
+func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Write) error {
+	if len(changes) == 0 && b.previous.table.manifest != nil {
 		b.appendChunk(entry)
 		return nil
 	}
-	byteCount := entry.byteCount
-	for index, write := range writes {
-		byteCount += computeRecordBytes(write.Key[1:], write.Value) - computeRecordBytes(write.Key[1:], oldValues[index])
+	var addedByteCount uint64
+	for _, change := range changes {
+		addedByteCount += computeRecordBytes(change.Key[1:], change.Value)
+	}
+	isSplitCertain := addedByteCount > b.getMaxChunkBytes() // The split hashes every record.
+	sum, byteCount := *entry.sum, entry.byteCount+addedByteCount
+	for _, change := range changes {
+		key := change.Key[1:]
+		oldValue, err := b.previous.snapshot.AppendValue(b.oldValueBuffer, change.Key)
+		if err != nil {
+			return err
+		}
+		b.addWork(readRecordNs)
+		byteCount -= computeRecordBytes(key, oldValue)
+		if (oldValue == nil) == (change.Value == nil) && bytes.Equal(oldValue, change.Value) {
+			continue
+		}
+		b.writes = append(b.writes, change)
+		if oldValue != nil && !isSplitCertain {
+			sum.removeRecord(key, oldValue)
+			b.addWork(hashRecordNs + len(oldValue))
+		}
+		if change.Value != nil && !isSplitCertain {
+			sum.addRecord(key, change.Value)
+			b.addWork(hashRecordNs + len(change.Value))
+		}
 	}
 	if byteCount > b.getMaxChunkBytes() || (byteCount > b.getSplitBytes() && b.splitBudget > 0) {
 		b.splitBudget -= int64(entry.byteCount)
 		return b.splitChunk(entry.start, end, byteCount)
 	}
-	sum := *entry.sum
-	for index, write := range writes {
-		if oldValues[index] != nil {
-			sum.removeRecord(write.Key[1:], oldValues[index])
-		}
-		if write.Value != nil {
-			sum.addRecord(write.Key[1:], write.Value)
-		}
-	}
 	b.appendChunk(&chunk{start: entry.start, byteCount: byteCount, sum: &sum, digest: sum.computeDigest()})
+	b.addWork(latticeBytes)
 	return nil
 }
 
@@ -173,6 +212,7 @@ func (b *checkpointBuilder) splitChunk(start, end []byte, byteCount uint64) erro
 		}
 		piece.sum.addRecord(key, value)
 		piece.byteCount += recordBytes
+		b.addWork(readRecordNs + hashRecordNs + len(value))
 		return true
 	})
 	finishPiece()

@@ -90,7 +90,6 @@ func (d *Database) resetToBase(durable *base) {
 	d.mutex.Unlock()
 	releaseEntries(history)
 	if previous != nil {
-		previous.cache.Store(nil)
 		previous.release()
 	}
 }

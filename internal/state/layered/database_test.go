@@ -46,10 +46,7 @@ func (s *observedSnapshot) Get(key []byte) ([]byte, error) {
 	return s.StoreSnapshot.Get(key)
 }
 
-func (s *observedSnapshot) GetSorted(keys [][]byte) ([][]byte, error) {
-	s.store.readCount.Add(int64(len(keys)))
-	return s.StoreSnapshot.GetSorted(keys)
-}
+func (s *observedSnapshot) AppendValue(_, key []byte) ([]byte, error) { return s.Get(key) }
 
 func (s *observedSnapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	if s.isReleased.Load() {

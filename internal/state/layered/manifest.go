@@ -63,6 +63,8 @@ func (r chunkReader) Get(key []byte) (value []byte, err error) {
 	return value, err
 }
 
+func (r chunkReader) AppendValue(_, key []byte) ([]byte, error) { return r.Get(key) }
+
 func (r chunkReader) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	for index, entry := range r.table.chunks {
 		chunkEnd := r.table.getEnd(index)

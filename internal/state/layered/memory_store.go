@@ -125,14 +125,6 @@ func (s memorySnapshot) Get(key []byte) ([]byte, error) {
 
 func (s memorySnapshot) AppendValue(_, key []byte) ([]byte, error) { return s.Get(key) }
 
-func (s memorySnapshot) GetSorted(keys [][]byte) ([][]byte, error) {
-	values := make([][]byte, len(keys))
-	for index, key := range keys {
-		values[index], _ = s.records.Get(string(key))
-	}
-	return values, nil
-}
-
 func (s memorySnapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	ascendRange(s.records, start, end, func(key string, value []byte) bool { return visit([]byte(key), value) })
 	return nil

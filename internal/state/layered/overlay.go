@@ -36,7 +36,7 @@ type overlay struct {
 	indexes [math.MaxUint8 + 1]keyIndex
 
 	// These belong to the writer.
-	keyCount int
+	keyCount, keyByteCount int
 	// highestLimit is the highest limit that a version or a scan has.
 	highestLimit position
 	// undoLog holds, for each uncommitted write, the slot content that restores its key.
@@ -103,7 +103,7 @@ func (o *overlay) addWrite(key []byte, valueLength int) (value []byte) {
 		index := &o.indexes[getFirstByte(key)]
 		added.setPosition(previousKeyOffset, position(index.newestKey.Load()))
 		index.newestKey.Store(uint64(o.lastPosition))
-		o.keyCount++
+		o.keyCount, o.keyByteCount = o.keyCount+1, o.keyByteCount+len(key)
 		content = keyHash | voidFlag | uint64(o.lastPosition)
 	}
 	o.undoLog = append(o.undoLog, content)

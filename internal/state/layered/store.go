@@ -19,6 +19,9 @@ type Reader interface {
 	// Get returns nil for an absent key and a non-nil value, possibly empty, otherwise. The value
 	// is immutable and stays valid.
 	Get(key []byte) (value []byte, err error)
+	// AppendValue is Get without an allocation: the value is in buffer's spare capacity if it fits,
+	// and otherwise in other memory, which the caller must not modify. Neither method retains key.
+	AppendValue(buffer, key []byte) (value []byte, err error)
 	// Scan visits the keys in [start, end) in ascending order. A nil end is unbounded. The keys and
 	// values are immutable and stay valid.
 	Scan(start, end []byte, visit func(key, value []byte) (shouldContinue bool)) error
@@ -39,11 +42,6 @@ type Range struct {
 // StoreSnapshot is an immutable version of a Store. It is safe for concurrent use.
 type StoreSnapshot interface {
 	Reader
-	// AppendValue is Get without an allocation: the value is in buffer's spare capacity if it fits,
-	// and otherwise in other memory, which the caller must not modify.
-	AppendValue(buffer, key []byte) (value []byte, err error)
-	// GetSorted returns what Get would for each of keys, which are in ascending order.
-	GetSorted(keys [][]byte) (values [][]byte, err error)
 	Release()
 }
 

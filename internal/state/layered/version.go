@@ -2,6 +2,7 @@ package layered
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 )
 
@@ -14,28 +15,16 @@ type base struct {
 	snapshot       StoreSnapshot
 	table          *chunkTable
 	referenceCount atomic.Int64
-	// cache is nil once a newer base exists, so that pinned snapshots hold no cached values.
-	cache atomic.Pointer[readCache]
 }
 
 func newBase(snapshot StoreSnapshot, table *chunkTable) *base {
-	durable := &base{snapshot: snapshot, table: table}
-	durable.cache.Store(newReadCache(len(table.chunks)))
-	return durable.retain()
+	return (&base{snapshot: snapshot, table: table}).retain()
 }
 
-// Get returns the value of a key in the checkpoint, or nil.
-func (b *base) Get(key []byte) ([]byte, error) {
-	cache := b.cache.Load()
-	if value, isCached := cache.getValue(key); isCached {
-		return value, nil
-	}
-	storeKey := encodeKey(dataPrefix, key)
-	value, err := b.snapshot.Get(storeKey)
-	if err == nil {
-		cache.addValue(storeKey[1:], value)
-	}
-	return value, err
+// AppendValue also keeps the store's form of key in buffer.
+func (b *base) AppendValue(buffer, key []byte) ([]byte, error) {
+	extended := append(append(slices.Grow(buffer, 1+len(key)), dataPrefix), key...)
+	return b.snapshot.AppendValue(extended, extended[len(buffer):])
 }
 
 func (b *base) retain() *base {
@@ -75,14 +64,17 @@ func (v version) getLimit(overlayIndex int) position {
 }
 
 // Get implements Reader.
-func (v version) Get(key []byte) ([]byte, error) {
+func (v version) Get(key []byte) ([]byte, error) { return v.AppendValue(nil, key) }
+
+// AppendValue implements Reader.
+func (v version) AppendValue(buffer, key []byte) ([]byte, error) {
 	keyHash := hashKey(key)
 	for index, changes := range v.overlays {
 		if value, isChanged := changes.findChange(keyHash, key, v.getLimit(index)); isChanged {
 			return value, nil
 		}
 	}
-	return v.base.Get(key)
+	return v.base.AppendValue(buffer, key)
 }
 
 // Scan implements Reader.
