@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"runtime"
 )
 
 const (
@@ -11,6 +12,9 @@ const (
 	minLeafBytes    = 256
 	targetLeafBytes = 768
 	maxLeafBytes    = 1024
+	// A Builder yields the processor after yieldLeafCount leaves, about 100 µs, so that background
+	// work does not delay requests for a whole scheduler time slice.
+	yieldLeafCount = 64
 )
 
 // Leaf is an immutable sequence of entries in ascending key order. An entry is three varints, which
@@ -40,25 +44,48 @@ func (l Leaf) getFirstKey() []byte {
 	return key
 }
 
-// findValue reconstructs no key. matchedLength is the prefix that key shares with the previous entry,
-// so only an entry that shares exactly as much with that one needs a comparison.
-func (l Leaf) findValue(key []byte) []byte {
-	for matchedLength := 0; len(l) > 0; {
-		sharedLength, suffix, value, rest := splitEntry(l)
+// skipEntriesBelow returns the rest of l from the first entry that is at least key, and the length of
+// the prefix that key shares with the entry before that. matchedLength is the same for the entry
+// before l. No key is reconstructed: only an entry that shares exactly matchedLength bytes with its
+// predecessor needs a comparison.
+func (l Leaf) skipEntriesBelow(key []byte, matchedLength int) (Leaf, int) {
+	for len(l) > 0 {
+		sharedLength, suffix, _, rest := splitEntry(l)
 		if sharedLength < matchedLength {
-			return nil
+			break
 		}
 		if sharedLength == matchedLength {
-			if order := bytes.Compare(suffix, key[matchedLength:]); order == 0 {
-				return value
-			} else if order > 0 {
-				return nil
+			keySuffix := key[matchedLength:]
+			count := countCommonPrefix(suffix, keySuffix)
+			if count == len(keySuffix) || count < len(suffix) && suffix[count] > keySuffix[count] {
+				break
 			}
-			matchedLength += countCommonPrefix(suffix, key[matchedLength:])
+			matchedLength += count
 		}
 		l = rest
 	}
+	return l, matchedLength
+}
+
+func (l Leaf) findValue(key []byte) []byte {
+	l.prefetchBytes()
+	if rest, _ := l.skipEntriesBelow(key, 0); len(rest) > 0 {
+		if sharedLength, suffix, value, _ := splitEntry(rest); bytes.Equal(suffix, key[sharedLength:]) {
+			return value
+		}
+	}
 	return nil
+}
+
+// prefetchBytes overlaps the cache misses of a search, in which each entry's address depends on the
+// previous entry.
+func (l Leaf) prefetchBytes() {
+	const cacheLineBytes = 64
+	var sum byte
+	for offset := 0; offset < len(l); offset += cacheLineBytes {
+		sum += l[offset]
+	}
+	runtime.KeepAlive(sum)
 }
 
 // leafCursor decodes a leaf's entries in order. Each advance overwrites key.
@@ -90,8 +117,8 @@ func countCommonPrefix(first, second []byte) int {
 
 // Builder packs entries into leaves. The zero value is empty.
 type Builder struct {
-	leaves        []Leaf
-	finishedBytes int
+	leaves                   []Leaf
+	finishedBytes, leafCount int
 	// pending is the unfinished leaf, and lastKey its last key.
 	pending, lastKey []byte
 }
@@ -128,6 +155,9 @@ func (b *Builder) appendEntry(key, value []byte) {
 func (b *Builder) finishLeaf() {
 	if len(b.pending) > 0 {
 		b.leaves, b.finishedBytes = append(b.leaves, bytes.Clone(b.pending)), b.GetByteCount()
+		if b.leafCount++; b.leafCount%yieldLeafCount == 0 {
+			runtime.Gosched()
+		}
 	}
 	b.pending, b.lastKey = b.pending[:0], b.lastKey[:0]
 }

@@ -74,23 +74,35 @@ func (u *treeUpdate) appendFinishedLeaves(output []child) []child {
 	return output
 }
 
-// mergeLeaf appends the entries of leaf, after changes, to the builder's pending leaf.
+// mergeLeaf appends the entries of leaf, after changes, to the builder's pending leaf. An entry that
+// keeps its predecessor is copied without decoding.
 func (u *treeUpdate) mergeLeaf(leaf Leaf, changes []Change) {
-	u.cursor.rest = leaf
-	hasEntry := u.cursor.advance()
+	leaf.prefetchBytes()
+	builder, cursor := &u.builder, &u.cursor
+	cursor.rest = leaf
+	hasEntry := cursor.advance()
 	for _, change := range changes {
-		for ; hasEntry && bytes.Compare(u.cursor.key, change.Key) < 0; hasEntry = u.cursor.advance() {
-			u.builder.appendEntry(u.cursor.key, u.cursor.value)
+		if hasEntry && bytes.Compare(cursor.key, change.Key) < 0 {
+			builder.appendEntry(cursor.key, cursor.value)
+			rest, matchedLength := Leaf(cursor.rest).skipEntriesBelow(change.Key, countCommonPrefix(cursor.key, change.Key))
+			builder.pending, cursor.rest = append(builder.pending, cursor.rest[:len(cursor.rest)-len(rest)]...), rest
+			// No key from change.Key on shares more than this prefix with the last copied entry.
+			prefix := change.Key[:matchedLength]
+			builder.lastKey, cursor.key = append(builder.lastKey[:0], prefix...), append(cursor.key[:0], prefix...)
+			hasEntry = cursor.advance()
 		}
-		if hasEntry && bytes.Equal(u.cursor.key, change.Key) {
-			u.handleOldValue(u.cursor.value)
-			hasEntry = u.cursor.advance()
+		if hasEntry && bytes.Equal(cursor.key, change.Key) {
+			u.handleOldValue(cursor.value)
+			hasEntry = cursor.advance()
 		}
 		if len(change.Value) > 0 {
-			u.builder.appendEntry(change.Key, change.Value)
+			builder.appendEntry(change.Key, change.Value)
 		}
 	}
-	for ; hasEntry; hasEntry = u.cursor.advance() {
-		u.builder.appendEntry(u.cursor.key, u.cursor.value)
+	for ; hasEntry; hasEntry = cursor.advance() {
+		// A leaf of minLeafBytes gets no further entry, so it needs no lastKey.
+		if builder.appendEntry(cursor.key, cursor.value); len(builder.pending)+len(cursor.rest) >= minLeafBytes {
+			builder.pending, cursor.rest = append(builder.pending, cursor.rest...), nil
+		}
 	}
 }
