@@ -7,10 +7,31 @@ MODULE_DIRECTORIES := $(dir $(wildcard go.mod */go.mod))
 SOURCE_MODULE_DIRECTORIES := $(filter-out tools/,$(MODULE_DIRECTORIES))
 GENERATORS := $(addprefix $(TOOL_DIRECTORY)/,buf protoc-gen-go protoc-gen-go-vtproto)
 
-.PHONY: build test fixtures fuzz mutation-test independent-check test-peers build-peers bench bench-capacity bench-vault lint generate check-generated check-modules
+.PHONY: build release check-install test fixtures fuzz mutation-test independent-check test-peers build-peers bench bench-capacity bench-vault lint generate check-generated check-modules
 
 build:
 	go build -o bin/ ./cmd/...
+
+# The version is the commit's tag, if it has one that starts with v. Each variable can be set on the command line.
+RELEASE_VERSION ?= $(shell git describe --tags --match 'v[0-9]*' --always --dirty)
+RELEASE_PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
+RELEASE_DIRECTORY ?= dist
+release:
+	$(if $(RELEASE_VERSION),,$(error RELEASE_VERSION is empty: set it, or run make in a git checkout))
+	set -e; staging_directory=$$(mktemp -d); trap 'rm -rf "$$staging_directory"' EXIT; mkdir -p "$(RELEASE_DIRECTORY)"; \
+	for platform in $(RELEASE_PLATFORMS); do \
+		name="heptad-$(RELEASE_VERSION)-$$platform"; \
+		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o "$$staging_directory/$$name/" \
+			-ldflags '-s -w -X github.com/rivenmoor/heptad/internal/cli.releaseVersion=$(RELEASE_VERSION)' ./cmd/heptad; \
+		cp -R README.md CHANGELOG.md deploy docs "$$staging_directory/$$name/"; \
+		tar -C "$$staging_directory" -czf "$(RELEASE_DIRECTORY)/$$name.tar.gz" "$$name"; \
+	done
+	cd "$(RELEASE_DIRECTORY)" && $(if $(shell command -v sha256sum),sha256sum,shasum -a 256) \
+		$(RELEASE_PLATFORMS:%=heptad-$(RELEASE_VERSION)-%.tar.gz) > SHA256SUMS
+
+# Installs the work tree as a user would: from this platform's archive, with `go install`, and as a library. Needs git.
+check-install:
+	go test -count=1 -timeout 15m -tags install -run TestInstallation ./internal/endtoend
 
 # The harness's tests assert which timer deposes a primary, or that none does, so they run on their own.
 test:

@@ -58,7 +58,7 @@ func newSessionCommand(command *cobra.Command, action sessionAction) *cobra.Comm
 func newInvocation(command *cobra.Command) *invocation {
 	call := &invocation{command: command}
 	command.Flags().DurationVar(&call.timeout, "timeout", defaultTimeout, "how long to wait for a verified answer")
-	command.Flags().BoolVar(&call.isJSON, "json", false, "print the result as JSON")
+	call.addJSONFlag()
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if call.timeout <= 0 {
 			return newUsageError("--timeout is %s, expected a positive duration such as 10s", call.timeout)
@@ -66,6 +66,10 @@ func newInvocation(command *cobra.Command) *invocation {
 		return nil
 	}
 	return call
+}
+
+func (i *invocation) addJSONFlag() {
+	i.command.Flags().BoolVar(&i.isJSON, "json", false, "print the result as JSON")
 }
 
 // runSession runs action on a session. The timeout starts here, after any input has been read.

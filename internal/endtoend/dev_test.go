@@ -20,9 +20,9 @@ type devProcess struct {
 	directory, outputPath string
 }
 
-func startDev(t *testing.T, workingDirectory string) *devProcess {
+func startDev(t *testing.T, executable, workingDirectory string) *devProcess {
 	dev := &devProcess{
-		command:    exec.Command(commandName, "dev"),
+		command:    exec.Command(executable, "dev"),
 		directory:  filepath.Join(workingDirectory, ".heptad"),
 		outputPath: filepath.Join(t.TempDir(), "output"),
 	}
@@ -81,7 +81,7 @@ func (d *devProcess) requireCleanStop(t *testing.T, signal os.Signal, processIDs
 func TestDevStartsStopsAndResumes(t *testing.T) {
 	workingDirectory := filepath.Join(t.TempDir(), "a user's directory")
 	require.NoError(t, os.Mkdir(workingDirectory, 0o700))
-	dev := startDev(t, workingDirectory)
+	dev := startDev(t, commandName, workingDirectory)
 	processIDs := dev.readProcessIDs(t)
 
 	// The printed commands run as they are, in another directory and with no heptad on PATH.
@@ -114,7 +114,7 @@ func TestDevStartsStopsAndResumes(t *testing.T) {
 	output, err = exec.Command(commandName, "receipt", "verify", filepath.Join(dev.directory, "receipt.json"), "--config", configPath).CombinedOutput()
 	require.NoError(t, err, "verification needs no running cluster: %s", output)
 
-	dev = startDev(t, workingDirectory)
+	dev = startDev(t, commandName, workingDirectory)
 	output, err = exec.Command(commandName, "kv", "get", "org1/default/database-password", "--config", configPath).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Equal(t, "hunter2", string(output))

@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// releaseVersion is set by `make release`. Any other build has the version that the go command recorded.
+var releaseVersion string
+
+type versionRecord struct {
+	Version            string `json:"version"`
+	MaxProtocolVersion uint32 `json:"max_protocol_version"`
+	GoVersion          string `json:"go_version"`
+	Platform           string `json:"platform"`
+}
+
+func newBuildVersionCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "version",
+		Short:   "Print this build's version and the highest protocol version that it supports",
+		Example: "  heptad version",
+		Args:    cobra.NoArgs,
+	}
+	call := &invocation{command: command}
+	call.addJSONFlag()
+	command.RunE = func(*cobra.Command, []string) error {
+		record := versionRecord{Version: releaseVersion, MaxProtocolVersion: wire.MaxProtocolVersion, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+		if build, isRecorded := debug.ReadBuildInfo(); isRecorded && record.Version == "" {
+			record.Version = build.Main.Version
+		}
+		return call.printResult(record, "heptad %s (protocol version %d, %s, %s)", record.Version, record.MaxProtocolVersion, record.GoVersion, record.Platform)
+	}
+	return command
+}
