@@ -4,6 +4,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/rivenmoor/heptad/internal/harness/checker"
 	"github.com/rivenmoor/heptad/internal/harness/command"
 	"github.com/rivenmoor/heptad/internal/harness/heptadtarget"
 )
@@ -20,8 +21,8 @@ func newRootCommand() *cobra.Command {
 	run := command.NewRunCommand(launcher.Start)
 	run.Flags().StringVar(&launcher.Binary, "heptad-binary", "", "the heptad executable, from the same commit (default: build it from the current module)")
 	run.Flags().StringVar(&launcher.ClusterDirectory, "cluster", "", "on separate machines: a copy of the provisioned `directory`")
-	root.AddCommand(newProvisionCommand(), newServeCommand())
-	root.AddCommand(run, command.NewCheckCommand(), newSimulateCommand(), command.NewReplicaCommand(), command.NewProxyCommand())
+	root.AddCommand(command.NewProvisionCommand(heptadtarget.Provision), newServeCommand(), command.NewMergeCommand())
+	root.AddCommand(run, command.NewCheckCommand(checker.Check), newSimulateCommand(), command.NewReplicaCommand(), command.NewProxyCommand())
 	return root
 }
 

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,29 +24,26 @@ const (
 )
 
 // Run sends every request of the workload as a quorum read of the mean value size. It applies no fault.
-func Run(ctx context.Context, options runner.Options) (result *report.Report, err error) {
-	if options.ClosedLoopWorkerCount > 0 || options.Share.IsSet() {
-		return nil, errors.New("--target floor supports neither --closed-loop nor separate machines")
+// clusterDirectory is empty unless other machines run the servers.
+func Run(ctx context.Context, options runner.Options, clusterDirectory string) (result *report.Report, err error) {
+	if options.ClosedLoopWorkerCount > 0 {
+		return nil, errors.New("--target floor does not support --closed-loop")
 	}
-	executable, err := os.Executable()
-	if err != nil {
-		return nil, err
+	if options.Share.IsSet() {
+		options.Workload = options.Workload.BuildGeneratorShare(options.Share.Machine, options.Share.MachineCount)
 	}
-	environment := runner.Environment{Workload: options.Workload, Directory: options.Directory}
+	environment := runner.Environment{Workload: options.Workload, Directory: options.Directory, Share: options.Share}
 	if options.ReplicaCores != 0 {
 		if environment.ReplicaCores, err = monitor.ReserveCores(options.Workload.ReplicaCount, options.ReplicaCores); err != nil {
 			return nil, err
 		}
 	}
-	cluster, err := localcluster.New(environment)
+	cluster, err := localcluster.Open(environment, clusterDirectory)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, errors.Join(cluster.Close()...)) }()
-	for _, node := range cluster.Nodes {
-		node.Command = []string{executable, ServerSubcommand, node.ClientAddress, cluster.Credentials.CertificatePath, cluster.Credentials.KeyPath}
-	}
-	if err := cluster.StartNodes(); err != nil {
+	if err := cluster.StartServers(BuildServerCommand); err != nil {
 		return nil, err
 	}
 	measureStep := func() (_ *report.Report, err error) {
@@ -65,6 +61,11 @@ func Run(ctx context.Context, options runner.Options) (result *report.Report, er
 	return result, nil
 }
 
+// BuildServerCommand implements localcluster.BuildCommand.
+func BuildServerCommand(cluster *localcluster.Cluster, node *localcluster.Node) []string {
+	return []string{ServerSubcommand, cluster.GetListenAddress(node.ClientAddress), cluster.Credentials.CertificatePath, cluster.Credentials.KeyPath}
+}
+
 func computeMeanValueSize(definition *workload.Workload) uint16 {
 	var weightedBytes, totalWeight float64
 	for _, size := range definition.ValueSizes {
@@ -79,7 +80,7 @@ func measurePhases(ctx context.Context, options runner.Options, cluster *localcl
 	if err != nil {
 		return nil, err
 	}
-	requests := generator.New(definition, dataset, nil, 0).BuildSchedule()
+	requests := generator.New(definition, dataset, nil, uint16(options.Share.Machine)).BuildSchedule()
 	quorumSize, valueSize := membership.ComputeQuorumSize(len(cluster.Nodes)), computeMeanValueSize(definition)
 	replyCounts, endTimes, origin := make([]atomic.Int32, len(requests)), make([]atomic.Int64, len(requests)), time.Now()
 	handleReply := func(index uint64) {
@@ -110,7 +111,11 @@ func measurePhases(ctx context.Context, options runner.Options, cluster *localcl
 		return nil, err
 	}
 
-	start, usage := time.Now(), make(chan monitor.Measurement, 1)
+	start, err := options.Share.GetStartTime()
+	if err != nil {
+		return nil, err
+	}
+	usage := make(chan monitor.Measurement, 1)
 	go func() { usage <- monitor.MeasureUsage(ctx, start, definition.GetDuration(), cluster.GetReplicaPIDs) }()
 	for index := range requests {
 		request := &requests[index]

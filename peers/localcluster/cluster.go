@@ -1,11 +1,14 @@
-// Package localcluster runs the server processes of a system other than Heptad on loopback.
+// Package localcluster runs the server processes of a system other than Heptad: all of them on loopback, or one on each machine.
 package localcluster
 
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -30,33 +33,76 @@ type Cluster struct {
 	Nodes        []*Node
 	Credentials  *Credentials
 	releasePorts func()
+	listenHost   string
+	// isRemote is set if other machines run the nodes.
+	isRemote bool
 }
 
-// New reserves ports and creates credentials and directories. The caller sets each node's Command.
+// BuildCommand returns the arguments with which the running executable becomes the server of node.
+type BuildCommand func(cluster *Cluster, node *Node) []string
+
+// New reserves ports on loopback, and creates credentials and directories.
 func New(environment runner.Environment) (*Cluster, error) {
-	credentials, err := createCredentials(environment.Directory)
+	addresses := manifest{Hosts: slices.Repeat([]string{"127.0.0.1"}, environment.Workload.ReplicaCount)}
+	if err := createCredentials(environment.Directory, addresses.Hosts); err != nil {
+		return nil, err
+	}
+	basePort, releasePorts, err := devcluster.ReserveFreePorts(len(addresses.Hosts))
 	if err != nil {
 		return nil, err
 	}
-	basePort, releasePorts, err := devcluster.ReserveFreePorts(environment.Workload.ReplicaCount)
+	addresses.BasePort = basePort
+	cluster, err := buildCluster(environment.Directory, addresses)
 	if err != nil {
+		releasePorts()
 		return nil, err
 	}
-	cluster := &Cluster{Credentials: credentials, releasePorts: releasePorts}
-	for index := range environment.Workload.ReplicaCount {
-		name, port := fmt.Sprintf("node%d", index), basePort+index*devcluster.PortsPerCompany
-		path := filepath.Join(environment.Directory, name)
-		process := &devcluster.Process{Name: name, DataDirectory: path, ConfigPath: path + ".json", LogPath: path + ".log", PIDPath: path + ".pid"}
-		if environment.ReplicaCores != nil {
-			process.CPUs = environment.ReplicaCores[index]
-		}
-		if err := os.Mkdir(path, 0o700); err != nil {
-			releasePorts()
-			return nil, err
-		}
-		cluster.Nodes = append(cluster.Nodes, &Node{Process: process, ClientAddress: fmt.Sprintf("127.0.0.1:%d", port), PeerAddress: fmt.Sprintf("127.0.0.1:%d", port+1), HTTPAddress: fmt.Sprintf("127.0.0.1:%d", port+2)})
+	cluster.releasePorts = releasePorts
+	for index, cores := range environment.ReplicaCores {
+		cluster.Nodes[index].CPUs = cores
 	}
 	return cluster, nil
+}
+
+func buildCluster(directory string, addresses manifest) (*Cluster, error) {
+	credentials, err := loadCredentials(directory)
+	if err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{Credentials: credentials, releasePorts: func() {}, listenHost: addresses.ListenHost}
+	for index, host := range addresses.Hosts {
+		name := fmt.Sprintf("server%d", index)
+		path := filepath.Join(directory, name)
+		if err := os.MkdirAll(path, 0o700); err != nil {
+			return nil, err
+		}
+		getAddress := func(offset int) string {
+			return net.JoinHostPort(host, strconv.Itoa(addresses.BasePort+index*devcluster.PortsPerCompany+offset))
+		}
+		process := &devcluster.Process{Name: name, DataDirectory: path, ConfigPath: path + ".json", LogPath: path + ".log", PIDPath: path + ".pid"}
+		cluster.Nodes = append(cluster.Nodes, &Node{Process: process, ClientAddress: getAddress(0), PeerAddress: getAddress(1), HTTPAddress: getAddress(2)})
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) setCommand(node *Node, buildCommand BuildCommand) error {
+	executable, err := os.Executable()
+	node.Command = append([]string{executable}, buildCommand(c, node)...)
+	return err
+}
+
+// StartServers is StartNodes for servers that the running executable contains. It starts nothing if
+// other machines run them.
+func (c *Cluster) StartServers(buildCommand BuildCommand) error {
+	if c.isRemote {
+		return nil
+	}
+	for _, node := range c.Nodes {
+		if err := c.setCommand(node, buildCommand); err != nil {
+			return err
+		}
+	}
+	return c.StartNodes()
 }
 
 // StartNodes starts every process, and does not wait for it to listen.
@@ -115,6 +161,11 @@ func DescribeExit(process *devcluster.Process) error {
 	return fmt.Errorf("%s exited; %s ends with:\n%s", process.Name, process.LogPath, process.ReadLogTail())
 }
 
+// IsStopped reports whether a process of this machine is not running. That of another machine has no command.
+func IsStopped(process *devcluster.Process) bool {
+	return process.Command != nil && !process.IsRunning()
+}
+
 // WaitForSuccess repeats attempt until it returns nil, process exits, or the start timeout expires.
 func WaitForSuccess(ctx context.Context, process *devcluster.Process, attempt func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
@@ -124,7 +175,7 @@ func WaitForSuccess(ctx context.Context, process *devcluster.Process, attempt fu
 		switch {
 		case err == nil:
 			return nil
-		case !process.IsRunning():
+		case IsStopped(process):
 			return DescribeExit(process)
 		case ctx.Err() != nil:
 			return fmt.Errorf("wait for %s: %w: %w", process.Name, ctx.Err(), err)

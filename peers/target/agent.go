@@ -25,6 +25,9 @@ type agentSystem struct {
 
 // StartAgent starts a Heptad cluster and one agent. The agent shares the generator's cores.
 func StartAgent(ctx context.Context, environment runner.Environment, launcher *heptadtarget.Launcher) (runner.System, error) {
+	if environment.Share.IsSet() {
+		return nil, errOneMachineOnly
+	}
 	if err := checkMix(environment, false); err != nil {
 		return nil, err
 	}

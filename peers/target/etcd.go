@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -29,44 +28,48 @@ type etcdSystem struct {
 }
 
 // StartEtcd starts one etcd process per replica, with mutual TLS. All sessions share clientCount clients.
-func StartEtcd(ctx context.Context, environment runner.Environment, clientCount int) (runner.System, error) {
+// If clusterDirectory is not empty, other machines run the processes.
+func StartEtcd(ctx context.Context, environment runner.Environment, clusterDirectory string, clientCount int) (runner.System, error) {
 	if clientCount < 1 {
 		return nil, fmt.Errorf("--etcd-clients is %d, expected a positive number", clientCount)
 	}
-	executable, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	base, err := newPeer(environment, true)
+	base, err := newPeer(environment, clusterDirectory, true)
 	if err != nil {
 		return nil, err
 	}
 	system := &etcdSystem{peer: base}
-	environment.Log.Printf("start %d etcd members in %s", len(system.Nodes), environment.Directory)
-	return closeAfterError(system, system.startCluster(ctx, executable, clientCount))
+	environment.Log.Printf("wait for %d etcd members", len(system.Nodes))
+	return closeAfterError(system, system.startCluster(ctx, clientCount))
 }
 
-func (s *etcdSystem) startCluster(ctx context.Context, executable string, clientCount int) error {
-	var members, endpoints []string
-	for _, node := range s.Nodes {
-		members, endpoints = append(members, node.Name+"=https://"+node.PeerAddress), append(endpoints, "https://"+node.ClientAddress)
+// BuildEtcdCommand implements localcluster.BuildCommand.
+func BuildEtcdCommand(cluster *localcluster.Cluster, node *localcluster.Node) []string {
+	var members []string
+	for _, member := range cluster.Nodes {
+		members = append(members, member.Name+"=https://"+member.PeerAddress)
 	}
-	certificate, key := s.Credentials.CertificatePath, s.Credentials.KeyPath
-	for index, node := range s.Nodes {
-		node.Command = []string{
-			executable, EtcdSubcommand, "--name", node.Name, "--data-dir", node.DataDirectory, "--initial-cluster", strings.Join(members, ","),
-			// With a separate HTTP listener, gRPC serves its port directly instead of through net/http.
-			"--listen-client-urls", endpoints[index], "--advertise-client-urls", endpoints[index], "--listen-client-http-urls", "https://" + node.HTTPAddress,
-			"--listen-peer-urls", "https://" + node.PeerAddress, "--initial-advertise-peer-urls", "https://" + node.PeerAddress,
-			"--client-cert-auth", "--cert-file", certificate, "--key-file", key, "--trusted-ca-file", certificate,
-			"--peer-client-cert-auth", "--peer-cert-file", certificate, "--peer-key-file", key, "--peer-trusted-ca-file", certificate,
-			"--quota-backend-bytes=8589934592", "--auto-compaction-retention=1h", "--log-level=error",
-			// The set-up writes up to 256 keys or 1 MiB per transaction.
-			"--max-txn-ops=256", "--max-request-bytes=2097152",
-		}
+	getListenURL := func(address string) string { return "https://" + cluster.GetListenAddress(address) }
+	certificate, key := cluster.Credentials.CertificatePath, cluster.Credentials.KeyPath
+	return []string{
+		EtcdSubcommand, "--name", node.Name, "--data-dir", node.DataDirectory, "--initial-cluster", strings.Join(members, ","),
+		// With a separate HTTP listener, gRPC serves its port directly instead of through net/http.
+		"--listen-client-urls", getListenURL(node.ClientAddress), "--advertise-client-urls", "https://" + node.ClientAddress, "--listen-client-http-urls", getListenURL(node.HTTPAddress),
+		"--listen-peer-urls", getListenURL(node.PeerAddress), "--initial-advertise-peer-urls", "https://" + node.PeerAddress,
+		"--client-cert-auth", "--cert-file", certificate, "--key-file", key, "--trusted-ca-file", certificate,
+		"--peer-client-cert-auth", "--peer-cert-file", certificate, "--peer-key-file", key, "--peer-trusted-ca-file", certificate,
+		"--quota-backend-bytes=8589934592", "--auto-compaction-retention=1h", "--log-level=error",
+		// The set-up writes up to 256 keys or 1 MiB per transaction.
+		"--max-txn-ops=256", "--max-request-bytes=2097152",
 	}
-	if err := s.StartNodes(); err != nil {
+}
+
+func (s *etcdSystem) startCluster(ctx context.Context, clientCount int) error {
+	if err := s.StartServers(BuildEtcdCommand); err != nil {
 		return err
+	}
+	var endpoints []string
+	for _, node := range s.Nodes {
+		endpoints = append(endpoints, "https://"+node.ClientAddress)
 	}
 	for range clientCount {
 		client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: s.Credentials.ClientConfig, Logger: zap.NewNop()})
@@ -101,7 +104,7 @@ func (s *etcdSystem) WaitUntilReady(ctx context.Context) error {
 
 func (s *etcdSystem) findLeader(ctx context.Context) (leader int, term uint64, err error) {
 	for index, node := range s.Nodes {
-		if !node.IsRunning() {
+		if localcluster.IsStopped(node.Process) {
 			continue
 		}
 		if status, err := s.getStatus(ctx, node); err == nil && status.Leader == status.Header.MemberId {
@@ -173,7 +176,7 @@ func (s *etcdSystem) Write(ctx context.Context, session int, writes []generator.
 
 // CheckHistory implements runner.HistoryChecker.
 func (*etcdSystem) CheckHistory(operations []history.Operation) checker.Result {
-	return checkRevisions(operations)
+	return CheckRevisions(operations, checker.Options{})
 }
 
 func (s *etcdSystem) Close() []error {

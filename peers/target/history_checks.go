@@ -29,9 +29,9 @@ func checkEachKey(operations []history.Operation) (total checker.Result) {
 	return total
 }
 
-// checkRevisions checks a history whose positions are etcd revisions. A put returns no version unless
+// CheckRevisions checks a history whose positions are etcd revisions. A put returns no version unless
 // etcd also reads the key, so each version is derived: it is the rank among the key's observed revisions.
-func checkRevisions(operations []history.Operation) checker.Result {
+func CheckRevisions(operations []history.Operation, options checker.Options) checker.Result {
 	revisionsByKey := map[uint32][]uint64{}
 	for _, operation := range operations {
 		if operation.Outcome == history.OK {
@@ -65,5 +65,5 @@ func checkRevisions(operations []history.Operation) checker.Result {
 			operation.Version = uint64(rank) + 1
 		}
 	}
-	return checker.Check(operations, checker.Options{})
+	return checker.Check(operations, options)
 }

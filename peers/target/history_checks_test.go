@@ -25,6 +25,9 @@ func buildHistory(readWriteID, readVersion uint64) []history.Operation {
 }
 
 func TestHistoryChecksDetectWrongReads(t *testing.T) {
+	checkRevisions := func(operations []history.Operation) checker.Result {
+		return CheckRevisions(operations, checker.Options{})
+	}
 	for name, checkHistory := range map[string]func([]history.Operation) checker.Result{"per key": checkEachKey, "revisions": checkRevisions} {
 		t.Run(name, func(t *testing.T) {
 			require.Empty(t, checkHistory(buildHistory(2, 2)).Violations)

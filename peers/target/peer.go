@@ -16,11 +16,24 @@ import (
 // peer holds what etcd and Vault have in common.
 type peer struct{ *localcluster.Cluster }
 
+var errOneMachineOnly = errors.New("this target runs on one machine only")
+
+// CheckMachineFaults returns an error for a fault that the machine of a peer's server would have to apply.
+func CheckMachineFaults(definition *workload.Workload) error {
+	for index, fault := range definition.Faults {
+		if !isKeyFault(fault) {
+			return fmt.Errorf("faults[%d]: on separate machines this target does not support the action %s", index, fault.Action)
+		}
+	}
+	return nil
+}
+
+func isKeyFault(fault workload.Fault) bool {
+	return fault.Action == workload.RotateAll || fault.Action == workload.Revoke
+}
+
 // checkMix returns an error for an operation whose answer the target's history check cannot order.
 func checkMix(environment runner.Environment, hasTransactions bool) error {
-	if environment.Share.IsSet() {
-		return errors.New("this target runs on one machine only")
-	}
 	for index, phase := range environment.Workload.Phases {
 		if mix := phase.Mix; mix.CAS > 0 || mix.Delete > 0 || mix.List > 0 || (mix.Txn > 0 && !hasTransactions) || phase.WatcherCount > 0 || phase.ReconnectFraction > 0 {
 			return fmt.Errorf("phases[%d]: this target supports only get and put, and txn on etcd, without watcher_count or reconnect_fraction", index)
@@ -30,14 +43,14 @@ func checkMix(environment runner.Environment, hasTransactions bool) error {
 }
 
 // newPeer removes the workload's rotations and revocations, since a peer has no signing keys.
-func newPeer(environment runner.Environment, hasTransactions bool) (peer, error) {
+func newPeer(environment runner.Environment, clusterDirectory string, hasTransactions bool) (peer, error) {
 	if err := checkMix(environment, hasTransactions); err != nil {
 		return peer{}, err
 	}
 	var faults []workload.Fault
 	for index, fault := range environment.Workload.Faults {
 		switch {
-		case fault.Action == workload.RotateAll || fault.Action == workload.Revoke:
+		case isKeyFault(fault):
 			environment.Log.Printf("omit faults[%d] (%s): this target has no signing keys", index, fault.Action)
 		case slices.Contains([]workload.Action{workload.Kill, workload.Restart, workload.Pause, workload.Resume}, fault.Action):
 			faults = append(faults, fault)
@@ -46,7 +59,7 @@ func newPeer(environment runner.Environment, hasTransactions bool) (peer, error)
 		}
 	}
 	environment.Workload.Faults = faults
-	cluster, err := localcluster.New(environment)
+	cluster, err := localcluster.Open(environment, clusterDirectory)
 	return peer{cluster}, err
 }
 

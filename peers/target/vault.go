@@ -42,7 +42,10 @@ func StartVault(ctx context.Context, environment runner.Environment) (runner.Sys
 	if err != nil {
 		return nil, fmt.Errorf("--target vault: %w; `make bench-vault` installs it", err)
 	}
-	base, err := newPeer(environment, false)
+	if environment.Share.IsSet() {
+		return nil, errOneMachineOnly
+	}
+	base, err := newPeer(environment, "", false)
 	if err != nil {
 		return nil, err
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/harness/report"
 )
 
-// NewCheckCommand returns the subcommand "check".
-func NewCheckCommand() *cobra.Command {
+// NewCheckCommand returns the subcommand "check". checkHistory has the contract of checker.Check.
+func NewCheckCommand(checkHistory func([]history.Operation, checker.Options) checker.Result) *cobra.Command {
 	var options checker.Options
 	command := &cobra.Command{
 		Use:   "check HISTORY...",
@@ -25,7 +25,7 @@ func NewCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			result := checker.Check(merged.Operations, options)
+			result := checkHistory(merged.Operations, options)
 			fmt.Fprintf(command.OutOrStdout(), "checked %d operations, and %d keys with Porcupine; %d writes have an unknown outcome\n",
 				result.CheckedOperationCount, result.PorcupineKeyCount, result.UnknownWriteCount)
 			report.SummarizeWatches(result.WatcherCount, result.DeliveryHistogram).WriteSummary(command.OutOrStdout())

@@ -126,7 +126,10 @@ func (f *runFlags) runWorkload(command *cobra.Command, performRun PerformRun) (e
 	}
 	result.RateScale = f.rateScale
 	result.WriteSummary(command.OutOrStdout())
-	return SaveReport(result, f.reportPath)
+	if share := f.Share; share.IsSet() {
+		err = result.SaveTimings(f.reportPath, share.Machine, share.MachineCount, share.StartTime)
+	}
+	return errors.Join(err, SaveReport(result, f.reportPath))
 }
 
 // SaveReport writes result to path, and returns ErrViolation if it has a violation.

@@ -53,6 +53,9 @@ type Report struct {
 	Capacity     *Capacity        `json:"capacity,omitempty"`
 
 	lateness latenessIndex
+	// The arguments of AddMeasurements, for SaveTimings.
+	phases   []workload.Phase
+	requests []generator.Request
 }
 
 // Classes holds the latencies of one interval.
@@ -115,6 +118,7 @@ func New(definition *workload.Workload) *Report {
 
 // AddMeasurements fills in the latencies and the usage. requests is sorted by intended time.
 func (r *Report) AddMeasurements(phases []workload.Phase, requests []generator.Request, usage monitor.Measurement) {
+	r.phases, r.requests = phases, requests
 	reads, writes := class{requests, false, findStalls(requests, false)}, class{requests, true, findStalls(requests, true)}
 	summarizeClasses := func(start, end time.Duration) Classes {
 		return Classes{Read: reads.summarizeInterval(start, end), Write: writes.summarizeInterval(start, end)}

@@ -175,7 +175,7 @@ func (r *run) runPhases(ctx context.Context) error {
 	}
 	duration := r.Workload.GetDuration()
 	r.Log.Printf("run %d requests in %v", len(r.requests), duration)
-	start, err := r.Share.getStartTime()
+	start, err := r.Share.GetStartTime()
 	if err != nil {
 		return err
 	}

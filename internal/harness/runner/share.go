@@ -26,7 +26,8 @@ func ConvertToMonotonic(wallTime time.Time) time.Time {
 	return now.Add(wallTime.Sub(now))
 }
 
-func (s Share) getStartTime() (time.Time, error) {
+// GetStartTime returns when the first phase starts, or an error if that time has passed.
+func (s Share) GetStartTime() (time.Time, error) {
 	if !s.IsSet() {
 		return time.Now().Add(startDelay), nil
 	}

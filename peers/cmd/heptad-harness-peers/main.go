@@ -15,6 +15,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/harness/report"
 	"github.com/rivenmoor/heptad/internal/harness/runner"
 	"github.com/rivenmoor/heptad/peers/floor"
+	"github.com/rivenmoor/heptad/peers/localcluster"
 	"github.com/rivenmoor/heptad/peers/target"
 )
 
@@ -40,13 +41,13 @@ func newRunCommand() *cobra.Command {
 		case "vault":
 			return target.StartVault(ctx, environment)
 		case "etcd":
-			return target.StartEtcd(ctx, environment, etcdClientCount)
+			return target.StartEtcd(ctx, environment, launcher.ClusterDirectory, etcdClientCount)
 		}
 		return launcher.Start(ctx, environment)
 	}
 	run := command.NewCustomRunCommand(func(ctx context.Context, options runner.Options) (*report.Report, error) {
 		if targetName == "floor" {
-			return floor.Run(ctx, options)
+			return floor.Run(ctx, options, launcher.ClusterDirectory)
 		}
 		return runner.Run(ctx, options, startSystem)
 	})
@@ -67,6 +68,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors:     true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
+	root.AddCommand(command.NewProvisionCommand(localcluster.Provision), newServeCommand(), newCheckCommand(), command.NewMergeCommand())
 	root.AddCommand(newRunCommand(), newBenchCommand(), command.NewReplicaCommand(), command.NewProxyCommand(), &cobra.Command{
 		Use: floor.ServerSubcommand + " ADDRESS CERTIFICATE KEY", Hidden: true, Args: cobra.ExactArgs(3),
 		RunE: func(command *cobra.Command, arguments []string) error {
