@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/membership"
-	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/state/layered"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -30,7 +29,11 @@ func (n *Node) Read(reader *membership.Identity, query *wire.Query, sequence uin
 	if serving.ActiveKey == nil {
 		return nil, ErrNotServing
 	}
-	answer, err := n.machine.Read(reader, query, sequence)
+	read := n.machine.ReadDigest
+	if wantsResult {
+		read = n.machine.Read
+	}
+	answer, err := read(reader, query, sequence)
 	switch {
 	case errors.Is(err, layered.ErrNotExecuted):
 		return nil, ErrReadHeld
@@ -39,18 +42,13 @@ func (n *Node) Read(reader *membership.Identity, query *wire.Query, sequence uin
 	case answer.Epoch.Number != serving.Epoch.Number:
 		return nil, ErrReadHeld
 	}
-	resultDigest := operation.ComputeResultDigest(answer.Result)
-	reply := &wire.ReadAnswer{
-		EpochDigest:      answer.Epoch.Digest[:],
-		ExecutedSequence: answer.ExecutedSequence,
-		LastChange:       answer.LastChange,
-		ResultDigest:     resultDigest[:],
-		Rejections:       answer.Rejections,
-	}
-	if wantsResult {
-		reply.Result = answer.Result
-	}
-	return reply, nil
+	reply := &struct { // One allocation for both.
+		wire.ReadAnswer
+		resultDigest wire.Digest
+	}{resultDigest: answer.ResultDigest}
+	reply.EpochDigest, reply.ExecutedSequence, reply.LastChange = answer.Epoch.Digest[:], answer.ExecutedSequence, answer.LastChange
+	reply.ResultDigest, reply.Result, reply.Rejections = reply.resultDigest[:], answer.Result, answer.Rejections
+	return &reply.ReadAnswer, nil
 }
 
 // VerifyChain verifies a session's certificate chain. It is safe for concurrent use.

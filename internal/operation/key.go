@@ -66,12 +66,14 @@ func parsePath(path string) (Key, error) {
 	if len(path) > wire.MaxKeyBytes {
 		return Key{}, fmt.Errorf("%w: %d bytes, limit %d", ErrInvalidName, len(path), wire.MaxKeyBytes)
 	}
-	if !utf8.ValidString(path) {
-		return Key{}, fmt.Errorf("%w: %q is not UTF-8", ErrInvalidName, path)
-	}
-	// Names are printed one per line, and NUL separates the fields of stored keys.
-	if strings.ContainsFunc(path, isControlCharacter) {
-		return Key{}, fmt.Errorf("%w: %q has a control character", ErrInvalidName, path)
+	if !isPrintableASCII(path) {
+		if !utf8.ValidString(path) {
+			return Key{}, fmt.Errorf("%w: %q is not UTF-8", ErrInvalidName, path)
+		}
+		// Names are printed one per line, and NUL separates the fields of stored keys.
+		if strings.ContainsFunc(path, isControlCharacter) {
+			return Key{}, fmt.Errorf("%w: %q has a control character", ErrInvalidName, path)
+		}
 	}
 	// HTTP clients and file systems rewrite these segments, which would make the key unreachable.
 	for segment := range strings.SplitSeq(path, "/") {
@@ -85,6 +87,15 @@ func parsePath(path string) (Key, error) {
 	}
 	namespace, name, _ := strings.Cut(rest, "/")
 	return Key{Company: company, Namespace: path[:len(company)+1+len(namespace)], Name: name}, nil
+}
+
+func isPrintableASCII(text string) bool {
+	for index := range len(text) {
+		if text[index]-' ' > '~'-' ' {
+			return false
+		}
+	}
+	return true
 }
 
 func isControlCharacter(character rune) bool {

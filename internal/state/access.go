@@ -31,10 +31,34 @@ func getPermissions(grant *wire.Grant) (permissions permission) {
 	return permissions
 }
 
+// namespaceAccess is a namespace's record, with its recipients' invalidations, and an index of its principals.
+type namespaceAccess struct {
+	record     *wire.NamespaceRecord
+	principals map[string]principalAccess
+	// principalLengths has the bit of each principal's length modulo 64, which spares most lookups.
+	principalLengths uint64
+}
+
+type principalAccess struct {
+	permissions   permission
+	isBlocked     bool
+	grantSequence uint64
+}
+
 // loadNamespace returns a shared record that includes its recipients' invalidations, or nil.
 func (r *recordReader) loadNamespace(name string) *wire.NamespaceRecord {
-	key := buildKey(tableNamespace, name)
-	return loadCached(r, key, func(value []byte) *wire.NamespaceRecord {
+	return r.loadNamespaceAccess(name).getRecord()
+}
+
+func (a *namespaceAccess) getRecord() *wire.NamespaceRecord {
+	if a == nil {
+		return nil
+	}
+	return a.record
+}
+
+func (r *recordReader) loadNamespaceAccess(name string) *namespaceAccess {
+	return loadCached(r, r.scratch.buildKey(tableNamespace, name), func(key, value []byte) *namespaceAccess {
 		record := &wire.NamespaceRecord{DataKeyStatus: &wire.DataKeyStatus{}}
 		r.decodeRecord(key, value, record)
 		if sum, sequence := r.sumInvalidations(record.RecipientCompanies); sum != record.InvalidationSum {
@@ -43,8 +67,20 @@ func (r *recordReader) loadNamespace(name string) *wire.NamespaceRecord {
 			record.DataKeyStatus.IsStale = true
 			record.ChangeSequence = max(record.ChangeSequence, sequence)
 		}
-		return record
+		access := &namespaceAccess{record: record, principals: make(map[string]principalAccess, len(record.Grants)+len(record.BlockedPrincipals))}
+		for _, grant := range record.Grants {
+			access.addPrincipal(grant.Grant.GetPrincipal(), principalAccess{permissions: getPermissions(grant.Grant), grantSequence: grant.Sequence})
+		}
+		for _, principal := range record.BlockedPrincipals {
+			access.addPrincipal(principal, principalAccess{isBlocked: true})
+		}
+		return access
 	})
+}
+
+func (a *namespaceAccess) addPrincipal(principal string, access principalAccess) {
+	a.principals[principal] = access
+	a.principalLengths |= 1 << (len(principal) % 64)
 }
 
 func (r *recordReader) sumInvalidations(companies []string) (sum, lastSequence uint64) {
@@ -67,7 +103,8 @@ type accessDecision struct {
 
 // authorizeAccess decides for an identity that is known not to be revoked.
 func (r *recordReader) authorizeAccess(identity *membership.Identity, name operation.Key, required permission) accessDecision {
-	namespace := r.loadNamespace(name.Namespace)
+	access := r.loadNamespaceAccess(name.Namespace)
+	namespace := access.getRecord()
 	if r.isOwnerOperator(identity, name) {
 		if namespace == nil {
 			return accessDecision{code: wire.Code_CODE_NAMESPACE_NOT_FOUND}
@@ -75,7 +112,7 @@ func (r *recordReader) authorizeAccess(identity *membership.Identity, name opera
 		return accessDecision{code: wire.Code_CODE_OK, namespace: namespace, lastChange: namespace.CreatedSequence}
 	}
 	if namespace != nil && canHoldGrant(identity.Role) {
-		if sequence, isGranted := findSufficientGrant(namespace, identity.ID, required); isGranted {
+		if sequence, isGranted := access.findSufficientGrant(identity.ID, required); isGranted {
 			return accessDecision{code: wire.Code_CODE_OK, namespace: namespace, lastChange: max(sequence, namespace.UnblockSequence)}
 		}
 	}
@@ -88,14 +125,16 @@ func (r *recordReader) isOwnerOperator(identity *membership.Identity, name opera
 
 // findSufficientGrant returns the sequence number of the oldest grant that gives id the required
 // permission, unless id is blocked. It tries the ID and each of its prefixes that ends with a slash.
-func findSufficientGrant(namespace *wire.NamespaceRecord, id string, required permission) (sequence uint64, isGranted bool) {
+func (a *namespaceAccess) findSufficientGrant(id string, required permission) (sequence uint64, isGranted bool) {
 	sequence = math.MaxUint64
 	for principal := id; len(principal) > len(spiffeScheme); principal = principal[:strings.LastIndexByte(principal[:len(principal)-1], '/')+1] {
-		if _, isBlocked := slices.BinarySearch(namespace.BlockedPrincipals, principal); isBlocked {
-			return 0, false
+		if a.principalLengths>>(len(principal)%64)&1 == 0 {
+			continue
 		}
-		if index, isFound := findGrant(namespace, principal); isFound && getPermissions(namespace.Grants[index].Grant)&required != 0 {
-			sequence, isGranted = min(sequence, namespace.Grants[index].Sequence), true
+		if access := a.principals[principal]; access.isBlocked {
+			return 0, false
+		} else if access.permissions&required != 0 {
+			sequence, isGranted = min(sequence, access.grantSequence), true
 		}
 	}
 	return sequence, isGranted

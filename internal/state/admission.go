@@ -30,7 +30,7 @@ func (m *Machine) AdmitRequest(request *operation.Request, now time.Time) (compa
 		return 0, fmt.Errorf("%w: deadline_ns=%d now_ns=%d limit=%s", ErrDeadlineTooFar, body.DeadlineNs, now.UnixNano(), operation.MaxDeadlineDistance)
 	}
 	return readLatest(m, func(state *stateView) (int, error) {
-		signer, err := state.admitSigner(state.chains, body, now)
+		signer, err := state.admitSigner(state.latest.chains, body, now)
 		if err != nil {
 			return 0, err
 		}
@@ -51,9 +51,9 @@ func (m *Machine) AdmitRequest(request *operation.Request, now time.Time) (compa
 // signing key that the log does not hold yet (K4).
 func (m *Machine) CheckBinding(binding *membership.Binding) error {
 	_, err := readLatest(m, func(state *stateView) (struct{}, error) {
-		key, keys := binding.Signing.PublicKey, state.head.Epoch.GetMemberKeys(binding.Member)
+		key, keys := binding.Signing.PublicKey, state.latest.head.Epoch.GetMemberKeys(binding.Member)
 		if !bytes.Equal(key, keys.ActiveKey) && !bytes.Equal(key, keys.StandbyKey) && state.loadSigningKey(key) != nil {
-			return struct{}{}, fmt.Errorf("%w: member=%d epoch=%d", ErrKeyRetired, binding.Member, state.head.Epoch.Number)
+			return struct{}{}, fmt.Errorf("%w: member=%d epoch=%d", ErrKeyRetired, binding.Member, state.latest.head.Epoch.Number)
 		}
 		if err := state.checkRevocation(binding.Channel); err != nil {
 			return struct{}{}, err

@@ -202,11 +202,10 @@ func (f *benchmarkFixture) benchmarkReads(b *testing.B, name string, queryCount 
 		b.ReportAllocs()
 		f.measureStep(name, func() {
 			for index := 0; b.Loop(); index++ {
-				answer, err := f.machine.Read(f.sessions[f.random.IntN(len(f.sessions))].Identity, queries[index%queryCount], layered.Latest)
+				_, err := f.machine.ReadDigest(f.sessions[f.random.IntN(len(f.sessions))].Identity, queries[index%queryCount], layered.Latest)
 				if err != nil {
 					b.Fatal(err)
 				}
-				operation.ComputeResultDigest(answer.Result)
 			}
 		})
 	})

@@ -25,17 +25,36 @@ func (r *recordReader) findRevocation(identity *membership.Identity) uint64 {
 	if sequence := r.findExclusion(identity); sequence != 0 || identity.Member >= r.members.GetMemberCount() {
 		return sequence
 	}
-	company := r.getCompanyName(identity.Member)
-	if r.loadCompany(company).GetInvalidationCount() == 0 {
-		return 0
-	}
-	earliest := loadCachedRecord[wire.RevocationRecord](r, buildRevocationKey(company, revokedID, identity.ID)).GetSequence()
-	for _, fingerprint := range identity.Fingerprints {
-		record := loadCachedRecord[wire.RevocationRecord](r, buildRevocationKey(company, revokedFingerprint, fingerprint[:]))
-		if record != nil && (earliest == 0 || record.Sequence < earliest) {
-			earliest = record.Sequence
+	memberBit := uint64(1) << identity.Member // 0 beyond the first 64 members.
+	if r.cache != nil {
+		if r.cache.unrevokedMembers.Load()&memberBit != 0 {
+			return 0
+		}
+		if earliest, isCached := r.cache.entries.Load(identity); isCached {
+			return earliest.(uint64)
 		}
 	}
+	company := r.getCompanyName(identity.Member)
+	if r.loadCompany(company).GetInvalidationCount() == 0 {
+		if r.cache != nil && r.err == nil {
+			r.cache.unrevokedMembers.Or(memberBit)
+		}
+		return 0
+	}
+	var earliest uint64
+	observeRevocation := func(key []byte) {
+		if value := r.getBytes(key); value != nil {
+			record := &wire.RevocationRecord{}
+			if r.decodeRecord(key, value, record); earliest == 0 || record.Sequence < earliest {
+				earliest = record.Sequence
+			}
+		}
+	}
+	observeRevocation(buildRevocationKey(company, revokedID, identity.ID))
+	for _, fingerprint := range identity.Fingerprints {
+		observeRevocation(buildRevocationKey(company, revokedFingerprint, fingerprint[:]))
+	}
+	r.addCacheEntry(identity, earliest, identityBytes+len(identity.ID))
 	return earliest
 }
 

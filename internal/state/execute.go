@@ -68,12 +68,13 @@ type executor struct {
 	signer               *membership.Identity
 	requestIndex         uint32
 	selectedVersionCount int
+	openedKey            mutableKey
 }
 
 func (m *Machine) newExecutor(epoch *membership.Epoch, chains *membership.ChainCache, cache *accessCache, head *wire.HeadRecord) *executor {
 	writes := &meteredBatch{batch: m.database.Begin()}
 	return &executor{
-		recordReader: recordReader{source: writes, members: epoch.MemberList, cache: cache},
+		recordReader: recordReader{source: writes, members: epoch.MemberList, cache: cache, scratch: &m.executionScratch},
 		writes:       writes,
 		chains:       chains,
 		parameters:   m.genesis.Message.Parameters,
@@ -120,7 +121,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	head := Head{Sequence: block.Sequence, Digest: block.Digest, Time: record.TimeNs, BlockEpoch: block.Epoch, Epoch: epoch}
 	m.commitMutex.Lock()
 	e.writes.batch.Commit(head.Sequence, head.Time)
-	m.latest.Store(&publishedState{head: head, record: record, cache: e.cache, chains: e.chains})
+	m.latest.Store(&publishedState{head: head, record: record, version: m.database.GetLatestVersion(), cache: e.cache, chains: e.chains})
 	m.commitMutex.Unlock()
 
 	execution := &Execution{Head: head, Results: results, HasAdmissionChanged: e.hasAdmissionChanged, ChangedKeys: e.getChangedKeys()}
@@ -271,7 +272,7 @@ func (e *executor) getTime() time.Time { return time.Unix(0, e.head.TimeNs) }
 
 func (e *executor) saveRecord(key []byte, record encodable) { e.writes.setRecord(key, record) }
 
-// saveAccessRecord must write every record that loadCached reads. The earlier cache stays valid for
+// saveAccessRecord must write every record that the access cache holds. The earlier cache stays valid for
 // the readers of earlier states, and for a transaction that is rolled back.
 func (e *executor) saveAccessRecord(key []byte, record encodable) {
 	e.saveRecord(key, record)

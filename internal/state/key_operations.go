@@ -38,15 +38,17 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 	}
 	e.createKeyIfAbsent(key)
 	number := max(result.Version, record.BaseVersion, e.versionFloor) + 1
-	version := &wire.VersionRecord{Ciphertext: put.Ciphertext, Metadata: &wire.VersionMetadata{
+	version := e.scratch.allocateVersion()
+	version.Ciphertext = put.Ciphertext
+	*version.Metadata = wire.VersionMetadata{
 		Version:        number,
 		Sequence:       e.head.Sequence,
 		Index:          e.requestIndex,
 		CreatedAtNs:    e.head.TimeNs,
 		DataKeyVersion: put.DataKeyVersion,
-	}}
+	}
 	if len(put.Ciphertext) > maxInlineBytes {
-		e.writes.setValue(buildNumberedKey(tableBlob, key.name, number), put.Ciphertext)
+		e.writes.setValue(e.scratch.buildNumberedKey(tableBlob, key.name, number), put.Ciphertext)
 		version.Ciphertext, version.HasBlob, version.BlobBytes = nil, true, uint32(len(put.Ciphertext))
 	}
 	e.addUsage(key.parsed.Company, computeRecordBytes(key.name)+len(put.Ciphertext), 0)
@@ -78,7 +80,7 @@ func (e *executor) removeOldestVersion(key *mutableKey) {
 		e.eraseCiphertext(key, version)
 		e.addUsage(key.parsed.Company, -computeRecordBytes(key.name), 0)
 		if version != key.record.Current {
-			e.writes.deleteKey(buildNumberedKey(tableVersion, key.name, number))
+			e.writes.deleteKey(e.scratch.buildNumberedKey(tableVersion, key.name, number))
 		}
 	}
 	advanceOldestVersion(key.record)
@@ -87,7 +89,7 @@ func (e *executor) removeOldestVersion(key *mutableKey) {
 func (e *executor) eraseCiphertext(key *mutableKey, version *wire.VersionRecord) {
 	e.cancelExpiry(key, version)
 	if version.HasBlob {
-		e.writes.deleteKey(buildNumberedKey(tableBlob, key.name, version.Metadata.Version))
+		e.writes.deleteKey(e.scratch.buildNumberedKey(tableBlob, key.name, version.Metadata.Version))
 	}
 	e.addUsage(key.parsed.Company, -len(version.Ciphertext)-int(version.BlobBytes), 0)
 	version.Ciphertext, version.HasBlob, version.BlobBytes = nil, false, 0

@@ -49,17 +49,40 @@ func applyExpiry(version *wire.VersionRecord, nowNs int64) bool {
 	return true
 }
 
-// loadVersion returns nil if the key does not retain that version. Number 0 selects the current one.
+// loadKeyRecord returns a record in scratch memory, which is empty unless isStored.
+func (r *recordReader) loadKeyRecord(name string) (record *wire.KeyRecord, isStored bool) {
+	key, record := r.scratch.buildKey(tableKey, name), r.scratch.allocateKeyRecord()
+	value := r.getScratchBytes(key)
+	return record, value != nil && r.decodeKeyRecord(key, value, record)
+}
+
+// decodeKeyRecord puts the current version in scratch memory.
+func (r *recordReader) decodeKeyRecord(key, value []byte, record *wire.KeyRecord) bool {
+	record.Current = r.scratch.allocateVersion() // Decoding merges into it.
+	isDecoded := r.decodeRecord(key, value, record)
+	if getCurrentVersion(record) == 0 {
+		record.Current = nil
+	}
+	return isDecoded
+}
+
+// loadVersion returns nil if the key does not retain that version, and otherwise a record in scratch
+// memory. Number 0 selects the current one.
 func (r *recordReader) loadVersion(name string, record *wire.KeyRecord, number uint64) *wire.VersionRecord {
 	current := getCurrentVersion(record)
 	if number == 0 || number == current {
 		return record.Current
 	}
-	version := &wire.VersionRecord{}
-	if number < record.OldestVersion || number > current || isInVersionGap(record, number) || !r.loadRequiredRecord(buildNumberedKey(tableVersion, name, number), version) {
+	if number < record.OldestVersion || number > current || isInVersionGap(record, number) {
 		return nil
 	}
-	return version
+	key, version := r.scratch.buildNumberedKey(tableVersion, name, number), r.scratch.allocateVersion()
+	if value := r.getScratchBytes(key); value == nil {
+		r.reportMissingRecord(key)
+	} else if r.decodeRecord(key, value, version) {
+		return version
+	}
+	return nil
 }
 
 // loadPurgeRecord returns nil if the namespace has no such record.
@@ -72,6 +95,11 @@ func (r *recordReader) loadPurgeRecord(namespace string, key []byte) *wire.Purge
 	return record
 }
 
+// loadPurgeBucket is loadPurgeRecord for the hash bucket of key.
+func (r *recordReader) loadPurgeBucket(key operation.Key) *wire.PurgeRecord {
+	return r.loadPurgeRecord(key.Namespace, buildPurgeBucketKey(key))
+}
+
 // mutableKey is a private copy of a key's record. A key that never existed has a tombstone.
 type mutableKey struct {
 	name            string
@@ -81,9 +109,12 @@ type mutableKey struct {
 	initialPresence presence
 }
 
+// openKey resets the scratch memory, and thus invalidates the key that was opened before.
 func (e *executor) openKey(name string, parsed operation.Key) *mutableKey {
-	key := &mutableKey{name: name, parsed: parsed, record: &wire.KeyRecord{}}
-	if key.isStored = e.loadRecord(buildKey(tableKey, name), key.record); !key.isStored {
+	e.scratch.reset()
+	key := &e.openedKey
+	*key = mutableKey{name: name, parsed: parsed}
+	if key.record, key.isStored = e.loadKeyRecord(name); !key.isStored {
 		key.record.IsTombstone = true
 	}
 	if applyExpiry(key.record.Current, e.head.TimeNs) {
@@ -108,7 +139,7 @@ func (e *executor) createKeyIfAbsent(key *mutableKey) {
 		return
 	}
 	if !key.isStored {
-		key.record.BaseVersion = e.loadPurgeRecord(key.parsed.Namespace, buildPurgeBucketKey(key.parsed)).GetHighestVersion()
+		key.record.BaseVersion = e.loadPurgeBucket(key.parsed).GetHighestVersion()
 	}
 	key.record.IsTombstone, key.record.CreatedAtNs = false, e.head.TimeNs
 	e.addUsage(key.parsed.Company, computeRecordBytes(key.name), 1)
@@ -123,12 +154,12 @@ func (e *executor) saveKey(key *mutableKey) {
 	if getPresence(record) != key.initialPresence {
 		record.PresenceSequence = e.head.Sequence
 	}
-	e.saveRecord(buildKey(tableKey, key.name), record)
+	e.saveRecord(e.scratch.buildKey(tableKey, key.name), record)
 }
 
 // saveVersion stores a version that is not current; saveKey stores the current one.
 func (e *executor) saveVersion(key *mutableKey, version *wire.VersionRecord) {
 	if version != key.record.Current {
-		e.saveRecord(buildNumberedKey(tableVersion, key.name, version.Metadata.Version), version)
+		e.saveRecord(e.scratch.buildNumberedKey(tableVersion, key.name, version.Metadata.Version), version)
 	}
 }

@@ -54,7 +54,11 @@ func buildKey[T string | []byte](table byte, name T) []byte {
 }
 
 func buildNumberedKey(table byte, name string, number uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(buildKey(table, name), 0), number)
+	return appendKeyNumber(buildKey(table, name), number)
+}
+
+func appendKeyNumber(key []byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(key, 0), number)
 }
 
 func buildHeadKey() []byte               { return []byte{tableHead} }

@@ -40,12 +40,15 @@ type Machine struct {
 	commitMutex sync.RWMutex
 	latest      atomic.Pointer[publishedState]
 	changeCache changeCache
+	// executionScratch belongs to the goroutine that calls Execute.
+	executionScratch scratch
 }
 
 type publishedState struct {
-	head   Head
-	record *wire.HeadRecord
-	cache  *accessCache
+	head    Head
+	record  *wire.HeadRecord
+	version layered.Version
+	cache   *accessCache
 	// chains verifies against the member list of head.Epoch.
 	chains *membership.ChainCache
 }
@@ -115,10 +118,11 @@ func (m *Machine) loadLatestState() error {
 		return fmt.Errorf("%w: %w", ErrCorruptState, err)
 	}
 	m.latest.Store(&publishedState{
-		chains: epoch.NewChainCache(chainCacheSize),
-		head:   Head{Sequence: record.Sequence, Digest: digest, Time: record.TimeNs, BlockEpoch: record.BlockEpoch, Epoch: epoch},
-		record: record,
-		cache:  &accessCache{firstSequence: record.Sequence},
+		chains:  epoch.NewChainCache(chainCacheSize),
+		head:    Head{Sequence: record.Sequence, Digest: digest, Time: record.TimeNs, BlockEpoch: record.BlockEpoch, Epoch: epoch},
+		record:  record,
+		version: m.database.GetLatestVersion(),
+		cache:   &accessCache{firstSequence: record.Sequence},
 	})
 	return nil
 }
@@ -137,45 +141,6 @@ func (m *Machine) loadEpoch(records *recordReader, number uint64) (*membership.E
 		}
 	}
 	return membership.DecodeEpoch(encoded, m.genesis.ClusterID, members)
-}
-
-// stateView is one executed state, and the head at the time of its acquisition.
-type stateView struct {
-	recordReader
-	view   *layered.View
-	head   Head
-	chains *membership.ChainCache
-}
-
-func (m *Machine) acquireView(sequence uint64) (*stateView, error) {
-	m.commitMutex.RLock()
-	view, err := m.database.Acquire(sequence)
-	latest := m.latest.Load()
-	m.commitMutex.RUnlock()
-	if err != nil {
-		return nil, err
-	}
-	state := &stateView{recordReader: recordReader{source: view, members: latest.head.Epoch.MemberList}, view: view, head: latest.head, chains: latest.chains}
-	// The view is ahead of the head only inside FinishRestore.
-	if latest.cache.firstSequence <= view.Sequence && view.Sequence <= latest.head.Sequence {
-		state.cache = latest.cache
-	}
-	return state, nil
-}
-
-// readLatest runs read on the latest state. A storage error takes precedence over its results.
-func readLatest[T any](m *Machine, read func(state *stateView) (T, error)) (T, error) {
-	var zero T
-	state, err := m.acquireView(layered.Latest)
-	if err != nil {
-		return zero, err
-	}
-	defer state.view.Release()
-	result, err := read(state)
-	if state.err != nil {
-		return zero, state.err
-	}
-	return result, err
 }
 
 // GetEpoch returns the current or an earlier epoch.

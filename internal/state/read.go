@@ -17,8 +17,9 @@ type Answer struct {
 	// LastChange makes the answer unambiguous (R4): if two states give the same Result and
 	// LastChange, so does every state between them.
 	LastChange uint64
-	// Result is an encoded wire.QueryResult.
-	Result []byte
+	// Result is an encoded wire.QueryResult, and ResultDigest its digest.
+	Result       []byte
+	ResultDigest wire.Digest
 	// Rejections is wire.ReadAnswer.Rejections.
 	Rejections []byte
 }
@@ -27,20 +28,44 @@ type Answer struct {
 // reader's certificate; Read checks revocations and grants. A malformed query is an Answer with
 // CODE_INVALID, not an error.
 func (m *Machine) Read(reader *membership.Identity, query *wire.Query, sequence uint64) (Answer, error) {
+	return m.answerQuery(reader, query, sequence, true)
+}
+
+// ReadDigest is Read without Answer.Result. It does not allocate for a get or a data key status.
+func (m *Machine) ReadDigest(reader *membership.Identity, query *wire.Query, sequence uint64) (Answer, error) {
+	return m.answerQuery(reader, query, sequence, false)
+}
+
+func (m *Machine) answerQuery(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (Answer, error) {
 	state, err := m.acquireView(sequence)
 	if err != nil {
 		return Answer{}, err
 	}
-	defer state.view.Release()
-	if state.view.Sequence > state.head.Sequence {
+	defer state.release()
+	head, evaluator := &state.latest.head, &state.evaluator
+	if state.view.Sequence > head.Sequence {
 		return Answer{}, fmt.Errorf("%w: a snapshot is being installed", layered.ErrHistoryUnavailable)
 	}
-	evaluator := queryEvaluator{recordReader: &state.recordReader, view: state.view, reader: reader, changeCache: &m.changeCache}
+	evaluator.recordReader, evaluator.view, evaluator.reader, evaluator.changeCache = &state.recordReader, &state.view, reader, &m.changeCache
+	if state.view.Sequence == head.Sequence {
+		evaluator.headRecord = state.latest.record
+	}
 	result := evaluator.evaluateQuery(query)
 	if state.err != nil {
 		return Answer{}, state.err
 	}
-	return Answer{Epoch: state.head.Epoch, ExecutedSequence: state.head.Sequence, LastChange: evaluator.lastChange, Result: wire.Encode(result), Rejections: listRejections(query, result)}, nil
+	answer := Answer{Epoch: head.Epoch, ExecutedSequence: head.Sequence, LastChange: evaluator.lastChange, Rejections: listRejections(query, result)}
+	var encoded []byte
+	if byteCount := result.SizeVT(); includesResult || byteCount > len(state.resultBuffer) {
+		encoded = make([]byte, byteCount)
+	} else {
+		encoded = state.resultBuffer[:byteCount]
+	}
+	encodeInto(encoded, result)
+	if answer.ResultDigest = operation.ComputeResultDigest(encoded); includesResult {
+		answer.Result = encoded
+	}
+	return answer, nil
 }
 
 // queryEvaluator answers one query, and collects the last change of all that it looks at.
@@ -52,6 +77,9 @@ type queryEvaluator struct {
 	lastChange  uint64
 	// headRecord is loaded on first use; most queries do not need it.
 	headRecord *wire.HeadRecord
+	// These spare the most frequent queries an allocation.
+	result wire.QueryResult
+	value  wire.KeyValue
 }
 
 func (q *queryEvaluator) observeChange(sequence uint64) { q.lastChange = max(q.lastChange, sequence) }
@@ -81,8 +109,9 @@ func (q *queryEvaluator) evaluateQuery(query *wire.Query) *wire.QueryResult {
 	}
 	switch kind := query.GetKind().(type) {
 	case *wire.Query_Get:
-		value := q.readValue(kind.Get)
-		return &wire.QueryResult{Code: value.Code, Value: value}
+		q.readValue(kind.Get, &q.value)
+		q.result.Code, q.result.Value = q.value.Code, &q.value
+		return &q.result
 	case *wire.Query_MultiGet:
 		return q.readValues(kind.MultiGet)
 	case *wire.Query_Metadata:
@@ -132,9 +161,9 @@ func (q *queryEvaluator) loadReadableKey(name string) (*wire.KeyRecord, wire.Cod
 	if access.code != wire.Code_CODE_OK {
 		return nil, access.code
 	}
-	record := &wire.KeyRecord{}
-	if !q.loadRecord(buildKey(tableKey, name), record) {
-		q.observeChange(q.loadPurgeRecord(parsed.Namespace, buildPurgeBucketKey(parsed)).GetSequence())
+	record, isStored := q.loadKeyRecord(name)
+	if !isStored {
+		q.observeChange(q.loadPurgeBucket(parsed).GetSequence())
 		return nil, wire.Code_CODE_NOT_FOUND
 	}
 	q.observeChange(record.ChangeSequence)
@@ -144,11 +173,12 @@ func (q *queryEvaluator) loadReadableKey(name string) (*wire.KeyRecord, wire.Cod
 	return record, wire.Code_CODE_OK
 }
 
-func (q *queryEvaluator) readValue(query *wire.GetQuery) *wire.KeyValue {
+// readValue fills value, which is empty.
+func (q *queryEvaluator) readValue(query *wire.GetQuery, value *wire.KeyValue) {
 	record, code := q.loadReadableKey(query.GetKey())
-	value := &wire.KeyValue{Code: code, ChangeSequence: record.GetChangeSequence(), ChangeIndex: record.GetChangeIndex()}
+	value.Code, value.ChangeSequence, value.ChangeIndex = code, record.GetChangeSequence(), record.GetChangeIndex()
 	if code != wire.Code_CODE_OK {
-		return value
+		return
 	}
 	version := q.loadVersion(query.Key, record, query.Version)
 	q.applyExpiry(version)
@@ -158,14 +188,13 @@ func (q *queryEvaluator) readValue(query *wire.GetQuery) *wire.KeyValue {
 	case !hasValue(version):
 		value.Code = wire.Code_CODE_NOT_FOUND
 	case version.HasBlob:
-		key := buildNumberedKey(tableBlob, query.Key, version.Metadata.Version)
-		if value.Ciphertext = q.getBytes(key); value.Ciphertext == nil {
+		key := q.scratch.buildNumberedKey(tableBlob, query.Key, version.Metadata.Version)
+		if value.Ciphertext = q.getScratchBytes(key); value.Ciphertext == nil {
 			q.reportMissingRecord(key)
 		}
 	default:
 		value.Ciphertext = version.Ciphertext
 	}
-	return value
 }
 
 func (q *queryEvaluator) readValues(query *wire.MultiGetQuery) *wire.QueryResult {
@@ -178,7 +207,8 @@ func (q *queryEvaluator) readValues(query *wire.MultiGetQuery) *wire.QueryResult
 	}
 	result, byteCount := &wire.QueryResult{Code: wire.Code_CODE_OK}, maxFramingBytes
 	for _, get := range query.Gets {
-		value := q.readValue(get)
+		value := &wire.KeyValue{}
+		q.readValue(get, value)
 		if byteCount += value.SizeVT() + maxFramingBytes; byteCount > wire.MaxQueryResultBytes {
 			return &wire.QueryResult{Code: wire.Code_CODE_LIMIT_EXCEEDED}
 		}

@@ -10,7 +10,8 @@ import (
 func (q *queryEvaluator) readDataKeyStatus(query *wire.DataKeyStatusQuery) *wire.QueryResult {
 	_, access := q.authorizeReader(operation.ParseNamespace, query.GetNamespace(), permissionAny)
 	q.observeChange(access.namespace.GetChangeSequence())
-	return &wire.QueryResult{Code: access.code, DataKeyStatus: access.namespace.GetDataKeyStatus()}
+	q.result.Code, q.result.DataKeyStatus = access.code, access.namespace.GetDataKeyStatus()
+	return &q.result
 }
 
 func (q *queryEvaluator) readNamespace(query *wire.NamespaceQuery) *wire.QueryResult {

@@ -123,8 +123,7 @@ func (q *queryEvaluator) appendRecordChanges(changes []wire.PagedChange, key, va
 // narrowChangeRange excludes blocks that the key's record shows not to have changed it. A key without
 // a record has no change in the log, because its tombstone is removed after the purge's log record.
 func (q *queryEvaluator) narrowChangeRange(key string, first, last uint64) (narrowedFirst, narrowedLast uint64) {
-	record := &wire.KeyRecord{}
-	q.loadRecord(buildKey(tableKey, key), record)
+	record, _ := q.loadKeyRecord(key)
 	if record.PreviousChangeSequence < first {
 		first = max(first, record.ChangeSequence)
 	}

@@ -81,11 +81,12 @@ func (q *queryEvaluator) listKeys(query *wire.ListQuery) *wire.QueryResult {
 }
 
 func (q *queryEvaluator) isListed(key, value []byte, includeDeleted bool) bool {
-	var record wire.KeyRecord
-	q.decodeRecord(key, value, &record)
+	q.scratch.reset()
+	record := q.scratch.allocateKeyRecord()
+	q.decodeKeyRecord(key, value, record)
 	q.observeChange(record.PresenceSequence)
 	q.applyExpiry(record.Current)
-	presence := getPresence(&record)
+	presence := getPresence(record)
 	return presence == presenceWithValue || includeDeleted && presence == presenceWithoutValue
 }
 

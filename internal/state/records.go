@@ -1,20 +1,12 @@
 package state
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"sync"
-	"sync/atomic"
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/state/layered"
 	"github.com/rivenmoor/heptad/internal/wire"
-)
-
-const (
-	maxAccessCacheBytes     = 64 << 20
-	cacheEntryOverheadBytes = 160
 )
 
 // ErrCorruptState reports a stored record that is missing or cannot be decoded.
@@ -30,8 +22,9 @@ type recordReader struct {
 	source  layered.Reader
 	members *membership.MemberList
 	// cache is nil if the state is older than the last change to an access record.
-	cache *accessCache
-	err   error
+	cache   *accessCache
+	scratch *scratch
+	err     error
 }
 
 func (r *recordReader) setError(err error) {
@@ -40,11 +33,18 @@ func (r *recordReader) setError(err error) {
 	}
 }
 
-func (r *recordReader) getBytes(key []byte) []byte {
+func (r *recordReader) getBytes(key []byte) []byte { return r.appendBytes(nil, key) }
+
+// getScratchBytes returns a value that is valid until the scratch memory is reset.
+func (r *recordReader) getScratchBytes(key []byte) []byte {
+	return r.appendBytes(r.scratch.allocateBuffer(), key)
+}
+
+func (r *recordReader) appendBytes(buffer, key []byte) []byte {
 	if r.err != nil {
 		return nil
 	}
-	value, err := r.source.Get(key)
+	value, err := r.source.AppendValue(buffer, key)
 	if err != nil {
 		r.err = err
 		return nil
@@ -93,48 +93,3 @@ func (r *recordReader) loadHead() *wire.HeadRecord {
 }
 
 func (r *recordReader) getCompanyName(member int) string { return r.members.Members[member].Name }
-
-// accessCache holds decoded access records: namespaces, companies, revocations and signing keys.
-// It is valid for all states from firstSequence until the next change to any such record, which
-// replaces the whole cache. Entries are immutable, and a nil entry records an absence.
-type accessCache struct {
-	firstSequence uint64
-	entries       sync.Map
-	byteCount     atomic.Int64
-}
-
-// loadCached returns what decode makes of the access record at key, or nil if there is none.
-func loadCached[T any](r *recordReader, key []byte, decode func(value []byte) *T) *T {
-	if r.cache != nil {
-		if entry, isCached := r.cache.entries.Load(string(key)); isCached {
-			return entry.(*T)
-		}
-	}
-	var entry *T
-	value := r.getBytes(key)
-	if value != nil {
-		entry = decode(bytes.Clone(value)) // The value would pin the memory around it.
-	}
-	if r.cache != nil && r.err == nil {
-		// Decoded messages take a few times the size of their encoding.
-		size := int64(cacheEntryOverheadBytes + len(key) + 4*len(value))
-		if r.cache.byteCount.Add(size) > maxAccessCacheBytes {
-			r.cache.entries.Clear()
-			r.cache.byteCount.Store(size)
-		}
-		r.cache.entries.Store(string(key), entry)
-	}
-	return entry
-}
-
-// loadCachedRecord is loadCached for a record that needs no further processing.
-func loadCachedRecord[T any, P interface {
-	*T
-	decodable
-}](r *recordReader, key []byte) *T {
-	return loadCached(r, key, func(value []byte) *T {
-		record := new(T)
-		r.decodeRecord(key, value, P(record))
-		return record
-	})
-}
