@@ -27,6 +27,8 @@ const (
 	directoryMode      = 0o700
 	// fileConcurrency overlaps fsync calls. More of them only contend in the kernel.
 	fileConcurrency = 8
+	// fileBatchCount files are written before the first is synced, so that they share writes of metadata.
+	fileBatchCount = 64
 )
 
 // manifest lists the files that a Directory may replace or remove.
@@ -202,7 +204,7 @@ func (d *Directory) checkUnused(name string) error {
 func (d *Directory) saveManifest() error {
 	content, err := json.Marshal(manifest{Version: manifestVersion, Prefix: d.prefix, Names: slices.Sorted(maps.Keys(d.ownedNames))})
 	if err == nil {
-		err = d.replaceFile(manifestPath, content)
+		err = d.replaceFiles([]string{manifestPath}, map[string][]byte{manifestPath: content})[0]
 	}
 	if err != nil {
 		return err
@@ -215,27 +217,39 @@ func (d *Directory) saveManifest() error {
 }
 
 func (d *Directory) writeFiles(names []string) []FileEvent {
-	events := make([]FileEvent, len(names))
+	batches := slices.Collect(slices.Chunk(names, min(fileBatchCount, 1+len(names)/fileConcurrency)))
+	batchEvents := make([][]FileEvent, len(batches))
 	var group errgroup.Group
 	group.SetLimit(fileConcurrency)
-	for index, name := range names {
+	for index, batch := range batches {
 		group.Go(func() error {
-			if value := d.pendingWrites[name]; !d.hasContent(name, value) {
-				events[index] = FileEvent{Name: name, Action: FileWritten}
-				if err := d.replaceFile(name, value); err != nil {
-					events[index] = FileEvent{Name: name, Action: FileFailed, Err: err}
-				}
-			}
+			batchEvents[index] = d.writeBatch(batch)
 			return nil
 		})
 	}
-	_ = group.Wait() // The errors are in events.
-	for index, name := range names {
-		if events[index].Err == nil {
-			delete(d.pendingWrites, name)
+	_ = group.Wait() // The errors are in the events.
+	events, failedWrites := slices.Concat(batchEvents...), map[string][]byte{}
+	for _, event := range events {
+		if event.Err != nil {
+			failedWrites[event.Name] = d.pendingWrites[event.Name]
 		}
 	}
-	return slices.DeleteFunc(events, func(event FileEvent) bool { return event.Action == "" })
+	for _, name := range names {
+		delete(d.pendingWrites, name)
+	}
+	maps.Copy(d.pendingWrites, failedWrites)
+	return events
+}
+
+func (d *Directory) writeBatch(names []string) []FileEvent {
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return d.hasContent(name, d.pendingWrites[name]) })
+	events := make([]FileEvent, len(names))
+	for index, err := range d.replaceFiles(names, d.pendingWrites) {
+		if events[index] = (FileEvent{Name: names[index], Action: FileWritten}); err != nil {
+			events[index].Action, events[index].Err = FileFailed, err
+		}
+	}
+	return events
 }
 
 func (d *Directory) hasContent(name string, value []byte) bool {
@@ -246,23 +260,40 @@ func (d *Directory) hasContent(name string, value []byte) bool {
 	return err == nil && bytes.Equal(content, value)
 }
 
-// replaceFile syncs the content before the rename, so a reader or a crash sees the previous file or
-// the new one. A rename that a crash undoes is repeated by the next complete update.
-func (d *Directory) replaceFile(name string, content []byte) error {
-	if err := d.root.MkdirAll(path.Dir(name), directoryMode); err != nil {
-		return err
+// replaceFiles returns one result for each of names. It syncs each content before its rename, so a
+// reader or a crash sees the previous file or the new one. A rename that a crash undoes is repeated by
+// the next complete update.
+func (d *Directory) replaceFiles(names []string, contents map[string][]byte) []error {
+	files, paths, errs := make([]*os.File, len(names)), make([]string, len(names)), make([]error, len(names))
+	for index, name := range names {
+		paths[index] = temporaryDirectory + "/" + rand.Text()
+		if files[index], errs[index] = d.root.OpenFile(paths[index], os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode); errs[index] == nil {
+			_, err := files[index].Write(contents[name])
+			errs[index] = errors.Join(err, files[index].Chmod(fileMode))
+			startWriteback(files[index])
+		}
 	}
-	temporaryPath := temporaryDirectory + "/" + rand.Text()
-	file, err := d.root.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
-	if err != nil {
-		return err
+	for index, file := range files {
+		if file != nil {
+			errs[index] = errors.Join(errs[index], file.Sync(), file.Close())
+		}
 	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Chmod(fileMode), file.Sync(), file.Close()); err == nil {
-		err = d.root.Rename(temporaryPath, name)
+	for index, name := range names {
+		if errs[index] == nil {
+			errs[index] = d.renameFile(paths[index], name)
+		}
+		if errs[index] != nil && files[index] != nil {
+			errs[index] = errors.Join(errs[index], d.root.Remove(paths[index]))
+		}
 	}
-	if err != nil {
-		return errors.Join(err, d.root.Remove(temporaryPath))
+	return errs
+}
+
+func (d *Directory) renameFile(temporaryPath, name string) error {
+	if parent := path.Dir(name); parent != "." {
+		if err := d.root.MkdirAll(parent, directoryMode); err != nil {
+			return err
+		}
 	}
-	return nil
+	return d.root.Rename(temporaryPath, name)
 }

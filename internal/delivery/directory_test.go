@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -78,4 +79,43 @@ func TestReplacementLeavesAnOpenFileIntact(t *testing.T) {
 	_, err = content.ReadFrom(file)
 	require.NoError(t, err)
 	require.Equal(t, "secret", content.String())
+}
+
+func buildNames(count int) (names []string) {
+	for index := range count {
+		names = append(names, fmt.Sprintf("name-%05d", index))
+	}
+	return names
+}
+
+func TestFailedFileDoesNotAffectItsBatch(t *testing.T) {
+	output, names := t.TempDir(), buildNames(100)
+	directory, err := OpenDirectory(output, testPrefix)
+	require.NoError(t, err)
+	defer directory.Close()
+	require.Len(t, directory.Apply(buildUpdate(true, names[50])), 1)
+	blockedPath := filepath.Join(output, names[50])
+	require.NoError(t, os.Remove(blockedPath))
+	require.NoError(t, os.Mkdir(blockedPath, directoryMode))
+
+	actions := applyUpdate(directory, buildUpdate(true, names...))
+	require.Equal(t, FileFailed, actions[names[50]])
+	require.NoError(t, os.Remove(blockedPath))
+	require.Equal(t, map[string]FileAction{names[50]: FileWritten}, applyUpdate(directory, Update{}))
+	for _, name := range names {
+		require.True(t, directory.hasContent(name, []byte("secret")), name)
+	}
+	unfinished, err := os.ReadDir(filepath.Join(output, temporaryDirectory))
+	require.NoError(t, err)
+	require.Empty(t, unfinished)
+}
+
+func BenchmarkFirstUpdate(b *testing.B) {
+	update := buildUpdate(true, buildNames(10_000)...)
+	for b.Loop() {
+		directory, err := OpenDirectory(b.TempDir(), testPrefix)
+		require.NoError(b, err)
+		require.Len(b, directory.Apply(update), len(update.Entries))
+		require.NoError(b, directory.Close())
+	}
 }

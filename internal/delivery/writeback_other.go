@@ -1,0 +1,8 @@
+//go:build !linux
+
+package delivery
+
+import "os"
+
+// startWriteback leaves all the work to the fsync that follows.
+func startWriteback(*os.File) {}
