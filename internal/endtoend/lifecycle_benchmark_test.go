@@ -3,6 +3,7 @@ package endtoend
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/agent"
+	"github.com/rivenmoor/heptad/internal/agent/agenttest"
+	"github.com/rivenmoor/heptad/internal/vaultdata"
 )
 
 // measureLatency reports the median and the maximum of run, which do not depend on the iteration count.
@@ -47,6 +51,19 @@ func buildCommandRunner(b *testing.B, cluster *Cluster) func(input []byte, argum
 	}
 }
 
+// buildAgentCaller starts an agent. The function that it returns sends one request as org1's operator,
+// to the route of a key or prefix in org1.
+func buildAgentCaller(b *testing.B, cluster *Cluster) func(method, route, key, body string) ([]byte, error) {
+	caller := agenttest.StartAgent(b, agent.Config{ClientConfigPath: cluster.Companies[0].ClientConfigPath})
+	return func(method, route, key, body string) ([]byte, error) {
+		response, err := caller.Send(b.Context(), method, "org1/"+route+strings.TrimPrefix(key, "org1"), body)
+		if err == nil && response.Status >= http.StatusMultipleChoices {
+			err = fmt.Errorf("HTTP status %d: %.200s", response.Status, response.Body)
+		}
+		return response.Body, err
+	}
+}
+
 func getError(_ any, err error) error { return err }
 
 func buildPuts(prefix string, first, count int, value []byte) (keys []string, operations []client.Operation) {
@@ -60,6 +77,7 @@ func buildPuts(prefix string, first, count int, value []byte) (keys []string, op
 func BenchmarkLifecycle(b *testing.B) {
 	cluster := StartCluster(b, Options{})
 	session, runCommand, ctx := cluster.OpenSession(0), buildCommandRunner(b, cluster), b.Context()
+	callAgent := buildAgentCaller(b, cluster)
 	for _, valueBytes := range []int{64, client.MaxValueBytes} {
 		key, value := fmt.Sprint("org1/default/", valueBytes), generateRandomBytes(valueBytes)
 		latest, err := session.Put(ctx, key, value)
@@ -67,16 +85,21 @@ func BenchmarkLifecycle(b *testing.B) {
 		measure := func(name string, run func() error) { measureLatency(b, fmt.Sprintf("%s/%dB", name, valueBytes), run) }
 		measure("client/get", func() error { return getError(session.Get(ctx, key)) })
 		measure("cli/get", func() error { return getError(runCommand(nil, "kv", "get", key)) })
+		measure("agent/get", func() error { return getError(callAgent("GET", "data", key, "")) })
 		measure("client/rollback", func() (err error) {
 			latest, err = session.Rollback(ctx, key, latest.Version)
 			return err
 		})
 		measure("client/put", func() error { return getError(session.Put(ctx, key, value)) })
 		measure("cli/put", func() error { return getError(runCommand(value, "kv", "put", key, "-")) })
+		body := fmt.Sprintf(`{"data":%s}`, vaultdata.AppendObject(nil, value))
+		measure("agent/put", func() error { return getError(callAgent("PUT", "data", key, body)) })
 		measure("client/metadata", func() error { return getError(session.GetMetadata(ctx, key)) })
 		measure("cli/metadata", func() error { return getError(runCommand(nil, "kv", "metadata", "get", key)) })
+		measure("agent/metadata", func() error { return getError(callAgent("GET", "metadata", key, "")) })
 		measure("client/delete+undelete", func() error { return getError(session.Commit(ctx, client.NewDelete(key), client.NewUndelete(key))) })
 		measure("cli/delete", func() error { return getError(runCommand(nil, "kv", "delete", key)) })
+		measure("agent/delete", func() error { return getError(callAgent("DELETE", "data", key, "")) })
 	}
 	for _, keyCount := range []int{2, client.MaxGetManyKeys} {
 		keys, operations := buildPuts("org1/default/many/", 0, keyCount, generateRandomBytes(64))
@@ -109,6 +132,7 @@ func BenchmarkList(b *testing.B) {
 	const prefix, keyCount, batchSize = "org1/default/list/", 1_000_000, 500
 	cluster := StartCluster(b, Options{})
 	session, runCommand, ctx := cluster.OpenSession(0), buildCommandRunner(b, cluster), b.Context()
+	callAgent := buildAgentCaller(b, cluster)
 	var group errgroup.Group
 	group.SetLimit(8)
 	for first := 0; first < keyCount; first += batchSize {
@@ -140,5 +164,42 @@ func BenchmarkList(b *testing.B) {
 		measureLatency(b, "cli/"+testCase.name, func() error {
 			return getError(runCommand(nil, "kv", "list", testCase.prefix, fmt.Sprint("--one-level=", testCase.isOneLevel)))
 		})
+		measureLatency(b, "agent/"+testCase.name, func() error {
+			body, err := callAgent(map[bool]string{true: "LIST", false: "SCAN"}[testCase.isOneLevel], "metadata", testCase.prefix, "")
+			if commaCount := bytes.Count(body, []byte(`","`)); err == nil && commaCount < testCase.expectedCount {
+				return fmt.Errorf("%d separators, expected %d names", commaCount, testCase.expectedCount)
+			}
+			return err
+		})
+	}
+}
+
+// BenchmarkBulk times the commands that process a whole prefix. Each import and sync has a new destination.
+func BenchmarkBulk(b *testing.B) {
+	runCommand, runCount := buildCommandRunner(b, StartCluster(b, Options{})), 0
+	for _, size := range []struct{ keyCount, valueBytes int }{{10, 64}, {10_000, 64}, {100_000, 64}, {32, client.MaxValueBytes}} {
+		var content []byte
+		for index := range size.keyCount {
+			content = fmt.Appendf(content, "NAME_%d=%x\n", index, generateRandomBytes(size.valueBytes/2))
+		}
+		path, prefix := filepath.Join(b.TempDir(), "input.env"), ""
+		require.NoError(b, os.WriteFile(path, content, 0o600))
+		measure := func(name string, buildArguments func() []string) {
+			measureLatency(b, fmt.Sprintf("%s/%dx%dB", name, size.keyCount, size.valueBytes), func() error {
+				return getError(runCommand(nil, buildArguments()...))
+			})
+		}
+		measure("import", func() []string {
+			runCount++
+			prefix = fmt.Sprint("org1/default/bulk-", runCount)
+			return []string{"kv", "import", prefix, path}
+		})
+		measure("export", func() []string { return []string{"kv", "export", prefix} })
+		if size.keyCount <= 10_000 {
+			measure("sync", func() []string { return []string{"sync", prefix, b.TempDir(), "--once"} })
+		}
+		if len(content) < 1<<20 { // The kernel limits the size of an environment.
+			measure("exec", func() []string { return []string{"exec", prefix, "--", "true"} })
+		}
 	}
 }
