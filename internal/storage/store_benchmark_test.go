@@ -136,12 +136,8 @@ func (s *storeBenchmark) readKeys(b *testing.B, count, recordCount int, getIndex
 			b.Fatalf("key %q has %d bytes: %v", key, len(value), err)
 		}
 	}
-	var total time.Duration
-	for _, duration := range durations {
-		total += duration
-	}
 	slices.Sort(durations)
-	b.ReportMetric(float64(total)/float64(count), "mean-ns")
+	b.ReportMetric(float64(durations[count/2]), "p50-ns")
 	b.ReportMetric(float64(durations[count*99/100]), "p99-ns")
 }
 
@@ -178,13 +174,13 @@ func (s *storeBenchmark) reopenStore(b *testing.B) {
 	require.NoError(b, err)
 }
 
-func (s *storeBenchmark) runPhases(b *testing.B, keyCount, valueBytes int) {
+func (s *storeBenchmark) runPhases(b *testing.B, keyCount, valueBytes, versionCount int) {
 	s.random, s.versionCounts = rand.New(rand.NewPCG(1, 2)), make([]uint32, keyCount)
 	s.value = bytes.Repeat([]byte{1}, valueBytes)
 	var err error
 	s.store, err = s.openStore()
 	require.NoError(b, err)
-	b.Run("load", func(b *testing.B) { s.writeKeys(b, keyCount, func(index int) int { return index }) })
+	b.Run("load", func(b *testing.B) { s.writeKeys(b, keyCount*versionCount, func(number int) int { return number % keyCount }) })
 	b.Run("footprint", s.reportFootprint)
 	b.Run("open", s.reopenStore)
 	b.Run("get-uniform", func(b *testing.B) { s.readKeys(b, 100_000, 1, s.drawUniformIndex) })
@@ -202,9 +198,9 @@ func (s *storeBenchmark) runPhases(b *testing.B, keyCount, valueBytes int) {
 // BenchmarkStore runs phases that build on each other. Use -benchtime=1x and select one size.
 func BenchmarkStore(b *testing.B) {
 	// The record of a 64-byte secret has about 200 bytes.
-	for _, size := range []struct{ keyCount, valueBytes int }{{2_000_000, 650}, {2_000_000, 200}, {20_000_000, 200}} {
+	for _, size := range []struct{ keyCount, valueBytes, versionCount int }{{2e6, 650, 1}, {2e6, 200, 1}, {2e6, 200, benchmarkVersionCount}, {20e6, 200, 1}} {
 		for _, engine := range []string{"index", "pebble"} {
-			b.Run(fmt.Sprintf("%s-%dM-%dB", engine, size.keyCount/1e6, size.valueBytes), func(b *testing.B) {
+			b.Run(fmt.Sprintf("%s-%dM-%dB-%dv", engine, size.keyCount/1e6, size.valueBytes, size.versionCount), func(b *testing.B) {
 				s := &storeBenchmark{directory: openBenchmarkDirectory(b)}
 				s.openStore = func() (closableStore, error) {
 					if engine == "pebble" {
@@ -212,7 +208,7 @@ func BenchmarkStore(b *testing.B) {
 					}
 					return s.directory.OpenStore(StoreOptions{})
 				}
-				s.runPhases(b, size.keyCount, size.valueBytes)
+				s.runPhases(b, size.keyCount, size.valueBytes, size.versionCount)
 			})
 		}
 	}
