@@ -60,7 +60,6 @@ type Replica struct {
 	// Sizes; 0 selects the default.
 	RetainedLogBytes int64 `toml:"retained_log_bytes,omitempty"`
 	SegmentBytes     int64 `toml:"segment_bytes,omitempty"`
-	CacheBytes       int64 `toml:"cache_bytes,omitempty"`
 	// AuditDirectory is by default "audit" in DataDirectory. Each log's disk budget is by default 1 GiB.
 	AuditDirectory      string `toml:"audit_directory,omitempty"`
 	AuditChangeLogBytes int64  `toml:"audit_change_log_bytes,omitempty"`
@@ -89,7 +88,6 @@ func (r *Replica) validate(fields *validator) {
 	r.validateAddresses(fields)
 	fields.requireCondition("retained_log_bytes", r.RetainedLogBytes >= 0, "must not be negative")
 	fields.requireCondition("segment_bytes", r.SegmentBytes >= 0, "must not be negative")
-	fields.requireCondition("cache_bytes", r.CacheBytes >= 0, "must not be negative")
 	if r.AuditDirectory != "" {
 		fields.resolvePath("audit_directory", &r.AuditDirectory)
 	}

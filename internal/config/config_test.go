@@ -59,7 +59,7 @@ func TestErrorsNameTheField(t *testing.T) {
 		"line 1: company":                 strings.Replace(validReplica, `"org1"`, "1", 1),
 		"client_listen_address: got":      strings.Replace(validReplica, ":7100", ":71000", 1),
 		"dial_addresses.org2: got":        validReplica + "dial_addresses.org2 = 'host'",
-		"cache_bytes: must not be":        validReplica + "cache_bytes = -1",
+		"segment_bytes: must not be":      validReplica + "segment_bytes = -1",
 		"format_version: got 2":           validReplica + "format_version = 2",
 		"must be outside data_directory":  strings.Replace(validReplica, "/keys/", "replica/", 1),
 		"line 8":                          validReplica + "not TOML",

@@ -71,7 +71,7 @@ func (r *replica) openNodeOnce(settings *config.Replica, dependencies Dependenci
 	if d.wal, nodeConfig.Records, err = directory.OpenWAL(); err != nil {
 		return nil, err
 	}
-	if d.store, err = directory.OpenStore(storage.StoreOptions{CacheBytes: settings.CacheBytes, Logger: r.monitor.logger}); err != nil {
+	if d.store, err = directory.OpenStore(storage.StoreOptions{Logger: r.monitor.logger}); err != nil {
 		return nil, err
 	}
 	d.closeStore = sync.OnceValue(d.store.Close)

@@ -23,7 +23,6 @@ const (
 	keyDirectoryName     = "keys"
 	walDirectoryName     = "wal"
 	stateDirectoryName   = "state"
-	stagingDirectoryName = "staging"
 
 	ownerMagic = "HEPTADOW"
 )

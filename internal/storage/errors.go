@@ -1,5 +1,5 @@
 // Package storage is a replica's disk: the data directory, the WAL, the signing key files and the
-// Pebble implementation of layered.Store. All I/O goes through Pebble's vfs.FS, so tests can cut
+// implementation of layered.Store. All I/O goes through Pebble's vfs.FS, so tests can cut
 // the power or fail any operation. docs/storage.md describes the formats.
 package storage
 

@@ -19,6 +19,12 @@ import (
 // would succeed and then stop at the same value again.
 const corruptionFileName = "CORRUPT"
 
+// StoreOptions configures a Store.
+type StoreOptions struct {
+	// Logger receives a warning when a write starts to wait. If it is nil, that is discarded.
+	Logger *slog.Logger
+}
+
 // Store implements layered.Store with an index of all keys in memory and the values in append-only
 // files. On a full disk its writes wait until there is space.
 type Store struct {

@@ -17,17 +17,11 @@ import (
 	"github.com/rivenmoor/heptad/internal/state/layered"
 )
 
-type closableStore interface {
-	layered.Store
-	Close() error
-}
-
 // storeBenchmark drives a store on the real disk with the records of the state machine: a write
 // replaces a key's record, stores the old one as a version, and deletes the oldest version.
 type storeBenchmark struct {
 	directory *Directory
-	openStore func() (closableStore, error)
-	store     closableStore
+	store     *Store
 	random    *rand.Rand
 	value     []byte
 	// versionCounts holds the number of writes of each key.
@@ -170,7 +164,7 @@ func (s *storeBenchmark) reopenStore(b *testing.B) {
 	runtime.GC()
 	b.StartTimer()
 	var err error
-	s.store, err = s.openStore()
+	s.store, err = s.directory.OpenStore(StoreOptions{})
 	require.NoError(b, err)
 }
 
@@ -178,9 +172,11 @@ func (s *storeBenchmark) runPhases(b *testing.B, keyCount, valueBytes, versionCo
 	s.random, s.versionCounts = rand.New(rand.NewPCG(1, 2)), make([]uint32, keyCount)
 	s.value = bytes.Repeat([]byte{1}, valueBytes)
 	var err error
-	s.store, err = s.openStore()
+	s.store, err = s.directory.OpenStore(StoreOptions{})
 	require.NoError(b, err)
-	b.Run("load", func(b *testing.B) { s.writeKeys(b, keyCount*versionCount, func(number int) int { return number % keyCount }) })
+	b.Run("load", func(b *testing.B) {
+		s.writeKeys(b, keyCount*versionCount, func(number int) int { return number % keyCount })
+	})
 	b.Run("footprint", s.reportFootprint)
 	b.Run("open", s.reopenStore)
 	b.Run("get-uniform", func(b *testing.B) { s.readKeys(b, 100_000, 1, s.drawUniformIndex) })
@@ -199,17 +195,8 @@ func (s *storeBenchmark) runPhases(b *testing.B, keyCount, valueBytes, versionCo
 func BenchmarkStore(b *testing.B) {
 	// The record of a 64-byte secret has about 200 bytes.
 	for _, size := range []struct{ keyCount, valueBytes, versionCount int }{{2e6, 650, 1}, {2e6, 200, 1}, {2e6, 200, benchmarkVersionCount}, {20e6, 200, 1}} {
-		for _, engine := range []string{"index", "pebble"} {
-			b.Run(fmt.Sprintf("%s-%dM-%dB-%dv", engine, size.keyCount/1e6, size.valueBytes, size.versionCount), func(b *testing.B) {
-				s := &storeBenchmark{directory: openBenchmarkDirectory(b)}
-				s.openStore = func() (closableStore, error) {
-					if engine == "pebble" {
-						return s.directory.OpenPebbleStore(StoreOptions{})
-					}
-					return s.directory.OpenStore(StoreOptions{})
-				}
-				s.runPhases(b, size.keyCount, size.valueBytes, size.versionCount)
-			})
-		}
+		b.Run(fmt.Sprintf("%dM-%dB-%dv", size.keyCount/1e6, size.valueBytes, size.versionCount), func(b *testing.B) {
+			(&storeBenchmark{directory: openBenchmarkDirectory(b)}).runPhases(b, size.keyCount, size.valueBytes, size.versionCount)
+		})
 	}
 }

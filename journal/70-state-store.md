@@ -1,0 +1,1 @@
+# 70. The state store: Pebble against an index in memory
