@@ -108,7 +108,7 @@ func (c *scriptedConnection) buildReply(request *wire.ClientMessage) *wire.Repli
 	genesis := c.cluster.Genesis
 	switch body := request.Body.(type) {
 	case *wire.ClientMessage_OpenSession:
-		identity, err := c.conn.VerifySession(genesis.ClusterID, genesis.Epoch.MemberList, body.OpenSession, time.Now())
+		identity, err := c.conn.VerifySession(genesis.ClusterID, genesis.Epoch.MemberList, nil, body.OpenSession, time.Now())
 		if c.sessions[body.OpenSession.Session] = identity; err != nil {
 			return buildRefusal(0, wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED)
 		}

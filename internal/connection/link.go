@@ -58,6 +58,7 @@ type link struct {
 	chains        *membership.ChainCache // For members. It outlives conn.
 	isRunning     bool                   // A goroutine is dialing or reading.
 	relayKey      transport.RelayKey     // Of conn.
+	hostProof     *wire.HostProof        // For conn.
 	receiver      *receiver              // Of conn.
 	redialDelay   time.Duration
 	redialTime    time.Time
@@ -148,8 +149,9 @@ func (l *link) openSession(session *Session) error {
 	if session.isClosed.Load() {
 		return ErrClosed
 	}
-	proof := l.conn.SignSession(l.pool.config.ClusterID, session.number, credential.Credential)
-	proof.MemberListVersion = l.members.Version
+	proof := &wire.OpenSession{
+		Session: session.number, Chain: credential.Chain, Signature: credential.endorseHostKey(), Host: l.hostProof, MemberListVersion: l.members.Version,
+	}
 	err := l.conn.Queue(&wire.ClientMessage{
 		RequestId: openSessionFlag | uint64(session.number),
 		Body:      &wire.ClientMessage_OpenSession{OpenSession: proof},
@@ -248,6 +250,7 @@ func (l *link) attachConnection(reader *receiver, session *Session) error {
 		return errMembersChanged
 	}
 	l.conn, l.receiver, l.relayKey, l.sessions = reader.conn, reader, reader.conn.DeriveRelayKey(), map[uint32]openedSession{}
+	l.hostProof = l.pool.hostKey.SignConnection(l.conn)
 	l.silentSince, l.pingTime, l.sampleID = time.Time{}, time.Time{}, 0
 	l.pool.connected.Or(1 << l.member)
 	// A replica closes a connection without a session. If this one has ended, a request opens another.

@@ -17,6 +17,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/signature"
+	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -88,6 +89,7 @@ type Pool struct {
 	links    []*link // For every possible member index.
 	members  memberFollower
 	verifier *signature.Verifier
+	hostKey  *transport.HostKey
 	counters counters
 	watches  watchSet
 
@@ -110,6 +112,7 @@ func NewPool(config Config) *Pool {
 	}
 	pool := &Pool{
 		config:   config,
+		hostKey:  transport.NewHostKey(config.ClusterID),
 		verifier: signature.NewVerifier(signatureCacheCapacity),
 		selector: quorum.NewSelector(config.Members, rand.IntN(config.Members.GetMemberCount())),
 	}

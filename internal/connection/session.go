@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,8 @@ var (
 // credentialState is one certificate of a session. Its address identifies it.
 type credentialState struct {
 	membership.Credential
+	// endorseHostKey signs at its first call.
+	endorseHostKey func() []byte
 	// isInLog is set once a request that carried the chain has been recorded (W1).
 	isInLog atomic.Bool
 }
@@ -45,7 +48,8 @@ func (p *Pool) NewSession(credential membership.Credential) *Session {
 
 // SetCredential replaces the certificate with a renewed one for the same identity.
 func (s *Session) SetCredential(credential membership.Credential) {
-	s.credential.Store(&credentialState{Credential: credential})
+	endorse := func() []byte { return s.pool.hostKey.Endorse(credential.Signer) }
+	s.credential.Store(&credentialState{Credential: credential, endorseHostKey: sync.OnceValue(endorse)})
 }
 
 // GetCredential returns the current certificate.

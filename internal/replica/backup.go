@@ -23,7 +23,7 @@ func (c *clientConn) explainInvalidSession(message *wire.OpenSession, cause erro
 	}
 	plan := genesis.Restore.Plan
 	for _, clusterID := range []wire.Digest{plan.PreviousID, plan.OriginID} {
-		if _, err := c.conn.VerifySession(clusterID, c.server.members.Load(), message, time.Now()); err == nil {
+		if _, err := c.conn.VerifySession(clusterID, c.server.members.Load(), nil, message, time.Now()); err == nil {
 			return fmt.Errorf("%w: restored to sequence %d as cluster %s", errHistoryChanged, plan.Sequence, genesis.ClusterID)
 		}
 	}

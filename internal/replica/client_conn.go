@@ -123,7 +123,7 @@ func (c *clientConn) handleMessage(ctx context.Context, message *wire.ClientMess
 func (c *clientConn) openSession(message *wire.OpenSession) error {
 	c.closeSession(message.GetSession())
 	genesis := c.server.genesis
-	identity, err := c.conn.VerifySession(genesis.ClusterID, c.server.node, message, time.Now())
+	identity, err := c.conn.VerifySession(genesis.ClusterID, c.server.node, c.server.sessionSignatures, message, time.Now())
 	if errors.Is(err, transport.ErrInvalidSession) {
 		return c.explainInvalidSession(message, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -20,6 +21,8 @@ const (
 	reservedFileCount = 2048
 
 	maxSessionsPerCompany = 256 << 10
+	// cachedSessionCount is how many sessions can reconnect without a check of their signatures.
+	cachedSessionCount = 128 << 10
 	// The replica stops reading from a client that has more than clientBackpressureBytes of unread
 	// replies. Write replies may still follow, up to maxClientQueuedBytes.
 	clientBackpressureBytes = 256 << 10
@@ -37,6 +40,7 @@ type clientServer struct {
 	*replica
 	tlsConfig          *tls.Config
 	limiter            transport.HandshakeLimiter
+	sessionSignatures  *signature.Verifier
 	maxUnauthenticated int
 	companies          []companyQuotas
 	// Half of the connections are guaranteed to the companies in equal parts; the rest are shared.
@@ -50,6 +54,7 @@ func newClientServer(r *replica, fileLimit int) *clientServer {
 		replica:            r,
 		tlsConfig:          transport.NewServerConfig(transport.ClientProtocol, r.getCertificate),
 		limiter:            transport.NewHandshakeLimiter(runtime.GOMAXPROCS(0) / 2),
+		sessionSignatures:  signature.NewVerifier(cachedSessionCount),
 		maxUnauthenticated: min(maxUnauthenticatedClients, connectionLimit/4),
 		companies:          make([]companyQuotas, wire.MaxMemberCount),
 	}

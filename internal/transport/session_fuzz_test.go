@@ -18,7 +18,7 @@ func FuzzVerifySession(fuzz *testing.F) {
 		if message.UnmarshalVT(encoded) != nil {
 			return
 		}
-		if identity, err := conn.VerifySession(cluster.Genesis.ClusterID, cluster.Genesis.Epoch.MemberList, &message, cluster.Time); err == nil {
+		if identity, err := conn.VerifySession(cluster.Genesis.ClusterID, cluster.Genesis.Epoch.MemberList, nil, &message, cluster.Time); err == nil {
 			require.Equal(t, operator.Identity.ID, identity.ID)
 		}
 	})

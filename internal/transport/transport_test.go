@@ -18,6 +18,8 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/signature"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 var testCluster = pkitest.NewCluster(pkitest.Options{Time: time.Now()})
@@ -129,15 +131,32 @@ func TestSessionIsValidOnlyOnItsConnection(t *testing.T) {
 	clusterID, members, company := testCluster.Genesis.ClusterID, testCluster.Genesis.Epoch.MemberList, testCluster.Companies[2]
 	message := client.SignSession(clusterID, 1, company.Operator.Credential)
 
-	identity, err := server.VerifySession(clusterID, members, message, time.Now())
+	identity, err := server.VerifySession(clusterID, members, nil, message, time.Now())
 	require.NoError(t, err)
 	require.Equal(t, 2, identity.Member)
-	_, err = otherServer.VerifySession(clusterID, members, message, time.Now())
+	_, err = otherServer.VerifySession(clusterID, members, nil, message, time.Now())
 	require.ErrorIs(t, err, ErrInvalidSession)
-	_, err = server.VerifySession(clusterID, members, client.SignSession(clusterID, 1, company.ActiveKey.Credential), time.Now())
+	_, err = server.VerifySession(clusterID, members, nil, client.SignSession(clusterID, 1, company.ActiveKey.Credential), time.Now())
 	require.ErrorIs(t, err, pki.ErrWrongRole)
-	_, err = server.VerifySession(clusterID, members, nil, time.Now())
+	_, err = server.VerifySession(clusterID, members, nil, nil, time.Now())
 	require.ErrorIs(t, err, pki.ErrMalformedChain)
+}
+
+func TestRecordedSessionProofCannotBeReused(t *testing.T) {
+	client, server := connectPair(t, Options{}, Options{})
+	otherClient, otherServer := connectPair(t, Options{}, Options{})
+	clusterID, members, operator := testCluster.Genesis.ClusterID, testCluster.Genesis.Epoch.MemberList, testCluster.Companies[2].Operator
+	key, verifier := NewHostKey(clusterID), signature.NewVerifier(16)
+	verifyProof := func(conn *Conn, host *wire.HostProof) error {
+		_, err := conn.VerifySession(clusterID, members, verifier, &wire.OpenSession{Chain: operator.Chain, Signature: key.Endorse(operator.Signer), Host: host}, time.Now())
+		return err
+	}
+	recorded, foreign := key.SignConnection(client), NewHostKey(clusterID).SignConnection(otherClient)
+	require.NoError(t, verifyProof(server, recorded))
+	for _, host := range []*wire.HostProof{nil, recorded, foreign, {PublicKey: recorded.PublicKey, Signature: foreign.Signature}} {
+		require.ErrorIs(t, verifyProof(otherServer, host), ErrInvalidSession)
+	}
+	require.NoError(t, verifyProof(otherServer, key.SignConnection(otherClient)))
 }
 
 func TestConcurrentSendersKeepTheirOrder(t *testing.T) {

@@ -348,8 +348,9 @@ type OpenSession struct {
 	// which is how a renewed certificate is presented.
 	Session           uint32            `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Chain             *CertificateChain `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`                                                     // A workload, operator or issuer.
-	Signature         []byte            `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`                                             // Covers the connection's exporter value.
+	Signature         []byte            `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`                                             // Covers host.public_key.
 	MemberListVersion uint64            `protobuf:"varint,4,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"` // The client's. The replica sends the steps that follow it (R7).
+	Host              *HostProof        `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -412,6 +413,66 @@ func (x *OpenSession) GetMemberListVersion() uint64 {
 	return 0
 }
 
+func (x *OpenSession) GetHost() *HostProof {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+// HostProof shows that the holder of a host key is at the client's end of this connection (R1).
+type HostProof struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"` // Ed25519.
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`                  // Covers the connection's exporter value.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostProof) Reset() {
+	*x = HostProof{}
+	mi := &file_heptad_v1_client_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostProof) ProtoMessage() {}
+
+func (x *HostProof) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_client_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostProof.ProtoReflect.Descriptor instead.
+func (*HostProof) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HostProof) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *HostProof) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type ReadRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint32                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -431,7 +492,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_heptad_v1_client_proto_msgTypes[2]
+	mi := &file_heptad_v1_client_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +504,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[2]
+	mi := &file_heptad_v1_client_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +517,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadRequest) GetSession() uint32 {
@@ -513,7 +574,7 @@ type WatchRead struct {
 
 func (x *WatchRead) Reset() {
 	*x = WatchRead{}
-	mi := &file_heptad_v1_client_proto_msgTypes[3]
+	mi := &file_heptad_v1_client_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +586,7 @@ func (x *WatchRead) String() string {
 func (*WatchRead) ProtoMessage() {}
 
 func (x *WatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[3]
+	mi := &file_heptad_v1_client_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +599,7 @@ func (x *WatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRead.ProtoReflect.Descriptor instead.
 func (*WatchRead) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{3}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WatchRead) GetSession() uint32 {
@@ -575,7 +636,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_heptad_v1_client_proto_msgTypes[4]
+	mi := &file_heptad_v1_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +648,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[4]
+	mi := &file_heptad_v1_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +661,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Subscribe) GetSubscription() uint32 {
@@ -635,7 +696,7 @@ type Hints struct {
 
 func (x *Hints) Reset() {
 	*x = Hints{}
-	mi := &file_heptad_v1_client_proto_msgTypes[5]
+	mi := &file_heptad_v1_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +708,7 @@ func (x *Hints) String() string {
 func (*Hints) ProtoMessage() {}
 
 func (x *Hints) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[5]
+	mi := &file_heptad_v1_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +721,7 @@ func (x *Hints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hints.ProtoReflect.Descriptor instead.
 func (*Hints) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hints) GetSubscriptions() []uint32 {
@@ -702,7 +763,7 @@ type ReplicaMessage struct {
 
 func (x *ReplicaMessage) Reset() {
 	*x = ReplicaMessage{}
-	mi := &file_heptad_v1_client_proto_msgTypes[6]
+	mi := &file_heptad_v1_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +775,7 @@ func (x *ReplicaMessage) String() string {
 func (*ReplicaMessage) ProtoMessage() {}
 
 func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[6]
+	mi := &file_heptad_v1_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +788,7 @@ func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMessage.ProtoReflect.Descriptor instead.
 func (*ReplicaMessage) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaMessage) GetRequestId() uint64 {
@@ -945,7 +1006,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_heptad_v1_client_proto_msgTypes[7]
+	mi := &file_heptad_v1_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1018,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[7]
+	mi := &file_heptad_v1_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1031,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteReply) GetProof() *ResultProof {
@@ -998,7 +1059,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_heptad_v1_client_proto_msgTypes[8]
+	mi := &file_heptad_v1_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1071,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[8]
+	mi := &file_heptad_v1_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1084,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Refusal) GetReason() RefusalReason {
@@ -1077,7 +1138,7 @@ type StatusReport struct {
 
 func (x *StatusReport) Reset() {
 	*x = StatusReport{}
-	mi := &file_heptad_v1_client_proto_msgTypes[9]
+	mi := &file_heptad_v1_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1150,7 @@ func (x *StatusReport) String() string {
 func (*StatusReport) ProtoMessage() {}
 
 func (x *StatusReport) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[9]
+	mi := &file_heptad_v1_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1163,7 @@ func (x *StatusReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReport.ProtoReflect.Descriptor instead.
 func (*StatusReport) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatusReport) GetMember() uint32 {
@@ -1293,7 +1354,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_heptad_v1_client_proto_msgTypes[10]
+	mi := &file_heptad_v1_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1366,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[10]
+	mi := &file_heptad_v1_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1379,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MemberReport) GetName() string {
@@ -1401,7 +1462,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_heptad_v1_client_proto_msgTypes[11]
+	mi := &file_heptad_v1_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1474,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[11]
+	mi := &file_heptad_v1_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1487,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Counter) GetName() string {
@@ -1463,12 +1524,17 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\fbackup_fetch\x18< \x01(\v2\x16.heptad.v1.BackupFetchH\x00R\vbackupFetch\x128\n" +
 	"\vaudit_fetch\x18( \x01(\v2\x15.heptad.v1.AuditFetchH\x00R\n" +
 	"auditFetchB\x06\n" +
-	"\x04body\"\xa8\x01\n" +
+	"\x04body\"\xd2\x01\n" +
 	"\vOpenSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x121\n" +
 	"\x05chain\x18\x02 \x01(\v2\x1b.heptad.v1.CertificateChainR\x05chain\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12.\n" +
-	"\x13member_list_version\x18\x04 \x01(\x04R\x11memberListVersion\"\x9f\x02\n" +
+	"\x13member_list_version\x18\x04 \x01(\x04R\x11memberListVersion\x12(\n" +
+	"\x04host\x18\x05 \x01(\v2\x14.heptad.v1.HostProofR\x04host\"H\n" +
+	"\tHostProof\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x9f\x02\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12&\n" +
 	"\x05query\x18\x02 \x01(\v2\x10.heptad.v1.QueryR\x05query\x12)\n" +
@@ -1591,69 +1657,71 @@ func file_heptad_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_heptad_v1_client_proto_goTypes = []any{
 	(RefusalReason)(0),        // 0: heptad.v1.RefusalReason
 	(*ClientMessage)(nil),     // 1: heptad.v1.ClientMessage
 	(*OpenSession)(nil),       // 2: heptad.v1.OpenSession
-	(*ReadRequest)(nil),       // 3: heptad.v1.ReadRequest
-	(*WatchRead)(nil),         // 4: heptad.v1.WatchRead
-	(*Subscribe)(nil),         // 5: heptad.v1.Subscribe
-	(*Hints)(nil),             // 6: heptad.v1.Hints
-	(*ReplicaMessage)(nil),    // 7: heptad.v1.ReplicaMessage
-	(*WriteReply)(nil),        // 8: heptad.v1.WriteReply
-	(*Refusal)(nil),           // 9: heptad.v1.Refusal
-	(*StatusReport)(nil),      // 10: heptad.v1.StatusReport
-	(*MemberReport)(nil),      // 11: heptad.v1.MemberReport
-	(*Counter)(nil),           // 12: heptad.v1.Counter
-	(*BackupFetch)(nil),       // 13: heptad.v1.BackupFetch
-	(*AuditFetch)(nil),        // 14: heptad.v1.AuditFetch
-	(*CertificateChain)(nil),  // 15: heptad.v1.CertificateChain
-	(*Query)(nil),             // 16: heptad.v1.Query
-	(*RelayTicket)(nil),       // 17: heptad.v1.RelayTicket
-	(*ChangeCursor)(nil),      // 18: heptad.v1.ChangeCursor
-	(*Binding)(nil),           // 19: heptad.v1.Binding
-	(*ReadAnswer)(nil),        // 20: heptad.v1.ReadAnswer
-	(*BackupPart)(nil),        // 21: heptad.v1.BackupPart
-	(*AuditPage)(nil),         // 22: heptad.v1.AuditPage
-	(*MemberListUpdate)(nil),  // 23: heptad.v1.MemberListUpdate
-	(*RelayedAnswers)(nil),    // 24: heptad.v1.RelayedAnswers
-	(*ResultProof)(nil),       // 25: heptad.v1.ResultProof
-	(*EquivocationProof)(nil), // 26: heptad.v1.EquivocationProof
-	(*MemberKeys)(nil),        // 27: heptad.v1.MemberKeys
+	(*HostProof)(nil),         // 3: heptad.v1.HostProof
+	(*ReadRequest)(nil),       // 4: heptad.v1.ReadRequest
+	(*WatchRead)(nil),         // 5: heptad.v1.WatchRead
+	(*Subscribe)(nil),         // 6: heptad.v1.Subscribe
+	(*Hints)(nil),             // 7: heptad.v1.Hints
+	(*ReplicaMessage)(nil),    // 8: heptad.v1.ReplicaMessage
+	(*WriteReply)(nil),        // 9: heptad.v1.WriteReply
+	(*Refusal)(nil),           // 10: heptad.v1.Refusal
+	(*StatusReport)(nil),      // 11: heptad.v1.StatusReport
+	(*MemberReport)(nil),      // 12: heptad.v1.MemberReport
+	(*Counter)(nil),           // 13: heptad.v1.Counter
+	(*BackupFetch)(nil),       // 14: heptad.v1.BackupFetch
+	(*AuditFetch)(nil),        // 15: heptad.v1.AuditFetch
+	(*CertificateChain)(nil),  // 16: heptad.v1.CertificateChain
+	(*Query)(nil),             // 17: heptad.v1.Query
+	(*RelayTicket)(nil),       // 18: heptad.v1.RelayTicket
+	(*ChangeCursor)(nil),      // 19: heptad.v1.ChangeCursor
+	(*Binding)(nil),           // 20: heptad.v1.Binding
+	(*ReadAnswer)(nil),        // 21: heptad.v1.ReadAnswer
+	(*BackupPart)(nil),        // 22: heptad.v1.BackupPart
+	(*AuditPage)(nil),         // 23: heptad.v1.AuditPage
+	(*MemberListUpdate)(nil),  // 24: heptad.v1.MemberListUpdate
+	(*RelayedAnswers)(nil),    // 25: heptad.v1.RelayedAnswers
+	(*ResultProof)(nil),       // 26: heptad.v1.ResultProof
+	(*EquivocationProof)(nil), // 27: heptad.v1.EquivocationProof
+	(*MemberKeys)(nil),        // 28: heptad.v1.MemberKeys
 }
 var file_heptad_v1_client_proto_depIdxs = []int32{
 	2,  // 0: heptad.v1.ClientMessage.open_session:type_name -> heptad.v1.OpenSession
-	3,  // 1: heptad.v1.ClientMessage.read:type_name -> heptad.v1.ReadRequest
-	5,  // 2: heptad.v1.ClientMessage.subscribe:type_name -> heptad.v1.Subscribe
-	13, // 3: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
-	14, // 4: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
-	15, // 5: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
-	16, // 6: heptad.v1.ReadRequest.query:type_name -> heptad.v1.Query
-	4,  // 7: heptad.v1.ReadRequest.watch_reads:type_name -> heptad.v1.WatchRead
-	17, // 8: heptad.v1.ReadRequest.tickets:type_name -> heptad.v1.RelayTicket
-	18, // 9: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
-	19, // 10: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
-	20, // 11: heptad.v1.ReplicaMessage.read_answer:type_name -> heptad.v1.ReadAnswer
-	8,  // 12: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
-	9,  // 13: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
-	10, // 14: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
-	6,  // 15: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
-	21, // 16: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
-	22, // 17: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
-	23, // 18: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
-	24, // 19: heptad.v1.ReplicaMessage.relayed_answers:type_name -> heptad.v1.RelayedAnswers
-	25, // 20: heptad.v1.WriteReply.proof:type_name -> heptad.v1.ResultProof
-	0,  // 21: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
-	11, // 22: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
-	12, // 23: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
-	26, // 24: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
-	27, // 25: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	4,  // 1: heptad.v1.ClientMessage.read:type_name -> heptad.v1.ReadRequest
+	6,  // 2: heptad.v1.ClientMessage.subscribe:type_name -> heptad.v1.Subscribe
+	14, // 3: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
+	15, // 4: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
+	16, // 5: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
+	3,  // 6: heptad.v1.OpenSession.host:type_name -> heptad.v1.HostProof
+	17, // 7: heptad.v1.ReadRequest.query:type_name -> heptad.v1.Query
+	5,  // 8: heptad.v1.ReadRequest.watch_reads:type_name -> heptad.v1.WatchRead
+	18, // 9: heptad.v1.ReadRequest.tickets:type_name -> heptad.v1.RelayTicket
+	19, // 10: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
+	20, // 11: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
+	21, // 12: heptad.v1.ReplicaMessage.read_answer:type_name -> heptad.v1.ReadAnswer
+	9,  // 13: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
+	10, // 14: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
+	11, // 15: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
+	7,  // 16: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
+	22, // 17: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
+	23, // 18: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
+	24, // 19: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
+	25, // 20: heptad.v1.ReplicaMessage.relayed_answers:type_name -> heptad.v1.RelayedAnswers
+	26, // 21: heptad.v1.WriteReply.proof:type_name -> heptad.v1.ResultProof
+	0,  // 22: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
+	12, // 23: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
+	13, // 24: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
+	27, // 25: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
+	28, // 26: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_client_proto_init() }
@@ -1681,8 +1749,8 @@ func file_heptad_v1_client_proto_init() {
 		(*ClientMessage_BackupFetch)(nil),
 		(*ClientMessage_AuditFetch)(nil),
 	}
-	file_heptad_v1_client_proto_msgTypes[2].OneofWrappers = []any{}
-	file_heptad_v1_client_proto_msgTypes[6].OneofWrappers = []any{
+	file_heptad_v1_client_proto_msgTypes[3].OneofWrappers = []any{}
+	file_heptad_v1_client_proto_msgTypes[7].OneofWrappers = []any{
 		(*ReplicaMessage_Binding)(nil),
 		(*ReplicaMessage_Epoch)(nil),
 		(*ReplicaMessage_ReadAnswer)(nil),
@@ -1702,7 +1770,7 @@ func file_heptad_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_client_proto_rawDesc), len(file_heptad_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
