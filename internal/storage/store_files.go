@@ -19,6 +19,7 @@ type storeFiles struct {
 	fileSystem vfs.FS
 	path       string
 	guard      *writeGuard
+	pacer      writebackPacer
 	// directory stays open, so that its sync needs no file descriptor.
 	directory vfs.File
 }
@@ -43,7 +44,11 @@ func (f *storeFiles) listNumbers(suffix string) ([]uint64, error) {
 }
 
 func (f *storeFiles) createFile(number uint64, suffix string) (*fileAppender, error) {
-	return createAppender(f.guard, f.fileSystem, f.getPath(number, suffix))
+	appender := &fileAppender{guard: f.guard, pacer: &f.pacer}
+	return appender, f.guard.retryWrite(func() (err error) {
+		appender.file, err = openPrivateFile(f.fileSystem, f.getPath(number, suffix))
+		return err
+	})
 }
 
 func (f *storeFiles) removeFile(number uint64, suffix string) error {

@@ -23,7 +23,13 @@ func (s *Store) ApplyWrites(writes []layered.Write) error {
 	if !slices.IsSortedFunc(writes, compareKeys) {
 		writes = slices.SortedFunc(slices.Values(writes), compareKeys)
 	}
+	byteCount := 0
+	for _, write := range writes {
+		byteCount += len(write.Key) + len(write.Value)
+	}
 	return s.runWrite(func() error {
+		s.files.pacer.startCommit(byteCount)
+		defer s.files.pacer.finishCommit()
 		oldLiveBytes := s.values.sumLiveBytes()
 		changes := changeList{changes: make([]keyindex.Change, 0, len(writes))}
 		var builder keyindex.Builder
