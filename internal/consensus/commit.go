@@ -29,6 +29,7 @@ func (c *Core) lockBlocks() {
 		return
 	}
 	c.saveLock()
+	c.lockIndex = c.Outbox.lastIndex
 	for _, vote := range votes {
 		c.broadcastVote(vote, nil)
 		// A quorum of COMMITs must stand for a quorum of durable locks, this replica's included.
@@ -116,14 +117,36 @@ func isChild(block *operation.Block, parent Reference) bool {
 func (c *Core) commitDecision(decision Decision) {
 	last := decision.Blocks[len(decision.Blocks)-1]
 	c.saveBlocks(decision.Blocks)
-	c.Outbox.Append(&wire.Record{Body: &wire.Record_Commit{Commit: decision.Commit}}, last.Sequence)
 	for _, block := range decision.Blocks {
 		c.queue.removeCommitted(block)
 	}
 	c.backlogBytes += countBytes(decision.Blocks)
 	c.setHead(Head{Reference: getBlockReference(last), Time: last.Time, Commit: decision.Commit, hasMembershipCommands: last.HasMembershipCommands()})
 	c.HandleDecision(decision)
+	c.saveDecision(decision.Commit, last)
 }
+
+// saveDecision logs a decision, and releases it once a restart cannot make this replica answer from
+// an earlier state (O5). A durable lock of the same view at or above the block ensures that, because
+// every later lock of the epoch descends from a committed block, and IsBehindRestoredLock waits for
+// it. A possible barrier is always synced, because the peers erase keys on this replica's word (M2).
+func (c *Core) saveDecision(commit *wire.Certificate, last *operation.Block) {
+	record, release := &wire.Record{Body: &wire.Record_Commit{Commit: commit}}, func() { c.ReleaseDecisions(last.Sequence) }
+	if commit.Ballot.View > c.restoredLock.view {
+		c.restoredLock.sequence = min(c.restoredLock.sequence, last.Sequence)
+	}
+	if lock := getLockRank(c.lock); lock.view == commit.Ballot.View && lock.sequence >= last.Sequence && !last.HasMembershipCommands() {
+		c.Outbox.appendLazily(record, last.Sequence)
+		c.Outbox.runAfterRecord(c.lockIndex, release)
+		return
+	}
+	c.Outbox.Append(record, last.Sequence)
+	c.Outbox.RunAfterSync(release)
+}
+
+// IsBehindRestoredLock reports that the replica may have exposed a later block before its restart
+// than it has executed since, so it must not answer yet (O5).
+func (c *Core) IsBehindRestoredLock() bool { return c.executedSequence < c.restoredLock.sequence }
 
 func (c *Core) setHead(head Head) {
 	c.head = head

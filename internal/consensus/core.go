@@ -45,6 +45,8 @@ type Config struct {
 	Outbox         *Outbox
 	// HandleDecision receives decisions in order. Their records are appended but not yet durable.
 	HandleDecision func(Decision)
+	// ReleaseDecisions allows the caller to execute and expose the blocks up to sequence (O5).
+	ReleaseDecisions func(sequence uint64)
 }
 
 // Core is one replica's part in consensus. The caller passes it input, then calls Advance.
@@ -64,6 +66,10 @@ type Core struct {
 	// voting and lock are durable.
 	voting votingState
 	lock   *wire.Certificate
+	// lockIndex is the WAL record that first held lock, or 0 if an earlier process wrote it.
+	lockIndex uint64
+	// restoredLock is the lock from before a restart, lowered to any block that a later view commits.
+	restoredLock lockRank
 
 	head             Head
 	executedSequence uint64

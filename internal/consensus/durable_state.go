@@ -64,7 +64,7 @@ func NewCore(config Config, durable DurableState) (*Core, error) {
 		if err := c.epoch.CheckBallot(durable.Lock.Ballot, wire.Phase_PHASE_PREPARE); err != nil {
 			return nil, fmt.Errorf("lock: %w", err)
 		}
-		c.lock = durable.Lock
+		c.lock, c.restoredLock = durable.Lock, getLockRank(durable.Lock)
 	}
 	for _, block := range durable.Blocks {
 		if block.Epoch == c.epoch.Number {

@@ -18,7 +18,7 @@ func (c *Core) CanStartNextEpoch() bool {
 // does not vote until SetSigner is called with the member's key of that epoch.
 func (c *Core) StartEpoch(epoch *membership.Epoch) {
 	c.epoch, c.hasEnded, c.lock, c.signer = epoch, false, nil, nil
-	c.blocks = blockStore{}
+	c.blocks, c.restoredLock = blockStore{}, lockRank{}
 	c.adoptMembers()
 	c.commits = c.newTally()
 	c.queue.requeueAll(false)

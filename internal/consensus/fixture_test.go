@@ -64,12 +64,13 @@ func newFixture(t testing.TB) *fixture {
 	f.epoch, err = cluster.Genesis.Epoch.BuildNext(f.parent.Sequence, f.parent.Digest, cluster.Genesis.Epoch.MemberList, keys)
 	require.NoError(t, err)
 	f.core, err = consensus.NewCore(consensus.Config{
-		Self:           self,
-		MaxClockSkew:   30 * time.Second,
-		Verifier:       signature.NewVerifier(1 << 10),
-		Clock:          f.clock,
-		Outbox:         f.outbox,
-		HandleDecision: func(decision consensus.Decision) { f.committed = append(f.committed, decision.Blocks...) },
+		Self:             self,
+		MaxClockSkew:     30 * time.Second,
+		Verifier:         signature.NewVerifier(1 << 10),
+		Clock:            f.clock,
+		Outbox:           f.outbox,
+		HandleDecision:   func(decision consensus.Decision) { f.committed = append(f.committed, decision.Blocks...) },
+		ReleaseDecisions: func(uint64) {},
 	}, consensus.DurableState{
 		Epoch:    cluster.Genesis.Epoch,
 		HasEnded: true,

@@ -1,6 +1,10 @@
 package consensus
 
-import "github.com/rivenmoor/heptad/internal/wire"
+import (
+	"slices"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
 
 // Envelope is a message for one member. A broadcast shares one Message among its envelopes, which
 // are adjacent. Message is immutable.
@@ -50,7 +54,9 @@ type Outbox struct {
 	// recipients are the members that receive broadcasts.
 	recipients             []int
 	lastIndex, syncedIndex uint64
-	deferred               []deferredAction
+	// requiredIndex is the last record that must be synced without delay.
+	requiredIndex uint64
+	deferred      []deferredAction
 }
 
 type deferredAction struct {
@@ -66,6 +72,12 @@ func NewOutbox(lastIndex uint64) *Outbox {
 // Append numbers a record and adds it to the WAL. sequence is 0 for a record that can be truncated
 // as soon as a later segment repeats it.
 func (o *Outbox) Append(record *wire.Record, sequence uint64) {
+	o.appendLazily(record, sequence)
+	o.requiredIndex = o.lastIndex
+}
+
+// appendLazily is Append for a record that can wait for the next sync that something else needs.
+func (o *Outbox) appendLazily(record *wire.Record, sequence uint64) {
 	o.lastIndex++
 	record.Index = o.lastIndex
 	o.Records = append(o.Records, Record{Record: record, Sequence: sequence})
@@ -77,8 +89,24 @@ func (o *Outbox) RunAfterSync(action func()) {
 		action()
 		return
 	}
-	o.deferred = append(o.deferred, deferredAction{index: o.lastIndex, run: action})
+	o.deferred, o.requiredIndex = append(o.deferred, deferredAction{index: o.lastIndex, run: action}), o.lastIndex
 }
+
+// runAfterRecord runs action once the record at index, which Append added, is durable.
+func (o *Outbox) runAfterRecord(index uint64, action func()) {
+	if index <= o.syncedIndex {
+		action()
+		return
+	}
+	position := len(o.deferred)
+	for position > 0 && o.deferred[position-1].index > index {
+		position--
+	}
+	o.deferred = slices.Insert(o.deferred, position, deferredAction{index: index, run: action})
+}
+
+// GetRequiredIndex returns the last record that must be synced without delay.
+func (o *Outbox) GetRequiredIndex() uint64 { return o.requiredIndex }
 
 // HandleSync runs the actions that waited for the records up to index.
 func (o *Outbox) HandleSync(index uint64) {

@@ -14,8 +14,8 @@ type committedLog struct {
 	base      consensus.Reference
 	entries   []logEntry
 	byteCount int
-	// durableSequence is the last block whose decision is durable. No later one is exposed (O5).
-	durableSequence uint64
+	// releasedSequence is the last block that the core has released. No later one is exposed (O5).
+	releasedSequence uint64
 }
 
 type logEntry struct {

@@ -136,6 +136,8 @@ type SignedBlock struct {
 type Effects struct {
 	// Records are appended to the WAL in order. One with StartsSegment opens a new segment.
 	Records []*wire.Record
+	// MustSync asks for a sync of all records so far. Until then, the caller may hold them back.
+	MustSync bool
 	// TruncateIndex, if not zero, allows the caller to delete segments whose records are all below it.
 	TruncateIndex uint64
 	// Position, if not nil, is durable and is reported to the issuer (C3).

@@ -17,8 +17,8 @@ const executionBatchBytes = 256 << 10
 type executionState struct {
 	// head is the last block whose execution this goroutine has seen.
 	head state.Head
-	// ready holds the blocks whose decisions are durable and that are not executed yet.
-	ready []*operation.Block
+	// committed holds the blocks that are not executed yet. Those up to committedLog.releasedSequence can be.
+	committed []*operation.Block
 	// jobStartTime is zero while the execution lane is idle.
 	jobStartTime time.Time
 	// waitStartTime is zero unless execution waits for a checkpoint.
@@ -31,17 +31,17 @@ type executedBlock struct {
 	results *operation.BlockResults
 }
 
-// handleDecision holds a decision back until it is durable (O5).
 func (n *Node) handleDecision(decision consensus.Decision) {
 	n.log.appendDecision(decision)
-	n.outbox.RunAfterSync(func() {
-		n.log.durableSequence = decision.Commit.Ballot.Sequence
-		n.execution.ready = append(n.execution.ready, decision.Blocks...)
-	})
+	n.execution.committed = append(n.execution.committed, decision.Blocks...)
+}
+
+func (n *Node) releaseDecisions(sequence uint64) {
+	n.log.releasedSequence = max(n.log.releasedSequence, sequence)
 }
 
 func (n *Node) executeNextBatch() {
-	ready := n.execution.ready
+	ready := n.execution.committed[:n.log.releasedSequence-n.execution.head.Sequence]
 	if len(ready) == 0 || !n.execution.jobStartTime.IsZero() {
 		return
 	}
@@ -76,14 +76,18 @@ func (n *Node) executeNextBatch() {
 func (n *Node) finishBatch(batch []executedBlock) {
 	n.reporter.observeDiskLatency(n.clock.Now.Sub(n.execution.jobStartTime))
 	n.execution.jobStartTime = time.Time{}
-	clear(n.execution.ready[:len(batch)])
-	n.execution.ready = n.execution.ready[len(batch):]
+	clear(n.execution.committed[:len(batch)])
+	n.execution.committed = n.execution.committed[len(batch):]
 	n.effects.HasReadStateChanged = true
 	for _, executed := range batch {
 		isBarrier := executed.Head.Epoch.Number != executed.block.Epoch
 		n.execution.head = executed.Head
 		n.effects.ChangedKeys = append(n.effects.ChangedKeys, executed.ChangedKeys...)
+		wasBehind := n.core.IsBehindRestoredLock()
 		n.core.HandleExecution(executed.block, isBarrier)
+		if wasBehind {
+			n.updateVoting()
+		}
 		n.signResults(executed.results)
 		n.effects.AuditBatches = append(n.effects.AuditBatches, executed.AuditBatches...)
 		if executed.Checkpoint != nil {

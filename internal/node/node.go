@@ -104,7 +104,7 @@ func (n *Node) TakeEffects(now time.Time) Effects {
 	}
 	effects := n.effects
 	n.effects = Effects{}
-	effects.Records = n.takeRecords()
+	effects.Records, effects.MustSync = n.takeRecords(), n.requestSync()
 	effects.Messages, n.outbox.Messages = n.outbox.Messages, nil
 	effects.Notices, n.outbox.Notices = n.outbox.Notices, nil
 	effects.Deadline = n.clock.TakeDeadline()

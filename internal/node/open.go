@@ -78,7 +78,7 @@ func (n *Node) restore(config Config) error {
 func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.MemberList) error {
 	head := n.machine.GetHead()
 	n.execution.head = head
-	n.log.durableSequence = head.Sequence
+	n.log.releasedSequence = head.Sequence
 	if n.log.getLast() != getReference(head) {
 		n.log.reset(getReference(head))
 	}
@@ -104,13 +104,14 @@ func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.Mem
 	}
 	n.outbox = consensus.NewOutbox(replay.lastIndex)
 	n.core, err = consensus.NewCore(consensus.Config{
-		Self:           n.self,
-		TrustedMembers: trustedMembers,
-		MaxClockSkew:   time.Duration(n.genesis.Message.Parameters.MaxClockSkewNs),
-		Verifier:       n.verifier,
-		Clock:          &n.clock,
-		Outbox:         n.outbox,
-		HandleDecision: n.handleDecision,
+		Self:             n.self,
+		TrustedMembers:   trustedMembers,
+		MaxClockSkew:     time.Duration(n.genesis.Message.Parameters.MaxClockSkewNs),
+		Verifier:         n.verifier,
+		Clock:            &n.clock,
+		Outbox:           n.outbox,
+		HandleDecision:   n.handleDecision,
+		ReleaseDecisions: n.releaseDecisions,
 	}, durable)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrCorruptLog, err)
@@ -208,10 +209,15 @@ func (r *walReplay) executeBlock(block *operation.Block) error {
 		return fmt.Errorf("%w: block %d does not follow the executed block %d", ErrCorruptLog, block.Sequence, head.Sequence)
 	}
 	execution, err := n.machine.Execute(block)
-	if err == nil && execution.Checkpoint != nil {
+	if err != nil {
+		return err
+	}
+	// The audit log is synced only before checkpoints, so it may have lost these entries.
+	n.effects.AuditBatches = append(n.effects.AuditBatches, execution.AuditBatches...)
+	if execution.Checkpoint != nil {
 		n.checkpoints.pending = append(n.checkpoints.pending, execution.Checkpoint)
 	}
-	return err
+	return nil
 }
 
 func getReference(head state.Head) consensus.Reference {

@@ -111,7 +111,9 @@ func (n *Node) updateVoting() {
 	serving := &ServingState{Epoch: n.getEpoch(), Members: n.core.GetMembers(), MemberListSteps: n.memberListSteps, RequestedCheckpoints: &n.backups}
 	var signer signature.Signer
 	if key := findKey(n.keys.keys, serving.Epoch.GetActiveKey(n.self)); key != nil && n.isUpToDate() && !n.isAwaitingReplacement() {
-		serving.ActiveKey, signer = key, key.Signer
+		if signer = key.Signer; !n.core.IsBehindRestoredLock() {
+			serving.ActiveKey = key
+		}
 	}
 	n.core.SetSigner(signer)
 	n.serving.Store(serving)

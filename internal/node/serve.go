@@ -81,7 +81,7 @@ func (n *Node) serveLog(member int, request *wire.LogRequest) {
 	response := &wire.LogResponse{}
 	var blocks [][]byte
 	byteCount := 0
-	for sequence := request.FirstSequence; sequence <= min(n.log.durableSequence, n.getServableSequence(member)); sequence++ {
+	for sequence := request.FirstSequence; sequence <= min(n.log.releasedSequence, n.getServableSequence(member)); sequence++ {
 		entry := n.log.getEntry(sequence)
 		isEnough := sequence > request.LastSequence || byteCount >= logResponseBytes || len(blocks) >= logResponseBlockCount
 		if entry.epoch != first.epoch || isEnough && response.Commit != nil {

@@ -212,7 +212,7 @@ func (n *Node) installSnapshot() {
 			n.checkpoints.addSnapshot(snapshot)
 			n.releaseCheckpoints(1) // An earlier checkpoint may share no file with this one.
 			n.log.reset(getReference(head))
-			n.log.durableSequence = head.Sequence
+			n.log.releasedSequence = head.Sequence
 			n.core.InstallSnapshot(consensus.Head{Reference: getReference(head), Time: head.Time}, blockEpoch, head.Epoch.Number != head.BlockEpoch)
 			n.outbox.Notify(NoticeSnapshotInstalled, n.self, "C2", fmt.Sprintf("sequence=%d digest=%s", snapshot.Sequence, snapshot.Digest))
 			n.recheckBindings()

@@ -70,7 +70,7 @@ func (n *Node) sendStatuses() {
 			View:              n.core.GetView(),
 			RequestedView:     requestedView,
 			HasTip:            n.core.HasTip(),
-			CommittedSequence: n.log.durableSequence,
+			CommittedSequence: n.log.releasedSequence,
 			ExecutedSequence:  n.execution.head.Sequence,
 			LogStartSequence:  n.log.base.Sequence + 1,
 			Checkpoints:       checkpoints,

@@ -12,8 +12,10 @@ type walTracker struct {
 	segments []segment
 	// segmentBytes is the size of the last segment.
 	segmentBytes int
-	// unsynced lists the batches of records that are not durable yet, oldest first.
+	// unsynced lists the requested syncs that have not completed, oldest first.
 	unsynced []recordBatch
+	// requestedIndex is the last record of the latest requested sync.
+	requestedIndex uint64
 }
 
 type segment struct {
@@ -52,8 +54,18 @@ func (n *Node) takeRecords() []*wire.Record {
 		n.startSegment()
 		drainOutbox()
 	}
-	n.wal.unsynced = append(n.wal.unsynced, recordBatch{lastIndex: records[len(records)-1].Index, appendTime: n.clock.Now})
 	return records
+}
+
+// requestSync reports whether something waits for a record whose sync was not requested yet.
+func (n *Node) requestSync() bool {
+	index := n.outbox.GetRequiredIndex()
+	if index <= n.wal.requestedIndex {
+		return false
+	}
+	n.wal.requestedIndex = index
+	n.wal.unsynced = append(n.wal.unsynced, recordBatch{lastIndex: index, appendTime: n.clock.Now})
+	return true
 }
 
 // startSegment opens a segment with everything but blocks that earlier segments hold.

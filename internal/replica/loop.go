@@ -46,7 +46,7 @@ func (r *replica) runNodeLoop(ctx context.Context) error {
 
 // applyEffects starts the background work first, so that it overlaps with the sends.
 func (r *replica) applyEffects(effects *node.Effects) {
-	r.walWriter.submit(effects.Records, effects.TruncateIndex)
+	r.walWriter.submit(effects)
 	r.audit.RecordChanges(effects.AuditBatches)
 	for _, job := range effects.Jobs {
 		r.lanes[job.Lane].push(job)

@@ -26,15 +26,19 @@ type walWriter struct {
 	wal     writeAheadLog
 	replica *replica
 	queue   *workQueue[walWork]
+	// heldRecords wait for the next sync that the node asks for. They belong to the node loop.
+	heldRecords []*wire.Record
 }
 
 func newWALWriter(wal writeAheadLog, r *replica) *walWriter {
 	return &walWriter{wal: wal, replica: r, queue: newWorkQueue[walWork]()}
 }
 
-func (w *walWriter) submit(records []*wire.Record, truncateIndex uint64) {
-	if len(records) > 0 || truncateIndex > 0 {
-		w.queue.push(walWork{records: records, truncateIndex: truncateIndex})
+func (w *walWriter) submit(effects *node.Effects) {
+	w.heldRecords = append(w.heldRecords, effects.Records...)
+	if effects.MustSync || effects.TruncateIndex > 0 {
+		w.queue.push(walWork{records: w.heldRecords, truncateIndex: effects.TruncateIndex})
+		w.heldRecords = nil
 	}
 }
 

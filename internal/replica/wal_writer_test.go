@@ -37,11 +37,13 @@ func TestWALWriterGroupsRetriesAndStops(t *testing.T) {
 	writer := newWALWriter(wal, r)
 	result := make(chan error)
 	go func() { result <- writer.run(t.Context()) }()
-	submitRecord := func(index, truncateIndex uint64) { writer.submit([]*wire.Record{{Index: index}}, truncateIndex) }
+	submitRecord := func(index, truncateIndex uint64) {
+		writer.submit(&node.Effects{Records: []*wire.Record{{Index: index}}, MustSync: true, TruncateIndex: truncateIndex})
+	}
 
 	submitRecord(1, 0)
 	require.Len(t, <-wal.appended, 1)
-	submitRecord(2, 0)
+	writer.submit(&node.Effects{Records: []*wire.Record{{Index: 2}}}) // It is held until the next sync.
 	submitRecord(3, 0)
 	require.Empty(t, r.inbox.takeBatch(nil))
 	wal.results <- nil

@@ -18,6 +18,8 @@ type disk struct {
 	keys        []node.SigningKey
 	// isCorrupt marks a disk whose WAL and state were moved aside, until it has a synced record.
 	isCorrupt bool
+	// exposedSequence is the highest executed sequence number that a process on this disk has stated.
+	exposedSequence uint64
 }
 
 // copySynced returns the disk as a power loss would leave it now.
@@ -31,6 +33,8 @@ func (d *disk) copyWithRecords(recordCount int) *disk {
 		syncedCount: recordCount,
 		keys:        slices.Clone(d.keys),
 		isCorrupt:   d.isCorrupt && recordCount == 0,
+
+		exposedSequence: d.exposedSequence,
 	}
 }
 

@@ -245,10 +245,24 @@ func (s *Simulation) checkStatus(sender *process, status *wire.Status) {
 	}
 }
 
-// checkExecutionIsDurable requires a decision to be synced before a message exposes it (O5).
+// checkExecutionIsDurable requires a decision, or a lock at or above it, to be synced before a message
+// exposes it. A lock does not suffice for a barrier (O5).
 func (s *Simulation) checkExecutionIsDurable(sender *process, sequence uint64) {
-	if !sender.isDecisionDurable(sequence) {
-		s.failf(RuleUnsyncedVote, "%s exposed executed sequence=%d; its highest synced decision is %d", sender.name, sequence, sender.durable.committedSequence)
+	sender.disk.exposedSequence = max(sender.disk.exposedSequence, sequence)
+	entry, lock := s.ledger.findEntry(sequence), sender.durable.lock
+	isLocked := entry != nil && lock.epoch == entry.block.Epoch && lock.sequence >= sequence
+	if next := lock.epoch + 1; next < uint64(len(s.ledger.epochs)) && s.ledger.epochs[next].ParentSequence == sequence {
+		isLocked = false
+	}
+	if !isLocked && !sender.isDecisionDurable(sequence) {
+		s.failf(RuleUnsyncedVote, "%s exposed executed sequence=%d; its highest synced decision is %d and its lock %+v", sender.name, sequence, sender.durable.committedSequence, lock)
+	}
+}
+
+// checkServingState requires a restarted replica to answer from no earlier state than it has exposed (O5).
+func (s *Simulation) checkServingState(p *process) {
+	if status := p.node.GetStatus(p.readClock()); p.node.GetServingState().ActiveKey != nil && status.ExecutedSequence < p.disk.exposedSequence {
+		s.failf(RuleUnsyncedVote, "%s answers at sequence=%d, but has exposed sequence=%d", p.name, status.ExecutedSequence, p.disk.exposedSequence)
 	}
 }
 

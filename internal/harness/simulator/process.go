@@ -33,8 +33,11 @@ type process struct {
 
 	durable   durableState
 	isSyncing bool
-	position  node.Position // The latest that the node has reported.
-	laneJobs  [node.LaneCount][]node.Job
+	// requiredIndex is the last record whose sync the node has asked for.
+	requiredIndex   uint64
+	position        node.Position // The latest that the node has reported.
+	auditEntryCount int
+	laneJobs        [node.LaneCount][]node.Job
 
 	isFlushScheduled bool
 	timerDueTime     time.Duration // Zero if no timer is pending.
@@ -140,7 +143,7 @@ func (p *process) flushEffects() {
 		p.handleFailure(effects.Failure)
 		return
 	}
-	if p.appendRecords(effects.Records); !p.isRunning() {
+	if p.appendRecords(effects.Records, effects.MustSync); !p.isRunning() {
 		return
 	}
 	if effects.TruncateIndex != 0 {
@@ -148,6 +151,9 @@ func (p *process) flushEffects() {
 	}
 	if effects.Position != nil {
 		p.position = *effects.Position
+	}
+	for _, batch := range effects.AuditBatches {
+		p.auditEntryCount += len(batch.Run.Entries)
 	}
 	p.sendMessages(effects.Messages)
 	for _, job := range effects.Jobs {
@@ -162,6 +168,9 @@ func (p *process) flushEffects() {
 		p.replyToWrites(block)
 	}
 	if effects.HasReadStateChanged {
+		if !p.isByzantine {
+			s.checkServingState(p)
+		}
 		p.followMembers()
 		p.retryHeldReads()
 	}
@@ -195,7 +204,7 @@ func (p *process) scheduleTimer(delay time.Duration) {
 	})
 }
 
-func (p *process) appendRecords(records []*wire.Record) {
+func (p *process) appendRecords(records []*wire.Record, mustSync bool) {
 	s := p.simulation
 	for _, original := range records {
 		record, encoded := copyRecord(original)
@@ -208,12 +217,15 @@ func (p *process) appendRecords(records []*wire.Record) {
 			return
 		}
 	}
+	if mustSync {
+		p.requiredIndex = p.disk.records[len(p.disk.records)-1].Index
+	}
 	p.scheduleSync()
 }
 
 // scheduleSync syncs the records that were appended before the sync begins.
 func (p *process) scheduleSync() {
-	if p.isSyncing || p.disk.syncedCount == len(p.disk.records) {
+	if p.isSyncing || p.disk.syncedCount == len(p.disk.records) || p.disk.records[p.disk.syncedCount].Index > p.requiredIndex {
 		return
 	}
 	s, lastIndex := p.simulation, p.disk.records[len(p.disk.records)-1].Index

@@ -193,3 +193,16 @@ func TestPrimaryBatchesRequestsWhileExecutionLags(t *testing.T) {
 	require.NoError(t, s.RunUntil(2*time.Second, func() bool { return write.IsDone }))
 	require.Empty(t, s.GetNotices(node.NoticePrimarySuspected))
 }
+
+func TestRestartRecordsTheAuditEntriesAfterTheCheckpointAgain(t *testing.T) {
+	s := startCluster(t, 4)
+	requireSavedPut(t, s, 0)
+	require.NoError(t, s.RunFor(300*time.Millisecond))
+	require.Zero(t, s.GetStatus(1).CheckpointSequence)
+	expectedCount := s.companies[1].machine.process.auditEntryCount
+	require.Positive(t, expectedCount)
+	s.Crash(1)
+	s.Start(1)
+	require.NoError(t, s.RunFor(time.Second))
+	require.Equal(t, expectedCount, s.companies[1].machine.process.auditEntryCount)
+}

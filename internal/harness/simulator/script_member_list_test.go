@@ -116,7 +116,10 @@ func TestViewChangeAfterSignerOfLastCommitIsRemoved(t *testing.T) {
 	const lagging, removed = 3, 4
 	s := startCluster(t, 5)
 	s.Partition(lagging) // So every certificate needs the signature of the member that is being removed.
-	dropMessages(s, func(packet Packet) bool { return packet.Message.GetProposal().GetVote().GetBallot().GetEpoch() > 0 })
+	// A resent PREPARE would stand in for the primary's proposal (O7).
+	dropMessages(s, func(packet Packet) bool {
+		return packet.From == 0 && getOwnVote(packet.Message).GetBallot().GetEpoch() > 0
+	})
 	s.RemoveMember(removed)
 	waitForVoters(t, s, 0, 1, 2, 3)
 	require.NoError(t, s.RunFor(50*time.Millisecond))

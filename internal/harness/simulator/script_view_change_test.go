@@ -70,6 +70,28 @@ func TestLockSurvivesPowerLossOfAllReplicas(t *testing.T) {
 	require.Equal(t, committedSequence, write.Result.Sequence)
 }
 
+// The replicas reply without syncing the decision, so after a power loss only their locks show that
+// the write was saved.
+func TestSavedWriteIsReadAfterEveryReplicaLostItsDecision(t *testing.T) {
+	s := startCluster(t, 4)
+	requireSavedPut(t, s, 0)
+	savedSequence := s.GetCommittedSequence()
+	for member := range 4 {
+		s.Crash(member)
+	}
+	_, removeFilter := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "commit") })
+	for member := range 4 {
+		s.Start(member)
+		require.Less(t, s.GetStatus(member).ExecutedSequence, savedSequence)
+	}
+	read := s.Get(0)
+	require.NoError(t, s.RunFor(time.Second), "O5 violated: a replica answered below its lock")
+	require.Nil(t, read.Result)
+	removeFilter()
+	require.NoError(t, s.RunUntil(stepTimeout, func() bool { return read.Result != nil }))
+	require.Equal(t, wire.Code_CODE_OK, read.Result.Code)
+}
+
 func TestViewChangeAfterSignerOfLastCommitIsRevoked(t *testing.T) {
 	s := startCluster(t, 4)
 	s.Partition(3)

@@ -95,6 +95,11 @@ var mutations = []mutation{
 		detectors: []detector{{simulatorPackage, "TestLockSurvivesPowerLossOfAllReplicas", "unsynced_vote at .*O4 violated"}},
 	},
 	{
+		name:      "restarted_replica_answers_below_its_lock",
+		edits:     []edit{{"internal/consensus/commit.go", "return c.executedSequence < c.restoredLock.sequence", "return false"}},
+		detectors: []detector{{simulatorPackage, "TestSavedWriteIsReadAfterEveryReplicaLostItsDecision", "O5 violated"}},
+	},
+	{
 		name: "locks_compared_by_sequence_first",
 		edits: []edit{{
 			"internal/consensus/durable_state.go",
