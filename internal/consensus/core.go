@@ -109,6 +109,8 @@ type round struct {
 	viewChanges      []*wire.ViewChange
 	newView          *wire.NewView
 	lastProposalTime time.Time
+	// proposalIndexes are the WAL records of this replica's latest proposals, oldest first.
+	proposalIndexes []uint64
 	// hasRejectedProposal limits the notices about an invalid proposal to one.
 	hasRejectedProposal bool
 }

@@ -59,6 +59,9 @@ func NewCore(config Config, durable DurableState) (*Core, error) {
 			view: durable.Voting.View, hasTip: true, anchor: anchor,
 			hasPreparedAnchor: durable.Voting.HasPreparedAnchor, highestSequence: durable.Voting.HighestSequence,
 		}
+		if c.isPrimary() && c.voting.highestSequence > 0 {
+			c.voting.highestSequence += UnsyncedProposalCount
+		}
 	}
 	if durable.Lock != nil && durable.Lock.GetBallot().GetEpoch() == c.epoch.Number {
 		if err := c.epoch.CheckBallot(durable.Lock.Ballot, wire.Phase_PHASE_PREPARE); err != nil {

@@ -7,6 +7,8 @@ const (
 	// windowBlockCount and windowBytes bound the blocks that are prepared but not committed.
 	windowBlockCount = 64
 	windowBytes      = 8 << 20
+	// UnsyncedProposalCount is how far a primary proposes beyond its last durable proposal.
+	UnsyncedProposalCount = 4
 	// holdBlockCount is how far beyond the committed block a replica holds proposals and fetches
 	// bodies. A replica that lags more catches up from the log (C1).
 	holdBlockCount = 4 * windowBlockCount

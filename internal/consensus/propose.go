@@ -9,7 +9,8 @@ import (
 
 // proposeBlock proposes the next block if this replica is the primary and the window has room (O1).
 func (c *Core) proposeBlock() {
-	if !c.isPrimary() {
+	// After a restart, the primary may have signed blocks above its anchor that it does not remember.
+	if !c.isPrimary() || c.voting.anchor.Sequence < c.voting.highestSequence {
 		return
 	}
 	window, canExtend := c.getWindow()
@@ -29,7 +30,13 @@ func (c *Core) proposeBlock() {
 	vote := c.prepareAnchor([]*operation.Block{block})
 	c.round.proposals[block.Sequence] = &proposal{Vote: vote}
 	c.rememberVote(vote, nil)
-	c.Outbox.broadcastAfterSync(&wire.PeerMessage{Body: &wire.PeerMessage_Proposal{Proposal: &wire.Proposal{Vote: vote, Block: block.Encoded}}})
+	message := &wire.PeerMessage{Body: &wire.PeerMessage_Proposal{Proposal: &wire.Proposal{Vote: vote, Block: block.Encoded}}}
+	// The backups' syncs overlap with this one. A durable vote of this view reserves the next
+	// UnsyncedProposalCount sequence numbers, at which NewCore never signs again (O2).
+	indexes := append(c.round.proposalIndexes, c.Outbox.lastIndex)
+	c.round.proposalIndexes = indexes[max(0, len(indexes)-UnsyncedProposalCount):]
+	reservingIndex := indexes[0]
+	c.Outbox.runAfterRecord(reservingIndex, func() { c.Outbox.Broadcast(message) })
 }
 
 // isProposalDue delays no request while the window is empty and execution keeps up. Further blocks

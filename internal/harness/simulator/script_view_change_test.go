@@ -92,6 +92,21 @@ func TestSavedWriteIsReadAfterEveryReplicaLostItsDecision(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_OK, read.Result.Code)
 }
 
+func TestPrimaryThatLostItsProposalDoesNotContradictIt(t *testing.T) {
+	s := startCluster(t, 4)
+	requireSavedPut(t, s, 0)
+	s.SetDiskLatency(0, 50*time.Millisecond)
+	write := s.Put(0)
+	droppedCount, removeFilter := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "proposal") })
+	waitUntil(t, s, func() bool { return *droppedCount > 0 })
+	s.Crash(0)
+	removeFilter()
+	s.SetDiskLatency(0, time.Millisecond)
+	s.Start(0)
+	require.NoError(t, s.RunUntil(stepTimeout, func() bool { return write.IsDone }), "O2 violated: the primary signed two blocks at one sequence number")
+	require.Equal(t, wire.Code_CODE_OK, write.Result.Code)
+}
+
 func TestViewChangeAfterSignerOfLastCommitIsRevoked(t *testing.T) {
 	s := startCluster(t, 4)
 	s.Partition(3)

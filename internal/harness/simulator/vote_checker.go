@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
+	"github.com/rivenmoor/heptad/internal/consensus"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -184,7 +185,10 @@ func (s *Simulation) checkVoteIsDurable(sender *process, ballot *wire.Ballot) {
 	switch ballot.Phase {
 	case wire.Phase_PHASE_PREPARE:
 		hasBlock := durable.blocks[wire.Digest(ballot.Digest)] || sender.isDecisionDurable(ballot.Sequence)
-		isDurable = hasBlock && !durable.voting.isBefore(position)
+		// A primary's durable vote of the same view reserves the next few sequence numbers.
+		isReserved := s.ledger.getMembers(ballot.Epoch).GetPrimary(ballot.View) == sender.member && durable.voting.sequence > 0 &&
+			durable.voting.epoch == ballot.Epoch && durable.voting.view == ballot.View && ballot.Sequence <= durable.voting.sequence+consensus.UnsyncedProposalCount
+		isDurable = isReserved || hasBlock && !durable.voting.isBefore(position)
 	case wire.Phase_PHASE_COMMIT:
 		isDurable = !durable.lock.isBefore(position)
 	default:

@@ -100,6 +100,11 @@ var mutations = []mutation{
 		detectors: []detector{{simulatorPackage, "TestSavedWriteIsReadAfterEveryReplicaLostItsDecision", "O5 violated"}},
 	},
 	{
+		name:      "restarted_primary_reuses_sequence_numbers",
+		edits:     []edit{{"internal/consensus/durable_state.go", "highestSequence += UnsyncedProposalCount", "highestSequence += 0"}},
+		detectors: []detector{{simulatorPackage, "TestPrimaryThatLostItsProposalDoesNotContradictIt", "conflicting_votes at .*O2 violated"}},
+	},
+	{
 		name: "locks_compared_by_sequence_first",
 		edits: []edit{{
 			"internal/consensus/durable_state.go",
