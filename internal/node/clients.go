@@ -59,15 +59,24 @@ func (n *Node) VerifyChain(chain *wire.CertificateChain, now time.Time, roles ..
 	return n.machine.VerifyChain(chain, now, roles...)
 }
 
-// AdmitRequest verifies a client's request and its signer (W1). It is safe for concurrent use, and
-// retains encoded.
-func (n *Node) AdmitRequest(encoded []byte, now time.Time) (RequestReceived, error) {
-	request, err := n.decodeRequest(encoded)
-	if err != nil {
-		return RequestReceived{}, err
+// Admission is the verdict on one request. Request is set if its signature is valid, and the event
+// may be delivered if Err is nil.
+type Admission struct {
+	RequestReceived
+	Err error
+}
+
+// AdmitRequests verifies clients' requests and their signers (W1). It is safe for concurrent use, and
+// retains each encoded request.
+func (n *Node) AdmitRequests(encoded [][]byte, now time.Time) []Admission {
+	admissions := make([]Admission, len(encoded))
+	for index, decoded := range n.decodeRequests(encoded) {
+		admission := &admissions[index]
+		if admission.Request, admission.Err = decoded.Request, decoded.Err; decoded.Err == nil {
+			admission.company, admission.Err = n.machine.AdmitRequest(decoded.Request, now)
+		}
 	}
-	company, err := n.machine.AdmitRequest(request, now)
-	return RequestReceived{Request: request, company: company}, err
+	return admissions
 }
 
 func (e RequestReceived) applyTo(n *Node) {

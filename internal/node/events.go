@@ -49,7 +49,7 @@ func (e *MessageReceived) SetVerificationTime(duration time.Duration) {
 	e.message.VerificationTime = duration
 }
 
-// RequestReceived delivers an admitted client request. Node.AdmitRequest constructs it.
+// RequestReceived delivers an admitted client request. Node.AdmitRequests constructs it.
 type RequestReceived struct {
 	Request *operation.Request
 	company int

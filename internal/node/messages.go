@@ -45,35 +45,40 @@ func (n *Node) decodeBodies(message *consensus.Message) error {
 			message.Blocks = append(message.Blocks, block)
 		}
 	case *wire.PeerMessage_Forward:
-		return n.decodeRequests(message, body.Forward.GetRequests())
+		return n.decodePeerRequests(message, body.Forward.GetRequests())
 	case *wire.PeerMessage_OwnRequest:
-		return n.decodeRequests(message, [][]byte{body.OwnRequest})
+		return n.decodePeerRequests(message, [][]byte{body.OwnRequest})
 	case *wire.PeerMessage_Status:
 		return checkStatus(body.Status)
 	}
 	return nil
 }
 
-func (n *Node) decodeRequests(message *consensus.Message, encodedRequests [][]byte) error {
+func (n *Node) decodePeerRequests(message *consensus.Message, encodedRequests [][]byte) error {
 	if len(encodedRequests) > consensus.MaxForwardRequestCount {
 		return fmt.Errorf("%d requests, limit %d", len(encodedRequests), consensus.MaxForwardRequestCount)
 	}
-	for _, encoded := range encodedRequests {
-		request, err := n.decodeRequest(bytes.Clone(encoded)) // One queued request must not retain the others.
-		if err != nil {
-			return err
+	copies := make([][]byte, len(encodedRequests))
+	for index, encoded := range encodedRequests {
+		copies[index] = bytes.Clone(encoded) // One queued request must not retain the others.
+	}
+	for _, decoded := range n.decodeRequests(copies) {
+		if decoded.Err != nil {
+			return decoded.Err
 		}
-		message.Requests = append(message.Requests, request)
+		message.Requests = append(message.Requests, decoded.Request)
 	}
 	return nil
 }
 
-func (n *Node) decodeRequest(encoded []byte) (*operation.Request, error) {
-	request, err := operation.DecodeRequest(encoded, n.genesis.ClusterID, n.verifier)
-	if err == nil && request.IsMembershipCommand() && len(encoded) > consensus.MaxCommandBytes {
-		return nil, fmt.Errorf("%w: membership command has %d bytes, limit %d", operation.ErrInvalidRequest, len(encoded), consensus.MaxCommandBytes)
+func (n *Node) decodeRequests(encoded [][]byte) []operation.DecodedRequest {
+	requests := operation.DecodeRequests(encoded, n.genesis.ClusterID, n.verifier)
+	for index, decoded := range requests {
+		if size := len(encoded[index]); decoded.Err == nil && decoded.Request.IsMembershipCommand() && size > consensus.MaxCommandBytes {
+			requests[index] = operation.DecodedRequest{Err: fmt.Errorf("%w: membership command has %d bytes, limit %d", operation.ErrInvalidRequest, size, consensus.MaxCommandBytes)}
+		}
 	}
-	return request, err
+	return requests
 }
 
 func checkStatus(status *wire.Status) error {

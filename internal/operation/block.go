@@ -59,17 +59,17 @@ func NewBlock(header BlockHeader, requests []*Request) *Block {
 
 // DecodeBlock decodes a block and verifies its request signatures. The result aliases encoded.
 func DecodeBlock(encoded []byte, clusterID wire.Digest, verifier *signature.Verifier) (*Block, error) {
-	return decodeBlock(encoded, clusterID, verifier.Verify)
+	return decodeBlock(encoded, clusterID, verifier.FindInvalid)
 }
 
 // DecodeCommittedBlock decodes a block without verifying its request signatures. The caller must
 // establish that the block is committed before it executes it, and must never vote on it: correct
 // replicas verified the signatures before they voted (O3).
 func DecodeCommittedBlock(encoded []byte, clusterID wire.Digest) (*Block, error) {
-	return decodeBlock(encoded, clusterID, func(_, _, _ []byte) bool { return true })
+	return decodeBlock(encoded, clusterID, func([]signature.Entry) []int { return nil })
 }
 
-func decodeBlock(encoded []byte, clusterID wire.Digest, verify verifyFunc) (*Block, error) {
+func decodeBlock(encoded []byte, clusterID wire.Digest, findInvalid verifyFunc) (*Block, error) {
 	if len(encoded) > wire.MaxBlockBytes {
 		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrInvalidBlock, len(encoded), wire.MaxBlockBytes)
 	}
@@ -90,9 +90,9 @@ func decodeBlock(encoded []byte, clusterID wire.Digest, verify verifyFunc) (*Blo
 		Encoded:     encoded,
 		Digest:      wire.ComputeDigest(blockDomain, encoded),
 	}
-	for index, encodedRequest := range message.Requests {
-		if block.Requests[index], err = decodeRequest(encodedRequest, clusterID, verify); err != nil {
-			return nil, fmt.Errorf("%w: index=%d: %w", ErrInvalidBlock, index, err)
+	for index, decoded := range decodeRequests(message.Requests, clusterID, findInvalid) {
+		if block.Requests[index] = decoded.Request; decoded.Err != nil {
+			return nil, fmt.Errorf("%w: index=%d: %w", ErrInvalidBlock, index, decoded.Err)
 		}
 		if block.Requests[index].IsMembershipCommand() != block.HasMembershipCommands() {
 			return nil, fmt.Errorf("%w: it mixes membership commands with other requests", ErrInvalidBlock)

@@ -4,6 +4,7 @@ package operation
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -25,6 +26,8 @@ const (
 
 // ErrInvalidRequest reports a request that is malformed or whose signature is wrong.
 var ErrInvalidRequest = errors.New("invalid request")
+
+var errWrongSignature = fmt.Errorf("%w: wrong signature", ErrInvalidRequest)
 
 // Request is an immutable request with a valid signature. Nothing is known about its signer.
 type Request struct {
@@ -50,12 +53,37 @@ func SignRequest(clusterID wire.Digest, signer signature.Signer, body *wire.Requ
 
 // DecodeRequest decodes a request and verifies its signature. The result aliases encoded.
 func DecodeRequest(encoded []byte, clusterID wire.Digest, verifier *signature.Verifier) (*Request, error) {
-	return decodeRequest(encoded, clusterID, verifier.Verify)
+	decoded := DecodeRequests([][]byte{encoded}, clusterID, verifier)[0]
+	return decoded.Request, decoded.Err
 }
 
-type verifyFunc func(publicKey, message, signature []byte) bool
+// DecodedRequest holds a request, or the reason why it is invalid.
+type DecodedRequest struct {
+	Request *Request
+	Err     error
+}
 
-func decodeRequest(encoded []byte, clusterID wire.Digest, verify verifyFunc) (*Request, error) {
+// DecodeRequests is DecodeRequest for each entry of encoded. It verifies the signatures together.
+func DecodeRequests(encoded [][]byte, clusterID wire.Digest, verifier *signature.Verifier) []DecodedRequest {
+	return decodeRequests(encoded, clusterID, verifier.FindInvalid)
+}
+
+// verifyFunc returns the indexes of the invalid entries.
+type verifyFunc func(entries []signature.Entry) []int
+
+func decodeRequests(encoded [][]byte, clusterID wire.Digest, findInvalid verifyFunc) []DecodedRequest {
+	requests, entries := make([]DecodedRequest, len(encoded)), make([]signature.Entry, len(encoded))
+	for index := range encoded {
+		requests[index].Request, requests[index].Err = parseRequest(encoded[index], clusterID, &entries[index])
+	}
+	for _, index := range findInvalid(entries) {
+		requests[index] = DecodedRequest{Err: cmp.Or(requests[index].Err, errWrongSignature)}
+	}
+	return requests
+}
+
+// parseRequest leaves the verification of the signature, which it stores in entry, to the caller.
+func parseRequest(encoded []byte, clusterID wire.Digest, entry *signature.Entry) (*Request, error) {
 	if len(encoded) > wire.MaxRequestBytes {
 		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrInvalidRequest, len(encoded), wire.MaxRequestBytes)
 	}
@@ -80,9 +108,7 @@ func decodeRequest(encoded []byte, clusterID wire.Digest, verify verifyFunc) (*R
 		return nil, fmt.Errorf("%w: expected exactly one of transaction and membership_command", ErrInvalidRequest)
 	}
 	bodyDigest := wire.ComputeDigest(requestBodyDomain, message.Body)
-	if !verify(body.SignerKey, wire.BuildSignedBytes(requestDomain, clusterID, bodyDigest[:]), message.Signature) {
-		return nil, fmt.Errorf("%w: wrong signature", ErrInvalidRequest)
-	}
+	*entry = signature.Entry{PublicKey: body.SignerKey, Message: wire.BuildSignedBytes(requestDomain, clusterID, bodyDigest[:]), Signature: message.Signature}
 	return &Request{Body: body, Encoded: encoded, Digest: wire.ComputeDigest(requestDomain, bodyDigest[:], message.Signature)}, nil
 }
 

@@ -84,7 +84,7 @@ func (c *clientConn) handleMessage(ctx context.Context, message *wire.ClientMess
 		if err := c.server.rates.takeTokens(c.firstIdentity, 1); err != nil {
 			return err
 		}
-		return c.server.writes.handleWrite(c, message.RequestId, body.Write)
+		return c.server.admission.pushWrite(c, message.RequestId, body.Write)
 	case *wire.ClientMessage_Status:
 		if c.connectionQuota == nil {
 			return errNoSession

@@ -22,7 +22,7 @@ type Node interface {
 	// The goroutines of connections call these concurrently.
 	membership.ChainVerifier
 	DecodeMessage(member int, message *wire.PeerMessage) (node.MessageReceived, error)
-	AdmitRequest(encoded []byte, now time.Time) (node.RequestReceived, error)
+	AdmitRequests(encoded [][]byte, now time.Time) []node.Admission
 	GetServingState() *node.ServingState
 	Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error)
 }

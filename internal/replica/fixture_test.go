@@ -71,14 +71,17 @@ func (n *scriptedNode) DecodeMessage(_ int, message *wire.PeerMessage) (node.Mes
 	return node.MessageReceived{}, nil
 }
 
-func (n *scriptedNode) AdmitRequest(encoded []byte, _ time.Time) (node.RequestReceived, error) {
-	request, err := operation.DecodeRequest(encoded, n.clusterID, nil)
-	if err != nil {
-		return node.RequestReceived{}, err
-	}
+func (n *scriptedNode) AdmitRequests(encoded [][]byte, _ time.Time) (admissions []node.Admission) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return node.RequestReceived{Request: request}, n.admissionErr
+	for _, decoded := range operation.DecodeRequests(encoded, n.clusterID, nil) {
+		admission := node.Admission{RequestReceived: node.RequestReceived{Request: decoded.Request}, Err: decoded.Err}
+		if decoded.Err == nil {
+			admission.Err = n.admissionErr
+		}
+		admissions = append(admissions, admission)
+	}
+	return admissions
 }
 
 func (n *scriptedNode) GetServingState() *node.ServingState { return n.serving.Load() }

@@ -58,6 +58,7 @@ type replica struct {
 	mustRenew   wakeup
 	links       *peerLinks
 	writes      *writeTracker
+	admission   *admissionQueue
 	readState   *readStateNotifier
 	hints       *hintSender
 	audit       *auditlog.Recorder
@@ -89,6 +90,7 @@ func newReplica(genesis *membership.Genesis, members *membership.MemberList, sel
 	r.links = newPeerLinks(genesis, tracker, self, dialAddresses, &r.credentials, r.monitor)
 	r.proofs = newProofStore(r)
 	r.writes = newWriteTracker(r)
+	r.admission = newAdmissionQueue(r.writes)
 	r.hints = newHintSender(r)
 	r.relay = newRelay(r)
 	return r
@@ -207,6 +209,7 @@ func (r *replica) serveNetwork(ctx context.Context, clientListener, peerListener
 	workers.Go(func() { r.links.run(ctx) })
 	workers.Go(func() { r.servePeers(ctx, peerListener) })
 	workers.Go(func() { newClientServer(r, fileLimit).run(ctx, clientListener) })
+	workers.Go(func() { r.admission.run(ctx) })
 	workers.Go(func() { r.writes.run(ctx) })
 	workers.Go(func() { r.hints.run(ctx) })
 	workers.Go(func() { r.readState.run(ctx) })

@@ -57,44 +57,42 @@ func newWriteTracker(r *replica) *writeTracker {
 	}
 }
 
-// handleWrite runs on the connection's goroutine and returns the reason for a refusal.
-func (t *writeTracker) handleWrite(client *clientConn, requestID uint64, encoded []byte) error {
+// admitWrites passes writes to the node, or queues a reply or refusal and adds its connection to clients.
+func (t *writeTracker) admitWrites(writes []unverifiedWrite, clients flushSet) {
+	encoded := make([][]byte, len(writes))
+	for index := range writes {
+		encoded[index] = writes[index].encoded
+	}
 	now := time.Now()
-	waiter := writeWaiter{client: client, requestID: requestID, deadline: now.Add(writeWaitTimeout)}
-	event, err := t.replica.node.AdmitRequest(encoded, now)
-	if err != nil {
-		return t.handleUnadmittedWrite(waiter, encoded, err, now)
+	for index, admission := range t.replica.node.AdmitRequests(encoded, now) {
+		waiter := writes[index].waiter
+		result, err := t.findOrWait(admission, waiter)
+		if result.block != nil {
+			err = t.queueReply(waiter, result, now)
+			clients.add(waiter.client)
+		}
+		if err != nil {
+			waiter.client.queueRefusal(waiter.requestID, err)
+			clients.add(waiter.client)
+		}
 	}
-	digest := event.Request.Digest
-	t.mutex.Lock()
-	result, isExecuted := t.recent.find(digest)
-	if !isExecuted {
-		err = t.addWaiter(event, waiter)
-	}
-	t.mutex.Unlock()
-	if isExecuted {
-		return t.queueReply(waiter, result, now)
-	}
-	return err
 }
 
-// handleUnadmittedWrite answers a request that executed before it lost its admission, as one that
-// revokes its own signer does. Otherwise it returns admissionErr.
-func (t *writeTracker) handleUnadmittedWrite(waiter writeWaiter, encoded []byte, admissionErr error, now time.Time) error {
-	if !errors.Is(admissionErr, state.ErrNotAdmitted) && !errors.Is(admissionErr, state.ErrPastDeadline) {
-		return admissionErr
-	}
-	request, err := operation.DecodeRequest(encoded, t.replica.genesis.ClusterID, t.replica.verifier)
-	if err != nil {
-		return err
+// findOrWait returns the request's result, the reason for a refusal, or neither once it waits. A request
+// that executed before it lost its admission, as one that revokes its own signer does, has a result.
+func (t *writeTracker) findOrWait(admission node.Admission, waiter writeWaiter) (executedRequest, error) {
+	if err := admission.Err; err != nil && !errors.Is(err, state.ErrNotAdmitted) && !errors.Is(err, state.ErrPastDeadline) {
+		return executedRequest{}, err
 	}
 	t.mutex.Lock()
-	result, isExecuted := t.recent.find(request.Digest)
-	t.mutex.Unlock()
-	if !isExecuted {
-		return admissionErr
+	defer t.mutex.Unlock()
+	if result, isExecuted := t.recent.find(admission.Request.Digest); isExecuted {
+		return result, nil
 	}
-	return t.queueReply(waiter, result, now)
+	if admission.Err != nil {
+		return executedRequest{}, admission.Err
+	}
+	return executedRequest{}, t.addWaiter(admission.RequestReceived, waiter)
 }
 
 // addWaiter passes a request to the node once per connection. It requires t.mutex.

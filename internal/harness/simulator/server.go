@@ -53,13 +53,13 @@ func (p *process) serveWrite(write *Write, request *operation.Request) {
 	if adversary := p.simulation.adversary; adversary.lies.Censors && adversary.isLiar(p.member) {
 		return
 	}
-	event, err := p.node.AdmitRequest(request.Encoded, p.readClock())
-	if err != nil {
+	admission := p.node.AdmitRequests([][]byte{request.Encoded}, p.readClock())[0]
+	if err := admission.Err; err != nil {
 		p.simulation.tracef("%s refuses %s: %v", p.name, write.name, err)
 		return
 	}
 	p.simulation.tracef("%s <- %s attempt=%d", p.name, write.name, request.Body.Attempt)
-	p.handleEvent(event)
+	p.handleEvent(admission.RequestReceived)
 }
 
 func (p *process) replyToWrites(block *node.SignedBlock) {
