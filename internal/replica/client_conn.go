@@ -30,6 +30,7 @@ type clientConn struct {
 	connectionQuota           *quota               // Nil until the first session opens.
 	firstIdentity             *membership.Identity // Its company pays for the writes, before their signatures are checked.
 	failedAuthenticationCount int
+	sessionOpenTime           time.Time
 	subscriber                *subscriber // Nil until the first subscription.
 
 	sessionQuota, heldReadQuota, waitingWriteQuota, subscriptionQuota quota
@@ -122,8 +123,7 @@ func (c *clientConn) handleMessage(ctx context.Context, message *wire.ClientMess
 // refused proof are not answered for the previous identity.
 func (c *clientConn) openSession(message *wire.OpenSession) error {
 	c.closeSession(message.GetSession())
-	genesis := c.server.genesis
-	identity, err := c.conn.VerifySession(genesis.ClusterID, c.server.node, c.server.sessionSignatures, message, time.Now())
+	identity, err := c.verifySession(message)
 	if errors.Is(err, transport.ErrInvalidSession) {
 		return c.explainInvalidSession(message, err)
 	}
@@ -145,6 +145,22 @@ func (c *clientConn) openSession(message *wire.OpenSession) error {
 	c.mutex.Unlock()
 	c.server.monitor.sessionCount.Add(1)
 	return nil
+}
+
+// verifySession keeps a storm of new sessions from taking every core. A connection that opens a session
+// only now and then does not queue behind the storm.
+func (c *clientConn) verifySession(message *wire.OpenSession) (*membership.Identity, error) {
+	server, previousTime := c.server, c.sessionOpenTime
+	if c.sessionOpenTime = time.Now(); c.sessionOpenTime.Sub(previousTime) < unqueuedSessionInterval {
+		select {
+		case server.sessionSlots <- struct{}{}:
+		default:
+			c.conn.Flush() // Earlier replies need not wait too.
+			server.sessionSlots <- struct{}{}
+		}
+		defer func() { <-server.sessionSlots }()
+	}
+	return c.conn.VerifySession(server.genesis.ClusterID, server.node, server.sessionSignatures, message, time.Now())
 }
 
 func (c *clientConn) joinCompany(member int) error {

@@ -23,6 +23,8 @@ const (
 	maxSessionsPerCompany = 256 << 10
 	// cachedSessionCount is how many sessions can reconnect without a check of their signatures.
 	cachedSessionCount = 128 << 10
+	// A session that follows its connection's previous one by unqueuedSessionInterval needs no slot.
+	unqueuedSessionInterval = time.Second
 	// The replica stops reading from a client that has more than clientBackpressureBytes of unread
 	// replies. Write replies may still follow, up to maxClientQueuedBytes.
 	clientBackpressureBytes = 256 << 10
@@ -41,6 +43,7 @@ type clientServer struct {
 	tlsConfig          *tls.Config
 	limiter            transport.HandshakeLimiter
 	sessionSignatures  *signature.Verifier
+	sessionSlots       chan struct{} // One element per session proof that is being verified.
 	maxUnauthenticated int
 	companies          []companyQuotas
 	// Half of the connections are guaranteed to the companies in equal parts; the rest are shared.
@@ -55,6 +58,7 @@ func newClientServer(r *replica, fileLimit int) *clientServer {
 		tlsConfig:          transport.NewServerConfig(transport.ClientProtocol, r.getCertificate),
 		limiter:            transport.NewHandshakeLimiter(runtime.GOMAXPROCS(0) / 2),
 		sessionSignatures:  signature.NewVerifier(cachedSessionCount),
+		sessionSlots:       make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*2/3)),
 		maxUnauthenticated: min(maxUnauthenticatedClients, connectionLimit/4),
 		companies:          make([]companyQuotas, wire.MaxMemberCount),
 	}
