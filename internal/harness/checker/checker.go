@@ -107,7 +107,7 @@ type Result struct {
 func Check(operations []history.Operation, options Options) Result {
 	var crossCheck Result
 	var group sync.WaitGroup
-	group.Go(func() { crossCheckKeys(operations, options.ClockError, &crossCheck) })
+	group.Go(func() { crossCheckKeys(operations, options.ClockError, nil, &crossCheck) })
 	result := checkOrder(operations, options)
 	group.Wait()
 	result.Violations.Merge(crossCheck.Violations)
@@ -120,6 +120,8 @@ type entry struct {
 	history.Operation
 	// floor is the highest position known to any operation that returned before this one's invocation.
 	floor history.Position
+	// isInferred marks a write of unknown outcome that a read has shown to be successful.
+	isInferred bool
 }
 
 // getOrder returns the earliest position at which an answered operation can be linearized.
@@ -134,10 +136,9 @@ func (e *entry) hasNewVersion() bool {
 	return e.Outcome == history.OK && (e.Kind == history.Put || e.Kind == history.CompareAndSwap)
 }
 
-func checkOrder(operations []history.Operation, options Options) Result {
-	var result Result
-	entries := make([]entry, 0, len(operations))
-	var timedObservations, untimedObservations []entry
+// classifyOperations counts operations, reports those that are wrong by themselves, and omits the failed ones.
+func classifyOperations(operations []history.Operation, result *Result) (entries, timedObservations, untimedObservations []entry) {
+	entries = make([]entry, 0, len(operations))
 	for index := range operations {
 		operation := &operations[index]
 		switch {
@@ -161,18 +162,32 @@ func checkOrder(operations []history.Operation, options Options) Result {
 			entries = append(entries, entry{Operation: *operation})
 		}
 	}
-	if result.CheckedOperationCount < options.MinOperationCount {
-		result.Violations.Add(IncompleteCheck, "%d operations were answered, expected at least %d", result.CheckedOperationCount, options.MinOperationCount)
+	return entries, timedObservations, untimedObservations
+}
+
+func (r *Result) checkOperationCount(options Options) {
+	if r.CheckedOperationCount < options.MinOperationCount {
+		r.Violations.Add(IncompleteCheck, "%d operations were answered, expected at least %d", r.CheckedOperationCount, options.MinOperationCount)
 	}
+}
+
+func checkOrder(operations []history.Operation, options Options) Result {
+	var result Result
+	entries, timedObservations, untimedObservations := classifyOperations(operations, &result)
+	result.checkOperationCount(options)
 	// Floors come first: a write that resolveReads completes has no return time.
 	entryCount := len(entries)
 	entries = append(entries, timedObservations...)
-	computeFloors(entries, options.ClockError)
+	floors := floorTracker{clockError: options.ClockError}
+	floors.addCompletions(entries)
+	floors.setFloors(entries)
 	entries, observations := entries[:entryCount], append(entries[entryCount:], untimedObservations...)
-	resolveReads(entries, &result.Violations)
+	resolveReads(entries, nil, &result.Violations)
 	var keyViolations Violations
 	var group sync.WaitGroup
-	group.Go(func() { checkKeys(entries, &keyViolations) })
+	group.Go(func() {
+		visitKeys(entries, func(_ uint32, answered, unknown []*entry) { replayKey(keyState{}, answered, unknown, &keyViolations) })
+	})
 	checkWritePositions(entries, &result.Violations)
 	group.Wait()
 	result.Violations.Merge(keyViolations)

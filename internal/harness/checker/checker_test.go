@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -73,7 +74,10 @@ func TestCheckAcceptsValidHistories(t *testing.T) {
 			first, buildCAS(history.Unknown, 10, 2, 1, 0), buildUnknown(history.Delete, 0, 10, 3), buildNotFound(0, 20, 3), buildPut(0, 30, 4, 3),
 		},
 	} {
-		t.Run(name, func(t *testing.T) { require.Empty(t, Check(operations, Options{}).Violations) })
+		t.Run(name, func(t *testing.T) {
+			require.Empty(t, Check(operations, Options{}).Violations)
+			require.Empty(t, checkInParts(operations, Options{}, 1, 0).Violations)
+		})
 	}
 }
 
@@ -120,6 +124,9 @@ func TestCheckDetectsViolations(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			original := slices.Clone(testCase.operations)
 			require.Contains(t, getKinds(Check(testCase.operations, Options{}).Violations), testCase.expectedKind)
+			// A stream has discarded an overwritten write, or not yet received a later one.
+			streamKind := cmp.Or(map[string]ViolationKind{"read inflates last change": PhantomValue, "read precedes its write": PhantomValue, "porcupine sees stale read": StaleRead}[name], testCase.expectedKind)
+			require.Contains(t, getKinds(checkInParts(testCase.operations, Options{}, 1, 0).Violations), streamKind)
 			require.Equal(t, original, testCase.operations)
 		})
 	}

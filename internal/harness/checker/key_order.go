@@ -57,8 +57,8 @@ func (s keyState) applyEntry(current *entry) (keyState, ViolationKind) {
 	return s, ""
 }
 
-// checkKeys replays the operations of each key in the stated order.
-func checkKeys(entries []entry, violations *Violations) {
+// visitKeys passes the operations of each key, the answered ones in the stated order.
+func visitKeys(entries []entry, visit func(key uint32, answered, unknown []*entry)) {
 	// Sorting small references moves a quarter of the bytes that sorting entries would.
 	type reference struct {
 		order history.Position
@@ -83,15 +83,16 @@ func checkKeys(entries []entry, violations *Violations) {
 			unknown = append(unknown, next)
 		}
 		if position+1 == len(references) || references[position+1].key != current.key {
-			replayKey(answered, unknown, violations)
+			visit(current.key, answered, unknown)
 			answered, unknown = answered[:0], unknown[:0]
 		}
 	}
 }
 
-// replayKey reports the first operation of answered that no possible state explains.
-func replayKey(answered, unknown []*entry, violations *Violations) {
-	states := []keyState{{}}
+// replayKey reports the first operation of answered that no possible state explains. It returns the
+// final state, which is the only one if unknown is empty and there is no violation.
+func replayKey(initial keyState, answered, unknown []*entry, violations *Violations) keyState {
+	states := []keyState{initial}
 	var pool *unknownPool
 	var versionLimits []uint64
 	if len(unknown) > 0 {
@@ -102,7 +103,7 @@ func replayKey(answered, unknown []*entry, violations *Violations) {
 		if pool != nil && (index == 0 || answered[index-1].getOrder() != current.getOrder()) {
 			if states = pool.expandStates(states, current.getOrder(), versionLimits[index]); states == nil {
 				violations.Add(IncompleteCheck, "key %d has more than %d possible states, from %d unknown outcomes", current.Key, maxStateCount, len(unknown))
-				return
+				return initial
 			}
 		}
 		firstState, violationKind := states[0], WrongResult
@@ -116,9 +117,10 @@ func replayKey(answered, unknown []*entry, violations *Violations) {
 		}
 		if states = nextStates; len(states) == 0 {
 			reportMismatch(answered[:index], current, firstState, violationKind, violations)
-			return
+			return firstState
 		}
 	}
+	return states[0]
 }
 
 func reportMismatch(previous []*entry, current *entry, state keyState, kind ViolationKind, violations *Violations) {

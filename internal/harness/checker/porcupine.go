@@ -53,7 +53,6 @@ func (r register) applyOperation(operation history.Operation) (bool, register) {
 }
 
 var registerModel = porcupine.Model{
-	Init: func() any { return register{} },
 	Step: func(state, input, _ any) (bool, any) {
 		return state.(register).applyOperation(input.(history.Operation))
 	},
@@ -79,7 +78,7 @@ func computeConcurrency(operations []porcupine.Operation) int {
 	return concurrency
 }
 
-func crossCheckKeys(operations []history.Operation, clockError time.Duration, result *Result) {
+func crossCheckKeys(operations []history.Operation, clockError time.Duration, bases keyBases, result *Result) {
 	isRelevant := func(operation *history.Operation) bool {
 		return operation.IsValid() && !operation.Kind.IsObservation() && (operation.Outcome == history.Unknown || (operation.IsAnswered() && operation.InvokeNs <= operation.ReturnNs))
 	}
@@ -105,14 +104,17 @@ func crossCheckKeys(operations []history.Operation, clockError time.Duration, re
 			operationsByKey[operation.Key] = append(selected, convertOperation(*operation, clockError))
 		}
 	}
+	maxKeyCount := result.PorcupineKeyCount + porcupineKeyCount
 	for _, key := range keys {
 		selected := operationsByKey[key]
-		if result.PorcupineKeyCount == porcupineKeyCount || computeConcurrency(selected) > porcupineMaxConcurrency {
+		if result.PorcupineKeyCount == maxKeyCount || computeConcurrency(selected) > porcupineMaxConcurrency {
 			continue
 		}
 		result.PorcupineKeyCount++
 		result.PorcupineOperationCount += len(selected)
-		switch porcupine.CheckOperationsTimeout(registerModel, selected, porcupineTimeout) {
+		model, base := registerModel, bases.getBase(key)
+		model.Init = func() any { return register{base.state.isPresent, base.state.version, base.writeID} }
+		switch porcupine.CheckOperationsTimeout(model, selected, porcupineTimeout) {
 		case porcupine.Illegal:
 			result.Violations.Add(PorcupineMismatch, "the %d operations on key %d are not linearizable", len(selected), key)
 		case porcupine.Unknown:

@@ -167,7 +167,7 @@ func TestVerdictsMatchPorcupine(t *testing.T) {
 			continue
 		}
 		// What passes with positions must also be linearizable without them.
-		crossCheckKeys(operations, 0, &result)
+		crossCheckKeys(operations, 0, nil, &result)
 		require.Empty(t, result.Violations, "seed=%d", seed)
 	}
 	require.Greater(t, rejectedCount, historyCount/4)

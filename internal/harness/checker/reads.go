@@ -5,7 +5,7 @@ import "github.com/rivenmoor/heptad/internal/harness/history"
 // resolveReads matches each returned value with the write that sent it. A write with an unknown
 // outcome whose value was read becomes a successful write at the position that the read reported.
 // So do the other writes of its transaction, whose Version stays zero unless they were read too.
-func resolveReads(entries []entry, violations *Violations) {
+func resolveReads(entries []entry, bases keyBases, violations *Violations) {
 	writeByID := map[uint64]*entry{}
 	for index := range entries {
 		write := &entries[index]
@@ -15,7 +15,7 @@ func resolveReads(entries []entry, violations *Violations) {
 		if first, isKnown := writeByID[write.WriteID]; isKnown {
 			violations.Add(MalformedHistory, "two writes have one write ID: %v and %v", first.Operation, write.Operation)
 		}
-		if write.Outcome == history.OK && write.Version == 0 {
+		if write.Outcome == history.OK && write.Version == 0 && !write.isInferred {
 			violations.Add(WrongResult, "%v returned no version", write.Operation)
 		}
 		writeByID[write.WriteID] = write
@@ -27,12 +27,18 @@ func resolveReads(entries []entry, violations *Violations) {
 		if read.Kind != history.Get || read.Outcome != history.OK {
 			continue
 		}
-		switch write := writeByID[read.WriteID]; {
+		write := writeByID[read.WriteID]
+		if write == nil {
+			write = bases.findLastPut(read)
+		}
+		switch {
 		case write == nil || write.Key != read.Key || write.Outcome == history.Conflict:
 			violations.Add(PhantomValue, "%v returned a value that was rejected or never sent for this key", read.Operation)
 		case write.Outcome == history.Unknown:
-			write.Outcome, write.Version, write.Position = history.OK, read.Version, read.Position
+			write.Outcome, write.Version, write.Position, write.isInferred = history.OK, read.Version, read.Position, true
 			positionByRequest[write.RequestID] = read.Position
+		case write.isInferred && write.Version == 0 && write.Position == read.Position: // An earlier part of a Stream inferred it.
+			write.Version = read.Version
 		case write.Version != read.Version || write.Position != read.Position:
 			violations.Add(DuplicateWrite, "%v returned the value of %v with another version or position", read.Operation, write.Operation)
 		}
@@ -41,7 +47,7 @@ func resolveReads(entries []entry, violations *Violations) {
 	for index := range entries {
 		if write := &entries[index]; write.Outcome == history.Unknown {
 			if position, isApplied := positionByRequest[write.RequestID]; isApplied {
-				write.Outcome, write.Position = history.OK, position
+				write.Outcome, write.Position, write.isInferred = history.OK, position, true
 			}
 		}
 	}

@@ -28,8 +28,13 @@ func buildFloorIndex(completions []completion) floorIndex {
 	return index
 }
 
-func (f floorIndex) findFloor(timeNs int64) history.Position {
+func (f floorIndex) countBefore(timeNs int64) int {
 	count, _ := slices.BinarySearchFunc(f, timeNs, func(c completion, timeNs int64) int { return cmp.Compare(c.returnNs, timeNs) })
+	return count
+}
+
+func (f floorIndex) findFloor(timeNs int64) history.Position {
+	count := f.countBefore(timeNs)
 	if count == 0 {
 		return history.Position{}
 	}
@@ -43,28 +48,49 @@ func getLaterPosition(a, b history.Position) history.Position {
 	return b
 }
 
-// computeFloors sets the floor of every entry. Times of one machine are compared exactly, and times
-// of different machines only if they differ by more than clockError.
-func computeFloors(entries []entry, clockError time.Duration) {
-	completionsByMachine := map[uint16][]completion{}
+// floorTracker compares times of one machine exactly, and times of different machines only if they
+// differ by more than clockError.
+type floorTracker struct {
+	clockError time.Duration
+	byMachine  map[uint16]floorIndex
+	global     floorIndex
+}
+
+func (t *floorTracker) addCompletions(entries []entry) {
+	if t.byMachine == nil {
+		t.byMachine = map[uint16]floorIndex{}
+	}
 	for index := range entries {
 		if current := &entries[index]; current.IsAnswered() {
-			completionsByMachine[current.Machine] = append(completionsByMachine[current.Machine], completion{current.ReturnNs, current.getOrder()})
+			t.byMachine[current.Machine] = append(t.byMachine[current.Machine], completion{current.ReturnNs, current.getOrder()})
 		}
 	}
-	indexByMachine := map[uint16]floorIndex{}
 	var allCompletions []completion
-	for machine, completions := range completionsByMachine {
-		indexByMachine[machine] = buildFloorIndex(completions)
-		allCompletions = append(allCompletions, indexByMachine[machine]...)
+	for machine, completions := range t.byMachine {
+		t.byMachine[machine] = buildFloorIndex(completions)
+		allCompletions = append(allCompletions, t.byMachine[machine]...)
 	}
-	globalIndex := buildFloorIndex(allCompletions)
+	t.global = buildFloorIndex(allCompletions)
+}
+
+// setFloors requires the completions of all operations that returned before one of entries was invoked.
+func (t *floorTracker) setFloors(entries []entry) {
 	for index := range entries {
 		current := &entries[index]
 		current.floor = getLaterPosition(
-			indexByMachine[current.Machine].findFloor(current.InvokeNs),
-			globalIndex.findFloor(current.InvokeNs-clockError.Nanoseconds()))
+			t.byMachine[current.Machine].findFloor(current.InvokeNs),
+			t.global.findFloor(current.InvokeNs-t.clockError.Nanoseconds()))
 	}
+}
+
+// discardBefore forgets what no operation invoked at or after timeNs needs, and returns the lowest floor that one can have.
+func (t *floorTracker) discardBefore(timeNs int64) history.Position {
+	timeNs -= t.clockError.Nanoseconds()
+	for machine, index := range t.byMachine {
+		t.byMachine[machine] = slices.Delete(index, 0, max(0, index.countBefore(timeNs)-1))
+	}
+	t.global = slices.Delete(t.global, 0, max(0, t.global.countBefore(timeNs)-1))
+	return t.global.findFloor(timeNs)
 }
 
 // checkWritePositions verifies that positions and write requests correspond one to one, and that
