@@ -21,7 +21,7 @@ func newRootCommand() *cobra.Command {
 	run := command.NewRunCommand(launcher.Start)
 	run.Flags().StringVar(&launcher.Binary, "heptad-binary", "", "the heptad executable, from the same commit (default: build it from the current module)")
 	run.Flags().StringVar(&launcher.ClusterDirectory, "cluster", "", "on separate machines: a copy of the provisioned `directory`")
-	root.AddCommand(command.NewProvisionCommand(heptadtarget.Provision), newServeCommand(), command.NewMergeCommand())
+	root.AddCommand(command.NewProvisionCommand(heptadtarget.Provision), newServeCommand(), command.NewMergeCommand(), command.NewChartCommand())
 	root.AddCommand(run, command.NewCheckCommand(checker.Check), newSimulateCommand(), command.NewReplicaCommand(), command.NewProxyCommand())
 	return root
 }

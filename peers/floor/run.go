@@ -1,9 +1,11 @@
 package floor
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -14,21 +16,27 @@ import (
 	"github.com/rivenmoor/heptad/internal/harness/report"
 	"github.com/rivenmoor/heptad/internal/harness/runner"
 	"github.com/rivenmoor/heptad/internal/harness/workload"
+	"github.com/rivenmoor/heptad/internal/heap"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/peers/localcluster"
 )
 
 const (
-	dialWorkerCount = 32
-	replyTimeout    = 10 * time.Second
+	dialWorkerCount  = 32
+	replyTimeout     = 10 * time.Second
+	heapReserveBytes = 256 << 20
 )
 
 // Run sends every request of the workload as a quorum read of the mean value size. It applies no fault.
-// clusterDirectory is empty unless other machines run the servers.
-func Run(ctx context.Context, options runner.Options, clusterDirectory string) (result *report.Report, err error) {
+// clusterDirectory is empty unless other machines run the servers. A positive serverCount replaces the quorum size.
+func Run(ctx context.Context, options runner.Options, clusterDirectory string, serverCount int) (result *report.Report, err error) {
 	if options.ClosedLoopWorkerCount > 0 {
 		return nil, errors.New("--target floor does not support --closed-loop")
 	}
+	if serverCount < 0 || serverCount > options.Workload.ReplicaCount {
+		return nil, fmt.Errorf("--floor-servers is %d, expected 0 to %d", serverCount, options.Workload.ReplicaCount)
+	}
+	serverCount = cmp.Or(serverCount, membership.ComputeQuorumSize(options.Workload.ReplicaCount))
 	if options.Share.IsSet() {
 		options.Workload = options.Workload.BuildGeneratorShare(options.Share.Machine, options.Share.MachineCount)
 	}
@@ -47,7 +55,7 @@ func Run(ctx context.Context, options runner.Options, clusterDirectory string) (
 		return nil, err
 	}
 	measureStep := func() (_ *report.Report, err error) {
-		result, err = measurePhases(ctx, options, cluster)
+		result, err = measurePhases(ctx, options, cluster, serverCount)
 		return result, err
 	}
 	if !options.IsCapacitySearch {
@@ -74,14 +82,14 @@ func computeMeanValueSize(definition *workload.Workload) uint16 {
 	return uint16(min(weightedBytes/totalWeight, maxValueBytes))
 }
 
-func measurePhases(ctx context.Context, options runner.Options, cluster *localcluster.Cluster) (*report.Report, error) {
+func measurePhases(ctx context.Context, options runner.Options, cluster *localcluster.Cluster, quorumSize int) (*report.Report, error) {
 	definition := options.Workload
 	dataset, err := generator.NewDataset(definition, []string{"org1"})
 	if err != nil {
 		return nil, err
 	}
 	requests := generator.New(definition, dataset, nil, uint16(options.Share.Machine)).BuildSchedule()
-	quorumSize, valueSize := membership.ComputeQuorumSize(len(cluster.Nodes)), computeMeanValueSize(definition)
+	valueSize := computeMeanValueSize(definition)
 	replyCounts, endTimes, origin := make([]atomic.Int32, len(requests)), make([]atomic.Int64, len(requests)), time.Now()
 	handleReply := func(index uint64) {
 		if int(replyCounts[index].Add(1)) == quorumSize {
@@ -111,19 +119,18 @@ func measurePhases(ctx context.Context, options runner.Options, cluster *localcl
 		return nil, err
 	}
 
+	heap.Reserve(heapReserveBytes)
 	start, err := options.Share.GetStartTime()
 	if err != nil {
 		return nil, err
 	}
 	usage := make(chan monitor.Measurement, 1)
 	go func() { usage <- monitor.MeasureUsage(ctx, start, definition.GetDuration(), cluster.GetReplicaPIDs) }()
+	pacer := generator.NewPacer(start)
 	for index := range requests {
 		request := &requests[index]
-		// This spins, because time.Sleep can overshoot by a millisecond.
-		for request.SendTime = time.Since(start); request.SendTime < request.IntendedTime; request.SendTime = time.Since(start) {
-			if ctx.Err() != nil {
-				return nil, ctx.Err()
-			}
+		if request.SendTime, err = pacer.WaitUntil(ctx, request.IntendedTime); err != nil {
+			return nil, err
 		}
 		host := rand.IntN(*definition.HostCount)
 		connections[host*nodeCount+host%nodeCount].sendRequest(index, valueSize)

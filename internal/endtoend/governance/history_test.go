@@ -128,7 +128,7 @@ func (r *recorder) requireValidHistory(c *cluster) {
 		position := history.Position{Sequence: result.Sequence, Index: result.Index}
 		writes = append(writes, checker.SavedWrite{Receipt: receipt, Code: wire.Code_CODE_OK, Position: position, Versions: result.Versions})
 	}
-	require.Empty(r.t, checker.CheckReceipts(c.Genesis, c.readEpochs(), nil, writes))
+	require.Empty(r.t, checker.CheckReceipts(c.Genesis, c.readEpochs(), nil, writes, 2))
 	var longestNs int64
 	for _, operation := range r.operations {
 		longestNs = max(longestNs, operation.ReturnNs-operation.InvokeNs)

@@ -3,7 +3,6 @@ package checker
 import (
 	"bytes"
 	"fmt"
-	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -31,7 +30,7 @@ type Revocation struct {
 
 // CheckReceipts verifies that epochs is a hash chain from genesis, that no key returns to it after
 // its revocation point (M3), and that a quorum of the keys in force signed each write's result.
-func CheckReceipts(genesis *membership.Genesis, epochs []*membership.Epoch, revocations []Revocation, writes []SavedWrite) Violations {
+func CheckReceipts(genesis *membership.Genesis, epochs []*membership.Epoch, revocations []Revocation, writes []SavedWrite, workerCount int) Violations {
 	var violations Violations
 	if err := checkEpochChain(genesis, epochs); err != nil {
 		violations.Add(InvalidReceipt, "%v", err)
@@ -43,7 +42,7 @@ func CheckReceipts(genesis *membership.Genesis, epochs []*membership.Epoch, revo
 	var group sync.WaitGroup
 	statementBySequence := map[uint64][]byte{}
 	// Neighboring receipts repeat the same signatures, so each worker takes a contiguous range.
-	for chunk := range slices.Chunk(writes, len(writes)/runtime.GOMAXPROCS(0)+1) {
+	for chunk := range slices.Chunk(writes, len(writes)/workerCount+1) {
 		group.Go(func() {
 			verifier := signature.NewVerifier(1 << 12)
 			for _, write := range chunk {

@@ -49,7 +49,7 @@ func TestCheckReceipts(t *testing.T) {
 		write.Receipt = wire.Encode(receipt)
 		return []SavedWrite{write}
 	}
-	require.Empty(t, CheckReceipts(cluster.Genesis, chain, revocations, []SavedWrite{buildSavedWrite(cluster, first, 10, 1), valid}))
+	require.Empty(t, CheckReceipts(cluster.Genesis, chain, revocations, []SavedWrite{buildSavedWrite(cluster, first, 10, 1), valid}, 2))
 
 	for name, testCase := range map[string]struct {
 		expectedKind ViolationKind
@@ -70,7 +70,7 @@ func TestCheckReceipts(t *testing.T) {
 		"client reports other code":     {InvalidReceipt, chain, modifyWrite(func(w *SavedWrite, _ *wire.Receipt) { w.Code = wire.Code_CODE_CONFLICT })},
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.Contains(t, getKinds(CheckReceipts(cluster.Genesis, testCase.epochs, revocations, testCase.writes)), testCase.expectedKind)
+			require.Contains(t, getKinds(CheckReceipts(cluster.Genesis, testCase.epochs, revocations, testCase.writes, 2)), testCase.expectedKind)
 		})
 	}
 }

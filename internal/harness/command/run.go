@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/rivenmoor/heptad/internal/harness/chart"
 	"github.com/rivenmoor/heptad/internal/harness/progress"
 	"github.com/rivenmoor/heptad/internal/harness/report"
 	"github.com/rivenmoor/heptad/internal/harness/runner"
@@ -25,6 +26,7 @@ var ErrViolation = errors.New("the check failed")
 type runFlags struct {
 	runner.Options
 	reportPath string
+	chartPath  string
 	rateScale  float64
 	seed       uint64
 }
@@ -55,6 +57,7 @@ func NewCustomRunCommand(performRun PerformRun) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&values.reportPath, "report", "", "write the report to this `file` (required)")
+	flags.StringVar(&values.chartPath, "chart", "", "draw latency and throughput over time, with the faults, in this .svg or .png `file`")
 	flags.Float64Var(&values.rateScale, "rate-scale", 1, "multiply every phase's rate by this `factor`")
 	flags.Uint64Var(&values.seed, "seed", 0, "replace the workload's seed")
 	flags.IntVar(&values.ReplicaCores, "replica-cores", 0, "pin each replica to this many cores, and everything else to the other cores")
@@ -79,7 +82,7 @@ func (f *runFlags) loadWorkload(path string, hasSeed bool) (err error) {
 		return err
 	}
 	if hasSeed {
-		f.Workload.Seed = f.seed
+		f.Workload.SetSeed(f.seed)
 	}
 	if err := f.Workload.ScaleRates(f.rateScale); err != nil {
 		return fmt.Errorf("--rate-scale: %w", err)
@@ -93,8 +96,11 @@ func (f *runFlags) loadWorkload(path string, hasSeed bool) (err error) {
 	if err := f.checkShare(); err != nil {
 		return err
 	}
+	if err := chart.CheckPath(f.chartPath); err != nil && f.chartPath != "" {
+		return err
+	}
 	// A run takes minutes, so a path that cannot receive its results must fail now.
-	for _, outputPath := range []string{f.reportPath, f.HistoryPath, f.ProfilePath} {
+	for _, outputPath := range []string{f.reportPath, f.chartPath, f.HistoryPath, f.ProfilePath} {
 		if info, err := os.Stat(filepath.Dir(outputPath)); err != nil || !info.IsDir() {
 			return fmt.Errorf("the directory of %s does not exist", outputPath)
 		}
@@ -129,7 +135,10 @@ func (f *runFlags) runWorkload(command *cobra.Command, performRun PerformRun) (e
 	if share := f.Share; share.IsSet() {
 		err = result.SaveTimings(f.reportPath, share.Machine, share.MachineCount, share.StartTime)
 	}
-	return errors.Join(err, SaveReport(result, f.reportPath))
+	if err = errors.Join(err, SaveReport(result, f.reportPath)); f.chartPath != "" {
+		err = errors.Join(err, chart.Save(result, f.chartPath))
+	}
+	return err
 }
 
 // SaveReport writes result to path, and returns ErrViolation if it has a violation.

@@ -21,11 +21,34 @@ const (
 	bulkTimeout      = 90 * time.Second
 )
 
-// sendBulkRequest spreads workers over hosts and companies.
+// getBulkSession spreads workers over hosts and companies.
+func (g *Generator) getBulkSession(worker int) int {
+	return worker % bulkSessionCount * g.definition.SessionCount / bulkSessionCount
+}
+
 func (g *Generator) sendBulkRequest(ctx context.Context, worker int, operations []history.Operation) error {
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
-	return g.sendRequest(ctx, worker%bulkSessionCount*g.definition.SessionCount/bulkSessionCount, operations)
+	return g.sendRequest(ctx, g.getBulkSession(worker), operations)
+}
+
+// VersionLimiter is a Target that supports max_versions.
+type VersionLimiter interface {
+	// LimitVersions makes each of keys retain versionCount versions. It changes no value and no version number.
+	LimitVersions(ctx context.Context, session int, keys []string, versionCount int) error
+}
+
+func (g *Generator) limitVersions(ctx context.Context, worker int, operations []history.Operation) error {
+	if g.definition.MaxVersions == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
+	defer cancel()
+	var keys []string
+	for _, operation := range operations {
+		keys = append(keys, g.dataset.BuildKey(operation.Key))
+	}
+	return g.target.(VersionLimiter).LimitVersions(ctx, g.getBulkSession(worker), keys, g.definition.MaxVersions)
 }
 
 // LoadKeys writes this machine's part of the keys, in transactions that each stay within one
@@ -57,7 +80,11 @@ func (g *Generator) LoadKeys(ctx context.Context, log *progress.Log, machineCoun
 	}
 	title := fmt.Sprintf("load %d keys in transactions", len(g.operations))
 	return log.RunTasks(ctx, title, len(batches), loadWorkerCount, func(ctx context.Context, worker, index int) error {
-		return g.sendBulkRequest(ctx, worker, g.operations[batches[index].start:batches[index].end])
+		operations := g.operations[batches[index].start:batches[index].end]
+		if err := g.limitVersions(ctx, worker, operations); err != nil {
+			return err
+		}
+		return g.sendBulkRequest(ctx, worker, operations)
 	})
 }
 

@@ -106,12 +106,17 @@ func (g *Generator) BuildSchedule() []Request {
 	requests := make([]Request, 0, capacity)
 	g.operations = slices.Grow(g.operations, capacity+min(capacity, g.definition.KeyCount))
 	g.drawRequests(func(request Request, kind history.Kind, keys []uint32) bool {
-		request.firstOperation = uint32(len(g.operations))
-		g.addRequest(kind, keys...)
-		requests = append(requests, request)
+		requests = append(requests, g.scheduleRequest(request, kind, keys))
 		return true
 	})
 	return requests
+}
+
+// scheduleRequest adds the operations of request to the history.
+func (g *Generator) scheduleRequest(request Request, kind history.Kind, keys []uint32) Request {
+	request.firstOperation = uint32(len(g.operations))
+	g.addRequest(kind, keys...)
+	return request
 }
 
 // drawDistinctKeys appends count keys to the empty keys. It replaces a repeated key with the next rank,

@@ -48,6 +48,9 @@ type Reconnector interface {
 
 // CheckSupport returns an error if the workload uses a feature that the target does not have.
 func (g *Generator) CheckSupport() error {
+	if _, canLimit := g.target.(VersionLimiter); g.definition.MaxVersions > 0 && !canLimit {
+		return errors.New("this target does not support max_versions")
+	}
 	_, canList := g.target.(Lister)
 	_, canWatch := g.target.(WatchTarget)
 	_, canReconnect := g.target.(Reconnector)

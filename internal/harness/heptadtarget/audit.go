@@ -3,12 +3,16 @@ package heptadtarget
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/rivenmoor/heptad/internal/harness/checker"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+// soakAuditWorkerCount leaves the other cores to the requests, which continue during a soak's audits.
+const soakAuditWorkerCount = 1
 
 // readEpoch returns the verified record of an epoch, or of the current one if number is nil.
 func (s *system) readEpoch(ctx context.Context, number *uint64) (*membership.Epoch, error) {
@@ -29,19 +33,26 @@ func (s *system) readEpoch(ctx context.Context, number *uint64) (*membership.Epo
 func (s *system) AuditReceipts(ctx context.Context) (int, checker.Violations, error) {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
+	// The writes come first, so that the epochs cover them.
+	s.mutex.Lock()
+	chunks, revocations := s.savedWrites, slices.Clone(s.revocations)
+	s.savedWrites = nil
+	s.mutex.Unlock()
 	current, err := s.readEpoch(ctx, nil)
 	if err != nil {
 		return 0, nil, err
 	}
-	epochs := make([]*membership.Epoch, current.Number+1)
-	for number := range current.Number + 1 {
-		if epochs[number], err = s.readEpoch(ctx, &number); err != nil {
+	for number := uint64(len(s.auditedEpochs)); number <= current.Number; number++ {
+		epoch, err := s.readEpoch(ctx, &number)
+		if err != nil {
 			return 0, nil, err
 		}
+		s.auditedEpochs = append(s.auditedEpochs, epoch)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	writes := slices.Concat(s.savedWrites...)
-	s.Log.Printf("verify %d receipts against %d epochs", len(writes), len(epochs))
-	return len(writes), checker.CheckReceipts(s.cluster.Genesis, epochs, s.revocations, writes), nil
+	writes, workerCount := slices.Concat(chunks...), soakAuditWorkerCount
+	if !s.Workload.IsSoak {
+		s.Log.Printf("verify %d receipts against %d epochs", len(writes), len(s.auditedEpochs))
+		workerCount = runtime.GOMAXPROCS(0)
+	}
+	return len(writes), checker.CheckReceipts(s.cluster.Genesis, s.auditedEpochs, revocations, writes, workerCount), nil
 }

@@ -74,6 +74,15 @@ func (s *system) Write(ctx context.Context, session int, writes []generator.Writ
 	return answer, nil
 }
 
+func (s *system) LimitVersions(ctx context.Context, session int, keys []string, versionCount int) error {
+	var operations []client.Operation
+	for _, key := range keys {
+		operations = append(operations, client.NewUpdateMetadata(key, client.MetadataUpdate{MaxVersions: new(uint32(versionCount))}))
+	}
+	_, err := s.sessions[session].Commit(ctx, operations...)
+	return err
+}
+
 // removeKey makes equal failures on different keys and namespaces count as one message in the report.
 func removeKey(err error, key string) error {
 	return errors.New(strings.NewReplacer(key+": ", "", path.Dir(key)+": ", "").Replace(err.Error()))

@@ -18,6 +18,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/harness/checker"
 	"github.com/rivenmoor/heptad/internal/harness/proxy"
 	"github.com/rivenmoor/heptad/internal/harness/runner"
+	"github.com/rivenmoor/heptad/internal/membership"
 )
 
 const (
@@ -42,8 +43,9 @@ type system struct {
 	hosts     []*client.Client
 	sessions  []*client.Session
 	// auditor reads epoch records, which the public client does not expose.
-	auditPool *connection.Pool
-	auditor   *connection.Session
+	auditPool     *connection.Pool
+	auditor       *connection.Session
+	auditedEpochs []*membership.Epoch
 	// stopStatusLog is set only on separate machines.
 	stopStatusLog func()
 	// byzantineClients is indexed by company.
@@ -141,6 +143,8 @@ func (s *system) GetReplicaPIDs() []int {
 	}
 	return pids
 }
+
+func (s *system) GetDataDirectory(replica int) string { return s.getReplica(replica).DataDirectory }
 
 func (s *system) Close() []error {
 	if s.stopStatusLog != nil {

@@ -38,14 +38,34 @@ func getClassIndex(request *generator.Request) int {
 
 func convertToMs(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
 
-// findPercentile returns the nearest-rank percentile of totalCount samples, of which those that are
-// missing from sorted are infinite.
-func findPercentile(sorted []time.Duration, totalCount, permille int) *float64 {
-	rank := (totalCount*permille + 999) / 1000
+// getRank returns the nearest rank of a percentile, from 1.
+func getRank(totalCount, permille int) int { return (totalCount*permille + 999) / 1000 }
+
+// findRankMs returns nil for a rank beyond sorted, whose missing samples are infinite.
+func findRankMs(sorted []time.Duration, rank int) *float64 {
 	if rank == 0 || rank > len(sorted) {
 		return nil
 	}
 	return new(convertToMs(sorted[rank-1]))
+}
+
+func (l *Latency) countRequest(request *generator.Request) {
+	l.Count++
+	if !request.IsAnswered {
+		l.ErrorCount++
+	}
+	if isLate(request) {
+		l.LateCount++
+	}
+}
+
+func (l *Latency) setPercentiles(findLatencyMs func(rank int) *float64) {
+	if l.Count == 0 {
+		// Null is reserved for a percentile that falls on a failed request.
+		l.P50Ms, l.P99Ms, l.P999Ms = new(0.0), new(0.0), new(0.0)
+		return
+	}
+	l.P50Ms, l.P99Ms, l.P999Ms = findLatencyMs(getRank(l.Count, 500)), findLatencyMs(getRank(l.Count, 990)), findLatencyMs(getRank(l.Count, 999))
 }
 
 type stall struct{ start, end time.Duration }
@@ -86,6 +106,14 @@ type class struct {
 	stalls   []stall
 }
 
+// newSummarizer returns summarizeInterval for both classes. requests is sorted by intended time.
+func newSummarizer(requests []generator.Request) func(start, end time.Duration) Classes {
+	reads, writes := class{requests, false, findStalls(requests, false)}, class{requests, true, findStalls(requests, true)}
+	return func(start, end time.Duration) Classes {
+		return Classes{Read: reads.summarizeInterval(start, end), Write: writes.summarizeInterval(start, end)}
+	}
+}
+
 // summarizeInterval covers the requests intended in [start, end), and the whole length of each
 // stall that overlaps that interval.
 func (c class) summarizeInterval(start, end time.Duration) Latency {
@@ -99,23 +127,12 @@ func (c class) summarizeInterval(start, end time.Duration) Latency {
 		if request.IsWrite != c.isWrite {
 			continue
 		}
-		summary.Count++
-		latency := request.EndTime - request.IntendedTime
-		if request.IsAnswered {
-			latencies = append(latencies, latency)
-		} else {
-			summary.ErrorCount++
-		}
-		if isLate(&request) {
-			summary.LateCount++
+		if summary.countRequest(&request); request.IsAnswered {
+			latencies = append(latencies, request.EndTime-request.IntendedTime)
 		}
 	}
 	slices.Sort(latencies)
-	summary.P50Ms, summary.P99Ms, summary.P999Ms = findPercentile(latencies, summary.Count, 500), findPercentile(latencies, summary.Count, 990), findPercentile(latencies, summary.Count, 999)
-	if summary.Count == 0 {
-		// Null is reserved for a percentile that falls on a failed request.
-		summary.P50Ms, summary.P99Ms, summary.P999Ms = new(0.0), new(0.0), new(0.0)
-	}
+	summary.setPercentiles(func(rank int) *float64 { return findRankMs(latencies, rank) })
 	first, _ = slices.BinarySearchFunc(c.stalls, start+1, func(s stall, start time.Duration) int { return cmp.Compare(s.end, start) })
 	for _, overlapping := range c.stalls[first:] {
 		if overlapping.start >= end {

@@ -3,7 +3,6 @@ package report
 import (
 	"cmp"
 	"encoding/gob"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -46,7 +45,7 @@ func (r *Report) SaveTimings(reportPath string, machine, machineCount int, start
 }
 
 func loadShare(reportPath string) (*Report, *timings, error) {
-	content, err := os.ReadFile(reportPath)
+	part, err := Load(reportPath)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -55,9 +54,9 @@ func loadShare(reportPath string) (*Report, *timings, error) {
 		return nil, nil, err
 	}
 	defer file.Close()
-	part, times := &Report{}, &timings{}
-	if err := errors.Join(json.Unmarshal(content, part), gob.NewDecoder(file).Decode(times)); err != nil {
-		return nil, nil, fmt.Errorf("decode %s and its timings: %w", reportPath, err)
+	times := &timings{}
+	if err := gob.NewDecoder(file).Decode(times); err != nil {
+		return nil, nil, fmt.Errorf("decode the timings of %s: %w", reportPath, err)
 	}
 	if part.FormatVersion != formatVersion || times.FormatVersion != formatVersion {
 		return nil, nil, fmt.Errorf("%s and its timings have format versions %d and %d, expected %d", reportPath, part.FormatVersion, times.FormatVersion, formatVersion)

@@ -51,6 +51,8 @@ type Report struct {
 	Cost         Cost             `json:"cost_per_operation"`
 	Timeline     []Second         `json:"timeline"`
 	Capacity     *Capacity        `json:"capacity,omitempty"`
+	Resources    []ResourceSample `json:"resources,omitempty"`
+	Flatness     *Flatness        `json:"flatness,omitempty"`
 
 	lateness latenessIndex
 	// The arguments of AddMeasurements, for SaveTimings.
@@ -119,10 +121,7 @@ func New(definition *workload.Workload) *Report {
 // AddMeasurements fills in the latencies and the usage. requests is sorted by intended time.
 func (r *Report) AddMeasurements(phases []workload.Phase, requests []generator.Request, usage monitor.Measurement) {
 	r.phases, r.requests = phases, requests
-	reads, writes := class{requests, false, findStalls(requests, false)}, class{requests, true, findStalls(requests, true)}
-	summarizeClasses := func(start, end time.Duration) Classes {
-		return Classes{Read: reads.summarizeInterval(start, end), Write: writes.summarizeInterval(start, end)}
-	}
+	summarizeClasses := newSummarizer(requests)
 	r.Classes = summarizeClasses(0, math.MaxInt64)
 	tallies := newPhaseTallies(phases)
 	r.tallyRequests(tallies, requests)
@@ -139,7 +138,7 @@ func (r *Report) AddMeasurements(phases []workload.Phase, requests []generator.R
 		lags[index] = request.SendTime - request.IntendedTime
 	}
 	slices.Sort(lags)
-	if lag := findPercentile(lags, len(lags), 990); lag != nil {
+	if lag := findRankMs(lags, getRank(len(lags), 990)); lag != nil {
 		r.GeneratorLagP99Ms = *lag
 	}
 	r.addUsage(usage, tallies[len(tallies)-1].end)
@@ -188,6 +187,19 @@ func (r *Report) Save(path string) error {
 	return os.WriteFile(path, append(content, '\n'), 0o644)
 }
 
+// Load reads the report file at path.
+func Load(path string) (*Report, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	loaded := &Report{}
+	if err := json.Unmarshal(content, loaded); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return loaded, nil
+}
+
 // WriteSummary writes the main figures and every violation.
 func (r *Report) WriteSummary(output io.Writer) {
 	fmt.Fprintf(output, "workload %s, seed %d, rate scale %g, set-up %.1f s\n", r.Workload, r.Seed, r.RateScale, r.SetupSeconds)
@@ -207,6 +219,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 	fmt.Fprintf(output, "replica maximum: %.2f cores, %d MiB; generator: %.2f cores, lag p99 %.2f ms, %d collections\n",
 		r.ReplicaCPUCoresMax, r.ReplicaRSSBytesMax>>20, r.Usage.Generator.CPUCores, r.GeneratorLagP99Ms, r.Usage.GeneratorCollectionCount)
 	r.Cost.writeSummary(output)
+	r.writeResources(output)
 	fmt.Fprintf(output, "view changes: %d, epochs: %d, TLS handshakes: %d\n", r.ViewChangeCount, r.EpochCount, r.TLSHandshakeCount)
 	r.WriteFaults(output)
 	if len(r.RuleCounts) > 0 {
@@ -260,11 +273,14 @@ func WriteViolations(output io.Writer, violations checker.Violations) {
 func (l Latency) writeRow(output io.Writer, name string) {
 	fmt.Fprintf(output, "%-6s %9d %7d %7d", name, l.Count, l.ErrorCount, l.LateCount)
 	for _, milliseconds := range []*float64{l.P50Ms, l.P99Ms, l.P999Ms, &l.LongestStallMs} {
-		if milliseconds == nil {
-			fmt.Fprintf(output, " %9s", "-")
-		} else {
-			fmt.Fprintf(output, " %9.2f", *milliseconds)
-		}
+		fmt.Fprintf(output, " %9s", formatNumber(milliseconds))
 	}
 	fmt.Fprintln(output)
+}
+
+func formatNumber(number *float64) string {
+	if number == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%.2f", *number)
 }

@@ -30,6 +30,8 @@ func (o *Options) CheckLoadMode() error {
 	switch {
 	case o.ClosedLoopWorkerCount < 0:
 		return fmt.Errorf("--closed-loop is %d, expected no negative number", o.ClosedLoopWorkerCount)
+	case o.Workload.IsSoak && (o.ClosedLoopWorkerCount > 0 || o.IsCapacitySearch || o.HistoryPath != ""):
+		return errors.New("is_soak excludes --closed-loop, --search-capacity and --history")
 	case o.ClosedLoopWorkerCount == 0 && !o.IsCapacitySearch:
 		return nil
 	case o.ClosedLoopWorkerCount > 0 && o.IsCapacitySearch:

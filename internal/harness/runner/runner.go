@@ -4,6 +4,7 @@ package runner
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"runtime/pprof"
 	"sync"
@@ -66,6 +67,7 @@ type run struct {
 	generator    *generator.Generator
 	requests     []generator.Request
 	report       *report.Report
+	soak         *soak // Nil unless the workload is one.
 	// initialCounters were read before the first phase.
 	initialCounters report.Counters
 }
@@ -73,6 +75,8 @@ type run struct {
 // Run returns a report if the measured phases ran; later failures are violations in that report.
 func Run(ctx context.Context, options Options, startSystem StartSystem) (*report.Report, error) {
 	setupStart := time.Now()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	if err := CheckSupport(options.Workload); err != nil {
 		return nil, err
 	}
@@ -119,6 +123,9 @@ func (r *run) prepareLoad(ctx context.Context) error {
 		return err
 	}
 	r.generator = generator.New(r.Workload, dataset, r.system, uint16(r.Share.Machine))
+	if _, hasChecker := r.system.(HistoryChecker); hasChecker && r.Workload.IsSoak {
+		return errors.New("this target does not support is_soak")
+	}
 	if err := r.generator.CheckSupport(); err != nil {
 		return err
 	}
@@ -129,7 +136,13 @@ func (r *run) prepareLoad(ctx context.Context) error {
 		return err
 	}
 	var schedule sync.WaitGroup
-	schedule.Go(func() { r.requests = r.generator.BuildSchedule() })
+	schedule.Go(func() {
+		if r.Workload.IsSoak {
+			r.prepareSoak(ctx)
+		} else {
+			r.requests = r.generator.BuildSchedule()
+		}
+	})
 	err = monitor.RunOnAllCores(r.replicaCores, func() error { return r.system.WarmSessions(ctx, dataset.Namespaces) })
 	schedule.Wait()
 	if err != nil {
@@ -174,7 +187,7 @@ func (r *run) runPhases(ctx context.Context) error {
 		defer pprof.StopCPUProfile()
 	}
 	duration := r.Workload.GetDuration()
-	r.Log.Printf("run %d requests in %v", len(r.requests), duration)
+	r.Log.Printf("run about %.0f requests in %v", r.Workload.GetExpectedRequestCount(), duration)
 	start, err := r.Share.GetStartTime()
 	if err != nil {
 		return err
@@ -183,15 +196,20 @@ func (r *run) runPhases(ctx context.Context) error {
 	var usage monitor.Measurement
 	var finalCounters report.Counters
 	var countersErr error
+	var resources []report.ResourceSample
 	var group sync.WaitGroup
 	group.Go(func() { faults = fault.NewInjector(r.Workload, r.system, r.Log).Run(ctx, start) })
 	group.Go(func() {
 		usage = monitor.MeasureUsage(ctx, start, duration, r.system.GetReplicaPIDs)
 		finalCounters, countersErr = r.system.ReadCounters(ctx)
 	})
-	if r.ClosedLoopWorkerCount > 0 {
+	group.Go(func() { resources = r.sampleResources(ctx, start) })
+	switch {
+	case r.soak != nil:
+		err = r.runSoak(ctx, start)
+	case r.ClosedLoopWorkerCount > 0:
 		r.requests, err = r.generator.RunClosedLoop(ctx, r.requests, start, r.ClosedLoopWorkerCount)
-	} else {
+	default:
 		err = r.generator.RunSchedule(ctx, r.Log, r.requests, start)
 	}
 	group.Wait()
@@ -199,7 +217,12 @@ func (r *run) runPhases(ctx context.Context) error {
 		return err
 	}
 
-	r.report.AddMeasurements(r.Workload.Phases, r.requests, usage)
+	if r.report.Resources = resources; r.soak != nil {
+		r.soak.report.Finish(usage)
+		r.report.AddFlatness()
+	} else {
+		r.report.AddMeasurements(r.Workload.Phases, r.requests, usage)
+	}
 	r.report.ErrorCounts = r.generator.GetErrorCounts()
 	if countersErr != nil {
 		r.Log.Printf("the counters of the report are zero: %v", countersErr)
@@ -227,20 +250,29 @@ func (r *run) inspectCluster(ctx context.Context) {
 	} else {
 		coverage.ReadBackWrittenKeyCount, coverage.ReadBackSampledKeyCount = writtenCount, sampledCount
 	}
-	receiptCount, receiptViolations, err := r.system.AuditReceipts(ctx)
+	r.auditReceipts(ctx)
+}
+
+func (r *run) auditReceipts(ctx context.Context) {
+	receiptCount, violations, err := r.system.AuditReceipts(ctx)
 	if err != nil {
 		violations.Add(checker.IncompleteCheck, "audit the receipts: %v", err)
 	}
-	coverage.ReceiptCount, *violations = receiptCount, append(*violations, receiptViolations...)
+	r.report.Coverage.ReceiptCount += receiptCount
+	r.report.Violations.Merge(violations)
 }
 
 func (r *run) checkOperations(operations []history.Operation) {
 	r.Log.Printf("check %d operations", len(operations))
 	start := time.Now()
 	var result checker.Result
-	if system, hasChecker := r.system.(HistoryChecker); hasChecker {
+	switch system, hasChecker := r.system.(HistoryChecker); {
+	case hasChecker:
 		result = system.CheckHistory(operations)
-	} else {
+	case r.soak != nil:
+		r.soak.checker.AddOperations(operations, math.MaxInt64)
+		result = r.soak.checker.Finish()
+	default:
 		result = checker.Check(operations, checker.Options{})
 	}
 	coverage := &r.report.Coverage
@@ -258,12 +290,12 @@ func (r *run) checkHistory() {
 		r.checkOperations(operations)
 	}
 	// The minimum applies to the measured phases, since set-up alone would satisfy one on the history.
-	answeredCount := r.report.GetAnsweredCount()
+	answeredCount, requestCount := r.report.GetAnsweredCount(), r.report.Read.Count+r.report.Write.Count
 	r.report.CheckedOperationCount = answeredCount
 	// The last step of a search may be an overload, while its best step had no error.
 	hasCapacity := r.report.Capacity != nil && r.report.Capacity.Best != nil
-	if !hasCapacity && (answeredCount == 0 || float64(answeredCount) < minAnsweredFraction*float64(len(r.requests))) {
-		r.report.Violations.Add(checker.IncompleteCheck, "%d of %d measured requests were answered, expected at least %g%%", answeredCount, len(r.requests), 100*minAnsweredFraction)
+	if !hasCapacity && (answeredCount == 0 || float64(answeredCount) < minAnsweredFraction*float64(requestCount)) {
+		r.report.Violations.Add(checker.IncompleteCheck, "%d of %d measured requests were answered, expected at least %g%%", answeredCount, requestCount, 100*minAnsweredFraction)
 	}
 	if r.HistoryPath != "" {
 		if err := (&history.History{RunID: r.runID, Operations: operations}).Save(r.HistoryPath); err != nil {

@@ -3,11 +3,13 @@ package runner
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -129,24 +131,54 @@ func TestRunReportsDefectsOfSystem(t *testing.T) {
 		"fault has no effect":    {checker.FailedFault, func(m *memorySystem) { m.faultErr = errors.New("deferred") }},
 		"process exits":          {checker.ProcessExit, func(m *memorySystem) { m.exits = []error{errors.New("exit status 2")} }},
 	} {
-		t.Run(name, func(t *testing.T) {
-			definition, err := workload.Parse([]byte(testWorkload))
-			require.NoError(t, err)
-			options := Options{Workload: definition, ReadBackSampleSize: 300, HistoryPath: filepath.Join(t.TempDir(), "history"), Log: progress.NewLog(io.Discard)}
-			result, err := Run(t.Context(), options, func(context.Context, Environment) (System, error) {
-				return &memorySystem{keys: map[string]storedKey{}, activateDefect: testCase.activateDefect}, nil
+		for _, isSoak := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/is_soak=%t", name, isSoak), func(t *testing.T) {
+				definition, err := workload.Parse([]byte(testWorkload))
+				require.NoError(t, err)
+				options := Options{Workload: definition, ReadBackSampleSize: 300, Log: progress.NewLog(io.Discard)}
+				if definition.IsSoak = isSoak; !isSoak {
+					options.HistoryPath = filepath.Join(t.TempDir(), "history")
+				}
+				result, err := Run(t.Context(), options, func(context.Context, Environment) (System, error) {
+					return &memorySystem{keys: map[string]storedKey{}, activateDefect: testCase.activateDefect}, nil
+				})
+				require.NoError(t, err)
+				require.Equal(t, 300, result.Coverage.ReadBackWrittenKeyCount+result.Coverage.ReadBackSampledKeyCount)
+				if testCase.expectedKind != "" {
+					require.True(t, slices.ContainsFunc(result.Violations, func(v checker.Violation) bool { return v.Kind == testCase.expectedKind }), result.Violations)
+					return
+				}
+				require.Empty(t, result.Violations)
+				require.Greater(t, result.CheckedOperationCount, 600)
+				if isSoak {
+					return
+				}
+				saved, err := history.Load(options.HistoryPath)
+				require.NoError(t, err)
+				require.Len(t, saved.Operations, result.Coverage.HistoryOperationCount+result.Coverage.UnknownWriteCount)
 			})
-			require.NoError(t, err)
-			require.Equal(t, 300, result.Coverage.ReadBackWrittenKeyCount+result.Coverage.ReadBackSampledKeyCount)
-			if testCase.expectedKind != "" {
-				require.True(t, slices.ContainsFunc(result.Violations, func(v checker.Violation) bool { return v.Kind == testCase.expectedKind }), result.Violations)
-				return
-			}
-			require.Empty(t, result.Violations)
-			require.Greater(t, result.CheckedOperationCount, 600)
-			saved, err := history.Load(options.HistoryPath)
-			require.NoError(t, err)
-			require.Len(t, saved.Operations, result.Coverage.HistoryOperationCount+result.Coverage.UnknownWriteCount)
-		})
+		}
 	}
+}
+
+func TestSoakSendsTheScheduleOfAnOrdinaryRun(t *testing.T) {
+	var results []*report.Report
+	for _, isSoak := range []bool{false, true} {
+		definition, err := workload.Parse([]byte(testWorkload))
+		require.NoError(t, err)
+		definition.IsSoak, definition.Phases[0].Duration.Duration = isSoak, 2500*time.Millisecond
+		result, err := Run(t.Context(), Options{Workload: definition, Log: progress.NewLog(io.Discard)}, func(context.Context, Environment) (System, error) {
+			return &memorySystem{keys: map[string]storedKey{}, activateDefect: func(*memorySystem) {}}, nil
+		})
+		require.NoError(t, err)
+		require.Empty(t, result.Violations)
+		require.Len(t, result.Timeline, 3)
+		results = append(results, result)
+	}
+	require.Equal(t, results[0].Coverage.HistoryOperationCount, results[1].Coverage.HistoryOperationCount)
+	require.Equal(t, results[0].Phases[0].Rate, results[1].Phases[0].Rate)
+	for second, expected := range results[0].Timeline {
+		require.Equal(t, expected.Write.Count, results[1].Timeline[second].Write.Count)
+	}
+	require.NotNil(t, results[1].Flatness)
 }

@@ -49,7 +49,7 @@ type System interface {
 	ReadCounters(ctx context.Context) (report.Counters, error)
 	// WaitUntilReady returns when every replica serves.
 	WaitUntilReady(ctx context.Context) error
-	// AuditReceipts runs the checks that are particular to the system, after the last request.
+	// AuditReceipts runs the checks that are particular to the system, on the writes since its last call.
 	AuditReceipts(ctx context.Context) (receiptCount int, violations checker.Violations, err error)
 	// Close stops the clients and the cluster, and returns an error for each unexpected process exit.
 	Close() []error

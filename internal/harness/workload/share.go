@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -12,6 +13,9 @@ func (f *Fault) isClientAction() bool {
 
 // CheckSeparateMachines returns an error if a fault needs one harness process that controls all replicas.
 func (w *Workload) CheckSeparateMachines() error {
+	if w.IsSoak {
+		return errors.New("is_soak is not supported on separate machines")
+	}
 	for index, fault := range w.Faults {
 		switch {
 		case fault.Action == Partition || fault.Action == Heal || fault.Action == Proxy:

@@ -18,7 +18,7 @@ const (
 	maxListLimit    = 10000
 	maxWeight       = 1e12
 	maxPhaseCount   = 1000
-	// The history is held in memory, at about 120 bytes per operation.
+	// Except in a soak, the history is held in memory, at about 120 bytes per operation.
 	maxOperationCount = 500e6
 )
 
@@ -67,7 +67,7 @@ func (w *Workload) validate() error {
 			return fmt.Errorf("faults[%d]: %w", index, err)
 		}
 	}
-	return checkRange("the expected operation count", w.GetExpectedRequestCount(), 1, maxOperationCount)
+	return getFirstError(w.validateSoakFields(), checkRange("the expected operation count", w.GetExpectedRequestCount(), 1, maxOperationCount))
 }
 
 func (w *Workload) validateValueSizes() error {

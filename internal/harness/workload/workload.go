@@ -41,6 +41,14 @@ type Workload struct {
 	Phases           []Phase     `json:"phases"`
 	Faults           []Fault     `json:"faults"`
 
+	// IsSoak selects the streaming generator and checker, whose memory does not grow with the history.
+	IsSoak bool `json:"is_soak"`
+	// MaxVersions, unless it is zero, is set on every key.
+	MaxVersions  int           `json:"max_versions"`
+	RandomFaults *RandomFaults `json:"random_faults"`
+	// drawnFaultCount elements at the end of Faults come from RandomFaults.
+	drawnFaultCount int
+
 	// Zero selects the product's default.
 	CheckpointIntervalBlocks uint64 `json:"checkpoint_interval_blocks"`
 	CheckpointIntervalBytes  uint64 `json:"checkpoint_interval_bytes"`
@@ -138,6 +146,7 @@ func Parse(content []byte) (*Workload, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidWorkload, err)
 	}
+	parsed.drawFaults()
 	return parsed, nil
 }
 

@@ -1,9 +1,11 @@
 package workload
 
 import (
+	"cmp"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -82,4 +84,21 @@ func TestParseRejectsInvalidWorkloads(t *testing.T) {
 		require.ErrorIs(t, err, ErrInvalidWorkload, testCase.replacement)
 		require.ErrorContains(t, err, testCase.expectedError)
 	}
+}
+
+func TestRandomFaultsFollowTheSeedAndDoNotOverlap(t *testing.T) {
+	definition, err := Load("../../../workloads/soak.json")
+	require.NoError(t, err)
+	original := slices.Clone(definition.Faults)
+	require.InDelta(t, 54, len(original), 8)
+	var end time.Duration
+	for _, fault := range original {
+		require.GreaterOrEqual(t, fault.At.Duration-end, 45*time.Second)
+		end = fault.At.Duration + cmp.Or(fault.Duration, &Duration{}).Duration
+	}
+	require.Less(t, end, definition.GetDuration())
+	definition.SetSeed(2)
+	require.NotEqual(t, original, definition.Faults)
+	definition.SetSeed(1)
+	require.Equal(t, original, definition.Faults)
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -38,7 +37,7 @@ func newBenchCommand() *cobra.Command {
 	}
 	bench.Flags().StringSliceVar(&flags.targetNames, "targets", []string{"heptad", "etcd", "floor"}, "the targets; the first is compared with each other one")
 	bench.Flags().IntVar(&flags.repeatCount, "repeats", 1, "runs per target")
-	bench.Flags().StringVar(&flags.outputDirectory, "output-directory", filepath.Join("bin", "bench"), "write each run's report to this `directory`")
+	bench.Flags().StringVar(&flags.outputDirectory, "output-directory", filepath.Join("bin", "bench"), "write each run's report and chart to this `directory`")
 	return bench
 }
 
@@ -91,19 +90,15 @@ func (f *benchFlags) runTarget(command *cobra.Command, name string, run int, arg
 	if err != nil {
 		return nil, err
 	}
-	reportPath := filepath.Join(f.outputDirectory, fmt.Sprintf("%s-%d.json", name, run))
-	process := exec.CommandContext(command.Context(), executable, slices.Concat([]string{"run"}, arguments, []string{"--target", name, "--report", reportPath})...)
+	basePath := filepath.Join(f.outputDirectory, fmt.Sprintf("%s-%d", name, run))
+	reportPath := basePath + ".json"
+	process := exec.CommandContext(command.Context(), executable, slices.Concat([]string{"run"}, arguments, []string{"--target", name, "--report", reportPath, "--chart", basePath + ".svg"})...)
 	process.Stdout, process.Stderr = command.ErrOrStderr(), command.ErrOrStderr()
 	process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
 	if err := process.Run(); err != nil {
 		return nil, err
 	}
-	content, err := os.ReadFile(reportPath)
-	if err != nil {
-		return nil, err
-	}
-	result := &report.Report{}
-	return result, json.Unmarshal(content, result)
+	return report.Load(reportPath)
 }
 
 // selectStep returns the best step of a capacity search, or else the whole run with its rate of answers.
@@ -113,7 +108,7 @@ func selectStep(result *report.Report, definition *workload.Workload) report.Cap
 	}
 	step := report.CapacityStep{Classes: result.Classes, ReplicaCPUCoresMax: result.ReplicaCPUCoresMax, GeneratorLagP99Ms: result.GeneratorLagP99Ms}
 	if result.Capacity == nil {
-		step.Rate = float64(result.Read.Count+result.Write.Count-result.Read.ErrorCount-result.Write.ErrorCount) / definition.GetDuration().Seconds()
+		step.Rate = float64(result.GetAnsweredCount()) / definition.GetDuration().Seconds()
 	}
 	return step
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/harness/heptadtarget"
 	"github.com/rivenmoor/heptad/internal/harness/report"
 	"github.com/rivenmoor/heptad/internal/harness/runner"
+	"github.com/rivenmoor/heptad/internal/heap"
 	"github.com/rivenmoor/heptad/peers/floor"
 	"github.com/rivenmoor/heptad/peers/localcluster"
 	"github.com/rivenmoor/heptad/peers/target"
@@ -32,7 +33,7 @@ func checkTargetName(name string) error {
 
 func newRunCommand() *cobra.Command {
 	var targetName string
-	var etcdClientCount int
+	var etcdClientCount, floorServerCount int
 	launcher := &heptadtarget.Launcher{}
 	startSystem := func(ctx context.Context, environment runner.Environment) (runner.System, error) {
 		switch targetName {
@@ -47,7 +48,7 @@ func newRunCommand() *cobra.Command {
 	}
 	run := command.NewCustomRunCommand(func(ctx context.Context, options runner.Options) (*report.Report, error) {
 		if targetName == "floor" {
-			return floor.Run(ctx, options, launcher.ClusterDirectory)
+			return floor.Run(ctx, options, launcher.ClusterDirectory, floorServerCount)
 		}
 		return runner.Run(ctx, options, startSystem)
 	})
@@ -55,6 +56,7 @@ func newRunCommand() *cobra.Command {
 	flags := run.Flags()
 	flags.StringVar(&targetName, "target", "heptad", fmt.Sprintf("the system under test, one of %v", targetNames))
 	flags.IntVar(&etcdClientCount, "etcd-clients", defaultEtcdClientCount, "etcd clients, each with one connection per member")
+	flags.IntVar(&floorServerCount, "floor-servers", 0, "echo servers per request; 1 is the client side of a relayed read (default: a quorum)")
 	flags.StringVar(&launcher.Binary, "heptad-binary", "", "the heptad executable, from the same commit (default: build it from the current module)")
 	flags.StringVar(&launcher.ClusterDirectory, "cluster", "", "on separate machines: a copy of the provisioned `directory`")
 	return run
@@ -79,8 +81,9 @@ func newRootCommand() *cobra.Command {
 }
 
 func main() {
-	// etcd keeps its own signal handlers and garbage collector settings.
+	// etcd keeps its own signal handlers.
 	if len(os.Args) > 1 && os.Args[1] == target.EtcdSubcommand {
+		heap.Peer.Apply()
 		etcdmain.Main(os.Args[1:])
 		return
 	}
