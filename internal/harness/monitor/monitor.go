@@ -4,10 +4,12 @@ package monitor
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"runtime/metrics"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
 )
 
 // samplesPerSecond also bounds the CPU time that is lost when a process is killed.
@@ -17,8 +19,6 @@ const samplesPerSecond = 5
 type Usage struct {
 	CPUCores float64 `json:"cpu_cores"`
 	RSSBytes int     `json:"rss_bytes"` // The highest sample.
-	// DiskWriteBytes is what the process caused to be sent to storage.
-	DiskWriteBytes uint64 `json:"disk_write_bytes"`
 	// IOCallCount counts the system calls that read or write a file or a socket.
 	IOCallCount uint64 `json:"io_call_count"`
 }
@@ -30,6 +30,8 @@ type Interval struct {
 	// NetworkBytes and NetworkPacketCount are what all processes of this machine sent, with headers.
 	NetworkBytes       uint64 `json:"network_bytes"`
 	NetworkPacketCount uint64 `json:"network_packet_count"`
+	// DiskWriteBytes is what the disks of this machine wrote. The figure of a process would count whole cached pages.
+	DiskWriteBytes uint64 `json:"disk_write_bytes"`
 	// GeneratorCollectionCount counts the garbage collections of this process, each of which delays all hosts.
 	GeneratorCollectionCount uint64 `json:"generator_collection_count"`
 }
@@ -61,18 +63,17 @@ func (s *sampler) addSample(pid int, usages ...*Usage) {
 	totals := previous
 	totals.CPUCores = stat.CPUTime()
 	if counters, err := process.IO(); err == nil { // A kernel can lack these counters.
-		totals.DiskWriteBytes, totals.IOCallCount = counters.WriteBytes, counters.SyscR+counters.SyscW
+		totals.IOCallCount = counters.SyscR + counters.SyscW
 	}
 	for _, usage := range usages {
 		usage.CPUCores += totals.CPUCores - previous.CPUCores
-		usage.DiskWriteBytes += totals.DiskWriteBytes - previous.DiskWriteBytes
 		usage.IOCallCount += totals.IOCallCount - previous.IOCallCount
 		usage.RSSBytes = max(usage.RSSBytes, stat.ResidentMemory())
 	}
 	s.totalsByPID[pid] = totals
 }
 
-// addMachineSample adds the traffic and the collections since the previous sample to intervals.
+// addMachineSample adds the traffic, the disk writes and the collections since the previous sample to intervals.
 func (s *sampler) addMachineSample(intervals ...*Interval) {
 	previous, totals := s.machineTotals, &s.machineTotals
 	if process, err := procfs.Self(); err == nil {
@@ -80,14 +81,31 @@ func (s *sampler) addMachineSample(intervals ...*Interval) {
 			totals.NetworkBytes, totals.NetworkPacketCount = devices.Total().TxBytes, devices.Total().TxPackets
 		}
 	}
+	totals.DiskWriteBytes = max(totals.DiskWriteBytes, readDiskWriteBytes())
 	collections := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
 	metrics.Read(collections)
 	totals.GeneratorCollectionCount = collections[0].Value.Uint64()
 	for _, interval := range intervals {
+		interval.DiskWriteBytes += totals.DiskWriteBytes - previous.DiskWriteBytes
 		interval.NetworkBytes += totals.NetworkBytes - previous.NetworkBytes
 		interval.NetworkPacketCount += totals.NetworkPacketCount - previous.NetworkPacketCount
 		interval.GeneratorCollectionCount += totals.GeneratorCollectionCount - previous.GeneratorCollectionCount
 	}
+}
+
+// readDiskWriteBytes omits partitions and virtual devices, whose writes also count on their disks.
+func readDiskWriteBytes() (byteCount uint64) {
+	devices, err := blockdevice.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	statistics, _ := devices.ProcDiskstats()
+	for _, device := range statistics {
+		if _, err := os.Stat(filepath.Join("/sys/block", device.DeviceName, "device")); err == nil {
+			byteCount += device.WriteSectors * diskBlockBytes
+		}
+	}
+	return byteCount
 }
 
 // convertToCores divides the accumulated CPU seconds by duration.

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// diskBlockBytes is the unit of st_blocks.
+// diskBlockBytes is the unit of st_blocks and of /proc/diskstats.
 const diskBlockBytes = 512
 
 // Resources is what one process holds at one time. It is zero for a process that is stopped.

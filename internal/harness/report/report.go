@@ -242,7 +242,7 @@ func (r *Report) WriteFaults(output io.Writer) {
 	for _, record := range r.Faults {
 		fmt.Fprintf(output, "fault at %.1f s: %s on %v, %d effects in %.0f ms\n", record.AtMs/1000, record.Action, record.Targets, record.EffectCount, record.ApplyMs)
 		if record.RecoveryFromStartMs != nil || record.EndMs != nil {
-			fmt.Fprintf(output, "  from its start, on time: %s", formatDelay(record.RecoveryFromStartMs))
+			fmt.Fprintf(output, "  %s: from its start, on time: %s", record.Action, formatDelay(record.RecoveryFromStartMs))
 			if record.EndMs != nil {
 				fmt.Fprintf(output, "; from its end at %.1f s, on time: %s, targets healthy: %s", *record.EndMs/1000, formatDelay(record.RecoveryFromEndMs), formatDelay(record.RejoinMs))
 			}
