@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,26 +19,26 @@ import (
 // returns nil, the relay sends nothing.
 type relayScript func(answers []*wire.RelayedAnswer, ownAnswer *wire.ReadAnswer) []*wire.RelayedAnswer
 
-// relayRead queues the answers of the members that have tickets, and reports whether to reply.
-func (c *scriptedConnection) relayRead(read *wire.ReadRequest, ownAnswer *wire.ReadAnswer) bool {
-	edit := c.relayScript.Load()
+// relayRead adds the answers of the members that have tickets to reply, and reports whether to send it.
+func (c *scriptedConnection) relayRead(read *wire.ReadRequest, reply *wire.ReplicaMessage) bool {
+	edit, ownAnswer := c.relayScript.Load(), reply.GetReadAnswer()
 	if edit == nil || len(read.GetTickets()) == 0 || ownAnswer == nil {
 		return true
 	}
-	digestOnly := ownAnswer.CloneVT()
-	digestOnly.Result = nil
 	var answers []*wire.RelayedAnswer
-	for _, ticket := range read.Tickets {
+	for encoded := range slices.Chunk(read.Tickets, wire.RelayTicketSize) {
+		ticket := wire.DecodeRelayTicket(encoded)
 		c.cluster.replicas[ticket.Member].conns.Range(func(conn, _ any) bool {
-			if key := conn.(*transport.Conn).DeriveRelayKey(); key.ConnectionID == ticket.Connection {
-				encoded := wire.Encode(digestOnly)
-				answers = append(answers, &wire.RelayedAnswer{Member: ticket.Member, RequestId: ticket.RequestId, Answer: encoded, Mac: key.ComputeAnswerMAC(ticket.RequestId, encoded)})
+			if key := conn.(*transport.Conn).DeriveRelayKey(); key.ConnectionID == ticket.ConnectionID {
+				statement := wire.NewRelayStatement(ownAnswer)
+				answers = append(answers, &wire.RelayedAnswer{Member: ticket.Member, HasStatement: true, RelayStatement: statement, MAC: key.ComputeAnswerMAC(read.TicketNumber, &statement)})
 			}
 			return true
 		})
 	}
-	if answers = (*edit)(answers, ownAnswer); answers != nil {
-		_ = c.conn.Queue(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_RelayedAnswers{RelayedAnswers: &wire.RelayedAnswers{Answers: answers}}})
+	answers = (*edit)(answers, ownAnswer)
+	for _, answer := range answers {
+		reply.RelayedAnswers = answer.Append(reply.RelayedAnswers)
 	}
 	return answers != nil
 }
@@ -97,11 +98,10 @@ func TestR8DirectReadsCarryNoTickets(t *testing.T) {
 	require.Zero(t, relayedCount.Load())
 }
 
-// buildReplayScript repeats the first authentic answer of each member, and the relay's matching own
-// answer, optionally under the current request IDs.
-func buildReplayScript(hasCurrentIDs bool) relayScript {
+// buildReplayScript repeats the first authentic answer of each member, and the relay's matching own answer.
+func buildReplayScript() relayScript {
 	var firstOwnAnswer *wire.ReadAnswer
-	firstAnswers := map[uint32]*wire.RelayedAnswer{}
+	firstAnswers := map[uint8]*wire.RelayedAnswer{}
 	return func(answers []*wire.RelayedAnswer, ownAnswer *wire.ReadAnswer) []*wire.RelayedAnswer {
 		if firstOwnAnswer == nil {
 			firstOwnAnswer = ownAnswer.CloneVT()
@@ -109,11 +109,9 @@ func buildReplayScript(hasCurrentIDs bool) relayScript {
 		ownAnswer.Result, ownAnswer.ResultDigest, ownAnswer.LastChange = firstOwnAnswer.Result, firstOwnAnswer.ResultDigest, firstOwnAnswer.LastChange
 		for index, answer := range answers {
 			if firstAnswers[answer.Member] == nil {
-				firstAnswers[answer.Member] = answer.CloneVT()
+				firstAnswers[answer.Member] = answer
 			}
-			if answers[index] = firstAnswers[answer.Member].CloneVT(); hasCurrentIDs {
-				answers[index].RequestId = answer.RequestId
-			}
+			answers[index] = firstAnswers[answer.Member]
 		}
 		return answers
 	}
@@ -128,22 +126,21 @@ func TestR8FaultyRelayCausesNoWrongAnswerAndNoError(t *testing.T) {
 		"forges a quorum": {isForged: true, edit: func(answers []*wire.RelayedAnswer, ownAnswer *wire.ReadAnswer) []*wire.RelayedAnswer {
 			forgeReplies(nil, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_ReadAnswer{ReadAnswer: ownAnswer}})
 			for _, answer := range answers {
-				answer.Answer = wire.Encode(ownAnswer)
+				answer.RelayStatement = wire.NewRelayStatement(ownAnswer)
 			}
 			return answers
 		}},
 		"swaps members": {isForged: true, edit: func(answers []*wire.RelayedAnswer, _ *wire.ReadAnswer) []*wire.RelayedAnswer {
 			first, last := answers[0], answers[len(answers)-1]
-			first.Mac, last.Mac = last.Mac, first.Mac
+			first.MAC, last.MAC = last.MAC, first.MAC
 			return answers
 		}},
-		"swaps requests": {isForged: true, edit: buildReplayScript(true)},
-		"replays":        {edit: buildReplayScript(false)},
+		"replays": {isForged: true, edit: buildReplayScript()},
 		"repeats one member": {edit: func(answers []*wire.RelayedAnswer, _ *wire.ReadAnswer) []*wire.RelayedAnswer {
 			return []*wire.RelayedAnswer{answers[0], answers[0], answers[0], answers[0]}
 		}},
 		"names unknown members": {edit: func([]*wire.RelayedAnswer, *wire.ReadAnswer) []*wire.RelayedAnswer {
-			return []*wire.RelayedAnswer{{}, {Member: 7, Answer: []byte{1}}, {Member: wire.MaxMemberCount - 1}, {Member: 1 << 31}}
+			return []*wire.RelayedAnswer{{}, {Member: 7, HasStatement: true}, {Member: wire.MaxMemberCount - 1}, {Member: 255}}
 		}},
 		"drops": {edit: func([]*wire.RelayedAnswer, *wire.ReadAnswer) []*wire.RelayedAnswer { return nil }},
 		"delays": {edit: func(answers []*wire.RelayedAnswer, _ *wire.ReadAnswer) []*wire.RelayedAnswer {
@@ -167,15 +164,31 @@ func TestR8FaultyRelayCausesNoWrongAnswerAndNoError(t *testing.T) {
 	}
 }
 
+func TestR8RelayedAnswerNeedsBindingWithActiveKey(t *testing.T) {
+	c := startCluster(t)
+	session := c.openOperator(0)
+	c.requirePut(session, "value")
+	for member := range 3 {
+		c.replicas[member].bindingKey.Store(&c.Companies[member].StandbyKey)
+	}
+	_, err := session.Get(c.newExpiringContext(), testKey) // It receives the three bindings.
+	require.ErrorIs(t, err, client.ErrNoQuorum)
+	relayedCount := c.setRelayScript(forwardAnswers)
+	for relayedCount.Load() < 3 {
+		_, err := session.Get(c.newExpiringContext(), testKey)
+		require.ErrorIs(t, err, client.ErrNoQuorum)
+	}
+}
+
 func TestR8OnlyTheRelayOfReadDeliversItsAnswers(t *testing.T) {
 	c := startCluster(t)
 	session := c.openOperator(0)
 	c.requirePut(session, "value")
 	relayedCount := c.setRelayScript(func(answers []*wire.RelayedAnswer, _ *wire.ReadAnswer) []*wire.RelayedAnswer {
-		forged := answers[0].CloneVT()
-		forged.Mac[0]++
+		forged := *answers[0]
+		forged.MAC[0]++
 		c.replicas[answers[len(answers)-1].Member].conns.Range(func(conn, _ any) bool {
-			_ = conn.(*transport.Conn).Send(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_RelayedAnswers{RelayedAnswers: &wire.RelayedAnswers{Answers: []*wire.RelayedAnswer{forged}}}})
+			_ = conn.(*transport.Conn).Send(&wire.ReplicaMessage{RelayedAnswers: forged.Append(nil)})
 			return true
 		})
 		time.Sleep(2 * time.Millisecond) // The forged answer must usually arrive first.
@@ -191,13 +204,14 @@ func FuzzRelayedAnswers(f *testing.F) {
 	c := startCluster(f)
 	session := c.openOperator(0)
 	c.requirePut(session, "value")
-	f.Add(wire.Encode(&wire.RelayedAnswer{Answer: []byte{0xff}, Mac: make([]byte, transport.RelayMACSize)}))
-	f.Add(wire.Encode(&wire.RelayedAnswer{Member: 3, RequestId: 1}))
+	f.Add((&wire.RelayedAnswer{Member: 3, HasStatement: true}).Append(nil))
+	f.Add([]byte{3, 0})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		c.setRelayScript(func(answers []*wire.RelayedAnswer, _ *wire.ReadAnswer) []*wire.RelayedAnswer {
-			_ = answers[0].UnmarshalVT(encoded) // It overwrites the fields that precede any error.
-			return answers
-		})
+		c.setRelayScript(forwardAnswers)
+		c.setScript(func(_ *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+			reply.RelayedAnswers = append(slices.Clone(encoded), reply.RelayedAnswers[min(len(encoded), len(reply.RelayedAnswers)):]...)
+			return reply
+		}, allMembers...)
 		secret, err := session.Get(t.Context(), testKey)
 		require.NoError(t, err)
 		require.Equal(t, "value", string(secret.Value))

@@ -92,7 +92,7 @@ func (c *scriptedConnection) serveRequests() {
 			continue
 		}
 		reply.RequestId = request.RequestId
-		if !c.relayRead(request.GetRead(), reply.GetReadAnswer()) {
+		if !c.relayRead(request.GetRead(), reply) {
 			continue
 		}
 		if edit := c.script.Load(); edit != nil && *edit != nil {

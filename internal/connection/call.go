@@ -26,8 +26,8 @@ type reply struct {
 	status    *wire.StatusReport
 	auditPage *wire.AuditPage
 	backup    *wire.BackupPart
-	// isFromRelay marks the last reply that a relay sends for a read.
-	isFromRelay bool
+	// relayedAnswers comes with the answer of a relay (R8).
+	relayedAnswers []byte
 }
 
 type sentRequest struct {
@@ -48,7 +48,16 @@ type call struct {
 	wakeup     chan struct{}
 	taken      []reply
 
-	// Buffers that reads reuse.
+	// The state of a read, and buffers that reads reuse.
+	query       *wire.Query
+	notAdmitted quorum.MemberSet
+	// mayHedge is set until the read's first timeout.
+	mayHedge            bool
+	relayedRequestCount int
+	relayed             relayedRound
+	// The first messageCount of messages are in use.
+	messages     []*readMessage
+	messageCount int
 	read         quorum.Read
 	readRequests []quorum.ReadRequest
 	order        []int
@@ -97,10 +106,17 @@ func (c *call) reset(wakeupCount int) {
 	}
 }
 
+// setWakeupCount makes the next wakeup take count replies.
+func (c *call) setWakeupCount(count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.wakeupCount = count
+}
+
 func (c *call) finish() {
 	c.timer.Stop()
 	c.reset(0)
-	c.session, c.watchBatch = nil, nil
+	c.session, c.watchBatch, c.query = nil, nil, nil
 	callPool.Put(c)
 }
 
@@ -117,7 +133,7 @@ func (c *call) send(request quorum.ReadRequest, message *wire.ClientMessage, now
 func (c *call) deliver(received reply) {
 	c.mutex.Lock()
 	c.replies = append(c.replies, received)
-	shouldWake := received.err != nil || received.isFromRelay || len(c.replies) >= c.wakeupCount
+	shouldWake := received.err != nil || len(c.replies) >= c.wakeupCount
 	c.mutex.Unlock()
 	if shouldWake {
 		select {

@@ -35,14 +35,11 @@ type pendingRequest struct {
 	call    *call
 	index   int // In call.requests.
 	message *wire.ClientMessage
-	// isRelayed reports that message has not been sent on this link (R8).
-	isRelayed bool
-	// relay is the member that was given the tickets of the read.
-	relay int
 }
 
 // openedSession is a session as one connection knows it.
 type openedSession struct {
+	session    *Session
 	credential *credentialState
 	refusal    *wire.Refusal // The replica's answer to OpenSession, if any.
 }
@@ -57,9 +54,7 @@ type link struct {
 	members       *membership.MemberList // The list under which conn was dialed.
 	chains        *membership.ChainCache // For members. It outlives conn.
 	isRunning     bool                   // A goroutine is dialing or reading.
-	relayKey      transport.RelayKey     // Of conn.
 	hostProof     *wire.HostProof        // For conn.
-	receiver      *receiver              // Of conn.
 	redialDelay   time.Duration
 	redialTime    time.Time
 	lastErr       error
@@ -117,7 +112,8 @@ func (l *link) queueRequest(request pendingRequest, now time.Time) error {
 		l.openSessions(batch.sessions)
 	}
 	read := request.message.GetRead()
-	if read != nil && read.AsOfSequence == nil && len(read.Tickets) == 0 && (l.sampleID == 0 || now.Sub(l.sampleTime) > pingTimeout) {
+	isTimed := read != nil && read.AsOfSequence == nil && len(read.Tickets) == 0 || request.message.GetPing()
+	if isTimed && (l.sampleID == 0 || now.Sub(l.sampleTime) > pingTimeout) {
 		l.sampleID, l.sampleTime = request.message.RequestId, now
 	}
 	return l.conn.Queue(request.message)
@@ -142,6 +138,9 @@ func (l *link) checkLiveness(now time.Time) error {
 // openSession proves the session's current certificate unless this connection has it (R1). It
 // requires l.mutex and a connection.
 func (l *link) openSession(session *Session) error {
+	if !session.getOpenMembers().Has(l.member) {
+		session.openMembers.Or(1 << l.member)
+	}
 	credential := session.credential.Load()
 	if l.sessions[session.number].credential == credential {
 		return nil
@@ -159,7 +158,7 @@ func (l *link) openSession(session *Session) error {
 	if err != nil {
 		return err
 	}
-	l.sessions[session.number] = openedSession{credential: credential}
+	l.sessions[session.number] = openedSession{session: session, credential: credential}
 	for _, watch := range l.pool.watches.getSessionWatches(session) { // The replica has dropped them.
 		if err := l.queueSubscription(watch); err != nil {
 			return err
@@ -232,10 +231,12 @@ func (l *link) runConnection(session *Session) {
 func (l *link) dial() (*transport.Conn, error) {
 	ctx, cancel := context.WithTimeout(l.pool.lifetime, handshakeTimeout)
 	defer cancel()
+	startTime := time.Now()
 	tcp, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", l.pool.getAddress(l.members, l.member))
 	if err != nil {
 		return nil, err
 	}
+	l.pool.recordConnection(l.member, time.Since(startTime))
 	config := transport.NewClientConfig(transport.ClientProtocol, l.chains, l.member)
 	return transport.Connect(ctx, tcp, config, transport.Options{MaxFrameBytes: wire.MaxReplicaMessageBytes})
 }
@@ -249,8 +250,9 @@ func (l *link) attachConnection(reader *receiver, session *Session) error {
 	if l.members != l.pool.GetMembers() {
 		return errMembersChanged
 	}
-	l.conn, l.receiver, l.relayKey, l.sessions = reader.conn, reader, reader.conn.DeriveRelayKey(), map[uint32]openedSession{}
+	l.conn, l.sessions = reader.conn, map[uint32]openedSession{}
 	l.hostProof = l.pool.hostKey.SignConnection(l.conn)
+	l.publishRoute(nil)
 	l.silentSince, l.pingTime, l.sampleID = time.Time{}, time.Time{}, 0
 	l.pool.connected.Or(1 << l.member)
 	// A replica closes a connection without a session. If this one has ended, a request opens another.
@@ -275,7 +277,11 @@ func (l *link) detachConnection(cause error, wasStable bool) {
 	}
 	l.redialDelay = min(maxRedialDelay, max(minRedialDelay, 2*l.redialDelay))
 	l.redialTime = time.Now().Add(l.redialDelay/2 + rand.N(l.redialDelay/2))
+	for _, opened := range l.sessions {
+		opened.session.openMembers.And(^(uint64(1) << l.member))
+	}
 	l.conn, l.sessions, l.isRunning, l.lastErr = nil, nil, false, cause
+	l.publishRoute(nil)
 	for _, request := range l.pending {
 		request.call.deliver(reply{index: request.index, err: cause})
 	}

@@ -97,7 +97,9 @@ type Pool struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	connected         atomic.Uint64 // A quorum.MemberSet.
+	connected         atomic.Uint64           // A quorum.MemberSet.
+	routes            atomic.Pointer[[]route] // By member.
+	lastTicketNumber  atomic.Uint64
 	lastSessionNumber atomic.Uint32
 	lastEpoch         atomic.Pointer[membership.Epoch] // Lets all connections share one decoded record.
 
@@ -118,6 +120,7 @@ func NewPool(config Config) *Pool {
 	}
 	pool.watches.initialize(pool)
 	pool.lifetime, pool.cancel = context.WithCancel(context.Background())
+	pool.routes.Store(new([]route))
 	pool.members.current.Store(config.Members)
 	for index := range wire.MaxMemberCount {
 		pool.links = append(pool.links, &link{pool: pool, member: index, pending: map[uint64]pendingRequest{}})
@@ -164,27 +167,35 @@ func (p *Pool) GetStatistics() Statistics {
 }
 
 // selectMembers also redials the members that are disconnected, which no read would otherwise ask.
+// A session that a quorum does not know yet reads directly, which opens it.
 func (p *Pool) selectMembers(session *Session, now time.Time, canRelay bool, buffer []int) quorum.Selection {
-	connected := quorum.MemberSet(p.connected.Load())
-	for _, member := range p.GetMembers().GetVoters() {
+	connected, members := quorum.MemberSet(p.connected.Load()), p.GetMembers()
+	for _, member := range members.GetVoters() {
 		if !connected.Has(member) {
 			p.links[member].reconnect(session, now)
 		}
 	}
+	relays := connected & session.getOpenMembers()
+	canRelay = canRelay && !p.config.HasDirectReads && relays.GetCount() >= members.GetQuorumSize()
 	p.selectorMutex.Lock()
 	defer p.selectorMutex.Unlock()
 	selection := p.selector.SelectMembers(now, connected, buffer)
-	if canRelay && !p.config.HasDirectReads {
-		p.selector.ChooseRelay(now, connected, &selection)
+	if canRelay {
+		p.selector.ChooseRelay(now, relays, &selection)
 	}
 	return selection
 }
 
-func (p *Pool) recordOutcome(selection quorum.Selection, matching quorum.MemberSet) {
-	now := time.Now()
+func (p *Pool) recordOutcome(now time.Time, required, matching quorum.MemberSet) {
 	p.selectorMutex.Lock()
 	defer p.selectorMutex.Unlock()
-	p.selector.RecordOutcome(now, selection, matching)
+	p.selector.RecordOutcome(now, required, matching)
+}
+
+func (p *Pool) recordConnection(member int, roundTrip time.Duration) {
+	p.selectorMutex.Lock()
+	defer p.selectorMutex.Unlock()
+	p.selector.RecordConnection(member, roundTrip)
 }
 
 func (p *Pool) takeHedge() bool {
@@ -193,8 +204,7 @@ func (p *Pool) takeHedge() bool {
 	return p.selector.TakeHedge()
 }
 
-func (p *Pool) recordRelayRound(relay int, duration time.Duration, hasFailed bool) {
-	now := time.Now()
+func (p *Pool) recordRelayRound(now time.Time, relay int, duration time.Duration, hasFailed bool) {
 	p.selectorMutex.Lock()
 	defer p.selectorMutex.Unlock()
 	p.selector.RecordRelayRound(now, relay, duration, hasFailed)

@@ -43,9 +43,9 @@ func (s *Session) read(ctx context.Context, query *wire.Query, batch *watchBatch
 	s.pool.counters.reads.Add(1)
 	c := s.startCall()
 	defer c.finish()
-	c.watchBatch = batch
+	c.query, c.watchBatch = query, batch
 	for restartInterval := minReadRestartInterval; ; restartInterval = min(2*restartInterval, maxReadRestartInterval) {
-		outcome, err := c.runRead(ctx, query, restartInterval)
+		outcome, err := c.runRead(ctx, restartInterval)
 		if errors.Is(err, errRestartRead) {
 			continue
 		}
@@ -60,99 +60,105 @@ func (s *Session) read(ctx context.Context, query *wire.Query, batch *watchBatch
 	}
 }
 
-func (c *call) runRead(ctx context.Context, query *wire.Query, restartInterval time.Duration) (quorum.ReadOutcome, error) {
+func (c *call) runRead(ctx context.Context, restartInterval time.Duration) (quorum.ReadOutcome, error) {
 	pool, startTime := c.session.pool, time.Now()
-	selection := pool.selectMembers(c.session, startTime, c.watchBatch == nil && query.SizeVT() <= maxRelayedQueryBytes, c.order)
-	c.order = selection.Order
-	quorumSize := selection.MemberList.GetQuorumSize()
-	c.reset(quorumSize)
+	selection := pool.selectMembers(c.session, startTime, c.watchBatch == nil && c.query.SizeVT() <= maxRelayedQueryBytes, c.order)
+	c.reset(selection.MemberList.GetQuorumSize())
+	c.order, c.notAdmitted, c.mayHedge, c.messageCount, c.relayedRequestCount = selection.Order, 0, true, 0, 0
 	if c.members != selection.MemberList {
 		c.setMembers(selection.MemberList)
 	}
-	c.read.Start(c.members, selection.Order, selection.InitialCount)
-	timeout, isRelaying := selection.Timeout, selection.RelayTimeout > 0
-	if isRelaying {
-		c.sendRelayedRequests(query, quorumSize, startTime)
+	var err error
+	timeout, isTimeout := selection.Timeout, false
+	if selection.RelayTimeout > 0 {
+		err = c.runRelayedRound(ctx, &selection, startTime)
+		timeout = selection.RelayTimeout // Only relayed rounds have measured the current load.
 	} else {
-		c.sendReadRequests(query, startTime)
+		c.read.Start(c.members, selection.Order, selection.InitialCount)
 	}
-	c.timer.Reset(timeout + selection.RelayTimeout)
-	var notAdmitted quorum.MemberSet
-	for isFirstWait := true; ; isFirstWait = false {
-		isTimeout, err := c.waitForWakeup(ctx)
-		if isFirstWait && isTimeout && !pool.takeHedge() {
-			// The scheduler's delay is part of the elapsed time, so a starved process waits longer too.
-			extension := min(max(minUnhedgedDelay, 3*time.Since(startTime)), maxReadRestartInterval)
-			c.timer.Reset(extension)
-			restartInterval += 2 * extension
-			isTimeout, err = c.waitForWakeup(ctx)
-		}
-		replies := c.takeReplies()
-		if isRelaying && err == nil {
-			// The first wakeup has a quorum of replies, unless a member or the relay has failed.
-			now := time.Now()
-			if isTimeout || len(replies) >= quorumSize {
-				pool.recordRelayRound(selection.Order[0], now.Sub(startTime), len(replies) < quorumSize)
-			}
-			c.bypassRelay(now)
-			if !isTimeout {
-				timeout += selection.RelayTimeout // Only relayed rounds have measured the current load.
-			}
-			c.timer.Reset(timeout)
-			isRelaying, isTimeout = false, false
-		}
-		for _, received := range replies {
-			c.handleReadReply(received, &notAdmitted)
-		}
+	for isFirstPass := true; ; isFirstPass = false {
+		now := time.Now()
 		if outcome, isDecided := c.read.GetOutcome(); isDecided {
-			c.recordRead(selection, outcome)
+			c.recordRead(now, &selection, outcome)
 			return outcome, nil
 		}
-		switch {
-		case errors.Is(err, ErrClosed):
+		if err := c.explainUndecidedRead(err); err != nil {
 			return quorum.ReadOutcome{}, err
-		case err != nil:
-			return quorum.ReadOutcome{}, fmt.Errorf("%w: %w (matching replies: %d; %s)", ErrNoQuorum, err, c.recordUnconfirmedRead(), c.describeMembers())
-		case c.hasOldMembers():
-			return quorum.ReadOutcome{}, errRestartRead
-		case c.countRefusals(wire.RefusalReason_REFUSAL_REASON_HISTORY_CHANGED) >= quorumSize:
-			return quorum.ReadOutcome{}, fmt.Errorf("%w: %w (%s)", ErrNoQuorum, ErrHistoryChanged, c.describeMembers())
-		case c.isRateLimited():
-			return quorum.ReadOutcome{}, ErrRateLimited
-		case notAdmitted.GetCount() >= quorumSize:
-			return quorum.ReadOutcome{}, fmt.Errorf("%w (%s)", ErrNotAdmitted, c.describeMembers())
 		}
-		now := time.Now()
 		if isTimeout {
-			if now.Sub(startTime) > restartInterval {
+			if now.Sub(startTime) > restartInterval+8*max(selection.Timeout, selection.RelayTimeout) {
 				c.recordUnconfirmedRead()
 				return quorum.ReadOutcome{}, errRestartRead
 			}
 			c.read.HandleTimeout()
-			timeout = min(2*timeout, maxRetryInterval)
+			timeout = min(2*timeout, max(timeout, maxRetryInterval))
+		}
+		// Until the first timeout, each round of requests has its own.
+		if hasSent := c.sendReadRequests(now); isFirstPass || isTimeout || hasSent && c.mayHedge {
 			c.timer.Reset(timeout)
 		}
-		c.sendReadRequests(query, now)
+		isTimeout, err = c.waitForRound(ctx, now)
+		for _, received := range c.takeReplies() {
+			c.handleReadReply(received)
+		}
 	}
 }
 
-func (c *call) handleReadReply(received reply, notAdmitted *quorum.MemberSet) {
+// waitForRound is waitForWakeup, but extends the read's first timeout unless it may hedge (R2).
+func (c *call) waitForRound(ctx context.Context, startTime time.Time) (isTimeout bool, err error) {
+	isTimeout, err = c.waitForWakeup(ctx)
+	if !isTimeout || !c.mayHedge {
+		return isTimeout, err
+	}
+	if c.mayHedge = false; c.session.pool.takeHedge() {
+		return isTimeout, err
+	}
+	// The scheduler's delay is part of the elapsed time, so a starved process waits longer too.
+	c.timer.Reset(min(max(minUnhedgedDelay, 3*time.Since(startTime)), maxReadRestartInterval))
+	return c.waitForWakeup(ctx)
+}
+
+// explainUndecidedRead returns why the read must end or start again, or nil. waitErr ended its last wait.
+func (c *call) explainUndecidedRead(waitErr error) error {
+	switch quorumSize := c.members.GetQuorumSize(); {
+	case errors.Is(waitErr, ErrClosed):
+		return waitErr
+	case waitErr != nil:
+		return fmt.Errorf("%w: %w (matching replies: %d; %s)", ErrNoQuorum, waitErr, c.recordUnconfirmedRead(), c.describeMembers())
+	case c.hasOldMembers():
+		return errRestartRead
+	case c.countRefusals(wire.RefusalReason_REFUSAL_REASON_HISTORY_CHANGED) >= quorumSize:
+		return fmt.Errorf("%w: %w (%s)", ErrNoQuorum, ErrHistoryChanged, c.describeMembers())
+	case c.isRateLimited():
+		return ErrRateLimited
+	case c.notAdmitted.GetCount() >= quorumSize:
+		return fmt.Errorf("%w (%s)", ErrNotAdmitted, c.describeMembers())
+	}
+	return nil
+}
+
+func (c *call) handleReadReply(received reply) {
 	request := c.requests[received.index].ReadRequest
 	if received.err == nil {
-		c.lastErrors[request.Member] = c.read.HandleReply(quorum.ReadReply{Request: request, BoundKey: received.boundKey, Epoch: received.epoch, Answer: received.answer})
-		c.session.pool.counters.countRejection(c.lastErrors[request.Member])
+		c.countReply(quorum.ReadReply{Request: request, BoundKey: received.boundKey, Epoch: received.epoch, Answer: received.answer})
 		return
 	}
 	if getRefusalReason(received.err) == wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED {
-		notAdmitted.Add(request.Member)
+		c.notAdmitted.Add(request.Member)
 	}
 	c.read.HandleFailure(request)
 }
 
-func (c *call) recordRead(selection quorum.Selection, outcome quorum.ReadOutcome) {
+func (c *call) countReply(reply quorum.ReadReply) {
+	err := c.read.HandleReply(reply)
+	c.lastErrors[reply.Request.Member] = err
+	c.session.pool.counters.countRejection(err)
+}
+
+func (c *call) recordRead(now time.Time, selection *quorum.Selection, outcome quorum.ReadOutcome) {
 	pool := c.session.pool
-	pool.recordOutcome(selection, outcome.Members)
-	if len(c.requests) > selection.InitialCount {
+	pool.recordOutcome(now, selection.Required, outcome.Members)
+	if len(c.requests)+c.relayedRequestCount > selection.InitialCount {
 		pool.counters.widenedReads.Add(1)
 	}
 	if outvoted := c.read.GetOutvotedMembers(); outvoted != 0 {
@@ -172,7 +178,7 @@ func (c *call) recordUnconfirmedRead() int {
 	return matchCount
 }
 
-// readMessage holds all parts of a message, so that a round of requests takes one allocation.
+// readMessage holds all parts of a message in one object, which calls reuse.
 type readMessage struct {
 	message  wire.ClientMessage
 	body     wire.ClientMessage_Read
@@ -180,26 +186,27 @@ type readMessage struct {
 	sequence uint64
 }
 
-func (c *call) sendReadRequests(query *wire.Query, now time.Time) {
-	messages := c.buildReadMessages(query)
-	for index, request := range c.readRequests {
-		c.send(request, &messages[index].message, now)
+// sendReadRequests returns false if the read has nothing to send.
+func (c *call) sendReadRequests(now time.Time) bool {
+	c.readRequests = c.read.TakeRequests(c.readRequests[:0])
+	for _, request := range c.readRequests {
+		c.send(request, &c.buildReadMessage(request).message, now)
 	}
+	return len(c.readRequests) > 0
 }
 
-// buildReadMessages takes the read's next requests into c.readRequests, and returns their messages.
-func (c *call) buildReadMessages(query *wire.Query) []readMessage {
-	c.readRequests = c.read.TakeRequests(c.readRequests[:0])
-	messages := make([]readMessage, len(c.readRequests))
-	for index, request := range c.readRequests {
-		parts := &messages[index]
-		parts.message.Body, parts.body.Read = &parts.body, &parts.read
-		parts.read.Session, parts.read.Query, parts.read.IncludesResult = c.session.number, query, request.IncludesResult
-		if batch := c.watchBatch; batch != nil { // Its result is the same at every later block, so S is not needed.
-			parts.read.WatchReads, parts.read.AsOfSequence = batch.reads, &batch.throughSequence
-		} else if request.IsHistorical {
-			parts.sequence, parts.read.AsOfSequence = request.Sequence, &parts.sequence
-		}
+func (c *call) buildReadMessage(request quorum.ReadRequest) *readMessage {
+	if c.messageCount == len(c.messages) {
+		c.messages = append(c.messages, &readMessage{})
 	}
-	return messages
+	parts := c.messages[c.messageCount]
+	c.messageCount++
+	parts.message.Body, parts.body.Read = &parts.body, &parts.read
+	parts.read = wire.ReadRequest{Session: c.session.number, Query: c.query, IncludesResult: request.IncludesResult}
+	if batch := c.watchBatch; batch != nil { // Its result is the same at every later block, so S is not needed.
+		parts.read.WatchReads, parts.read.AsOfSequence = batch.reads, &batch.throughSequence
+	} else if request.IsHistorical {
+		parts.sequence, parts.read.AsOfSequence = request.Sequence, &parts.sequence
+	}
+	return parts
 }

@@ -74,12 +74,9 @@ func (r *receiver) handleMessage(message *wire.ReplicaMessage, now time.Time) er
 	case *wire.ReplicaMessage_Hints:
 		r.link.pool.watches.handleHints(r.link.member, body.Hints)
 		return nil
-	case *wire.ReplicaMessage_RelayedAnswers:
-		r.link.pool.handleRelayedAnswers(r.link.member, body.RelayedAnswers.GetAnswers(), now)
-		return nil
 	case *wire.ReplicaMessage_ReadAnswer:
 		received = r.buildBoundReply(body.ReadAnswer.GetEpochDigest(), now)
-		received.answer = body.ReadAnswer
+		received.answer, received.relayedAnswers = body.ReadAnswer, message.RelayedAnswers
 	case *wire.ReplicaMessage_WriteReply:
 		received = r.buildBoundReply(body.WriteReply.GetProof().GetExecuted().GetEpochDigest(), now)
 		received.write = body.WriteReply
@@ -105,6 +102,7 @@ func (r *receiver) handleBinding(encoded *wire.Binding, now time.Time) error {
 	r.link.mutex.Lock()
 	defer r.link.mutex.Unlock()
 	r.binding = binding
+	r.link.publishRoute(binding)
 	return nil
 }
 
@@ -138,7 +136,7 @@ func (r *receiver) deliverReply(requestID uint64, refusal *wire.Refusal, receive
 	l.silentSince, l.pingTime = time.Time{}, time.Time{}
 	if requestID == l.sampleID {
 		l.sampleID = 0
-		if requestID != 0 && received.answer != nil {
+		if requestID != 0 && received.err == nil {
 			l.pool.recordRoundTrip(l.member, now.Sub(l.sampleTime))
 		}
 	}
@@ -159,9 +157,9 @@ func (r *receiver) deliverReply(requestID uint64, refusal *wire.Refusal, receive
 			if session.refusal != nil {
 				received.err = refusalError{session.refusal}
 			}
-			l.sessions[number] = openedSession{refusal: session.refusal}
+			l.sessions[number] = openedSession{session: session.session, refusal: session.refusal}
 		}
 	}
-	received.index, received.isFromRelay = request.index, len(request.message.GetRead().GetTickets()) > 0
+	received.index = request.index
 	request.call.deliver(received)
 }

@@ -1,113 +1,200 @@
 package connection
 
 import (
-	"crypto/hmac"
+	"context"
+	"crypto/ed25519"
+	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/quorum"
+	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // maxRelayedQueryBytes leaves room for the tickets of the largest cluster in a relayed read.
 const maxRelayedQueryBytes = wire.MaxRelayedReadBytes / 2
 
-// sendRelayedRequests sends the first round of a read as one message to its first member, who asks
-// the others (R8). Each relayed request is pending on its own member's link, exactly as if it had
-// been sent there.
-func (c *call) sendRelayedRequests(query *wire.Query, quorumSize int, now time.Time) {
-	messages := c.buildReadMessages(query)
-	encodedQuery, tickets := wire.Encode(query), make([]wire.RelayTicket, quorumSize)
-	relayRequest := &messages[0].read
-	for index := 1; index < len(messages); index++ {
-		request := c.readRequests[index]
-		pending := pendingRequest{call: c, index: len(c.requests), message: &messages[index].message, isRelayed: true, relay: c.readRequests[0].Member}
-		if index < quorumSize && c.session.pool.links[request.Member].prepareTicket(pending, encodedQuery, &tickets[index]) {
-			c.requests = append(c.requests, sentRequest{ReadRequest: request, id: tickets[index].RequestId, isPending: true})
-			relayRequest.Tickets = append(relayRequest.Tickets, &tickets[index])
-		} else {
-			c.send(request, pending.message, now)
-		}
-	}
-	c.send(c.readRequests[0], &messages[0].message, now)
+// route is all that a relayed read needs of the connection to a member that it does not send to. The
+// routes of a pool are one immutable array, so the read takes no lock and few cache misses.
+type route struct {
+	// members is the list under which the connection was dialed, or nil without a bound connection.
+	members  *membership.MemberList
+	relayKey transport.RelayKey
+	// boundKey and notAfter are those of the connection's binding (K3).
+	boundKey [ed25519.PublicKeySize]byte
+	notAfter time.Time
 }
 
-// prepareTicket makes request pending without sending it. It fails unless the session is open.
-func (l *link) prepareTicket(request pendingRequest, encodedQuery []byte, ticket *wire.RelayTicket) bool {
-	session := request.call.session
-	l.mutex.Lock()
-	if l.conn == nil || l.sessions[session.number].credential != session.credential.Load() {
-		l.mutex.Unlock()
-		return false
+// publishRoute takes the link's new binding, or nil for a connection that has none. It requires l.mutex.
+func (l *link) publishRoute(binding *membership.Binding) {
+	var updated route
+	if l.conn != nil {
+		updated = route{members: l.members, relayKey: l.conn.DeriveRelayKey()}
 	}
-	l.lastRequestID++
-	requestID, key := l.lastRequestID, l.relayKey
-	request.message.RequestId = requestID
-	l.pending[requestID] = request
+	if binding != nil {
+		copy(updated.boundKey[:], binding.Signing.PublicKey)
+		updated.notAfter = binding.NotAfter
+	}
+	for {
+		previous := l.pool.routes.Load()
+		routes := make([]route, max(len(*previous), l.member+1))
+		copy(routes, *previous)
+		if routes[l.member] = updated; l.pool.routes.CompareAndSwap(previous, &routes) {
+			return
+		}
+	}
+}
+
+// relayedRound holds the buffers of a call's relayed round.
+type relayedRound struct {
+	ticketNumber   uint64
+	ticketRoutes   []route
+	query, tickets []byte
+	// answers holds the authentic answers of the members in answered, by index.
+	answers  []wire.RelayedAnswer
+	answered quorum.MemberSet
+	answer   wire.ReadAnswer
+}
+
+// runRelayedRound sends the first round of a read as one message to the first member of the selection,
+// who asks others (R8). It then starts c.read, with the answers that came back, and updates the selection.
+// c.read asks directly for what is missing.
+func (c *call) runRelayedRound(ctx context.Context, selection *quorum.Selection, startTime time.Time) error {
+	pool, relay, quorumSize := c.session.pool, selection.Order[0], c.members.GetQuorumSize()
+	request := quorum.ReadRequest{Member: relay, IncludesResult: true}
+	parts := c.buildReadMessage(request)
+	c.buildTickets(selection.Order[1:])
+	parts.read.Tickets, parts.read.TicketNumber = c.relayed.tickets, c.relayed.ticketNumber
+	c.setWakeupCount(1)
+	c.send(request, &parts.message, startTime)
+	c.openRemainingLinks(selection, startTime)
+	c.timer.Reset(selection.RelayTimeout)
+	_, err := c.waitForRound(ctx, startTime)
+	replies, now := c.takeReplies(), time.Now()
+	if len(replies) == 0 || replies[0].err != nil {
+		return c.bypassRelay(selection, replies, now, err)
+	}
+	received := replies[0]
+	c.verifyRelayedAnswers(relay, &received, now)
+	// The members that answered come first, and further ones complete a quorum.
+	answeredCount := 1
+	for index, member := range selection.Order {
+		if c.relayed.answered.Has(member) {
+			selection.Order[answeredCount], selection.Order[index] = member, selection.Order[answeredCount]
+			answeredCount++
+		}
+	}
+	isRelayable := len(received.answer.GetResult()) <= wire.MaxRelayedResultBytes
+	pool.recordRelayRound(now, relay, now.Sub(startTime), isRelayable && answeredCount < quorumSize)
+	selection.InitialCount, selection.Required = max(answeredCount, quorumSize), 1<<relay
+	c.read.Start(c.members, selection.Order, selection.InitialCount)
+	c.readRequests = c.read.TakeRequests(c.readRequests[:0])
+	c.handleReadReply(received)
+	for _, request := range c.readRequests[1:answeredCount] {
+		relayed, answer := &c.relayed.answers[request.Member], &c.relayed.answer
+		answer.EpochDigest, answer.ResultDigest = relayed.EpochDigest[:], relayed.ResultDigest[:]
+		answer.LastChange, answer.ExecutedSequence = relayed.LastChange, relayed.ExecutedSequence
+		c.countReply(quorum.ReadReply{Request: request, BoundKey: received.epoch.GetActiveKey(request.Member), Epoch: received.epoch, Answer: answer})
+	}
+	c.relayedRequestCount = answeredCount - 1
+	for _, request := range c.readRequests[answeredCount:] {
+		selection.Required.Add(request.Member)
+		c.send(request, &c.buildReadMessage(request).message, now)
+	}
+	return err
+}
+
+// bypassRelay starts c.read without the relay, which has failed or refused, or is late.
+func (c *call) bypassRelay(selection *quorum.Selection, replies []reply, now time.Time, err error) error {
+	relay := selection.Order[0]
+	if err != nil {
+		c.read.Start(c.members, selection.Order, selection.InitialCount)
+		return err
+	}
+	c.session.pool.recordRelayRound(now, relay, 0, true)
+	// The read has lost time, so it must not depend on a second member that is slow.
+	selection.InitialCount, selection.Required = len(selection.Order), 1<<relay
+	c.read.Start(c.members, selection.Order, selection.InitialCount)
+	c.readRequests = c.read.TakeRequests(c.readRequests[:0])
+	if len(replies) > 0 {
+		c.handleReadReply(replies[0])
+	}
+	c.setWakeupCount(c.members.GetQuorumSize())
+	for index, request := range c.readRequests[1:] {
+		request.IncludesResult = index < 2
+		c.send(request, &c.buildReadMessage(request).message, now)
+	}
+	return nil
+}
+
+// buildTickets issues a ticket for each of members that has the session.
+func (c *call) buildTickets(members []int) {
+	round, session, querySize := &c.relayed, c.session, c.query.SizeVT()
+	round.ticketNumber, round.ticketRoutes = session.pool.lastTicketNumber.Add(1), *session.pool.routes.Load()
+	round.query, round.tickets = slices.Grow(round.query[:0], querySize)[:querySize], round.tickets[:0]
+	_, _ = c.query.MarshalToSizedBufferVT(round.query) // Generated encoders do not fail.
+	openMembers := session.getOpenMembers()
+	for _, member := range members {
+		if member < len(round.ticketRoutes) && round.ticketRoutes[member].members == c.members && openMembers.Has(member) {
+			key := &round.ticketRoutes[member].relayKey
+			ticket := wire.RelayTicket{Member: uint8(member), ConnectionID: key.ConnectionID, MAC: key.ComputeTicketMAC(round.ticketNumber, session.number, round.query)}
+			round.tickets = ticket.Append(round.tickets)
+		}
+	}
+}
+
+// openRemainingLinks pings the connected members that lack the session, so that the relay can choose
+// among all next time, and the member that is due for a probe.
+func (c *call) openRemainingLinks(selection *quorum.Selection, now time.Time) {
+	pool := c.session.pool
+	for member := range (quorum.MemberSet(pool.connected.Load())&^c.session.getOpenMembers() | selection.Probed).All() {
+		pool.links[member].sendProbe(c.session, now)
+	}
+}
+
+// sendProbe opens the session if necessary, and times a ping.
+func (l *link) sendProbe(session *Session, now time.Time) {
+	l.mutex.Lock()
+	conn := l.conn
+	if conn != nil {
+		l.lastRequestID++
+		// A failure closes the connection or leaves the member unmeasured, and no read depends on it.
+		_ = l.queueRequest(pendingRequest{call: &call{session: session}, message: &wire.ClientMessage{RequestId: l.lastRequestID, Body: &wire.ClientMessage_Ping{Ping: true}}}, now)
+	}
 	l.mutex.Unlock()
-	ticket.Member, ticket.Connection, ticket.RequestId = uint32(l.member), key.ConnectionID, requestID
-	ticket.Mac = key.ComputeRequestMAC(requestID, session.number, encodedQuery)
-	return true
-}
-
-// bypassRelay sends directly every request that still waits for the relay.
-func (c *call) bypassRelay(now time.Time) {
-	for _, request := range c.requests {
-		if request.isPending {
-			c.session.pool.links[request.Member].sendDirectly(request.id, now)
-		}
+	if conn != nil {
+		conn.Flush()
 	}
 }
 
-// sendDirectly sends a pending request that was relayed, or that the relay holds, once more without it.
-func (l *link) sendDirectly(requestID uint64, now time.Time) {
-	l.mutex.Lock()
-	request, isPending := l.pending[requestID]
-	conn, read := l.conn, request.message.GetRead()
-	if !isPending || conn == nil || !request.isRelayed && len(read.GetTickets()) == 0 {
-		l.mutex.Unlock()
+// verifyRelayedAnswers keeps the answers that count as if they had arrived on their members' own
+// connections: they are authentic, and each connection is bound to the member's active key (R3). The
+// epoch record may be the relay's, because its digest identifies it.
+func (c *call) verifyRelayedAnswers(relay int, received *reply, now time.Time) {
+	round, routes := &c.relayed, *c.session.pool.routes.Load()
+	round.answered, round.answers = 0, slices.Grow(round.answers[:0], len(routes))[:len(routes)]
+	if received.epoch == nil {
 		return
 	}
-	request.isRelayed, read.Tickets = false, nil
-	l.pending[requestID] = request
-	if err := l.queueRequest(request, now); err != nil {
-		delete(l.pending, requestID)
-		request.call.deliver(reply{index: request.index, err: err})
-	}
-	l.mutex.Unlock()
-	conn.Flush()
-}
-
-func (p *Pool) handleRelayedAnswers(relay int, answers []*wire.RelayedAnswer, now time.Time) {
-	for _, answer := range answers[:min(len(answers), len(p.links))] {
-		if member := int(answer.GetMember()); member < len(p.links) && !p.links[member].deliverRelayedAnswer(relay, answer, now) {
-			p.links[member].sendDirectly(answer.GetRequestId(), now)
+	var answer wire.RelayedAnswer
+	seen := quorum.MemberSet(1) << relay
+	for rest := received.relayedAnswers; len(rest) >= wire.RelayedAnswerSize; rest = rest[wire.RelayedAnswerSize:] {
+		answer.Decode(rest)
+		member := int(answer.Member)
+		if member >= len(round.ticketRoutes) || seen.Has(member) {
+			continue
+		}
+		seen.Add(member)
+		switch route := &routes[member]; {
+		case route.members != c.members || route.relayKey.ConnectionID != round.ticketRoutes[member].relayKey.ConnectionID:
+		case !answer.HasStatement: // The member may have lost the session.
+			c.session.openMembers.And(^(uint64(1) << member))
+		case !route.relayKey.VerifyAnswer(round.ticketNumber, &answer):
+			c.session.pool.counters.forgedRelayedAnswers.Add(1)
+		case answer.EpochDigest == received.epoch.Digest && !now.After(route.notAfter) && string(route.boundKey[:]) == string(received.epoch.GetActiveKey(member)):
+			round.answers[member] = answer
+			round.answered.Add(member)
 		}
 	}
-}
-
-// deliverRelayedAnswer treats an authentic answer as one that arrived on this link. It returns false
-// if the request must be sent directly.
-func (l *link) deliverRelayedAnswer(relay int, relayed *wire.RelayedAnswer, now time.Time) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	request := l.pending[relayed.GetRequestId()]
-	if request.isRelayed && request.relay != relay || !request.isRelayed && l.member != relay {
-		return true // A member must not affect the reads that another one relays.
-	}
-	if len(relayed.GetAnswer()) == 0 || !request.isRelayed {
-		return false
-	}
-	answer := &wire.ReadAnswer{}
-	if !hmac.Equal(relayed.Mac, l.relayKey.ComputeAnswerMAC(relayed.RequestId, relayed.Answer)) || answer.UnmarshalVTUnsafe(relayed.Answer) != nil {
-		l.pool.counters.forgedRelayedAnswers.Add(1)
-		return false
-	}
-	// The answer may have overtaken the epoch record on the member's own connection.
-	received := l.receiver.buildBoundReply(answer.EpochDigest, now)
-	if received.epoch == nil {
-		return false
-	}
-	received.index, received.answer = request.index, answer
-	delete(l.pending, relayed.RequestId)
-	request.call.deliver(received)
-	return true
 }

@@ -36,6 +36,8 @@ type Session struct {
 	credential        atomic.Pointer[credentialState]
 	lastRequestNumber atomic.Uint64
 	isClosed          atomic.Bool
+	// openMembers is a quorum.MemberSet of the connections on which the session is probably open.
+	openMembers atomic.Uint64
 }
 
 // NewSession returns a session that proves credential on each connection at its first use.
@@ -50,7 +52,10 @@ func (p *Pool) NewSession(credential membership.Credential) *Session {
 func (s *Session) SetCredential(credential membership.Credential) {
 	endorse := func() []byte { return s.pool.hostKey.Endorse(credential.Signer) }
 	s.credential.Store(&credentialState{Credential: credential, endorseHostKey: sync.OnceValue(endorse)})
+	s.openMembers.Store(0)
 }
+
+func (s *Session) getOpenMembers() quorum.MemberSet { return quorum.MemberSet(s.openMembers.Load()) }
 
 // GetCredential returns the current certificate.
 func (s *Session) GetCredential() membership.Credential { return s.credential.Load().Credential }

@@ -9,6 +9,7 @@ package quorum
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"math/bits"
 
 	"github.com/rivenmoor/heptad/internal/membership"
@@ -33,6 +34,15 @@ func (s *MemberSet) Add(member int) { *s |= 1 << member }
 
 // Remove deletes member.
 func (s *MemberSet) Remove(member int) { *s &^= 1 << member }
+
+// All yields the members in ascending order.
+func (s MemberSet) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for rest := uint64(s); rest != 0 && yield(bits.TrailingZeros64(rest)); {
+			rest &= rest - 1
+		}
+	}
+}
 
 // GetCount returns the number of members in the set.
 func (s MemberSet) GetCount() int { return bits.OnesCount64(uint64(s)) }

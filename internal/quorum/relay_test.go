@@ -34,25 +34,48 @@ func TestRelayIsConnectedNearAndSelected(t *testing.T) {
 	selector, now := quorum.NewSelector(newFixture(t, 7).oldEpoch.MemberList, 0), pkitest.DefaultTime
 	require.Zero(t, selectRelay(selector, now, 0).RelayTimeout)
 	require.Equal(t, 5, selectRelay(selector, now, 1<<5).Order[0])
-	for member, milliseconds := range []int{40, 40, 1, 40, 40, 90, 90} {
+	for member, milliseconds := range []int{8, 8, 1, 8, 8, 90, 90} {
+		selector.RecordRoundTrip(member, time.Duration(milliseconds)*time.Millisecond)
+	}
+	for range 7 * readsPerRotation {
+		selection := selectRelay(selector, now, allMembers)
+		require.Equal(t, 2, selection.Order[0])
+		require.ElementsMatch(t, []int{0, 1, 2, 3, 4}, selection.Order[:5])
+		require.Positive(t, selection.RelayTimeout)
+	}
+}
+
+func TestWideAreaReadAsksEveryMemberDirectly(t *testing.T) {
+	selector, now := quorum.NewSelector(newFixture(t, 7).oldEpoch.MemberList, 0), pkitest.DefaultTime
+	for member, milliseconds := range []int{50, 50, 1, 50, 50, 50, 2} {
+		selector.RecordConnection(member, time.Duration(milliseconds)*time.Millisecond)
 		selector.RecordRoundTrip(member, time.Duration(milliseconds)*time.Millisecond)
 	}
 	selection := selectRelay(selector, now, allMembers)
-	require.Equal(t, 2, selection.Order[0])
-	require.ElementsMatch(t, []int{0, 1, 2, 3, 4}, selection.Order[:5])
-	require.Positive(t, selection.RelayTimeout)
+	require.Zero(t, selection.RelayTimeout)
+	require.Equal(t, 7, selection.InitialCount)
+	require.Equal(t, []int{2, 6}, selection.Order[:2])
+}
+
+func TestOverloadDoesNotLookLikeWideAreaNetwork(t *testing.T) {
+	selector, now := quorum.NewSelector(newFixture(t, 7).oldEpoch.MemberList, 0), pkitest.DefaultTime
+	for member := range 7 {
+		selector.RecordConnection(member, time.Millisecond)
+		selector.RecordRoundTrip(member, 300*time.Millisecond)
+	}
+	require.Positive(t, selectRelay(selector, now, allMembers).RelayTimeout)
 }
 
 func TestFailedRelayIsAvoidedAndRelayingContinues(t *testing.T) {
 	selector, now := quorum.NewSelector(newFixture(t, 7).oldEpoch.MemberList, 0), pkitest.DefaultTime
 	var relays []int
-	for range 6 {
+	for range 8 {
 		selection := selectRelay(selector, now, allMembers)
 		require.Positive(t, selection.RelayTimeout)
 		relays, now = append(relays, selection.Order[0]), now.Add(time.Microsecond)
 		selector.RecordRelayRound(now, selection.Order[0], 0, true)
 	}
-	require.Equal(t, []int{0, 1, 2, 3, 4, 0}, relays)
+	require.Equal(t, []int{0, 1, 2, 3, 4, 5, 6, 0}, relays)
 }
 
 func TestRelayThatAnswersJustBeforeTimeoutIsAvoided(t *testing.T) {

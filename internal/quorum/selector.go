@@ -24,32 +24,66 @@ const (
 	hedgeBurst    = 4
 	// readsPerRotation consecutive reads ask the same members, so that their messages share packets.
 	readsPerRotation = 64
-	// A relay gets at least this much on top of a direct read's timeout (R8).
-	minRelayTimeout = 10 * time.Millisecond
-	// relayTolerance is how much farther than the nearest member a relay may be.
-	relayTolerance = 3 * time.Millisecond
+	// A network is wide-area if a quorum's shortest round trip ever exceeds wideAreaRoundTrip.
+	wideAreaRoundTrip = 10 * time.Millisecond
 )
+
+// penalty avoids a member for a time that doubles with each recent failure.
+type penalty struct {
+	failureCount int
+	endTime      time.Time
+}
+
+// recordFailure counts concurrent failures as one.
+func (p *penalty) recordFailure(now time.Time) {
+	if !now.Before(p.endTime) {
+		p.failureCount = min(maxFailureCount, p.failureCount+1)
+		p.endTime = now.Add(basePenalty << p.failureCount)
+	}
+}
+
+func (p *penalty) recordSuccess() { p.failureCount = max(0, p.failureCount-1) }
 
 type memberHealth struct {
 	roundTrip, deviation time.Duration // Smoothed as in RFC 6298; zero until measured.
-	failureCount         int
-	avoidedUntil         time.Time
-	lastSelected         time.Time
-	relayRound           time.Duration // Smoothed; zero until measured.
-	relayFailureCount    int
-	relayAvoidedUntil    time.Time
+	// minRoundTrip is the shortest of the connection. Unlike roundTrip, it does not grow with the load.
+	minRoundTrip time.Duration
+	penalty      penalty
+	probeTime    time.Time // The earliest for the next probe of a distant member.
+
+	relayRound   time.Duration // Smoothed; zero until measured.
+	relayPenalty penalty
+}
+
+// ranking is what a selection derives from the members' health. Most reads reuse it.
+type ranking struct {
+	connected MemberSet
+	// expiryTime is when a penalty ends or a probe is due, or zero after a change.
+	expiryTime time.Time
+	// order starts with nearCount members that are equally good.
+	order      [wire.MaxMemberCount]uint8
+	nearCount  int
+	timeout    time.Duration
+	isWideArea bool
+	// probeIndex, if not 0, is the index in order of a member whose probe is due.
+	probeIndex int
+	relays     MemberSet
 }
 
 // Selector chooses the members that a read asks first (R2). It affects latency, never safety.
 type Selector struct {
-	memberList *membership.MemberList
-	quorumSize int
-	members    []memberHealth
-	rotation   int
+	memberList             *membership.MemberList
+	quorumSize, voterCount int
+	rotation               int
+	isFixed                bool
 	// relayRound is the smoothed duration of a relayed round.
 	relayRound time.Duration
 	// hedgeDebt is the number of reads that must yet be made to pay for the hedges so far.
 	hedgeDebt int
+	// penalized have a failure count. silent have not answered since their last failure.
+	penalized, silent MemberSet
+	members           []memberHealth
+	ranking           ranking
 }
 
 // Selection is the plan for one read.
@@ -58,9 +92,13 @@ type Selection struct {
 	MemberList   *membership.MemberList
 	Order        []int
 	InitialCount int
+	// Required are the members that count as failed unless they match.
+	Required MemberSet
+	// Probed is the member beyond the quorum that is asked only to measure it, if any.
+	Probed MemberSet
 	// Timeout is the delay before the first Read.HandleTimeout.
 	Timeout time.Duration
-	// RelayTimeout, if not zero, has the first member relay the read, and is the extra time for that.
+	// RelayTimeout, if not zero, has the first member relay the read, and is the time for that.
 	RelayTimeout time.Duration
 }
 
@@ -71,79 +109,143 @@ func NewSelector(memberList *membership.MemberList, firstMember int) *Selector {
 	return selector
 }
 
+// NewFixedSelector returns the Selector of a relay. It keeps to the members that follow firstMember, so
+// all relays together load them evenly.
+func NewFixedSelector(memberList *membership.MemberList, firstMember int) *Selector {
+	selector := NewSelector(memberList, firstMember)
+	selector.isFixed = true
+	return selector
+}
+
 // SetMemberList makes later selections use the voters of a later member list.
 func (s *Selector) SetMemberList(memberList *membership.MemberList) {
-	s.memberList, s.quorumSize = memberList, memberList.GetQuorumSize()
+	s.memberList, s.quorumSize, s.voterCount = memberList, memberList.GetQuorumSize(), memberList.GetVoterCount()
 	s.members = append(s.members, make([]memberHealth, memberList.GetMemberCount()-len(s.members))...)
+	s.discardRanking()
 }
+
+func (s *Selector) discardRanking() { s.ranking.expiryTime = time.Time{} }
 
 // SelectMembers spreads reads evenly over the connected members that are near and have not failed
 // recently. The selection's Order reuses buffer.
+//
+// On a wide-area network it selects every member, the nearest first: a lost packet or a dead site would
+// otherwise cost round trips, and a request costs little in comparison.
 func (s *Selector) SelectMembers(now time.Time, connected MemberSet, buffer []int) Selection {
-	const near, distant, avoided, disconnected = 0, 1, 2, 3
-	var ranks [wire.MaxMemberCount]uint8
-	nearLimit, nearCount := s.computeNearLimit(now, connected), 0
+	ranking := &s.ranking
+	if ranking.connected != connected || !now.Before(ranking.expiryTime) {
+		s.rankMembers(now, connected)
+	}
 	s.hedgeDebt = max(0, s.hedgeDebt-1)
 	order := buffer[:0]
-	for _, member := range s.memberList.GetVoters() {
-		switch health := &s.members[member]; {
-		case !connected.Has(member):
-			ranks[member] = disconnected
-		case now.Before(health.avoidedUntil):
-			ranks[member] = avoided
-		case health.roundTrip > nearLimit:
-			ranks[member] = distant
-		default:
-			nearCount++
+	for _, member := range ranking.order[:s.voterCount] {
+		order = append(order, int(member))
+	}
+	selection := Selection{MemberList: s.memberList, Order: order, InitialCount: s.quorumSize, Timeout: ranking.timeout}
+	if ranking.isWideArea {
+		selection.InitialCount, selection.Required = len(order), 1<<order[0]
+		return selection
+	}
+	if ranking.nearCount > 0 {
+		if !s.isFixed {
+			s.rotation++
 		}
-		order = append(order, member)
+		rotateLeft(order[:ranking.nearCount], s.rotation/readsPerRotation%ranking.nearCount)
 	}
-	slices.SortStableFunc(order, func(a, b int) int {
-		return cmp.Or(cmp.Compare(ranks[a], ranks[b]), cmp.Compare(s.members[a].failureCount*int(ranks[a]), s.members[b].failureCount*int(ranks[b])))
-	})
-	if nearCount > 0 {
-		s.rotation++
-		rotateLeft(order[:nearCount], s.rotation/readsPerRotation%nearCount)
-	}
-	selection := Selection{MemberList: s.memberList, Order: order, InitialCount: s.quorumSize, Timeout: minTimeout}
 	for _, member := range order[:s.quorumSize] {
-		health := &s.members[member]
-		health.lastSelected = now
-		selection.Timeout = max(selection.Timeout, min(maxTimeout, health.roundTrip+max(health.roundTrip/8, 4*health.deviation)))
+		selection.Required.Add(member)
 	}
-	for index := s.quorumSize; index < len(order); index++ {
-		if health := &s.members[order[index]]; ranks[order[index]] == distant && now.Sub(health.lastSelected) > probeInterval {
-			health.lastSelected = now
-			order[s.quorumSize], order[index] = order[index], order[s.quorumSize]
-			selection.InitialCount++
-			break
-		}
+	if index := ranking.probeIndex; index != 0 {
+		s.recordProbe(now, order[index])
+		selection.Probed.Add(order[index])
+		order[s.quorumSize], order[index] = order[index], order[s.quorumSize]
+		selection.InitialCount++
 	}
 	return selection
 }
 
-// ChooseRelay moves a selected member to the front that is about as near as the nearest one, and
-// prefers those that have not failed as a relay recently. It never gives up relaying for failures:
-// under overload every relay fails, and direct reads would multiply the load.
-func (s *Selector) ChooseRelay(now time.Time, connected MemberSet, selection *Selection) {
-	selected := selection.Order[:s.quorumSize]
-	nearest := s.members[selected[0]].roundTrip
-	for _, member := range selected {
-		nearest = min(nearest, s.members[member].roundTrip)
+// recordProbe counts the probe of a silent member as a failure, which spaces the probes out.
+func (s *Selector) recordProbe(now time.Time, member int) {
+	if health := &s.members[member]; s.silent.Has(member) {
+		health.penalty.recordFailure(now)
+	} else {
+		health.probeTime = now.Add(probeInterval)
 	}
-	best := -1
-	for index, member := range selected {
-		health := &s.members[member]
-		if connected.Has(member) && health.roundTrip <= nearest+relayTolerance && (best < 0 || health.relayAvoidedUntil.Before(s.members[selected[best]].relayAvoidedUntil)) {
-			if best = index; !now.Before(health.relayAvoidedUntil) {
-				break
-			}
+	s.discardRanking()
+}
+
+func (s *Selector) rankMembers(now time.Time, connected MemberSet) {
+	// A silent member's penalty has ended. No read depends on it until it has answered a probe.
+	const near, distant, silent, avoided, disconnected = 0, 1, 2, 3, 4
+	s.ranking = ranking{connected: connected, expiryTime: now.Add(time.Hour), timeout: minTimeout}
+	ranking := &s.ranking
+	quorumRoundTrip := s.findQuorumRoundTrip(connected, func(health *memberHealth) (time.Duration, bool) {
+		return health.roundTrip, !now.Before(health.penalty.endTime)
+	})
+	nearLimit := quorumRoundTrip + quorumRoundTrip/8 + roundTripTolerance
+	ranking.isWideArea = s.findQuorumRoundTrip(connected, func(health *memberHealth) (time.Duration, bool) { return health.minRoundTrip, true }) > wideAreaRoundTrip
+	var ranks [wire.MaxMemberCount]uint8
+	order := ranking.order[:0]
+	for _, member := range s.memberList.GetVoters() {
+		switch health := &s.members[member]; {
+		case !connected.Has(member):
+			ranks[member] = disconnected
+		case now.Before(health.penalty.endTime):
+			ranks[member] = avoided
+			ranking.expireBy(health.penalty.endTime)
+		case s.silent.Has(member):
+			ranks[member] = silent
+		case health.roundTrip > nearLimit:
+			ranks[member] = distant
+		default:
+			ranking.nearCount++
+		}
+		order = append(order, uint8(member))
+	}
+	slices.SortStableFunc(order, func(a, b uint8) int {
+		first, second := &s.members[a], &s.members[b]
+		if ranks[a] == near && ranks[b] == near && ranking.isWideArea {
+			return cmp.Compare(first.roundTrip, second.roundTrip)
+		}
+		return cmp.Or(cmp.Compare(ranks[a], ranks[b]), cmp.Compare(first.penalty.failureCount*int(ranks[a]), second.penalty.failureCount*int(ranks[b])))
+	})
+	for index, member := range order {
+		switch health, rank := &s.members[member], ranks[member]; {
+		case index < s.quorumSize || rank == near:
+			ranking.timeout = max(ranking.timeout, min(maxTimeout, health.roundTrip+max(health.roundTrip/8, 4*health.deviation)))
+		case rank == distant && now.Before(health.probeTime):
+			ranking.expireBy(health.probeTime)
+		case rank == distant || rank == silent:
+			ranking.probeIndex = index
 		}
 	}
-	if best >= 0 {
-		rotateLeft(selected, best)
-		selection.RelayTimeout = min(max(minRelayTimeout, 4*s.relayRound), maxTimeout)
+	if ranking.isWideArea { // Every member has been asked, so an early timeout gains nothing.
+		ranking.timeout = min(maxTimeout, 2*ranking.timeout)
 	}
+	ranking.relays = s.findRelays(order[:max(ranking.nearCount, s.quorumSize)], connected)
+}
+
+func (r *ranking) expireBy(deadline time.Time) {
+	if deadline.Before(r.expiryTime) {
+		r.expiryTime = deadline
+	}
+}
+
+// findQuorumRoundTrip returns the q-th shortest round trip of the connected members that count, the
+// longest if they are fewer, or 0.
+func (s *Selector) findQuorumRoundTrip(connected MemberSet, getRoundTrip func(*memberHealth) (roundTrip time.Duration, isCounted bool)) time.Duration {
+	var buffer [wire.MaxMemberCount]time.Duration
+	roundTrips := buffer[:0]
+	for _, member := range s.memberList.GetVoters() {
+		if roundTrip, isCounted := getRoundTrip(&s.members[member]); isCounted && connected.Has(member) {
+			roundTrips = append(roundTrips, roundTrip)
+		}
+	}
+	if len(roundTrips) == 0 {
+		return 0
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[min(s.quorumSize, len(roundTrips))-1]
 }
 
 // TakeHedge reports whether a read may ask more members at its first timeout. Only a small share
@@ -156,62 +258,18 @@ func (s *Selector) TakeHedge() bool {
 	return true
 }
 
-// RecordRelayRound records how long a relay took to deliver a quorum of answers, or that it did not.
-func (s *Selector) RecordRelayRound(now time.Time, relay int, duration time.Duration, hasFailed bool) {
-	health := &s.members[relay]
-	if !hasFailed {
-		s.relayRound += (duration - s.relayRound) / 4
-		health.relayRound += (duration - health.relayRound) / 4
-	}
-	switch {
-	case !hasFailed && !s.isSlowRelayRound(relay, duration):
-		health.relayFailureCount = max(0, health.relayFailureCount-1)
-	case !now.Before(health.relayAvoidedUntil):
-		health.relayFailureCount = min(maxFailureCount, health.relayFailureCount+1)
-		health.relayAvoidedUntil = now.Add(basePenalty << health.relayFailureCount)
-	}
+// RecordConnection takes the duration of the TCP handshake of a new connection to a member.
+func (s *Selector) RecordConnection(member int, roundTrip time.Duration) {
+	s.members[member].minRoundTrip = roundTrip
+	s.discardRanking()
 }
 
-// isSlowRelayRound compares duration with the median of the other relays. Otherwise a relay that
-// answers just before each timeout could raise that timeout to its maximum, and never be avoided.
-func (s *Selector) isSlowRelayRound(relay int, duration time.Duration) bool {
-	if duration <= minRelayTimeout {
-		return false
-	}
-	var buffer [wire.MaxMemberCount]time.Duration
-	rounds := buffer[:0]
-	for _, member := range s.memberList.GetVoters() {
-		if round := s.members[member].relayRound; member != relay && round > 0 {
-			rounds = append(rounds, round)
-		}
-	}
-	if len(rounds) == 0 { // No other relay was measured, so the round trip is the reference.
-		rounds = append(rounds, s.members[relay].roundTrip)
-	}
-	slices.Sort(rounds)
-	return duration > minRelayTimeout+4*rounds[(len(rounds)-1)/2]
-}
-
-// computeNearLimit derives the longest acceptable round trip from the q-th shortest.
-func (s *Selector) computeNearLimit(now time.Time, connected MemberSet) time.Duration {
-	var buffer [wire.MaxMemberCount]time.Duration
-	roundTrips := buffer[:0]
-	for _, member := range s.memberList.GetVoters() {
-		if health := &s.members[member]; connected.Has(member) && !now.Before(health.avoidedUntil) {
-			roundTrips = append(roundTrips, health.roundTrip)
-		}
-	}
-	if len(roundTrips) == 0 {
-		return 0
-	}
-	slices.Sort(roundTrips)
-	limit := roundTrips[min(s.quorumSize, len(roundTrips))-1]
-	return limit + limit/8 + roundTripTolerance
-}
-
-// RecordRoundTrip records how long a member took to answer a request for its latest result.
+// RecordRoundTrip records how long a member took to answer a ping or a request for its latest result.
 func (s *Selector) RecordRoundTrip(member int, sample time.Duration) {
+	s.discardRanking()
+	s.silent.Remove(member)
 	health := &s.members[member]
+	health.minRoundTrip = min(cmp.Or(health.minRoundTrip, sample), sample)
 	if health.roundTrip == 0 || sample < health.roundTrip/4 {
 		// A much shorter sample shows that the estimate dates from a stall.
 		health.roundTrip, health.deviation = sample, sample/2
@@ -221,17 +279,22 @@ func (s *Selector) RecordRoundTrip(member int, sample time.Duration) {
 	health.roundTrip += (sample - health.roundTrip) / 8
 }
 
-// RecordOutcome penalizes the members that were selected for the quorum and are not among those
-// that matched: they were slow, behind, unavailable or wrong.
-func (s *Selector) RecordOutcome(now time.Time, selection Selection, matching MemberSet) {
-	for _, member := range selection.Order[:selection.MemberList.GetQuorumSize()] {
-		switch health := &s.members[member]; {
-		case matching.Has(member):
-			health.failureCount = max(0, health.failureCount-1)
-		case !now.Before(health.avoidedUntil): // Concurrent reads count as one failure.
-			health.failureCount = min(maxFailureCount, health.failureCount+1)
-			health.avoidedUntil = now.Add(basePenalty << health.failureCount)
+// RecordOutcome penalizes the required members that are not among those that matched: they were slow,
+// behind, unavailable or wrong.
+func (s *Selector) RecordOutcome(now time.Time, required, matching MemberSet) {
+	for member := range (matching & s.penalized).All() {
+		penalty := &s.members[member].penalty
+		if penalty.recordSuccess(); penalty.failureCount == 0 {
+			s.penalized.Remove(member)
 		}
+	}
+	failed := required &^ matching
+	for member := range failed.All() {
+		s.members[member].penalty.recordFailure(now)
+	}
+	if failed|matching&s.silent != 0 {
+		s.penalized, s.silent = s.penalized|failed, s.silent&^matching|failed
+		s.discardRanking()
 	}
 }
 

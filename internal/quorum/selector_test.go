@@ -21,7 +21,7 @@ func countSelections(selector *quorum.Selector, now *time.Time, readCount int, c
 		for _, member := range selection.Order[:selection.InitialCount] {
 			selectionCounts[member]++
 		}
-		selector.RecordOutcome(*now, selection, matching)
+		selector.RecordOutcome(*now, selection.Required, matching)
 	}
 	return selectionCounts
 }
@@ -50,13 +50,24 @@ func TestSelectorAvoidsFailingMemberAndReadmitsIt(t *testing.T) {
 	require.Equal(t, 5*readsPerRotation, countSelections(selector, &now, 7*readsPerRotation, allMembers, allMembers)[0])
 }
 
+func TestSilentMemberIsProbedInAdditionToQuorum(t *testing.T) {
+	selector, now := quorum.NewSelector(newFixture(t, 7).oldEpoch.MemberList, 0), pkitest.DefaultTime
+	selector.RecordOutcome(now, 1, 0)
+	now = now.Add(time.Minute)
+	selection := selector.SelectMembers(now, allMembers, nil)
+	require.Equal(t, []int{1, 2, 3, 4, 5, 0}, selection.Order[:selection.InitialCount])
+	require.False(t, selection.Required.Has(0))
+	selector.RecordRoundTrip(0, time.Microsecond)
+	require.True(t, selector.SelectMembers(now.Add(time.Second), allMembers, nil).Required.Has(0))
+}
+
 func TestSelectorPrefersNearMembersAndProbesDistantOnes(t *testing.T) {
 	selector, now := quorum.NewSelector(newFixture(t, 7).oldEpoch.MemberList, 0), pkitest.DefaultTime
 	for range 50 {
-		for member, milliseconds := range []int{1, 1, 50, 50, 50, 120, 120} {
+		for member, milliseconds := range []int{1, 1, 8, 8, 8, 120, 120} {
 			selector.RecordRoundTrip(member, time.Duration(milliseconds)*time.Millisecond)
 		}
 	}
 	require.Equal(t, []int{2500, 2500, 2500, 2500, 2500, 3, 3}, countSelections(selector, &now, 2500, allMembers, allMembers))
-	require.InDelta(t, 56*time.Millisecond, selector.SelectMembers(now, allMembers, nil).Timeout, float64(time.Millisecond))
+	require.InDelta(t, 9*time.Millisecond, selector.SelectMembers(now, allMembers, nil).Timeout, float64(time.Millisecond/8))
 }

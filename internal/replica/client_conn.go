@@ -33,9 +33,9 @@ type clientConn struct {
 	sessionOpenTime           time.Time
 	subscriber                *subscriber // Nil until the first subscription.
 
-	sessionQuota, heldReadQuota, waitingWriteQuota, subscriptionQuota quota
-	memberListVersion                                                 atomic.Uint64 // The latest that the client has stated or was sent (R7).
-	heldReads                                                         heldReadQueue
+	sessionQuota, waitingWriteQuota, subscriptionQuota quota
+	memberListVersion                                  atomic.Uint64 // The latest that the client has stated or was sent (R7).
+	heldReads                                          heldReadQueue
 
 	// mutex keeps a binding and an epoch record ahead of the replies that depend on them.
 	mutex                      sync.Mutex
@@ -73,7 +73,7 @@ func (c *clientConn) handleMessage(ctx context.Context, message *wire.ClientMess
 			return errLeaving
 		}
 		c.server.monitor.readCount.Inc()
-		return c.handleRead(ctx, message.RequestId, body.Read, size)
+		return c.handleRead(message.RequestId, body.Read, size)
 	case *wire.ClientMessage_Write:
 		if c.connectionQuota == nil {
 			return errNoSession
@@ -170,7 +170,7 @@ func (c *clientConn) joinCompany(member int) error {
 	}
 	company := &c.server.companies[member]
 	c.sessionQuota = quota{limit: wire.MaxSessionsPerConnection, parent: &company.sessions}
-	c.heldReadQuota = quota{limit: maxHeldReadBytesPerConnection, parent: &company.heldReadBytes}
+	c.heldReads.initialize(c.server.readState, c.conn, &company.heldReadBytes)
 	c.waitingWriteQuota = quota{limit: maxWaitingWritesPerConnection, parent: &company.waitingWrites}
 	c.subscriptionQuota = quota{limit: maxSubscriptionBytesPerConnection, parent: &company.subscriptionBytes}
 	c.sessions = map[uint32]*membership.Identity{}
@@ -192,12 +192,11 @@ func (c *clientConn) closeSession(session uint32) {
 	}
 }
 
-// close requires that the connection's context has ended, which drops its held reads. Its waiting
-// writes are left to finish or time out.
+// close drops the connection's held reads. Its waiting writes are left to finish or time out.
 func (c *clientConn) close() {
 	c.server.connections.remove(c)
 	c.conn.Close()
-	c.heldReads.retrier.Wait()
+	c.heldReads.close()
 	for session := range c.sessions {
 		c.closeSession(session)
 	}
@@ -226,12 +225,7 @@ func (c *clientConn) queueBoundReply(serving *node.ServingState, epoch *membersh
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isBoundTo(credentials, key) {
-		c.boundChannel, c.boundSigning = credentials.channel.Chain, key.Chain
-		signing := membership.Credential{Signer: key.Signer, Chain: key.Chain}
-		binding := membership.SignBinding(epoch.ClusterID, c.conn.GetExporterValue(), credentials.channel, signing)
-		c.queueMessage(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Binding{Binding: binding}})
-	}
+	c.queueBinding(credentials, key)
 	if !c.hasSentEpoch(&epoch.Digest) {
 		copy(c.sentEpochs[1:], c.sentEpochs[:])
 		c.sentEpochs[0] = epoch.Digest
@@ -241,8 +235,31 @@ func (c *clientConn) queueBoundReply(serving *node.ServingState, epoch *membersh
 	return nil
 }
 
-func (c *clientConn) isBoundTo(credentials *channelCredentials, key *node.SigningKey) bool {
-	return c.boundChannel == credentials.channel.Chain && c.boundSigning == key.Chain
+// sendCurrentBinding lets the client count an answer that does not travel on this connection (R8).
+func (c *clientConn) sendCurrentBinding(serving *node.ServingState, now time.Time) error {
+	credentials := c.server.credentials.Load()
+	if err := checkServingKeys(serving, credentials, now); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	isQueued := c.queueBinding(credentials, serving.ActiveKey)
+	c.mutex.Unlock()
+	if isQueued {
+		c.conn.Flush()
+	}
+	return nil
+}
+
+// queueBinding returns false if the connection is already bound to these keys. It requires c.mutex.
+func (c *clientConn) queueBinding(credentials *channelCredentials, key *node.SigningKey) bool {
+	if c.boundChannel == credentials.channel.Chain && c.boundSigning == key.Chain {
+		return false
+	}
+	c.boundChannel, c.boundSigning = credentials.channel.Chain, key.Chain
+	signing := membership.Credential{Signer: key.Signer, Chain: key.Chain}
+	binding := membership.SignBinding(c.server.genesis.ClusterID, c.conn.GetExporterValue(), credentials.channel, signing)
+	c.queueMessage(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Binding{Binding: binding}})
+	return true
 }
 
 func (c *clientConn) hasSentEpoch(digest *wire.Digest) bool {

@@ -336,7 +336,7 @@ func FuzzClientMessage(f *testing.F) {
 	for _, message := range []*wire.ClientMessage{
 		{Body: &wire.ClientMessage_Subscribe{Subscribe: &wire.Subscribe{Subscription: 1, Session: 1, KeyOrPrefix: "org2/default/"}}},
 		{Body: &wire.ClientMessage_Read{Read: &wire.ReadRequest{AsOfSequence: new(uint64(0)), WatchReads: []*wire.WatchRead{{Session: 1}}}}},
-		{Body: &wire.ClientMessage_Read{Read: &wire.ReadRequest{Session: 1, Query: &wire.Query{}, Tickets: []*wire.RelayTicket{{Member: 1, Mac: make([]byte, transport.RelayMACSize)}}}}},
+		{Body: &wire.ClientMessage_Read{Read: &wire.ReadRequest{Session: 1, Query: &wire.Query{}, Tickets: (&wire.RelayTicket{Member: 1}).Append(nil)}}},
 	} {
 		f.Add(wire.Encode(message))
 	}

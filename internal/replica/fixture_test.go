@@ -35,6 +35,8 @@ type scriptedNode struct {
 	clusterID        wire.Digest
 	serving          atomic.Pointer[node.ServingState]
 	executedSequence atomic.Uint64
+	// reportedSequence is the executed sequence number in answers.
+	reportedSequence atomic.Uint64
 	resultBytes      atomic.Int64
 
 	mutex        sync.Mutex
@@ -97,7 +99,7 @@ func (n *scriptedNode) Read(reader *membership.Identity, query *wire.Query, sequ
 	if sequence != layered.Latest && sequence > n.executedSequence.Load() {
 		return nil, node.ErrReadHeld
 	}
-	return &wire.ReadAnswer{EpochDigest: serving.Epoch.Digest[:], Result: append([]byte(reader.ID), make([]byte, n.resultBytes.Load())...)}, nil
+	return &wire.ReadAnswer{EpochDigest: serving.Epoch.Digest[:], ExecutedSequence: n.reportedSequence.Load(), ResultDigest: []byte(query.GetGet().GetKey()), Result: append([]byte(reader.ID), make([]byte, n.resultBytes.Load())...)}, nil
 }
 
 func listEvents[Kind node.Event](n *scriptedNode) []Kind {

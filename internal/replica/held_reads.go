@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/node"
+	"github.com/rivenmoor/heptad/internal/transport"
 )
 
 const (
@@ -21,9 +22,15 @@ const (
 	maxHeldReadBytesPerCompany    = 32 << 20
 )
 
-// heldRead waits for an epoch hand-over or a sequence number (M2, R5).
+// heldRequest waits for an epoch hand-over or a sequence number (M2, R5).
+type heldRequest interface {
+	// queueAnswer returns node.ErrReadHeld, the reason for a refusal, or nil.
+	queueAnswer(now time.Time) error
+	queueRefusal(cause error)
+}
+
 type heldRead struct {
-	clientRead
+	request    heldRequest
 	deadline   time.Time
 	quotaBytes int
 	// sequence repeats the request's as_of_sequence, so that a pass over many reads follows no pointer.
@@ -65,27 +72,45 @@ func (n *readStateNotifier) run(ctx context.Context) {
 // heldReadQueue passes reads from a connection's goroutine to the one that retries them. That one
 // exists only while reads are held, and is per connection, so expensive queries delay nobody else.
 type heldReadQueue struct {
-	retrier sync.WaitGroup
+	notifier *readStateNotifier
+	conn     *transport.Conn
+	quota    quota
+	retrier  sync.WaitGroup
+	isClosed atomic.Bool
 
 	mutex       sync.Mutex
 	newReads    []heldRead
 	hasNewReads wakeup // Nil while there is no retrier.
 }
 
-func (c *clientConn) holdRead(ctx context.Context, read heldRead) error {
-	if !c.heldReadQuota.acquire(read.quotaBytes) {
+// initialize takes the quota of the connection's company, or nil.
+func (q *heldReadQueue) initialize(notifier *readStateNotifier, conn *transport.Conn, parent *quota) {
+	q.notifier, q.conn, q.quota = notifier, conn, quota{limit: maxHeldReadBytesPerConnection, parent: parent}
+}
+
+// close drops the reads. It requires that the connection is closed.
+func (q *heldReadQueue) close() {
+	q.mutex.Lock()
+	q.isClosed.Store(true)
+	q.hasNewReads.signal()
+	q.mutex.Unlock()
+	q.retrier.Wait()
+}
+
+// holdRead retains request, whose message has size bytes.
+func (q *heldReadQueue) holdRead(request heldRequest, sequence uint64, size int, now time.Time) error {
+	read := heldRead{request: request, deadline: now.Add(heldReadTimeout), quotaBytes: size + heldReadOverheadBytes, sequence: sequence}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed.Load() || !q.quota.acquire(read.quotaBytes) {
 		return fmt.Errorf("%w: too many held reads", errOverloaded)
 	}
-	read.sequence = read.request.GetAsOfSequence()
-	queue := &c.heldReads
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	queue.newReads = append(queue.newReads, read)
-	if queue.hasNewReads == nil {
-		queue.hasNewReads = newWakeup()
-		queue.retrier.Go(func() { c.retryHeldReads(ctx) })
+	q.newReads = append(q.newReads, read)
+	if q.hasNewReads == nil {
+		q.hasNewReads = newWakeup()
+		q.retrier.Go(q.retryReads)
 	} else {
-		queue.hasNewReads.signal()
+		q.hasNewReads.signal()
 	}
 	return nil
 }
@@ -101,49 +126,47 @@ func (q *heldReadQueue) appendNewReads(reads []heldRead) ([]heldRead, wakeup) {
 	return reads, q.hasNewReads
 }
 
-func (c *clientConn) retryHeldReads(ctx context.Context) {
-	notifier := c.server.readState
-	notifier.listenerCount.Add(1)
-	defer notifier.listenerCount.Add(-1)
-	for reads, hasNewReads := c.heldReads.appendNewReads(nil); hasNewReads != nil; reads, hasNewReads = c.heldReads.appendNewReads(reads) {
-		nextChange := *notifier.nextChange.Load() // Before the attempts, so that no change is missed.
-		reads = c.answerHeldReads(ctx, reads)
-		c.conn.Flush()
+func (q *heldReadQueue) retryReads() {
+	q.notifier.listenerCount.Add(1)
+	defer q.notifier.listenerCount.Add(-1)
+	for reads, hasNewReads := q.appendNewReads(nil); hasNewReads != nil; reads, hasNewReads = q.appendNewReads(reads) {
+		nextChange := *q.notifier.nextChange.Load() // Before the attempts, so that no change is missed.
+		reads = q.answerReads(reads)
+		q.conn.Flush()
 		if len(reads) > 0 {
 			select {
 			case <-nextChange:
 			case <-hasNewReads:
 			case <-time.After(time.Until(reads[0].deadline)):
-			case <-ctx.Done():
 			}
 		}
 	}
 }
 
-// answerHeldReads returns the reads that are still held; none once ctx has ended.
-func (c *clientConn) answerHeldReads(ctx context.Context, reads []heldRead) []heldRead {
+// answerReads returns the reads that are still held; none once the queue is closed.
+func (q *heldReadQueue) answerReads(reads []heldRead) []heldRead {
 	now := time.Now()
 	// If a sequence number is held then so is every higher one, so reads of the far future are cheap.
 	lowestHeld := uint64(math.MaxUint64)
 	return slices.DeleteFunc(reads, func(read heldRead) bool {
-		err := node.ErrReadHeld
-		if read.sequence < lowestHeld && ctx.Err() == nil {
-			c.conn.WaitForSpace(clientBackpressureBytes)
+		err, isOpen := node.ErrReadHeld, !q.isClosed.Load()
+		if read.sequence < lowestHeld && isOpen {
+			q.conn.WaitForSpace(clientBackpressureBytes)
 			now = time.Now()
-			if err = read.queueAnswer(now); errors.Is(err, node.ErrReadHeld) {
+			if err = read.request.queueAnswer(now); errors.Is(err, node.ErrReadHeld) {
 				lowestHeld = read.sequence
 			}
 		}
 		if errors.Is(err, node.ErrReadHeld) {
-			if now.Before(read.deadline) && ctx.Err() == nil {
+			if now.Before(read.deadline) && isOpen {
 				return false
 			}
 			err = fmt.Errorf("%w: the read was held for %s", errWaitTimeout, heldReadTimeout)
 		}
-		if err != nil && ctx.Err() == nil {
-			c.queueRefusal(read.requestID, err)
+		if err != nil && isOpen {
+			read.request.queueRefusal(err)
 		}
-		c.heldReadQuota.release(read.quotaBytes)
+		q.quota.release(read.quotaBytes)
 		return true
 	})
 }

@@ -41,6 +41,7 @@ func (r *replica) followMembers() {
 	r.members.Store(members)
 	r.members.isUnsaved.signal()
 	r.links.hasNewMembers.signal()
+	r.relay.links.hasNewMembers.signal()
 	r.monitor.logLimited(slog.LevelInfo, "member list changed", "version", members.Version, "voter_count", members.GetVoterCount())
 	if members.IsRemoved(r.self) {
 		r.monitor.logWarning("this company was removed; stop the replica once the remaining members and the clients have the new member list")

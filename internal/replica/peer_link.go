@@ -51,6 +51,8 @@ type peerLinks struct {
 	dialAddresses map[string]string
 	hasNewMembers wakeup
 	links         []*peerLink // For every possible member index; nil for this replica.
+	// receiveAnswers is set for the links of the relay (R8), and reads one until it ends.
+	receiveAnswers func(conn *transport.Conn, member int) error
 }
 
 func newPeerLinks(genesis *membership.Genesis, members *memberTracker, self int, dialAddresses map[string]string, credentials *atomic.Pointer[channelCredentials], monitor *monitor) *peerLinks {
@@ -137,8 +139,12 @@ func (p *peerLinks) dialMember(ctx context.Context, link *peerLink) (*transport.
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerHandshakeTimeout)
 	defer cancel()
+	maxFrameBytes := 0 // The receiver sends only keepalives.
+	if p.receiveAnswers != nil {
+		maxFrameBytes = maxRelayFrameBytes
+	}
 	return transport.Connect(ctx, tcp, transport.NewClientConfig(transport.PeerProtocol, members, link.member), transport.Options{
-		MaxFrameBytes:     0, // The receiver sends only keepalives.
+		MaxFrameBytes:     maxFrameBytes,
 		MaxQueuedBytes:    maxPeerQueuedBytes,
 		MaxBulkBytes:      maxPeerBulkBytes,
 		IdleTimeout:       peerIdleTimeout,
@@ -154,6 +160,9 @@ func (p *peerLinks) serveLink(ctx context.Context, link *peerLink, conn *transpo
 	link.conn.Store(conn)
 	link.mutex.Unlock()
 	defer link.conn.Store(nil)
+	if p.receiveAnswers != nil {
+		return p.receiveAnswers(conn, link.member)
+	}
 	_, err := conn.ReadFrame()
 	return err
 }
@@ -175,7 +184,11 @@ func (p *peerLinks) rebindAll() {
 func (p *peerLinks) sendBinding(conn *transport.Conn) {
 	credentials := p.credentials.Load()
 	binding := membership.SignBinding(p.genesis.ClusterID, conn.GetExporterValue(), credentials.channel, credentials.peerSigning)
-	if conn.Send(&wire.PeerMessage{Body: &wire.PeerMessage_Binding{Binding: binding}}) != nil {
+	message := &wire.PeerMessage{Body: &wire.PeerMessage_Binding{Binding: binding}}
+	if p.receiveAnswers != nil {
+		message.Body = &wire.PeerMessage_RelayBinding{RelayBinding: binding}
+	}
+	if conn.Send(message) != nil {
 		conn.Close() // Nothing resends a binding.
 	}
 }

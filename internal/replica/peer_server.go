@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	maxUnboundPeerConnections = 2 * wire.MaxMemberCount
+	maxUnboundPeerConnections = 4 * wire.MaxMemberCount
 	peerBindingTimeout        = 3 * time.Second
 	// maxUnauthenticatedFrameBytes holds a binding or a session, with the longest chains.
 	maxUnauthenticatedFrameBytes = 64 << 10
@@ -61,12 +62,16 @@ func (s *peerServer) serveConnection(ctx context.Context, accepted *acceptedConn
 	if err != nil {
 		return
 	}
-	binding, err := s.verifyFirstMessage(conn, frame)
+	binding, isRelay, err := s.verifyFirstMessage(conn, frame)
 	if err != nil {
 		s.monitor.recordRejection("K3", conn.GetRemoteAddress().String(), err)
 		return
 	}
 	accepted.endAuthentication()
+	if isRelay {
+		s.serveRelay(conn, binding.Member)
+		return
+	}
 	conn.SetMaxFrameBytes(wire.MaxPeerMessageBytes)
 	source := &peerSource{member: binding.Member, closeConnection: conn.Close}
 	s.inbox.replaceSource(source, node.PeerBound{Member: binding.Member, Binding: binding, IsNewConnection: true})
@@ -74,12 +79,13 @@ func (s *peerServer) serveConnection(ctx context.Context, accepted *acceptedConn
 	s.receiveMessages(conn, source)
 }
 
-func (s *peerServer) verifyFirstMessage(conn *transport.Conn, frame []byte) (*membership.Binding, error) {
+func (s *peerServer) verifyFirstMessage(conn *transport.Conn, frame []byte) (binding *membership.Binding, isRelay bool, err error) {
 	message, err := wire.DecodePeerMessage(frame)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", membership.ErrInvalidBinding, err)
+		return nil, false, fmt.Errorf("%w: %w", membership.ErrInvalidBinding, err)
 	}
-	return s.verifyBinding(conn, message.GetBinding())
+	binding, err = s.verifyBinding(conn, cmp.Or(message.GetBinding(), message.GetRelayBinding()))
+	return binding, message.GetRelayBinding() != nil, err
 }
 
 func (s *peerServer) verifyBinding(conn *transport.Conn, message *wire.Binding) (*membership.Binding, error) {
@@ -97,9 +103,6 @@ func (s *peerServer) receiveMessages(conn *transport.Conn, source *peerSource) {
 	var decoder sync.WaitGroup
 	defer decoder.Wait()
 	defer close(logResponses)
-	relayMessages := make(chan *wire.PeerMessage, maxQueuedRelayMessages)
-	defer close(relayMessages)
-	decoder.Go(func() { s.runRelayWorker(source.member, relayMessages) })
 	defer s.inbox.removeSource(source)
 	decoder.Go(func() {
 		for message := range logResponses {
@@ -123,8 +126,6 @@ func (s *peerServer) receiveMessages(conn *transport.Conn, source *peerSource) {
 			s.deliverBinding(conn, source, body.Binding)
 		case *wire.PeerMessage_LogResponse:
 			logResponses <- message
-		case *wire.PeerMessage_RelayedReads, *wire.PeerMessage_RelayedAnswers:
-			s.queueRelayMessage(source.member, message, relayMessages)
 		default:
 			s.deliverMessage(source, message, len(frame))
 		}

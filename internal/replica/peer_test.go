@@ -86,16 +86,27 @@ func TestSilentPeerIsDisconnected(t *testing.T) {
 
 // acceptLink plays a member's listener, and returns the replica's connection after its binding.
 func (f *fixture) acceptLink(member int, options transport.Options) *transport.Conn {
+	return f.acceptBoundConnection(member, options, (*wire.PeerMessage).GetBinding)
+}
+
+// acceptBoundConnection closes the connections whose first message has another kind of binding.
+func (f *fixture) acceptBoundConnection(member int, options transport.Options, getBinding func(*wire.PeerMessage) *wire.Binding) *transport.Conn {
 	certificate := f.issueCredentials(member).certificate
-	tcp, err := f.peerListeners[member].Accept()
-	require.NoError(f.t, err)
 	options.MaxFrameBytes, options.MaxBulkBytes, options.IdleTimeout = wire.MaxPeerMessageBytes, maxPeerBulkBytes, testTimeout
 	config := transport.NewServerConfig(transport.PeerProtocol, func() *tls.Certificate { return certificate })
-	conn, err := transport.Accept(f.t.Context(), tcp, config, transport.NewHandshakeLimiter(1), options)
-	require.NoError(f.t, err)
-	f.t.Cleanup(conn.Close)
-	require.NotNil(f.t, f.receivePeerMessage(conn).GetBinding())
-	return conn
+	for {
+		tcp, err := f.peerListeners[member].Accept()
+		require.NoError(f.t, err)
+		conn, err := transport.Accept(f.t.Context(), tcp, config, transport.NewHandshakeLimiter(1), options)
+		if err != nil { // The handshake timed out in the listener's backlog.
+			continue
+		}
+		f.t.Cleanup(conn.Close)
+		if getBinding(f.receivePeerMessage(conn)) != nil {
+			return conn
+		}
+		conn.Close()
+	}
 }
 
 func (f *fixture) receivePeerMessage(conn *transport.Conn) *wire.PeerMessage {

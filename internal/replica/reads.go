@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -23,7 +22,7 @@ type clientRead struct {
 	watchReaders []*membership.Identity
 }
 
-func (c *clientConn) handleRead(ctx context.Context, requestID uint64, request *wire.ReadRequest, size int) error {
+func (c *clientConn) handleRead(requestID uint64, request *wire.ReadRequest, size int) error {
 	reader := c.sessions[request.GetSession()]
 	var watchReaders []*membership.Identity
 	if len(request.GetWatchReads()) > 0 {
@@ -51,25 +50,32 @@ func (c *clientConn) handleRead(ctx context.Context, requestID uint64, request *
 	if err := read.queueAnswer(now); !errors.Is(err, node.ErrReadHeld) {
 		return err
 	}
-	return c.holdRead(ctx, heldRead{clientRead: read, deadline: now.Add(heldReadTimeout), quotaBytes: size + heldReadOverheadBytes})
+	held := read
+	held.request = copyRequest(request)
+	return c.heldReads.holdRead(&held, request.GetAsOfSequence(), size, now)
+}
+
+// copyRequest returns a request that aliases no frame. CloneVT would share the strings.
+func copyRequest(request *wire.ReadRequest) *wire.ReadRequest {
+	copied := &wire.ReadRequest{}
+	_ = copied.UnmarshalVTUnsafe(wire.Encode(request)) // It was decoded before.
+	return copied
 }
 
 // queueAnswer returns node.ErrReadHeld, the reason for a refusal, or nil once the answer is queued
 // or waits for those of the members that it is relayed to.
 func (r *clientRead) queueAnswer(now time.Time) error {
 	answer, serving, err := r.computeCurrentAnswer(now)
-	if tickets := r.request.Tickets; len(tickets) > 0 {
-		if err == nil && r.client.server.relay.startRead(r, serving, answer, now) {
-			return nil
-		}
-		r.client.queueRelayedAnswers(buildEmptyAnswers(tickets))
-		r.request.Tickets = nil
-	}
 	if err != nil {
 		return err
 	}
-	return r.client.queueReadAnswer(serving, r.requestID, answer, now)
+	if len(r.request.Tickets) > 0 && len(answer.Result) <= wire.MaxRelayedResultBytes {
+		return r.client.server.relay.startRead(r, serving, answer, now)
+	}
+	return new(readReply).queueOn(r.client, serving, r.requestID, answer, now)
 }
+
+func (r *clientRead) queueRefusal(cause error) { r.client.queueRefusal(r.requestID, cause) }
 
 // computeCurrentAnswer returns an answer and the serving state of its epoch.
 func (r *clientRead) computeCurrentAnswer(now time.Time) (*wire.ReadAnswer, *node.ServingState, error) {
@@ -88,9 +94,15 @@ func (r *clientRead) computeCurrentAnswer(now time.Time) (*wire.ReadAnswer, *nod
 	return answer, serving, nil
 }
 
-func (c *clientConn) queueReadAnswer(serving *node.ServingState, requestID uint64, answer *wire.ReadAnswer, now time.Time) error {
-	reply := &wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_ReadAnswer{ReadAnswer: answer}}
-	return c.queueBoundReply(serving, serving.Epoch, reply, now)
+// readReply holds the parts of a reply in one object, which can be reused.
+type readReply struct {
+	message wire.ReplicaMessage
+	body    wire.ReplicaMessage_ReadAnswer
+}
+
+func (r *readReply) queueOn(client *clientConn, serving *node.ServingState, requestID uint64, answer *wire.ReadAnswer, now time.Time) error {
+	r.message.RequestId, r.message.Body, r.body.ReadAnswer = requestID, &r.body, answer
+	return client.queueBoundReply(serving, serving.Epoch, &r.message, now)
 }
 
 func (r *clientRead) computeAnswer() (*wire.ReadAnswer, error) {

@@ -1,246 +1,346 @@
 package replica
 
 import (
+	"context"
+	"encoding/binary"
 	"fmt"
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
+	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
-	// relaySlotCount bounds the reads in progress. A newer read takes the slot of one that a member
-	// never answered, whose client has long since asked directly.
+	// relaySlotCount bounds the reads in progress.
 	relaySlotCount = 1 << 14
-	// A batch and its answers each fit in one control message.
-	maxRelayBatchCount = 128
-	maxRelayBatchBytes = 30 << 10
-	// Batches to one member that are not full are at least minRelayBatchInterval apart. One waits for
-	// the answer to the previous one for up to maxRelayBatchInterval, which a distant member exceeds.
-	minRelayBatchInterval = 400 * time.Microsecond
-	maxRelayBatchInterval = 5 * time.Millisecond
-	// maxRelayedAnswerBytes exceeds an answer without a result.
-	maxRelayedAnswerBytes = 128
+	// A batch is full at fullRelayBatchBytes. maxRelayFrameBytes holds the answers to the largest.
+	fullRelayBatchBytes = 32 << 10
+	maxRelayBatchBytes  = 40 << 10
+	maxRelayFrameBytes  = 128 << 10
+	// maxRelayBatchDelay is how long a batch waits for the answer to the previous one. So batches grow
+	// as a member gets busier, and a read costs less under load than when idle.
+	maxRelayBatchDelay = time.Millisecond
+	// The relay checks its deadlines every relayTickInterval, until relayIdleTickCount ticks saw no read.
+	relayTickInterval  = time.Millisecond
+	relayIdleTickCount = 100
+	// relaySelectionLifetime is how long the relay keeps a choice of members that nothing contradicts.
+	relaySelectionLifetime = 5 * time.Millisecond
+	// A read gets the answers so far after minRelayLifetime plus relayLifetimeFactor hedge timeouts.
+	minRelayLifetime    = 24 * time.Millisecond
+	relayLifetimeFactor = 4
 )
 
 // relay passes clients' reads to other members in batches, and returns their answers together with
 // its own (R8). It can delay or drop them, but not change them.
+//
+// It chooses the members itself. It sees far more reads than one client does, so it notices a slow or
+// wrong member sooner, and the clients notice nothing.
 type relay struct {
 	replica *replica
+	// links are connections of their own, so that reads and votes do not wait for each other.
+	links     *peerLinks
+	startTime time.Time
+	hasReads  wakeup
 
-	mutex      sync.Mutex
-	lastHandle uint64
-	slots      map[uint64]*relayedRead // By handle modulo relaySlotCount.
-	batches    [wire.MaxMemberCount]relayBatch
-	// timer fires at timerTime, unless that is zero.
-	timer     *time.Timer
-	timerTime time.Time
+	mutex sync.Mutex
+	// slots holds the reads in progress by handle modulo relaySlotCount. None is below oldestHandle.
+	slots                    [relaySlotCount]*relayedRead
+	oldestHandle, nextHandle uint64
+	isTicking                bool
+	batches                  [wire.MaxMemberCount]relayBatch
+	// unsentMembers are those whose batch is not empty.
+	unsentMembers quorum.MemberSet
+
+	selector        *quorum.Selector
+	selection       quorum.Selection
+	selectionExpiry time.Time
+	// minHedgeDelay is raised by tests.
+	minHedgeDelay time.Duration
 }
 
-type relayedRead struct {
-	handle uint64
-	// connectionID is not a pointer, so that an unanswered read does not retain a closed connection.
-	connectionID uint64
-	requestID    uint64
-	serving      *node.ServingState
-	reader       *membership.Identity
-	query        *wire.Query
-	ownAnswer    *wire.ReadAnswer
-	// answers has one entry per ticket. waitingMembers is a bit set of those that are still empty.
-	answers        []*wire.RelayedAnswer
-	waitingMembers uint64
-}
-
-// relayBatch collects the reads for one member.
+// relayBatch collects the reads for one member. Its tag, which the answer repeats, is its sending time.
 type relayBatch struct {
-	reads            []*wire.RelayedRead
-	byteCount        int
-	sendTime         time.Time
-	isAwaitingAnswer bool
+	frame transport.Encoded
+	// unansweredTag is that of the last batch sent, or 0 once it is answered.
+	unansweredTag time.Duration
 }
 
-func newRelay(owner *replica) *relay {
-	r := &relay{replica: owner, slots: map[uint64]*relayedRead{}}
-	r.timer = time.AfterFunc(time.Hour, r.sendDueBatches)
-	r.timer.Stop()
+func newRelay(owner *replica, dialAddresses map[string]string) *relay {
+	r := &relay{replica: owner, startTime: time.Now(), hasReads: newWakeup()}
+	r.selection.MemberList = owner.members.Load()
+	r.selector = quorum.NewFixedSelector(r.selection.MemberList, owner.self)
+	r.links = newPeerLinks(owner.genesis, owner.members, owner.self, dialAddresses, &owner.credentials, owner.monitor)
+	r.links.receiveAnswers = r.receiveAnswers
 	return r
 }
 
+// checkTickets requires that the request has tickets.
 func checkTickets(request *wire.ReadRequest, size int) error {
-	var members uint64
-	for _, ticket := range request.Tickets {
-		if ticket.GetMember() >= wire.MaxMemberCount || members&(1<<ticket.GetMember()) != 0 || len(ticket.GetMac()) != transport.RelayMACSize {
-			return fmt.Errorf("%w: a ticket is malformed or repeats a member", errInvalidMessage)
-		}
-		members |= 1 << ticket.Member
-	}
 	if size > wire.MaxRelayedReadBytes || request.AsOfSequence != nil || request.Query == nil {
 		return fmt.Errorf("%w: tickets need a query of the latest state, in at most %d bytes", errInvalidMessage, wire.MaxRelayedReadBytes)
+	}
+	var members quorum.MemberSet
+	for rest := request.Tickets; len(rest) > 0; rest = rest[wire.RelayTicketSize:] {
+		member := int(rest[0])
+		if len(rest) < wire.RelayTicketSize || member >= wire.MaxMemberCount || members.Has(member) {
+			return fmt.Errorf("%w: a ticket is malformed or repeats a member", errInvalidMessage)
+		}
+		members.Add(member)
 	}
 	return nil
 }
 
-func buildEmptyAnswers(tickets []*wire.RelayTicket) []*wire.RelayedAnswer {
-	storage, answers := make([]wire.RelayedAnswer, len(tickets)), make([]*wire.RelayedAnswer, len(tickets))
-	for index, ticket := range tickets {
-		storage[index].Member, storage[index].RequestId = ticket.Member, ticket.RequestId
-		answers[index] = &storage[index]
-	}
-	return answers
-}
-
-func (c *clientConn) queueRelayedAnswers(answers []*wire.RelayedAnswer) {
-	c.queueMessage(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_RelayedAnswers{RelayedAnswers: &wire.RelayedAnswers{Answers: answers}}})
-}
-
-// startRead passes a read's tickets on, and holds this replica's answer until theirs have arrived.
-// It returns false, and leaves the read to the caller, if that answer is large or a member is not
-// connected.
-func (r *relay) startRead(read *clientRead, serving *node.ServingState, ownAnswer *wire.ReadAnswer, now time.Time) bool {
-	tickets := read.request.Tickets
-	pending := &relayedRead{
-		connectionID: read.client.relayKey.ConnectionID, requestID: read.requestID, serving: serving,
-		reader: read.reader, query: read.request.Query, ownAnswer: ownAnswer, answers: buildEmptyAnswers(tickets),
-	}
-	for _, ticket := range tickets {
-		if r.replica.links.getConnection(int(ticket.Member)) != nil {
-			pending.waitingMembers |= 1 << ticket.Member
-		}
-	}
-	if pending.waitingMembers == 0 || len(ownAnswer.Result) > wire.MaxRelayedResultBytes {
-		return false
-	}
-	query, reads := wire.Encode(read.request.Query), make([]wire.RelayedRead, len(tickets))
-	var envelopeBuffer [8]node.Envelope
-	envelopes := envelopeBuffer[:0]
-
+// startRead passes a read's tickets on, and holds this replica's answer until theirs have arrived. It
+// retains nothing of the request.
+func (r *relay) startRead(source *clientRead, serving *node.ServingState, ownAnswer *wire.ReadAnswer, now time.Time) error {
+	read := newRelayedRead(source, serving, ownAnswer)
 	r.mutex.Lock()
-	r.lastHandle++
-	pending.handle = r.lastHandle
-	r.slots[pending.handle%relaySlotCount] = pending
-	for index, ticket := range tickets {
-		if pending.waitingMembers&(1<<ticket.Member) != 0 {
-			forwarded := &reads[index]
-			forwarded.Handle, forwarded.Ticket, forwarded.Session, forwarded.Query = pending.handle, ticket, read.request.Session, query
-			envelopes = r.addToBatch(envelopes, forwarded, now)
-		}
+	slot := &r.slots[r.nextHandle%relaySlotCount]
+	if *slot != nil {
+		r.mutex.Unlock()
+		return fmt.Errorf("%w: it relays %d reads", errOverloaded, relaySlotCount)
 	}
-	r.mutex.Unlock()
-	r.replica.links.sendMessages(envelopes)
-	return true
+	*slot, read.handle = read, r.nextHandle
+	r.nextHandle++
+	if !r.isTicking {
+		r.isTicking = true
+		r.hasReads.signal()
+	}
+	r.updateSelection(now)
+	hedgeDelay := max(r.minHedgeDelay, r.selection.Timeout)
+	read.hedgeTime, read.expiryTime = now.Add(hedgeDelay), now.Add(minRelayLifetime+relayLifetimeFactor*hedgeDelay)
+	work := acquireRelayWork(now)
+	r.askMembers(read, r.selection.InitialCount-1, work)
+	read.required = read.waiting & r.selection.Required
+	r.advanceRead(read, work)
+	r.unlockAndSend(work)
+	return nil
 }
 
-// addToBatch appends the member's batch to envelopes if it is due. It requires r.mutex.
-func (r *relay) addToBatch(envelopes []node.Envelope, read *wire.RelayedRead, now time.Time) []node.Envelope {
-	member := int(read.Ticket.Member)
+// updateSelection requires r.mutex.
+func (r *relay) updateSelection(now time.Time) {
+	if now.Before(r.selectionExpiry) {
+		return
+	}
+	members := r.replica.members.Load()
+	if members != r.selection.MemberList {
+		r.selector.SetMemberList(members)
+	}
+	var connected quorum.MemberSet
+	for _, member := range members.GetVoters() {
+		if member == r.replica.self || r.links.getConnection(member) != nil {
+			connected.Add(member)
+		}
+	}
+	r.selection, r.selectionExpiry = r.selector.SelectMembers(now, connected, r.selection.Order), now.Add(relaySelectionLifetime)
+}
+
+// askMembers asks up to count further members, most preferred first. It requires r.mutex.
+func (r *relay) askMembers(read *relayedRead, count int, work *relayWork) {
+	for _, member := range r.selection.Order {
+		if count > 0 && read.unasked.Has(member) && r.links.getConnection(member) != nil {
+			read.unasked.Remove(member)
+			r.addToBatch(read, member, 0, work)
+			count--
+		}
+	}
+}
+
+// addToBatch requires r.mutex.
+func (r *relay) addToBatch(read *relayedRead, member int, asOfSequence uint64, work *relayWork) {
+	batch, state := &r.batches[member], &read.members[member]
+	if len(batch.frame) == 0 {
+		batch.frame = append(batch.frame, make([]byte, wire.RelayBatchHeaderSize)...)
+	}
+	request := wire.RelayedRead{
+		Handle: read.handle, Ticket: state.ticket, TicketNumber: read.ticketNumber, Session: read.session,
+		AsOfSequence: asOfSequence, FirstAnswer: state.answer, Query: read.query,
+	}
+	batch.frame = request.Append(batch.frame)
+	read.waiting.Add(member)
+	r.unsentMembers.Add(member)
+	if len(batch.frame) >= fullRelayBatchBytes {
+		r.queueBatch(member, work)
+	}
+}
+
+// queueBatch drops the batch of a member that is disconnected or does not keep up; its reads then go to
+// other members. It requires r.mutex.
+func (r *relay) queueBatch(member int, work *relayWork) {
 	batch := &r.batches[member]
-	batch.reads, batch.byteCount = append(batch.reads, read), batch.byteCount+read.SizeVT()
-	return r.takeDueBatch(envelopes, member, now)
+	batch.unansweredTag = max(1, work.now.Sub(r.startTime))
+	binary.BigEndian.PutUint64(batch.frame, uint64(batch.unansweredTag))
+	if conn := r.links.getConnection(member); conn != nil && conn.Queue(&batch.frame) == nil {
+		work.conns = append(work.conns, conn)
+	} else {
+		r.replica.monitor.incrementCounter("peer.dropped_relay_messages")
+	}
+	batch.frame = batch.frame[:0]
+	r.unsentMembers.Remove(member)
 }
 
-// takeDueBatch appends the member's batch to envelopes if it is due, and otherwise has it sent when it
-// is. Batches wait for the answer to the previous one, so they grow as the member gets busier, and a
-// read costs less under load than when idle. It requires r.mutex.
-func (r *relay) takeDueBatch(envelopes []node.Envelope, member int, now time.Time) []node.Envelope {
-	batch := &r.batches[member]
-	if len(batch.reads) == 0 {
-		return envelopes
-	}
-	dueTime := batch.sendTime.Add(minRelayBatchInterval)
-	if batch.isAwaitingAnswer {
-		dueTime = batch.sendTime.Add(maxRelayBatchInterval)
-	}
-	if now.Before(dueTime) && len(batch.reads) < maxRelayBatchCount && batch.byteCount < maxRelayBatchBytes {
-		if r.timerTime.IsZero() || dueTime.Before(r.timerTime) {
-			r.timerTime = dueTime
-			r.timer.Reset(dueTime.Sub(now))
+// unlockAndSend releases r.mutex, sends the batches that are due and does the rest of work.
+func (r *relay) unlockAndSend(work *relayWork) {
+	elapsed := work.now.Sub(r.startTime)
+	for member := range r.unsentMembers.All() {
+		if tag := r.batches[member].unansweredTag; tag == 0 || elapsed-tag >= maxRelayBatchDelay {
+			r.queueBatch(member, work)
 		}
-		return envelopes
-	}
-	message := &wire.PeerMessage{Body: &wire.PeerMessage_RelayedReads{RelayedReads: &wire.RelayedReads{Reads: batch.reads}}}
-	*batch = relayBatch{sendTime: now, isAwaitingAnswer: true}
-	return append(envelopes, node.Envelope{Member: member, Message: message})
-}
-
-func (r *relay) sendDueBatches() {
-	var envelopes []node.Envelope
-	now := time.Now()
-	r.mutex.Lock()
-	r.timerTime = time.Time{}
-	for member := range r.batches {
-		envelopes = r.takeDueBatch(envelopes, member, now)
 	}
 	r.mutex.Unlock()
-	r.replica.links.sendMessages(envelopes)
+	work.finish()
 }
 
-// handleAnswers replies to the reads that a member's answers complete.
-func (r *relay) handleAnswers(member int, answers []*wire.RelayedAnswer, clients flushSet) {
-	var completed []*relayedRead
-	r.mutex.Lock()
-	for _, received := range answers {
-		slot := received.GetHandle() % relaySlotCount
-		pending := r.slots[slot]
-		if pending == nil || pending.handle != received.Handle || pending.waitingMembers&(1<<member) == 0 {
-			continue
-		}
-		for _, answer := range pending.answers {
-			if int(answer.Member) == member && len(received.Answer) <= maxRelayedAnswerBytes && len(received.Mac) == transport.RelayMACSize {
-				// A copy, because the read may wait long for another member and must not retain the frame.
-				joined := append(append(make([]byte, 0, len(received.Mac)+len(received.Answer)), received.Mac...), received.Answer...)
-				answer.Mac, answer.Answer = joined[:transport.RelayMACSize], joined[transport.RelayMACSize:]
-			}
-		}
-		if pending.waitingMembers &^= 1 << member; pending.waitingMembers == 0 {
-			delete(r.slots, slot)
-			completed = append(completed, pending)
-		}
+// advanceRead completes a read that has a quorum or nobody left to ask. It requires r.mutex.
+func (r *relay) advanceRead(read *relayedRead, work *relayWork) {
+	self := r.replica.self
+	matching := read.findMatchingMembers(self)
+	if matching.GetCount() >= read.serving.Epoch.GetQuorumSize() {
+		r.completeRead(read, read.required&^matching, matching, work)
+		return
 	}
-	now := time.Now()
-	r.batches[member].isAwaitingAnswer = false
-	envelopes := r.takeDueBatch(nil, member, now)
-	r.mutex.Unlock()
-	r.replica.links.sendMessages(envelopes)
-	for _, read := range completed {
-		client := r.replica.connections.find(read.connectionID)
-		if client == nil {
-			continue
-		}
-		// After a change of epoch or key, the client has to ask this replica again too.
-		if read.serving != r.replica.node.GetServingState() {
-			client.queueRelayedAnswers(append(read.answers, &wire.RelayedAnswer{Member: uint32(r.replica.self), RequestId: read.requestID}))
+	if matching != read.answered {
+		r.alignMembers(read, work)
+	}
+	if read.waiting == 0 {
+		r.askMembers(read, wire.MaxMemberCount, work)
+	}
+	// If only this replica lags, the client has a quorum of digests, and gets the result elsewhere.
+	if read.waiting == 0 || read.isHedged && read.waiting == 1<<self {
+		r.completeRead(read, 0, 0, work)
+	}
+}
+
+// alignMembers asks the members that answered before the newest change once more, as of that change.
+// This spares the client a second round (R5). It requires r.mutex.
+func (r *relay) alignMembers(read *relayedRead, work *relayWork) {
+	lagging, sequence := read.findLaggingMembers(r.replica.self)
+	read.aligned |= lagging
+	for member := range lagging.All() {
+		if member != r.replica.self {
+			r.addToBatch(read, member, sequence, work)
 		} else {
-			client.queueRelayedAnswers(read.answers)
-			if err := client.queueReadAnswer(read.serving, read.requestID, read.alignOwnAnswer(client, now), now); err != nil {
-				client.queueRefusal(read.requestID, err)
-			}
+			read.waiting.Add(member)
+			work.alignments = append(work.alignments, read.buildOwnAlignment(sequence))
 		}
-		clients.add(client)
 	}
 }
 
-// alignOwnAnswer returns this replica's answer as of the newest other one, if a write came between
-// the two. That spares the client a second round, and is as fresh as R2 requires: this replica's state
-// at that sequence number was its latest at some time after the request arrived.
-func (r *relayedRead) alignOwnAnswer(client *clientConn, now time.Time) *wire.ReadAnswer {
-	sequence := r.ownAnswer.ExecutedSequence
-	for _, relayed := range r.answers {
-		var other wire.ReadAnswer
-		if other.UnmarshalVTUnsafe(relayed.Answer) == nil && other.LastChange > r.ownAnswer.ExecutedSequence {
-			sequence = max(sequence, other.ExecutedSequence)
+// completeRead requires r.mutex.
+func (r *relay) completeRead(read *relayedRead, failed, matching quorum.MemberSet, work *relayWork) {
+	r.slots[read.handle%relaySlotCount] = nil
+	work.completed = append(work.completed, read)
+	r.selector.RecordOutcome(work.now, failed, matching)
+	if failed != 0 {
+		r.selectionExpiry = time.Time{}
+	}
+}
+
+// takeWaitingRead returns the read that waits for this answer, or nil. It requires r.mutex.
+func (r *relay) takeWaitingRead(handle uint64, member int) *relayedRead {
+	read := r.slots[handle%relaySlotCount]
+	if read == nil || read.handle != handle || !read.waiting.Has(member) {
+		return nil
+	}
+	read.waiting.Remove(member)
+	return read
+}
+
+// receiveAnswers returns why a connection to a member ended.
+func (r *relay) receiveAnswers(conn *transport.Conn, member int) error {
+	for buffer := make([]byte, fullRelayBatchBytes); ; {
+		frame, err := conn.ReadFrameInto(buffer)
+		if err != nil {
+			return err
+		}
+		if err := r.handleAnswers(member, frame); err != nil {
+			r.replica.monitor.recordRejection(malformedRule, r.replica.members.getName(member), err)
 		}
 	}
-	if sequence == r.ownAnswer.ExecutedSequence {
-		return r.ownAnswer
+}
+
+func (r *relay) handleAnswers(member int, frame []byte) error {
+	if len(frame)%wire.RelayReplySize != wire.RelayBatchHeaderSize {
+		return fmt.Errorf("%w: answers of %d bytes", wire.ErrMalformedRelayMessage, len(frame))
 	}
-	read := clientRead{client: client, reader: r.reader, request: &wire.ReadRequest{Query: r.query, AsOfSequence: &sequence, IncludesResult: true}}
-	answer, serving, err := read.computeCurrentAnswer(now)
-	if err != nil || serving != r.serving {
-		return r.ownAnswer
+	work := acquireRelayWork(time.Now())
+	r.mutex.Lock()
+	defer r.unlockAndSend(work)
+	// A member can lie about its round trip only to be asked more or less often.
+	if tag, elapsed := time.Duration(binary.BigEndian.Uint64(frame)), work.now.Sub(r.startTime); tag > 0 && tag <= elapsed && member < r.selection.MemberList.GetMemberCount() {
+		r.selector.RecordRoundTrip(member, elapsed-tag)
+		if tag == r.batches[member].unansweredTag {
+			r.batches[member].unansweredTag = 0
+		}
 	}
-	answer.ExecutedSequence = sequence
-	return answer
+	for rest := frame[wire.RelayBatchHeaderSize:]; len(rest) > 0; rest = rest[wire.RelayReplySize:] {
+		if read := r.takeWaitingRead(binary.BigEndian.Uint64(rest), member); read != nil {
+			var answer wire.RelayedAnswer
+			if answer.Decode(rest[8:]); !read.recordAnswer(member, &answer) {
+				r.askMembers(read, 1, work)
+			}
+			r.advanceRead(read, work)
+		}
+	}
+	return nil
+}
+
+// handleOwnAlignment takes this replica's answer as of a later sequence number, or nil.
+func (r *relay) handleOwnAlignment(handle uint64, answer *wire.ReadAnswer, serving *node.ServingState, now time.Time) {
+	work := acquireRelayWork(now)
+	r.mutex.Lock()
+	defer r.unlockAndSend(work)
+	if read := r.takeWaitingRead(handle, r.replica.self); read != nil {
+		if answer != nil && serving == read.serving {
+			read.setOwnAnswer(r.replica.self, answer)
+		}
+		r.advanceRead(read, work)
+	}
+}
+
+// run keeps the links up and applies the deadlines. No read that goes well waits for its timer.
+func (r *relay) run(ctx context.Context) {
+	var dialers sync.WaitGroup
+	defer dialers.Wait()
+	dialers.Go(func() { r.links.run(ctx) })
+	for {
+		select {
+		case <-r.hasReads:
+		case <-ctx.Done():
+			return
+		}
+		var lastHandle uint64
+		for tickCount, isTicking := 1, true; isTicking && ctx.Err() == nil; tickCount++ {
+			time.Sleep(relayTickInterval)
+			work := acquireRelayWork(time.Now())
+			r.mutex.Lock()
+			r.applyDeadlines(work)
+			if tickCount%relayIdleTickCount == 0 {
+				r.isTicking, lastHandle = r.oldestHandle != r.nextHandle || r.nextHandle != lastHandle, r.nextHandle
+			}
+			isTicking = r.isTicking
+			r.unlockAndSend(work)
+		}
+	}
+}
+
+// applyDeadlines requires r.mutex.
+func (r *relay) applyDeadlines(work *relayWork) {
+	for handle := r.oldestHandle; handle < r.nextHandle; handle++ {
+		switch read := r.slots[handle%relaySlotCount]; {
+		case read == nil || read.handle != handle:
+			if handle == r.oldestHandle {
+				r.oldestHandle++
+			}
+		case work.now.After(read.expiryTime):
+			r.completeRead(read, read.required&read.waiting, 0, work)
+		case !read.isHedged && work.now.After(read.hedgeTime):
+			read.isHedged = true
+			r.askMembers(read, wire.MaxMemberCount, work)
+			r.advanceRead(read, work)
+		}
+	}
 }

@@ -1,29 +1,26 @@
 package replica
 
 import (
-	"crypto/hmac"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
+	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// maxQueuedRelayMessages bounds one member's batches that wait for its relay worker. Further ones
-// are dropped, and their clients ask directly.
-const maxQueuedRelayMessages = 256
-
-// replayWindowWordCount covers about 1,000 requests, since a client's tickets travel through several
-// relays whose batches overtake each other.
-const replayWindowWordCount = 16
+// replayWindowWordCount covers two uses each of about 4,000 tickets, since a client's tickets travel
+// through several relays whose batches overtake each other.
+const replayWindowWordCount = 128
 
 var (
-	errReplayedTicket  = errors.New("the ticket was used before")
-	errNeedsConnection = errors.New("the client must send the read on its own connection")
+	errInvalidTicket = errors.New("the ticket is forged or was used before")
+	errOldTicket     = errors.New("the ticket is below the replay window")
 )
 
 // connectionIndex finds the client connection that a relay ticket names.
@@ -57,7 +54,7 @@ func (i *connectionIndex) find(id uint64) *clientConn {
 	return i.connections[id]
 }
 
-// replayWindow accepts each request ID once, so that a relay cannot spend a client's request rate or
+// replayWindow accepts each ID once, so that a relay cannot spend a client's request rate or
 // add entries to the record of its reads.
 type replayWindow struct {
 	highestWord uint64
@@ -65,9 +62,9 @@ type replayWindow struct {
 	seen [replayWindowWordCount]uint64
 }
 
-// accept returns errReplayedTicket, errNeedsConnection for an ID below the window, or nil.
-func (w *replayWindow) accept(requestID uint64) error {
-	word, bit := requestID/64, uint64(1)<<(requestID%64)
+// accept returns errInvalidTicket, errOldTicket for an ID below the window, or nil.
+func (w *replayWindow) accept(id uint64) error {
+	word, bit := id/64, uint64(1)<<(id%64)
 	if word > w.highestWord {
 		for offset := range min(word-w.highestWord, replayWindowWordCount) {
 			w.seen[(word-offset)%replayWindowWordCount] = 0
@@ -75,110 +72,180 @@ func (w *replayWindow) accept(requestID uint64) error {
 		w.highestWord = word
 	}
 	if w.highestWord-word >= replayWindowWordCount {
-		return errNeedsConnection
+		return errOldTicket
 	}
 	seen := &w.seen[word%replayWindowWordCount]
 	if *seen&bit != 0 {
-		return errReplayedTicket
+		return errInvalidTicket
 	}
 	*seen |= bit
 	return nil
 }
 
-// queueRelayMessage checks the batch size first, because empty entries decode to many times their size.
-func (r *replica) queueRelayMessage(member int, message *wire.PeerMessage, messages chan<- *wire.PeerMessage) {
-	if entryCount := len(message.GetRelayedReads().GetReads()) + len(message.GetRelayedAnswers().GetAnswers()); entryCount > maxRelayBatchCount {
-		err := fmt.Errorf("%w: a relay batch has %d entries, limit %d", wire.ErrMalformedPeerMessage, entryCount, maxRelayBatchCount)
-		r.monitor.recordRejection(malformedRule, r.members.getName(member), err)
-		return
+// relayChannel is a member's end of the connection on which one relay sends it reads. One goroutine
+// answers them all, so a relay's expensive queries delay only its own reads.
+type relayChannel struct {
+	replica   *replica
+	conn      *transport.Conn
+	heldReads heldReadQueue
+
+	// Buffers of the connection's goroutine.
+	request wire.ReadRequest
+	queries wire.QueryDecoder
+	output  transport.Encoded
+}
+
+// ticketRead is a read whose ticket was accepted.
+type ticketRead struct {
+	clientRead
+	channel              *relayChannel
+	handle, ticketNumber uint64
+}
+
+// serveRelay answers a member's relayed reads until the connection ends or the member opens another.
+// The connection carries no authority, because each ticket proves itself, so its binding is not renewed.
+func (r *replica) serveRelay(conn *transport.Conn, member int) {
+	if previous := r.relayChannels[member].Swap(conn); previous != nil {
+		previous.Close()
 	}
-	select {
-	case messages <- message:
-	default:
-		r.monitor.incrementCounter("peer.dropped_relay_messages")
+	defer r.relayChannels[member].CompareAndSwap(conn, nil)
+	r.relay.links.links[member].isReachable.signal()
+	conn.SetMaxFrameBytes(maxRelayFrameBytes)
+	channel := &relayChannel{replica: r, conn: conn}
+	channel.heldReads.initialize(r.readState, conn, nil)
+	defer channel.heldReads.close()
+	defer conn.Close()
+	for buffer := make([]byte, maxRelayBatchBytes); ; {
+		frame, err := conn.ReadFrameInto(buffer)
+		if err != nil {
+			return
+		}
+		if err := channel.answerBatch(frame); err != nil {
+			r.monitor.recordRejection(malformedRule, r.members.getName(member), err)
+		}
+		conn.WaitForSpace(clientBackpressureBytes)
 	}
 }
 
-// runRelayWorker handles one member's relay messages apart from its votes, until messages is closed.
-func (r *replica) runRelayWorker(member int, messages <-chan *wire.PeerMessage) {
-	clients := flushSet{}
-	for message := range messages {
-		// Under load, one reply and one write per client cover several messages.
-		reads, answers := message.GetRelayedReads().GetReads(), message.GetRelayedAnswers().GetAnswers()
-		for count := len(messages); count > 0 && len(reads) < maxRelayBatchCount; count-- {
-			next := <-messages
-			reads, answers = append(reads, next.GetRelayedReads().GetReads()...), append(answers, next.GetRelayedAnswers().GetAnswers()...)
+// answerBatch queues one frame with the batch's tag and the answers to the reads that are not held.
+func (c *relayChannel) answerBatch(frame []byte) error {
+	if len(frame) < wire.RelayBatchHeaderSize || len(frame) > maxRelayBatchBytes {
+		return fmt.Errorf("%w: a batch of %d bytes, limit %d", wire.ErrMalformedRelayMessage, len(frame), maxRelayBatchBytes)
+	}
+	c.output = append(c.output[:0], frame[:wire.RelayBatchHeaderSize]...)
+	now, answeredCount := time.Now(), uint64(0)
+	var relayed wire.RelayedRead
+	for rest := frame[wire.RelayBatchHeaderSize:]; len(rest) > 0; {
+		var err error
+		if rest, err = relayed.Decode(rest); err != nil {
+			return err
 		}
-		if len(answers) > 0 {
-			r.relay.handleAnswers(member, answers, clients)
-			clients.flushAll()
-		}
-		for batch := range slices.Chunk(reads, maxRelayBatchCount) {
-			r.answerRelayedReads(member, batch)
+		if c.answerRead(&relayed, now) == nil {
+			answeredCount++
+		} else {
+			c.output = appendRelayReply(c.output, relayed.Handle, &wire.RelayedAnswer{})
 		}
 	}
+	c.replica.monitor.readCount.Add(float64(answeredCount))
+	c.replica.monitor.addToCounter("relay.answered_reads", answeredCount)
+	_ = c.conn.Queue(&c.output) // If the relay does not read, it asks other members.
+	return nil
 }
 
-func (r *replica) answerRelayedReads(relayMember int, reads []*wire.RelayedRead) {
-	now := time.Now()
-	storage, answers := make([]wire.RelayedAnswer, len(reads)), make([]*wire.RelayedAnswer, len(reads))
-	answeredCount := uint64(0)
-	for index, read := range reads {
-		answer := &storage[index]
-		answer.Handle, answers[index] = read.GetHandle(), answer
-		if client := r.connections.find(read.GetTicket().GetConnection()); client != nil {
-			if answer.Answer = client.answerRelayedRead(read, now); answer.Answer != nil {
-				answer.Mac = client.relayKey.ComputeAnswerMAC(read.Ticket.RequestId, answer.Answer)
-				answeredCount++
-			}
+func appendRelayReply(output []byte, handle uint64, answer *wire.RelayedAnswer) []byte {
+	return answer.Append(binary.BigEndian.AppendUint64(output, handle))
+}
+
+// answerRead appends the answer to c.output or holds the read. After an error, the client must send the
+// read on its own connection, where it gets the reason.
+func (c *relayChannel) answerRead(relayed *wire.RelayedRead, now time.Time) error {
+	client := c.replica.connections.find(relayed.Ticket.ConnectionID)
+	if client == nil {
+		return errNoSession
+	}
+	reader, err := client.acceptTicket(relayed)
+	if errors.Is(err, errInvalidTicket) {
+		c.replica.monitor.incrementCounter("rejected.R8")
+	}
+	if err != nil {
+		return err
+	}
+	if c.request.Query, err = c.queries.Decode(relayed.Query); err != nil {
+		return err
+	}
+	if c.request.AsOfSequence = nil; relayed.AsOfSequence != 0 {
+		c.request.AsOfSequence = new(relayed.AsOfSequence)
+	}
+	if err := c.replica.rates.takeTokens(reader, computeReadCost(&c.request)); err != nil {
+		return err
+	}
+	read := ticketRead{clientRead: clientRead{client: client, reader: reader, request: &c.request}, channel: c, handle: relayed.Handle, ticketNumber: relayed.TicketNumber}
+	if c.output, err = read.appendReply(c.output, now); !errors.Is(err, node.ErrReadHeld) {
+		return err
+	}
+	held := read
+	held.request = copyRequest(&c.request)
+	return c.heldReads.holdRead(&held, relayed.AsOfSequence, len(relayed.Query), now)
+}
+
+// acceptTicket returns the identity of the session if the ticket is authentic and unused.
+//
+// A ticket may be used a second time, as of a later sequence number than that of this member's first
+// answer. Its state at that number was its latest at some time after the ticket arrived, so the second
+// answer is as fresh as the first (R8).
+func (c *clientConn) acceptTicket(relayed *wire.RelayedRead) (*membership.Identity, error) {
+	if !c.relayKey.VerifyTicket(relayed) {
+		return nil, errInvalidTicket
+	}
+	use := 2 * relayed.TicketNumber
+	if relayed.AsOfSequence != 0 {
+		first := &relayed.FirstAnswer
+		if relayed.AsOfSequence <= first.ExecutedSequence || relayed.AsOfSequence == layered.Latest || !c.relayKey.VerifyAnswer(relayed.TicketNumber, first) {
+			return nil, errInvalidTicket
 		}
+		use++
 	}
-	r.monitor.readCount.Add(float64(answeredCount))
-	r.monitor.addToCounter("relay.answered_reads", answeredCount)
-	r.links.sendMessages([]node.Envelope{{Member: relayMember, Message: &wire.PeerMessage{
-		Body: &wire.PeerMessage_RelayedAnswers{RelayedAnswers: &wire.RelayedAnswers{Answers: answers}},
-	}}})
-}
-
-// answerRelayedRead returns an encoded answer, or nil if the read needs the connection itself: for
-// a refusal, a wait, a new binding or an epoch record.
-func (c *clientConn) answerRelayedRead(relayed *wire.RelayedRead, now time.Time) []byte {
-	ticket := relayed.Ticket
-	if !hmac.Equal(ticket.Mac, c.relayKey.ComputeRequestMAC(ticket.RequestId, relayed.Session, relayed.Query)) {
-		c.server.monitor.incrementCounter("rejected.R8")
-		return nil
-	}
-	serving := c.server.node.GetServingState()
-	reader, err := c.acceptTicket(relayed, serving, now)
-	if errors.Is(err, errReplayedTicket) {
-		c.server.monitor.incrementCounter("rejected.R8")
-	}
-	read := clientRead{client: c, reader: reader, request: &wire.ReadRequest{Query: &wire.Query{}}}
-	if read.reader == nil || read.request.Query.UnmarshalVTUnsafe(relayed.Query) != nil ||
-		c.server.rates.takeTokens(read.reader, computeReadCost(read.request)) != nil {
-		return nil
-	}
-	answer, answerServing, err := read.computeCurrentAnswer(now)
-	if err != nil || answerServing != serving {
-		return nil
-	}
-	return wire.Encode(answer)
-}
-
-// acceptTicket returns the session's identity if the ticket is new and the client already has the
-// binding and the epoch record for serving (R3).
-func (c *clientConn) acceptTicket(relayed *wire.RelayedRead, serving *node.ServingState, now time.Time) (*membership.Identity, error) {
-	credentials := c.server.credentials.Load()
-	if c.server.isLeaving.Load() || checkServingKeys(serving, credentials, now) != nil {
-		return nil, errNeedsConnection
+	if c.server.isLeaving.Load() {
+		return nil, errLeaving
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := c.tickets.accept(relayed.Ticket.RequestId); err != nil {
+	if err := c.tickets.accept(use); err != nil {
 		return nil, err
 	}
-	if !c.isBoundTo(credentials, serving.ActiveKey) || !c.hasSentEpoch(&serving.Epoch.Digest) {
-		return nil, errNeedsConnection
+	reader := c.sessions[relayed.Session]
+	if reader == nil {
+		return nil, errNoSession
 	}
-	return c.sessions[relayed.Session], nil
+	return reader, nil
+}
+
+// appendReply returns output unchanged with an error.
+func (r *ticketRead) appendReply(output []byte, now time.Time) ([]byte, error) {
+	answer, serving, err := r.computeCurrentAnswer(now)
+	if err != nil {
+		return output, err
+	}
+	if err := r.client.sendCurrentBinding(serving, now); err != nil {
+		return output, err
+	}
+	relayed := wire.RelayedAnswer{HasStatement: true, RelayStatement: wire.NewRelayStatement(answer)}
+	if sequence := r.request.AsOfSequence; sequence != nil {
+		relayed.ExecutedSequence = *sequence
+	}
+	relayed.MAC = r.client.relayKey.ComputeAnswerMAC(r.ticketNumber, &relayed.RelayStatement)
+	return appendRelayReply(output, r.handle, &relayed), nil
+}
+
+// queueAnswer sends the answer to a held read in a frame whose tag is 0.
+func (r *ticketRead) queueAnswer(now time.Time) error {
+	frame, err := r.appendReply(make([]byte, wire.RelayBatchHeaderSize, wire.RelayBatchHeaderSize+wire.RelayReplySize), now)
+	if err == nil {
+		_ = r.channel.conn.Queue(transport.Encoded(frame))
+	}
+	return err
+}
+
+func (r *ticketRead) queueRefusal(error) {
+	_ = r.channel.conn.Queue(transport.Encoded(appendRelayReply(make([]byte, wire.RelayBatchHeaderSize), r.handle, &wire.RelayedAnswer{})))
 }

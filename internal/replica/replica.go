@@ -25,6 +25,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/storage"
+	"github.com/rivenmoor/heptad/internal/transport"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // verifierCapacity covers the requests between their arrival from a client and their proposal.
@@ -67,6 +69,8 @@ type replica struct {
 	backupReadCount atomic.Int32
 	relay           *relay
 	connections     connectionIndex
+	// relayChannels holds the connection on which each member relays reads to this replica.
+	relayChannels [wire.MaxMemberCount]atomic.Pointer[transport.Conn]
 }
 
 func newReplica(genesis *membership.Genesis, members *membership.MemberList, self int, dialAddresses map[string]string, logger *slog.Logger) *replica {
@@ -92,7 +96,7 @@ func newReplica(genesis *membership.Genesis, members *membership.MemberList, sel
 	r.writes = newWriteTracker(r)
 	r.admission = newAdmissionQueue(r.writes)
 	r.hints = newHintSender(r)
-	r.relay = newRelay(r)
+	r.relay = newRelay(r, dialAddresses)
 	return r
 }
 
@@ -207,6 +211,7 @@ func (r *replica) serveNetwork(ctx context.Context, clientListener, peerListener
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	workers.Go(func() { r.links.run(ctx) })
+	workers.Go(func() { r.relay.run(ctx) })
 	workers.Go(func() { r.servePeers(ctx, peerListener) })
 	workers.Go(func() { newClientServer(r, fileLimit).run(ctx, clientListener) })
 	workers.Go(func() { r.admission.run(ctx) })

@@ -484,8 +484,10 @@ type ReadRequest struct {
 	// In place of session and query: up to MaxWatchReadCount reads of changes through as_of_sequence,
 	// each authorized in the latest state. The result covers as many as fit, and at least the first.
 	WatchReads []*WatchRead `protobuf:"bytes,10,rep,name=watch_reads,json=watchReads,proto3" json:"watch_reads,omitempty"`
-	// The replica passes the query to these members, and sends relayed_answers before its own answer.
-	Tickets       []*RelayTicket `protobuf:"bytes,11,rep,name=tickets,proto3" json:"tickets,omitempty"`
+	// A concatenation of wire.RelayTicket. The replica passes the query to some of these members (R8).
+	Tickets []byte `protobuf:"bytes,11,opt,name=tickets,proto3" json:"tickets,omitempty"`
+	// Takes the role of request_id for the tickets: the client never uses one twice.
+	TicketNumber  uint64 `protobuf:"varint,12,opt,name=ticket_number,json=ticketNumber,proto3" json:"ticket_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,11 +557,18 @@ func (x *ReadRequest) GetWatchReads() []*WatchRead {
 	return nil
 }
 
-func (x *ReadRequest) GetTickets() []*RelayTicket {
+func (x *ReadRequest) GetTickets() []byte {
 	if x != nil {
 		return x.Tickets
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetTicketNumber() uint64 {
+	if x != nil {
+		return x.TicketNumber
+	}
+	return 0
 }
 
 // WatchRead is a ChangesQuery of one session. A session that is not open gets CODE_NOT_ADMITTED.
@@ -755,10 +764,11 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_BackupPart
 	//	*ReplicaMessage_AuditPage
 	//	*ReplicaMessage_MemberListUpdate
-	//	*ReplicaMessage_RelayedAnswers
-	Body          isReplicaMessage_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Body isReplicaMessage_Body `protobuf_oneof:"body"`
+	// With the read_answer to a read with tickets: a concatenation of wire.RelayedAnswer.
+	RelayedAnswers []byte `protobuf:"bytes,11,opt,name=relayed_answers,json=relayedAnswers,proto3" json:"relayed_answers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaMessage) Reset() {
@@ -904,11 +914,9 @@ func (x *ReplicaMessage) GetMemberListUpdate() *MemberListUpdate {
 	return nil
 }
 
-func (x *ReplicaMessage) GetRelayedAnswers() *RelayedAnswers {
+func (x *ReplicaMessage) GetRelayedAnswers() []byte {
 	if x != nil {
-		if x, ok := x.Body.(*ReplicaMessage_RelayedAnswers); ok {
-			return x.RelayedAnswers
-		}
+		return x.RelayedAnswers
 	}
 	return nil
 }
@@ -965,10 +973,6 @@ type ReplicaMessage_MemberListUpdate struct {
 	MemberListUpdate *MemberListUpdate `protobuf:"bytes,14,opt,name=member_list_update,json=memberListUpdate,proto3,oneof"`
 }
 
-type ReplicaMessage_RelayedAnswers struct {
-	RelayedAnswers *RelayedAnswers `protobuf:"bytes,11,opt,name=relayed_answers,json=relayedAnswers,proto3,oneof"`
-}
-
 func (*ReplicaMessage_Binding) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Epoch) isReplicaMessage_Body() {}
@@ -990,8 +994,6 @@ func (*ReplicaMessage_BackupPart) isReplicaMessage_Body() {}
 func (*ReplicaMessage_AuditPage) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_MemberListUpdate) isReplicaMessage_Body() {}
-
-func (*ReplicaMessage_RelayedAnswers) isReplicaMessage_Body() {}
 
 // WriteReply is one replica's part of a receipt (W3).
 type WriteReply struct {
@@ -1508,7 +1510,7 @@ var File_heptad_v1_client_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_client_proto_rawDesc = "" +
 	"\n" +
-	"\x16heptad/v1/client.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x16heptad/v1/backup.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x14heptad/v1/peer.proto\x1a\x15heptad/v1/query.proto\x1a\x15heptad/v1/relay.proto\x1a\x17heptad/v1/request.proto\"\xe1\x03\n" +
+	"\x16heptad/v1/client.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x16heptad/v1/backup.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x14heptad/v1/peer.proto\x1a\x15heptad/v1/query.proto\x1a\x17heptad/v1/request.proto\"\xe1\x03\n" +
 	"\rClientMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12;\n" +
@@ -1534,7 +1536,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\tHostProof\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x9f\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xac\x02\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12&\n" +
 	"\x05query\x18\x02 \x01(\v2\x10.heptad.v1.QueryR\x05query\x12)\n" +
@@ -1542,8 +1544,9 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x0fincludes_result\x18\x04 \x01(\bR\x0eincludesResult\x125\n" +
 	"\vwatch_reads\x18\n" +
 	" \x03(\v2\x14.heptad.v1.WatchReadR\n" +
-	"watchReads\x120\n" +
-	"\atickets\x18\v \x03(\v2\x16.heptad.v1.RelayTicketR\aticketsB\x11\n" +
+	"watchReads\x12\x18\n" +
+	"\atickets\x18\v \x01(\fR\atickets\x12#\n" +
+	"\rticket_number\x18\f \x01(\x04R\fticketNumberB\x11\n" +
 	"\x0f_as_of_sequence\"v\n" +
 	"\tWatchRead\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12\"\n" +
@@ -1555,7 +1558,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\rkey_or_prefix\x18\x03 \x01(\tR\vkeyOrPrefix\"K\n" +
 	"\x05Hints\x12$\n" +
 	"\rsubscriptions\x18\x01 \x03(\rR\rsubscriptions\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xa7\x05\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\x8a\x05\n" +
 	"\x0eReplicaMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -1574,8 +1577,8 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"backupPart\x125\n" +
 	"\n" +
 	"audit_page\x18( \x01(\v2\x14.heptad.v1.AuditPageH\x00R\tauditPage\x12K\n" +
-	"\x12member_list_update\x18\x0e \x01(\v2\x1b.heptad.v1.MemberListUpdateH\x00R\x10memberListUpdate\x12D\n" +
-	"\x0frelayed_answers\x18\v \x01(\v2\x19.heptad.v1.RelayedAnswersH\x00R\x0erelayedAnswersB\x06\n" +
+	"\x12member_list_update\x18\x0e \x01(\v2\x1b.heptad.v1.MemberListUpdateH\x00R\x10memberListUpdate\x12'\n" +
+	"\x0frelayed_answers\x18\v \x01(\fR\x0erelayedAnswersB\x06\n" +
 	"\x04body\"X\n" +
 	"\n" +
 	"WriteReply\x12,\n" +
@@ -1677,17 +1680,15 @@ var file_heptad_v1_client_proto_goTypes = []any{
 	(*AuditFetch)(nil),        // 15: heptad.v1.AuditFetch
 	(*CertificateChain)(nil),  // 16: heptad.v1.CertificateChain
 	(*Query)(nil),             // 17: heptad.v1.Query
-	(*RelayTicket)(nil),       // 18: heptad.v1.RelayTicket
-	(*ChangeCursor)(nil),      // 19: heptad.v1.ChangeCursor
-	(*Binding)(nil),           // 20: heptad.v1.Binding
-	(*ReadAnswer)(nil),        // 21: heptad.v1.ReadAnswer
-	(*BackupPart)(nil),        // 22: heptad.v1.BackupPart
-	(*AuditPage)(nil),         // 23: heptad.v1.AuditPage
-	(*MemberListUpdate)(nil),  // 24: heptad.v1.MemberListUpdate
-	(*RelayedAnswers)(nil),    // 25: heptad.v1.RelayedAnswers
-	(*ResultProof)(nil),       // 26: heptad.v1.ResultProof
-	(*EquivocationProof)(nil), // 27: heptad.v1.EquivocationProof
-	(*MemberKeys)(nil),        // 28: heptad.v1.MemberKeys
+	(*ChangeCursor)(nil),      // 18: heptad.v1.ChangeCursor
+	(*Binding)(nil),           // 19: heptad.v1.Binding
+	(*ReadAnswer)(nil),        // 20: heptad.v1.ReadAnswer
+	(*BackupPart)(nil),        // 21: heptad.v1.BackupPart
+	(*AuditPage)(nil),         // 22: heptad.v1.AuditPage
+	(*MemberListUpdate)(nil),  // 23: heptad.v1.MemberListUpdate
+	(*ResultProof)(nil),       // 24: heptad.v1.ResultProof
+	(*EquivocationProof)(nil), // 25: heptad.v1.EquivocationProof
+	(*MemberKeys)(nil),        // 26: heptad.v1.MemberKeys
 }
 var file_heptad_v1_client_proto_depIdxs = []int32{
 	2,  // 0: heptad.v1.ClientMessage.open_session:type_name -> heptad.v1.OpenSession
@@ -1699,29 +1700,27 @@ var file_heptad_v1_client_proto_depIdxs = []int32{
 	3,  // 6: heptad.v1.OpenSession.host:type_name -> heptad.v1.HostProof
 	17, // 7: heptad.v1.ReadRequest.query:type_name -> heptad.v1.Query
 	5,  // 8: heptad.v1.ReadRequest.watch_reads:type_name -> heptad.v1.WatchRead
-	18, // 9: heptad.v1.ReadRequest.tickets:type_name -> heptad.v1.RelayTicket
-	19, // 10: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
-	20, // 11: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
-	21, // 12: heptad.v1.ReplicaMessage.read_answer:type_name -> heptad.v1.ReadAnswer
-	9,  // 13: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
-	10, // 14: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
-	11, // 15: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
-	7,  // 16: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
-	22, // 17: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
-	23, // 18: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
-	24, // 19: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
-	25, // 20: heptad.v1.ReplicaMessage.relayed_answers:type_name -> heptad.v1.RelayedAnswers
-	26, // 21: heptad.v1.WriteReply.proof:type_name -> heptad.v1.ResultProof
-	0,  // 22: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
-	12, // 23: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
-	13, // 24: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
-	27, // 25: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
-	28, // 26: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	18, // 9: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
+	19, // 10: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
+	20, // 11: heptad.v1.ReplicaMessage.read_answer:type_name -> heptad.v1.ReadAnswer
+	9,  // 12: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
+	10, // 13: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
+	11, // 14: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
+	7,  // 15: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
+	21, // 16: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
+	22, // 17: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
+	23, // 18: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
+	24, // 19: heptad.v1.WriteReply.proof:type_name -> heptad.v1.ResultProof
+	0,  // 20: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
+	12, // 21: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
+	13, // 22: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
+	25, // 23: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
+	26, // 24: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_client_proto_init() }
@@ -1735,7 +1734,6 @@ func file_heptad_v1_client_proto_init() {
 	file_heptad_v1_member_list_proto_init()
 	file_heptad_v1_peer_proto_init()
 	file_heptad_v1_query_proto_init()
-	file_heptad_v1_relay_proto_init()
 	file_heptad_v1_request_proto_init()
 	file_heptad_v1_client_proto_msgTypes[0].OneofWrappers = []any{
 		(*ClientMessage_OpenSession)(nil),
@@ -1762,7 +1760,6 @@ func file_heptad_v1_client_proto_init() {
 		(*ReplicaMessage_BackupPart)(nil),
 		(*ReplicaMessage_AuditPage)(nil),
 		(*ReplicaMessage_MemberListUpdate)(nil),
-		(*ReplicaMessage_RelayedAnswers)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -193,6 +193,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.Session = m.Session
 	r.Query = m.Query.CloneVT()
 	r.IncludesResult = m.IncludesResult
+	r.TicketNumber = m.TicketNumber
 	if rhs := m.AsOfSequence; rhs != nil {
 		tmpVal := *rhs
 		r.AsOfSequence = &tmpVal
@@ -205,11 +206,9 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 		r.WatchReads = tmpContainer
 	}
 	if rhs := m.Tickets; rhs != nil {
-		tmpContainer := make([]*RelayTicket, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Tickets = tmpContainer
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Tickets = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -294,6 +293,11 @@ func (m *ReplicaMessage) CloneVT() *ReplicaMessage {
 	r.RequestId = m.RequestId
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isReplicaMessage_Body }).CloneVT()
+	}
+	if rhs := m.RelayedAnswers; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RelayedAnswers = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -406,15 +410,6 @@ func (m *ReplicaMessage_MemberListUpdate) CloneVT() isReplicaMessage_Body {
 	}
 	r := new(ReplicaMessage_MemberListUpdate)
 	r.MemberListUpdate = m.MemberListUpdate.CloneVT()
-	return r
-}
-
-func (m *ReplicaMessage_RelayedAnswers) CloneVT() isReplicaMessage_Body {
-	if m == nil {
-		return (*ReplicaMessage_RelayedAnswers)(nil)
-	}
-	r := new(ReplicaMessage_RelayedAnswers)
-	r.RelayedAnswers = m.RelayedAnswers.CloneVT()
 	return r
 }
 
@@ -893,22 +888,11 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 			}
 		}
 	}
-	if len(this.Tickets) != len(that.Tickets) {
+	if string(this.Tickets) != string(that.Tickets) {
 		return false
 	}
-	for i, vx := range this.Tickets {
-		vy := that.Tickets[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &RelayTicket{}
-			}
-			if q == nil {
-				q = &RelayTicket{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
+	if this.TicketNumber != that.TicketNumber {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1023,6 +1007,9 @@ func (this *ReplicaMessage) EqualVT(that *ReplicaMessage) bool {
 		}
 	}
 	if this.RequestId != that.RequestId {
+		return false
+	}
+	if string(this.RelayedAnswers) != string(that.RelayedAnswers) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1211,31 +1198,6 @@ func (this *ReplicaMessage_Hints) EqualVT(thatIface isReplicaMessage_Body) bool 
 		}
 		if q == nil {
 			q = &Hints{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
-func (this *ReplicaMessage_RelayedAnswers) EqualVT(thatIface isReplicaMessage_Body) bool {
-	that, ok := thatIface.(*ReplicaMessage_RelayedAnswers)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.RelayedAnswers, that.RelayedAnswers; p != q {
-		if p == nil {
-			p = &RelayedAnswers{}
-		}
-		if q == nil {
-			q = &RelayedAnswers{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1932,17 +1894,17 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TicketNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TicketNumber))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.Tickets) > 0 {
-		for iNdEx := len(m.Tickets) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Tickets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x5a
-		}
+		i -= len(m.Tickets)
+		copy(dAtA[i:], m.Tickets)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tickets)))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if len(m.WatchReads) > 0 {
 		for iNdEx := len(m.WatchReads) - 1; iNdEx >= 0; iNdEx-- {
@@ -2206,6 +2168,13 @@ func (m *ReplicaMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.RelayedAnswers) > 0 {
+		i -= len(m.RelayedAnswers)
+		copy(dAtA[i:], m.RelayedAnswers)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RelayedAnswers)))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.RequestId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestId))
 		i--
@@ -2356,25 +2325,6 @@ func (m *ReplicaMessage_Hints) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x52
-	}
-	return len(dAtA) - i, nil
-}
-func (m *ReplicaMessage_RelayedAnswers) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ReplicaMessage_RelayedAnswers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.RelayedAnswers != nil {
-		size, err := m.RelayedAnswers.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x5a
 	}
 	return len(dAtA) - i, nil
 }
@@ -3112,11 +3062,12 @@ func (m *ReadRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Tickets) > 0 {
-		for _, e := range m.Tickets {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	l = len(m.Tickets)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TicketNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TicketNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3198,6 +3149,10 @@ func (m *ReplicaMessage) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	l = len(m.RelayedAnswers)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3290,18 +3245,6 @@ func (m *ReplicaMessage_Hints) SizeVT() (n int) {
 	_ = l
 	if m.Hints != nil {
 		l = m.Hints.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *ReplicaMessage_RelayedAnswers) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.RelayedAnswers != nil {
-		l = m.RelayedAnswers.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4396,7 +4339,7 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tickets", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4406,26 +4349,45 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tickets = append(m.Tickets, &RelayTicket{})
-			if err := m.Tickets[len(m.Tickets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			m.Tickets = append(m.Tickets[:0], dAtA[iNdEx:postIndex]...)
+			if m.Tickets == nil {
+				m.Tickets = []byte{}
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TicketNumber", wireType)
+			}
+			m.TicketNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TicketNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5262,7 +5224,7 @@ func (m *ReplicaMessage) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RelayedAnswers", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5272,31 +5234,24 @@ func (m *ReplicaMessage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*ReplicaMessage_RelayedAnswers); ok {
-				if err := oneof.RelayedAnswers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &RelayedAnswers{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Body = &ReplicaMessage_RelayedAnswers{RelayedAnswers: v}
+			m.RelayedAnswers = append(m.RelayedAnswers[:0], dAtA[iNdEx:postIndex]...)
+			if m.RelayedAnswers == nil {
+				m.RelayedAnswers = []byte{}
 			}
 			iNdEx = postIndex
 		case 14:
@@ -7471,7 +7426,7 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tickets", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7481,26 +7436,42 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tickets = append(m.Tickets, &RelayTicket{})
-			if err := m.Tickets[len(m.Tickets)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
+			m.Tickets = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TicketNumber", wireType)
+			}
+			m.TicketNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TicketNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8344,7 +8315,7 @@ func (m *ReplicaMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RelayedAnswers", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8354,32 +8325,22 @@ func (m *ReplicaMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*ReplicaMessage_RelayedAnswers); ok {
-				if err := oneof.RelayedAnswers.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &RelayedAnswers{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Body = &ReplicaMessage_RelayedAnswers{RelayedAnswers: v}
-			}
+			m.RelayedAnswers = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {

@@ -1360,8 +1360,7 @@ type PeerMessage struct {
 	//	*PeerMessage_SnapshotRequest
 	//	*PeerMessage_SnapshotResponse
 	//	*PeerMessage_NextMemberList
-	//	*PeerMessage_RelayedReads
-	//	*PeerMessage_RelayedAnswers
+	//	*PeerMessage_RelayBinding
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1584,19 +1583,10 @@ func (x *PeerMessage) GetNextMemberList() *NextMemberList {
 	return nil
 }
 
-func (x *PeerMessage) GetRelayedReads() *RelayedReads {
+func (x *PeerMessage) GetRelayBinding() *Binding {
 	if x != nil {
-		if x, ok := x.Body.(*PeerMessage_RelayedReads); ok {
-			return x.RelayedReads
-		}
-	}
-	return nil
-}
-
-func (x *PeerMessage) GetRelayedAnswers() *RelayedAnswers {
-	if x != nil {
-		if x, ok := x.Body.(*PeerMessage_RelayedAnswers); ok {
-			return x.RelayedAnswers
+		if x, ok := x.Body.(*PeerMessage_RelayBinding); ok {
+			return x.RelayBinding
 		}
 	}
 	return nil
@@ -1686,12 +1676,9 @@ type PeerMessage_NextMemberList struct {
 	NextMemberList *NextMemberList `protobuf:"bytes,30,opt,name=next_member_list,json=nextMemberList,proto3,oneof"`
 }
 
-type PeerMessage_RelayedReads struct {
-	RelayedReads *RelayedReads `protobuf:"bytes,20,opt,name=relayed_reads,json=relayedReads,proto3,oneof"` // These two bypass the node.
-}
-
-type PeerMessage_RelayedAnswers struct {
-	RelayedAnswers *RelayedAnswers `protobuf:"bytes,21,opt,name=relayed_answers,json=relayedAnswers,proto3,oneof"`
+type PeerMessage_RelayBinding struct {
+	// The first and only PeerMessage of a connection that then carries relayed reads (R8).
+	RelayBinding *Binding `protobuf:"bytes,20,opt,name=relay_binding,json=relayBinding,proto3,oneof"`
 }
 
 func (*PeerMessage_Binding) isPeerMessage_Body() {}
@@ -1734,15 +1721,13 @@ func (*PeerMessage_SnapshotResponse) isPeerMessage_Body() {}
 
 func (*PeerMessage_NextMemberList) isPeerMessage_Body() {}
 
-func (*PeerMessage_RelayedReads) isPeerMessage_Body() {}
-
-func (*PeerMessage_RelayedAnswers) isPeerMessage_Body() {}
+func (*PeerMessage_RelayBinding) isPeerMessage_Body() {}
 
 var File_heptad_v1_peer_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14heptad/v1/peer.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x15heptad/v1/relay.proto\"\xba\x01\n" +
+	"\x14heptad/v1/peer.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\"\xba\x01\n" +
 	"\x05Block\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1842,7 +1827,7 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\x10SnapshotResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xd7\t\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x8c\t\n" +
 	"\vPeerMessage\x12.\n" +
 	"\abinding\x18\x01 \x01(\v2\x12.heptad.v1.BindingH\x00R\abinding\x12'\n" +
 	"\x0ebinding_lapsed\x18\x02 \x01(\bH\x00R\rbindingLapsed\x12+\n" +
@@ -1867,9 +1852,8 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\x0fexecuted_answer\x18\x11 \x01(\v2\x19.heptad.v1.BlockReferenceH\x00R\x0eexecutedAnswer\x12G\n" +
 	"\x10snapshot_request\x18\x12 \x01(\v2\x1a.heptad.v1.SnapshotRequestH\x00R\x0fsnapshotRequest\x12J\n" +
 	"\x11snapshot_response\x18\x13 \x01(\v2\x1b.heptad.v1.SnapshotResponseH\x00R\x10snapshotResponse\x12E\n" +
-	"\x10next_member_list\x18\x1e \x01(\v2\x19.heptad.v1.NextMemberListH\x00R\x0enextMemberList\x12>\n" +
-	"\rrelayed_reads\x18\x14 \x01(\v2\x17.heptad.v1.RelayedReadsH\x00R\frelayedReads\x12D\n" +
-	"\x0frelayed_answers\x18\x15 \x01(\v2\x19.heptad.v1.RelayedAnswersH\x00R\x0erelayedAnswersB\x06\n" +
+	"\x10next_member_list\x18\x1e \x01(\v2\x19.heptad.v1.NextMemberListH\x00R\x0enextMemberList\x129\n" +
+	"\rrelay_binding\x18\x14 \x01(\v2\x12.heptad.v1.BindingH\x00R\frelayBindingB\x06\n" +
 	"\x04body*Z\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
@@ -1917,8 +1901,6 @@ var file_heptad_v1_peer_proto_goTypes = []any{
 	(*CertificateChain)(nil),  // 22: heptad.v1.CertificateChain
 	(*Binding)(nil),           // 23: heptad.v1.Binding
 	(*NextMemberList)(nil),    // 24: heptad.v1.NextMemberList
-	(*RelayedReads)(nil),      // 25: heptad.v1.RelayedReads
-	(*RelayedAnswers)(nil),    // 26: heptad.v1.RelayedAnswers
 }
 var file_heptad_v1_peer_proto_depIdxs = []int32{
 	0,  // 0: heptad.v1.Ballot.phase:type_name -> heptad.v1.Phase
@@ -1955,13 +1937,12 @@ var file_heptad_v1_peer_proto_depIdxs = []int32{
 	18, // 31: heptad.v1.PeerMessage.snapshot_request:type_name -> heptad.v1.SnapshotRequest
 	19, // 32: heptad.v1.PeerMessage.snapshot_response:type_name -> heptad.v1.SnapshotResponse
 	24, // 33: heptad.v1.PeerMessage.next_member_list:type_name -> heptad.v1.NextMemberList
-	25, // 34: heptad.v1.PeerMessage.relayed_reads:type_name -> heptad.v1.RelayedReads
-	26, // 35: heptad.v1.PeerMessage.relayed_answers:type_name -> heptad.v1.RelayedAnswers
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	23, // 34: heptad.v1.PeerMessage.relay_binding:type_name -> heptad.v1.Binding
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_peer_proto_init() }
@@ -1971,7 +1952,6 @@ func file_heptad_v1_peer_proto_init() {
 	}
 	file_heptad_v1_governance_proto_init()
 	file_heptad_v1_member_list_proto_init()
-	file_heptad_v1_relay_proto_init()
 	file_heptad_v1_peer_proto_msgTypes[19].OneofWrappers = []any{
 		(*PeerMessage_Binding)(nil),
 		(*PeerMessage_BindingLapsed)(nil),
@@ -1993,8 +1973,7 @@ func file_heptad_v1_peer_proto_init() {
 		(*PeerMessage_SnapshotRequest)(nil),
 		(*PeerMessage_SnapshotResponse)(nil),
 		(*PeerMessage_NextMemberList)(nil),
-		(*PeerMessage_RelayedReads)(nil),
-		(*PeerMessage_RelayedAnswers)(nil),
+		(*PeerMessage_RelayBinding)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -694,21 +694,12 @@ func (m *PeerMessage_NextMemberList) CloneVT() isPeerMessage_Body {
 	return r
 }
 
-func (m *PeerMessage_RelayedReads) CloneVT() isPeerMessage_Body {
+func (m *PeerMessage_RelayBinding) CloneVT() isPeerMessage_Body {
 	if m == nil {
-		return (*PeerMessage_RelayedReads)(nil)
+		return (*PeerMessage_RelayBinding)(nil)
 	}
-	r := new(PeerMessage_RelayedReads)
-	r.RelayedReads = m.RelayedReads.CloneVT()
-	return r
-}
-
-func (m *PeerMessage_RelayedAnswers) CloneVT() isPeerMessage_Body {
-	if m == nil {
-		return (*PeerMessage_RelayedAnswers)(nil)
-	}
-	r := new(PeerMessage_RelayedAnswers)
-	r.RelayedAnswers = m.RelayedAnswers.CloneVT()
+	r := new(PeerMessage_RelayBinding)
+	r.RelayBinding = m.RelayBinding.CloneVT()
 	return r
 }
 
@@ -1783,8 +1774,8 @@ func (this *PeerMessage_SnapshotResponse) EqualVT(thatIface isPeerMessage_Body) 
 	return true
 }
 
-func (this *PeerMessage_RelayedReads) EqualVT(thatIface isPeerMessage_Body) bool {
-	that, ok := thatIface.(*PeerMessage_RelayedReads)
+func (this *PeerMessage_RelayBinding) EqualVT(thatIface isPeerMessage_Body) bool {
+	that, ok := thatIface.(*PeerMessage_RelayBinding)
 	if !ok {
 		return false
 	}
@@ -1794,37 +1785,12 @@ func (this *PeerMessage_RelayedReads) EqualVT(thatIface isPeerMessage_Body) bool
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.RelayedReads, that.RelayedReads; p != q {
+	if p, q := this.RelayBinding, that.RelayBinding; p != q {
 		if p == nil {
-			p = &RelayedReads{}
+			p = &Binding{}
 		}
 		if q == nil {
-			q = &RelayedReads{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
-func (this *PeerMessage_RelayedAnswers) EqualVT(thatIface isPeerMessage_Body) bool {
-	that, ok := thatIface.(*PeerMessage_RelayedAnswers)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.RelayedAnswers, that.RelayedAnswers; p != q {
-		if p == nil {
-			p = &RelayedAnswers{}
-		}
-		if q == nil {
-			q = &RelayedAnswers{}
+			q = &Binding{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3383,15 +3349,15 @@ func (m *PeerMessage_SnapshotResponse) MarshalToSizedBufferVT(dAtA []byte) (int,
 	}
 	return len(dAtA) - i, nil
 }
-func (m *PeerMessage_RelayedReads) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PeerMessage_RelayBinding) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *PeerMessage_RelayedReads) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PeerMessage_RelayBinding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.RelayedReads != nil {
-		size, err := m.RelayedReads.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RelayBinding != nil {
+		size, err := m.RelayBinding.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -3401,27 +3367,6 @@ func (m *PeerMessage_RelayedReads) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
-	}
-	return len(dAtA) - i, nil
-}
-func (m *PeerMessage_RelayedAnswers) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *PeerMessage_RelayedAnswers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.RelayedAnswers != nil {
-		size, err := m.RelayedAnswers.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xaa
 	}
 	return len(dAtA) - i, nil
 }
@@ -4123,26 +4068,14 @@ func (m *PeerMessage_SnapshotResponse) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *PeerMessage_RelayedReads) SizeVT() (n int) {
+func (m *PeerMessage_RelayBinding) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.RelayedReads != nil {
-		l = m.RelayedReads.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *PeerMessage_RelayedAnswers) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.RelayedAnswers != nil {
-		l = m.RelayedAnswers.SizeVT()
+	if m.RelayBinding != nil {
+		l = m.RelayBinding.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -7684,7 +7617,7 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelayedReads", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayBinding", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7711,57 +7644,16 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*PeerMessage_RelayedReads); ok {
-				if err := oneof.RelayedReads.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*PeerMessage_RelayBinding); ok {
+				if err := oneof.RelayBinding.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &RelayedReads{}
+				v := &Binding{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &PeerMessage_RelayedReads{RelayedReads: v}
-			}
-			iNdEx = postIndex
-		case 21:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelayedAnswers", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Body.(*PeerMessage_RelayedAnswers); ok {
-				if err := oneof.RelayedAnswers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &RelayedAnswers{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Body = &PeerMessage_RelayedAnswers{RelayedAnswers: v}
+				m.Body = &PeerMessage_RelayBinding{RelayBinding: v}
 			}
 			iNdEx = postIndex
 		case 30:
@@ -11317,7 +11209,7 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelayedReads", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayBinding", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -11344,57 +11236,16 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*PeerMessage_RelayedReads); ok {
-				if err := oneof.RelayedReads.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*PeerMessage_RelayBinding); ok {
+				if err := oneof.RelayBinding.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &RelayedReads{}
+				v := &Binding{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &PeerMessage_RelayedReads{RelayedReads: v}
-			}
-			iNdEx = postIndex
-		case 21:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelayedAnswers", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Body.(*PeerMessage_RelayedAnswers); ok {
-				if err := oneof.RelayedAnswers.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &RelayedAnswers{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Body = &PeerMessage_RelayedAnswers{RelayedAnswers: v}
+				m.Body = &PeerMessage_RelayBinding{RelayBinding: v}
 			}
 			iNdEx = postIndex
 		case 30:

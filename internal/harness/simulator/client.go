@@ -250,7 +250,7 @@ func (s *Simulation) advanceRead(read *Read) {
 		s.failf(RuleLinearizability, "%s accepted a result that does not decode: %v", read.name, err)
 	}
 	s.tracef("%s ends code=%s last_change=%d", read.name, read.Result.Code, outcome.LastChange)
-	read.client.selector.RecordOutcome(s.GetTime(), read.selection, outcome.Members)
+	read.client.selector.RecordOutcome(s.GetTime(), read.selection.Required, outcome.Members)
 	s.statistics.ReadCount++
 	s.checkRead(read, outcome)
 	if read.onDone != nil {

@@ -1,0 +1,204 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/node"
+	"github.com/rivenmoor/heptad/internal/quorum"
+	"github.com/rivenmoor/heptad/internal/transport"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// maxAlignmentLead is the most blocks for which the relay makes a member wait. A longer distance
+// suggests a lie, or a member that is catching up.
+const maxAlignmentLead = 64
+
+// relayedRead is one read in a relay. The relay's mutex guards it until it is completed.
+type relayedRead struct {
+	handle                  uint64
+	client                  *clientConn
+	requestID, ticketNumber uint64
+	session                 uint32
+	reader                  *membership.Identity
+	query                   []byte
+	serving                 *node.ServingState
+	ownAnswer               *wire.ReadAnswer
+	members                 []relayedMember // By index, this replica included.
+
+	unasked  quorum.MemberSet // They have a ticket that the relay has not used.
+	required quorum.MemberSet // They count as failed unless they match.
+	waiting  quorum.MemberSet // Their answer is due.
+	answered quorum.MemberSet // They gave a statement.
+	declined quorum.MemberSet // They gave an empty answer instead.
+	aligned  quorum.MemberSet // They were asked a second time.
+
+	isHedged              bool
+	hedgeTime, expiryTime time.Time
+}
+
+type relayedMember struct {
+	ticket wire.RelayTicket
+	answer wire.RelayedAnswer
+}
+
+var relayedReadPool = sync.Pool{New: func() any { return &relayedRead{} }}
+
+func newRelayedRead(source *clientRead, serving *node.ServingState, ownAnswer *wire.ReadAnswer) *relayedRead {
+	read, request, self := relayedReadPool.Get().(*relayedRead), source.request, source.client.server.self
+	querySize, memberCount := request.Query.SizeVT(), serving.Epoch.GetMemberCount()
+	*read = relayedRead{
+		client: source.client, requestID: source.requestID, ticketNumber: request.TicketNumber, session: request.Session, reader: source.reader,
+		query: slices.Grow(read.query[:0], querySize)[:querySize], serving: serving, members: slices.Grow(read.members[:0], memberCount)[:memberCount],
+	}
+	_, _ = request.Query.MarshalToSizedBufferVT(read.query) // Generated encoders do not fail.
+	for encoded := range slices.Chunk(request.Tickets, wire.RelayTicketSize) {
+		if ticket := wire.DecodeRelayTicket(encoded); int(ticket.Member) < memberCount && int(ticket.Member) != self {
+			read.members[ticket.Member] = relayedMember{ticket: ticket, answer: wire.RelayedAnswer{Member: ticket.Member}}
+			read.unasked.Add(int(ticket.Member))
+		}
+	}
+	read.setOwnAnswer(self, ownAnswer)
+	return read
+}
+
+func (r *relayedRead) setOwnAnswer(self int, answer *wire.ReadAnswer) {
+	r.ownAnswer, r.members[self].answer.RelayStatement = answer, wire.NewRelayStatement(answer)
+	r.answered.Add(self)
+}
+
+// recordAnswer returns false for an empty answer, which does not replace a statement.
+func (r *relayedRead) recordAnswer(member int, answer *wire.RelayedAnswer) bool {
+	if !answer.HasStatement {
+		r.declined.Add(member)
+		return false
+	}
+	answer.Member = uint8(member)
+	r.members[member].answer = *answer
+	r.answered.Add(member)
+	return true
+}
+
+func (r *relayedRead) findMatchingMembers(self int) (matching quorum.MemberSet) {
+	for member := range r.answered.All() {
+		if r.members[member].answer.Matches(&r.members[self].answer.RelayStatement) {
+			matching.Add(member)
+		}
+	}
+	return matching
+}
+
+// findLaggingMembers returns the newest plausible change among the answers, and the members that had
+// not executed it and may be asked again.
+func (r *relayedRead) findLaggingMembers(self int) (lagging quorum.MemberSet, sequence uint64) {
+	limit := r.members[self].answer.ExecutedSequence + maxAlignmentLead
+	for member := range r.answered.All() {
+		if lastChange := r.members[member].answer.LastChange; lastChange <= limit {
+			sequence = max(sequence, lastChange)
+		}
+	}
+	for member := range (r.answered &^ r.aligned).All() {
+		if executed := r.members[member].answer.ExecutedSequence; executed < sequence && sequence-executed <= maxAlignmentLead {
+			lagging.Add(member)
+		}
+	}
+	return lagging, sequence
+}
+
+// ownAlignment computes a relay's own answer again. That is as fresh as R2 requires: this replica's
+// state at a later sequence number was its latest at some time after the request arrived.
+type ownAlignment struct {
+	clientRead
+	handle uint64
+}
+
+func (r *relayedRead) buildOwnAlignment(sequence uint64) *ownAlignment {
+	request := &wire.ReadRequest{Query: &wire.Query{}, AsOfSequence: &sequence, IncludesResult: true}
+	_ = request.Query.UnmarshalVTUnsafe(bytes.Clone(r.query)) // The relay encoded it.
+	return &ownAlignment{clientRead: clientRead{client: r.client, reader: r.reader, request: request}, handle: r.handle}
+}
+
+func (a *ownAlignment) queueAnswer(now time.Time) error {
+	answer, serving, err := a.computeCurrentAnswer(now)
+	if err != nil {
+		return err
+	}
+	answer.ExecutedSequence = *a.request.AsOfSequence
+	a.client.server.relay.handleOwnAlignment(a.handle, answer, serving, now)
+	return nil
+}
+
+func (a *ownAlignment) queueRefusal(error) {
+	a.client.server.relay.handleOwnAlignment(a.handle, nil, nil, time.Now())
+}
+
+func (a *ownAlignment) start(now time.Time) {
+	err := a.queueAnswer(now)
+	if errors.Is(err, node.ErrReadHeld) {
+		err = a.client.heldReads.holdRead(a, *a.request.AsOfSequence, a.request.SizeVT(), now)
+	}
+	if err != nil {
+		a.queueRefusal(err)
+	}
+}
+
+// relayWork is what one event leaves to do outside the relay's mutex.
+type relayWork struct {
+	now        time.Time
+	conns      []*transport.Conn // To flush.
+	completed  []*relayedRead
+	alignments []*ownAlignment
+
+	reply readReply
+}
+
+var relayWorkPool = sync.Pool{New: func() any { return &relayWork{} }}
+
+func acquireRelayWork(now time.Time) *relayWork {
+	work := relayWorkPool.Get().(*relayWork)
+	work.now = now
+	return work
+}
+
+// finish queues all replies before it flushes any, so that each client gets one write.
+func (w *relayWork) finish() {
+	for _, read := range w.completed {
+		if err := w.queueReply(read); err != nil {
+			read.client.queueRefusal(read.requestID, err)
+		}
+		w.conns = append(w.conns, read.client.conn)
+		read.client, read.reader, read.serving, read.ownAnswer = nil, nil, nil, nil
+		relayedReadPool.Put(read)
+	}
+	for _, conn := range w.conns {
+		conn.Flush()
+	}
+	for _, alignment := range w.alignments {
+		alignment.start(w.now)
+	}
+	clear(w.conns)
+	clear(w.completed)
+	clear(w.alignments)
+	w.conns, w.completed, w.alignments = w.conns[:0], w.completed[:0], w.alignments[:0]
+	relayWorkPool.Put(w)
+}
+
+func (w *relayWork) queueReply(read *relayedRead) error {
+	server := read.client.server
+	if read.serving != server.node.GetServingState() {
+		return fmt.Errorf("%w: the epoch or its key changed during the read", errWaitTimeout)
+	}
+	answers := w.reply.message.RelayedAnswers[:0]
+	for member := range (read.answered | read.declined).All() {
+		if member != server.self {
+			answers = read.members[member].answer.Append(answers)
+		}
+	}
+	w.reply.message.RelayedAnswers = answers
+	return w.reply.queueOn(read.client, read.serving, read.requestID, read.ownAnswer, w.now)
+}
