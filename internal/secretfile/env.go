@@ -177,8 +177,10 @@ func ConvertToVariables(entries []Entry, namePrefix string) ([]Entry, error) {
 	return variables, nil
 }
 
-// singleQuoteEscaper also separates CR from LF, so that Parse does not take them for a line ending.
-var singleQuoteEscaper = strings.NewReplacer("'", `'\''`, "\r\n", "\r''\n")
+// escapeSingleQuoted also separates CR from LF, so that Parse does not take them for a line ending.
+func escapeSingleQuoted(value []byte) string {
+	return strings.ReplaceAll(strings.ReplaceAll(string(value), "'", `'\''`), "\r\n", "\r''\n")
+}
 
 // EncodeEnv returns a file from which both sh and Parse read exactly the entries' values.
 func EncodeEnv(entries []Entry) ([]byte, error) {
@@ -186,12 +188,16 @@ func EncodeEnv(entries []Entry) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var content []byte
+	byteCount := 0
+	for _, variable := range variables {
+		byteCount += len("export =''\n") + len(variable.Name) + len(variable.Value)
+	}
+	content := make([]byte, 0, byteCount)
 	for index, variable := range variables {
 		if !utf8.Valid(variable.Value) {
 			return nil, fmt.Errorf("the value of %q is not UTF-8 text", entries[index].Name)
 		}
-		content = fmt.Appendf(content, "export %s='%s'\n", variable.Name, singleQuoteEscaper.Replace(string(variable.Value)))
+		content = fmt.Appendf(content, "export %s='%s'\n", variable.Name, escapeSingleQuoted(variable.Value))
 	}
 	return content, nil
 }
