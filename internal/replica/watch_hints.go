@@ -21,7 +21,7 @@ import (
 
 const (
 	// A connection gets about one message of hints per hintInterval, after a burst of hintBurstCount.
-	hintInterval   = 280 * time.Millisecond
+	hintInterval   = 340 * time.Millisecond
 	hintBurstCount = 4
 	// hintRoundInterval lets many blocks share one pass over the subscribers that wait.
 	hintRoundInterval = 20 * time.Millisecond

@@ -65,23 +65,20 @@ func (f *changeFilter) isMatch(change *wire.PagedChange) bool {
 
 // appendMatches sets page.Next when the page is full. The suffixes of changes follow the namespace.
 func (q *queryEvaluator) appendMatches(page *wire.ChangePage, filter *changeFilter, changes []wire.PagedChange) {
-	matchCount := 0
-	for index := range changes {
+	var buffer [128]int
+	matches := buffer[:0]
+	for index := 0; index < len(changes) && len(matches) < filter.limit-int(page.ChangeCount); index++ {
 		if filter.isMatch(&changes[index]) {
-			matchCount++
+			matches = append(matches, index)
 		}
 	}
-	matchCount = min(matchCount, filter.limit-int(page.ChangeCount))
-	page.Grow(matchCount)
-	for index := 0; matchCount > 0; index++ {
-		if !filter.isMatch(&changes[index]) {
-			continue
-		}
+	page.Grow(len(matches))
+	for _, index := range matches {
 		change := changes[index]
 		change.Suffix = change.Suffix[len(filter.name):]
 		page.AppendChange(change)
 		q.observeChange(change.Sequence)
-		if matchCount--; int(page.ChangeCount) == filter.limit {
+		if int(page.ChangeCount) == filter.limit {
 			page.Next = &wire.ChangeCursor{Sequence: change.Sequence, Offset: change.Offset + 1}
 		}
 	}
