@@ -77,7 +77,8 @@ func (w *walWriter) run(ctx context.Context) error {
 			if err != nil || ctx.Err() != nil {
 				return err
 			}
-			w.replica.inbox.pushLocal(node.RecordsSynced{Index: records[len(records)-1].Index})
+			w.replica.inbox.queueLocal(node.RecordsSynced{Index: records[len(records)-1].Index})
+			w.replica.deliverEvents()
 			records = nil
 		}
 		if err := truncate(); err != nil {
