@@ -82,25 +82,21 @@ func newInbox(memberCount int) *inbox {
 }
 
 func (i *inbox) pushLocal(event node.Event) {
-	i.queueLocal(event)
-	i.hasEvents.signal()
-}
-
-// queueLocal is pushLocal for a caller that then calls replica.deliverEvents.
-func (i *inbox) queueLocal(event node.Event) {
 	i.mutex.Lock()
 	i.local.push(event, 0)
 	i.mutex.Unlock()
+	i.hasEvents.signal()
 }
 
-// queueRequest reports whether there was space for the request. The caller then calls replica.deliverEvents.
-func (i *inbox) queueRequest(event node.RequestReceived) bool {
+// pushRequest reports whether there was space for the request.
+func (i *inbox) pushRequest(event node.RequestReceived) bool {
 	i.mutex.Lock()
 	hasSpace := !i.clients.isFull(maxClientInboxEvents, maxClientInboxBytes)
 	if hasSpace {
 		i.clients.push(event, len(event.Request.Encoded))
 	}
 	i.mutex.Unlock()
+	i.hasEvents.signal()
 	return hasSpace
 }
 
@@ -133,9 +129,10 @@ func (i *inbox) removeSource(source *peerSource) {
 	i.hasEvents.signal()
 }
 
-// queuePeerEvent waits for space, which slows only that member. It returns false once source was
-// replaced or the inbox closed. The caller then calls replica.deliverEvents.
-func (i *inbox) queuePeerEvent(source *peerSource, event node.Event, size int) bool {
+// pushPeerEvent waits for space, which slows only that member. It returns false once source was
+// replaced or the inbox closed.
+func (i *inbox) pushPeerEvent(source *peerSource, event node.Event, size int) bool {
+	defer i.hasEvents.signal()
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	for !i.isClosed && i.sources[source.member] == source {

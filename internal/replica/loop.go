@@ -3,93 +3,44 @@ package replica
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/node"
 )
 
-// nodeRunner gives one goroutine at a time the right to change the node. None of them waits for a disk
-// or a socket while it has that right.
-type nodeRunner struct {
-	mutex sync.Mutex
-	// timer is nil unless runNodeLoop is running.
-	timer    *time.Timer
-	deadline time.Time
-	batch    []node.Event
-	failure  error
-}
-
-// runNodeLoop handles the timer, and the events that no other goroutine has handled.
+// runNodeLoop is the only goroutine that changes the node. It never waits for a disk or a socket.
 func (r *replica) runNodeLoop(ctx context.Context) error {
 	defer r.inbox.close()
-	runner, timer := &r.runner, time.NewTimer(time.Hour)
+	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
-	runner.mutex.Lock()
-	defer runner.mutex.Unlock()
-	runner.timer = timer
-	defer func() { runner.timer = nil }()
-	for r.handleEvents(); runner.failure == nil; r.handleEvents() {
-		runner.mutex.Unlock()
-		var statusResponse chan node.Status
-		hasExpired := false
+	var batch []node.Event
+	var deadline time.Time
+	for {
+		batch = r.inbox.takeBatch(batch[:0])
+		now := time.Now()
+		for _, event := range batch {
+			r.node.HandleEvent(now, event)
+		}
+		clear(batch)
+		effects := r.node.TakeEffects(time.Now())
+		if effects.Failure != nil {
+			r.monitor.recordNotices(effects.Notices)
+			return fmt.Errorf("the replica cannot continue safely: %w", effects.Failure)
+		}
+		r.applyEffects(&effects)
+		if !effects.Deadline.Equal(deadline) {
+			deadline = effects.Deadline
+			timer.Reset(time.Until(deadline))
+		}
 		select {
 		case <-r.inbox.hasEvents:
 		case <-timer.C:
-			hasExpired = true
-		case statusResponse = <-r.statusRequests:
+			deadline = time.Time{}
+		case response := <-r.statusRequests:
+			response <- r.node.GetStatus(time.Now())
 		case <-ctx.Done():
-		}
-		runner.mutex.Lock()
-		if statusResponse != nil {
-			statusResponse <- r.node.GetStatus(time.Now())
-		}
-		if ctx.Err() != nil {
 			return nil
 		}
-		if hasExpired {
-			runner.deadline = time.Time{}
-		}
-	}
-	return fmt.Errorf("the replica cannot continue safely: %w", runner.failure)
-}
-
-// deliverEvents handles the inbox on the calling goroutine if the node is free, because waking another
-// thread takes longer than most events do.
-func (r *replica) deliverEvents() {
-	runner := &r.runner
-	if runner.mutex.TryLock() {
-		defer runner.mutex.Unlock()
-		if runner.timer != nil {
-			if r.handleEvents(); runner.failure == nil {
-				return
-			}
-		}
-	}
-	r.inbox.hasEvents.signal()
-}
-
-// handleEvents passes one batch to the node and applies the effects. It requires r.runner.mutex.
-func (r *replica) handleEvents() {
-	runner := &r.runner
-	if runner.failure != nil {
-		return
-	}
-	runner.batch = r.inbox.takeBatch(runner.batch[:0])
-	now := time.Now()
-	for _, event := range runner.batch {
-		r.node.HandleEvent(now, event)
-	}
-	clear(runner.batch)
-	effects := r.node.TakeEffects(time.Now())
-	if runner.failure = effects.Failure; runner.failure != nil {
-		r.monitor.recordNotices(effects.Notices)
-		return
-	}
-	r.applyEffects(&effects)
-	if !effects.Deadline.Equal(runner.deadline) {
-		runner.deadline = effects.Deadline
-		runner.timer.Reset(time.Until(runner.deadline))
 	}
 }
 
@@ -131,8 +82,7 @@ func (r *replica) runLane(ctx context.Context, lane *workQueue[node.Job]) {
 			if jobs[index].Lane == node.CheckpointLane {
 				r.audit.SyncChanges(context.WithoutCancel(ctx))
 			}
-			r.inbox.queueLocal(jobs[index].Run())
-			r.deliverEvents()
+			r.inbox.pushLocal(jobs[index].Run())
 			jobs[index] = node.Job{}
 		}
 	}

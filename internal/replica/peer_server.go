@@ -140,8 +140,8 @@ func (s *peerServer) deliverBinding(conn *transport.Conn, source *peerSource, me
 	}
 	if err != nil {
 		s.monitor.recordRejection("K3", s.members.getName(source.member), err)
-	} else {
-		s.deliverEvent(source, node.PeerBound{Member: source.member, Binding: binding}, 0)
+	} else if !s.inbox.pushPeerEvent(source, node.PeerBound{Member: source.member, Binding: binding}, 0) {
+		conn.Close()
 	}
 }
 
@@ -151,14 +151,7 @@ func (s *peerServer) deliverMessage(source *peerSource, message *wire.PeerMessag
 	event.SetVerificationTime(time.Since(startTime))
 	if err != nil {
 		s.monitor.recordRejection(malformedRule, s.members.getName(source.member), err)
-	} else {
-		s.deliverEvent(source, event, size)
-	}
-}
-
-func (s *peerServer) deliverEvent(source *peerSource, event node.Event, size int) {
-	if !s.inbox.queuePeerEvent(source, event, size) {
+	} else if !s.inbox.pushPeerEvent(source, event, size) {
 		source.closeConnection()
 	}
-	s.deliverEvents()
 }

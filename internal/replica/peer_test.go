@@ -156,13 +156,13 @@ func TestInboxServesEverySourceInEachBatch(t *testing.T) {
 	inbox := newInbox(2)
 	request := node.RequestReceived{Request: &operation.Request{}}
 	for range maxClientInboxEvents {
-		require.True(t, inbox.queueRequest(request))
+		require.True(t, inbox.pushRequest(request))
 	}
-	require.False(t, inbox.queueRequest(request))
+	require.False(t, inbox.pushRequest(request))
 	flooder, other := &peerSource{member: 0, closeConnection: func() {}}, &peerSource{member: 1}
 	inbox.replaceSource(flooder, node.PeerBound{})
 	for range maxPeerInboxEvents - 1 {
-		require.True(t, inbox.queuePeerEvent(flooder, node.MessageReceived{}, 0))
+		require.True(t, inbox.pushPeerEvent(flooder, node.MessageReceived{}, 0))
 	}
 	inbox.replaceSource(other, node.PeerBound{Member: 1})
 	inbox.pushLocal(node.RecordsSynced{Index: 1})
@@ -173,6 +173,6 @@ func TestInboxServesEverySourceInEachBatch(t *testing.T) {
 	require.Contains(t, batch, node.PeerBound{Member: 1})
 
 	inbox.replaceSource(&peerSource{member: 0}, node.PeerBound{IsNewConnection: true})
-	require.False(t, inbox.queuePeerEvent(flooder, node.MessageReceived{}, 0))
+	require.False(t, inbox.pushPeerEvent(flooder, node.MessageReceived{}, 0))
 	require.NotContains(t, inbox.takeBatch(nil), node.MessageReceived{})
 }

@@ -43,7 +43,6 @@ type replica struct {
 
 	node           Node
 	inbox          *inbox
-	runner         nodeRunner
 	statusRequests chan chan node.Status
 	statusCache    statusCache
 	proofs         *proofStore

@@ -77,8 +77,7 @@ func (w *walWriter) run(ctx context.Context) error {
 			if err != nil || ctx.Err() != nil {
 				return err
 			}
-			w.replica.inbox.queueLocal(node.RecordsSynced{Index: records[len(records)-1].Index})
-			w.replica.deliverEvents()
+			w.replica.inbox.pushLocal(node.RecordsSynced{Index: records[len(records)-1].Index})
 			records = nil
 		}
 		if err := truncate(); err != nil {

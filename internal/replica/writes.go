@@ -76,7 +76,6 @@ func (t *writeTracker) admitWrites(writes []unverifiedWrite, clients flushSet) {
 			clients.add(waiter.client)
 		}
 	}
-	t.replica.deliverEvents()
 }
 
 // findOrWait returns the request's result, the reason for a refusal, or neither once it waits. A request
@@ -106,7 +105,7 @@ func (t *writeTracker) addWaiter(event node.RequestReceived, waiter writeWaiter)
 	if !waiter.client.waitingWriteQuota.acquire(1) {
 		return fmt.Errorf("%w: too many waiting writes", errOverloaded)
 	}
-	if !t.replica.inbox.queueRequest(event) {
+	if !t.replica.inbox.pushRequest(event) {
 		waiter.client.waitingWriteQuota.release(1)
 		return errNotQueued
 	}
