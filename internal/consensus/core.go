@@ -87,9 +87,10 @@ type Core struct {
 	peers   []peer
 	// statuses holds the direct statements that count toward thresholds, by member.
 	statuses []*wire.Status
-	// latency is the q-th smallest sum of round trip and disk latency.
-	latency        time.Duration
-	ownDiskLatency time.Duration
+	// latency is the q-th smallest sum of round trip and disk latency, and diskLatency the q-th smallest of
+	// the latter alone.
+	latency, diskLatency time.Duration
+	ownDiskLatency       time.Duration
 	// verificationTime is the longest among the proposals prepared since TakeVerificationTime.
 	verificationTime time.Duration
 
@@ -109,6 +110,7 @@ type round struct {
 	viewChanges      []*wire.ViewChange
 	newView          *wire.NewView
 	lastProposalTime time.Time
+	lastRequestCount int
 	// proposalIndexes are the WAL records of this replica's latest proposals, oldest first.
 	proposalIndexes []uint64
 	// hasRejectedProposal limits the notices about an invalid proposal to one.

@@ -32,8 +32,8 @@ const (
 // Timing. Every delay that depends on the network is derived from measured latency (V4).
 const (
 	heartbeatInterval = 100 * time.Millisecond
-	// minPipelineInterval is the least time between two uncommitted blocks that are not full. Each
-	// block costs every replica about 2n signature checks, so an idle window is not filled with
+	// minPipelineInterval is the least time between two blocks that are not full. Each block costs
+	// every replica two syncs and about 2q signature checks, so an idle window is not filled with
 	// blocks of one request each.
 	minPipelineInterval = 2 * time.Millisecond
 	// backlogProposalInterval replaces minPipelineInterval once batchingBacklogBlockCount committed

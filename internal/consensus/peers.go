@@ -133,18 +133,20 @@ func (p *peer) getRoundTrip() time.Duration {
 
 // updateLatency takes the q-th smallest latency, which f members can neither raise nor lower (V4).
 func (c *Core) updateLatency() {
-	var buffer [wire.MaxMemberCount]time.Duration
-	latencies := append(buffer[:0], min(c.ownDiskLatency, maxBaseTimeout))
+	var buffers [2][wire.MaxMemberCount]time.Duration
+	ownLatency := min(c.ownDiskLatency, maxBaseTimeout)
+	latencies, diskLatencies := append(buffers[0][:0], ownLatency), append(buffers[1][:0], ownLatency)
 	for member, status := range c.statuses {
 		if status != nil {
 			diskLatency := min(max(time.Duration(status.DiskLatencyNs), 0), maxBaseTimeout)
-			latencies = append(latencies, min(c.peers[member].getRoundTrip(), maxBaseTimeout)+diskLatency)
+			latencies, diskLatencies = append(latencies, min(c.peers[member].getRoundTrip(), maxBaseTimeout)+diskLatency), append(diskLatencies, diskLatency)
 		}
 	}
-	c.latency = 0
+	c.latency, c.diskLatency = 0, 0
 	if quorumSize := c.members.GetQuorumSize(); len(latencies) >= quorumSize {
 		slices.Sort(latencies)
-		c.latency = latencies[quorumSize-1]
+		slices.Sort(diskLatencies)
+		c.latency, c.diskLatency = latencies[quorumSize-1], diskLatencies[quorumSize-1]
 	}
 }
 

@@ -26,7 +26,7 @@ func (c *Core) proposeBlock() {
 	block := operation.NewBlock(header, c.queue.takeBatch(c.Clock.Now))
 	c.blocks.add(block)
 	c.voting.anchor = getBlockReference(block)
-	c.round.lastProposalTime = c.Clock.Now
+	c.round.lastProposalTime, c.round.lastRequestCount = c.Clock.Now, len(block.Requests)
 	vote := c.prepareAnchor([]*operation.Block{block})
 	c.round.proposals[block.Sequence] = &proposal{Vote: vote}
 	c.rememberVote(vote, nil)
@@ -39,8 +39,8 @@ func (c *Core) proposeBlock() {
 	c.Outbox.runAfterRecord(reservingIndex, func() { c.Outbox.Broadcast(message) })
 }
 
-// isProposalDue delays no request while the window is empty and execution keeps up. Further blocks
-// are spaced so that the window spans a commit on a slow network.
+// isProposalDue delays no request while requests arrive one at a time and execution keeps up.
+// Otherwise blocks are spaced, because each costs as much as several writes.
 func (c *Core) isProposalDue(windowLength int) bool {
 	switch {
 	case !c.queue.hasWaitingRequests():
@@ -49,14 +49,15 @@ func (c *Core) isProposalDue(windowLength int) bool {
 		return true
 	case c.head.Sequence-c.executedSequence >= batchingBacklogBlockCount:
 		return c.Clock.IsDue(c.round.lastProposalTime.Add(max(backlogProposalInterval, c.getPipelineInterval())))
-	case windowLength == 0:
+	case windowLength == 0 && c.round.lastRequestCount <= 1:
 		return true
 	default:
 		return c.Clock.IsDue(c.round.lastProposalTime.Add(c.getPipelineInterval()))
 	}
 }
 
-// getPipelineInterval grows with the latency, and so with the load: busy replicas get fewer, larger blocks.
+// getPipelineInterval gives busy replicas fewer, larger blocks, and lets the window span a commit on a
+// slow network.
 func (c *Core) getPipelineInterval() time.Duration {
-	return max(minPipelineInterval, min(c.latency/4, backlogProposalInterval), 4*c.latency/windowBlockCount)
+	return max(minPipelineInterval, min(c.diskLatency/2, backlogProposalInterval), 4*c.latency/windowBlockCount)
 }
