@@ -15,6 +15,8 @@ type peer struct {
 	futureBytes    int
 
 	isDisconnected bool
+	// statusTime is when the latest status arrived, or zero if none has on this binding.
+	statusTime time.Time
 	// roundTrips holds the latest samples; their median ignores a single pause.
 	roundTrips []time.Duration
 	// highestVote is unverified. Only its signer ever receives it (C3).
@@ -46,7 +48,7 @@ func (c *Core) HandleStatus(member int, status *wire.Status, roundTrip time.Dura
 	if previous := sender.status; previous != nil && status.CommittedSequence > previous.CommittedSequence {
 		sender.resendTime = c.Clock.Now
 	}
-	sender.status = status
+	sender.status, sender.statusTime = status, c.Clock.Now
 	if roundTrip > 0 {
 		sender.roundTrips = append(sender.roundTrips[max(0, len(sender.roundTrips)+1-roundTripSampleCount):], roundTrip)
 	}

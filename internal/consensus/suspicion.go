@@ -98,6 +98,9 @@ func (c *Core) monitorPrimary() {
 		c.suspectPrimary("V4", "it is recovering")
 	case primary.status.GetIsLeaving():
 		c.suspectPrimary("V4", "it is about to stop")
+	// A member that failed together with the previous primary gets no timeout of its own.
+	case !c.voting.hasTip && primary.status != nil && c.Clock.IsDue(primary.statusTime.Add(c.GetTimeout())):
+		c.suspectPrimary("V4", "it has sent no status within the timeout")
 	// The window bounds the full blocks without a commit, so a slow primary still has to commit one
 	// for each restart of the timer.
 	case c.Clock.IsDue(c.monitor.progressTime.Add(timeout)) && c.Clock.IsDue(c.monitor.fullBlockTime.Add(timeout)):

@@ -47,6 +47,9 @@ type Write struct {
 	attempts   []wire.Digest
 	statements []writeStatement
 	outcome    *WriteOutcome
+	// lastProof is the latest valid proof, and provenResult its result. Correct members repeat it.
+	lastProof    *wire.ResultProof
+	provenResult *wire.Result
 }
 
 // NewWrite returns a Write with no attempt. verifier may be nil.
@@ -85,8 +88,7 @@ func (w *Write) HandleReply(reply WriteReply) error {
 	if w.outcome != nil {
 		return nil
 	}
-	result, err := w.checkReply(reply)
-	if err != nil {
+	if err := w.checkReply(reply); err != nil {
 		return fmt.Errorf("member=%d: %w", reply.Member, err)
 	}
 	w.addStatement(reply)
@@ -105,7 +107,7 @@ func (w *Write) HandleReply(reply WriteReply) error {
 	}
 	// Copy only verified fields: the last reply may carry others, such as unknown protobuf fields.
 	proof, executed := reply.Proof, reply.Proof.Executed
-	w.outcome = &WriteOutcome{Epoch: reply.Epoch, Result: result, Receipt: &wire.Receipt{
+	w.outcome = &WriteOutcome{Epoch: reply.Epoch, Result: w.provenResult, Receipt: &wire.Receipt{
 		FormatVersion: wire.FormatVersion,
 		Epoch:         reply.Epoch.Encoded,
 		Signatures:    signatures,
@@ -120,21 +122,24 @@ func (w *Write) HandleReply(reply WriteReply) error {
 	return nil
 }
 
-func (w *Write) checkReply(reply WriteReply) (*wire.Result, error) {
-	result, err := operation.VerifyResultProof(reply.Proof)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrMalformedReply, err)
+func (w *Write) checkReply(reply WriteReply) error {
+	if w.lastProof == nil || !w.lastProof.EqualVT(reply.Proof) {
+		result, err := operation.VerifyResultProof(reply.Proof)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrMalformedReply, err)
+		}
+		w.lastProof, w.provenResult = reply.Proof, result
 	}
 	if !slices.Contains(w.attempts, wire.Digest(reply.Proof.RequestDigest)) {
-		return nil, fmt.Errorf("%w: request_digest=%x is no attempt of this write", ErrMalformedReply, reply.Proof.RequestDigest)
+		return fmt.Errorf("%w: request_digest=%x is no attempt of this write", ErrMalformedReply, reply.Proof.RequestDigest)
 	}
 	if err := checkEpoch(w.memberList, reply.Epoch, reply.Proof.Executed.EpochDigest); err != nil {
-		return nil, err
+		return err
 	}
 	if !w.memberList.IsVoter(reply.Member) {
-		return nil, fmt.Errorf("%w: the member does not vote", ErrInactiveKey)
+		return fmt.Errorf("%w: the member does not vote", ErrInactiveKey)
 	}
-	return result, nil
+	return nil
 }
 
 // addStatement keeps one statement per member and execution, so that no member counts twice.

@@ -27,6 +27,18 @@ func TestViewChangesAtEveryClusterSize(t *testing.T) {
 	}
 }
 
+func TestV4TwoSilentPrimariesCostOneTimeout(t *testing.T) {
+	s := startCluster(t, 7)
+	requireSavedPut(t, s, 0)
+	s.Pause(0)
+	s.Pause(1)
+	startTime, timeout := s.GetTime(), s.GetStatus(2).Timeout
+	write := s.Put(0)
+	waitForCode(t, s, write, wire.Code_CODE_OK)
+	require.Equal(t, 2, s.GetStatus(2).Primary)
+	require.Less(t, s.GetTime().Sub(startTime), 2*timeout)
+}
+
 func TestBlockCommittedInTwoViewsHasOneDigest(t *testing.T) {
 	s := startCluster(t, 4)
 	dropMessages(s, func(packet Packet) bool {
