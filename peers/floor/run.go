@@ -126,11 +126,14 @@ func measurePhases(ctx context.Context, options runner.Options, cluster *localcl
 	}
 	usage := make(chan monitor.Measurement, 1)
 	go func() { usage <- monitor.MeasureUsage(ctx, start, definition.GetDuration(), cluster.GetReplicaPIDs) }()
-	pacer := generator.NewPacer(start)
 	for index := range requests {
 		request := &requests[index]
-		if request.SendTime, err = pacer.WaitUntil(ctx, request.IntendedTime); err != nil {
-			return nil, err
+		// This spins, because time.Sleep can overshoot by a millisecond. It never yields, since it
+		// would wait behind the writers that it has just woken.
+		for request.SendTime = time.Since(start); request.SendTime < request.IntendedTime; request.SendTime = time.Since(start) {
+			if ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
 		}
 		host := rand.IntN(*definition.HostCount)
 		connections[host*nodeCount+host%nodeCount].sendRequest(index, valueSize)

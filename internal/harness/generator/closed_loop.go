@@ -18,7 +18,7 @@ var ErrScheduleExhausted = errors.New("the closed loop sent all scheduled reques
 // that it sent. Their intended times become their send times, so latencies exclude queueing.
 func (g *Generator) RunClosedLoop(ctx context.Context, requests []Request, start time.Time, workerCount int) ([]Request, error) {
 	defer g.finishObservations()
-	if _, err := NewPacer(start).WaitUntil(ctx, 0); err != nil {
+	if _, err := newPacer(start).waitUntil(ctx, 0); err != nil {
 		return nil, err
 	}
 	duration := g.definition.GetDuration()

@@ -60,11 +60,11 @@ func (g *Generator) sendSegments(ctx context.Context, log *progress.Log, segment
 	var logWrites sync.WaitGroup
 	defer logWrites.Wait()
 
-	pacer, dueCount, nextLogTime := NewPacer(start), 0, logInterval
+	pacer, dueCount, nextLogTime := newPacer(start), 0, logInterval
 	for segment := range segments {
 		for index := range segment.Requests {
 			request := &segment.Requests[index]
-			now, err := pacer.WaitUntil(ctx, request.IntendedTime)
+			now, err := pacer.waitUntil(ctx, request.IntendedTime)
 			if err != nil {
 				return err
 			}

@@ -20,8 +20,8 @@ const (
 	requestsPerCheck = 16
 )
 
-// Pacer releases requests at their intended times. One goroutine uses it.
-type Pacer struct {
+// pacer releases requests at their intended times. One goroutine uses it.
+type pacer struct {
 	start time.Time
 	// now is the last reading of the clock, which is not read again while requests are overdue.
 	now time.Duration
@@ -31,17 +31,17 @@ type Pacer struct {
 	runnableLimit uint64
 }
 
-// NewPacer returns a pacer whose times count from start.
-func NewPacer(start time.Time) *Pacer {
-	return &Pacer{
+// newPacer returns a pacer whose times count from start.
+func newPacer(start time.Time) *pacer {
+	return &pacer{
 		start: start, now: time.Since(start), runnableLimit: uint64(runnablePerCore * runtime.GOMAXPROCS(0)),
 		samples: [1]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}},
 	}
 }
 
-// WaitUntil returns the current time, which is at least intendedTime. It sleeps in the kernel and then
+// waitUntil returns the current time, which is at least intendedTime. It sleeps in the kernel and then
 // spins, because a Go timer can overshoot by a millisecond.
-func (p *Pacer) WaitUntil(ctx context.Context, intendedTime time.Duration) (time.Duration, error) {
+func (p *pacer) waitUntil(ctx context.Context, intendedTime time.Duration) (time.Duration, error) {
 	if p.now < intendedTime {
 		p.now = time.Since(p.start)
 	}
@@ -68,7 +68,7 @@ func (p *Pacer) WaitUntil(ctx context.Context, intendedTime time.Duration) (time
 // scheduler. There they would delay the replies to earlier requests, which the clients would take for
 // slow replicas and answer with further requests. A request that waits here is still timed from its
 // intended send time, and the wait is reported as generator lag.
-func (p *Pacer) waitForProcessors() {
+func (p *pacer) waitForProcessors() {
 	for metrics.Read(p.samples[:]); p.samples[0].Value.Uint64() > p.runnableLimit; metrics.Read(p.samples[:]) {
 		runtime.Gosched()
 	}
