@@ -30,7 +30,8 @@ func (m *Machine) AdmitRequest(request *operation.Request, now time.Time) (compa
 		return 0, fmt.Errorf("%w: deadline_ns=%d now_ns=%d limit=%s", ErrDeadlineTooFar, body.DeadlineNs, now.UnixNano(), operation.MaxDeadlineDistance)
 	}
 	return readLatest(m, func(state *stateView) (int, error) {
-		signer, err := state.admitSigner(state.latest.chains, body, now)
+		stored, _ := state.loadSigner(state.latest.signers, body.SignerKey)
+		signer, err := state.admitSigner(state.latest.chains, body, stored, now)
 		if err != nil {
 			return 0, err
 		}
@@ -85,11 +86,8 @@ func (s admittedSigner) buildOutcomeKey(body *wire.RequestBody) []byte {
 	return buildOutcomeKey(s.ID, body)
 }
 
-func (r *recordReader) admitSigner(chains *membership.ChainCache, body *wire.RequestBody, now time.Time) (admittedSigner, error) {
-	var stored *membership.Identity
-	if record := (&wire.SignerRecord{}); r.loadRecord(buildKey(tableSigner, body.SignerKey), record) {
-		stored = r.decodeSigner(record, body.SignerKey)
-	}
+// admitSigner requires as stored the result of loadSigner.
+func (r *recordReader) admitSigner(chains *membership.ChainCache, body *wire.RequestBody, stored *membership.Identity, now time.Time) (admittedSigner, error) {
 	if len(body.SignerChain.GetCertificates()) == 0 {
 		if stored == nil || stored.CheckValidity(now) != nil {
 			return admittedSigner{}, ErrUnknownSigner
@@ -180,5 +178,6 @@ func parseFingerprints(fields [][]byte) (fingerprints []wire.Digest, isValid boo
 func (e *executor) saveSigner(identity *membership.Identity) {
 	record := e.encodeSigner(identity)
 	e.saveRecord(buildKey(tableSigner, identity.PublicKey), record)
+	e.signers.setIdentity(identity.PublicKey, nil)
 	e.scheduleTimer(buildTimerKey(computeSignerRemovalTime(record), timerSigner, identity.PublicKey), nil)
 }

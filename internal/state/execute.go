@@ -45,6 +45,7 @@ type Execution struct {
 // executor holds the working state of one block.
 type executor struct {
 	recordReader
+	*derivedState
 	writes     *meteredBatch
 	chains     *membership.ChainCache
 	parameters *wire.Parameters
@@ -100,6 +101,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	record.Sequence, record.BlockEpoch, record.BlockDigest = block.Sequence, block.Epoch, bytes.Clone(block.Digest[:])
 	record.TimeNs = max(record.TimeNs, block.Time)
 	e := m.newExecutor(parent.head.Epoch, parent.chains, parent.cache, record)
+	e.derivedState = parent.derivedState
 
 	e.fireTimers()
 	results := make([][]byte, len(block.Requests))
@@ -115,13 +117,14 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	isCheckpoint := e.countTowardCheckpoint(len(block.Encoded))
 	e.saveRecord(buildHeadKey(), record)
 	if e.err != nil {
+		e.signers.removeAll()
 		return nil, fmt.Errorf("execute block %d: %w", block.Sequence, e.err)
 	}
 
 	head := Head{Sequence: block.Sequence, Digest: block.Digest, Time: record.TimeNs, BlockEpoch: block.Epoch, Epoch: epoch}
 	m.commitMutex.Lock()
 	e.writes.batch.Commit(head.Sequence, head.Time)
-	m.latest.Store(&publishedState{head: head, record: record, version: m.database.GetLatestVersion(), cache: e.cache, chains: e.chains})
+	m.latest.Store(&publishedState{head: head, record: record, version: m.database.GetLatestVersion(), cache: e.cache, chains: e.chains, derivedState: e.derivedState})
 	m.commitMutex.Unlock()
 
 	execution := &Execution{Head: head, Results: results, HasAdmissionChanged: e.hasAdmissionChanged, ChangedKeys: e.getChangedKeys()}
@@ -145,7 +148,7 @@ func (e *executor) countTowardCheckpoint(blockBytes int) (isCheckpoint bool) {
 
 // executeRequest follows the order of W2 and returns the encoded result.
 func (e *executor) executeRequest(body *wire.RequestBody) []byte {
-	signer, err := e.admitSigner(e.chains, body, e.getTime())
+	signer, err := e.admitSigner(e.chains, body, e.loadAndCacheSigner(body.SignerKey), e.getTime())
 	if err != nil {
 		return encodeUnrecorded(wire.Code_CODE_NOT_ADMITTED)
 	}

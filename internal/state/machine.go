@@ -44,6 +44,11 @@ type Machine struct {
 	executionScratch scratch
 }
 
+// derivedState is computed from the records. Execution keeps it up to date, and a restore replaces it.
+type derivedState struct {
+	signers *signerCache
+}
+
 type publishedState struct {
 	head    Head
 	record  *wire.HeadRecord
@@ -51,6 +56,7 @@ type publishedState struct {
 	cache   *accessCache
 	// chains verifies against the member list of head.Epoch.
 	chains *membership.ChainCache
+	*derivedState
 }
 
 // Open returns the machine at the last durable checkpoint of store, or at genesis if there is none.
@@ -118,11 +124,12 @@ func (m *Machine) loadLatestState() error {
 		return fmt.Errorf("%w: %w", ErrCorruptState, err)
 	}
 	m.latest.Store(&publishedState{
-		chains:  epoch.NewChainCache(chainCacheSize),
-		head:    Head{Sequence: record.Sequence, Digest: digest, Time: record.TimeNs, BlockEpoch: record.BlockEpoch, Epoch: epoch},
-		record:  record,
-		version: m.database.GetLatestVersion(),
-		cache:   &accessCache{firstSequence: record.Sequence},
+		chains:       epoch.NewChainCache(chainCacheSize),
+		head:         Head{Sequence: record.Sequence, Digest: digest, Time: record.TimeNs, BlockEpoch: record.BlockEpoch, Epoch: epoch},
+		derivedState: &derivedState{signers: &signerCache{}},
+		record:       record,
+		version:      m.database.GetLatestVersion(),
+		cache:        &accessCache{firstSequence: record.Sequence},
 	})
 	return nil
 }

@@ -110,6 +110,7 @@ func (e *executor) removeSigner(publicKey []byte) {
 	key, record := buildKey(tableSigner, publicKey), &wire.SignerRecord{}
 	if e.loadRecord(key, record) && computeSignerRemovalTime(record) <= e.head.TimeNs {
 		e.writes.deleteKey(key)
+		e.signers.setIdentity(publicKey, nil)
 	}
 }
 
