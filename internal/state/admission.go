@@ -38,7 +38,7 @@ func (m *Machine) AdmitRequest(request *operation.Request, now time.Time) (compa
 		isPastDeadline := body.DeadlineNs < now.UnixNano()
 		switch {
 		case !isPastDeadline && !signer.isUsedSigningKey:
-		case state.getBytes(signer.buildOutcomeKey(body)) != nil: // A new attempt fetches the outcome (W4).
+		case state.findOutcome(state.latest.outcomes, signer.computeOutcomeID(body), nil) != nil: // A new attempt fetches the outcome (W4).
 		case isPastDeadline:
 			return 0, fmt.Errorf("%w: deadline_ns=%d now_ns=%d", ErrPastDeadline, body.DeadlineNs, now.UnixNano())
 		default:
@@ -76,14 +76,6 @@ type admittedSigner struct {
 	// isUsedSigningKey marks a replica key that is or was in the log. It can fetch the outcome of its
 	// own installation, and changes nothing (P3).
 	isUsedSigningKey bool
-}
-
-// buildOutcomeKey scopes a replica's requests to their key, because all its keys share one ID.
-func (s admittedSigner) buildOutcomeKey(body *wire.RequestBody) []byte {
-	if s.Role == pki.RoleReplicaSigning {
-		return buildOutcomeKey(s.ID+string(s.PublicKey), body)
-	}
-	return buildOutcomeKey(s.ID, body)
 }
 
 // admitSigner requires as stored the result of loadSigner.

@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/state/layered"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -51,17 +52,49 @@ func TestRepeatedRequestReturnsFirstOutcome(t *testing.T) {
 
 func TestOutcomeRemovalIsBoundedPerBlock(t *testing.T) {
 	f := newFixture(t)
-	for range 6 {
-		requests := make([]*operation.Request, wire.MaxBlockRequestCount)
-		for index := range requests {
-			requests[index] = f.signVariant(f.owner, f.signTransaction(f.owner, buildDelete(testKey)), removeChain)
-		}
-		f.executeBlock(requests...)
+	const blockCount = maxTimerWorkPerBlock/2 + 100 // Each has a timer and a record.
+	f.advanceTime(time.Hour)
+	for range blockCount {
+		f.executeBlock(f.signVariant(f.owner, f.signTransaction(f.owner, buildDelete(testKey)), removeChain))
 	}
 	f.advanceTime(time.Hour)
-	require.Equal(t, 2*wire.MaxBlockRequestCount, f.countRecords(tableOutcome))
+	require.Equal(t, 100, f.countRecords(tableOutcome))
 	f.advanceTime(0)
 	require.Zero(t, f.countRecords(tableOutcome))
+}
+
+// TestOutcomesSurviveIndexRebuildsAndRestarts uses blocks of several records, whose deadlines are not in order.
+func TestOutcomesSurviveIndexRebuildsAndRestarts(t *testing.T) {
+	const requestCount = 600
+	f := newCheckpointingFixture(t, layered.NewMemoryStore())
+	var requests []*operation.Request
+	var expected []*wire.Result
+	for round := range 24 {
+		block := make([]*operation.Request, requestCount)
+		for index := range block {
+			body := f.buildBody(f.owner)
+			body.SignerKey, body.SignerChain = f.owner.Identity.PublicKey, nil
+			body.DeadlineNs = f.now.Add(time.Duration(round%3) * 2 * time.Minute).UnixNano()
+			body.Transaction = wire.Encode(&wire.Transaction{Operations: []*wire.Operation{buildDelete(testKey)}})
+			block[index] = &operation.Request{Body: body}
+		}
+		results := f.executeBlock(append(block, block[0], block[requestCount-1])...)
+		require.Equal(t, []*wire.Result{results[0], results[requestCount-1]}, results[requestCount:])
+		requests, expected = append(requests, block...), append(expected, results[:requestCount]...)
+		if round%10 == 9 {
+			f.machine = newEmptyFixture(t, f.Cluster, f.store).machine
+		}
+		f.advanceTime(time.Minute)
+		for index, result := range f.executeBlock(requests...) {
+			if requests[index].Body.DeadlineNs+int64(outcomeRetention) > f.now.UnixNano() {
+				require.True(t, expected[index].EqualVT(result), "round=%d index=%d", round, index)
+			} else {
+				require.Equal(t, wire.Code_CODE_PAST_DEADLINE, result.Code)
+			}
+		}
+	}
+	f.advanceTime(time.Hour)
+	require.Equal(t, f.machine.latest.Load().record.OutcomeRecordCount, f.machine.latest.Load().outcomes.firstNumber)
 }
 
 func TestSignerRecordFollowsItsCertificate(t *testing.T) {

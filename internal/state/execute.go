@@ -46,6 +46,7 @@ type Execution struct {
 type executor struct {
 	recordReader
 	*derivedState
+	*executionMemory
 	writes     *meteredBatch
 	chains     *membership.ChainCache
 	parameters *wire.Parameters
@@ -57,8 +58,6 @@ type executor struct {
 	// keys becomes the next epoch's keys. Its entries are replaced, never modified.
 	keys []*wire.MemberKeys
 
-	changes              []namespaceChange
-	outcomeKeys          [][]byte
 	latestDeadline       int64
 	hasAdmissionChanged  bool
 	accounts             []*companyAccount
@@ -69,20 +68,43 @@ type executor struct {
 	signer               *membership.Identity
 	requestIndex         uint32
 	selectedVersionCount int
-	openedKey            mutableKey
+}
+
+// executionMemory is the part of an executor whose memory the next block reuses.
+type executionMemory struct {
+	ownScratch scratch
+	openedKey  mutableKey
+	changes    []namespaceChange
+	// outcomeRecord holds the outcomes that are not saved yet.
+	outcomeRecord                   []byte
+	outcomeKeys, removedOutcomeKeys [][]byte
+}
+
+func (m *executionMemory) reset() {
+	m.ownScratch.reset()
+	m.openedKey, m.changes, m.outcomeRecord = mutableKey{}, resetSlice(m.changes), m.outcomeRecord[:0]
+	m.outcomeKeys, m.removedOutcomeKeys = resetSlice(m.outcomeKeys), resetSlice(m.removedOutcomeKeys)
+}
+
+// resetSlice also drops the references of the elements.
+func resetSlice[T any](elements []T) []T {
+	clear(elements)
+	return elements[:0]
 }
 
 func (m *Machine) newExecutor(epoch *membership.Epoch, chains *membership.ChainCache, cache *accessCache, head *wire.HeadRecord) *executor {
+	m.memory.reset()
 	writes := &meteredBatch{batch: m.database.Begin()}
 	return &executor{
-		recordReader: recordReader{source: writes, members: epoch.MemberList, cache: cache, scratch: &m.executionScratch},
-		writes:       writes,
-		chains:       chains,
-		parameters:   m.genesis.Message.Parameters,
-		versionFloor: m.genesis.Restore.GetNumberFloor(),
-		epoch:        epoch,
-		head:         head,
-		keys:         append([]*wire.MemberKeys(nil), epoch.Keys...),
+		recordReader:    recordReader{source: writes, members: epoch.MemberList, cache: cache, scratch: &m.memory.ownScratch},
+		executionMemory: &m.memory,
+		writes:          writes,
+		chains:          chains,
+		parameters:      m.genesis.Message.Parameters,
+		versionFloor:    m.genesis.Restore.GetNumberFloor(),
+		epoch:           epoch,
+		head:            head,
+		keys:            append([]*wire.MemberKeys(nil), epoch.Keys...),
 	}
 }
 
@@ -112,7 +134,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	e.saveChanges()
 	e.saveAccounts()
 	auditBatches := e.saveAuditChains()
-	e.scheduleOutcomeRemoval()
+	e.saveOutcomes()
 	epoch := e.buildNextEpoch(block.Digest)
 	isCheckpoint := e.countTowardCheckpoint(len(block.Encoded))
 	e.saveRecord(buildHeadKey(), record)
@@ -126,6 +148,9 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	e.writes.batch.Commit(head.Sequence, head.Time)
 	m.latest.Store(&publishedState{head: head, record: record, version: m.database.GetLatestVersion(), cache: e.cache, chains: e.chains, derivedState: e.derivedState})
 	m.commitMutex.Unlock()
+	for _, key := range e.removedOutcomeKeys {
+		e.outcomes.removeRecord(getOutcomeNumber(key))
+	}
 
 	execution := &Execution{Head: head, Results: results, HasAdmissionChanged: e.hasAdmissionChanged, ChangedKeys: e.getChangedKeys()}
 	execution.AuditBatches = auditBatches
@@ -152,12 +177,12 @@ func (e *executor) executeRequest(body *wire.RequestBody) []byte {
 	if err != nil {
 		return encodeUnrecorded(wire.Code_CODE_NOT_ADMITTED)
 	}
-	outcomeKey, digest := signer.buildOutcomeKey(body), computeOperationsDigest(body)
-	if outcome := (&wire.OutcomeRecord{}); e.loadRecord(outcomeKey, outcome) {
-		if !bytes.Equal(outcome.OperationsDigest, digest[:]) {
+	id, digest := signer.computeOutcomeID(body), computeOperationsDigest(body)
+	if outcome := e.findOutcome(e.outcomes, id, e.outcomeRecord); outcome != nil {
+		if outcome.getOperationsDigest() != digest {
 			return encodeUnrecorded(wire.Code_CODE_REQUEST_NUMBER_REUSED)
 		}
-		return bytes.Clone(outcome.Result)
+		return bytes.Clone(outcome.getResult())
 	}
 	switch {
 	case signer.isUsedSigningKey:
@@ -181,9 +206,7 @@ func (e *executor) executeRequest(body *wire.RequestBody) []byte {
 	}
 	result.IsRecorded, result.Sequence, result.Index = true, e.head.Sequence, e.requestIndex
 	encoded := wire.Encode(result)
-	e.saveRecord(outcomeKey, &wire.OutcomeRecord{OperationsDigest: digest[:], Result: encoded})
-	e.outcomeKeys = append(e.outcomeKeys, outcomeKey)
-	e.latestDeadline = max(e.latestDeadline, body.DeadlineNs)
+	e.addOutcome(id, digest, encoded, body.DeadlineNs)
 	return encoded
 }
 

@@ -5,7 +5,6 @@ import (
 	"hash/crc32"
 
 	"github.com/rivenmoor/heptad/internal/operation"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // The first byte of a stored key names its table. Names contain no NUL, so a NUL ends them, and
@@ -24,7 +23,7 @@ const (
 	tableMemberList = 'l' // digest: MemberList
 	tableMembership = 'm' // MembershipRecord
 	tableNamespace  = 'n' // namespace: NamespaceRecord
-	tableOutcome    = 'o' // session digest, request number: OutcomeRecord
+	tableOutcome    = 'o' // number: a packed record of outcomes
 	tablePurge      = 'p' // namespace, and optionally a hash bucket: PurgeRecord
 	tableRevocation = 'r' // company, kind, fingerprint or ID: RevocationRecord
 	tableSigner     = 's' // public key: SignerRecord
@@ -35,11 +34,8 @@ const (
 )
 
 const (
-	sessionDomain wire.Domain = "session"
-
-	numberSize        = 8
-	sessionDigestSize = 20
-	purgeBucketCount  = 1 << 16
+	numberSize       = 8
+	purgeBucketCount = 1 << 16
 )
 
 // Kinds of revocation.
@@ -80,13 +76,6 @@ func buildWrapsKey(namespace string, version uint64, company string, isRecovery 
 		kind = 1
 	}
 	return append(append(buildNumberedKey(tableWraps, namespace, version), kind), company...)
-}
-
-// buildOutcomeKey keeps the outcomes of one session adjacent, which compacts better than a digest of
-// all three fields.
-func buildOutcomeKey(identity string, body *wire.RequestBody) []byte {
-	session := wire.ComputeDigest(sessionDomain, body.SessionId, []byte(identity))
-	return binary.BigEndian.AppendUint64(buildKey(tableOutcome, session[:sessionDigestSize]), body.RequestNumber)
 }
 
 // buildPrefixEnd returns the lowest key above all that start with prefix, whose last byte is not 0xff.

@@ -40,13 +40,14 @@ type Machine struct {
 	commitMutex sync.RWMutex
 	latest      atomic.Pointer[publishedState]
 	changeCache changeCache
-	// executionScratch belongs to the goroutine that calls Execute.
-	executionScratch scratch
+	// memory belongs to the goroutine that calls Execute.
+	memory executionMemory
 }
 
 // derivedState is computed from the records. Execution keeps it up to date, and a restore replaces it.
 type derivedState struct {
-	signers *signerCache
+	signers  *signerCache
+	outcomes *outcomeIndex
 }
 
 type publishedState struct {
@@ -117,6 +118,7 @@ func (m *Machine) loadLatestState() error {
 	}
 	digest, digestErr := wire.ParseDigest(record.BlockDigest)
 	epoch, epochErr := m.loadEpoch(records, record.NextEpoch)
+	outcomes := records.loadOutcomeIndex(record.OutcomeRecordCount)
 	if records.err != nil {
 		return records.err
 	}
@@ -126,7 +128,7 @@ func (m *Machine) loadLatestState() error {
 	m.latest.Store(&publishedState{
 		chains:       epoch.NewChainCache(chainCacheSize),
 		head:         Head{Sequence: record.Sequence, Digest: digest, Time: record.TimeNs, BlockEpoch: record.BlockEpoch, Epoch: epoch},
-		derivedState: &derivedState{signers: &signerCache{}},
+		derivedState: &derivedState{signers: &signerCache{}, outcomes: outcomes},
 		record:       record,
 		version:      m.database.GetLatestVersion(),
 		cache:        &accessCache{firstSequence: record.Sequence},

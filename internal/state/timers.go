@@ -19,7 +19,7 @@ const (
 	// signerRetention, counted from expiry, outlasts the deadline of any request that the signer sent.
 	signerRetention = 2 * operation.MaxDeadlineDistance
 
-	// maxTimerWorkPerBlock counts timers and the records that they list. It exceeds the outcomes of
+	// maxTimerWorkPerBlock counts timers and the records that they list. It exceeds the records of
 	// a full block, so that a backlog shrinks under any load.
 	maxTimerWorkPerBlock = 4 * wire.MaxBlockRequestCount
 )
@@ -56,10 +56,6 @@ func (e *executor) scheduleBlockTimer(timeNs int64, kind byte, keysToDelete [][]
 	}
 }
 
-func (e *executor) scheduleOutcomeRemoval() {
-	e.scheduleBlockTimer(e.latestDeadline+int64(outcomeRetention), timerOutcomes, e.outcomeKeys)
-}
-
 // fireTimers handles due timers in order. The cursor spares most blocks the scan, and keeps the scan
 // from passing over the store's own tombstones of earlier timers.
 func (e *executor) fireTimers() {
@@ -91,6 +87,8 @@ func (e *executor) fireTimer(timerKey []byte, timer *wire.TimerRecord) {
 	switch subject := timerKey[timerKindOffset+1:]; timerKey[timerKindOffset] {
 	case timerChangeLog:
 		e.head.ChangeLogHorizon = max(e.head.ChangeLogHorizon, binary.BigEndian.Uint64(subject)) // A restore raises it too.
+	case timerOutcomes:
+		e.removedOutcomeKeys = append(e.removedOutcomeKeys, timer.Keys...)
 	case timerExpiry:
 		e.expireVersion(string(subject[numberSize:]), binary.BigEndian.Uint64(subject))
 	case timerSigner:

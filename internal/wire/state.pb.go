@@ -33,9 +33,10 @@ type HeadRecord struct {
 	NextEpoch             uint64                 `protobuf:"varint,7,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`
 	BlocksSinceCheckpoint uint64                 `protobuf:"varint,8,opt,name=blocks_since_checkpoint,json=blocksSinceCheckpoint,proto3" json:"blocks_since_checkpoint,omitempty"`
 	BytesSinceCheckpoint  uint64                 `protobuf:"varint,9,opt,name=bytes_since_checkpoint,json=bytesSinceCheckpoint,proto3" json:"bytes_since_checkpoint,omitempty"`
-	TimerCursor           []byte                 `protobuf:"bytes,10,opt,name=timer_cursor,json=timerCursor,proto3" json:"timer_cursor,omitempty"`                   // No timer has a lower key. Empty if there is no timer.
-	ChangeLogHorizon      uint64                 `protobuf:"varint,11,opt,name=change_log_horizon,json=changeLogHorizon,proto3" json:"change_log_horizon,omitempty"` // The last block whose changes were removed.
-	ProtocolVersion       uint32                 `protobuf:"varint,30,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`      // Of the next block; 0 means 1.
+	TimerCursor           []byte                 `protobuf:"bytes,10,opt,name=timer_cursor,json=timerCursor,proto3" json:"timer_cursor,omitempty"`                         // No timer has a lower key. Empty if there is no timer.
+	ChangeLogHorizon      uint64                 `protobuf:"varint,11,opt,name=change_log_horizon,json=changeLogHorizon,proto3" json:"change_log_horizon,omitempty"`       // The last block whose changes were removed.
+	OutcomeRecordCount    uint64                 `protobuf:"varint,12,opt,name=outcome_record_count,json=outcomeRecordCount,proto3" json:"outcome_record_count,omitempty"` // The number of the next record of outcomes.
+	ProtocolVersion       uint32                 `protobuf:"varint,30,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`            // Of the next block; 0 means 1.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -143,6 +144,13 @@ func (x *HeadRecord) GetTimerCursor() []byte {
 func (x *HeadRecord) GetChangeLogHorizon() uint64 {
 	if x != nil {
 		return x.ChangeLogHorizon
+	}
+	return 0
+}
+
+func (x *HeadRecord) GetOutcomeRecordCount() uint64 {
+	if x != nil {
+		return x.OutcomeRecordCount
 	}
 	return 0
 }
@@ -959,59 +967,6 @@ func (x *SignerRecord) GetFingerprints() [][]byte {
 	return nil
 }
 
-// OutcomeRecord is the first outcome of a request (W2).
-type OutcomeRecord struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	OperationsDigest []byte                 `protobuf:"bytes,1,opt,name=operations_digest,json=operationsDigest,proto3" json:"operations_digest,omitempty"`
-	Result           []byte                 `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"` // Encoded Result.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *OutcomeRecord) Reset() {
-	*x = OutcomeRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OutcomeRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OutcomeRecord) ProtoMessage() {}
-
-func (x *OutcomeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OutcomeRecord.ProtoReflect.Descriptor instead.
-func (*OutcomeRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *OutcomeRecord) GetOperationsDigest() []byte {
-	if x != nil {
-		return x.OperationsDigest
-	}
-	return nil
-}
-
-func (x *OutcomeRecord) GetResult() []byte {
-	if x != nil {
-		return x.Result
-	}
-	return nil
-}
-
 // TimerRecord lists the records to delete when the timer fires, if its kind has any.
 type TimerRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1022,7 +977,7 @@ type TimerRecord struct {
 
 func (x *TimerRecord) Reset() {
 	*x = TimerRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[13]
+	mi := &file_heptad_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +989,7 @@ func (x *TimerRecord) String() string {
 func (*TimerRecord) ProtoMessage() {}
 
 func (x *TimerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[13]
+	mi := &file_heptad_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1002,7 @@ func (x *TimerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerRecord.ProtoReflect.Descriptor instead.
 func (*TimerRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TimerRecord) GetKeys() [][]byte {
@@ -1068,7 +1023,7 @@ type SigningKeyRecord struct {
 
 func (x *SigningKeyRecord) Reset() {
 	*x = SigningKeyRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[14]
+	mi := &file_heptad_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1035,7 @@ func (x *SigningKeyRecord) String() string {
 func (*SigningKeyRecord) ProtoMessage() {}
 
 func (x *SigningKeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[14]
+	mi := &file_heptad_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1048,7 @@ func (x *SigningKeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningKeyRecord.ProtoReflect.Descriptor instead.
 func (*SigningKeyRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SigningKeyRecord) GetCompany() string {
@@ -1124,7 +1079,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[15]
+	mi := &file_heptad_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1091,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[15]
+	mi := &file_heptad_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1104,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MembershipRecord) GetChangeSequence() uint64 {
@@ -1198,7 +1153,7 @@ type ApprovalRecord struct {
 
 func (x *ApprovalRecord) Reset() {
 	*x = ApprovalRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[16]
+	mi := &file_heptad_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1165,7 @@ func (x *ApprovalRecord) String() string {
 func (*ApprovalRecord) ProtoMessage() {}
 
 func (x *ApprovalRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[16]
+	mi := &file_heptad_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1178,7 @@ func (x *ApprovalRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRecord.ProtoReflect.Descriptor instead.
 func (*ApprovalRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ApprovalRecord) GetApproval() *PendingApproval {
@@ -1251,7 +1206,7 @@ var File_heptad_v1_state_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\"\xd4\x03\n" +
+	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\"\x86\x04\n" +
 	"\n" +
 	"HeadRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1268,7 +1223,8 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x16bytes_since_checkpoint\x18\t \x01(\x04R\x14bytesSinceCheckpoint\x12!\n" +
 	"\ftimer_cursor\x18\n" +
 	" \x01(\fR\vtimerCursor\x12,\n" +
-	"\x12change_log_horizon\x18\v \x01(\x04R\x10changeLogHorizon\x12)\n" +
+	"\x12change_log_horizon\x18\v \x01(\x04R\x10changeLogHorizon\x120\n" +
+	"\x14outcome_record_count\x18\f \x01(\x04R\x12outcomeRecordCount\x12)\n" +
 	"\x10protocol_version\x18\x1e \x01(\rR\x0fprotocolVersion\"\x92\x05\n" +
 	"\tKeyRecord\x122\n" +
 	"\acurrent\x18\x01 \x01(\v2\x18.heptad.v1.VersionRecordR\acurrent\x12'\n" +
@@ -1339,10 +1295,7 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\fnot_before_s\x18\x04 \x01(\x03R\n" +
 	"notBeforeS\x12\x1e\n" +
 	"\vnot_after_s\x18\x05 \x01(\x03R\tnotAfterS\x12\"\n" +
-	"\ffingerprints\x18\x06 \x03(\fR\ffingerprints\"T\n" +
-	"\rOutcomeRecord\x12+\n" +
-	"\x11operations_digest\x18\x01 \x01(\fR\x10operationsDigest\x12\x16\n" +
-	"\x06result\x18\x02 \x01(\fR\x06result\"!\n" +
+	"\ffingerprints\x18\x06 \x03(\fR\ffingerprints\"!\n" +
 	"\vTimerRecord\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"_\n" +
 	"\x10SigningKeyRecord\x12\x18\n" +
@@ -1371,7 +1324,7 @@ func file_heptad_v1_state_proto_rawDescGZIP() []byte {
 	return file_heptad_v1_state_proto_rawDescData
 }
 
-var file_heptad_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_heptad_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_heptad_v1_state_proto_goTypes = []any{
 	(*HeadRecord)(nil),       // 0: heptad.v1.HeadRecord
 	(*KeyRecord)(nil),        // 1: heptad.v1.KeyRecord
@@ -1385,41 +1338,40 @@ var file_heptad_v1_state_proto_goTypes = []any{
 	(*CompanyRecord)(nil),    // 9: heptad.v1.CompanyRecord
 	(*RevocationRecord)(nil), // 10: heptad.v1.RevocationRecord
 	(*SignerRecord)(nil),     // 11: heptad.v1.SignerRecord
-	(*OutcomeRecord)(nil),    // 12: heptad.v1.OutcomeRecord
-	(*TimerRecord)(nil),      // 13: heptad.v1.TimerRecord
-	(*SigningKeyRecord)(nil), // 14: heptad.v1.SigningKeyRecord
-	(*MembershipRecord)(nil), // 15: heptad.v1.MembershipRecord
-	(*ApprovalRecord)(nil),   // 16: heptad.v1.ApprovalRecord
-	(*MetadataEntry)(nil),    // 17: heptad.v1.MetadataEntry
-	(*VersionMetadata)(nil),  // 18: heptad.v1.VersionMetadata
-	(*Change)(nil),           // 19: heptad.v1.Change
-	(*Grant)(nil),            // 20: heptad.v1.Grant
-	(*DataKeyStatus)(nil),    // 21: heptad.v1.DataKeyStatus
-	(*KeyWrap)(nil),          // 22: heptad.v1.KeyWrap
-	(*WrappingKey)(nil),      // 23: heptad.v1.WrappingKey
-	(*CertificateChain)(nil), // 24: heptad.v1.CertificateChain
-	(*MemberState)(nil),      // 25: heptad.v1.MemberState
-	(*PendingApproval)(nil),  // 26: heptad.v1.PendingApproval
-	(*SignedApproval)(nil),   // 27: heptad.v1.SignedApproval
+	(*TimerRecord)(nil),      // 12: heptad.v1.TimerRecord
+	(*SigningKeyRecord)(nil), // 13: heptad.v1.SigningKeyRecord
+	(*MembershipRecord)(nil), // 14: heptad.v1.MembershipRecord
+	(*ApprovalRecord)(nil),   // 15: heptad.v1.ApprovalRecord
+	(*MetadataEntry)(nil),    // 16: heptad.v1.MetadataEntry
+	(*VersionMetadata)(nil),  // 17: heptad.v1.VersionMetadata
+	(*Change)(nil),           // 18: heptad.v1.Change
+	(*Grant)(nil),            // 19: heptad.v1.Grant
+	(*DataKeyStatus)(nil),    // 20: heptad.v1.DataKeyStatus
+	(*KeyWrap)(nil),          // 21: heptad.v1.KeyWrap
+	(*WrappingKey)(nil),      // 22: heptad.v1.WrappingKey
+	(*CertificateChain)(nil), // 23: heptad.v1.CertificateChain
+	(*MemberState)(nil),      // 24: heptad.v1.MemberState
+	(*PendingApproval)(nil),  // 25: heptad.v1.PendingApproval
+	(*SignedApproval)(nil),   // 26: heptad.v1.SignedApproval
 }
 var file_heptad_v1_state_proto_depIdxs = []int32{
 	3,  // 0: heptad.v1.KeyRecord.current:type_name -> heptad.v1.VersionRecord
-	17, // 1: heptad.v1.KeyRecord.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	16, // 1: heptad.v1.KeyRecord.custom_metadata:type_name -> heptad.v1.MetadataEntry
 	2,  // 2: heptad.v1.KeyRecord.gaps:type_name -> heptad.v1.VersionGap
-	18, // 3: heptad.v1.VersionRecord.metadata:type_name -> heptad.v1.VersionMetadata
-	19, // 4: heptad.v1.ChangeRecord.changes:type_name -> heptad.v1.Change
-	20, // 5: heptad.v1.GrantRecord.grant:type_name -> heptad.v1.Grant
+	17, // 3: heptad.v1.VersionRecord.metadata:type_name -> heptad.v1.VersionMetadata
+	18, // 4: heptad.v1.ChangeRecord.changes:type_name -> heptad.v1.Change
+	19, // 5: heptad.v1.GrantRecord.grant:type_name -> heptad.v1.Grant
 	6,  // 6: heptad.v1.NamespaceRecord.grants:type_name -> heptad.v1.GrantRecord
-	21, // 7: heptad.v1.NamespaceRecord.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	22, // 8: heptad.v1.WrapsRecord.wraps:type_name -> heptad.v1.KeyWrap
-	23, // 9: heptad.v1.CompanyRecord.issuer_key:type_name -> heptad.v1.WrappingKey
-	23, // 10: heptad.v1.CompanyRecord.recovery_key:type_name -> heptad.v1.WrappingKey
-	24, // 11: heptad.v1.SigningKeyRecord.chain:type_name -> heptad.v1.CertificateChain
-	25, // 12: heptad.v1.MembershipRecord.members:type_name -> heptad.v1.MemberState
-	16, // 13: heptad.v1.MembershipRecord.approvals:type_name -> heptad.v1.ApprovalRecord
-	26, // 14: heptad.v1.ApprovalRecord.approval:type_name -> heptad.v1.PendingApproval
+	20, // 7: heptad.v1.NamespaceRecord.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	21, // 8: heptad.v1.WrapsRecord.wraps:type_name -> heptad.v1.KeyWrap
+	22, // 9: heptad.v1.CompanyRecord.issuer_key:type_name -> heptad.v1.WrappingKey
+	22, // 10: heptad.v1.CompanyRecord.recovery_key:type_name -> heptad.v1.WrappingKey
+	23, // 11: heptad.v1.SigningKeyRecord.chain:type_name -> heptad.v1.CertificateChain
+	24, // 12: heptad.v1.MembershipRecord.members:type_name -> heptad.v1.MemberState
+	15, // 13: heptad.v1.MembershipRecord.approvals:type_name -> heptad.v1.ApprovalRecord
+	25, // 14: heptad.v1.ApprovalRecord.approval:type_name -> heptad.v1.PendingApproval
 	11, // 15: heptad.v1.ApprovalRecord.signer:type_name -> heptad.v1.SignerRecord
-	27, // 16: heptad.v1.ApprovalRecord.signed:type_name -> heptad.v1.SignedApproval
+	26, // 16: heptad.v1.ApprovalRecord.signed:type_name -> heptad.v1.SignedApproval
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
@@ -1442,7 +1394,7 @@ func file_heptad_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_state_proto_rawDesc), len(file_heptad_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -128,7 +128,7 @@ var mutations = []mutation{
 	},
 	{
 		name:      "no_replay_check",
-		edits:     []edit{{"internal/state/execute.go", "e.loadRecord(outcomeKey, outcome)", "false"}},
+		edits:     []edit{{"internal/state/execute.go", "e.outcomeRecord); outcome != nil", "e.outcomeRecord); false"}},
 		detectors: []detector{{simulatorPackage, "TestExecutedWriteThatIsOrderedAgainHasNoEffect", "exactly_once at .*P3 violated"}},
 	},
 	{
