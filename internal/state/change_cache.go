@@ -87,9 +87,9 @@ func (q *queryEvaluator) loadCachedChanges(window *changeWindow, namespace strin
 // extendChangeRange adds the blocks through the head. After a failure, cached must be discarded.
 func (q *queryEvaluator) extendChangeRange(cached *changeRange, namespace string) bool {
 	headSequence, initialByteCount := q.getHeadRecord().Sequence, cached.byteCount
-	q.visitChangeRecords(namespace, cached.end, headSequence, func(key, value []byte) bool {
+	q.visitChangeRecords(namespace, cached.end, headSequence, func(sequence uint64, value []byte) bool {
 		changeCount := len(cached.changes)
-		cached.changes = q.appendRecordChanges(cached.changes, key, value)
+		cached.changes = q.appendRecordChanges(cached.changes, sequence, value)
 		cached.byteCount += len(value) + cachedChangeOverheadBytes*(1+len(cached.changes)-changeCount)
 		return cached.byteCount <= maxChangeWindowBytes
 	})

@@ -74,7 +74,7 @@ type executor struct {
 type executionMemory struct {
 	ownScratch scratch
 	openedKey  mutableKey
-	changes    []namespaceChange
+	changeLogMemory
 	// outcomeRecord holds the outcomes that are not saved yet.
 	outcomeRecord                   []byte
 	outcomeKeys, removedOutcomeKeys [][]byte
@@ -83,6 +83,7 @@ type executionMemory struct {
 func (m *executionMemory) reset() {
 	m.ownScratch.reset()
 	m.openedKey, m.changes, m.outcomeRecord = mutableKey{}, resetSlice(m.changes), m.outcomeRecord[:0]
+	m.changedNamespaces = resetSlice(m.changedNamespaces)
 	m.outcomeKeys, m.removedOutcomeKeys = resetSlice(m.outcomeKeys), resetSlice(m.removedOutcomeKeys)
 }
 
@@ -138,12 +139,16 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	epoch := e.buildNextEpoch(block.Digest)
 	isCheckpoint := e.countTowardCheckpoint(len(block.Encoded))
 	e.saveRecord(buildHeadKey(), record)
+	if isCheckpoint {
+		e.setError(m.pruneChangeIndex(e.changeIndex))
+	}
 	if e.err != nil {
 		e.signers.removeAll()
 		return nil, fmt.Errorf("execute block %d: %w", block.Sequence, e.err)
 	}
 
 	head := Head{Sequence: block.Sequence, Digest: block.Digest, Time: record.TimeNs, BlockEpoch: block.Epoch, Epoch: epoch}
+	e.changeIndex.addBlock(head.Sequence, e.changedNamespaces)
 	m.commitMutex.Lock()
 	e.writes.batch.Commit(head.Sequence, head.Time)
 	m.latest.Store(&publishedState{head: head, record: record, version: m.database.GetLatestVersion(), cache: e.cache, chains: e.chains, derivedState: e.derivedState})

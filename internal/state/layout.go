@@ -13,7 +13,7 @@ const (
 	tableAudit      = 'A' // company, and optionally an index: AuditAnchor
 	tableUsage      = 'U' // company: UsageRecord
 	tableBlob       = 'b' // key, version: a ciphertext above maxInlineBytes
-	tableChange     = 'c' // namespace, sequence: ChangeRecord
+	tableChange     = 'c' // sequence, part: a packed record with a ChangeRecord per namespace
 	tableDataKey    = 'd' // namespace, version: DataKey
 	tableEpoch      = 'e' // number: Epoch
 	tableListStep   = 'g' // version: the MemberListStep that leads to it

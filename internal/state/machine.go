@@ -46,8 +46,9 @@ type Machine struct {
 
 // derivedState is computed from the records. Execution keeps it up to date, and a restore replaces it.
 type derivedState struct {
-	signers  *signerCache
-	outcomes *outcomeIndex
+	signers     *signerCache
+	outcomes    *outcomeIndex
+	changeIndex *changeIndex
 }
 
 type publishedState struct {
@@ -128,7 +129,7 @@ func (m *Machine) loadLatestState() error {
 	m.latest.Store(&publishedState{
 		chains:       epoch.NewChainCache(chainCacheSize),
 		head:         Head{Sequence: record.Sequence, Digest: digest, Time: record.TimeNs, BlockEpoch: record.BlockEpoch, Epoch: epoch},
-		derivedState: &derivedState{signers: &signerCache{}, outcomes: outcomes},
+		derivedState: &derivedState{signers: &signerCache{}, outcomes: outcomes, changeIndex: newChangeIndex(record.ChangeLogHorizon, record.Sequence)},
 		record:       record,
 		version:      m.database.GetLatestVersion(),
 		cache:        &accessCache{firstSequence: record.Sequence},

@@ -46,7 +46,8 @@ func (m *Machine) answerQuery(reader *membership.Identity, query *wire.Query, se
 	if state.view.Sequence > head.Sequence {
 		return Answer{}, fmt.Errorf("%w: a snapshot is being installed", layered.ErrHistoryUnavailable)
 	}
-	evaluator.recordReader, evaluator.view, evaluator.reader, evaluator.changeCache = &state.recordReader, &state.view, reader, &m.changeCache
+	evaluator.recordReader, evaluator.view, evaluator.reader = &state.recordReader, &state.view, reader
+	evaluator.changeCache, evaluator.changeIndex = &m.changeCache, state.latest.changeIndex
 	if state.view.Sequence == head.Sequence {
 		evaluator.headRecord = state.latest.record
 	}
@@ -74,6 +75,7 @@ type queryEvaluator struct {
 	view        *layered.View
 	reader      *membership.Identity
 	changeCache *changeCache
+	changeIndex *changeIndex
 	lastChange  uint64
 	// headRecord is loaded on first use; most queries do not need it.
 	headRecord *wire.HeadRecord

@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"encoding/binary"
 	"strings"
 
 	"github.com/rivenmoor/heptad/internal/operation"
@@ -88,30 +87,26 @@ func (q *queryEvaluator) appendMatches(page *wire.ChangePage, filter *changeFilt
 func (q *queryEvaluator) scanChanges(page *wire.ChangePage, filter *changeFilter, namespace string, first, last uint64) {
 	var changes []wire.PagedChange
 	budget, name := scanBudget{}, []byte(filter.name)
-	q.visitChangeRecords(namespace, first, last, func(key, value []byte) bool {
+	q.visitChangeRecords(namespace, first, last, func(sequence uint64, value []byte) bool {
 		if bytes.Contains(value, name) { // Most records name only other keys, and need no decoding.
-			changes = q.appendRecordChanges(changes[:0], key, value)
+			changes = q.appendRecordChanges(changes[:0], sequence, value)
 			q.appendMatches(page, filter, changes)
 		}
 		if page.Next == nil && budget.chargeRecord(len(value)) {
-			page.Next = &wire.ChangeCursor{Sequence: getChangeRecordSequence(key) + 1}
-			q.observeChange(getChangeRecordSequence(key))
+			page.Next = &wire.ChangeCursor{Sequence: sequence + 1}
+			q.observeChange(sequence)
 		}
 		return page.Next == nil
 	})
 }
 
-func getChangeRecordSequence(key []byte) uint64 {
-	return binary.BigEndian.Uint64(key[len(key)-numberSize:])
-}
-
 // appendRecordChanges decodes a ChangeRecord. The result does not alias value.
-func (q *queryEvaluator) appendRecordChanges(changes []wire.PagedChange, key, value []byte) []wire.PagedChange {
+func (q *queryEvaluator) appendRecordChanges(changes []wire.PagedChange, sequence uint64, value []byte) []wire.PagedChange {
 	var record wire.ChangeRecord
-	q.decodeRecord(key, bytes.Clone(value), &record)
+	q.decodeRecord([]byte{tableChange}, bytes.Clone(value), &record)
 	for offset, change := range record.Changes {
 		changes = append(changes, wire.PagedChange{
-			Suffix: change.Key, Sequence: getChangeRecordSequence(key), Offset: uint32(offset), Index: change.Index, Kind: change.Kind, Version: change.Version,
+			Suffix: change.Key, Sequence: sequence, Offset: uint32(offset), Index: change.Index, Kind: change.Kind, Version: change.Version,
 		})
 	}
 	return changes
@@ -127,14 +122,23 @@ func (q *queryEvaluator) narrowChangeRange(key string, first, last uint64) (narr
 	return first, min(last, record.ChangeSequence)
 }
 
-func (q *queryEvaluator) visitChangeRecords(namespace string, first, last uint64, visit func(key, value []byte) bool) {
-	switch {
-	case first < last: // Block n creates the record with number n.
-		q.setError(q.view.ScanCreatedSince(first, buildNumberedKey(tableChange, namespace, first), buildNumberedKey(tableChange, namespace, last+1), visit))
-	case first == last: // A lookup costs less than an iterator.
-		key := buildNumberedKey(tableChange, namespace, first)
-		if value := q.getBytes(key); value != nil {
-			visit(key, value)
+// visitChangeRecords visits a namespace's encoded ChangeRecord of each block from first through last that
+// has one. The value is valid during the call.
+func (q *queryEvaluator) visitChangeRecords(namespace string, first, last uint64, visit func(sequence uint64, value []byte) bool) {
+	if first > last {
+		return
+	}
+	var key []byte
+	buffer := q.scratch.allocateBuffer()
+	for _, location := range q.listChangeLocations(namespace, first, last) {
+		sequence, part := q.changeIndex.splitLocation(location)
+		key = buildChangeKey(key[:0], sequence, part)
+		value := q.findPackedEntry(q.appendBytes(buffer, key), namespace)
+		if value == nil {
+			q.reportMissingRecord(key)
+		}
+		if value == nil || !visit(sequence, value) {
+			return
 		}
 	}
 }

@@ -110,6 +110,13 @@ func (d *Database) GetSequence() uint64 {
 	return d.getNewestEntry().sequence
 }
 
+// GetOldestSequence returns the lowest sequence number that Acquire accepts.
+func (d *Database) GetOldestSequence() uint64 {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.history[0].sequence
+}
+
 // View is an immutable version. It implements Reader until Release.
 type View struct {
 	version

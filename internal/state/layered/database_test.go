@@ -316,25 +316,3 @@ func BenchmarkOpenAndCheckpointSmallDatabase(b *testing.B) {
 		commitCheckpoint(b, database, writes)
 	}
 }
-
-func TestScanCreatedSinceReadsOnlyLaterCheckpoints(t *testing.T) {
-	store := &observedStore{MemoryStore: NewMemoryStore()}
-	database := openDatabase(t, store)
-	checkpoint := commitCheckpoint(t, database, buildWrites(0, 2, "durable"))
-	defer checkpoint.Release()
-	commitWrites(database, buildWrites(2, 3, "pending"))
-	view, err := database.Acquire(Latest)
-	require.NoError(t, err)
-	defer view.Release()
-	countKeys := func(firstSequence uint64) (keyCount int) {
-		require.NoError(t, view.ScanCreatedSince(firstSequence, nil, []byte("key-0004"), func(_, _ []byte) bool {
-			keyCount++
-			return true
-		}))
-		return keyCount
-	}
-	require.Equal(t, 4, countKeys(checkpoint.Sequence))
-	store.readCount.Store(0)
-	require.Equal(t, 2, countKeys(checkpoint.Sequence+1))
-	require.Zero(t, store.readCount.Load())
-}

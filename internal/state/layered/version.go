@@ -79,12 +79,6 @@ func (v version) AppendValue(buffer, key []byte) ([]byte, error) {
 
 // Scan implements Reader.
 func (v version) Scan(start, end []byte, visit func(key, value []byte) bool) error {
-	return v.ScanCreatedSince(0, start, end, visit)
-}
-
-// ScanCreatedSince is Scan for a range that held no key in any version below firstSequence. It opens
-// no iterator on a checkpoint of such a version.
-func (v version) ScanCreatedSince(firstSequence uint64, start, end []byte, visit func(key, value []byte) bool) error {
 	if !isBelowEnd(start, end) {
 		return nil
 	}
@@ -99,10 +93,6 @@ func (v version) ScanCreatedSince(firstSequence uint64, start, end []byte, visit
 			changes.advance()
 		}
 		return changes.isValid && bytes.Equal(changes.key, limit)
-	}
-	if v.base.table.sequence < firstSequence {
-		visitChanges(end)
-		return nil
 	}
 	err := v.base.snapshot.Scan(encodeKey(dataPrefix, start), encodeDataEnd(end), func(storeKey, value []byte) bool {
 		key := storeKey[1:]
