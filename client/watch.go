@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -114,16 +115,19 @@ func (s *Session) Watch(ctx context.Context, keyOrPrefix string, options WatchOp
 // Next waits for one or more changes, which a quorum has confirmed. While no quorum answers it returns
 // ErrNoQuorum every few seconds. After that, or after the end of ctx, call it again: nothing is lost.
 // ErrCursorTooOld, ErrDenied and ErrClosed end the watch.
-func (w *Watcher) Next(ctx context.Context) ([]Change, error) {
+func (w *Watcher) Next(ctx context.Context) ([]Change, error) { return w.AppendNext(ctx, nil) }
+
+// AppendNext is Next for a caller that reuses a slice. After an error it returns changes as they were.
+func (w *Watcher) AppendNext(ctx context.Context, changes []Change) ([]Change, error) {
 	pages, err := w.watch.Next(ctx)
 	if err != nil {
-		return nil, convertWatchError(err, w.keyOrPrefix)
+		return changes, convertWatchError(err, w.keyOrPrefix)
 	}
 	changeCount := 0
 	for _, page := range pages {
 		changeCount += int(page.ChangeCount)
 	}
-	changes := make([]Change, 0, changeCount)
+	changes = slices.Grow(changes, changeCount)
 	for _, page := range pages {
 		for change := range page.IterateChanges() {
 			changes = append(changes, Change{

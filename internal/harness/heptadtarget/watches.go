@@ -30,14 +30,19 @@ func (s *system) Watch(ctx context.Context, session int, key string) (generator.
 type keyWatcher struct {
 	*client.Watcher
 	key        string
+	changes    []client.Change
 	operations []history.Operation
 }
 
 func (w *keyWatcher) GetSequence() uint64 { return w.GetCursor().Sequence - 1 }
 
 func (w *keyWatcher) Next(ctx context.Context) ([]history.Operation, error) {
-	changes, err := w.Watcher.Next(ctx)
-	if errors.Is(err, client.ErrNoQuorum) || err != nil && ctx.Err() != nil {
+	changes, err := w.AppendNext(ctx, w.changes[:0])
+	w.changes = changes
+	if err != nil && ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if errors.Is(err, client.ErrNoQuorum) {
 		return nil, removeKey(err, w.key)
 	}
 	if err != nil {
