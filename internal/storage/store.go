@@ -10,8 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/VictoriaMetrics/fastcache"
-
 	"github.com/rivenmoor/heptad/internal/state/layered"
 	"github.com/rivenmoor/heptad/internal/storage/keyindex"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -33,7 +31,6 @@ type Store struct {
 	directory *Directory
 	guard     writeGuard
 	files     storeFiles
-	cache     *fastcache.Cache
 
 	// writeMutex serializes the writes and guards the fields below it.
 	writeMutex sync.Mutex
@@ -68,7 +65,7 @@ func (d *Directory) OpenStore(options StoreOptions) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open state store: %w", err)
 	}
-	s := &Store{directory: d, cache: fastcache.New(valueCacheBytes), staged: map[wire.Digest]stagedRange{}}
+	s := &Store{directory: d, staged: map[wire.Digest]stagedRange{}}
 	s.guard.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s.files = storeFiles{fileSystem: d.fileSystem, path: d.joinPath(stateDirectoryName), guard: &s.guard, directory: directory}
 	s.values = valueLog{directory: &s.files, targetFileBytes: defaultValueFileBytes, files: map[uint64]*valueFile{}}
@@ -156,6 +153,5 @@ func (s *Store) Close() error {
 	defer s.writeMutex.Unlock()
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
-	s.cache.Reset() // Its memory is outside the Go heap.
 	return errors.Join(s.values.closeFiles(), s.files.directory.Close())
 }

@@ -2,19 +2,10 @@ package storage
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/rivenmoor/heptad/internal/state/layered"
 	"github.com/rivenmoor/heptad/internal/storage/keyindex"
-)
-
-// The value cache is keyed by reference, whose value never changes, so it needs no invalidation.
-const (
-	valueCacheBytes     = 64 << 20
-	maxCachedValueBytes = 8 << 10
-	// One miss in cacheAdmissionOdds is cached, so that keys that are read once cost little and evict little.
-	cacheAdmissionOdds = 8
 )
 
 // storeVersion is the store's content after one commit. All snapshots of that commit share it.
@@ -62,20 +53,10 @@ func (v *storeVersion) AppendValue(buffer, key []byte) ([]byte, error) {
 	if v.store.isClosed.Load() {
 		return nil, ErrClosed
 	}
-	reference := v.index.Get(key)
-	if reference == nil {
-		return nil, nil
-	} else if reference[0] == inlineReference {
+	if reference := v.index.Get(key); reference != nil {
 		return v.readValue(buffer, reference)
 	}
-	if value, isCached := v.store.cache.HasGet(buffer[len(buffer):], reference); isCached {
-		return value, nil
-	}
-	value, err := v.readValue(buffer, reference)
-	if err == nil && len(value) <= maxCachedValueBytes && rand.Uint32N(cacheAdmissionOdds) == 0 {
-		v.store.cache.Set(reference, value)
-	}
-	return value, err
+	return nil, nil
 }
 
 func (v *storeVersion) Scan(start, end []byte, visit func(key, value []byte) bool) (err error) {
