@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	merkleproof "github.com/transparency-dev/merkle/proof"
+	"github.com/transparency-dev/merkle/rfc6962"
 
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/signature"
@@ -125,6 +127,10 @@ func TestEveryResultOfEveryTreeSizeHasAProof(t *testing.T) {
 			result, err := operation.VerifyResultProof(results.BuildProof(index))
 			require.NoError(t, err, "count=%d index=%d", count, index)
 			require.EqualValues(t, index, result.Index)
+			// The library's own hasher shows that the tree is RFC 6962's.
+			leaf := rfc6962.DefaultHasher.HashLeaf(slices.Concat(results.RequestDigests[index][:], results.Results[index]))
+			path := results.BuildProof(index).MerklePath
+			require.NoError(t, merkleproof.VerifyInclusion(rfc6962.DefaultHasher, uint64(index), uint64(count), leaf, path, results.Executed.ResultRoot))
 		}
 	}
 }

@@ -1,11 +1,12 @@
 package operation
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 
-	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
 
@@ -17,7 +18,19 @@ const executedDomain wire.Domain = "executed"
 // ErrInvalidProof reports a result that its Executed statement does not cover.
 var ErrInvalidProof = errors.New("invalid result proof")
 
-var merkleHasher = rfc6962.DefaultHasher
+// merkleHasher is rfc6962.DefaultHasher without its allocation of a hash state per node.
+type merkleHasher struct{ *rfc6962.Hasher }
+
+func (merkleHasher) HashChildren(left, right []byte) []byte {
+	digest := hashNode(rfc6962.RFC6962NodeHashPrefix, left, right)
+	return digest[:]
+}
+
+// hashNode hashes a request digest and a result for a leaf, and otherwise two children.
+func hashNode(prefix byte, first, second []byte) wire.Digest {
+	var buffer [128]byte
+	return sha256.Sum256(append(append(append(buffer[:0], prefix), first...), second...))
+}
 
 // BlockResults holds the results of one block in an RFC 6962 Merkle tree. It is immutable and
 // does not retain the block.
@@ -26,27 +39,33 @@ type BlockResults struct {
 	// RequestDigests and Results are in block order. Results are encoded wire.Result messages.
 	RequestDigests []wire.Digest
 	Results        [][]byte
-	levels         [][][]byte // The hashes of perfect subtrees, by height and index.
+	// nodes holds the tree level by level, from the leaves up. A node without a sibling is repeated on
+	// the next level.
+	nodes []wire.Digest
 }
 
 // NewBlockResults builds the tree for a block that was executed in the epoch with epochDigest.
 func NewBlockResults(epochDigest wire.Digest, block *Block, results [][]byte) *BlockResults {
 	tree := &BlockResults{Results: results, RequestDigests: make([]wire.Digest, len(results))}
-	storeNode := func(id compact.NodeID, hash []byte) {
-		if int(id.Level) == len(tree.levels) {
-			tree.levels = append(tree.levels, nil)
-		}
-		tree.levels[id.Level] = append(tree.levels[id.Level], hash)
-	}
-	leaves := (&compact.RangeFactory{Hash: merkleHasher.HashChildren}).NewEmptyRange(0)
+	nodes := make([]wire.Digest, 0, 2*len(results)+bits.Len(uint(len(results))))
 	for index, result := range results {
 		tree.RequestDigests[index] = block.Requests[index].Digest
-		requireSuccess(leaves.Append(hashResult(tree.RequestDigests[index][:], result), storeNode))
+		nodes = append(nodes, hashNode(rfc6962.RFC6962LeafHashPrefix, tree.RequestDigests[index][:], result))
 	}
-	root, err := leaves.GetRootHash(nil)
-	requireSuccess(err)
-	if root == nil {
-		root = merkleHasher.EmptyRoot()
+	for level := nodes; len(level) > 1; {
+		start := len(nodes)
+		for ; len(level) > 1; level = level[2:] {
+			nodes = append(nodes, hashNode(rfc6962.RFC6962NodeHashPrefix, level[0][:], level[1][:]))
+		}
+		nodes = append(nodes, level...)
+		level = nodes[start:]
+	}
+	tree.nodes = nodes
+	var root []byte
+	if len(nodes) == 0 {
+		root = rfc6962.DefaultHasher.EmptyRoot()
+	} else {
+		root = nodes[len(nodes)-1][:]
 	}
 	blockDigest := block.Digest
 	tree.Executed = &wire.Executed{
@@ -61,14 +80,12 @@ func NewBlockResults(epochDigest wire.Digest, block *Block, results [][]byte) *B
 
 // BuildProof returns the proof for the request at index, which must be in range.
 func (r *BlockResults) BuildProof(index int) *wire.ResultProof {
-	nodes, err := proof.Inclusion(uint64(index), uint64(len(r.Results)))
-	requireSuccess(err)
-	hashes := make([][]byte, len(nodes.IDs))
-	for position, id := range nodes.IDs {
-		hashes[position] = r.levels[id.Level][id.Index]
+	path := make([][]byte, 0, bits.Len(uint(len(r.Results)-1)))
+	for nodes, width, position := r.nodes, len(r.Results), index; width > 1; nodes, width, position = nodes[width:], (width+1)/2, position/2 {
+		if sibling := position ^ 1; sibling < width {
+			path = append(path, nodes[sibling][:])
+		}
 	}
-	path, err := nodes.Rehash(hashes, merkleHasher.HashChildren)
-	requireSuccess(err)
 	return &wire.ResultProof{
 		RequestDigest: r.RequestDigests[index][:],
 		Result:        r.Results[index],
@@ -87,8 +104,8 @@ func VerifyResultProof(resultProof *wire.ResultProof) (*wire.Result, error) {
 			return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 		}
 	}
-	leaf := hashResult(resultProof.RequestDigest, resultProof.Result)
-	if err := proof.VerifyInclusion(merkleHasher, uint64(resultProof.Index), uint64(executed.ResultCount), leaf, resultProof.MerklePath, executed.ResultRoot); err != nil {
+	leaf := hashNode(rfc6962.RFC6962LeafHashPrefix, resultProof.RequestDigest, resultProof.Result)
+	if err := proof.VerifyInclusion(merkleHasher{rfc6962.DefaultHasher}, uint64(resultProof.Index), uint64(executed.ResultCount), leaf[:], resultProof.MerklePath, executed.ResultRoot); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
 	result := &wire.Result{}
@@ -103,14 +120,4 @@ func VerifyResultProof(resultProof *wire.ResultProof) (*wire.Result, error) {
 func BuildExecutedBytes(clusterID wire.Digest, executed *wire.Executed) []byte {
 	numbers := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, executed.Sequence), executed.ResultCount)
 	return wire.BuildSignedBytes(executedDomain, clusterID, numbers, executed.EpochDigest, executed.BlockDigest, executed.ResultRoot)
-}
-
-func hashResult(requestDigest, result []byte) []byte {
-	return merkleHasher.HashLeaf(append(append(make([]byte, 0, len(requestDigest)+len(result)), requestDigest...), result...))
-}
-
-func requireSuccess(err error) {
-	if err != nil {
-		panic(fmt.Errorf("build the result tree of a local block: %w", err))
-	}
 }
