@@ -188,7 +188,10 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 	}
 	if byteCount > b.getMaxChunkBytes() || (byteCount > b.getSplitBytes() && b.splitBudget > 0) {
 		b.splitBudget -= int64(entry.byteCount)
-		return b.splitChunk(entry.start, end, byteCount)
+		if isSplitCertain {
+			return b.splitChunk(entry.start, end, byteCount, nil)
+		}
+		return b.splitChunk(entry.start, end, byteCount, &sum)
 	}
 	b.appendChunk(&chunk{start: entry.start, byteCount: byteCount, sum: &sum, digest: sum.computeDigest()})
 	b.addWork(latticeBytes)
@@ -196,8 +199,9 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 }
 
 // splitChunk hashes the byteCount bytes of records in [start, end) into chunks of similar size. A
-// resulting chunk exceeds getSplitBytes only if it is a single record.
-func (b *checkpointBuilder) splitChunk(start, end []byte, byteCount uint64) error {
+// resulting chunk exceeds getSplitBytes only if it is a single record. If totalSum, the sum of the records, is
+// not nil, the last chunk's sum follows by subtraction and its records are not read.
+func (b *checkpointBuilder) splitChunk(start, end []byte, byteCount uint64, totalSum *latticeSum) error {
 	pieceBytes := byteCount / (byteCount/b.targetChunkBytes + 1)
 	piece := &chunk{start: start, sum: new(latticeSum)}
 	finishPiece := func() {
@@ -207,8 +211,15 @@ func (b *checkpointBuilder) splitChunk(start, end []byte, byteCount uint64) erro
 	err := version{overlays: []*overlay{b.changes}, limit: unlimited, base: b.previous}.Scan(start, end, func(key, value []byte) bool {
 		recordBytes := computeRecordBytes(key, value)
 		if piece.byteCount > pieceBytes || (piece.byteCount > 0 && piece.byteCount+recordBytes > b.getSplitBytes()) {
+			if byteCount -= piece.byteCount; totalSum != nil {
+				totalSum.subtractSum(piece.sum)
+			}
 			finishPiece()
 			piece = &chunk{start: bytes.Clone(key), sum: new(latticeSum)}
+			if totalSum != nil && byteCount <= pieceBytes {
+				piece.sum, piece.byteCount = totalSum, byteCount
+				return false
+			}
 		}
 		piece.sum.addRecord(key, value)
 		piece.byteCount += recordBytes

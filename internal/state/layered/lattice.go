@@ -48,8 +48,12 @@ func (s *latticeSum) addRecord(key, value []byte) {
 func (s *latticeSum) removeRecord(key, value []byte) {
 	var element latticeSum
 	expandRecord(&element, key, value)
+	s.subtractSum(&element)
+}
+
+func (s *latticeSum) subtractSum(other *latticeSum) {
 	for offset := 0; offset <= latticeBytes-8; offset += 8 {
-		left, right := binary.LittleEndian.Uint64(s[offset:offset+8]), binary.LittleEndian.Uint64(element[offset:offset+8])
+		left, right := binary.LittleEndian.Uint64(s[offset:offset+8]), binary.LittleEndian.Uint64(other[offset:offset+8])
 		binary.LittleEndian.PutUint64(s[offset:offset+8], ((left|laneHighBits)-(right&^laneHighBits))^((left^^right)&laneHighBits))
 	}
 }
