@@ -19,11 +19,15 @@ type auditChain struct {
 	audit.Batch
 	lastIndex uint64
 	digest    wire.Digest
+	// These spare a chain with few entries all allocations but its own.
+	run            wire.AuditRun
+	previousDigest wire.Digest
+	firstEntries   [8][]byte
 }
 
 // loadAuditHead returns the anchor of the last entry of a company's chain.
 func (r *recordReader) loadAuditHead(company string) *wire.AuditAnchor {
-	if head := (&wire.AuditAnchor{}); r.loadRecord(buildKey(tableAudit, company), head) {
+	if head := (&wire.AuditAnchor{}); r.loadRecord(r.scratch.buildKey(tableAudit, company), head) {
 		return head
 	}
 	return r.loadAuditAnchor(company, 0)
@@ -49,7 +53,9 @@ func (e *executor) openAuditChain(company string) *auditChain {
 	head := e.loadAuditHead(company)
 	chain := &auditChain{lastIndex: head.Index}
 	copy(chain.digest[:], head.Digest)
-	chain.Batch = audit.Batch{Company: company, Run: &wire.AuditRun{FirstIndex: head.Index + 1, PreviousDigest: slices.Clone(head.Digest)}}
+	chain.previousDigest = chain.digest
+	chain.run.FirstIndex, chain.run.PreviousDigest, chain.run.Entries = head.Index+1, chain.previousDigest[:], chain.firstEntries[:0]
+	chain.Batch = audit.Batch{Company: company, Run: &chain.run}
 	e.auditChains = append(e.auditChains, chain)
 	return chain
 }
@@ -57,7 +63,7 @@ func (e *executor) openAuditChain(company string) *auditChain {
 // appendAuditEntry appends entry to the chain of each distinct company.
 func (e *executor) appendAuditEntry(entry *wire.AuditEntry, companies ...string) {
 	entry.Sequence, entry.RequestIndex, entry.TimeNs, entry.Actor = e.head.Sequence, e.requestIndex, e.head.TimeNs, e.signer.ID
-	encoded := wire.Encode(entry)
+	encoded := e.auditBytes.encodeRecord(entry)
 	for index, company := range companies {
 		if company == "" || slices.Contains(companies[:index], company) {
 			continue
@@ -72,12 +78,14 @@ func (e *executor) appendAuditEntry(entry *wire.AuditEntry, companies ...string)
 }
 
 func (e *executor) saveAuditAnchor(key []byte, chain *auditChain) {
-	e.saveRecord(key, &wire.AuditAnchor{Index: chain.lastIndex, Digest: chain.digest[:], Sequence: e.head.Sequence, TimeNs: e.head.TimeNs})
+	e.auditAnchor = wire.AuditAnchor{Index: chain.lastIndex, Digest: chain.digest[:], Sequence: e.head.Sequence, TimeNs: e.head.TimeNs}
+	e.saveRecord(key, &e.auditAnchor)
 }
 
 func (e *executor) saveAuditChains() (batches []audit.Batch) {
+	batches = slices.Grow(batches, len(e.auditChains))
 	for _, chain := range e.auditChains {
-		e.saveAuditAnchor(buildKey(tableAudit, chain.Company), chain)
+		e.saveAuditAnchor(e.scratch.buildKey(tableAudit, chain.Company), chain)
 		batches = append(batches, chain.Batch)
 	}
 	return batches
@@ -91,8 +99,9 @@ func (e *executor) auditOperations(operations []*wire.Operation, results []*wire
 		if results[index].IsUnchanged || step.GetCondition() != nil {
 			continue
 		}
-		entry := wire.AuditEntry{Version: results[index].Version}
-		principal := describeOperation(step, &entry)
+		entry := &e.auditEntry
+		*entry = wire.AuditEntry{Version: results[index].Version}
+		principal := describeOperation(step, entry)
 		owner, principalCompany := audit.GetOwner(entry.Target), ""
 		if e.members.FindMember(owner) < 0 {
 			owner = ""
@@ -100,7 +109,7 @@ func (e *executor) auditOperations(operations []*wire.Operation, results []*wire
 		if principal != "" {
 			principalCompany = e.getCompanyName(e.findPrincipalMember(principal))
 		}
-		e.appendAuditEntry(&entry, signerCompany, owner, principalCompany)
+		e.appendAuditEntry(entry, signerCompany, owner, principalCompany)
 	}
 }
 

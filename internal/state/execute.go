@@ -20,6 +20,9 @@ const (
 	// A block that writes more than maxWriteAmplification times its size brings the next checkpoint
 	// forward, because memory holds every write until then.
 	maxWriteAmplification = 4
+
+	typicalResultBytes     = 24
+	typicalAuditEntryBytes = 160
 )
 
 // ErrUnexpectedBlock reports a block that is not the head's child in the head's epoch.
@@ -63,6 +66,8 @@ type executor struct {
 	accounts             []*companyAccount
 	auditChains          []*auditChain
 	checkpointRequesters []int
+	// These outlive the block, by different times.
+	resultBytes, auditBytes sharedBuffer
 
 	// These describe the current request.
 	signer               *membership.Identity
@@ -78,6 +83,11 @@ type executionMemory struct {
 	// outcomeRecord holds the outcomes that are not saved yet.
 	outcomeRecord                   []byte
 	outcomeKeys, removedOutcomeKeys [][]byte
+	// These describe the current request.
+	result           wire.Result
+	operationResults []*wire.OperationResult
+	auditEntry       wire.AuditEntry
+	auditAnchor      wire.AuditAnchor
 }
 
 func (m *executionMemory) reset() {
@@ -125,6 +135,8 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	record.TimeNs = max(record.TimeNs, block.Time)
 	e := m.newExecutor(parent.head.Epoch, parent.chains, parent.cache, record)
 	e.derivedState = parent.derivedState
+
+	e.resultBytes.nextBytes, e.auditBytes.nextBytes = len(block.Requests)*typicalResultBytes, len(block.Requests)*typicalAuditEntryBytes
 
 	e.fireTimers()
 	results := make([][]byte, len(block.Requests))
@@ -210,7 +222,7 @@ func (e *executor) executeRequest(body *wire.RequestBody) []byte {
 		result = e.executeTransaction(body.Transaction)
 	}
 	result.IsRecorded, result.Sequence, result.Index = true, e.head.Sequence, e.requestIndex
-	encoded := wire.Encode(result)
+	encoded := e.resultBytes.encodeRecord(result)
 	e.addOutcome(id, digest, encoded, body.DeadlineNs)
 	return encoded
 }
@@ -224,6 +236,7 @@ func computeOperationsDigest(body *wire.RequestBody) wire.Digest {
 	return wire.ComputeDigest(transactionDomain, body.Transaction)
 }
 
+// executeTransaction returns a result that is valid until the next call.
 func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 	var transaction wire.Transaction
 	if transaction.UnmarshalVTUnsafe(encoded) != nil || len(transaction.Operations) == 0 {
@@ -240,9 +253,12 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 	cache, changeCount, hasAdmissionChanged := e.cache, len(e.changes), e.hasAdmissionChanged
 	e.selectedVersionCount = 0
 	savepoint := e.writes.batch.GetSavepoint()
-	results := make([]*wire.OperationResult, len(transaction.Operations))
+	for len(e.operationResults) < len(transaction.Operations) {
+		e.operationResults = append(e.operationResults, &wire.OperationResult{})
+	}
+	results := e.operationResults[:len(transaction.Operations)]
 	for index, entry := range transaction.Operations {
-		results[index] = &wire.OperationResult{}
+		*results[index] = wire.OperationResult{}
 		code := e.executeOperation(entry, results[index])
 		if code == wire.Code_CODE_OK {
 			code = meter.checkLimits(index)
@@ -259,7 +275,8 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 		}
 	}
 	e.auditOperations(transaction.Operations, results)
-	return &wire.Result{Code: wire.Code_CODE_OK, Operations: results}
+	e.result = wire.Result{Code: wire.Code_CODE_OK, Operations: results}
+	return &e.result
 }
 
 func (e *executor) executeOperation(entry *wire.Operation, result *wire.OperationResult) wire.Code {

@@ -46,7 +46,7 @@ type companyAccount struct {
 
 func (r *recordReader) loadUsage(company string) *wire.UsageRecord {
 	record := &wire.UsageRecord{}
-	r.loadRecord(buildKey(tableUsage, company), record)
+	r.loadRecord(r.scratch.buildKey(tableUsage, company), record)
 	return record
 }
 
@@ -79,7 +79,7 @@ func (e *executor) addUsage(company string, byteCount, keyCount int) {
 func (e *executor) saveAccounts() {
 	for _, account := range e.accounts {
 		if account.record.ChangeSequence == e.head.Sequence {
-			e.saveRecord(buildKey(tableUsage, account.company), account.record)
+			e.saveRecord(e.scratch.buildKey(tableUsage, account.company), account.record)
 		}
 	}
 }

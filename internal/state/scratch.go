@@ -79,3 +79,20 @@ func (s *scratch) buildNumberedKey(table byte, name string, number uint64) []byt
 	s.keyBuffer = appendKeyNumber(s.buildKey(table, name), number)
 	return s.keyBuffer
 }
+
+// sharedBuffer encodes many small records into one allocation of nextBytes.
+type sharedBuffer struct {
+	free      []byte
+	nextBytes int
+}
+
+func (b *sharedBuffer) encodeRecord(record encodable) []byte {
+	byteCount := record.SizeVT()
+	if byteCount > len(b.free) {
+		b.free = make([]byte, max(byteCount, b.nextBytes))
+	}
+	encoded := b.free[:byteCount:byteCount]
+	b.free = b.free[byteCount:]
+	encodeInto(encoded, record)
+	return encoded
+}
