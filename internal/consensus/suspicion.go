@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/operation"
@@ -96,7 +97,7 @@ func (c *Core) monitorPrimary() {
 		c.suspectPrimary("V4", "it has no signing key")
 	case primary.status.GetIsRecovering():
 		c.suspectPrimary("V4", "it is recovering")
-	case primary.status.GetIsLeaving():
+	case primary.status.GetIsLeaving() && slices.ContainsFunc(c.statuses, func(status *wire.Status) bool { return status != nil && !status.IsLeaving }):
 		c.suspectPrimary("V4", "it is about to stop")
 	// A member that failed together with the previous primary gets no timeout of its own.
 	case !c.voting.hasTip && primary.status != nil && c.Clock.IsDue(primary.statusTime.Add(c.GetTimeout())):

@@ -144,3 +144,12 @@ func TestV4OnlyPreparedProposalsCountAsVerificationTime(t *testing.T) {
 	sendProposal(0, block)
 	require.Zero(t, f.core.TakeVerificationTime(), "the block was prepared before")
 }
+
+func TestLeavingPrimaryIsSuspectedOnlyIfAnotherMemberStays(t *testing.T) {
+	f := newFixtureWithTip(t)
+	leaving := &wire.Status{Epoch: f.epoch.Number, HasTip: true, IsLeaving: true}
+	f.sendStatus(leaving, 0)
+	require.Zero(t, f.core.GetRequestedView())
+	f.sendStatus(&wire.Status{Epoch: f.epoch.Number, HasTip: true}, rotatedMember)
+	f.requireNotice(consensus.NoticePrimarySuspected, "V4", "about to stop")
+}
