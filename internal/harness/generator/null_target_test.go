@@ -27,7 +27,7 @@ func (*nullTarget) Write(context.Context, int, []Write) (Answer, error) {
 
 // BenchmarkNullTarget reports the generator's own lag. Run it with -benchtime 1x.
 func BenchmarkNullTarget(b *testing.B) {
-	for _, rate := range []int{33_000, 300_000, 1_000_000} {
+	for _, rate := range []int{33_000, 300_000, 600_000} {
 		b.Run(fmt.Sprintf("rate=%d", rate), func(b *testing.B) {
 			var lags []time.Duration
 			for b.Loop() {
