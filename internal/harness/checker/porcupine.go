@@ -2,7 +2,6 @@ package checker
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -88,12 +87,20 @@ func crossCheckKeys(operations []history.Operation, clockError time.Duration, ba
 			countByKey[operations[index].Key]++
 		}
 	}
-	maps.DeleteFunc(countByKey, func(_ uint32, count int) bool { return count < 2 || count > porcupineMaxOperationCount })
-	keys := slices.SortedFunc(maps.Keys(countByKey), func(a, b uint32) int {
-		return cmp.Or(cmp.Compare(countByKey[b], countByKey[a]), cmp.Compare(a, b))
-	})
+	keysByCount := make([][]uint32, porcupineMaxOperationCount+1)
+	for key, count := range countByKey {
+		if count >= 2 && count <= porcupineMaxOperationCount {
+			keysByCount[count] = append(keysByCount[count], key)
+		}
+	}
 	// After a stall most busy keys exceed the concurrency limit, so there are spare candidates.
-	keys = keys[:min(len(keys), 10*porcupineKeyCount)]
+	var keys []uint32
+	for _, tied := range slices.Backward(keysByCount) {
+		if missingCount := 10*porcupineKeyCount - len(keys); missingCount > 0 {
+			slices.Sort(tied)
+			keys = append(keys, tied[:min(len(tied), missingCount)]...)
+		}
+	}
 	operationsByKey := map[uint32][]porcupine.Operation{}
 	for _, key := range keys {
 		operationsByKey[key] = nil
