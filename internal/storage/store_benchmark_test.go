@@ -87,23 +87,22 @@ func (s *storeBenchmark) buildCheckpoint(firstNumber int, getIndex func(int) int
 	return writes
 }
 
-// writeKeys reports the whole process's CPU time, without that of building the checkpoints.
+// writeKeys reports the CPU time of the whole process during the commits.
 func (s *storeBenchmark) writeKeys(b *testing.B, count int, getIndex func(int) int) {
-	var buildTime, longestCommit time.Duration
+	var longestCommit time.Duration
+	var cpuSeconds float64
 	var recordBytes int
-	secondsBefore, bytesBefore := getProcessStatistics(b).CPUTime(), getWrittenBytes(b)
+	bytesBefore := getWrittenBytes(b)
 	for number := 0; number < count; number += benchmarkCheckpointKeys {
-		start := time.Now()
 		writes := s.buildCheckpoint(number, getIndex)
 		for _, write := range writes {
 			recordBytes += len(write.Key) + len(write.Value)
 		}
-		buildTime, start = buildTime+time.Since(start), time.Now()
+		secondsBefore, start := getProcessStatistics(b).CPUTime(), time.Now()
 		require.NoError(b, s.store.ApplyWrites(writes))
-		longestCommit = max(longestCommit, time.Since(start))
+		longestCommit, cpuSeconds = max(longestCommit, time.Since(start)), cpuSeconds+getProcessStatistics(b).CPUTime()-secondsBefore
 	}
-	b.ReportMetric((getProcessStatistics(b).CPUTime()-secondsBefore-buildTime.Seconds())*1e6/float64(count), "cpu-us/write")
-	b.ReportMetric(float64(count)/(b.Elapsed()-buildTime).Seconds(), "writes/s")
+	b.ReportMetric(cpuSeconds*1e6/float64(count), "cpu-us/write")
 	b.ReportMetric(float64(longestCommit.Milliseconds()), "longest-commit-ms")
 	b.ReportMetric(float64(getWrittenBytes(b)-bytesBefore)/float64(recordBytes), "write-amplification")
 }
@@ -162,10 +161,12 @@ func (s *storeBenchmark) reopenStore(b *testing.B) {
 	require.NoError(b, s.store.Close())
 	s.store = nil
 	runtime.GC()
+	secondsBefore := getProcessStatistics(b).CPUTime()
 	b.StartTimer()
 	var err error
 	s.store, err = s.directory.OpenStore(StoreOptions{})
 	require.NoError(b, err)
+	b.ReportMetric(getProcessStatistics(b).CPUTime()-secondsBefore, "cpu-s")
 }
 
 func (s *storeBenchmark) runPhases(b *testing.B, keyCount, valueBytes, versionCount int) {
@@ -184,6 +185,7 @@ func (s *storeBenchmark) runPhases(b *testing.B, keyCount, valueBytes, versionCo
 	b.Run("get-hot", func(b *testing.B) { s.readKeys(b, 100_000, 1, func(number int) int { return number % 16 }) })
 	b.Run("get-absent", func(b *testing.B) { s.readKeys(b, 50_000, 0, s.drawUniformIndex) })
 	b.Run("scan-100", func(b *testing.B) { s.readKeys(b, 2000, 100, s.drawUniformIndex) })
+	b.Run("scan-1000", func(b *testing.B) { s.readKeys(b, 300, 1000, s.drawUniformIndex) })
 	b.Run("write-zipf", func(b *testing.B) { s.writeKeys(b, 1_000_000, s.drawZipfIndex) })
 	b.Run("write-uniform", func(b *testing.B) { s.writeKeys(b, 1_000_000, s.drawUniformIndex) })
 	b.Run("final-footprint", s.reportFootprint)

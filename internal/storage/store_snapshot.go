@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"sync/atomic"
 
 	"github.com/rivenmoor/heptad/internal/state/layered"
@@ -31,42 +30,33 @@ func (s *Store) OpenSnapshot() (layered.StoreSnapshot, error) {
 // Release leaves the removal of files to the next commit, because its caller may be a reader.
 func (v *storeVersion) Release() { v.snapshotCount.Add(-1) }
 
-// readValue returns the value of reference. It is immutable if it is inline, and otherwise in buffer's
-// spare capacity or in new memory.
-func (v *storeVersion) readValue(buffer, reference []byte) ([]byte, error) {
-	location, isInFile := decodeLocation(reference)
-	if !isInFile {
-		return reference[1:], nil
+// runRead runs read, which reads value files, unless the store is closed.
+func (s *Store) runRead(read func() error) error {
+	s.readMutex.RLock()
+	defer s.readMutex.RUnlock()
+	if s.isClosed.Load() {
+		return ErrClosed
 	}
-	v.store.readMutex.RLock()
-	defer v.store.readMutex.RUnlock()
-	if v.store.isClosed.Load() {
-		return nil, ErrClosed
-	}
-	value, err := v.files[location.fileNumber].readValue(buffer, location)
-	return value, v.store.recordIfCorrupt(err)
+	return s.recordIfCorrupt(read())
 }
 
 func (v *storeVersion) Get(key []byte) ([]byte, error) { return v.AppendValue(nil, key) }
 
-func (v *storeVersion) AppendValue(buffer, key []byte) ([]byte, error) {
+func (v *storeVersion) AppendValue(buffer, key []byte) (value []byte, err error) {
 	if v.store.isClosed.Load() {
 		return nil, ErrClosed
 	}
-	if reference := v.index.Get(key); reference != nil {
-		return v.readValue(buffer, reference)
+	reference := v.index.Get(key)
+	if reference == nil {
+		return nil, nil
 	}
-	return nil, nil
-}
-
-func (v *storeVersion) Scan(start, end []byte, visit func(key, value []byte) bool) (err error) {
-	if v.store.isClosed.Load() {
-		return ErrClosed
+	location, isInFile := decodeLocation(reference)
+	if !isInFile {
+		return reference[1:], nil
 	}
-	v.index.Scan(start, end, func(key, reference []byte) bool {
-		var value []byte
-		value, err = v.readValue(nil, reference)
-		return err == nil && visit(bytes.Clone(key), value)
+	err = v.store.runRead(func() (err error) {
+		value, err = v.files[location.fileNumber].readValue(buffer, location)
+		return err
 	})
-	return err
+	return value, err
 }

@@ -36,6 +36,13 @@ func (l valueLocation) appendReference(output []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(output, l.fileNumber), l.offset), l.length)
 }
 
+func (l valueLocation) verifyValue(value []byte) error {
+	if computeChecksum(value) != l.checksum {
+		return fmt.Errorf("%w: checksum mismatch in value file %d: offset=%d length=%d", ErrCorrupt, l.fileNumber, l.offset, l.length)
+	}
+	return nil
+}
+
 func decodeLocation(reference []byte) (location valueLocation, isInFile bool) {
 	if reference[0] != fileReference {
 		return valueLocation{}, false
@@ -56,17 +63,29 @@ type valueFile struct {
 	liveBytes, stagedBytes int64
 }
 
-// readValue reads into buffer's spare capacity if the value fits.
-func (f *valueFile) readValue(buffer []byte, location valueLocation) ([]byte, error) {
-	value := buffer[len(buffer):cap(buffer)]
-	if uint64(len(value)) < location.length {
-		value = make([]byte, location.length)
+// readSpan reads into buffer's spare capacity if the span fits. It ignores the checksum.
+func (f *valueFile) readSpan(buffer []byte, span valueLocation) ([]byte, error) {
+	data := buffer[len(buffer):cap(buffer)]
+	if uint64(len(data)) < span.length {
+		data = make([]byte, span.length)
 	}
-	value = value[:location.length]
-	if _, err := f.file.ReadAt(value, int64(location.offset)); errors.Is(err, io.EOF) || err == nil && computeChecksum(value) != location.checksum {
-		return nil, fmt.Errorf("%w: value file %d is damaged: offset=%d length=%d", ErrCorrupt, location.fileNumber, location.offset, location.length)
+	data = data[:span.length]
+	if _, err := f.file.ReadAt(data, int64(span.offset)); errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%w: value file %d is truncated: offset=%d length=%d", ErrCorrupt, span.fileNumber, span.offset, span.length)
 	} else if err != nil {
-		return nil, fmt.Errorf("read value file %d: %w", location.fileNumber, err)
+		return nil, fmt.Errorf("read value file %d: %w", span.fileNumber, err)
+	}
+	return data, nil
+}
+
+// readValue is readSpan for one value, which it verifies.
+func (f *valueFile) readValue(buffer []byte, location valueLocation) ([]byte, error) {
+	value, err := f.readSpan(buffer, location)
+	if err == nil {
+		err = location.verifyValue(value)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return value, nil
 }
