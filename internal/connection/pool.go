@@ -30,7 +30,9 @@ var (
 	ErrOutcomeUnknown = errors.New("the outcome of the write is unknown")
 	// ErrNotAdmitted reports that q replicas refused the session's certificate.
 	ErrNotAdmitted = errors.New("the certificate is expired, revoked or untrusted")
-	ErrClosed      = errors.New("the client or session is closed")
+	// ErrOverloaded reports a read that was not sent, because the host starts reads faster than they complete.
+	ErrOverloaded = errors.New("the cluster or this host is overloaded")
+	ErrClosed     = errors.New("the client or session is closed")
 )
 
 // Config describes a cluster.
@@ -103,8 +105,12 @@ type Pool struct {
 	lastSessionNumber atomic.Uint32
 	lastEpoch         atomic.Pointer[membership.Epoch] // Lets all connections share one decoded record.
 
-	selectorMutex sync.Mutex
-	selector      *quorum.Selector
+	selectorMutex   sync.Mutex
+	selector        *quorum.Selector
+	limiter         quorum.Limiter
+	activeReadCount atomic.Int64
+	// isLimiting spares a read the mutex while the limiter admits everything.
+	isLimiting atomic.Bool
 }
 
 // NewPool returns a Pool that connects at its first use.
@@ -186,10 +192,27 @@ func (p *Pool) selectMembers(session *Session, now time.Time, canRelay bool, buf
 	return selection
 }
 
-func (p *Pool) recordOutcome(now time.Time, required, matching quorum.MemberSet) {
+// admitRead counts the read in activeReadCount if it returns true.
+func (p *Pool) admitRead() bool {
+	if p.isLimiting.Load() {
+		p.selectorMutex.Lock()
+		defer p.selectorMutex.Unlock()
+		if !p.limiter.AdmitRead(int(p.activeReadCount.Load())) {
+			return false
+		}
+	}
+	p.activeReadCount.Add(1)
+	return true
+}
+
+func (p *Pool) recordOutcome(now time.Time, duration time.Duration, required, matching quorum.MemberSet) {
 	p.selectorMutex.Lock()
 	defer p.selectorMutex.Unlock()
 	p.selector.RecordOutcome(now, required, matching)
+	p.limiter.RecordRead(now, duration, p.selector.GetMinRoundTrip(), int(p.activeReadCount.Load()))
+	if isLimiting := p.limiter.IsLimiting(); isLimiting != p.isLimiting.Load() {
+		p.isLimiting.Store(isLimiting)
+	}
 }
 
 func (p *Pool) recordConnection(member int, roundTrip time.Duration) {

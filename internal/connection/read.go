@@ -33,6 +33,10 @@ type ReadResult struct {
 // Read returns the answer on which q replicas agree. It retries until ctx ends, and then returns
 // ErrNoQuorum.
 func (s *Session) Read(ctx context.Context, query *wire.Query) (ReadResult, error) {
+	if !s.pool.admitRead() {
+		return ReadResult{}, ErrOverloaded
+	}
+	defer s.pool.activeReadCount.Add(-1)
 	return s.read(ctx, query, nil)
 }
 
@@ -79,7 +83,7 @@ func (c *call) runRead(ctx context.Context, restartInterval time.Duration) (quor
 	for isFirstPass := true; ; isFirstPass = false {
 		now := time.Now()
 		if outcome, isDecided := c.read.GetOutcome(); isDecided {
-			c.recordRead(now, &selection, outcome)
+			c.recordRead(now, now.Sub(startTime), &selection, outcome)
 			return outcome, nil
 		}
 		if err := c.explainUndecidedRead(err); err != nil {
@@ -155,9 +159,9 @@ func (c *call) countReply(reply quorum.ReadReply) {
 	c.session.pool.counters.countRejection(err)
 }
 
-func (c *call) recordRead(now time.Time, selection *quorum.Selection, outcome quorum.ReadOutcome) {
+func (c *call) recordRead(now time.Time, duration time.Duration, selection *quorum.Selection, outcome quorum.ReadOutcome) {
 	pool := c.session.pool
-	pool.recordOutcome(now, selection.Required, outcome.Members)
+	pool.recordOutcome(now, duration, selection.Required, outcome.Members)
 	if len(c.requests)+c.relayedRequestCount > selection.InitialCount {
 		pool.counters.widenedReads.Add(1)
 	}

@@ -61,10 +61,11 @@ type ranking struct {
 	// expiryTime is when a penalty ends or a probe is due, or zero after a change.
 	expiryTime time.Time
 	// order starts with nearCount members that are equally good.
-	order      [wire.MaxMemberCount]uint8
-	nearCount  int
-	timeout    time.Duration
-	isWideArea bool
+	order        [wire.MaxMemberCount]uint8
+	nearCount    int
+	timeout      time.Duration
+	minRoundTrip time.Duration // Of a quorum.
+	isWideArea   bool
 	// probeIndex, if not 0, is the index in order of a member whose probe is due.
 	probeIndex int
 	relays     MemberSet
@@ -183,7 +184,8 @@ func (s *Selector) rankMembers(now time.Time, connected MemberSet) {
 		return health.roundTrip, !now.Before(health.penalty.endTime)
 	})
 	nearLimit := quorumRoundTrip + quorumRoundTrip/8 + roundTripTolerance
-	ranking.isWideArea = s.findQuorumRoundTrip(connected, func(health *memberHealth) (time.Duration, bool) { return health.minRoundTrip, true }) > wideAreaRoundTrip
+	ranking.minRoundTrip = s.findQuorumRoundTrip(connected, func(health *memberHealth) (time.Duration, bool) { return health.minRoundTrip, true })
+	ranking.isWideArea = ranking.minRoundTrip > wideAreaRoundTrip
 	var ranks [wire.MaxMemberCount]uint8
 	order := ranking.order[:0]
 	for _, member := range s.memberList.GetVoters() {
@@ -247,6 +249,9 @@ func (s *Selector) findQuorumRoundTrip(connected MemberSet, getRoundTrip func(*m
 	slices.Sort(roundTrips)
 	return roundTrips[min(s.quorumSize, len(roundTrips))-1]
 }
+
+// GetMinRoundTrip returns the shortest round trip to a quorum, as of the latest selection.
+func (s *Selector) GetMinRoundTrip() time.Duration { return s.ranking.minRoundTrip }
 
 // TakeHedge reports whether a read may ask more members at its first timeout. Only a small share
 // may: if most reads are slow, the cause is load, which further requests would add to.
