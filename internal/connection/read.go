@@ -56,8 +56,8 @@ func (s *Session) read(ctx context.Context, query *wire.Query, batch *watchBatch
 		if err != nil {
 			return ReadResult{}, err
 		}
-		result := &wire.QueryResult{}
-		if err := result.UnmarshalVTUnsafe(outcome.Result); err != nil {
+		result, err := wire.DecodeQueryResult(outcome.Result)
+		if err != nil {
 			return ReadResult{}, fmt.Errorf("decode the result on which a quorum agrees: %w", err)
 		}
 		return ReadResult{Result: result, LastChange: outcome.LastChange, Epoch: outcome.Epoch}, nil

@@ -46,10 +46,12 @@ type clientConn struct {
 }
 
 func (c *clientConn) handleFrame(ctx context.Context, frame []byte) {
-	var message wire.ClientMessage
-	err := decodeClientMessage(frame, &message)
+	decoder := clientDecoders.Get().(*wire.ClientMessageDecoder)
+	defer clientDecoders.Put(decoder)
+	message := &decoder.Message
+	err := decodeClientMessage(frame, decoder)
 	if err == nil {
-		err = c.handleMessage(ctx, &message, len(frame))
+		err = c.handleMessage(ctx, message, len(frame))
 	}
 	if err != nil {
 		c.queueRefusal(message.RequestId, err)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -19,10 +20,14 @@ const (
 	writeField     protowire.Number = 5
 )
 
-// decodeClientMessage decodes frame into message, which aliases it. On an error, message holds the
+// clientDecoders are shared, because one per connection would never be in the CPU cache.
+var clientDecoders = sync.Pool{New: func() any { return &wire.ClientMessageDecoder{} }}
+
+// decodeClientMessage decodes frame into decoder.Message, which aliases it. On an error, that holds the
 // request ID if that preceded the fault.
-func decodeClientMessage(frame []byte, message *wire.ClientMessage) error {
-	structuredBytes := 0
+func decodeClientMessage(frame []byte, decoder *wire.ClientMessageDecoder) error {
+	message, structuredBytes := &decoder.Message, 0
+	message.RequestId = 0
 	for rest := frame; len(frame) > maxStructuredBytes && len(rest) > 0; {
 		field, _, length := protowire.ConsumeField(rest)
 		if length < 0 {
@@ -39,7 +44,7 @@ func decodeClientMessage(frame []byte, message *wire.ClientMessage) error {
 	if structuredBytes > maxStructuredBytes {
 		return fmt.Errorf("%w: %d bytes, limit %d", errInvalidMessage, structuredBytes, maxStructuredBytes)
 	}
-	if err := message.UnmarshalVTUnsafe(frame); err != nil {
+	if err := decoder.Decode(frame); err != nil {
 		return fmt.Errorf("%w: %w", errInvalidMessage, err)
 	}
 	// A queued request retains its frame, but the queue budgets only for the request.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/membership"
@@ -72,7 +73,7 @@ func (r *clientRead) queueAnswer(now time.Time) error {
 	if len(r.request.Tickets) > 0 && len(answer.Result) <= wire.MaxRelayedResultBytes {
 		return r.client.server.relay.startRead(r, serving, answer, now)
 	}
-	return new(readReply).queueOn(r.client, serving, r.requestID, answer, now)
+	return r.client.queueReadAnswer(serving, r.requestID, answer, nil, now)
 }
 
 func (r *clientRead) queueRefusal(cause error) { r.client.queueRefusal(r.requestID, cause) }
@@ -94,15 +95,20 @@ func (r *clientRead) computeCurrentAnswer(now time.Time) (*wire.ReadAnswer, *nod
 	return answer, serving, nil
 }
 
-// readReply holds the parts of a reply in one object, which can be reused.
+// readReply holds the parts of a reply, for reuse.
 type readReply struct {
 	message wire.ReplicaMessage
 	body    wire.ReplicaMessage_ReadAnswer
 }
 
-func (r *readReply) queueOn(client *clientConn, serving *node.ServingState, requestID uint64, answer *wire.ReadAnswer, now time.Time) error {
-	r.message.RequestId, r.message.Body, r.body.ReadAnswer = requestID, &r.body, answer
-	return client.queueBoundReply(serving, serving.Epoch, &r.message, now)
+var readReplies = sync.Pool{New: func() any { return &readReply{} }}
+
+func (c *clientConn) queueReadAnswer(serving *node.ServingState, requestID uint64, answer *wire.ReadAnswer, relayedAnswers []byte, now time.Time) error {
+	reply := readReplies.Get().(*readReply)
+	defer readReplies.Put(reply)
+	reply.message.RequestId, reply.message.RelayedAnswers = requestID, relayedAnswers
+	reply.message.Body, reply.body.ReadAnswer = &reply.body, answer
+	return c.queueBoundReply(serving, serving.Epoch, &reply.message, now)
 }
 
 func (r *clientRead) computeAnswer() (*wire.ReadAnswer, error) {

@@ -153,8 +153,7 @@ type relayWork struct {
 	conns      []*transport.Conn // To flush.
 	completed  []*relayedRead
 	alignments []*ownAlignment
-
-	reply readReply
+	answers    []byte // A buffer for one reply.
 }
 
 var relayWorkPool = sync.Pool{New: func() any { return &relayWork{} }}
@@ -193,12 +192,11 @@ func (w *relayWork) queueReply(read *relayedRead) error {
 	if read.serving != server.node.GetServingState() {
 		return fmt.Errorf("%w: the epoch or its key changed during the read", errWaitTimeout)
 	}
-	answers := w.reply.message.RelayedAnswers[:0]
+	w.answers = w.answers[:0]
 	for member := range (read.answered | read.declined).All() {
 		if member != server.self {
-			answers = read.members[member].answer.Append(answers)
+			w.answers = read.members[member].answer.Append(w.answers)
 		}
 	}
-	w.reply.message.RelayedAnswers = answers
-	return w.reply.queueOn(read.client, read.serving, read.requestID, read.ownAnswer, w.now)
+	return read.client.queueReadAnswer(read.serving, read.requestID, read.ownAnswer, w.answers, w.now)
 }

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-
-	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // The messages of relayed reads (R8) have fixed-width big-endian fields instead of protobuf, because a
@@ -147,29 +145,4 @@ func (r *RelayedRead) Decode(input []byte) (rest []byte, err error) {
 	}
 	r.Query = input[queryStart : queryStart+queryLength]
 	return input[queryStart+queryLength:], nil
-}
-
-// QueryDecoder decodes the frequent kinds of query without allocation.
-type QueryDecoder struct {
-	query      Query
-	getKind    Query_Get
-	get        GetQuery
-	statusKind Query_DataKeyStatus
-	status     DataKeyStatusQuery
-}
-
-// Decode returns a query that aliases encoded, and is valid until the next call.
-func (d *QueryDecoder) Decode(encoded []byte) (*Query, error) {
-	const getField, dataKeyStatusField = 1, 6
-	d.query = Query{}
-	// The generated decoder fills the message of a kind that is already set.
-	switch field, _, _ := protowire.ConsumeTag(encoded); field {
-	case getField:
-		d.get = GetQuery{}
-		d.query.Kind, d.getKind.Get = &d.getKind, &d.get
-	case dataKeyStatusField:
-		d.status = DataKeyStatusQuery{}
-		d.query.Kind, d.statusKind.DataKeyStatus = &d.statusKind, &d.status
-	}
-	return &d.query, d.query.UnmarshalVTUnsafe(encoded)
 }
