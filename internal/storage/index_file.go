@@ -40,6 +40,14 @@ func (h indexHeader) getSuccessor() indexHeader {
 	return indexHeader{number: h.number + 1, cycle: h.cycle, start: h.end}
 }
 
+// getPredecessor returns the previous file's header, without its start.
+func (h indexHeader) getPredecessor() indexHeader {
+	if len(h.start) == 0 {
+		return indexHeader{number: h.number - 1, cycle: h.cycle - 1}
+	}
+	return indexHeader{number: h.number - 1, cycle: h.cycle, end: h.start}
+}
+
 // indexFile is an envelope with the header, two lists of length-prefixed leaves, each ended by an
 // empty one, and the checksum of both lists.
 type indexFile struct {

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
@@ -34,14 +33,11 @@ func (s *Store) loadFiles() error {
 		}
 		return s.commitIndex(keyindex.Tree{}, indexFile{indexHeader: indexHeader{number: 1, cycle: 1}})
 	}
-	files, err := s.readNeededIndexFiles(indexNumbers[len(indexNumbers)-1])
+	ranges, err := s.rebuildRanges(indexNumbers[len(indexNumbers)-1])
 	if err != nil {
 		return err
 	}
-	for _, file := range files {
-		s.indexHeaders = append(s.indexHeaders, file.indexHeader)
-	}
-	index, usages := rebuildIndex(files)
+	index, usages := joinRanges(ranges)
 	for number, usage := range usages {
 		if err := s.values.openFile(number, usage.liveBytes, usage.endOffset); err != nil {
 			return fmt.Errorf("value file %d: %w", number, err)
@@ -63,107 +59,76 @@ func (s *Store) removeFilesExcept(numbers []uint64, suffix string, isNeeded func
 	return nil
 }
 
-// readNeededIndexFiles returns, oldest first, the last files whose ranges cover the key space.
-func (s *Store) readNeededIndexFiles(lastNumber uint64) ([]indexFile, error) {
-	var files []indexFile
-	for number := lastNumber; ; number-- {
-		file, err := s.files.readIndexFile(number)
-		if err != nil {
-			return nil, err
-		}
-		files = append(files, file)
-		predecessor := indexHeader{cycle: file.cycle, end: file.start}
-		if len(file.start) == 0 {
-			predecessor = indexHeader{cycle: file.cycle - 1}
-		}
-		if files[0].supersedes(predecessor) {
-			slices.Reverse(files)
-			return files, nil
-		}
-	}
-}
-
 // valueFileUsage is what an index needs of a value file.
 type valueFileUsage struct {
 	liveBytes, endOffset int64
 }
 
-type valueFileUsages map[uint64]valueFileUsage
+type valueFileUsages map[uint64]*valueFileUsage
 
 func (u valueFileUsages) addUsage(number uint64, usage valueFileUsage) {
 	total := u[number]
-	u[number] = valueFileUsage{liveBytes: total.liveBytes + usage.liveBytes, endOffset: max(total.endOffset, usage.endOffset)}
+	if total == nil {
+		total = &valueFileUsage{}
+		u[number] = total
+	}
+	total.liveBytes, total.endOffset = total.liveBytes+usage.liveBytes, max(total.endOffset, usage.endOffset)
 }
 
-// rebuildIndex applies to each file's range the changes of all later files. Ranges are independent,
-// so they are rebuilt in parallel.
-func rebuildIndex(files []indexFile) (keyindex.Tree, valueFileUsages) {
-	changes := make([]keyindex.Tree, len(files))
-	for index, file := range files {
-		changes[index] = keyindex.NewTree(file.changes)
-	}
-	type rebuiltRange struct {
-		start  []byte
-		leaves []keyindex.Leaf
-		usages valueFileUsages
-	}
-	ranges, newest := make([]rebuiltRange, len(files)), files[len(files)-1]
+// rebuiltRange is the newest content of the index in [start, end).
+type rebuiltRange struct {
+	start, end []byte
+	leaves     []keyindex.Leaf
+	usages     valueFileUsages
+}
+
+// rebuildRanges reads the index files from lastNumber downward until their ranges cover the key space,
+// and sets indexHeaders. Each range is merged with the changes of all later files, in parallel.
+func (s *Store) rebuildRanges(lastNumber uint64) ([]*rebuiltRange, error) {
+	var ranges []*rebuiltRange
+	var laterChanges [][]keyindex.Leaf
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index, file := range files {
-		if index == 0 && file.cycle < newest.cycle {
-			file.start = newest.end // The newest cycle has replaced the rest.
+	for number, isCovered := lastNumber, false; !isCovered; number-- {
+		file, err := s.files.readIndexFile(number)
+		if err != nil {
+			return nil, errors.Join(err, group.Wait())
 		}
+		s.indexHeaders = slices.Insert(s.indexHeaders, 0, file.indexHeader)
+		newest, rebuilt := s.getLastHeader(), &rebuiltRange{start: file.start, end: file.end, usages: valueFileUsages{}}
+		if isCovered = newest.supersedes(file.getPredecessor()); isCovered && file.cycle < newest.cycle {
+			rebuilt.start = newest.end // The newest cycle has replaced the rest.
+		}
+		runs := append([][]keyindex.Leaf{file.rangeContent}, laterChanges...)
 		group.Go(func() error {
-			tree := keyindex.NewTree(file.rangeContent).Apply(mergeChanges(changes[index+1:], file.start, file.end), func([]byte) {})
-			usages := valueFileUsages{}
-			visitReferences(tree, file.start, file.end, func(reference []byte) {
-				if location, isInFile := decodeLocation(reference); isInFile {
-					usages.addUsage(location.fileNumber, valueFileUsage{liveBytes: int64(location.length), endOffset: int64(location.offset + location.length)})
-				}
-			})
-			// The copy retains no file's buffer.
-			ranges[index] = rebuiltRange{start: file.start, leaves: copyRange(tree, file.start, file.end), usages: usages}
+			rebuilt.mergeRuns(runs)
 			return nil
 		})
+		ranges, laterChanges = append(ranges, rebuilt), slices.Insert(laterChanges, 0, file.changes)
 	}
-	_ = group.Wait() // No task fails.
-	slices.SortFunc(ranges, func(first, second rebuiltRange) int { return bytes.Compare(first.start, second.start) })
+	return ranges, group.Wait()
+}
+
+func (r *rebuiltRange) mergeRuns(runs [][]keyindex.Leaf) {
+	var builder keyindex.Builder
+	keyindex.MergeRuns(runs, r.start, r.end, func(key, reference []byte) {
+		builder.Add(key, reference)
+		if location, isInFile := decodeLocation(reference); isInFile {
+			r.usages.addUsage(location.fileNumber, valueFileUsage{liveBytes: int64(location.length), endOffset: int64(location.offset + location.length)})
+		}
+	})
+	r.leaves = builder.Finish()
+}
+
+func joinRanges(ranges []*rebuiltRange) (keyindex.Tree, valueFileUsages) {
+	slices.SortFunc(ranges, func(first, second *rebuiltRange) int { return bytes.Compare(first.start, second.start) })
 	var leaves []keyindex.Leaf
 	usages := valueFileUsages{}
 	for _, rebuilt := range ranges {
 		leaves = append(leaves, rebuilt.leaves...)
 		for number, usage := range rebuilt.usages {
-			usages.addUsage(number, usage)
+			usages.addUsage(number, *usage)
 		}
 	}
 	return keyindex.NewTree(leaves), usages
-}
-
-// mergeChanges returns the last change of each key in [start, end), in key order. commits is ordered
-// from oldest to newest.
-func mergeChanges(commits []keyindex.Tree, start, end []byte) []keyindex.Change {
-	type orderedChange struct {
-		keyindex.Change
-		commitIndex int
-	}
-	var ordered []orderedChange
-	var keys []byte
-	for index, commit := range commits {
-		commit.Scan(start, end, func(key, reference []byte) bool {
-			keys = append(keys, key...)
-			ordered = append(ordered, orderedChange{keyindex.Change{Key: keys[len(keys)-len(key):], Value: reference}, index})
-			return true
-		})
-	}
-	slices.SortFunc(ordered, func(first, second orderedChange) int {
-		return cmp.Or(bytes.Compare(first.Key, second.Key), second.commitIndex-first.commitIndex)
-	})
-	changes := make([]keyindex.Change, 0, len(ordered))
-	for _, change := range ordered {
-		if len(changes) == 0 || !bytes.Equal(changes[len(changes)-1].Key, change.Key) {
-			changes = append(changes, change.Change)
-		}
-	}
-	return changes
 }

@@ -48,6 +48,7 @@ func requireEqualContent(t *testing.T, random *rand.Rand, expected map[string][]
 func TestTreeMatchesMapAndKeepsEarlierVersions(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var tree Tree
+	var runs [][]Leaf
 	model := map[string][]byte{}
 	for round := range 45 {
 		writes := map[string][]byte{}
@@ -75,6 +76,15 @@ func TestTreeMatchesMapAndKeepsEarlierVersions(t *testing.T) {
 		require.True(t, bytes.Equal(expectedOldValues, oldValues))
 		requireEqualContent(t, random, model, tree)
 		requireEqualContent(t, random, previousModel, previousTree)
+		var builder Builder
+		for _, change := range changes {
+			builder.Add(change.Key, change.Value)
+		}
+		runs = append(runs, builder.Finish())
+		middle := []byte(drawKey(random))
+		MergeRuns(runs, nil, middle, builder.Add)
+		MergeRuns(runs, middle, nil, builder.Add)
+		requireEqualContent(t, random, model, NewTree(builder.Finish()))
 		require.Equal(t, len(model) == 0, tree.GetByteCount() == 0)
 	}
 }
