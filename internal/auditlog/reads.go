@@ -2,6 +2,7 @@ package auditlog
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,23 +17,25 @@ import (
 const (
 	readShardCount      = 8
 	maxShardRecordCount = 16 << 10
-	maxShardTargetBytes = 768 << 10
+	maxShardNameBytes   = 1280 << 10
 	cacheLineBytes      = 128
+	// yieldIntervalRecordCount records take about 200 microseconds to encode.
+	yieldIntervalRecordCount = 256
 )
 
 type bufferedRead struct {
-	reader *membership.Identity
 	timeMs int64
 	number uint64
-	// targetEnd is an offset in readBuffer.targets.
-	targetEnd  uint32
-	kind       audit.ReadKind
-	isRejected bool
+	// The reader's ID and the target follow those of the previous record in readBuffer.names.
+	readerLength, targetLength uint16
+	member                     uint16
+	kind                       audit.ReadKind
+	isRejected                 bool
 }
 
 type readBuffer struct {
 	records []bufferedRead
-	targets []byte
+	names   []byte
 }
 
 type readShard struct {
@@ -49,7 +52,7 @@ type readBuffers struct {
 
 func (b *readBuffers) allocate() {
 	newBuffer := func() readBuffer {
-		return readBuffer{make([]bufferedRead, 0, maxShardRecordCount), make([]byte, 0, maxShardTargetBytes)}
+		return readBuffer{make([]bufferedRead, 0, maxShardRecordCount), make([]byte, 0, maxShardNameBytes)}
 	}
 	b.spare = newBuffer()
 	for index := range b.shards {
@@ -57,10 +60,10 @@ func (b *readBuffers) allocate() {
 	}
 }
 
-// RecordRead records an answered query about keys or data keys. It does not allocate, and retains only reader.
+// RecordRead records an answered query about keys or data keys. It does not allocate, and retains no argument.
 func (r *Recorder) RecordRead(now time.Time, reader *membership.Identity, query *wire.Query, answer *wire.ReadAnswer) {
 	rejections := answer.Rejections
-	record := bufferedRead{reader: reader, timeMs: now.UnixMilli(), isRejected: len(rejections) > 0}
+	record := bufferedRead{member: uint16(reader.Member), timeMs: now.UnixMilli(), isRejected: len(rejections) > 0}
 	var target string
 	switch kind := query.GetKind().(type) {
 	case *wire.Query_Get:
@@ -78,19 +81,20 @@ func (r *Recorder) RecordRead(now time.Time, reader *membership.Identity, query 
 		for index, get := range gets[:min(len(gets), wire.MaxMultiGetCount)] {
 			record.kind, record.number = audit.KindMultiGet, get.GetVersion()
 			record.isRejected = index/8 < len(rejections) && rejections[index/8]>>(index%8)&1 != 0
-			r.bufferRead(record, get.GetKey())
+			r.bufferRead(record, reader.ID, get.GetKey())
 		}
 		return
 	default:
 		return
 	}
-	r.bufferRead(record, target)
+	r.bufferRead(record, reader.ID, target)
 }
 
 // bufferRead takes the first shard that is free and has space. It waits for a lock only after one
 // round without success.
-func (r *Recorder) bufferRead(record bufferedRead, target string) {
-	target = target[:min(len(target), audit.MaxNameBytes)]
+func (r *Recorder) bufferRead(record bufferedRead, reader, target string) {
+	reader, target = reader[:min(len(reader), audit.MaxNameBytes)], target[:min(len(target), audit.MaxNameBytes)]
+	record.readerLength, record.targetLength = uint16(len(reader)), uint16(len(target))
 	firstIndex := rand.Uint32()
 	for attempt := range uint32(2 * readShardCount) {
 		shard := &r.reads.shards[(firstIndex+attempt)%readShardCount]
@@ -99,14 +103,13 @@ func (r *Recorder) bufferRead(record bufferedRead, target string) {
 		} else if !shard.mutex.TryLock() {
 			continue
 		}
-		if len(shard.records) == maxShardRecordCount || len(shard.targets)+len(target) > maxShardTargetBytes {
+		if len(shard.records) == maxShardRecordCount || len(shard.names)+len(reader)+len(target) > maxShardNameBytes {
 			shard.mutex.Unlock()
 			continue
 		}
-		shard.targets = append(shard.targets, target...)
-		record.targetEnd = uint32(len(shard.targets))
+		shard.names = append(append(shard.names, reader...), target...)
 		shard.records = append(shard.records, record)
-		isHalfFull := len(shard.records) >= maxShardRecordCount/2 || len(shard.targets) >= maxShardTargetBytes/2
+		isHalfFull := len(shard.records) >= maxShardRecordCount/2 || len(shard.names) >= maxShardNameBytes/2
 		shard.mutex.Unlock()
 		if isHalfFull {
 			select {
@@ -152,8 +155,7 @@ func (r *Recorder) encodeReads() {
 		shard.readBuffer, *buffer = *buffer, shard.readBuffer
 		shard.mutex.Unlock()
 		r.encodeBuffer(buffer)
-		clear(buffer.records)
-		buffer.records, buffer.targets = buffer.records[:0], buffer.targets[:0]
+		buffer.records, buffer.names = buffer.records[:0], buffer.names[:0]
 	}
 	for _, stream := range r.readStreams {
 		r.queueReadFrame(stream)
@@ -172,16 +174,19 @@ func (r *Recorder) addReadStreams() {
 // owner. Otherwise any identity could displace an owner's history.
 func (r *Recorder) encodeBuffer(buffer *readBuffer) {
 	var read audit.Read
-	targetStart := uint32(0)
+	names := buffer.names
 	for index := range buffer.records {
 		record := &buffer.records[index]
 		read.Kind, read.IsRejected, read.TimeMs, read.Number = record.kind, record.isRejected, record.timeMs, record.number
-		read.Reader = append(read.Reader[:0], record.reader.ID[:min(len(record.reader.ID), audit.MaxNameBytes)]...)
-		read.Target, targetStart = buffer.targets[targetStart:record.targetEnd], record.targetEnd
-		if record.reader.Member >= len(r.readStreams) {
+		read.Reader, names = names[:record.readerLength], names[record.readerLength:]
+		read.Target, names = names[:record.targetLength], names[record.targetLength:]
+		if index%yieldIntervalRecordCount == yieldIntervalRecordCount-1 {
+			runtime.Gosched()
+		}
+		if int(record.member) >= len(r.readStreams) {
 			r.addReadStreams()
 		}
-		own := r.readStreams[record.reader.Member]
+		own := r.readStreams[record.member]
 		r.appendToStream(own, &read)
 		if read.IsRejected || own.ownsTarget(read.Target) {
 			continue

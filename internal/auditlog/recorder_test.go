@@ -2,6 +2,7 @@ package auditlog
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -122,14 +123,25 @@ func TestFullBuffersDropReadsWithoutAllocation(t *testing.T) {
 }
 
 // BenchmarkRecordRead reads 2M keys as 40,000 workloads, both chosen uniformly.
+// BenchmarkRecordRead has seven companies, and keys of 32 to 80 mostly random bytes with a Zipf distribution.
 func BenchmarkRecordRead(b *testing.B) {
-	const batchCount = 1 << 16
-	recorder, answer := newTestRecorder(vfs.NewMem()), &wire.ReadAnswer{}
+	const batchCount, companyCount = 1 << 15, 7
+	var companies []string
+	for member := range companyCount {
+		companies = append(companies, fmt.Sprintf("org%d", member+1))
+	}
+	recorder, answer := NewRecorder(Options{FileSystem: vfs.NewMem(), Directory: "/audit", GetCompanies: func() []string { return companies }}), &wire.ReadAnswer{}
 	defer recorder.Start()()
 	readers, queries := make([]*membership.Identity, batchCount), make([]*wire.Query, batchCount)
 	for index := range batchCount {
-		readers[index] = &membership.Identity{Identity: pki.Identity{ID: fmt.Sprintf("spiffe://org1.example/workload-%05d", rand.IntN(40_000))}}
-		queries[index] = buildGet(fmt.Sprintf("org1/default/service/secret-%07d", rand.IntN(2_000_000)))
+		session, keyIndex := rand.IntN(40_000), uint64(math.Pow(2e6, rand.Float64()))
+		id := fmt.Sprintf("spiffe://%s.example/workload-%05d", companies[session%companyCount], session)
+		readers[index] = &membership.Identity{Member: session % companyCount, Identity: pki.Identity{ID: id}}
+		random, key := rand.New(rand.NewPCG(1, keyIndex)), fmt.Appendf(nil, "%s/ns%d/", companies[keyIndex%companyCount], keyIndex%70)
+		for length := 32 + random.IntN(49); len(key) < length; {
+			key = append(key, "abcdefghijklmnopqrstuvwxyz0123456789"[random.IntN(36)])
+		}
+		queries[index] = buildGet(string(key))
 	}
 	var recordDuration time.Duration
 	for b.Loop() {
@@ -143,5 +155,5 @@ func BenchmarkRecordRead(b *testing.B) {
 	b.ReportMetric(float64(recordDuration.Nanoseconds())/float64(b.N*batchCount), "caller-ns/read")
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchCount), "total-ns/read")
 	reads, byteCount := listReads(b, recorder)
-	b.ReportMetric(float64(byteCount)/float64(len(reads)), "disk-B/read")
+	b.ReportMetric(float64(byteCount)/float64(len(reads)), "disk-B/record")
 }
