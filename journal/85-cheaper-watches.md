@@ -26,7 +26,7 @@ Cores are from CPU profiles. The rest of the system became faster between the ru
   So a window is smaller than any range that could use up that budget.
 - **Hints** cost one list move per hint that is sent. Before, all 2,500 subscriptions of the hottest key were visited every 20 ms. In the
   generator, handling hints fell from 0.44 to 0.21 cores. The varints were not measured alone: in the second row, growing the pages'
-  slices and faulting their memory in was a third of a watch read.
+  slices and faulting their memory in was a quarter of a watch read.
 - **Longer intervals** send a fifth fewer messages. The gain in watch reads was below the noise, since each then carries more changes.
 - **`AppendNext`** removed the last allocation per change in the client, which took 0.6 of the generator's cores in the last row.
 
