@@ -34,7 +34,7 @@ var (
 	// ErrResultTooLarge reports a GetMany whose values exceed 4 MiB.
 	ErrResultTooLarge = fmt.Errorf("%w: the result exceeds %d bytes; read fewer keys at once", ErrInvalid, wire.MaxQueryResultBytes)
 	// ErrOverloaded reports a request that was not sent, because the Client has for some time started
-	// reads faster than they complete.
+	// reads or writes faster than they complete.
 	ErrOverloaded = fmt.Errorf("%w: %w", ErrRateLimited, connection.ErrOverloaded)
 	// ErrCursorTooOld reports that the change log no longer reaches back to a watch's cursor.
 	ErrCursorTooOld = fmt.Errorf("%w: the cursor is older than the change log; start a new watch and read the keys again", ErrRejected)

@@ -2,12 +2,15 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
@@ -233,4 +236,32 @@ func BenchmarkGet(b *testing.B) {
 			b.ReportMetric(float64(session.GetClient().GetStatistics().WidenedReadCount), "widened")
 		})
 	}
+}
+
+func TestWritesBeyondCapacityAreRefusedWithoutEffect(t *testing.T) {
+	c := startCluster(t)
+	session := c.openOperator(0)
+	c.requirePut(session, "first")
+	c.setScript(c.editWrites(func(*wire.RequestBody) bool { return true }, func(_ *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		time.Sleep(time.Millisecond)
+		return reply
+	}), allMembers...)
+	var savedCount, refusedCount atomic.Uint64
+	var writers sync.WaitGroup
+	for range 600 {
+		writers.Go(func() {
+			for refusedCount.Load() == 0 {
+				if _, err := session.Put(c.ctx, testKey, []byte("value")); errors.Is(err, client.ErrOverloaded) {
+					refusedCount.Add(1)
+				} else if assert.NoError(t, err) {
+					savedCount.Add(1)
+				} else {
+					return
+				}
+			}
+		})
+	}
+	writers.Wait()
+	require.Positive(t, refusedCount.Load())
+	require.Equal(t, 1+savedCount.Load(), c.requireValue(session, "value").Version)
 }

@@ -41,11 +41,22 @@ type WriteResult struct {
 }
 
 // Commit applies operations atomically and in order. They may span namespaces.
-func (s *Session) Commit(ctx context.Context, operations ...Operation) (WriteResult, error) {
+func (s *Session) Commit(ctx context.Context, operations ...Operation) (result WriteResult, err error) {
 	namespaces, err := validateOperations(operations)
 	if err != nil {
 		return WriteResult{}, err
 	}
+	isAdmitted := s.replicas.LimitWrite(func() bool {
+		result, err = s.commitOperations(ctx, operations, namespaces)
+		return result.Receipt != nil
+	})
+	if !isAdmitted {
+		return WriteResult{}, ErrOverloaded
+	}
+	return result, err
+}
+
+func (s *Session) commitOperations(ctx context.Context, operations []Operation, namespaces []string) (WriteResult, error) {
 	return retryWhileStale(func() (WriteResult, error) {
 		transaction, err := s.encryptOperations(ctx, operations, namespaces)
 		if err != nil {

@@ -30,7 +30,7 @@ var (
 	ErrOutcomeUnknown = errors.New("the outcome of the write is unknown")
 	// ErrNotAdmitted reports that q replicas refused the session's certificate.
 	ErrNotAdmitted = errors.New("the certificate is expired, revoked or untrusted")
-	// ErrOverloaded reports a read that was not sent, because the host starts reads faster than they complete.
+	// ErrOverloaded reports a request that was not sent, because the host starts such requests faster than they complete.
 	ErrOverloaded = errors.New("the cluster or this host is overloaded")
 	ErrClosed     = errors.New("the client or session is closed")
 )
@@ -105,12 +105,10 @@ type Pool struct {
 	lastSessionNumber atomic.Uint32
 	lastEpoch         atomic.Pointer[membership.Epoch] // Lets all connections share one decoded record.
 
-	selectorMutex   sync.Mutex
-	selector        *quorum.Selector
-	limiter         quorum.Limiter
-	activeReadCount atomic.Int64
-	// isLimiting spares a read the mutex while the limiter admits everything.
-	isLimiting atomic.Bool
+	selectorMutex sync.Mutex
+	selector      *quorum.Selector
+
+	readLimit, writeLimit concurrencyLimit
 }
 
 // NewPool returns a Pool that connects at its first use.
@@ -192,27 +190,12 @@ func (p *Pool) selectMembers(session *Session, now time.Time, canRelay bool, buf
 	return selection
 }
 
-// admitRead counts the read in activeReadCount if it returns true.
-func (p *Pool) admitRead() bool {
-	if p.isLimiting.Load() {
-		p.selectorMutex.Lock()
-		defer p.selectorMutex.Unlock()
-		if !p.limiter.AdmitRead(int(p.activeReadCount.Load())) {
-			return false
-		}
-	}
-	p.activeReadCount.Add(1)
-	return true
-}
-
 func (p *Pool) recordOutcome(now time.Time, duration time.Duration, required, matching quorum.MemberSet) {
 	p.selectorMutex.Lock()
-	defer p.selectorMutex.Unlock()
 	p.selector.RecordOutcome(now, required, matching)
-	p.limiter.RecordRead(now, duration, p.selector.GetMinRoundTrip(), int(p.activeReadCount.Load()))
-	if isLimiting := p.limiter.IsLimiting(); isLimiting != p.isLimiting.Load() {
-		p.isLimiting.Store(isLimiting)
-	}
+	roundTrip := p.selector.GetMinRoundTrip()
+	p.selectorMutex.Unlock()
+	p.readLimit.recordCompletion(now, duration, roundTrip)
 }
 
 func (p *Pool) recordConnection(member int, roundTrip time.Duration) {

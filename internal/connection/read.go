@@ -33,10 +33,10 @@ type ReadResult struct {
 // Read returns the answer on which q replicas agree. It retries until ctx ends, and then returns
 // ErrNoQuorum.
 func (s *Session) Read(ctx context.Context, query *wire.Query) (ReadResult, error) {
-	if !s.pool.admitRead() {
+	if !s.pool.readLimit.acquireSlot() {
 		return ReadResult{}, ErrOverloaded
 	}
-	defer s.pool.activeReadCount.Add(-1)
+	defer s.pool.readLimit.releaseSlot()
 	return s.read(ctx, query, nil)
 }
 

@@ -3,25 +3,25 @@ package quorum
 import "time"
 
 const (
-	// A read is slow if it takes slowReadMargin more than slowReadRoundTrips of a quorum's shortest.
-	slowReadMargin     = 20 * time.Millisecond
-	slowReadRoundTrips = 3
-	// A host is overloaded once all reads that completed during overloadDelay were slow. A stall or a
+	// An operation is slow if it takes slowMargin more than slowFactor times its shortest duration.
+	slowMargin = 20 * time.Millisecond
+	slowFactor = 3
+	// A host is overloaded once all operations that completed during overloadDelay were slow. A stall or a
 	// faulty member slows only some, or for a shorter time.
 	overloadDelay = 250 * time.Millisecond
 	// limitInterval is the period over which the throughput is measured.
 	limitInterval = 100 * time.Millisecond
-	// minReadLimit concurrent reads are always admitted, so a fixed pool of callers is only slowed down.
-	minReadLimit = 256
+	// minLimit concurrent operations are always admitted, so a fixed pool of callers is only slowed down.
+	minLimit = 256
 )
 
-// Limiter refuses a host's reads while they arrive faster than they complete. A replica's refusal costs
+// Limiter refuses a host's reads, or its writes, while they arrive faster than they complete. A replica's refusal costs
 // nearly as much as its answer, so only the client can shed load. The zero value admits everything.
 //
-// Under overload it admits as many concurrent reads as complete within the duration of a slow read
-// (Little's law). That keeps the replicas busy and their queues short, so no read times out.
+// Under overload it admits as many concurrent operations as complete within the duration of a slow one
+// (Little's law). That keeps the replicas busy and their queues short, so none times out.
 type Limiter struct {
-	// slowStartTime is when the current series of slow reads began, or zero.
+	// slowStartTime is when the current series of slow operations began, or zero.
 	slowStartTime time.Time
 	// limit is 0 unless the host is overloaded.
 	limit int
@@ -32,8 +32,8 @@ type Limiter struct {
 	hasRefused        bool
 }
 
-// AdmitRead reports whether a read may start beside activeCount others.
-func (l *Limiter) AdmitRead(activeCount int) bool {
+// AdmitOperation reports whether an operation may start beside activeCount others.
+func (l *Limiter) AdmitOperation(activeCount int) bool {
 	if l.limit == 0 || activeCount < l.limit {
 		return true
 	}
@@ -41,22 +41,22 @@ func (l *Limiter) AdmitRead(activeCount int) bool {
 	return false
 }
 
-// IsLimiting is false while AdmitRead admits everything.
+// IsLimiting is false while AdmitOperation admits everything.
 func (l *Limiter) IsLimiting() bool { return l.limit != 0 }
 
-// RecordRead takes the duration of a completed read, the shortest round trip to a quorum, and the number
-// of reads in progress with this one.
-func (l *Limiter) RecordRead(now time.Time, duration, minRoundTrip time.Duration, activeCount int) {
-	slowDuration := slowReadMargin + slowReadRoundTrips*minRoundTrip
+// RecordOperation takes the duration of a completed operation, the shortest possible one, and the number
+// of operations in progress with this one.
+func (l *Limiter) RecordOperation(now time.Time, duration, minDuration time.Duration, activeCount int) {
+	slowDuration := slowMargin + slowFactor*minDuration
 	switch {
 	case l.limit != 0 && activeCount > 1:
 		l.updateLimit(now, slowDuration)
-	case duration <= slowDuration || activeCount <= minReadLimit:
+	case duration <= slowDuration || activeCount <= minLimit:
 		*l = Limiter{}
 	case l.slowStartTime.IsZero():
 		l.slowStartTime = now
 	case now.Sub(l.slowStartTime) > overloadDelay:
-		*l = Limiter{limit: minReadLimit, intervalStartTime: now}
+		*l = Limiter{limit: minLimit, intervalStartTime: now}
 	}
 }
 
@@ -67,7 +67,7 @@ func (l *Limiter) updateLimit(now time.Time, slowDuration time.Duration) {
 	case elapsed < limitInterval:
 	case l.hasRefused:
 		// The constant part makes the shares of competing hosts converge.
-		*l = Limiter{limit: minReadLimit + int(time.Duration(l.completedCount)*slowDuration/elapsed), intervalStartTime: now}
+		*l = Limiter{limit: minLimit + int(time.Duration(l.completedCount)*slowDuration/elapsed), intervalStartTime: now}
 	default:
 		*l = Limiter{}
 	}

@@ -34,7 +34,7 @@ func (m *queueModel) runLoad(duration time.Duration, capacity int, loads [2]int)
 	for range duration.Milliseconds() {
 		for host, load := range loads {
 			for range load {
-				if m.limiters[host].AdmitRead(m.activeCounts[host]) {
+				if m.limiters[host].AdmitOperation(m.activeCounts[host]) {
 					m.activeCounts[host]++
 					m.queue = append(m.queue, queuedRead{host, m.now})
 				} else {
@@ -46,7 +46,7 @@ func (m *queueModel) runLoad(duration time.Duration, capacity int, loads [2]int)
 		servedCount := min(capacity, len(m.queue))
 		for _, read := range m.queue[:servedCount] {
 			latency := m.now.Sub(read.startTime)
-			m.limiters[read.host].RecordRead(m.now, latency, 0, m.activeCounts[read.host])
+			m.limiters[read.host].RecordOperation(m.now, latency, 0, m.activeCounts[read.host])
 			m.activeCounts[read.host]--
 			result.servedCounts[read.host]++
 			result.maxLatency = max(result.maxLatency, latency)
