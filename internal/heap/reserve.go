@@ -37,15 +37,21 @@ func adjustAfterEachCollection() {
 	runtime.AddCleanup(new(*byte), func(struct{}) { adjustAfterEachCollection() }, struct{}{})
 }
 
+// touchPages allocates in chunks, which fit into the pages that an earlier call has touched.
 func touchPages(byteCount uint64) {
-	pages, pageSize := allocateHugePages(byteCount), os.Getpagesize()
+	const chunkBytes = 16 << 20
+	chunks, pageSize := make([][]byte, (byteCount+chunkBytes-1)/chunkBytes), os.Getpagesize()
 	var group sync.WaitGroup
-	for part := range slices.Chunk(pages, len(pages)/runtime.GOMAXPROCS(0)+1) {
+	for part := range slices.Chunk(chunks, len(chunks)/runtime.GOMAXPROCS(0)+1) {
 		group.Go(func() {
-			for offset := 0; offset < len(part); offset += pageSize {
-				part[offset] = 1
+			for index := range part {
+				part[index] = allocateHugePages(chunkBytes)
+				for offset := 0; offset < chunkBytes; offset += pageSize {
+					part[index][offset] = 1
+				}
 			}
 		})
 	}
 	group.Wait()
+	runtime.KeepAlive(chunks)
 }

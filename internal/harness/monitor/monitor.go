@@ -19,8 +19,6 @@ const samplesPerSecond = 5
 type Usage struct {
 	CPUCores float64 `json:"cpu_cores"`
 	RSSBytes int     `json:"rss_bytes"` // The highest sample.
-	// IOCallCount counts the system calls that read or write a file or a socket.
-	IOCallCount uint64 `json:"io_call_count"`
 }
 
 // Interval holds the usage of the replicas and of this process.
@@ -44,8 +42,8 @@ type Measurement struct {
 
 // sampler converts cumulative counters to increments.
 type sampler struct {
-	totalsByPID   map[int]Usage
-	machineTotals Interval
+	cpuSecondsByPID map[int]float64
+	machineTotals   Interval
 }
 
 // addSample adds a process's usage since its previous sample, or since its start, to usages.
@@ -59,18 +57,11 @@ func (s *sampler) addSample(pid int, usages ...*Usage) {
 	if err != nil {
 		return
 	}
-	previous := s.totalsByPID[pid]
-	totals := previous
-	totals.CPUCores = stat.CPUTime()
-	if counters, err := process.IO(); err == nil { // A kernel can lack these counters.
-		totals.IOCallCount = counters.SyscR + counters.SyscW
-	}
 	for _, usage := range usages {
-		usage.CPUCores += totals.CPUCores - previous.CPUCores
-		usage.IOCallCount += totals.IOCallCount - previous.IOCallCount
+		usage.CPUCores += stat.CPUTime() - s.cpuSecondsByPID[pid]
 		usage.RSSBytes = max(usage.RSSBytes, stat.ResidentMemory())
 	}
-	s.totalsByPID[pid] = totals
+	s.cpuSecondsByPID[pid] = stat.CPUTime()
 }
 
 // addMachineSample adds the traffic, the disk writes and the collections since the previous sample to intervals.
@@ -119,7 +110,7 @@ func (i *Interval) convertToCores(duration time.Duration) {
 // MeasureUsage samples from start for duration. getPIDs returns the current process ID of each
 // replica, or 0 for one that is stopped.
 func MeasureUsage(ctx context.Context, start time.Time, duration time.Duration, getPIDs func() []int) Measurement {
-	processes := sampler{totalsByPID: map[int]Usage{}}
+	processes := sampler{cpuSecondsByPID: map[int]float64{}}
 	waitUntil := func(offset time.Duration) {
 		select {
 		case <-ctx.Done():

@@ -10,11 +10,9 @@ import (
 
 // Cost divides the usage during the phases by the number of answered requests.
 type Cost struct {
-	// The figures of replicas are means over all replicas.
+	// ReplicaCPUMicroseconds is the mean of all replicas.
 	ReplicaCPUMicroseconds   float64 `json:"replica_cpu_us"`
-	ReplicaIOCallCount       float64 `json:"replica_io_call_count"`
 	GeneratorCPUMicroseconds float64 `json:"generator_cpu_us"`
-	GeneratorIOCallCount     float64 `json:"generator_io_call_count"`
 	// The other figures are totals of the machine.
 	DiskWriteBytes     float64 `json:"disk_write_bytes"`
 	NetworkBytes       float64 `json:"network_bytes"`
@@ -24,18 +22,17 @@ type Cost struct {
 func computeCost(usage monitor.Interval, duration time.Duration, answeredCount int) Cost {
 	count, microseconds := float64(max(1, answeredCount)), float64(duration.Microseconds())
 	cost := Cost{
-		GeneratorCPUMicroseconds: usage.Generator.CPUCores * microseconds / count, GeneratorIOCallCount: float64(usage.Generator.IOCallCount) / count,
-		DiskWriteBytes: float64(usage.DiskWriteBytes) / count, NetworkBytes: float64(usage.NetworkBytes) / count, NetworkPacketCount: float64(usage.NetworkPacketCount) / count,
+		GeneratorCPUMicroseconds: usage.Generator.CPUCores * microseconds / count,
+		DiskWriteBytes:           float64(usage.DiskWriteBytes) / count, NetworkBytes: float64(usage.NetworkBytes) / count, NetworkPacketCount: float64(usage.NetworkPacketCount) / count,
 	}
 	count *= float64(len(usage.Replicas))
 	for _, replica := range usage.Replicas {
 		cost.ReplicaCPUMicroseconds += replica.CPUCores * microseconds / count
-		cost.ReplicaIOCallCount += float64(replica.IOCallCount) / count
 	}
 	return cost
 }
 
 func (c Cost) writeSummary(output io.Writer) {
-	fmt.Fprintf(output, "per operation: each replica %.1f µs CPU, %.2f I/O calls; generator %.1f µs CPU, %.2f I/O calls; machine: disk %.0f B, network %.0f B, %.2f packets\n",
-		c.ReplicaCPUMicroseconds, c.ReplicaIOCallCount, c.GeneratorCPUMicroseconds, c.GeneratorIOCallCount, c.DiskWriteBytes, c.NetworkBytes, c.NetworkPacketCount)
+	fmt.Fprintf(output, "per operation: each replica %.1f µs CPU; generator %.1f µs CPU; machine: disk %.0f B, network %.0f B, %.2f packets\n",
+		c.ReplicaCPUMicroseconds, c.GeneratorCPUMicroseconds, c.DiskWriteBytes, c.NetworkBytes, c.NetworkPacketCount)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/harness/generator"
@@ -17,8 +16,8 @@ const (
 	maxSearchStepCount = 10
 	// searchPrecision is the ratio of the lowest failed rate to the highest passed rate that ends a search.
 	searchPrecision = 1.1
-	// saturationRateScale sizes the closed loops' schedule, relative to the last step.
-	saturationRateScale = 4
+	// saturationRateMargin sizes the schedule of a closed loop, relative to the highest throughput so far.
+	saturationRateMargin = 1.6
 )
 
 // saturationWorkerCounts are the numbers of outstanding requests with which the saturation is measured.
@@ -103,18 +102,23 @@ func (r *run) measureLoad(ctx context.Context) error {
 
 // measureSaturation finds the throughput regardless of latency, with a closed loop on the same cluster.
 func (r *run) measureSaturation(ctx context.Context, capacity *report.Capacity) error {
-	r.Workload.Seed++
-	if err := errors.Join(r.Workload.ScaleRates(saturationRateScale), r.waitUntilReady(ctx)); err != nil {
-		return err
-	}
-	requests := r.generator.BuildSchedule()
-	for index, part := range slices.Collect(slices.Chunk(requests, len(requests)/len(saturationWorkerCounts)+1)) {
-		r.Log.Printf("keep %d requests outstanding", saturationWorkerCounts[index])
-		sent, err := r.generator.RunClosedLoop(ctx, part, time.Now(), saturationWorkerCounts[index])
-		if err != nil && !errors.Is(err, generator.ErrScheduleExhausted) {
+	for index := 0; index < len(saturationWorkerCounts); {
+		r.Workload.Seed++
+		rate := r.Workload.Phases[0].Rate
+		if err := errors.Join(r.Workload.ScaleRates(max(1, saturationRateMargin*capacity.SaturationRate/rate)), r.waitUntilReady(ctx)); err != nil {
 			return err
 		}
+		requests := r.generator.BuildSchedule()
+		r.Log.Printf("keep %d requests outstanding", saturationWorkerCounts[index])
+		sent, err := r.generator.RunClosedLoop(ctx, requests, time.Now(), saturationWorkerCounts[index])
 		capacity.AddSaturation(saturationWorkerCounts[index], sent)
+		// A loop that exhausts its schedule is repeated with a longer one, unless its requests failed.
+		switch isExhausted := errors.Is(err, generator.ErrScheduleExhausted); {
+		case err != nil && !isExhausted:
+			return err
+		case !isExhausted || capacity.SaturationRate <= r.Workload.Phases[0].Rate:
+			index++
+		}
 	}
 	return nil
 }

@@ -1,10 +1,15 @@
 package runner
 
 import (
+	"context"
+	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/harness/generator"
+	"github.com/rivenmoor/heptad/internal/harness/progress"
 	"github.com/rivenmoor/heptad/internal/harness/report"
 	"github.com/rivenmoor/heptad/internal/harness/workload"
 )
@@ -29,4 +34,32 @@ func TestSearchCapacityFindsHighestRateWithinLimits(t *testing.T) {
 		require.LessOrEqual(t, capacity.Best.Rate, expectedRate)
 		require.GreaterOrEqual(t, capacity.Best.Rate*searchPrecision, expectedRate)
 	}
+}
+
+func TestCapacitySearchEndsWithTheSaturationRate(t *testing.T) {
+	definition, err := workload.Parse([]byte(testWorkload))
+	require.NoError(t, err)
+	definition.Faults, definition.Phases[0].Duration.Duration = nil, 200*time.Millisecond
+	definition.Phases[0].Rate, *definition.Phases[0].EndRate = 200, 200
+	result, err := Run(t.Context(), Options{Workload: definition, IsCapacitySearch: true, Log: progress.NewLog(io.Discard)}, func(context.Context, Environment) (System, error) {
+		return slowSystem{&memorySystem{keys: map[string]storedKey{}}}, nil
+	})
+	require.NoError(t, err)
+	require.Empty(t, result.Violations)
+	require.Nil(t, result.Capacity.Best)
+	require.Positive(t, result.Capacity.SaturationRate)
+	require.Contains(t, saturationWorkerCounts, result.Capacity.SaturationOutstandingCount)
+}
+
+// slowSystem exceeds the latency limits at any rate.
+type slowSystem struct{ *memorySystem }
+
+func (s slowSystem) Get(ctx context.Context, session int, key string) (generator.Answer, error) {
+	time.Sleep(100 * time.Millisecond)
+	return s.memorySystem.Get(ctx, session, key)
+}
+
+func (s slowSystem) Write(ctx context.Context, session int, writes []generator.Write) (generator.Answer, error) {
+	time.Sleep(100 * time.Millisecond)
+	return s.memorySystem.Write(ctx, session, writes)
 }

@@ -29,8 +29,8 @@ const (
 	// minAnsweredFraction of the measured requests must be answered, or the check covers too little.
 	minAnsweredFraction = 0.5
 	// heapBytesPerRequest exceeds what a client allocates for a request, on average.
-	heapBytesPerRequest = 12 << 10
-	maxHeapReserveBytes = 12 << 30
+	heapBytesPerRequest = 8 << 10
+	maxHeapReserveBytes = 8 << 30
 )
 
 // Options configures Run.
@@ -129,14 +129,17 @@ func (r *run) prepareLoad(ctx context.Context) error {
 	if err := r.generator.CheckSupport(); err != nil {
 		return err
 	}
+	// The page faults overlap with the set-up, so that the second call only clears its garbage.
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(r.reserveHeap)
 	if err := r.system.Prepare(ctx, dataset.Namespaces); err != nil {
 		return err
 	}
 	if err := r.generator.LoadKeys(ctx, r.Log, max(1, r.Share.MachineCount)); err != nil {
 		return err
 	}
-	var schedule sync.WaitGroup
-	schedule.Go(func() {
+	background.Go(func() {
 		if r.Workload.IsSoak {
 			r.prepareSoak(ctx)
 		} else {
@@ -144,7 +147,7 @@ func (r *run) prepareLoad(ctx context.Context) error {
 		}
 	})
 	err = monitor.RunOnAllCores(r.replicaCores, func() error { return r.system.WarmSessions(ctx, dataset.Namespaces) })
-	schedule.Wait()
+	background.Wait()
 	if err != nil {
 		return err
 	}
