@@ -1,19 +1,10 @@
 package heap
 
 import (
-	"runtime"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
-
-// getMemoryBytes returns the machine's memory, or 0 if it is unknown.
-func getMemoryBytes() uint64 {
-	var system unix.Sysinfo_t
-	if unix.Sysinfo(&system) != nil {
-		return 0
-	}
-	return system.Totalram * uint64(system.Unit)
-}
 
 // allocateHugePages returns a slice whose address range keeps the advice after the slice is collected.
 func allocateHugePages(byteCount uint64) []byte {
@@ -22,9 +13,13 @@ func allocateHugePages(byteCount uint64) []byte {
 	return pages
 }
 
-// adviseHugePages asks for huge pages in the next byteCount bytes of heap, or a quarter of the machine's
-// memory if that is less. It reserves address space only, and affects only speed.
-func adviseHugePages(byteCount uint64) {
-	allocateHugePages(min(byteCount, getMemoryBytes()/4))
-	runtime.GC()
+// reserveHugePages asks for huge pages in the next byteCount bytes of heap, and returns their address.
+// It takes address space only.
+func reserveHugePages(byteCount uint64) uintptr {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(allocateHugePages(byteCount))))
+}
+
+// populatePages takes the page faults of a range without changing its content. It affects only speed.
+func populatePages(address uintptr, byteCount uint64) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, uintptr(byteCount), unix.MADV_POPULATE_WRITE)
 }

@@ -2,10 +2,10 @@
 
 package heap
 
-// adviseHugePages has no effect outside Linux.
-func adviseHugePages(uint64) {}
+// Only Linux takes advice on pages.
 
 func allocateHugePages(byteCount uint64) []byte { return make([]byte, byteCount) }
 
-// getMemoryBytes reports that the machine's memory is unknown.
-func getMemoryBytes() uint64 { return 0 }
+func reserveHugePages(uint64) uintptr { return 0 }
+
+func populatePages(uintptr, uint64) {}

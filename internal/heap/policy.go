@@ -15,6 +15,9 @@ type Policy struct {
 	// hugePageBytes is how much of the heap is backed by transparent huge pages. Where those are opt-in,
 	// the Go runtime does not ask for them, and a virtual machine spends much of its time on page walks.
 	hugePageBytes uint64
+	// maxHeadroomBytes, if not zero, bounds the heap's growth between collections, and lets a busy process
+	// grow beyond gcPercent up to that bound or a sixteenth of its memory.
+	maxHeadroomBytes uint64
 }
 
 // The policies.
@@ -23,7 +26,7 @@ var (
 	// a thread on every core. It also suits a stream of chunks, nearly each of which would trigger one.
 	ShortCommand = Policy{gcPercent: 800}
 	// Replica suits a live heap that is bounded by caches. At the default, a tenth of the CPU goes to marking.
-	Replica = Policy{gcPercent: 200, hugePageBytes: 3 << 30}
+	Replica = Policy{gcPercent: 200, hugePageBytes: 3 << 30, maxHeadroomBytes: 1536 << 20}
 	// Peer is for a store that is compared with a replica, and has no policy of its own (journal/83-peer-settings.md).
 	Peer = Policy{gcPercent: 800, hugePageBytes: 6 << 30}
 	// Tool is the default of the harness's commands.
@@ -34,11 +37,21 @@ var (
 
 // Apply configures this process.
 func (p Policy) Apply() {
+	var address uintptr
+	var memoryBytes uint64
 	if p.hugePageBytes > 0 {
-		adviseHugePages(p.hugePageBytes)
+		memoryBytes = getMemoryBytes()
+		p.hugePageBytes = min(p.hugePageBytes, memoryBytes/4)
+		address = reserveHugePages(p.hugePageBytes)
+		// Otherwise the runtime would release that range in the background, as the heap grows into it.
+		debug.FreeOSMemory()
 	}
-	if os.Getenv("GOGC") == "" {
+	switch {
+	case os.Getenv("GOGC") != "":
+	case p.maxHeadroomBytes == 0:
 		debug.SetGCPercent(p.gcPercent)
+	default:
+		(&headroom{basePercent: p.gcPercent, maxBytes: p.maxHeadroomBytes, maxSpareBytes: memoryBytes / 16}).follow(address, p.hugePageBytes)
 	}
 }
 

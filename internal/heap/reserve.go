@@ -4,7 +4,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,7 +18,8 @@ func Reserve(byteCount uint64) {
 		return
 	}
 	if reservedBytes.Swap(byteCount) == 0 {
-		adjustAfterEachCollection()
+		// This keeps the reserve constant, which a fixed percentage would multiply as the live heap grows.
+		callAfterEachCollection(func() { debug.SetGCPercent(max(100, int(100*reservedBytes.Load()/getLiveBytes()))) })
 	}
 	touchPages(byteCount)
 	runtime.GC()
@@ -27,15 +27,6 @@ func Reserve(byteCount uint64) {
 
 // reservedBytes is the argument of the last Reserve.
 var reservedBytes atomic.Uint64
-
-// adjustAfterEachCollection keeps the reserve constant, which a fixed percentage would multiply as the
-// live heap grows. A memory limit would instead make collections continuous once that heap reaches it.
-func adjustAfterEachCollection() {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	metrics.Read(samples)
-	debug.SetGCPercent(max(100, int(100*reservedBytes.Load()/(samples[0].Value.Uint64()+samples[1].Value.Uint64()))))
-	runtime.AddCleanup(new(*byte), func(struct{}) { adjustAfterEachCollection() }, struct{}{})
-}
 
 // touchPages allocates in chunks, which fit into the pages that an earlier call has touched.
 func touchPages(byteCount uint64) {
