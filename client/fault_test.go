@@ -153,6 +153,21 @@ func TestR3BindingMustUseMembersActiveKey(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrNoQuorum)
 }
 
+func TestK4AnnouncedBindingCountsBesidePreviousOne(t *testing.T) {
+	c := startCluster(t)
+	session := c.openOperator(0)
+	for member, replica := range c.replicas {
+		replica.nextKey.Store(&c.Companies[member].StandbyKey)
+	}
+	c.requirePut(session, "value")
+	for _, company := range []string{"org1", "org2", "org3"} {
+		c.requireValue(session, "value")
+		c.requireWritten(session.RevokeMemberKey(c.ctx, company))
+	}
+	c.requireValue(session, "value")
+	require.Zero(t, session.GetClient().GetStatistics().InactiveKeyReplyCount)
+}
+
 func TestR5KeyThatChangesBetweenRepliesIsRead(t *testing.T) {
 	c := startCluster(t)
 	reader, writer := c.openOperator(0), c.openOperator(0)

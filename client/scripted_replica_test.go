@@ -30,7 +30,9 @@ type scriptedReplica struct {
 	script     atomic.Pointer[script]
 	// bindingKey, if set, replaces the active signing key in bindings.
 	bindingKey atomic.Pointer[pkitest.Key]
-	conns      sync.Map
+	// nextKey, if set, is announced once on each connection, after its binding.
+	nextKey atomic.Pointer[pkitest.Key]
+	conns   sync.Map
 	// relayScript, if set, makes the replica relay reads. Otherwise it ignores their tickets.
 	relayScript atomic.Pointer[relayScript]
 }
@@ -74,10 +76,10 @@ func (r *scriptedReplica) getActiveKey(epoch *membership.Epoch) *pkitest.Key {
 
 type scriptedConnection struct {
 	*scriptedReplica
-	conn      *transport.Conn
-	sessions  map[uint32]*membership.Identity
-	boundKey  *pkitest.Key
-	sentEpoch *membership.Epoch
+	conn                   *transport.Conn
+	sessions               map[uint32]*membership.Identity
+	boundKey, announcedKey *pkitest.Key
+	sentEpoch              *membership.Epoch
 }
 
 func (c *scriptedConnection) serveRequests() {
@@ -170,10 +172,15 @@ func (c *scriptedConnection) sendContext(epoch *membership.Epoch) {
 	if key == nil {
 		key = c.getActiveKey(epoch)
 	}
-	if key != c.boundKey {
+	if key != c.boundKey && key != c.announcedKey {
 		c.boundKey = key
 		binding := membership.SignBinding(epoch.ClusterID, c.conn.GetExporterValue(), c.channelKey.Credential, key.Credential)
 		_ = c.conn.Queue(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Binding{Binding: binding}})
+	}
+	if next := c.nextKey.Load(); next != c.announcedKey {
+		c.announcedKey = next
+		binding := membership.SignBinding(epoch.ClusterID, c.conn.GetExporterValue(), c.channelKey.Credential, next.Credential)
+		_ = c.conn.Queue(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_NextBinding{NextBinding: binding}})
 	}
 	if epoch != c.sentEpoch {
 		c.sentEpoch = epoch

@@ -252,7 +252,7 @@ func (l *link) attachConnection(reader *receiver, session *Session) error {
 	}
 	l.conn, l.sessions = reader.conn, map[uint32]openedSession{}
 	l.hostProof = l.pool.hostKey.SignConnection(l.conn)
-	l.publishRoute(nil)
+	l.publishRoute(boundKeys{})
 	l.silentSince, l.pingTime, l.sampleID = time.Time{}, time.Time{}, 0
 	l.pool.connected.Or(1 << l.member)
 	// A replica closes a connection without a session. If this one has ended, a request opens another.
@@ -281,7 +281,7 @@ func (l *link) detachConnection(cause error, wasStable bool) {
 		opened.session.openMembers.And(^(uint64(1) << l.member))
 	}
 	l.conn, l.sessions, l.isRunning, l.lastErr = nil, nil, false, cause
-	l.publishRoute(nil)
+	l.publishRoute(boundKeys{})
 	for _, request := range l.pending {
 		request.call.deliver(reply{index: request.index, err: cause})
 	}

@@ -27,15 +27,14 @@ func getRefusalReason(err error) wire.RefusalReason {
 	return refused.refusal.GetReason()
 }
 
-// receiver holds the state of one connection that only its reading goroutine changes, under the
-// link's mutex.
+// receiver holds the state of one connection that only its reading goroutine uses.
 type receiver struct {
-	link    *link
-	conn    *transport.Conn
-	binding *membership.Binding
-	// epochs is a ring of the last records received. A record for another member list is nil.
-	epochs         [wire.RetainedEpochCount]*membership.Epoch
-	nextEpochIndex int
+	link      *link
+	conn      *transport.Conn
+	binding   *membership.Binding // The latest.
+	boundKeys boundKeys
+	// epochs holds the last records received, newest first. A record for another member list is nil.
+	epochs [wire.RetainedEpochCount]*membership.Epoch
 	// statedMembers is the latest member list to which the replica has sent the steps, or nil.
 	statedMembers *membership.MemberList
 }
@@ -61,13 +60,14 @@ func (r *receiver) handleMessage(message *wire.ReplicaMessage, now time.Time) er
 	var received reply
 	switch body := message.Body.(type) {
 	case *wire.ReplicaMessage_Binding:
+		r.boundKeys = boundKeys{}
 		return r.handleBinding(body.Binding, now)
+	case *wire.ReplicaMessage_NextBinding:
+		return r.handleBinding(body.NextBinding, now)
 	case *wire.ReplicaMessage_Epoch:
 		epoch, _ := r.link.pool.DecodeEpoch(body.Epoch) // Replies that name a nil record do not count (R3).
-		r.link.mutex.Lock()
-		defer r.link.mutex.Unlock()
-		r.epochs[r.nextEpochIndex] = epoch
-		r.nextEpochIndex = (r.nextEpochIndex + 1) % len(r.epochs)
+		copy(r.epochs[1:], r.epochs[:])
+		r.epochs[0] = epoch
 		return nil
 	case *wire.ReplicaMessage_MemberListUpdate:
 		return r.handleMemberListUpdate(body.MemberListUpdate, now)
@@ -76,6 +76,7 @@ func (r *receiver) handleMessage(message *wire.ReplicaMessage, now time.Time) er
 		return nil
 	case *wire.ReplicaMessage_ReadAnswer:
 		received = r.buildBoundReply(body.ReadAnswer.GetEpochDigest(), now)
+		received.boundKey = r.selectBoundKey(received.epoch, now)
 		received.answer, received.relayedAnswers = body.ReadAnswer, message.RelayedAnswers
 	case *wire.ReplicaMessage_WriteReply:
 		received = r.buildBoundReply(body.WriteReply.GetProof().GetExecuted().GetEpochDigest(), now)
@@ -99,10 +100,11 @@ func (r *receiver) handleBinding(encoded *wire.Binding, now time.Time) error {
 	if err != nil {
 		return err
 	}
+	r.binding = binding
+	r.boundKeys.add(binding)
 	r.link.mutex.Lock()
 	defer r.link.mutex.Unlock()
-	r.binding = binding
-	r.link.publishRoute(binding)
+	r.link.publishRoute(r.boundKeys)
 	return nil
 }
 
@@ -116,17 +118,23 @@ func (r *receiver) verifyBinding(encoded *wire.Binding, now time.Time) (*members
 
 // buildBoundReply checks the binding, as K3 requires at every message.
 func (r *receiver) buildBoundReply(epochDigest []byte, now time.Time) reply {
-	if r.binding == nil || now.After(r.binding.NotAfter) {
+	if !r.boundKeys.hasAnyKey(now) {
 		return reply{err: errUnbound}
 	}
-	received := reply{boundKey: r.binding.Signing.PublicKey}
 	for _, epoch := range r.epochs {
 		if epoch != nil && string(epoch.Digest[:]) == string(epochDigest) {
-			received.epoch = epoch
-			break
+			return reply{epoch: epoch}
 		}
 	}
-	return received
+	return reply{}
+}
+
+// selectBoundKey returns the member's active key in epoch if the connection is bound to it, or nil (R3).
+func (r *receiver) selectBoundKey(epoch *membership.Epoch, now time.Time) []byte {
+	if epoch == nil || !r.boundKeys.hasKey(epoch.GetActiveKey(r.link.member), now) {
+		return nil
+	}
+	return epoch.GetActiveKey(r.link.member)
 }
 
 func (r *receiver) deliverReply(requestID uint64, refusal *wire.Refusal, received reply, now time.Time) {

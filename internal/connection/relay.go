@@ -2,7 +2,6 @@ package connection
 
 import (
 	"context"
-	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -19,22 +18,16 @@ const maxRelayedQueryBytes = wire.MaxRelayedReadBytes / 2
 // routes of a pool are one immutable array, so the read takes no lock and few cache misses.
 type route struct {
 	// members is the list under which the connection was dialed, or nil without a bound connection.
-	members  *membership.MemberList
-	relayKey transport.RelayKey
-	// boundKey and notAfter are those of the connection's binding (K3).
-	boundKey [ed25519.PublicKeySize]byte
-	notAfter time.Time
+	members   *membership.MemberList
+	relayKey  transport.RelayKey
+	boundKeys boundKeys
 }
 
-// publishRoute takes the link's new binding, or nil for a connection that has none. It requires l.mutex.
-func (l *link) publishRoute(binding *membership.Binding) {
+// publishRoute takes the keys to which the link's connection is bound. It requires l.mutex.
+func (l *link) publishRoute(keys boundKeys) {
 	var updated route
 	if l.conn != nil {
-		updated = route{members: l.members, relayKey: l.conn.DeriveRelayKey()}
-	}
-	if binding != nil {
-		copy(updated.boundKey[:], binding.Signing.PublicKey)
-		updated.notAfter = binding.NotAfter
+		updated = route{members: l.members, relayKey: l.conn.DeriveRelayKey(), boundKeys: keys}
 	}
 	for {
 		previous := l.pool.routes.Load()
@@ -192,7 +185,7 @@ func (c *call) verifyRelayedAnswers(relay int, received *reply, now time.Time) {
 			c.session.openMembers.And(^(uint64(1) << member))
 		case !route.relayKey.VerifyAnswer(round.ticketNumber, &answer):
 			c.session.pool.counters.forgedRelayedAnswers.Add(1)
-		case answer.EpochDigest == received.epoch.Digest && !now.After(route.notAfter) && string(route.boundKey[:]) == string(received.epoch.GetActiveKey(member)):
+		case answer.EpochDigest == received.epoch.Digest && route.boundKeys.hasKey(received.epoch.GetActiveKey(member), now):
 			round.answers[member] = answer
 			round.answered.Add(member)
 		}

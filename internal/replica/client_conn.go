@@ -38,11 +38,11 @@ type clientConn struct {
 	heldReads                                          heldReadQueue
 
 	// mutex keeps a binding and an epoch record ahead of the replies that depend on them.
-	mutex                      sync.Mutex
-	sessions                   map[uint32]*membership.Identity // Only the connection's goroutine changes it.
-	tickets                    replayWindow
-	boundChannel, boundSigning *wire.CertificateChain
-	sentEpochs                 [wire.RetainedEpochCount]wire.Digest // Newest first.
+	mutex        sync.Mutex
+	sessions     map[uint32]*membership.Identity // Only the connection's goroutine changes it.
+	tickets      replayWindow
+	sentBindings [wire.RetainedBindingCount]bindingChains // Newest first.
+	sentEpochs   [wire.RetainedEpochCount]wire.Digest     // Newest first.
 }
 
 func (c *clientConn) handleFrame(ctx context.Context, frame []byte) {
@@ -205,17 +205,6 @@ func (c *clientConn) close() {
 	c.connectionQuota.release(1)
 }
 
-// checkServingKeys returns why the replica cannot bind a client connection, if it cannot.
-func checkServingKeys(serving *node.ServingState, credentials *channelCredentials, now time.Time) error {
-	if serving.ActiveKey == nil {
-		return node.ErrNotServing
-	}
-	if now.After(serving.ActiveKey.NotAfter) || now.After(credentials.notAfter) {
-		return errCertificateExpired
-	}
-	return nil
-}
-
 // queueBoundReply queues reply behind the binding and the epoch record that it needs (R3).
 func (c *clientConn) queueBoundReply(serving *node.ServingState, epoch *membership.Epoch, reply *wire.ReplicaMessage, now time.Time) error {
 	credentials, key := c.server.credentials.Load(), serving.ActiveKey
@@ -227,7 +216,7 @@ func (c *clientConn) queueBoundReply(serving *node.ServingState, epoch *membersh
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.queueBinding(credentials, key)
+	c.queueBinding(credentials, key, false)
 	if !c.hasSentEpoch(&epoch.Digest) {
 		copy(c.sentEpochs[1:], c.sentEpochs[:])
 		c.sentEpochs[0] = epoch.Digest
@@ -235,33 +224,6 @@ func (c *clientConn) queueBoundReply(serving *node.ServingState, epoch *membersh
 	}
 	c.queueMessage(reply)
 	return nil
-}
-
-// sendCurrentBinding lets the client count an answer that does not travel on this connection (R8).
-func (c *clientConn) sendCurrentBinding(serving *node.ServingState, now time.Time) error {
-	credentials := c.server.credentials.Load()
-	if err := checkServingKeys(serving, credentials, now); err != nil {
-		return err
-	}
-	c.mutex.Lock()
-	isQueued := c.queueBinding(credentials, serving.ActiveKey)
-	c.mutex.Unlock()
-	if isQueued {
-		c.conn.Flush()
-	}
-	return nil
-}
-
-// queueBinding returns false if the connection is already bound to these keys. It requires c.mutex.
-func (c *clientConn) queueBinding(credentials *channelCredentials, key *node.SigningKey) bool {
-	if c.boundChannel == credentials.channel.Chain && c.boundSigning == key.Chain {
-		return false
-	}
-	c.boundChannel, c.boundSigning = credentials.channel.Chain, key.Chain
-	signing := membership.Credential{Signer: key.Signer, Chain: key.Chain}
-	binding := membership.SignBinding(c.server.genesis.ClusterID, c.conn.GetExporterValue(), credentials.channel, signing)
-	c.queueMessage(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Binding{Binding: binding}})
-	return true
 }
 
 func (c *clientConn) hasSentEpoch(digest *wire.Digest) bool {

@@ -54,6 +54,30 @@ func TestBindingAndEpochPrecedeAnswersAndFollowRotation(t *testing.T) {
 	require.EqualValues(t, 1, f.monitor.handshakeCount.Load())
 }
 
+func TestAnnouncedKeyNeedsNoBindingAtRotation(t *testing.T) {
+	f := startFixture(t, testFileLimit)
+	company, epoch := f.cluster.Companies[0], f.genesis.Epoch
+	client := f.dialWithSession(1)
+	client.sendRead(1, 1, nil)
+	client.requireBinding()
+	require.Equal(t, epoch.Encoded, client.receiveMessage().GetEpoch())
+	client.requireAnswer(1)
+
+	serving := f.node.GetServingState()
+	f.setServingState(epoch, company.StandbyKey)
+	rotated := f.node.GetServingState()
+	f.script.serving.Store(serving)
+	f.announceBinding(t.Context(), nil, rotated.ActiveKey)
+	announced, err := epoch.VerifyBinding(epoch.ClusterID, client.conn.GetExporterValue(), client.receiveMessage().GetNextBinding(), time.Now())
+	require.NoError(t, err)
+	require.Equal(t, company.StandbyKey.Identity.PublicKey, announced.Signing.PublicKey)
+	for requestID, state := range []*node.ServingState{serving, rotated} {
+		f.script.serving.Store(state)
+		client.sendRead(uint64(2+requestID), 1, nil)
+		require.NotNil(t, client.receiveMessage().GetReadAnswer())
+	}
+}
+
 func TestRequestsNeedSession(t *testing.T) {
 	f := startFixture(t, testFileLimit)
 	client := f.dialClient()

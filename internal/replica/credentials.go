@@ -74,9 +74,9 @@ func (r *replica) createCertifiedKey(ctx context.Context, role pki.Role) (ed2551
 	return privateKey, certified, nil
 }
 
-// replaceCredentials reports whether it succeeded before ctx ended.
-func (r *replica) replaceCredentials(ctx context.Context) bool {
-	return r.retryUntilSuccess(ctx, "cannot obtain channel certificates from the issuer", func(ctx context.Context) error {
+// obtainCredentials returns new credentials, or nil if ctx ends first.
+func (r *replica) obtainCredentials(ctx context.Context) (credentials *channelCredentials) {
+	r.retryUntilSuccess(ctx, "cannot obtain channel certificates from the issuer", func(ctx context.Context) error {
 		privateKey, channel, err := r.createCertifiedKey(ctx, pki.RoleReplicaChannel)
 		if err != nil {
 			return err
@@ -85,24 +85,26 @@ func (r *replica) replaceCredentials(ctx context.Context) bool {
 		if err != nil {
 			return err
 		}
-		r.credentials.Store(&channelCredentials{
+		credentials = &channelCredentials{
 			channel:     channel.Credential,
 			certificate: transport.NewCertificate(privateKey, channel.Chain),
 			peerSigning: signing.Credential,
 			notBefore:   signing.Identity.NotBefore, // The later of the two.
 			notAfter:    channel.Identity.NotAfter,  // The earlier of the two.
-		})
+		}
 		return nil
 	})
+	return credentials
 }
 
 // renewCredentials replaces the channel credentials one rotation interval before they expire, or
-// when a peer rejects them. Peer connections are bound again at once, client connections at their
-// next use; none reconnects (K3).
+// when a peer rejects them. Connections are bound again; none reconnects (K3).
 func (r *replica) renewCredentials(ctx context.Context) {
 	rotationInterval := time.Duration(r.genesis.Message.Parameters.RotationIntervalNs)
 	for ctx.Err() == nil {
-		if remaining := r.credentials.Load().computeRenewalDelay(time.Now(), rotationInterval); remaining > 0 {
+		current, now := r.credentials.Load(), time.Now()
+		remaining := current.computeRenewalDelay(now, rotationInterval)
+		if remaining > 0 {
 			select {
 			case <-time.After(min(remaining, maxRenewalCheckInterval)):
 				continue
@@ -111,9 +113,14 @@ func (r *replica) renewCredentials(ctx context.Context) {
 				return
 			}
 		}
-		if !r.replaceCredentials(ctx) {
+		next := r.obtainCredentials(ctx)
+		if next == nil {
 			return
 		}
+		if isRoutine := remaining <= 0 && !now.Before(current.notBefore); isRoutine {
+			r.announceBinding(ctx, next, nil)
+		}
+		r.credentials.Store(next)
 		r.links.rebindAll()
 		r.monitor.incrementCounter("channel.renewals")
 		sleepFor(ctx, minRenewalInterval)

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,6 +54,12 @@ func (i *connectionIndex) find(id uint64) *clientConn {
 	i.mutex.RLock()
 	defer i.mutex.RUnlock()
 	return i.connections[id]
+}
+
+func (i *connectionIndex) list() []*clientConn {
+	i.mutex.RLock()
+	defer i.mutex.RUnlock()
+	return slices.Collect(maps.Values(i.connections))
 }
 
 // replayWindow accepts each ID once, so that a relay cannot spend a client's request rate or

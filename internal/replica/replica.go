@@ -65,6 +65,8 @@ type replica struct {
 	hints       *hintSender
 	audit       *auditlog.Recorder
 	rates       requestRates
+	// announcementMutex lets one announceBinding run at a time.
+	announcementMutex sync.Mutex
 	// backupReadCount counts the parts of a backup that are being read.
 	backupReadCount atomic.Int32
 	relay           *relay
@@ -147,9 +149,11 @@ func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger,
 	r.audit = r.newAuditRecorder(settings, dependencies.FileSystem)
 	defer r.audit.Start()()
 	r.followMembers()
-	if !r.replaceCredentials(ctx) {
+	credentials := r.obtainCredentials(ctx)
+	if credentials == nil {
 		return nil
 	}
+	r.credentials.Store(credentials)
 	return r.listenAndServe(ctx, settings, disk)
 }
 

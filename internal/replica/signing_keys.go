@@ -41,6 +41,7 @@ func convertSigningKey(stored storage.SigningKey) (node.SigningKey, error) {
 
 // createKeys answers the node's key requests (M5).
 func (r *replica) createKeys(ctx context.Context, directory *storage.Directory) error {
+	var lastGeneration uint64
 	for requests := r.keyRequests.takeAll(ctx); requests != nil; requests = r.keyRequests.takeAll(ctx) {
 		for _, request := range requests {
 			var keys [2]node.SigningKey
@@ -50,6 +51,12 @@ func (r *replica) createKeys(ctx context.Context, directory *storage.Directory) 
 					return err
 				}
 			}
+			// A client drops a connection on an invalid binding. A repeated request suggests a wrong clock.
+			_, err := r.members.Load().VerifyChain(keys[0].Chain, time.Now(), pki.RoleReplicaSigning)
+			if err == nil && request.Generation != lastGeneration {
+				r.announceBinding(ctx, nil, &keys[0])
+			}
+			lastGeneration = request.Generation
 			r.inbox.pushLocal(node.KeysCreated{Active: keys[0], Standby: keys[1]})
 		}
 	}

@@ -754,6 +754,7 @@ type ReplicaMessage struct {
 	// Types that are valid to be assigned to Body:
 	//
 	//	*ReplicaMessage_Binding
+	//	*ReplicaMessage_NextBinding
 	//	*ReplicaMessage_Epoch
 	//	*ReplicaMessage_ReadAnswer
 	//	*ReplicaMessage_WriteReply
@@ -819,6 +820,15 @@ func (x *ReplicaMessage) GetBinding() *Binding {
 	if x != nil {
 		if x, ok := x.Body.(*ReplicaMessage_Binding); ok {
 			return x.Binding
+		}
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetNextBinding() *Binding {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_NextBinding); ok {
+			return x.NextBinding
 		}
 	}
 	return nil
@@ -926,9 +936,14 @@ type isReplicaMessage_Body interface {
 }
 
 type ReplicaMessage_Binding struct {
-	// Precedes the first read_answer or write_reply, and the first one after either key has changed.
-	// It replaces the previous binding and applies to the messages that follow it (K3, R3).
+	// Precedes a read_answer or write_reply unless the client holds a binding with the current keys.
+	// It replaces all previous bindings and applies to the messages that follow it (K3, R3).
 	Binding *Binding `protobuf:"bytes,2,opt,name=binding,proto3,oneof"`
+}
+
+type ReplicaMessage_NextBinding struct {
+	// Has keys that the replica is about to use. The client keeps it beside the latest other binding (K4).
+	NextBinding *Binding `protobuf:"bytes,13,opt,name=next_binding,json=nextBinding,proto3,oneof"`
 }
 
 type ReplicaMessage_Epoch struct {
@@ -974,6 +989,8 @@ type ReplicaMessage_MemberListUpdate struct {
 }
 
 func (*ReplicaMessage_Binding) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_NextBinding) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Epoch) isReplicaMessage_Body() {}
 
@@ -1558,11 +1575,12 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\rkey_or_prefix\x18\x03 \x01(\tR\vkeyOrPrefix\"K\n" +
 	"\x05Hints\x12$\n" +
 	"\rsubscriptions\x18\x01 \x03(\rR\rsubscriptions\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\x8a\x05\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xc3\x05\n" +
 	"\x0eReplicaMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
-	"\abinding\x18\x02 \x01(\v2\x12.heptad.v1.BindingH\x00R\abinding\x12\x16\n" +
+	"\abinding\x18\x02 \x01(\v2\x12.heptad.v1.BindingH\x00R\abinding\x127\n" +
+	"\fnext_binding\x18\r \x01(\v2\x12.heptad.v1.BindingH\x00R\vnextBinding\x12\x16\n" +
 	"\x05epoch\x18\x03 \x01(\fH\x00R\x05epoch\x128\n" +
 	"\vread_answer\x18\x04 \x01(\v2\x15.heptad.v1.ReadAnswerH\x00R\n" +
 	"readAnswer\x128\n" +
@@ -1702,25 +1720,26 @@ var file_heptad_v1_client_proto_depIdxs = []int32{
 	5,  // 8: heptad.v1.ReadRequest.watch_reads:type_name -> heptad.v1.WatchRead
 	18, // 9: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
 	19, // 10: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
-	20, // 11: heptad.v1.ReplicaMessage.read_answer:type_name -> heptad.v1.ReadAnswer
-	9,  // 12: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
-	10, // 13: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
-	11, // 14: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
-	7,  // 15: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
-	21, // 16: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
-	22, // 17: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
-	23, // 18: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
-	24, // 19: heptad.v1.WriteReply.proof:type_name -> heptad.v1.ResultProof
-	0,  // 20: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
-	12, // 21: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
-	13, // 22: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
-	25, // 23: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
-	26, // 24: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	19, // 11: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
+	20, // 12: heptad.v1.ReplicaMessage.read_answer:type_name -> heptad.v1.ReadAnswer
+	9,  // 13: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
+	10, // 14: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
+	11, // 15: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
+	7,  // 16: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
+	21, // 17: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
+	22, // 18: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
+	23, // 19: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
+	24, // 20: heptad.v1.WriteReply.proof:type_name -> heptad.v1.ResultProof
+	0,  // 21: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
+	12, // 22: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
+	13, // 23: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
+	25, // 24: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
+	26, // 25: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_client_proto_init() }
@@ -1750,6 +1769,7 @@ func file_heptad_v1_client_proto_init() {
 	file_heptad_v1_client_proto_msgTypes[3].OneofWrappers = []any{}
 	file_heptad_v1_client_proto_msgTypes[7].OneofWrappers = []any{
 		(*ReplicaMessage_Binding)(nil),
+		(*ReplicaMessage_NextBinding)(nil),
 		(*ReplicaMessage_Epoch)(nil),
 		(*ReplicaMessage_ReadAnswer)(nil),
 		(*ReplicaMessage_WriteReply)(nil),

@@ -319,6 +319,15 @@ func (m *ReplicaMessage_Binding) CloneVT() isReplicaMessage_Body {
 	return r
 }
 
+func (m *ReplicaMessage_NextBinding) CloneVT() isReplicaMessage_Body {
+	if m == nil {
+		return (*ReplicaMessage_NextBinding)(nil)
+	}
+	r := new(ReplicaMessage_NextBinding)
+	r.NextBinding = m.NextBinding.CloneVT()
+	return r
+}
+
 func (m *ReplicaMessage_Epoch) CloneVT() isReplicaMessage_Body {
 	if m == nil {
 		return (*ReplicaMessage_Epoch)(nil)
@@ -1198,6 +1207,31 @@ func (this *ReplicaMessage_Hints) EqualVT(thatIface isReplicaMessage_Body) bool 
 		}
 		if q == nil {
 			q = &Hints{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *ReplicaMessage_NextBinding) EqualVT(thatIface isReplicaMessage_Body) bool {
+	that, ok := thatIface.(*ReplicaMessage_NextBinding)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.NextBinding, that.NextBinding; p != q {
+		if p == nil {
+			p = &Binding{}
+		}
+		if q == nil {
+			q = &Binding{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2328,6 +2362,25 @@ func (m *ReplicaMessage_Hints) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ReplicaMessage_NextBinding) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ReplicaMessage_NextBinding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.NextBinding != nil {
+		size, err := m.NextBinding.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ReplicaMessage_MemberListUpdate) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3245,6 +3298,18 @@ func (m *ReplicaMessage_Hints) SizeVT() (n int) {
 	_ = l
 	if m.Hints != nil {
 		l = m.Hints.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *ReplicaMessage_NextBinding) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.NextBinding != nil {
+		l = m.NextBinding.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -5252,6 +5317,47 @@ func (m *ReplicaMessage) UnmarshalVT(dAtA []byte) error {
 			m.RelayedAnswers = append(m.RelayedAnswers[:0], dAtA[iNdEx:postIndex]...)
 			if m.RelayedAnswers == nil {
 				m.RelayedAnswers = []byte{}
+			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextBinding", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*ReplicaMessage_NextBinding); ok {
+				if err := oneof.NextBinding.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Binding{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &ReplicaMessage_NextBinding{NextBinding: v}
 			}
 			iNdEx = postIndex
 		case 14:
@@ -8341,6 +8447,47 @@ func (m *ReplicaMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RelayedAnswers = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextBinding", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*ReplicaMessage_NextBinding); ok {
+				if err := oneof.NextBinding.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Binding{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &ReplicaMessage_NextBinding{NextBinding: v}
+			}
 			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
