@@ -15,3 +15,12 @@ func FuzzDecodeEnvelope(fuzz *testing.F) {
 		}
 	})
 }
+
+func FuzzDecodeIndexFile(f *testing.F) {
+	f.Add(make([]byte, 17), []byte{4, 0, 1, 0, 'a', 0, 0})
+	f.Fuzz(func(t *testing.T, header, lists []byte) {
+		if _, err := decodeIndexFile(append(encodeEnvelope(indexFileMagic, formatVersion, header), appendChecksum(lists)...)); err != nil {
+			require.ErrorIs(t, err, ErrCorrupt)
+		}
+	})
+}

@@ -196,8 +196,8 @@ func (s *storeBenchmark) runPhases(b *testing.B, keyCount, valueBytes, versionCo
 // BenchmarkStore runs phases that build on each other. Use -benchtime=1x and select one size.
 func BenchmarkStore(b *testing.B) {
 	// The record of a 64-byte secret has about 200 bytes.
-	for _, size := range []struct{ keyCount, valueBytes, versionCount int }{{2e6, 650, 1}, {2e6, 200, 1}, {2e6, 200, benchmarkVersionCount}, {20e6, 200, 1}} {
-		b.Run(fmt.Sprintf("%dM-%dB-%dv", size.keyCount/1e6, size.valueBytes, size.versionCount), func(b *testing.B) {
+	for _, size := range []struct{ keyCount, valueBytes, versionCount int }{{5e4, 650, benchmarkVersionCount}, {2e6, 650, 1}, {2e6, 200, 1}, {2e6, 200, benchmarkVersionCount}, {20e6, 200, 1}} {
+		b.Run(fmt.Sprintf("%dk-%dB-%dv", size.keyCount/1000, size.valueBytes, size.versionCount), func(b *testing.B) {
 			(&storeBenchmark{directory: openBenchmarkDirectory(b)}).runPhases(b, size.keyCount, size.valueBytes, size.versionCount)
 		})
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/internal/state/layered"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -165,4 +166,93 @@ func TestStoreSurvivesPowerCutAtEveryOperationOfSweepCycles(t *testing.T) {
 		require.True(t, isRecovered(readAllRecords(t, model.openSnapshot())))
 		require.NoError(t, model.store.Close())
 	}
+}
+
+func TestStoreServesConcurrentReadersUntilClose(t *testing.T) {
+	model := newStoreModel(t, vfs.NewMem())
+	model.writeRecords(modelKeyCount)
+	var readers errgroup.Group
+	for range 3 {
+		readers.Go(func() error {
+			for {
+				snapshot, err := model.store.OpenSnapshot()
+				if err != nil {
+					return err
+				}
+				// A read of a removed file would panic, and one of the wrong bytes would fail its checksum.
+				err = snapshot.Scan(nil, nil, func(_, _ []byte) bool { return true })
+				if snapshot.Release(); err != nil {
+					return err
+				}
+			}
+		})
+	}
+	for range 40 {
+		model.writeRecords(300)
+	}
+	require.NoError(t, model.store.Close())
+	require.ErrorIs(t, readers.Wait(), ErrClosed)
+}
+
+func TestStoreDetectsLossOfAnyFileButTheNewestIndexFile(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	model := newStoreModel(t, disk)
+	for _, keyCount := range []int{modelKeyCount, 10, 10, 10, 10} {
+		model.writeRecords(keyCount)
+	}
+	require.NoError(t, model.store.Close())
+	var paths []string
+	for _, header := range model.store.indexHeaders[:len(model.store.indexHeaders)-1] {
+		paths = append(paths, model.store.files.getPath(header.number, indexFileSuffix))
+	}
+	require.Greater(t, len(paths), 1)
+	for number := range model.store.current.files {
+		paths = append(paths, model.store.files.getPath(number, valueFileSuffix))
+	}
+	for _, path := range paths {
+		image := disk.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, image.Remove(path))
+		_, err := openDirectory(t, image).OpenStore(StoreOptions{})
+		require.ErrorIs(t, err, ErrCorrupt, path)
+	}
+}
+
+func TestStoreDetectsDamageAtEveryByteAndRefusesNewerFormat(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	model := newStoreModel(t, disk)
+	writes := []layered.Write{{Key: []byte("a"), Value: []byte("inline")}, {Key: []byte("b"), Value: make([]byte, 100)}}
+	require.NoError(t, model.store.ApplyWrites(writes))
+	require.NoError(t, model.store.Close())
+	for magic, path := range map[string]string{
+		indexFileMagic: model.store.files.getPath(2, indexFileSuffix),
+		valueFileMagic: model.store.files.getPath(1, valueFileSuffix),
+	} {
+		data := mustReadFile(t, disk, path)
+		for offset := range data {
+			image := disk.CrashClone(vfs.CrashCloneCfg{})
+			flipBit(t, image, path, offset)
+			store, err := openDirectory(t, image).OpenStore(StoreOptions{})
+			if err == nil {
+				err = store.current.Scan(nil, nil, func(_, _ []byte) bool { return true })
+			}
+			require.ErrorIs(t, err, ErrCorrupt, "path=%s offset=%d", path, offset)
+		}
+		image := disk.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, overwriteFile(image, path, encodeEnvelope(magic, formatVersion+1, nil)))
+		_, err := openDirectory(t, image).OpenStore(StoreOptions{})
+		require.ErrorIs(t, err, wire.ErrFormatVersion)
+		require.NotErrorIs(t, err, ErrCorrupt)
+	}
+}
+
+func TestSweepMovesNoDamagedValue(t *testing.T) {
+	model := newStoreModel(t, vfs.NewMem())
+	require.NoError(t, model.store.ApplyWrites([]layered.Write{{Key: []byte("a"), Value: make([]byte, 100)}}))
+	require.NoError(t, model.store.Close())
+	flipBit(t, model.directory.fileSystem, model.store.files.getPath(1, valueFileSuffix), 50)
+	model.openStore()
+	require.ErrorIs(t, model.store.ApplyWrites(nil), ErrCorrupt)
+	require.NoError(t, model.store.Close())
+	_, err := model.directory.OpenStore(StoreOptions{})
+	require.ErrorIs(t, err, ErrCorrupt)
 }
