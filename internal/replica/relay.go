@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -28,6 +29,10 @@ const (
 	relayIdleTickCount = 100
 	// relaySelectionLifetime is how long the relay keeps a choice of members that nothing contradicts.
 	relaySelectionLifetime = 5 * time.Millisecond
+	// A member is late once it has been silent for lateRoundFactor average rounds. It then gets no reads
+	// until it answers, or for maxLatePeriod.
+	lateRoundFactor = 2
+	maxLatePeriod   = 100 * time.Millisecond
 	// A read gets the answers so far after minRelayLifetime plus relayLifetimeFactor hedge timeouts.
 	minRelayLifetime    = 24 * time.Millisecond
 	relayLifetimeFactor = 4
@@ -49,8 +54,12 @@ type relay struct {
 	// slots holds the reads in progress by handle modulo relaySlotCount. None is below oldestHandle.
 	slots                    [relaySlotCount]*relayedRead
 	oldestHandle, nextHandle uint64
-	isTicking                bool
-	batches                  [wire.MaxMemberCount]relayBatch
+	// No read below lateHandle still has to replace its late members.
+	lateHandle uint64
+	// roundTime is the smoothed duration of a read.
+	roundTime time.Duration
+	isTicking bool
+	batches   [wire.MaxMemberCount]relayBatch
 	// unsentMembers are those whose batch is not empty.
 	unsentMembers quorum.MemberSet
 
@@ -66,11 +75,14 @@ type relayBatch struct {
 	frame transport.Encoded
 	// unansweredTag is that of the last batch sent, or 0 once it is answered.
 	unansweredTag time.Duration
+	// silenceStart is the tag of the first batch since the member last answered a read, or 0.
+	silenceStart time.Duration
 }
 
 func newRelay(owner *replica, dialAddresses map[string]string) *relay {
 	r := &relay{replica: owner, startTime: time.Now(), hasReads: newWakeup()}
 	r.selection.MemberList = owner.members.Load()
+	r.roundTime = maxRelayBatchDelay
 	r.selector = quorum.NewFixedSelector(r.selection.MemberList, owner.self)
 	r.links = newPeerLinks(owner.genesis, owner.members, owner.self, dialAddresses, &owner.credentials, owner.monitor)
 	r.links.receiveAnswers = r.receiveAnswers
@@ -111,6 +123,7 @@ func (r *relay) startRead(source *clientRead, serving *node.ServingState, ownAns
 	}
 	r.updateSelection(now)
 	hedgeDelay := max(r.minHedgeDelay, r.selection.Timeout)
+	read.startTime = now
 	read.hedgeTime, read.expiryTime = now.Add(hedgeDelay), now.Add(minRelayLifetime+relayLifetimeFactor*hedgeDelay)
 	work := acquireRelayWork(now)
 	r.askMembers(read, r.selection.InitialCount-1, work)
@@ -138,13 +151,41 @@ func (r *relay) updateSelection(now time.Time) {
 	r.selection, r.selectionExpiry = r.selector.SelectMembers(now, connected, r.selection.Order), now.Add(relaySelectionLifetime)
 }
 
-// askMembers asks up to count further members, most preferred first. It requires r.mutex.
+// askMembers asks up to count further members, most preferred first and late ones last. It requires r.mutex.
 func (r *relay) askMembers(read *relayedRead, count int, work *relayWork) {
-	for _, member := range r.selection.Order {
-		if count > 0 && read.unasked.Has(member) && r.links.getConnection(member) != nil {
-			read.unasked.Remove(member)
-			r.addToBatch(read, member, 0, work)
-			count--
+	elapsed, lateDelay := work.now.Sub(r.startTime), r.computeLateDelay()
+	for _, skipsLate := range [...]bool{true, false} {
+		for _, member := range r.selection.Order {
+			if count == 0 {
+				return
+			}
+			batch := &r.batches[member]
+			if elapsed-batch.silenceStart > maxLatePeriod+lateDelay {
+				batch.silenceStart = 0
+			}
+			isLate := batch.silenceStart != 0 && elapsed-batch.silenceStart > lateDelay
+			if read.unasked.Has(member) && !(skipsLate && isLate) && r.links.getConnection(member) != nil {
+				read.unasked.Remove(member)
+				r.addToBatch(read, member, 0, work)
+				count--
+			}
+		}
+	}
+}
+
+func (r *relay) computeLateDelay() time.Duration {
+	return max(r.minHedgeDelay, lateRoundFactor*r.roundTime)
+}
+
+// replaceLateMembers asks one further member for each that a late read waits for. Every event runs it, so
+// under load it needs no timer. It requires r.mutex.
+func (r *relay) replaceLateMembers(work *relayWork) {
+	for lateDelay := r.computeLateDelay(); r.lateHandle < r.nextHandle; r.lateHandle++ {
+		if read := r.slots[r.lateHandle%relaySlotCount]; read != nil && read.handle == r.lateHandle {
+			if work.now.Sub(read.startTime) < lateDelay {
+				return
+			}
+			r.askMembers(read, (read.waiting &^ read.answered).GetCount(), work)
 		}
 	}
 }
@@ -172,6 +213,7 @@ func (r *relay) addToBatch(read *relayedRead, member int, asOfSequence uint64, w
 func (r *relay) queueBatch(member int, work *relayWork) {
 	batch := &r.batches[member]
 	batch.unansweredTag = max(1, work.now.Sub(r.startTime))
+	batch.silenceStart = cmp.Or(batch.silenceStart, batch.unansweredTag)
 	binary.BigEndian.PutUint64(batch.frame, uint64(batch.unansweredTag))
 	if conn := r.links.getConnection(member); conn != nil && conn.Queue(&batch.frame) == nil {
 		work.conns = append(work.conns, conn)
@@ -184,6 +226,7 @@ func (r *relay) queueBatch(member int, work *relayWork) {
 
 // unlockAndSend releases r.mutex, sends the batches that are due and does the rest of work.
 func (r *relay) unlockAndSend(work *relayWork) {
+	r.replaceLateMembers(work)
 	elapsed := work.now.Sub(r.startTime)
 	for member := range r.unsentMembers.All() {
 		if tag := r.batches[member].unansweredTag; tag == 0 || elapsed-tag >= maxRelayBatchDelay {
@@ -199,7 +242,12 @@ func (r *relay) advanceRead(read *relayedRead, work *relayWork) {
 	self := r.replica.self
 	matching := read.findMatchingMembers(self)
 	if matching.GetCount() >= read.serving.Epoch.GetQuorumSize() {
-		r.completeRead(read, read.required&^matching, matching, work)
+		failed := read.required &^ matching
+		if !read.isHedged { // A member that was only replaced for being late needs no penalty.
+			failed &^= read.waiting
+		}
+		r.roundTime += (min(work.now.Sub(read.startTime), 4*r.roundTime) - r.roundTime) / 32
+		r.completeRead(read, failed, matching, work)
 		return
 	}
 	if matching != read.answered {
@@ -277,6 +325,7 @@ func (r *relay) handleAnswers(member int, frame []byte) error {
 		}
 	}
 	for rest := frame[wire.RelayBatchHeaderSize:]; len(rest) > 0; rest = rest[wire.RelayReplySize:] {
+		r.batches[member].silenceStart = 0
 		if read := r.takeWaitingRead(binary.BigEndian.Uint64(rest), member); read != nil {
 			var answer wire.RelayedAnswer
 			if answer.Decode(rest[8:]); !read.recordAnswer(member, &answer) {

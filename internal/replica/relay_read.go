@@ -38,8 +38,8 @@ type relayedRead struct {
 	declined quorum.MemberSet // They gave an empty answer instead.
 	aligned  quorum.MemberSet // They were asked a second time.
 
-	isHedged              bool
-	hedgeTime, expiryTime time.Time
+	isHedged                         bool
+	startTime, hedgeTime, expiryTime time.Time
 }
 
 type relayedMember struct {
