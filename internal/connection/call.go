@@ -52,9 +52,9 @@ type call struct {
 	query       *wire.Query
 	notAdmitted quorum.MemberSet
 	// mayHedge is set until the read's first timeout.
-	mayHedge            bool
-	relayedRequestCount int
-	relayed             relayedRound
+	mayHedge                             bool
+	relayedRequestCount, relayRetryCount int
+	relayed                              relayedRound
 	// The first messageCount of messages are in use.
 	messages     []*readMessage
 	messageCount int

@@ -47,7 +47,7 @@ func (s *Session) read(ctx context.Context, query *wire.Query, batch *watchBatch
 	s.pool.counters.reads.Add(1)
 	c := s.startCall()
 	defer c.finish()
-	c.query, c.watchBatch = query, batch
+	c.query, c.watchBatch, c.relayRetryCount = query, batch, 0
 	for restartInterval := minReadRestartInterval; ; restartInterval = min(2*restartInterval, maxReadRestartInterval) {
 		outcome, err := c.runRead(ctx, restartInterval)
 		if errors.Is(err, errRestartRead) {
@@ -75,7 +75,9 @@ func (c *call) runRead(ctx context.Context, restartInterval time.Duration) (quor
 	var err error
 	timeout, isTimeout := selection.Timeout, false
 	if selection.RelayTimeout > 0 {
-		err = c.runRelayedRound(ctx, &selection, startTime)
+		if err = c.runRelayedRound(ctx, &selection, startTime); errors.Is(err, errRestartRead) {
+			return quorum.ReadOutcome{}, err
+		}
 		timeout = selection.RelayTimeout // Only relayed rounds have measured the current load.
 	} else {
 		c.read.Start(c.members, selection.Order, selection.InitialCount)
@@ -162,6 +164,9 @@ func (c *call) countReply(reply quorum.ReadReply) {
 func (c *call) recordRead(now time.Time, duration time.Duration, selection *quorum.Selection, outcome quorum.ReadOutcome) {
 	pool := c.session.pool
 	pool.recordOutcome(now, duration, selection.Required, outcome.Members)
+	if relay := selection.Order[0]; c.relayedRequestCount > 0 && !outcome.Members.Has(relay) {
+		pool.recordRelayRound(now, relay, 0, true)
+	}
 	if len(c.requests)+c.relayedRequestCount > selection.InitialCount {
 		pool.counters.widenedReads.Add(1)
 	}

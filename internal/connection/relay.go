@@ -14,6 +14,8 @@ import (
 // maxRelayedQueryBytes leaves room for the tickets of the largest cluster in a relayed read.
 const maxRelayedQueryBytes = wire.MaxRelayedReadBytes / 2
 
+const maxRelayRetryCount = 2
+
 // route is all that a relayed read needs of the connection to a member that it does not send to. The
 // routes of a pool are one immutable array, so the read takes no lock and few cache misses.
 type route struct {
@@ -65,11 +67,17 @@ func (c *call) runRelayedRound(ctx context.Context, selection *quorum.Selection,
 	c.timer.Reset(selection.RelayTimeout)
 	_, err := c.waitForRound(ctx, startTime)
 	replies, now := c.takeReplies(), time.Now()
+	if len(replies) > 0 && replies[0].err != nil && getRefusalReason(replies[0].err) == wire.RefusalReason_REFUSAL_REASON_TIMEOUT && c.takeRelayRetry() {
+		return errRestartRead
+	}
 	if len(replies) == 0 || replies[0].err != nil {
 		return c.bypassRelay(selection, replies, now, err)
 	}
 	received := replies[0]
-	c.verifyRelayedAnswers(relay, &received, now)
+	hasOtherEpoch := c.verifyRelayedAnswers(relay, &received, now)
+	if hasOtherEpoch && c.relayed.answered.GetCount()+1 < quorumSize && c.takeRelayRetry() {
+		return errRestartRead
+	}
 	// The members that answered come first, and further ones complete a quorum.
 	answeredCount := 1
 	for index, member := range selection.Order {
@@ -96,6 +104,13 @@ func (c *call) runRelayedRound(ctx context.Context, selection *quorum.Selection,
 		c.send(request, &c.buildReadMessage(request).message, now)
 	}
 	return err
+}
+
+// takeRelayRetry reports whether a read that an epoch change interrupted may be relayed again. Every read
+// in progress is affected at once, and they would all cost q messages if sent directly.
+func (c *call) takeRelayRetry() bool {
+	c.relayRetryCount++
+	return c.relayRetryCount <= maxRelayRetryCount
 }
 
 // bypassRelay starts c.read without the relay, which has failed or refused, or is late.
@@ -164,11 +179,11 @@ func (l *link) sendProbe(session *Session, now time.Time) {
 // verifyRelayedAnswers keeps the answers that count as if they had arrived on their members' own
 // connections: they are authentic, and each connection is bound to the member's active key (R3). The
 // epoch record may be the relay's, because its digest identifies it.
-func (c *call) verifyRelayedAnswers(relay int, received *reply, now time.Time) {
+func (c *call) verifyRelayedAnswers(relay int, received *reply, now time.Time) (hasOtherEpoch bool) {
 	round, routes := &c.relayed, *c.session.pool.routes.Load()
 	round.answered, round.answers = 0, slices.Grow(round.answers[:0], len(routes))[:len(routes)]
 	if received.epoch == nil {
-		return
+		return false
 	}
 	var answer wire.RelayedAnswer
 	seen := quorum.MemberSet(1) << relay
@@ -185,9 +200,12 @@ func (c *call) verifyRelayedAnswers(relay int, received *reply, now time.Time) {
 			c.session.openMembers.And(^(uint64(1) << member))
 		case !route.relayKey.VerifyAnswer(round.ticketNumber, &answer):
 			c.session.pool.counters.forgedRelayedAnswers.Add(1)
-		case answer.EpochDigest == received.epoch.Digest && route.boundKeys.hasKey(received.epoch.GetActiveKey(member), now):
+		case answer.EpochDigest != received.epoch.Digest:
+			hasOtherEpoch = true
+		case route.boundKeys.hasKey(received.epoch.GetActiveKey(member), now):
 			round.answers[member] = answer
 			round.answered.Add(member)
 		}
 	}
+	return hasOtherEpoch
 }

@@ -10,6 +10,9 @@ import (
 const (
 	// A relay gets at least this much on top of a direct read's timeout (R8).
 	minRelayTimeout = 10 * time.Millisecond
+	// minRelayFailureCount lengthens the first penalty of a relay. Any other member can replace it, and a
+	// host with few reads would otherwise choose it again for the next one.
+	minRelayFailureCount = 5
 	// relayTolerance is how much farther than the nearest member a relay may be.
 	relayTolerance = 3 * time.Millisecond
 )
@@ -62,9 +65,10 @@ func (s *Selector) RecordRelayRound(now time.Time, relay int, duration time.Dura
 		health.relayRound += (duration - health.relayRound) / 4
 	}
 	if hasFailed || s.isSlowRelayRound(relay, duration) {
+		health.relayPenalty.failureCount = max(health.relayPenalty.failureCount, minRelayFailureCount)
 		health.relayPenalty.recordFailure(now)
 	} else {
-		health.relayPenalty.recordSuccess()
+		health.relayPenalty.recordSuccess(now)
 	}
 }
 

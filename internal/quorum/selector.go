@@ -14,8 +14,9 @@ const (
 	minTimeout = 2 * time.Millisecond
 	maxTimeout = time.Second
 	// A member is avoided for basePenalty, doubled for each recent failure.
-	basePenalty     = 10 * time.Millisecond
-	maxFailureCount = 9
+	basePenalty          = 10 * time.Millisecond
+	maxFailureCount      = 9
+	penaltyDecayInterval = 100 * time.Millisecond
 	// roundTripTolerance is the difference below which members count as equally near.
 	roundTripTolerance = time.Millisecond
 	// probeInterval is how often a distant member is asked in addition, to measure it again.
@@ -42,7 +43,13 @@ func (p *penalty) recordFailure(now time.Time) {
 	}
 }
 
-func (p *penalty) recordSuccess() { p.failureCount = max(0, p.failureCount-1) }
+// recordSuccess forgets one failure per penaltyDecayInterval, so a member that lies about only some keys
+// is still avoided for longer each time.
+func (p *penalty) recordSuccess(now time.Time) {
+	if p.failureCount > 0 && now.Sub(p.endTime) >= penaltyDecayInterval {
+		p.failureCount, p.endTime = p.failureCount-1, now
+	}
+}
 
 type memberHealth struct {
 	roundTrip, deviation time.Duration // Smoothed as in RFC 6298; zero until measured.
@@ -289,7 +296,7 @@ func (s *Selector) RecordRoundTrip(member int, sample time.Duration) {
 func (s *Selector) RecordOutcome(now time.Time, required, matching MemberSet) {
 	for member := range (matching & s.penalized).All() {
 		penalty := &s.members[member].penalty
-		if penalty.recordSuccess(); penalty.failureCount == 0 {
+		if penalty.recordSuccess(now); penalty.failureCount == 0 {
 			s.penalized.Remove(member)
 		}
 	}

@@ -188,9 +188,10 @@ func (w *relayWork) finish() {
 }
 
 func (w *relayWork) queueReply(read *relayedRead) error {
+	// Answers of an epoch that has ended since are still fresh, but the connection must not return to an old key.
 	server := read.client.server
-	if read.serving != server.node.GetServingState() {
-		return fmt.Errorf("%w: the epoch or its key changed during the read", errWaitTimeout)
+	if current := server.node.GetServingState(); current != read.serving && (current.ActiveKey == nil || current.ActiveKey.Chain != read.serving.ActiveKey.Chain) {
+		return fmt.Errorf("%w: the active key changed during the read", errWaitTimeout)
 	}
 	w.answers = w.answers[:0]
 	for member := range (read.answered | read.declined).All() {
