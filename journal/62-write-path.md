@@ -68,6 +68,9 @@ replicas' disk and execution latency. It had grown with the round trip too, whic
 
 - The audit entries of the blocks after the last checkpoint were not recorded again at a restart, although the docs said so. A crash of all
   replicas lost them. Reading the replay path for this change found it.
+- One of 24,761 simulator seeds (50008317) had a replica with a rolled-back disk vote. It noticed the rollback, but wrote three other records
+  before the one that says so, and a power loss kept just enough of them to reach the issuer's position. The real WAL writes all four in
+  one atomic frame. The recovery record now comes first anyway.
 - When two successive primaries fell silent together, each got a full timeout. A successor is now suspected at once if its last status is
   older than the timeout.
 - When all replicas were stopped together, views advanced 3,000 times a second, because every successor was leaving too.

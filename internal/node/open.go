@@ -64,13 +64,15 @@ func (n *Node) restore(config Config) error {
 	n.recovery.keyGeneration = replay.replicaState.GetKeyGeneration()
 	n.recovery.distrustedKeys = replay.replicaState.GetDistrustedKeys()
 	position := Position{KeyGeneration: n.recovery.keyGeneration, RecordIndex: replay.lastIndex}
-	n.startSegment()
+	// The recovery is the first new record, because any other would bring an old disk closer to the
+	// issuer's position without saying that it is old (C3).
 	switch {
 	case config.IsDiskDamaged:
 		n.startRecovery("C5", "the disk was corrupt")
 	case position.IsBefore(config.IssuerPosition):
 		n.startRecovery("C3", fmt.Sprintf("the disk is at %+v, but the issuer has seen %+v", position, config.IssuerPosition))
 	}
+	n.startSegment()
 	n.adoptEpoch()
 	return n.effects.Failure
 }

@@ -206,3 +206,15 @@ func TestRestartRecordsTheAuditEntriesAfterTheCheckpointAgain(t *testing.T) {
 	require.NoError(t, s.RunFor(time.Second))
 	require.Equal(t, expectedCount, s.companies[1].machine.process.auditEntryCount)
 }
+
+func TestOldDiskRecordsItsRecoveryBeforeAnythingElse(t *testing.T) {
+	s := startCluster(t, 4)
+	rollBack := s.SaveDisk(1)
+	requireSavedPut(t, s, 0)
+	require.NoError(t, s.RunFor(300*time.Millisecond))
+	rollBack()
+	oldCount := len(s.companies[1].machine.disk.records)
+	s.Start(1)
+	waitUntil(t, s, func() bool { return len(s.companies[1].machine.disk.records) > oldCount })
+	require.True(t, s.companies[1].machine.disk.records[oldCount].GetReplicaState().GetIsRecovering(), "C3 violated: a crash here would hide the rollback")
+}
