@@ -218,6 +218,7 @@ func BenchmarkMachine(b *testing.B) {
 	b.Run("Put", f.benchmarkPuts)
 	buildRandomGet := func() *wire.Query { return buildGet(f.buildKeyName(f.drawKeyIndex()), 0) }
 	f.benchmarkReads(b, "Get", benchmarkQueryCount, buildRandomGet)
+	f.benchmarkReads(b, "GetUniform", benchmarkQueryCount, func() *wire.Query { return buildGet(f.buildKeyName(f.random.IntN(*benchmarkKeyCount)), 0) })
 	f.benchmarkReads(b, "DataKeyStatus", benchmarkNamespaceCount, func() *wire.Query {
 		return &wire.Query{Kind: &wire.Query_DataKeyStatus{DataKeyStatus: &wire.DataKeyStatusQuery{Namespace: f.namespaces[f.random.IntN(len(f.namespaces))]}}}
 	})

@@ -50,6 +50,7 @@ type executor struct {
 	recordReader
 	*derivedState
 	*executionMemory
+	digests    *digestCache
 	writes     *meteredBatch
 	chains     *membership.ChainCache
 	parameters *wire.Parameters
@@ -134,7 +135,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	record.Sequence, record.BlockEpoch, record.BlockDigest = block.Sequence, block.Epoch, bytes.Clone(block.Digest[:])
 	record.TimeNs = max(record.TimeNs, block.Time)
 	e := m.newExecutor(parent.head.Epoch, parent.chains, parent.cache, record)
-	e.derivedState = parent.derivedState
+	e.derivedState, e.digests = parent.derivedState, growDigestCache(parent.digests, m.database, block.Sequence)
 
 	e.resultBytes.nextBytes, e.auditBytes.nextBytes = len(block.Requests)*typicalResultBytes, len(block.Requests)*typicalAuditEntryBytes
 
@@ -163,7 +164,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	e.changeIndex.addBlock(head.Sequence, e.changedNamespaces)
 	m.commitMutex.Lock()
 	e.writes.batch.Commit(head.Sequence, head.Time)
-	m.latest.Store(&publishedState{head: head, record: record, version: m.database.GetLatestVersion(), cache: e.cache, chains: e.chains, derivedState: e.derivedState})
+	m.latest.Store(&publishedState{head: head, record: record, version: m.database.GetLatestVersion(), cache: e.cache, chains: e.chains, digests: e.digests, derivedState: e.derivedState})
 	m.commitMutex.Unlock()
 	for _, key := range e.removedOutcomeKeys {
 		e.outcomes.removeRecord(getOutcomeNumber(key))

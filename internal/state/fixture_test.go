@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -143,6 +144,13 @@ func (f *fixture) readAt(reader pkitest.Key, query *wire.Query, sequence uint64)
 	f.Helper()
 	answer, err := f.machine.Read(reader.Identity, query, sequence)
 	require.NoError(f, err)
+	require.Equal(f, operation.ComputeResultDigest(answer.Result), answer.ResultDigest)
+	for range 2 { // The second answer may come from the digest cache.
+		actual, err := f.machine.ReadDigest(reader.Identity, query, sequence)
+		require.NoError(f, err)
+		require.True(f, answer.ResultDigest == actual.ResultDigest && answer.LastChange == actual.LastChange && bytes.Equal(answer.Rejections, actual.Rejections),
+			"ReadDigest differs from Read: sequence=%d", sequence)
+	}
 	result := &wire.QueryResult{}
 	require.NoError(f, result.UnmarshalVT(answer.Result))
 	return result, answer

@@ -154,6 +154,7 @@ func (e *executor) saveKey(key *mutableKey) {
 	if getPresence(record) != key.initialPresence {
 		record.PresenceSequence = e.head.Sequence
 	}
+	e.digests.invalidateKey(key.name, e.head.Sequence)
 	e.saveRecord(e.scratch.buildKey(tableKey, key.name), record)
 }
 

@@ -57,7 +57,8 @@ type publishedState struct {
 	version layered.Version
 	cache   *accessCache
 	// chains verifies against the member list of head.Epoch.
-	chains *membership.ChainCache
+	chains  *membership.ChainCache
+	digests *digestCache
 	*derivedState
 }
 
@@ -129,6 +130,7 @@ func (m *Machine) loadLatestState() error {
 	m.latest.Store(&publishedState{
 		chains:       epoch.NewChainCache(chainCacheSize),
 		head:         Head{Sequence: record.Sequence, Digest: digest, Time: record.TimeNs, BlockEpoch: record.BlockEpoch, Epoch: epoch},
+		digests:      growDigestCache(nil, m.database, record.Sequence),
 		derivedState: &derivedState{signers: &signerCache{}, outcomes: outcomes, changeIndex: newChangeIndex(record.ChangeLogHorizon, record.Sequence)},
 		record:       record,
 		version:      m.database.GetLatestVersion(),

@@ -12,8 +12,8 @@ const (
 	minOutcomeSlotCount = 16
 )
 
-// outcomeHashSeed keeps clients from choosing requests that collide. No result depends on it.
-var outcomeHashSeed = maphash.MakeSeed()
+// hashSeed keeps clients from choosing requests or keys that collide. No result depends on it.
+var hashSeed = maphash.MakeSeed()
 
 // outcomeIndex maps an outcome's ID to the numbers of the records that may hold it. It never misses a
 // record that exists, and the reader checks each candidate, so its surplus entries change no result.
@@ -40,7 +40,7 @@ type outcomeSlot struct {
 }
 
 func (i *outcomeIndex) getShard(id outcomeID) (shard *outcomeShard, tag uint32) {
-	hash := maphash.Bytes(outcomeHashSeed, id[:])
+	hash := maphash.Bytes(hashSeed, id[:])
 	return &i.shards[hash%outcomeShardCount], uint32(hash>>32) | 1
 }
 

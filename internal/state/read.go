@@ -51,11 +51,19 @@ func (m *Machine) answerQuery(reader *membership.Identity, query *wire.Query, se
 	if state.view.Sequence == head.Sequence {
 		evaluator.headRecord = state.latest.record
 	}
+	answer, get := Answer{Epoch: head.Epoch, ExecutedSequence: head.Sequence}, query.GetGet()
+	isCacheable := !includesResult && get != nil && get.Version == 0
+	if isCacheable {
+		if digest, isCached := evaluator.findCachedDigest(state.latest.digests, get.Key); isCached && state.err == nil {
+			answer.ResultDigest, answer.LastChange = digest, evaluator.lastChange
+			return answer, nil
+		}
+	}
 	result := evaluator.evaluateQuery(query)
 	if state.err != nil {
 		return Answer{}, state.err
 	}
-	answer := Answer{Epoch: head.Epoch, ExecutedSequence: head.Sequence, LastChange: evaluator.lastChange, Rejections: listRejections(query, result)}
+	answer.LastChange, answer.Rejections = evaluator.lastChange, listRejections(query, result)
 	var encoded []byte
 	if byteCount := result.SizeVT(); includesResult || byteCount > len(state.resultBuffer) {
 		encoded = make([]byte, byteCount)
@@ -65,6 +73,10 @@ func (m *Machine) answerQuery(reader *membership.Identity, query *wire.Query, se
 	encodeInto(encoded, result)
 	if answer.ResultDigest = operation.ComputeResultDigest(encoded); includesResult {
 		answer.Result = encoded
+	}
+	// A version that will expire changes without a write.
+	if isCacheable && result.Code == wire.Code_CODE_OK && result.Value.Version.DeletionTimeNs == 0 {
+		state.latest.digests.addDigest(get.Key, state.view.Sequence, answer.ResultDigest, result.Value.ChangeSequence)
 	}
 	return answer, nil
 }

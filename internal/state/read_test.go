@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -133,6 +134,33 @@ func TestConcurrentReadsMatchTheirState(t *testing.T) {
 	}
 	_, err := f.machine.Read(reader.Identity, buildGet(testKey, 0), f.machine.GetHead().Sequence+1)
 	require.ErrorIs(t, err, layered.ErrNotExecuted)
+}
+
+// Every block writes the key, so a digest that the cache keeps too long or takes from an old state shows.
+func TestConcurrentDigestsMatchTheirState(t *testing.T) {
+	f := newFixture(t)
+	for range 3 {
+		f.applyOperations(buildPut(testKey, "x"))
+	}
+	var isDone atomic.Bool
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer isDone.Store(true)
+	for lag := range uint64(3) {
+		readers.Go(func() {
+			for !isDone.Load() {
+				sequence := f.machine.GetHead().Sequence - lag
+				expected, expectedErr := f.machine.Read(f.owner.Identity, buildGet(testKey, 0), sequence)
+				actual, err := f.machine.ReadDigest(f.owner.Identity, buildGet(testKey, 0), sequence)
+				if !assert.NoError(t, errors.Join(expectedErr, err)) || !assert.Equal(t, expected.ResultDigest, actual.ResultDigest) || !assert.Equal(t, sequence, actual.LastChange) {
+					return
+				}
+			}
+		})
+	}
+	for range 500 {
+		f.applyOperations(buildPut(testKey, "x"))
+	}
 }
 
 // A key's record lets its query skip blocks. A prefix's query scans them all, so it is the reference.

@@ -117,6 +117,13 @@ func (d *Database) GetOldestSequence() uint64 {
 	return d.history[0].sequence
 }
 
+// GetChunkCount returns the number of chunks of the last durable checkpoint, which is at least 1.
+func (d *Database) GetChunkCount() int {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return len(d.current.base.table.chunks)
+}
+
 // View is an immutable version. It implements Reader until Release.
 type View struct {
 	version
