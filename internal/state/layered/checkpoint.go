@@ -164,7 +164,7 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 		addedByteCount += computeRecordBytes(change.Key[1:], change.Value)
 	}
 	isSplitCertain := addedByteCount > b.getMaxChunkBytes() // The split hashes every record.
-	sum, byteCount := *entry.sum, entry.byteCount+addedByteCount
+	sum, byteCount, firstWrite := *entry.sum, entry.byteCount+addedByteCount, len(b.writes)
 	for _, change := range changes {
 		key := change.Key[1:]
 		oldValue, err := b.previous.snapshot.AppendValue(b.oldValueBuffer, change.Key)
@@ -189,9 +189,9 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 	if byteCount > b.getMaxChunkBytes() || (byteCount > b.getSplitBytes() && b.splitBudget > 0) {
 		b.splitBudget -= int64(entry.byteCount)
 		if isSplitCertain {
-			return b.splitChunk(entry.start, end, byteCount, nil)
+			return b.splitChunk(entry.start, end, b.writes[firstWrite:], byteCount, nil)
 		}
-		return b.splitChunk(entry.start, end, byteCount, &sum)
+		return b.splitChunk(entry.start, end, b.writes[firstWrite:], byteCount, &sum)
 	}
 	b.appendChunk(&chunk{start: entry.start, byteCount: byteCount, sum: &sum, digest: sum.computeDigest()})
 	b.addWork(latticeBytes)
@@ -201,14 +201,14 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 // splitChunk hashes the byteCount bytes of records in [start, end) into chunks of similar size. A
 // resulting chunk exceeds getSplitBytes only if it is a single record. If totalSum, the sum of the records, is
 // not nil, the last chunk's sum follows by subtraction and its records are not read.
-func (b *checkpointBuilder) splitChunk(start, end []byte, byteCount uint64, totalSum *latticeSum) error {
+func (b *checkpointBuilder) splitChunk(start, end []byte, writes []Write, byteCount uint64, totalSum *latticeSum) error {
 	pieceBytes := byteCount / (byteCount/b.targetChunkBytes + 1)
 	piece := &chunk{start: start, sum: new(latticeSum)}
 	finishPiece := func() {
 		piece.digest = piece.sum.computeDigest()
 		b.appendChunk(piece)
 	}
-	err := version{overlays: []*overlay{b.changes}, limit: unlimited, base: b.previous}.Scan(start, end, func(key, value []byte) bool {
+	err := b.previous.scanWithChanges(&writeIterator{writes}, start, end, func(key, value []byte) bool {
 		recordBytes := computeRecordBytes(key, value)
 		if piece.byteCount > pieceBytes || (piece.byteCount > 0 && piece.byteCount+recordBytes > b.getSplitBytes()) {
 			if byteCount -= piece.byteCount; totalSum != nil {
@@ -229,6 +229,18 @@ func (b *checkpointBuilder) splitChunk(start, end []byte, byteCount uint64, tota
 	finishPiece()
 	return err
 }
+
+// writeIterator is a changeIterator over writes to the store.
+type writeIterator struct{ writes []Write }
+
+func (i *writeIterator) getChange() (key, value []byte, isValid bool) {
+	if len(i.writes) == 0 {
+		return nil, nil, false
+	}
+	return i.writes[0].Key[1:], i.writes[0].Value, true
+}
+
+func (i *writeIterator) advance() { i.writes = i.writes[1:] }
 
 // appendChunk merges entry into its predecessor if either is empty or both are small.
 func (b *checkpointBuilder) appendChunk(entry *chunk) {

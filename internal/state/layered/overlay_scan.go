@@ -99,14 +99,18 @@ type overlayIterator struct {
 	isValid    bool
 }
 
-func newOverlayIterator(v version, start, end []byte) overlayIterator {
-	iterator := overlayIterator{cursors: make([]overlayCursor, len(v.overlays))}
+func newOverlayIterator(v version, start, end []byte) *overlayIterator {
+	iterator := &overlayIterator{cursors: make([]overlayCursor, len(v.overlays))}
 	for index, changes := range v.overlays {
 		iterator.cursors[index] = overlayCursor{changes: changes, limit: v.getLimit(index), start: start, end: end, firstByte: getFirstByte(start)}
 		iterator.cursors[index].advance()
 	}
 	iterator.selectLowestKey()
 	return iterator
+}
+
+func (i *overlayIterator) getChange() (key, value []byte, isValid bool) {
+	return i.key, i.value, i.isValid
 }
 
 func (i *overlayIterator) advance() {

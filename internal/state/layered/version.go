@@ -82,19 +82,32 @@ func (v version) Scan(start, end []byte, visit func(key, value []byte) bool) err
 	if !isBelowEnd(start, end) {
 		return nil
 	}
-	changes := newOverlayIterator(v, start, end)
+	return v.base.scanWithChanges(newOverlayIterator(v, start, end), start, end, visit)
+}
+
+// changeIterator visits changes in key order. A nil value is a deletion.
+type changeIterator interface {
+	getChange() (key, value []byte, isValid bool)
+	advance()
+}
+
+// scanWithChanges is Reader.Scan of the checkpoint after changes, of which none is below start.
+func (b *base) scanWithChanges(changes changeIterator, start, end []byte, visit func(key, value []byte) bool) error {
 	shouldContinue := true
 	// visitChanges visits the changes below limit, and reports whether the next one is at limit.
 	visitChanges := func(limit []byte) bool {
-		for shouldContinue && changes.isValid && isBelowEnd(changes.key, limit) {
-			if changes.value != nil {
-				shouldContinue = visit(changes.key, changes.value)
+		for ; shouldContinue; changes.advance() {
+			key, value, isValid := changes.getChange()
+			if !isValid || !isBelowEnd(key, limit) {
+				return isValid && bytes.Equal(key, limit)
 			}
-			changes.advance()
+			if value != nil {
+				shouldContinue = visit(key, value)
+			}
 		}
-		return changes.isValid && bytes.Equal(changes.key, limit)
+		return false
 	}
-	err := v.base.snapshot.Scan(encodeKey(dataPrefix, start), encodeDataEnd(end), func(storeKey, value []byte) bool {
+	err := b.snapshot.Scan(encodeKey(dataPrefix, start), encodeDataEnd(end), func(storeKey, value []byte) bool {
 		key := storeKey[1:]
 		if isShadowed := visitChanges(key); shouldContinue && !isShadowed {
 			shouldContinue = visit(key, value)
