@@ -36,7 +36,7 @@ func (l *Launcher) attachCluster(ctx context.Context, environment runner.Environ
 	if l.ClusterDirectory == "" || !environment.Share.IsSet() {
 		return nil, errors.New("--cluster and --machine-count require each other")
 	}
-	attached := &system{Environment: environment, handshakeCounts: map[incarnation]uint64{}}
+	attached := &system{Environment: environment, hasDirectReads: l.HasDirectReads, handshakeCounts: map[incarnation]uint64{}}
 	var err error
 	if attached.cluster, err = devcluster.Attach(attached.buildClusterOptions(l.ClusterDirectory, ""), 0); err != nil {
 		return nil, err

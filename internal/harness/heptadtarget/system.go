@@ -33,15 +33,18 @@ type Launcher struct {
 	Binary string
 	// ClusterDirectory, if not empty, is a copy of the directory that Provision created.
 	ClusterDirectory string
+	// HasDirectReads sets the option of that name on every host.
+	HasDirectReads bool
 }
 
 type system struct {
 	runner.Environment
-	cluster   *devcluster.Cluster
-	proxy     *proxy.Process // Nil unless a fault needs it.
-	operators []*client.Session
-	hosts     []*client.Client
-	sessions  []*client.Session
+	hasDirectReads bool
+	cluster        *devcluster.Cluster
+	proxy          *proxy.Process // Nil unless a fault needs it.
+	operators      []*client.Session
+	hosts          []*client.Client
+	sessions       []*client.Session
 	// auditor reads epoch records, which the public client does not expose.
 	auditPool     *connection.Pool
 	auditor       *connection.Session
@@ -75,7 +78,7 @@ func (l *Launcher) Start(ctx context.Context, environment runner.Environment) (r
 	} else if _, err := exec.LookPath(binary); err != nil {
 		return nil, fmt.Errorf("--heptad-binary: %w", err)
 	}
-	started := &system{Environment: environment, handshakeCounts: map[incarnation]uint64{}}
+	started := &system{Environment: environment, hasDirectReads: l.HasDirectReads, handshakeCounts: map[incarnation]uint64{}}
 	var err error
 	started.cluster, err = devcluster.Open(started.buildClusterOptions(filepath.Join(environment.Directory, "cluster"), binary))
 	if err != nil {

@@ -132,7 +132,8 @@ func (r *Report) addCounts(part *Report) {
 		r.ErrorCounts[message] += count
 	}
 	r.Coverage.ReceiptCount += part.Coverage.ReceiptCount
-	r.Coverage.ReadBackWrittenKeyCount += part.Coverage.ReadBackWrittenKeyCount
-	r.Coverage.ReadBackSampledKeyCount += part.Coverage.ReadBackSampledKeyCount
+	// Generators may read back the same keys, so these are lower bounds.
+	r.Coverage.ReadBackWrittenKeyCount = max(r.Coverage.ReadBackWrittenKeyCount, part.Coverage.ReadBackWrittenKeyCount)
+	r.Coverage.ReadBackSampledKeyCount = max(r.Coverage.ReadBackSampledKeyCount, part.Coverage.ReadBackSampledKeyCount)
 	r.Coverage.IsHistoryUnchecked = r.Coverage.IsHistoryUnchecked || part.Coverage.IsHistoryUnchecked
 }
