@@ -41,7 +41,7 @@ func (s *Session) GetVersion(ctx context.Context, key string, version uint64) (S
 	if err != nil {
 		return Secret{}, newInvalidError(err)
 	}
-	answer, err := s.read(ctx, key, &wire.Query{Kind: &wire.Query_Get{Get: &wire.GetQuery{Key: key, Version: version}}})
+	answer, err := s.read(ctx, key, wire.NewGetQuery(key, version))
 	value := answer.Result.GetValue()
 	secret := convertSecret(value, answer.LastChange)
 	if err != nil {

@@ -15,6 +15,9 @@ import (
 // maxRetryInterval bounds the growing delay before a failed member is asked again.
 const maxRetryInterval = 500 * time.Millisecond
 
+// maxShortTimeout is how late a read may notice the end of its context.
+const maxShortTimeout = 25 * time.Millisecond
+
 // reply is what came of one request. A replica chooses the body, so any field may be nil.
 type reply struct {
 	index     int // In call.requests.
@@ -45,8 +48,10 @@ type call struct {
 	// lastErrors holds each member's last failure, for the error message.
 	lastErrors []error
 	timer      *time.Timer
-	wakeup     chan struct{}
-	taken      []reply
+	// hasShortTimer lets the next wait ignore its context, whose channel all callers may share and lock.
+	hasShortTimer bool
+	wakeup        chan struct{}
+	taken         []reply
 
 	// The state of a read, and buffers that reads reuse.
 	query       *wire.Query
@@ -151,11 +156,16 @@ func (c *call) waitForReplies(ctx context.Context) (replies []reply, isTimeout b
 }
 
 func (c *call) waitForWakeup(ctx context.Context) (isTimeout bool, err error) {
+	var done <-chan struct{}
+	if !c.hasShortTimer || ctx.Err() != nil {
+		done = ctx.Done()
+	}
+	c.hasShortTimer = false
 	select {
 	case <-c.wakeup:
 	case <-c.timer.C:
 		isTimeout = true
-	case <-ctx.Done():
+	case <-done:
 		return false, context.Cause(ctx)
 	}
 	return isTimeout, c.session.CheckOpen()

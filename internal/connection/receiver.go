@@ -46,8 +46,7 @@ func (r *receiver) receiveFrames() error {
 		if err != nil {
 			return err
 		}
-		message = wire.ReplicaMessage{}
-		if err := message.UnmarshalVTUnsafe(frame); err != nil {
+		if err := wire.DecodeReplicaMessage(frame, &message); err != nil {
 			return fmt.Errorf("decode a frame of %d bytes: %w", len(frame), err)
 		}
 		if err := r.handleMessage(&message, time.Now()); err != nil {

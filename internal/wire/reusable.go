@@ -2,7 +2,7 @@ package wire
 
 import "google.golang.org/protobuf/encoding/protowire"
 
-// The types of this file decode the messages of a read without allocation. A generated decoder fills a
+// These functions decode the messages of a read with one allocation or none. A generated decoder fills a
 // sub-message that is already set, so they set those that the input has, and then run it.
 
 // findBytesField returns the first length-delimited field with that number.
@@ -75,6 +75,31 @@ func (d *ClientMessageDecoder) Decode(frame []byte) error {
 		}
 	}
 	return d.Message.UnmarshalVTUnsafe(frame)
+}
+
+// DecodeReplicaMessage replaces message, which aliases frame. A read's answer takes one allocation.
+func DecodeReplicaMessage(frame []byte, message *ReplicaMessage) error {
+	const readAnswerField = 4
+	*message = ReplicaMessage{}
+	if _, isAnswer := findBytesField(frame, readAnswerField); isAnswer {
+		parts := &struct {
+			body   ReplicaMessage_ReadAnswer
+			answer ReadAnswer
+		}{}
+		message.Body, parts.body.ReadAnswer = &parts.body, &parts.answer
+	}
+	return message.UnmarshalVTUnsafe(frame)
+}
+
+// NewGetQuery takes one allocation.
+func NewGetQuery(key string, version uint64) *Query {
+	parts := &struct {
+		query Query
+		kind  Query_Get
+		get   GetQuery
+	}{get: GetQuery{Key: key, Version: version}}
+	parts.query.Kind, parts.kind.Get = &parts.kind, &parts.get
+	return &parts.query
 }
 
 // DecodeQueryResult decodes a QueryResult, which aliases encoded. The result of a get takes one allocation.

@@ -27,6 +27,10 @@ func FuzzReusingDecoders(f *testing.F) {
 		err := decoder.Decode(encoded)
 		require.Equal(t, expectedMessage.UnmarshalVTUnsafe(encoded) == nil, err == nil)
 		require.True(t, err != nil || expectedMessage.EqualVT(&decoder.Message))
+		var reply, expectedReply wire.ReplicaMessage
+		err = wire.DecodeReplicaMessage(encoded, &reply)
+		require.Equal(t, expectedReply.UnmarshalVTUnsafe(encoded) == nil, err == nil)
+		require.True(t, err != nil || expectedReply.EqualVT(&reply))
 		result, err := wire.DecodeQueryResult(encoded)
 		require.Equal(t, expectedResult.UnmarshalVTUnsafe(encoded) == nil, err == nil)
 		require.True(t, err != nil || expectedResult.EqualVT(result))
