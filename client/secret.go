@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -88,6 +89,7 @@ func (s *Session) GetMany(ctx context.Context, keys ...string) ([]GetResult, err
 	for index, value := range values {
 		result := GetResult{Key: keys[index], Secret: convertSecret(value, answer.LastChange), Err: convertCode(value.Code, keys[index])}
 		if result.Err == nil {
+			value.Ciphertext = bytes.Clone(value.Ciphertext) // One value must not retain the others.
 			result.Value, result.Err = s.decryptValue(ctx, result.Key, namespaces[index], value)
 		}
 		results[index] = result
@@ -103,6 +105,7 @@ func convertSecret(value *wire.KeyValue, lastChange uint64) Secret {
 	}
 }
 
+// decryptValue overwrites value.Ciphertext.
 func (s *Session) decryptValue(ctx context.Context, key, namespace string, value *wire.KeyValue) ([]byte, error) {
 	dataKey, err := s.getDataKey(ctx, issuerapi.DataKeyName{Namespace: namespace, Version: value.GetVersion().GetDataKeyVersion()})
 	if err != nil {

@@ -39,15 +39,15 @@ func TestValueRoundTrip(t *testing.T) {
 func TestValueIsBoundToItsKeyAndName(t *testing.T) {
 	ciphertext, err := envelope.EncryptValue(rand.Reader, dataKey, keyName, []byte("value"))
 	require.NoError(t, err)
-	_, err = envelope.DecryptValue(dataKey, keyName+"2", ciphertext)
+	_, err = envelope.DecryptValue(dataKey, keyName+"2", bytes.Clone(ciphertext))
 	require.ErrorIs(t, err, envelope.ErrInvalidCiphertext)
-	_, err = envelope.DecryptValue(envelope.DataKey{}, keyName, ciphertext)
+	_, err = envelope.DecryptValue(envelope.DataKey{}, keyName, bytes.Clone(ciphertext))
 	require.ErrorIs(t, err, envelope.ErrInvalidCiphertext)
 	for index := range ciphertext {
-		altered := bytes.Clone(ciphertext)
+		altered := bytes.Clone(bytes.Clone(ciphertext))
 		altered[index] ^= 1
 		for _, invalid := range [][]byte{altered, ciphertext[:index]} {
-			_, err = envelope.DecryptValue(dataKey, keyName, invalid)
+			_, err = envelope.DecryptValue(dataKey, keyName, bytes.Clone(invalid))
 			require.ErrorIs(t, err, envelope.ErrInvalidCiphertext)
 		}
 	}
@@ -117,7 +117,7 @@ func FuzzDecrypt(f *testing.F) {
 	f.Add(append([]byte{1}, make([]byte, envelope.WrapSize-1)...))
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, input []byte) {
-		_, err := envelope.DecryptValue(dataKey, keyName, input)
+		_, err := envelope.DecryptValue(dataKey, keyName, bytes.Clone(input))
 		require.ErrorIs(t, err, envelope.ErrInvalidCiphertext)
 		_, err = privateKey.UnwrapDataKey(envelope.DataKeyID{}, envelope.Recipient{}, input, nil)
 		require.ErrorIs(t, err, envelope.ErrInvalidWrap)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
 )
@@ -55,7 +56,7 @@ func EncryptValue(random io.Reader, key DataKey, keyName string, value []byte) (
 	return aead.Seal(header, header[1:], value, buildAssociatedData(keyName)), nil
 }
 
-// DecryptValue is the inverse of EncryptValue. It does not modify or retain ciphertext.
+// DecryptValue is the inverse of EncryptValue. It overwrites ciphertext, which the value then aliases.
 func DecryptValue(key DataKey, keyName string, ciphertext []byte) ([]byte, error) {
 	if len(ciphertext) < ValueOverhead {
 		return nil, fmt.Errorf("%w: %d bytes, expected at least %d", ErrInvalidCiphertext, len(ciphertext), ValueOverhead)
@@ -67,12 +68,12 @@ func DecryptValue(key DataKey, keyName string, ciphertext []byte) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	value := make([]byte, 0, len(ciphertext)-ValueOverhead)
-	value, err = aead.Open(value, ciphertext[1:valueHeaderSize], ciphertext[valueHeaderSize:], buildAssociatedData(keyName))
+	sealed := ciphertext[valueHeaderSize:]
+	value, err := aead.Open(sealed[:0], ciphertext[1:valueHeaderSize], sealed, buildAssociatedData(keyName))
 	if err != nil {
 		return nil, fmt.Errorf("%w: authentication failed", ErrInvalidCiphertext)
 	}
-	return value, nil
+	return slices.Clip(value), nil
 }
 
 func buildAssociatedData(keyName string) []byte {
