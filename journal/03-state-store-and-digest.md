@@ -1,5 +1,7 @@
 # 03. The state store and its digest
 
+Pebble has since been replaced: see [70-state-store.md](70-state-store.md).
+
 ## Problem
 
 A replica holds 2M keys of about 650 bytes in 3 GiB of memory, and seven replicas may share one disk of

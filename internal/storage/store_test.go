@@ -204,7 +204,7 @@ func TestStoreServesReadsAndClosesOnFullDisk(t *testing.T) {
 	require.NoError(t, store.Close())
 }
 
-func TestStoreKeepsPinnedSnapshotsAcrossRestoreAndCompaction(t *testing.T) {
+func TestStoreKeepsPinnedSnapshotsAcrossRestoreAndSweeps(t *testing.T) {
 	const valueBytes = 300_000
 	directory, err := OpenDirectory(vfs.Default, t.TempDir(), testOwner)
 	require.NoError(t, err)
