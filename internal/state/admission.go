@@ -170,6 +170,6 @@ func parseFingerprints(fields [][]byte) (fingerprints []wire.Digest, isValid boo
 func (e *executor) saveSigner(identity *membership.Identity) {
 	record := e.encodeSigner(identity)
 	e.saveRecord(buildKey(tableSigner, identity.PublicKey), record)
-	e.signers.setIdentity(identity.PublicKey, nil)
+	e.signers.setIdentity(identity.PublicKey, e.decodeSigner(record, bytes.Clone(identity.PublicKey)))
 	e.scheduleTimer(buildTimerKey(computeSignerRemovalTime(record), timerSigner, identity.PublicKey), nil)
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -78,7 +79,7 @@ func TestOutcomesSurviveIndexRebuildsAndRestarts(t *testing.T) {
 			body.Transaction = wire.Encode(&wire.Transaction{Operations: []*wire.Operation{buildDelete(testKey)}})
 			block[index] = &operation.Request{Body: body}
 		}
-		results := f.executeBlock(append(block, block[0], block[requestCount-1])...)
+		results := f.executeBlock(slices.Concat(block, block[:1], block[requestCount-1:])...)
 		require.Equal(t, []*wire.Result{results[0], results[requestCount-1]}, results[requestCount:])
 		requests, expected = append(requests, block...), append(expected, results[:requestCount]...)
 		if round%10 == 9 {
