@@ -32,7 +32,7 @@ one run each.
 |---|---|---|
 | A digest of the value in the key's record (not built) | The hash, 0.8 µs | Another definition of the result digest, and a hash per put |
 | The same with the key's record in the store's index (not built) | Also the `pread` | A second record per key, and about 400 MB at 2M keys |
-| A cache of values ([70](70-state-store.md)) | The `pread` | It lost on uniform keys |
+| A cache of values in the store ("Cache values by their reference", since removed) | The `pread` | It lost on uniform keys |
 | **A cache of result digests** | The lookup, the `pread`, decoding, encoding and the hash | 24 MiB; a cache miss per put, and per get that it does not hold |
 
 **Safety.** A hit returns the digest and last change that evaluation would:
