@@ -37,7 +37,6 @@ type MemberList struct {
 
 type memberRoot struct {
 	certificate *x509.Certificate
-	pool        *x509.CertPool // Holds certificate.
 	fingerprint wire.Digest
 }
 
@@ -101,9 +100,7 @@ func DecodeMemberList(encoded []byte) (*MemberList, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: root certificate of %s: %w", ErrInvalidMemberList, member.Name, err)
 		}
-		pool := x509.NewCertPool()
-		pool.AddCert(root)
-		list.roots = append(list.roots, memberRoot{certificate: root, pool: pool, fingerprint: pki.ComputeFingerprint(root)})
+		list.roots = append(list.roots, memberRoot{certificate: root, fingerprint: pki.ComputeFingerprint(root)})
 		if _, isKnown := wire.Standing_name[int32(member.Standing)]; !isKnown {
 			return nil, fmt.Errorf("%w: %s has standing %d", ErrInvalidMemberList, member.Name, member.Standing)
 		}
@@ -199,7 +196,7 @@ func (l *MemberList) verifyChain(encoded *wire.CertificateChain, issuers []pki.I
 	if issuers != nil {
 		issuer = &issuers[member]
 	}
-	identity, err := chain.Verify(l.roots[member].pool, issuer, now, roles...)
+	identity, err := chain.Verify(l.roots[member].certificate, issuer, now, roles...)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/x509"
 	"fmt"
 	"strings"
 	"testing"
@@ -28,17 +27,16 @@ func verifyChain(company *pkitest.Company, encoded *wire.CertificateChain, now t
 	if err != nil {
 		return nil, err
 	}
-	roots := x509.NewCertPool()
-	roots.AddCert(company.Root.Certificate)
-	identity, err := chain.Verify(roots, nil, now, roles...)
+	root := company.Root.Certificate
+	identity, err := chain.Verify(root, nil, now, roles...)
 
 	// Every test also checks that a cached issuer changes no verdict.
 	var cache pki.IssuerCache
 	if operator, parseErr := pki.ParseChain(company.Operator.Chain); parseErr == nil {
-		_, _ = operator.Verify(roots, &cache, pkitest.DefaultTime, pki.RoleOperator)
+		_, _ = operator.Verify(root, &cache, pkitest.DefaultTime, pki.RoleOperator)
 	}
 	for range 2 {
-		if _, cachedErr := chain.Verify(roots, &cache, now, roles...); (cachedErr == nil) != (err == nil) {
+		if _, cachedErr := chain.Verify(root, &cache, now, roles...); (cachedErr == nil) != (err == nil) {
 			panic(fmt.Sprintf("the error is %v with a cache and %v without", cachedErr, err))
 		}
 	}

@@ -113,9 +113,9 @@ func (c *Chain) GetNotBefore() time.Time { return c.identity.NotBefore }
 // GetUnverifiedIdentity returns what the chain claims, for a holder that inspects its own certificate.
 func (c *Chain) GetUnverifiedIdentity() Identity { return c.identity }
 
-// Verify checks that the chain leads to one of roots, is valid at now, and has one of roles. The
+// Verify checks that the chain leads to root, is valid at now, and has one of roles. The
 // caller passes only the root of the chain's own trust domain, and a cache that serves no other root.
-func (c *Chain) Verify(roots *x509.CertPool, cache *IssuerCache, now time.Time, roles ...Role) (*Identity, error) {
+func (c *Chain) Verify(root *x509.Certificate, cache *IssuerCache, now time.Time, roles ...Role) (*Identity, error) {
 	identity := c.identity
 	if err := identity.CheckRole(roles...); err != nil {
 		return nil, err
@@ -129,8 +129,9 @@ func (c *Chain) Verify(roots *x509.CertPool, cache *IssuerCache, now time.Time, 
 			return &identity, nil
 		}
 	}
-	options.Roots, options.Intermediates = roots, x509.NewCertPool()
-	for _, certificate := range c.certificates[1:] {
+	options.Roots, options.Intermediates = x509.NewCertPool(), x509.NewCertPool()
+	options.Roots.AddCert(root)
+	for _, certificate := range selectDescendants(root, c.certificates[1:]) {
 		options.Intermediates.AddCert(certificate)
 	}
 	paths, err := c.certificates[0].Verify(options)
@@ -139,6 +140,21 @@ func (c *Chain) Verify(roots *x509.CertPool, cache *IssuerCache, now time.Time, 
 	}
 	cache.addPath(paths[0])
 	return &identity, nil
+}
+
+// selectDescendants returns the candidates that root has signed, directly or through others of them.
+// No other can be on a valid path. crypto/x509 starts at the leaf, so it would compute with keys that the
+// sender chose, and three large RSA keys take it 200 ms.
+func selectDescendants(root *x509.Certificate, candidates []*x509.Certificate) []*x509.Certificate {
+	selected := []*x509.Certificate{root}
+	for index := 0; index < len(selected); index++ {
+		for _, candidate := range candidates {
+			if !slices.Contains(selected, candidate) && candidate.CheckSignatureFrom(selected[index]) == nil {
+				selected = append(selected, candidate)
+			}
+		}
+	}
+	return selected[1:]
 }
 
 // CheckRole returns ErrWrongRole unless the identity has one of roles.
