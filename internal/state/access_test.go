@@ -1,7 +1,9 @@
 package state
 
 import (
+	"runtime"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,6 +94,19 @@ func TestWithdrawalMakesDataKeyStale(t *testing.T) {
 			require.False(t, f.readDataKeyStatus().IsStale)
 		})
 	}
+}
+
+func TestRevocationCacheRetainsNoFrame(t *testing.T) {
+	f := newFixture(t)
+	f.applyOperations(buildRevokeID(f.issueKey(0, pki.RoleWorkload, "revoked").Identity.ID))
+	subject := buildSubject(f.issueKey(0, pki.RoleWorkload, "app"))
+	frame, query := wire.Encode(&wire.Query{Kind: &wire.Query_Admission{Admission: &wire.AdmissionQuery{Subject: subject}}}), &wire.Query{}
+	require.NoError(t, query.UnmarshalVTUnsafe(frame))
+	reference := weak.Make(&frame[0])
+	f.requireRead(wire.Code_CODE_OK, f.owner, query)
+	runtime.GC()
+	require.Nil(t, reference.Value())
+	runtime.KeepAlive(f)
 }
 
 func TestRevocationCoversOnlyTheOwnCompany(t *testing.T) {

@@ -84,7 +84,8 @@ func (r *recordReader) parseSubjectID(id string) (*membership.Identity, bool) {
 		return nil, false
 	}
 	role, _ := pki.ParseRole(id[len(spiffeScheme)+len(r.members.Members[member].TrustDomain):])
-	return &membership.Identity{Member: member, Identity: pki.Identity{ID: id, Role: role}}, canHoldGrant(role)
+	// The access cache retains the identity, and id may alias a frame.
+	return &membership.Identity{Member: member, Identity: pki.Identity{ID: strings.Clone(id), Role: role}}, canHoldGrant(role)
 }
 
 func canHoldGrant(role pki.Role) bool { return role == pki.RoleWorkload || role == pki.RoleOperator }
