@@ -38,6 +38,9 @@ type scriptedNode struct {
 	// reportedSequence is the executed sequence number in answers.
 	reportedSequence atomic.Uint64
 	resultBytes      atomic.Int64
+	// These hooks may be nil.
+	beforeAdmission atomic.Pointer[func(encoded [][]byte)]
+	afterRead       atomic.Pointer[func()]
 
 	mutex        sync.Mutex
 	admissionErr error
@@ -74,6 +77,9 @@ func (n *scriptedNode) DecodeMessage(_ int, message *wire.PeerMessage) (node.Mes
 }
 
 func (n *scriptedNode) AdmitRequests(encoded [][]byte, _ time.Time) (admissions []node.Admission) {
+	if hook := n.beforeAdmission.Load(); hook != nil {
+		(*hook)(encoded)
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, decoded := range operation.DecodeRequests(encoded, n.clusterID, nil) {
@@ -92,6 +98,9 @@ func (n *scriptedNode) Read(reader *membership.Identity, query *wire.Query, sequ
 	serving := n.serving.Load()
 	if serving.ActiveKey == nil {
 		return nil, node.ErrNotServing
+	}
+	if hook := n.afterRead.Load(); hook != nil {
+		defer (*hook)()
 	}
 	if changes := query.GetChanges(); changes != nil {
 		return n.answerChanges(changes), nil

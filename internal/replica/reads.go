@@ -91,6 +91,9 @@ func (r *clientRead) computeCurrentAnswer(now time.Time) (*wire.ReadAnswer, *nod
 	if !bytes.Equal(answer.EpochDigest, serving.Epoch.Digest[:]) {
 		return nil, nil, node.ErrReadHeld // An epoch started between the two calls.
 	}
+	if serving.ActiveKey == nil {
+		return nil, nil, node.ErrNotServing
+	}
 	r.client.server.audit.RecordRead(now, r.reader, r.request.Query, answer)
 	return answer, serving, nil
 }

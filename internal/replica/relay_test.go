@@ -312,6 +312,23 @@ func TestR8RelayReturnsIncompleteAnswersAtDeadline(t *testing.T) {
 	client.requireAnsweringMembers(2)
 }
 
+func TestR8ReadIsRefusedIfTheKeyIsLostWhileItIsAnswered(t *testing.T) {
+	f := startFixture(t, testFileLimit)
+	client, serving := f.dialBoundClient(), f.node.GetServingState()
+	f.acceptRelayLinks(0)
+	keyless := *serving
+	keyless.ActiveKey = nil
+	f.script.afterRead.Store(new(func() { f.script.serving.Store(&keyless) }))
+	client.sendTickets(2, 1, 2, 3)
+	client.sendMessage(&wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}})
+	first := client.receiveMessage()
+	f.script.serving.Store(serving) // A relayed read would now complete without a key.
+	if first.GetPong() {
+		first = client.receiveMessage()
+	}
+	require.NotNil(t, first.GetRefusal())
+}
+
 func TestR8RelayAlignsAnswersOnlyForward(t *testing.T) {
 	f := startFixture(t, testFileLimit)
 	client, members := f.dialBoundClient(), f.acceptRelayLinks(testTimeout)
