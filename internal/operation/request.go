@@ -57,6 +57,16 @@ func DecodeRequest(encoded []byte, clusterID wire.Digest, verifier *signature.Ve
 	return decoded.Request, decoded.Err
 }
 
+// PeekSignerChain returns the chain of an encoded request, or nil. It verifies nothing.
+func PeekSignerChain(encoded []byte) *wire.CertificateChain {
+	var message wire.Request
+	var body wire.RequestBody
+	if message.UnmarshalVTUnsafe(encoded) != nil || body.UnmarshalVTUnsafe(message.Body) != nil {
+		return nil
+	}
+	return body.SignerChain
+}
+
 // DecodedRequest holds a request, or the reason why it is invalid.
 type DecodedRequest struct {
 	Request *Request

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -17,6 +19,8 @@ const (
 	// A batch is large enough for the fastest method of verification, and takes about 3 ms.
 	maxAdmissionBatchCount = 128
 	maxAdmissionBatchBytes = 1 << 20
+	// A larger write would take the share of many others in a batch.
+	maxBatchedWriteBytes = 64 << 10
 )
 
 type unverifiedWrite struct {
@@ -51,6 +55,10 @@ func newAdmissionQueue(tracker *writeTracker) *admissionQueue {
 func (q *admissionQueue) pushWrite(client *clientConn, requestID uint64, encoded []byte) error {
 	member := client.firstIdentity.Member
 	waiter := writeWaiter{client: client, requestID: requestID, deadline: time.Now().Add(writeWaitTimeout)}
+	if !q.canShareBatch(encoded) {
+		q.tracker.admitWrites([]unverifiedWrite{{waiter: waiter, encoded: encoded}}, flushSet{}) // The connection flushes by itself.
+		return nil
+	}
 	q.mutex.Lock()
 	company := &q.companies[member]
 	if len(company.writes) >= maxUnverifiedWriteCount || company.byteCount >= maxUnverifiedWriteBytes {
@@ -68,6 +76,20 @@ func (q *admissionQueue) pushWrite(client *clientConn, requestID uint64, encoded
 		q.hasBacklog.signal()
 	}
 	return nil
+}
+
+// canShareBatch reports that a write costs little more than its signature, since all companies wait for
+// a batch. It puts a valid chain into the cache, which usually has it from the session.
+func (q *admissionQueue) canShareBatch(encoded []byte) bool {
+	if len(encoded) > maxBatchedWriteBytes {
+		return false
+	}
+	chain := operation.PeekSignerChain(encoded)
+	if len(chain.GetCertificates()) == 0 {
+		return true
+	}
+	_, err := q.tracker.replica.node.VerifyChain(chain, time.Now(), pki.RoleWorkload, pki.RoleOperator, pki.RoleIssuer)
+	return err == nil
 }
 
 // takeBatch appends writes to batch, one of each company in turn.
