@@ -28,7 +28,7 @@ waits for it.
 or has a later view and so descends from B. After a restart the replica answers only once it has executed up to its lock, or a block that
 a later view or epoch committed, which also descends from B. So its answers never go back, which is all that P2 needs of it. Its statements
 to peers (C1) are about committed blocks, and stay true. M2 does need the barrier to be durable, so a block with membership commands is
-still synced. The commit record is written with the next sync.
+still synced. The commit record is written with the next sync, and within 100 ms, because a restore exports only decided blocks.
 
 The cost: after a restart of the whole cluster, reads wait for one commit.
 
@@ -54,8 +54,16 @@ cores; the second of each pair was disturbed.
 | That, blocks 4 ms apart | 6.8 / 19 | 1.28 |
 
 So a block costs a replica about 1.1 ms of CPU, as much as a few writes. Saving the hand-off between goroutines gained 3% and no latency; it
-is in the commit "Handle node events on the goroutine that has them", and was reverted. Blocks stay 2 ms apart. Under load that grows with the
+is in the commit "Handle node events on the goroutine that has them", and was reverted. The spacing grows with the
 replicas' disk and execution latency. It had grown with the round trip too, which cost 5 ms at a 50 ms round trip.
+
+With the reads of `rivenmoor` beside the writes (200,000 keys, 12 s, three alternating runs on an otherwise idle machine whose host withheld
+64, 11 and 190 CPU seconds), the wider spacing was no worse, so the least spacing is now 3 ms:
+
+| Least spacing | Write p50 (ms) | Write p99 (ms) | Read p99 (ms) |
+|---|---|---|---|
+| 2 ms | 12.0; 7.5; 21.3 | 31; 17; 57 | 10.6; 6.2; 18.7 |
+| 4 ms | 9.4; 8.2; 13.7 | 24; 16; 32 | 7.4; 5.5; 11.1 |
 
 ## Not built
 
@@ -76,3 +84,6 @@ replicas' disk and execution latency. It had grown with the round trip too, whic
 - When all replicas were stopped together, views advanced 3,000 times a second, because every successor was leaving too.
 - `TestViewChangeAfterSignerOfLastCommitIsRemoved` dropped proposals to keep a barrier the last commit, but not the primary's resent PREPARE,
   which stands in for one. It passed only while the resend came late. It now drops both; its assertions are unchanged.
+- The wider spacing failed two scripted tests. One showed a real gap: a block just short of full got no time for its transfer. The
+  allowance is now in proportion to what the last commit left waiting. In the other, the simulator erases a returning company's disk at
+  random, which the test assumed it would not; it now excludes that.

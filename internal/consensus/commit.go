@@ -153,7 +153,7 @@ func (c *Core) setHead(head Head) {
 	c.blocks.removeWhere(func(block storedBlock) bool { return block.Sequence <= head.Sequence })
 	maps.DeleteFunc(c.round.proposals, func(sequence uint64, _ *proposal) bool { return sequence < head.Sequence })
 	c.round.prepares.dropQuorumsBelow(head.Sequence)
-	c.monitor.recordProgress(c.Clock.Now)
+	c.monitor.recordProgress(c.Clock.Now, c.queue.getWriteCost())
 }
 
 // HandleExecution takes the next executed block. isBarrier reports that it ended the epoch.

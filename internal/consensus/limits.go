@@ -35,7 +35,7 @@ const (
 	// minPipelineInterval is the least time between two blocks that are not full. Each block costs
 	// every replica two syncs and about 2q signature checks, so an idle window is not filled with
 	// blocks of one request each.
-	minPipelineInterval = 2 * time.Millisecond
+	minPipelineInterval = 3 * time.Millisecond
 	// backlogProposalInterval replaces minPipelineInterval once batchingBacklogBlockCount committed
 	// blocks await execution. A request could not execute sooner anyway, and blocks of one request each
 	// would fill the backlog with per-block work. It is below minLateThreshold (V5).

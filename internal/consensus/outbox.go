@@ -56,7 +56,9 @@ type Outbox struct {
 	lastIndex, syncedIndex uint64
 	// requiredIndex is the last record that must be synced without delay.
 	requiredIndex uint64
-	deferred      []deferredAction
+	// oldIndex is lastIndex at the latest RequireOldRecords.
+	oldIndex uint64
+	deferred []deferredAction
 }
 
 type deferredAction struct {
@@ -103,6 +105,14 @@ func (o *Outbox) runAfterRecord(index uint64, action func()) {
 		position--
 	}
 	o.deferred = slices.Insert(o.deferred, position, deferredAction{index: index, run: action})
+}
+
+// RequireOldRecords ends the wait of the lazy records that preceded its previous call.
+func (o *Outbox) RequireOldRecords() {
+	if o.oldIndex > o.syncedIndex {
+		o.requiredIndex = max(o.requiredIndex, o.oldIndex)
+	}
+	o.oldIndex = o.lastIndex
 }
 
 // GetRequiredIndex returns the last record that must be synced without delay.

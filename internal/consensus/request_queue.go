@@ -200,13 +200,13 @@ func (q *requestQueue) hasWaitingRequests() bool {
 
 func (q *requestQueue) hasFullBatch() bool { return q.writes.waitingCost >= wire.FullBlockBytes }
 
-// hasFullBlockOfWrites counts the uncommitted writes, proposed or not.
-func (q *requestQueue) hasFullBlockOfWrites() bool {
+// getWriteCost counts the uncommitted writes, proposed or not.
+func (q *requestQueue) getWriteCost() int {
 	cost := 0
 	for _, source := range q.writes.sources {
 		cost += source.cost
 	}
-	return cost >= wire.FullBlockBytes
+	return cost
 }
 
 // takeBatch returns the requests of the next block. Commands go first, but while writes wait, never

@@ -19,6 +19,8 @@ type primaryMonitor struct {
 	// progressTime is the later of the last commit and the start of the view.
 	progressTime time.Time
 	hasProgress  bool
+	// remainingCost is that of the writes that the last commit left in the queue.
+	remainingCost int
 	// fullBlockTime is when this replica last prepared a full block in this view.
 	fullBlockTime time.Time
 	// timeoutDoubles counts the consecutive views that committed nothing.
@@ -42,8 +44,8 @@ type primaryMonitor struct {
 	forwardScanTime, oldestForwardTime time.Time
 }
 
-func (m *primaryMonitor) recordProgress(now time.Time) {
-	m.progressTime, m.hasProgress, m.timeoutDoubles = now, true, 0
+func (m *primaryMonitor) recordProgress(now time.Time, remainingCost int) {
+	m.progressTime, m.hasProgress, m.timeoutDoubles, m.remainingCost = now, true, 0, remainingCost
 }
 
 func (m *primaryMonitor) startView(now time.Time) {
@@ -85,9 +87,11 @@ func (c *Core) monitorPrimary() {
 	switch {
 	case len(c.queue.entries) == 0:
 		timeout += heartbeatInterval
-	case c.queue.hasFullBlockOfWrites():
-		// No latency sample covers the transfer of a block that has not arrived yet.
+	// No latency sample covers the transfer of a block that has not arrived yet.
+	case c.queue.getWriteCost() >= wire.FullBlockBytes:
 		timeout += c.GetBaseTimeout()
+	default:
+		timeout += c.GetBaseTimeout() * time.Duration(min(c.monitor.remainingCost, wire.FullBlockBytes)) / wire.FullBlockBytes
 	}
 	primary := &c.peers[c.getPrimary()]
 	switch {

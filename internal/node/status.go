@@ -50,6 +50,7 @@ func (n *Node) sendStatuses() {
 	requestedView := n.core.GetRequestedView()
 	if n.clock.IsDue(reporter.nextPeriodicTime) {
 		reporter.nextPeriodicTime, reporter.isDue = n.clock.Schedule(statusInterval), true
+		n.outbox.RequireOldRecords() // An export of this disk needs the last decision, even if no block follows.
 		n.measureDiskLatency()
 		n.maintainCheckpoints()
 		n.eraseUnusableKeys()

@@ -119,7 +119,7 @@ func (p *process) followMembers() {
 			continue
 		}
 		// A returning company may keep its replica running, or start it again with its old disk or none.
-		if owner.isApproved && s.random.drawBool(0.3) && s.canBecomeFaulty(owner) {
+		if owner.isApproved && !owner.keepsDiskOnReturn && s.random.drawBool(0.3) && s.canBecomeFaulty(owner) {
 			s.replaceDisk(owner.machine, &disk{store: layered.NewMemoryStore()})
 		}
 		// docs/governance.md prescribes a restart on every return. Omitting it where R7 suffices tests R7.

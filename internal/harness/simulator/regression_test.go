@@ -218,3 +218,15 @@ func TestOldDiskRecordsItsRecoveryBeforeAnythingElse(t *testing.T) {
 	waitUntil(t, s, func() bool { return len(s.companies[1].machine.disk.records) > oldCount })
 	require.True(t, s.companies[1].machine.disk.records[oldCount].GetReplicaState().GetIsRecovering(), "C3 violated: a crash here would hide the rollback")
 }
+
+func TestLastDecisionIsSyncedWithoutAnotherBlock(t *testing.T) {
+	s := startCluster(t, 4)
+	requireSavedPut(t, s, 0)
+	survivor := s.companies[1].machine.process
+	waitUntil(t, s, func() bool { return s.GetStatus(1).ExecutedSequence == s.GetCommittedSequence() })
+	s.Crash(0)
+	s.Crash(2)
+	require.Less(t, survivor.durable.committedSequence, s.GetCommittedSequence())
+	require.NoError(t, s.RunFor(150*time.Millisecond))
+	require.Equal(t, s.GetCommittedSequence(), survivor.durable.committedSequence)
+}

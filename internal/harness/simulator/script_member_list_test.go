@@ -193,6 +193,7 @@ func TestReturningReplicaNeedsRestartOnlyIfAtMostFaultCountVotersRemain(t *testi
 				waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
 			}
 			owner := s.companies[returning]
+			owner.keepsDiskOnReturn = true
 			originalProcess := owner.machine.process
 			require.EqualValues(t, 1, originalProcess.node.GetServingState().Members.Version)
 
