@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -187,6 +188,34 @@ func TestR5KeyThatChangesBetweenRepliesIsRead(t *testing.T) {
 	}
 	c.requireValue(reader, "value")
 	require.Equal(t, uint64(1), reader.GetClient().GetStatistics().SecondRoundCount)
+}
+
+func TestValueDoesNotRetainPaddedReply(t *testing.T) {
+	const readCount, paddingBytes = 16, 4 << 20
+	c := startCluster(t)
+	session := c.openOperator(0)
+	c.requirePut(session, "value")
+	padding := make([]byte, paddingBytes)
+	c.setScript(func(_ *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		if len(reply.GetReadAnswer().GetResult()) > 0 {
+			reply.RelayedAnswers = padding
+		}
+		return reply
+	}, allMembers...)
+	var values [][]byte
+	for range readCount {
+		values = append(values, c.requireValue(session, "value").Value)
+	}
+	measureHeap := func() int64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The second empties the pools.
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
+	}
+	heapBytes := measureHeap()
+	runtime.KeepAlive(values)
+	require.Less(t, heapBytes-measureHeap(), int64(readCount*paddingBytes/2))
 }
 
 func TestStatusWorksWithoutQuorum(t *testing.T) {

@@ -1,6 +1,7 @@
 package connection
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,6 +11,10 @@ import (
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+// maxRetainedFramingBytes bounds the rest of the frame that a result keeps alive. The caller's value
+// aliases the result, and one member could pad the frame to megabytes.
+const maxRetainedFramingBytes = 4 << 10
 
 var errUnbound = errors.New("the channel has no unexpired binding")
 
@@ -48,6 +53,9 @@ func (r *receiver) receiveFrames() error {
 		}
 		if err := wire.DecodeReplicaMessage(frame, &message); err != nil {
 			return fmt.Errorf("decode a frame of %d bytes: %w", len(frame), err)
+		}
+		if answer := message.GetReadAnswer(); answer != nil && len(frame)-len(answer.Result) > maxRetainedFramingBytes {
+			answer.Result = bytes.Clone(answer.Result)
 		}
 		if err := r.handleMessage(&message, time.Now()); err != nil {
 			return err
