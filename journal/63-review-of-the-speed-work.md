@@ -1,0 +1,60 @@
+# Review of the speed work
+
+## Problem
+
+The speed work changed two consensus rules, rewrote the relay and the state store, and added caches and reused buffers throughout. This is
+a model-written review of everything since commit 21ebd8d, against P1 to P6 and the limits on what one client or member can consume. The
+method was reading, a search for counter-schedules, and a failing test for each suspicion. It is no proof.
+
+## Found
+
+No schedule was found that loses a saved write, gives a wrong answer or discloses a value.
+
+| Defect | Evidence | Outcome |
+|---|---|---|
+| **Deadlock (P4).** A starting replica records first statuses at S (C4). The others lose power and return at S-1 (O5), and f stay down. It waits for S without voting, and S needs its vote | `TestC4ReplicaDoesNotWaitForDecisionThatItsPeersLost` | A lower status replaces the first. That equals a later start, so it is safe |
+| **One client stalls all writes.** Chains were verified in the shared admission batch. A write of 1 MiB also left each other company one write per batch | `TestExpensiveWriteDelaysOnlyItsConnection` | Such writes are admitted on their own connections |
+| **An untrusted chain costs 210 ms** (three RSA keys of 28,000 bits; 45 ms with P-521), because `crypto/x509` starts at the leaf. That was so before, but now held one of few session slots, before any authentication | Timed once: 0.2 to 0.4 ms afterwards | Only intermediates that the root vouches for are used |
+| **Crash.** A relayed read kept a serving state without a key, and dereferenced it if a key returned in time | `TestR8ReadIsRefusedIfTheKeyIsLostWhileItIsAnswered` | Refused |
+| **Replica memory.** The access cache was keyed by an identity whose ID aliased the query's frame: 450 bytes counted, up to 320 KiB retained | `TestRevocationCacheRetainsNoFrame` | The ID is copied |
+| **Client memory.** A value decrypted in place retained its frame, which one member can pad to 8 MiB | `TestValueDoesNotRetainPaddedReply` | The result of a padded frame is copied |
+| **An export omitted the last saved block on every disk**, because its decision was not synced | The restore fixture had needed a third write | Synced within 100 ms, and documented |
+| **The quota does not bound the index's memory.** A record with a name of 1 KiB takes 1,216 bytes and is charged 1,130; with 56 bytes, 29 for 162 | 200,000 entries in `keyindex` | Open; in the threat model |
+
+Still open: a member company can certify expensive intermediates under its own root, and hold the session slots with them.
+
+## Arguments that held
+
+| Change | Tried |
+|---|---|
+| No sync of the decision (O5) | A later lock, a later view that commits below the lock, two restarts, a barrier, a snapshot, a checkpoint or truncation ahead of the commit record, a later decision that releases an earlier one |
+| Proposal before the sync (O2) | Resends, a first proposal, a jump of the anchor, false alarms of C3. A saved block now has f correct durable copies, not f+1. One is enough, because `BlockRequest` also serves the committed log |
+| Batch verification | Small-order keys, mixed algorithms, entries that failed to parse. The coefficients depend on every entry |
+| Relay (R8) | Replayed and delayed tickets, a second use below the first answer, an invented epoch record, a replaced connection, retention of the reused frame and query |
+| Host keys, announced bindings, chain caches | Proofs on another connection, expiry of leaf, issuer and root, a new root, differences between cached and uncached verdicts |
+| Caches of digests, access, signers, outcomes and changes | An entry from an old view, a rolled-back transaction, a restore, work counts or scan budgets that depend on a cache |
+| Overlay and state store | Readers of a replaced hash table, rollbacks, a crash at each step of a commit, reused file numbers, pinned and staged files |
+| Watches and `heptad sync` | Hints during a read, a failed file in a batch, a rename before its sync |
+
+The tests of `replica`, `state`, `connection`, `client`, `transport` and `storage` passed under `-race` early in the review.
+
+## Changed tests
+
+Those not listed only follow a renamed function or a new format, or assert more.
+
+| Test or check | Verdict |
+|---|---|
+| Simulator: `checkExecutionIsDurable`, `checkVoteIsDurable` | Weaker exactly as O5 and O2 are. `checkServingState` and two mutants cover what the syncs guaranteed |
+| `TestFixtureAccessAndRemovedMember` | Its third write hid the export's gap, above |
+| `TestViewChangeAfterSignerOfLastCommitIsRemoved`, `TestReturningReplicaNeedsRestartOnlyIfAtMostFaultCountVotersRemain` | As strict: each now enforces a precondition that had held by chance |
+| `TestOutcomeRemovalIsBoundedPerBlock` | Another workload for packed records, with the same bound and exact counts |
+| `TestRelayIsConnectedNearAndSelected`, `TestSelectorPrefersNearMembersAndProbesDistantOnes` | Shorter round trips, because the previous ones now count as wide-area, which has its own test |
+| `TestFailedRelayIsAvoidedAndRelayingContinues` | Expects seven relays instead of five |
+| `TestR8FaultyRelayCausesNoWrongAnswerAndNoError` | "Swaps requests" merged into "replays", since answers carry no request ID. It must now count as forged |
+| `TestScanCreatedSinceReadsOnlyLaterCheckpoints` | Deleted with its function |
+| `TestStoreKeepsPinnedSnapshotsAcrossRestoreAndSweeps` | Small value files replace the forced compaction |
+
+## Not reviewed
+
+The harness's generator and reports, the peer targets, the release scripts and the heap's system calls. The rewritten
+`replica/relay_test.go` was compared by its list of tests only.
