@@ -44,7 +44,7 @@ func TestValueIsBoundToItsKeyAndName(t *testing.T) {
 	_, err = envelope.DecryptValue(envelope.DataKey{}, keyName, bytes.Clone(ciphertext))
 	require.ErrorIs(t, err, envelope.ErrInvalidCiphertext)
 	for index := range ciphertext {
-		altered := bytes.Clone(bytes.Clone(ciphertext))
+		altered := bytes.Clone(ciphertext)
 		altered[index] ^= 1
 		for _, invalid := range [][]byte{altered, ciphertext[:index]} {
 			_, err = envelope.DecryptValue(dataKey, keyName, bytes.Clone(invalid))

@@ -3,6 +3,7 @@ package heap
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -18,6 +19,10 @@ type Policy struct {
 	// maxHeadroomBytes, if not zero, bounds the heap's growth between collections, and lets a busy process
 	// grow beyond gcPercent up to that bound or a sixteenth of its memory.
 	maxHeadroomBytes uint64
+	// extraProcessorCount is added to GOMAXPROCS, at most doubling it. The runtime polls the network only on
+	// an idle processor, so a read otherwise waits whenever all run signatures, execution or a sync. The
+	// kernel instead preempts those for the thread that wakes (journal/77-read-latency.md).
+	extraProcessorCount int
 }
 
 // The policies.
@@ -26,7 +31,7 @@ var (
 	// a thread on every core. It also suits a stream of chunks, nearly each of which would trigger one.
 	ShortCommand = Policy{gcPercent: 800}
 	// Replica suits a live heap that is bounded by caches. At the default, a tenth of the CPU goes to marking.
-	Replica = Policy{gcPercent: 200, hugePageBytes: 3 << 30, maxHeadroomBytes: 1536 << 20}
+	Replica = Policy{gcPercent: 200, hugePageBytes: 3 << 30, maxHeadroomBytes: 1536 << 20, extraProcessorCount: 3}
 	// Peer is for a store that is compared with a replica, and has no policy of its own (journal/83-peer-settings.md).
 	Peer = Policy{gcPercent: 800, hugePageBytes: 6 << 30}
 	// Tool is the default of the harness's commands.
@@ -37,6 +42,10 @@ var (
 
 // Apply configures this process.
 func (p Policy) Apply() {
+	// A lower setting comes from a CPU quota, which more threads would exhaust early.
+	if coreCount := runtime.NumCPU(); p.extraProcessorCount > 0 && runtime.GOMAXPROCS(0) == coreCount && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(coreCount + min(coreCount, p.extraProcessorCount))
+	}
 	var address uintptr
 	var memoryBytes uint64
 	if p.hugePageBytes > 0 {

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
 
@@ -116,7 +115,7 @@ func (q *admissionQueue) takeBatch(batch []unverifiedWrite) []unverifiedWrite {
 func (q *admissionQueue) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	for range runtime.GOMAXPROCS(0) - 2 {
+	for range getCoreCount() - 2 {
 		workers.Go(func() { q.runWorker(ctx, q.hasBacklog) })
 	}
 	q.runWorker(ctx, q.hasWrites)

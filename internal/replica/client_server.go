@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -56,9 +55,9 @@ func newClientServer(r *replica, fileLimit int) *clientServer {
 	server := &clientServer{
 		replica:            r,
 		tlsConfig:          transport.NewServerConfig(transport.ClientProtocol, r.getCertificate),
-		limiter:            transport.NewHandshakeLimiter(runtime.GOMAXPROCS(0) / 2),
+		limiter:            transport.NewHandshakeLimiter(getCoreCount() / 2),
 		sessionSignatures:  signature.NewVerifier(cachedSessionCount),
-		sessionSlots:       make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*2/3)),
+		sessionSlots:       make(chan struct{}, max(1, getCoreCount()*2/3)),
 		maxUnauthenticated: min(maxUnauthenticatedClients, connectionLimit/4),
 		companies:          make([]companyQuotas, wire.MaxMemberCount),
 	}

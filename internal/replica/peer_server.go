@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 
@@ -39,7 +38,7 @@ func (r *replica) servePeers(ctx context.Context, listener net.Listener) {
 	server := &peerServer{
 		replica:   r,
 		tlsConfig: transport.NewServerConfig(transport.PeerProtocol, r.getCertificate),
-		limiter:   transport.NewHandshakeLimiter(runtime.GOMAXPROCS(0) / 2),
+		limiter:   transport.NewHandshakeLimiter(getCoreCount() / 2),
 	}
 	acceptor := &acceptor{listener: listener, maxUnauthenticated: maxUnboundPeerConnections, timeout: peerBindingTimeout, monitor: r.monitor}
 	acceptor.run(ctx, server.serveConnection)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -57,6 +58,9 @@ func (q *workQueue[Item]) takeAll(ctx context.Context) []Item {
 	}
 	return nil
 }
+
+// getCoreCount sizes pools of workers. GOMAXPROCS may exceed the cores, to keep processors free for reads.
+func getCoreCount() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU()) }
 
 // sleepFor reports whether duration passed before ctx ended.
 func sleepFor(ctx context.Context, duration time.Duration) bool {
