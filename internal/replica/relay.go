@@ -74,7 +74,7 @@ type relay struct {
 type relayBatch struct {
 	frame transport.Encoded
 	// unansweredTag is that of the last batch sent, or 0 once it is answered.
-	unansweredTag, lastTag time.Duration
+	unansweredTag time.Duration
 	// silenceStart is the tag of the first batch since the member last answered a read, or 0.
 	silenceStart time.Duration
 }
@@ -214,7 +214,6 @@ func (r *relay) queueBatch(member int, work *relayWork) {
 	batch := &r.batches[member]
 	batch.unansweredTag = max(1, work.now.Sub(r.startTime))
 	batch.silenceStart = cmp.Or(batch.silenceStart, batch.unansweredTag)
-	batch.lastTag = batch.unansweredTag
 	binary.BigEndian.PutUint64(batch.frame, uint64(batch.unansweredTag))
 	if conn := r.links.getConnection(member); conn != nil && conn.Queue(&batch.frame) == nil {
 		work.conns = append(work.conns, conn)
@@ -230,7 +229,7 @@ func (r *relay) unlockAndSend(work *relayWork) {
 	r.replaceLateMembers(work)
 	elapsed := work.now.Sub(r.startTime)
 	for member := range r.unsentMembers.All() {
-		if elapsed-r.batches[member].lastTag >= maxRelayBatchDelay {
+		if tag := r.batches[member].unansweredTag; tag == 0 || elapsed-tag >= maxRelayBatchDelay {
 			r.queueBatch(member, work)
 		}
 	}
