@@ -155,13 +155,10 @@ func (s *Selector) SelectMembers(now time.Time, connected MemberSet, buffer []in
 		return selection
 	}
 	if ranking.nearCount > 0 {
-		const relayCount, slotMilliseconds = 2, 20
-		offset := s.rotation / readsPerRotation
-		if !s.isFixed { // All hosts use the same relays at one time, so batches are larger.
+		if !s.isFixed {
 			s.rotation++
-			offset = int(now.UnixMilli()/slotMilliseconds) + offset%relayCount*(s.voterCount/relayCount)
 		}
-		rotateLeft(order[:ranking.nearCount], offset%ranking.nearCount)
+		rotateLeft(order[:ranking.nearCount], s.rotation/readsPerRotation%ranking.nearCount)
 	}
 	for _, member := range order[:s.quorumSize] {
 		selection.Required.Add(member)
