@@ -126,7 +126,7 @@ func (r *relay) startRead(source *clientRead, serving *node.ServingState, ownAns
 	read.startTime = now
 	read.hedgeTime, read.expiryTime = now.Add(hedgeDelay), now.Add(minRelayLifetime+relayLifetimeFactor*hedgeDelay)
 	work := acquireRelayWork(now)
-	r.askMembers(read, r.selection.InitialCount, work)
+	r.askMembers(read, r.selection.InitialCount-1, work)
 	read.required = read.waiting & r.selection.Required
 	r.advanceRead(read, work)
 	r.unlockAndSend(work)
