@@ -78,7 +78,7 @@ func (c *call) runRead(ctx context.Context, restartInterval time.Duration) (quor
 		if err = c.runRelayedRound(ctx, &selection, startTime); errors.Is(err, errRestartRead) {
 			return quorum.ReadOutcome{}, err
 		}
-		timeout = selection.RelayTimeout // Only relayed rounds have measured the current load.
+		timeout = selection.LoadedRelayTimeout // Only relayed rounds have measured the current load.
 	} else {
 		c.read.Start(c.members, selection.Order, selection.InitialCount)
 	}
@@ -92,7 +92,7 @@ func (c *call) runRead(ctx context.Context, restartInterval time.Duration) (quor
 			return quorum.ReadOutcome{}, err
 		}
 		if isTimeout {
-			if now.Sub(startTime) > restartInterval+8*max(selection.Timeout, selection.RelayTimeout) {
+			if now.Sub(startTime) > restartInterval+8*max(selection.Timeout, selection.LoadedRelayTimeout) {
 				c.recordUnconfirmedRead()
 				return quorum.ReadOutcome{}, errRestartRead
 			}
@@ -103,7 +103,7 @@ func (c *call) runRead(ctx context.Context, restartInterval time.Duration) (quor
 		if hasSent := c.sendReadRequests(now); isFirstPass || isTimeout || hasSent && c.mayHedge {
 			c.timer.Reset(timeout)
 		}
-		isTimeout, err = c.waitForRound(ctx, now)
+		isTimeout, err = c.waitForRound(ctx, now, 0)
 		for _, received := range c.takeReplies() {
 			c.handleReadReply(received)
 		}
@@ -111,7 +111,7 @@ func (c *call) runRead(ctx context.Context, restartInterval time.Duration) (quor
 }
 
 // waitForRound is waitForWakeup, but extends the read's first timeout unless it may hedge (R2).
-func (c *call) waitForRound(ctx context.Context, startTime time.Time) (isTimeout bool, err error) {
+func (c *call) waitForRound(ctx context.Context, startTime time.Time, minExtension time.Duration) (isTimeout bool, err error) {
 	isTimeout, err = c.waitForWakeup(ctx)
 	if !isTimeout || !c.mayHedge {
 		return isTimeout, err
@@ -120,7 +120,7 @@ func (c *call) waitForRound(ctx context.Context, startTime time.Time) (isTimeout
 		return isTimeout, err
 	}
 	// The scheduler's delay is part of the elapsed time, so a starved process waits longer too.
-	c.timer.Reset(min(max(minUnhedgedDelay, 3*time.Since(startTime)), maxReadRestartInterval))
+	c.timer.Reset(min(max(minUnhedgedDelay, minExtension, 3*time.Since(startTime)), maxReadRestartInterval))
 	return c.waitForWakeup(ctx)
 }
 

@@ -66,7 +66,7 @@ func (c *call) runRelayedRound(ctx context.Context, selection *quorum.Selection,
 	c.openRemainingLinks(selection, startTime)
 	c.timer.Reset(selection.RelayTimeout)
 	c.hasShortTimer = selection.RelayTimeout <= maxShortTimeout
-	_, err := c.waitForRound(ctx, startTime)
+	_, err := c.waitForRound(ctx, startTime, 2*selection.LoadedRelayTimeout)
 	replies, now := c.takeReplies(), time.Now()
 	if len(replies) > 0 && replies[0].err != nil && getRefusalReason(replies[0].err) == wire.RefusalReason_REFUSAL_REASON_TIMEOUT && c.takeRelayRetry() {
 		return errRestartRead

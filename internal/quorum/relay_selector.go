@@ -10,6 +10,8 @@ import (
 const (
 	// A relay gets at least this much on top of a direct read's timeout (R8).
 	minRelayTimeout = 10 * time.Millisecond
+	// maxRelayTimeout keeps a silent relay from delaying a read for long when the others are slow too.
+	maxRelayTimeout = 40 * time.Millisecond
 	// minRelayFailureCount lengthens the first penalty of a relay. Any other member can replace it, and a
 	// host with few reads would otherwise choose it again for the next one.
 	minRelayFailureCount = 5
@@ -53,7 +55,8 @@ func (s *Selector) ChooseRelay(now time.Time, candidates MemberSet, selection *S
 	}
 	if best >= 0 {
 		rotateLeft(selection.Order[:best+1], best)
-		selection.RelayTimeout = selection.Timeout + min(max(minRelayTimeout, 4*s.relayRound), maxTimeout)
+		selection.LoadedRelayTimeout = selection.Timeout + min(max(minRelayTimeout, 4*s.relayRound), maxTimeout)
+		selection.RelayTimeout = min(selection.LoadedRelayTimeout, maxRelayTimeout)
 	}
 }
 

@@ -74,8 +74,8 @@ type ranking struct {
 	minRoundTrip time.Duration // Of a quorum.
 	isWideArea   bool
 	// probeIndex, if not 0, is the index in order of a member whose probe is due.
-	probeIndex int
-	relays     MemberSet
+	probeIndex      int
+	relays, avoided MemberSet
 }
 
 // Selector chooses the members that a read asks first (R2). It affects latency, never safety.
@@ -104,10 +104,14 @@ type Selection struct {
 	Required MemberSet
 	// Probed is the member beyond the quorum that is asked only to measure it, if any.
 	Probed MemberSet
+	// Avoided are the members that have failed recently.
+	Avoided MemberSet
 	// Timeout is the delay before the first Read.HandleTimeout.
 	Timeout time.Duration
 	// RelayTimeout, if not zero, has the first member relay the read, and is the time for that.
 	RelayTimeout time.Duration
+	// LoadedRelayTimeout is at least RelayTimeout, and grows with the load. It applies unless the read may hedge.
+	LoadedRelayTimeout time.Duration
 }
 
 // NewSelector returns a Selector whose rotation begins at firstMember, so that clients differ.
@@ -149,7 +153,7 @@ func (s *Selector) SelectMembers(now time.Time, connected MemberSet, buffer []in
 	for _, member := range ranking.order[:s.voterCount] {
 		order = append(order, int(member))
 	}
-	selection := Selection{MemberList: s.memberList, Order: order, InitialCount: s.quorumSize, Timeout: ranking.timeout}
+	selection := Selection{MemberList: s.memberList, Order: order, InitialCount: s.quorumSize, Avoided: ranking.avoided, Timeout: ranking.timeout}
 	if ranking.isWideArea {
 		selection.InitialCount, selection.Required = len(order), 1<<order[0]
 		return selection
@@ -201,6 +205,7 @@ func (s *Selector) rankMembers(now time.Time, connected MemberSet) {
 			ranks[member] = disconnected
 		case now.Before(health.penalty.endTime):
 			ranks[member] = avoided
+			ranking.avoided.Add(member)
 			ranking.expireBy(health.penalty.endTime)
 		case s.silent.Has(member):
 			ranks[member] = silent

@@ -151,26 +151,39 @@ func (r *relay) updateSelection(now time.Time) {
 	r.selection, r.selectionExpiry = r.selector.SelectMembers(now, connected, r.selection.Order), now.Add(relaySelectionLifetime)
 }
 
-// askMembers asks up to count further members, most preferred first and late ones last. It requires r.mutex.
+// askMembers asks up to count further members: late ones only if necessary, and avoided ones last. It
+// requires r.mutex.
 func (r *relay) askMembers(read *relayedRead, count int, work *relayWork) {
-	elapsed, lateDelay := work.now.Sub(r.startTime), r.computeLateDelay()
-	for _, skipsLate := range [...]bool{true, false} {
-		for _, member := range r.selection.Order {
-			if count == 0 {
-				return
-			}
-			batch := &r.batches[member]
-			if elapsed-batch.silenceStart > maxLatePeriod+lateDelay {
-				batch.silenceStart = 0
-			}
-			isLate := batch.silenceStart != 0 && elapsed-batch.silenceStart > lateDelay
-			if read.unasked.Has(member) && !(skipsLate && isLate) && r.links.getConnection(member) != nil {
-				read.unasked.Remove(member)
-				r.addToBatch(read, member, 0, work)
-				count--
-			}
+	count = r.askMembersExcept(read, count, r.selection.Avoided|r.findLateMembers(work.now), work)
+	count = r.askMembersExcept(read, count, r.selection.Avoided, work)
+	r.askMembersExcept(read, count, 0, work)
+}
+
+// askMembersExcept returns how many of count members it did not find. It requires r.mutex.
+func (r *relay) askMembersExcept(read *relayedRead, count int, excluded quorum.MemberSet, work *relayWork) int {
+	for _, member := range r.selection.Order {
+		if count > 0 && (read.unasked &^ excluded).Has(member) && r.links.getConnection(member) != nil {
+			read.unasked.Remove(member)
+			r.addToBatch(read, member, 0, work)
+			count--
 		}
 	}
+	return count
+}
+
+// findLateMembers requires r.mutex.
+func (r *relay) findLateMembers(now time.Time) (late quorum.MemberSet) {
+	elapsed, lateDelay := now.Sub(r.startTime), r.computeLateDelay()
+	for _, member := range r.selection.Order {
+		switch batch := &r.batches[member]; {
+		case batch.silenceStart == 0:
+		case elapsed-batch.silenceStart > maxLatePeriod+lateDelay:
+			batch.silenceStart = 0
+		case elapsed-batch.silenceStart > lateDelay:
+			late.Add(member)
+		}
+	}
+	return late
 }
 
 func (r *relay) computeLateDelay() time.Duration {
@@ -185,7 +198,7 @@ func (r *relay) replaceLateMembers(work *relayWork) {
 			if work.now.Sub(read.startTime) < lateDelay {
 				return
 			}
-			r.askMembers(read, (read.waiting &^ read.answered).GetCount(), work)
+			r.askMembersExcept(read, (read.waiting &^ read.answered).GetCount(), r.selection.Avoided|r.findLateMembers(work.now), work)
 		}
 	}
 }
