@@ -255,12 +255,8 @@ func (r *relay) advanceRead(read *relayedRead, work *relayWork) {
 	self := r.replica.self
 	matching := read.findMatchingMembers(self)
 	if matching.GetCount() >= read.serving.Epoch.GetQuorumSize() {
-		failed := read.required &^ matching
-		if !read.isHedged { // A member that was only replaced for being late needs no penalty.
-			failed &^= read.waiting
-		}
 		r.roundTime += (min(work.now.Sub(read.startTime), 4*r.roundTime) - r.roundTime) / 32
-		r.completeRead(read, failed, matching, work)
+		r.completeRead(read, read.findFailedMembers(self, matching), matching, work)
 		return
 	}
 	if matching != read.answered {

@@ -93,6 +93,22 @@ func (r *relayedRead) findMatchingMembers(self int) (matching quorum.MemberSet) 
 	return matching
 }
 
+// findFailedMembers returns the members to avoid, once a quorum matches. Unless the read was held up for
+// long, those that were only late or a little ahead are not among them.
+func (r *relayedRead) findFailedMembers(self int, matching quorum.MemberSet) quorum.MemberSet {
+	failed := (r.required | r.answered | r.declined) &^ matching
+	if r.isHedged {
+		return failed
+	}
+	executed := r.members[self].answer.ExecutedSequence
+	for member := range (failed & r.answered).All() {
+		if lastChange := r.members[member].answer.LastChange; lastChange > executed && lastChange-executed <= maxAlignmentLead {
+			failed.Remove(member)
+		}
+	}
+	return failed &^ r.waiting
+}
+
 // findLaggingMembers returns the newest plausible change among the answers, and the members that had
 // not executed it and may be asked again.
 func (r *relayedRead) findLaggingMembers(self int) (lagging quorum.MemberSet, sequence uint64) {

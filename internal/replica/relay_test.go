@@ -304,6 +304,15 @@ func TestR8RelayReplacesAndThenAvoidsFaultyMember(t *testing.T) {
 	}
 }
 
+func TestR8RelayBlamesWrongSpareButNoMemberThatIsAhead(t *testing.T) {
+	read := &relayedRead{members: make([]relayedMember, 7), required: 0b0011110, waiting: 0b0000010, answered: 0b1111101}
+	read.members[0].answer.ExecutedSequence = 100
+	read.members[5].answer.LastChange, read.members[6].answer.LastChange = 101, 3
+	require.EqualValues(t, 0b1000000, read.findFailedMembers(0, 0b0011101))
+	read.isHedged = true
+	require.EqualValues(t, 0b1100010, read.findFailedMembers(0, 0b0011101))
+}
+
 func TestR8RelayReturnsIncompleteAnswersAtDeadline(t *testing.T) {
 	f := startFixture(t, testFileLimit)
 	client := f.dialBoundClient()
