@@ -1,6 +1,7 @@
 package connection
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -62,6 +63,8 @@ type link struct {
 	// pending holds the requests that were sent on conn, or that wait for the dial in progress.
 	pending  map[uint64]pendingRequest
 	sessions map[uint32]openedSession
+	// resumptionTokens outlive conn. They are indexed by session number.
+	resumptionTokens map[uint32][]byte
 
 	silentSince, pingTime time.Time // Zero after any frame.
 	// One read at a time is timed, even if its call has ended before the reply.
@@ -150,6 +153,7 @@ func (l *link) openSession(session *Session) error {
 	}
 	proof := &wire.OpenSession{
 		Session: session.number, Chain: credential.Chain, Signature: credential.endorseHostKey(), Host: l.hostProof, MemberListVersion: l.members.Version,
+		ResumptionToken: l.resumptionTokens[session.number], RequestsResumptionToken: true,
 	}
 	err := l.conn.Queue(&wire.ClientMessage{
 		RequestId: openSessionFlag | uint64(session.number),
@@ -167,9 +171,21 @@ func (l *link) openSession(session *Session) error {
 	return nil
 }
 
+func (l *link) storeResumptionToken(number uint32, token []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if _, isOpen := l.sessions[number]; isOpen && len(token) <= wire.MaxResumptionTokenBytes {
+		if l.resumptionTokens == nil {
+			l.resumptionTokens = map[uint32][]byte{}
+		}
+		l.resumptionTokens[number] = bytes.Clone(token) // It must not retain a longer frame.
+	}
+}
+
 func (l *link) closeSession(number uint32) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	delete(l.resumptionTokens, number)
 	if _, isOpen := l.sessions[number]; isOpen {
 		delete(l.sessions, number)
 		// If this fails, the session lapses with its certificate or the connection.

@@ -78,6 +78,9 @@ func (r *receiver) handleMessage(message *wire.ReplicaMessage, now time.Time) er
 		return nil
 	case *wire.ReplicaMessage_MemberListUpdate:
 		return r.handleMemberListUpdate(body.MemberListUpdate, now)
+	case *wire.ReplicaMessage_ResumptionToken:
+		r.link.storeResumptionToken(uint32(message.RequestId), body.ResumptionToken)
+		return nil
 	case *wire.ReplicaMessage_Hints:
 		r.link.pool.watches.handleHints(r.link.member, body.Hints)
 		return nil

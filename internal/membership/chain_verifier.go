@@ -33,7 +33,7 @@ func (l *MemberList) NewChainCache(capacity int) *ChainCache {
 // VerifyChain returns a shared, immutable identity. Its verdict does not depend on the cache: a hit
 // counts only while every certificate and the root are valid, and time affects nothing else.
 func (c *ChainCache) VerifyChain(chain *wire.CertificateChain, now time.Time, roles ...pki.Role) (*Identity, error) {
-	digest := wire.ComputeDigest(chainDomain, wire.Encode(CopyChain(chain)))
+	digest := ComputeChainDigest(chain)
 	if identity, isCached := c.identities.Get(digest); isCached && identity.CheckValidity(now) == nil &&
 		identity.CheckRole(roles...) == nil && pki.IsValidAt(c.members.roots[identity.Member].certificate, now) {
 		return identity, nil
@@ -43,6 +43,11 @@ func (c *ChainCache) VerifyChain(chain *wire.CertificateChain, now time.Time, ro
 		c.identities.Add(digest, identity)
 	}
 	return identity, err
+}
+
+// ComputeChainDigest identifies the certificates of a chain.
+func ComputeChainDigest(chain *wire.CertificateChain) wire.Digest {
+	return wire.ComputeDigest(chainDomain, wire.Encode(CopyChain(chain)))
 }
 
 // CopyChain drops unknown fields, which no limit covers.

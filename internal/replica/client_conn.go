@@ -98,7 +98,7 @@ func (c *clientConn) handleMessage(ctx context.Context, message *wire.ClientMess
 		}
 		c.queueMessage(&wire.ReplicaMessage{RequestId: message.RequestId, Body: &wire.ReplicaMessage_StatusReport{StatusReport: report}})
 	case *wire.ClientMessage_OpenSession:
-		err := c.openSession(body.OpenSession)
+		err := c.openSession(message.RequestId, body.OpenSession)
 		if err != nil && c.connectionQuota == nil {
 			c.failedAuthenticationCount++
 		}
@@ -123,14 +123,11 @@ func (c *clientConn) handleMessage(ctx context.Context, message *wire.ClientMess
 
 // openSession first closes the session of that number, so that reads that are pipelined behind a
 // refused proof are not answered for the previous identity.
-func (c *clientConn) openSession(message *wire.OpenSession) error {
+func (c *clientConn) openSession(requestID uint64, message *wire.OpenSession) error {
 	c.closeSession(message.GetSession())
-	identity, err := c.verifySession(message)
-	if errors.Is(err, transport.ErrInvalidSession) {
-		return c.explainInvalidSession(message, err)
-	}
+	identity, err := c.authenticateSession(requestID, message)
 	if err != nil {
-		return fmt.Errorf("%w: %w", errSessionNotAdmitted, err)
+		return err
 	}
 	if c.connectionQuota == nil {
 		c.memberListVersion.Store(message.MemberListVersion)
@@ -147,6 +144,28 @@ func (c *clientConn) openSession(message *wire.OpenSession) error {
 	c.mutex.Unlock()
 	c.server.monitor.sessionCount.Add(1)
 	return nil
+}
+
+// authenticateSession returns the identity that message proves, or the reason for a refusal.
+func (c *clientConn) authenticateSession(requestID uint64, message *wire.OpenSession) (*membership.Identity, error) {
+	// The list is loaded first, so that a token never names a later one than its chain was verified under.
+	server, members := c.server, c.server.members.Load()
+	if identity := c.conn.ResumeSession(server.resumptionKey, members, server.sessionSignatures, message, time.Now()); identity != nil {
+		server.monitor.incrementCounter("session.resumed")
+		return identity, nil
+	}
+	identity, err := c.verifySession(message)
+	if errors.Is(err, transport.ErrInvalidSession) {
+		return nil, c.explainInvalidSession(message, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errSessionNotAdmitted, err)
+	}
+	if message.RequestsResumptionToken {
+		token := server.resumptionKey.IssueToken(members, message, identity)
+		c.queueMessage(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_ResumptionToken{ResumptionToken: token}})
+	}
+	return identity, nil
 }
 
 // verifySession keeps a storm of new sessions from taking every core. A connection that opens a session

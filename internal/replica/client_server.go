@@ -20,8 +20,6 @@ const (
 	reservedFileCount = 2048
 
 	maxSessionsPerCompany = 256 << 10
-	// cachedSessionCount is how many sessions can reconnect without a check of their signatures.
-	cachedSessionCount = 128 << 10
 	// A session that follows its connection's previous one by unqueuedSessionInterval needs no slot.
 	unqueuedSessionInterval = time.Second
 	// The replica stops reading from a client that has more than clientBackpressureBytes of unread
@@ -56,7 +54,7 @@ func newClientServer(r *replica, fileLimit int) *clientServer {
 		replica:            r,
 		tlsConfig:          transport.NewServerConfig(transport.ClientProtocol, r.getCertificate),
 		limiter:            transport.NewHandshakeLimiter(getCoreCount() / 2),
-		sessionSignatures:  signature.NewVerifier(cachedSessionCount),
+		sessionSignatures:  signature.NewVerifier(maxClientConnections), // All sessions of a connection repeat its host proof.
 		sessionSlots:       make(chan struct{}, max(1, getCoreCount()*2/3)),
 		maxUnauthenticated: min(maxUnauthenticatedClients, connectionLimit/4),
 		companies:          make([]companyQuotas, wire.MaxMemberCount),

@@ -153,6 +153,27 @@ func TestClusterRestartsAndReplacesCorruptDisk(t *testing.T) {
 	c.requireRoundTrip("needs the recovered replica")
 }
 
+func TestSessionsResumeAfterRestart(t *testing.T) {
+	c := startCluster(t, time.Hour)
+	countResumedSessions := func() (count uint64) {
+		status, err := c.session.GetStatus(c.ctx)
+		require.NoError(t, err)
+		for _, member := range status.Members {
+			count += min(1, member.Counters["session.resumed"])
+		}
+		return count
+	}
+	c.requireRoundTrip("saved")
+	countResumedSessions() // Opens the session on every replica.
+	for member, running := range c.replicas {
+		require.NoError(t, running.stop())
+		c.startReplica(member, replica.NewDependencies())
+	}
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+	c.requireValue("saved")
+	require.EqualValues(t, memberCount, countResumedSessions())
+}
+
 func TestFailedSyncStopsReplica(t *testing.T) {
 	c := startCluster(t, time.Hour)
 	require.NoError(t, c.replicas[2].stop())

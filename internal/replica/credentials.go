@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
@@ -43,6 +44,18 @@ func (c *channelCredentials) computeRenewalDelay(now time.Time, rotationInterval
 }
 
 func (r *replica) getCertificate() *tls.Certificate { return r.credentials.Load().certificate }
+
+func (r *replica) loadEnrollment(path string) error {
+	pair, err := config.LoadKeyPair(path)
+	if err != nil {
+		return err
+	}
+	if r.enrollment, err = membership.NewCredential(pair); err != nil {
+		return err
+	}
+	r.resumptionKey, err = transport.DeriveResumptionKey(r.genesis.ClusterID, pair.PrivateKey)
+	return err
+}
 
 // retryUntilSuccess repeats a call to the issuer until it succeeds, and reports whether it did before ctx ended.
 func (r *replica) retryUntilSuccess(ctx context.Context, failureMessage string, attempt func(context.Context) error) bool {

@@ -165,6 +165,9 @@ func startFixture(t testing.TB, fileLimit int) *fixture {
 	f.node, f.walWriter = f.script, newWALWriter(nil, f.replica)
 	f.audit = f.newAuditRecorder(&config.Replica{}, vfs.NewMem())
 	f.storeNewCredentials()
+	resumptionKey, keyErr := transport.DeriveResumptionKey(f.genesis.ClusterID, f.cluster.Companies[0].GenerateKey())
+	require.NoError(t, keyErr)
+	f.resumptionKey = resumptionKey
 	clientListener := listenOnLoopback(t)
 	f.clientAddress = clientListener.Addr().String()
 

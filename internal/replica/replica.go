@@ -33,13 +33,14 @@ import (
 const verifierCapacity = 128 << 10
 
 type replica struct {
-	genesis    *membership.Genesis
-	self       int
-	members    *memberTracker
-	verifier   *signature.Verifier
-	issuer     *issuerapi.Caller
-	enrollment membership.Credential
-	monitor    *monitor
+	genesis       *membership.Genesis
+	self          int
+	members       *memberTracker
+	verifier      *signature.Verifier
+	issuer        *issuerapi.Caller
+	enrollment    membership.Credential
+	resumptionKey *transport.ResumptionKey
+	monitor       *monitor
 
 	node           Node
 	inbox          *inbox
@@ -124,7 +125,7 @@ func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger,
 		return err
 	}
 	r := newReplica(genesis, members, self, settings.DialAddresses, logger)
-	if r.enrollment, err = config.LoadCredential(settings.EnrollmentCredentialFile); err != nil {
+	if err := r.loadEnrollment(settings.EnrollmentCredentialFile); err != nil {
 		return config.NewFieldError("enrollment_credential_file", err)
 	}
 	r.issuer = issuerapi.NewCaller(issuerapi.Config{Address: settings.IssuerAddress, ClusterID: genesis.ClusterID, Members: members, Company: settings.Company})

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/membership"
@@ -125,51 +124,9 @@ func (r *recordReader) admitChain(chains *membership.ChainCache, body *wire.Requ
 	return admittedSigner{Identity: identity, shouldBeSaved: isNew}, nil
 }
 
-func (r *recordReader) encodeSigner(identity *membership.Identity) *wire.SignerRecord {
-	record := &wire.SignerRecord{
-		Id:         identity.ID,
-		Role:       string(identity.Role),
-		Company:    r.getCompanyName(identity.Member),
-		NotBeforeS: identity.NotBefore.Unix(),
-		NotAfterS:  identity.NotAfter.Unix(),
-	}
-	for _, fingerprint := range identity.Fingerprints {
-		record.Fingerprints = append(record.Fingerprints, fingerprint[:])
-	}
-	return record
-}
-
-// decodeSigner returns nil if the record's company is not a member.
-func (r *recordReader) decodeSigner(record *wire.SignerRecord, publicKey []byte) *membership.Identity {
-	member := r.members.FindMember(record.GetCompany())
-	fingerprints, isValid := parseFingerprints(record.GetFingerprints())
-	if member < 0 || !isValid {
-		return nil
-	}
-	return &membership.Identity{Member: member, Identity: pki.Identity{
-		ID:           record.Id,
-		Role:         pki.Role(record.Role),
-		PublicKey:    publicKey,
-		NotBefore:    time.Unix(record.NotBeforeS, 0),
-		NotAfter:     time.Unix(record.NotAfterS, 0),
-		Fingerprints: fingerprints,
-	}}
-}
-
-func parseFingerprints(fields [][]byte) (fingerprints []wire.Digest, isValid bool) {
-	if len(fields) > wire.MaxChainLength+1 || slices.ContainsFunc(fields, func(field []byte) bool { return len(field) != len(wire.Digest{}) }) {
-		return nil, false
-	}
-	fingerprints = make([]wire.Digest, len(fields))
-	for index, field := range fields {
-		fingerprints[index] = wire.Digest(field)
-	}
-	return fingerprints, true
-}
-
 func (e *executor) saveSigner(identity *membership.Identity) {
-	record := e.encodeSigner(identity)
+	record := e.members.EncodeIdentity(identity)
 	e.saveRecord(buildKey(tableSigner, identity.PublicKey), record)
-	e.signers.setIdentity(identity.PublicKey, e.decodeSigner(record, bytes.Clone(identity.PublicKey)))
+	e.signers.setIdentity(identity.PublicKey, e.members.DecodeIdentity(record, bytes.Clone(identity.PublicKey)))
 	e.scheduleTimer(buildTimerKey(computeSignerRemovalTime(record), timerSigner, identity.PublicKey), nil)
 }

@@ -14,10 +14,10 @@ import (
 func (e *executor) addApproval(record *wire.MembershipRecord, approval *wire.PendingApproval, signed *wire.SignedApproval) (matching []*wire.ApprovalRecord) {
 	approval.Approver = uint32(e.signer.Member)
 	record.Approvals = slices.DeleteFunc(record.Approvals, func(other *wire.ApprovalRecord) bool {
-		signer := e.decodeSigner(other.Signer, nil)
+		signer := e.members.DecodeIdentity(other.Signer, nil)
 		return other.Approval.EqualVT(approval) || signer == nil || signer.CheckValidity(e.getTime()) != nil || e.findRevocation(signer) != 0
 	})
-	record.Approvals = append(record.Approvals, &wire.ApprovalRecord{Approval: approval, Signer: e.encodeSigner(e.signer), Signed: signed})
+	record.Approvals = append(record.Approvals, &wire.ApprovalRecord{Approval: approval, Signer: e.members.EncodeIdentity(e.signer), Signed: signed})
 	for _, other := range record.Approvals {
 		if isSameDecision(other.Approval, approval) {
 			matching = append(matching, other)

@@ -64,7 +64,7 @@ func (q *queryEvaluator) readWrappingKeys(query *wire.WrappingKeysQuery) *wire.Q
 // admitSubject checks an identity of the reader's own company against the revocations.
 func (q *queryEvaluator) admitSubject(subject *wire.Subject) (*membership.Identity, wire.Code) {
 	identity, _ := q.parseSubjectID(subject.GetId())
-	fingerprints, areFingerprintsValid := parseFingerprints(subject.GetFingerprints())
+	fingerprints, areFingerprintsValid := membership.ParseFingerprints(subject.GetFingerprints())
 	if identity == nil || !areFingerprintsValid {
 		return nil, wire.Code_CODE_INVALID
 	}

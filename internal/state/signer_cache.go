@@ -59,7 +59,7 @@ func (r *recordReader) loadSigner(signers *signerCache, publicKey []byte) (ident
 	}
 	key := buildKey(tableSigner, publicKey)
 	if value, record := r.getBytes(key), (&wire.SignerRecord{}); value != nil && r.decodeRecord(key, bytes.Clone(value), record) {
-		identity = r.decodeSigner(record, key[1:])
+		identity = r.members.DecodeIdentity(record, key[1:])
 	}
 	return identity, false
 }

@@ -64,8 +64,12 @@ func (c *Conn) VerifySession(
 	hostKey := message.Host.GetPublicKey()
 	if len(hostKey) != signature.Ed25519KeySize ||
 		!verifier.Verify(identity.PublicKey, wire.BuildSignedBytes(sessionDomain, clusterID, hostKey), message.Signature) ||
-		!verifier.Verify(hostKey, wire.BuildSignedBytes(hostDomain, clusterID, c.exporterValue), message.Host.Signature) {
+		!c.verifyHost(clusterID, verifier, message.Host) {
 		return nil, fmt.Errorf("%w: id=%s", ErrInvalidSession, identity.ID)
 	}
 	return identity, nil
+}
+
+func (c *Conn) verifyHost(clusterID wire.Digest, verifier *signature.Verifier, proof *wire.HostProof) bool {
+	return verifier.Verify(proof.GetPublicKey(), wire.BuildSignedBytes(hostDomain, clusterID, c.exporterValue), proof.GetSignature())
 }

@@ -280,7 +280,7 @@ type isClientMessage_Body interface {
 }
 
 type ClientMessage_OpenSession struct {
-	OpenSession *OpenSession `protobuf:"bytes,2,opt,name=open_session,json=openSession,proto3,oneof"` // No reply on success; a Refusal otherwise.
+	OpenSession *OpenSession `protobuf:"bytes,2,opt,name=open_session,json=openSession,proto3,oneof"` // A Refusal, a resumption_token if one is requested and needed, or no reply.
 }
 
 type ClientMessage_CloseSession struct {
@@ -351,8 +351,11 @@ type OpenSession struct {
 	Signature         []byte            `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`                                             // Covers host.public_key.
 	MemberListVersion uint64            `protobuf:"varint,4,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"` // The client's. The replica sends the steps that follow it (R7).
 	Host              *HostProof        `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The last token that this replica sent for the session. The replica ignores one that does not fit.
+	ResumptionToken         []byte `protobuf:"bytes,6,opt,name=resumption_token,json=resumptionToken,proto3" json:"resumption_token,omitempty"`
+	RequestsResumptionToken bool   `protobuf:"varint,7,opt,name=requests_resumption_token,json=requestsResumptionToken,proto3" json:"requests_resumption_token,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *OpenSession) Reset() {
@@ -418,6 +421,20 @@ func (x *OpenSession) GetHost() *HostProof {
 		return x.Host
 	}
 	return nil
+}
+
+func (x *OpenSession) GetResumptionToken() []byte {
+	if x != nil {
+		return x.ResumptionToken
+	}
+	return nil
+}
+
+func (x *OpenSession) GetRequestsResumptionToken() bool {
+	if x != nil {
+		return x.RequestsResumptionToken
+	}
+	return false
 }
 
 // HostProof shows that the holder of a host key is at the client's end of this connection (R1).
@@ -761,6 +778,7 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_Refusal
 	//	*ReplicaMessage_StatusReport
 	//	*ReplicaMessage_Pong
+	//	*ReplicaMessage_ResumptionToken
 	//	*ReplicaMessage_Hints
 	//	*ReplicaMessage_BackupPart
 	//	*ReplicaMessage_AuditPage
@@ -888,6 +906,15 @@ func (x *ReplicaMessage) GetPong() bool {
 	return false
 }
 
+func (x *ReplicaMessage) GetResumptionToken() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_ResumptionToken); ok {
+			return x.ResumptionToken
+		}
+	}
+	return nil
+}
+
 func (x *ReplicaMessage) GetHints() *Hints {
 	if x != nil {
 		if x, ok := x.Body.(*ReplicaMessage_Hints); ok {
@@ -972,6 +999,10 @@ type ReplicaMessage_Pong struct {
 	Pong bool `protobuf:"varint,8,opt,name=pong,proto3,oneof"`
 }
 
+type ReplicaMessage_ResumptionToken struct {
+	ResumptionToken []byte `protobuf:"bytes,15,opt,name=resumption_token,json=resumptionToken,proto3,oneof"` // Opaque to the client (R1).
+}
+
 type ReplicaMessage_Hints struct {
 	Hints *Hints `protobuf:"bytes,10,opt,name=hints,proto3,oneof"`
 }
@@ -1003,6 +1034,8 @@ func (*ReplicaMessage_Refusal) isReplicaMessage_Body() {}
 func (*ReplicaMessage_StatusReport) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Pong) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_ResumptionToken) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Hints) isReplicaMessage_Body() {}
 
@@ -1543,13 +1576,15 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\fbackup_fetch\x18< \x01(\v2\x16.heptad.v1.BackupFetchH\x00R\vbackupFetch\x128\n" +
 	"\vaudit_fetch\x18( \x01(\v2\x15.heptad.v1.AuditFetchH\x00R\n" +
 	"auditFetchB\x06\n" +
-	"\x04body\"\xd2\x01\n" +
+	"\x04body\"\xb9\x02\n" +
 	"\vOpenSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x121\n" +
 	"\x05chain\x18\x02 \x01(\v2\x1b.heptad.v1.CertificateChainR\x05chain\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12.\n" +
 	"\x13member_list_version\x18\x04 \x01(\x04R\x11memberListVersion\x12(\n" +
-	"\x04host\x18\x05 \x01(\v2\x14.heptad.v1.HostProofR\x04host\"H\n" +
+	"\x04host\x18\x05 \x01(\v2\x14.heptad.v1.HostProofR\x04host\x12)\n" +
+	"\x10resumption_token\x18\x06 \x01(\fR\x0fresumptionToken\x12:\n" +
+	"\x19requests_resumption_token\x18\a \x01(\bR\x17requestsResumptionToken\"H\n" +
 	"\tHostProof\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1c\n" +
@@ -1575,7 +1610,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\rkey_or_prefix\x18\x03 \x01(\tR\vkeyOrPrefix\"K\n" +
 	"\x05Hints\x12$\n" +
 	"\rsubscriptions\x18\x01 \x03(\rR\rsubscriptions\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xc3\x05\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xf0\x05\n" +
 	"\x0eReplicaMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -1588,7 +1623,8 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"writeReply\x12.\n" +
 	"\arefusal\x18\x06 \x01(\v2\x12.heptad.v1.RefusalH\x00R\arefusal\x12>\n" +
 	"\rstatus_report\x18\a \x01(\v2\x17.heptad.v1.StatusReportH\x00R\fstatusReport\x12\x14\n" +
-	"\x04pong\x18\b \x01(\bH\x00R\x04pong\x12(\n" +
+	"\x04pong\x18\b \x01(\bH\x00R\x04pong\x12+\n" +
+	"\x10resumption_token\x18\x0f \x01(\fH\x00R\x0fresumptionToken\x12(\n" +
 	"\x05hints\x18\n" +
 	" \x01(\v2\x10.heptad.v1.HintsH\x00R\x05hints\x128\n" +
 	"\vbackup_part\x18< \x01(\v2\x15.heptad.v1.BackupPartH\x00R\n" +
@@ -1776,6 +1812,7 @@ func file_heptad_v1_client_proto_init() {
 		(*ReplicaMessage_Refusal)(nil),
 		(*ReplicaMessage_StatusReport)(nil),
 		(*ReplicaMessage_Pong)(nil),
+		(*ReplicaMessage_ResumptionToken)(nil),
 		(*ReplicaMessage_Hints)(nil),
 		(*ReplicaMessage_BackupPart)(nil),
 		(*ReplicaMessage_AuditPage)(nil),

@@ -143,10 +143,16 @@ func (m *OpenSession) CloneVT() *OpenSession {
 	r.Chain = m.Chain.CloneVT()
 	r.MemberListVersion = m.MemberListVersion
 	r.Host = m.Host.CloneVT()
+	r.RequestsResumptionToken = m.RequestsResumptionToken
 	if rhs := m.Signature; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Signature = tmpBytes
+	}
+	if rhs := m.ResumptionToken; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ResumptionToken = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -383,6 +389,19 @@ func (m *ReplicaMessage_Pong) CloneVT() isReplicaMessage_Body {
 	}
 	r := new(ReplicaMessage_Pong)
 	r.Pong = m.Pong
+	return r
+}
+
+func (m *ReplicaMessage_ResumptionToken) CloneVT() isReplicaMessage_Body {
+	if m == nil {
+		return (*ReplicaMessage_ResumptionToken)(nil)
+	}
+	r := new(ReplicaMessage_ResumptionToken)
+	if rhs := m.ResumptionToken; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ResumptionToken = tmpBytes
+	}
 	return r
 }
 
@@ -830,6 +849,12 @@ func (this *OpenSession) EqualVT(that *OpenSession) bool {
 	if !this.Host.EqualVT(that.Host) {
 		return false
 	}
+	if string(this.ResumptionToken) != string(that.ResumptionToken) {
+		return false
+	}
+	if this.RequestsResumptionToken != that.RequestsResumptionToken {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1261,6 +1286,23 @@ func (this *ReplicaMessage_MemberListUpdate) EqualVT(thatIface isReplicaMessage_
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *ReplicaMessage_ResumptionToken) EqualVT(thatIface isReplicaMessage_Body) bool {
+	that, ok := thatIface.(*ReplicaMessage_ResumptionToken)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if string(this.ResumptionToken) != string(that.ResumptionToken) {
+		return false
 	}
 	return true
 }
@@ -1810,6 +1852,23 @@ func (m *OpenSession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestsResumptionToken {
+		i--
+		if m.RequestsResumptionToken {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.ResumptionToken) > 0 {
+		i -= len(m.ResumptionToken)
+		copy(dAtA[i:], m.ResumptionToken)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResumptionToken)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.Host != nil {
 		size, err := m.Host.MarshalToSizedBufferVT(dAtA[:i])
@@ -2398,6 +2457,20 @@ func (m *ReplicaMessage_MemberListUpdate) MarshalToSizedBufferVT(dAtA []byte) (i
 		i--
 		dAtA[i] = 0x72
 	}
+	return len(dAtA) - i, nil
+}
+func (m *ReplicaMessage_ResumptionToken) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ReplicaMessage_ResumptionToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.ResumptionToken)
+	copy(dAtA[i:], m.ResumptionToken)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResumptionToken)))
+	i--
+	dAtA[i] = 0x7a
 	return len(dAtA) - i, nil
 }
 func (m *ReplicaMessage_AuditPage) MarshalToVT(dAtA []byte) (int, error) {
@@ -3068,6 +3141,13 @@ func (m *OpenSession) SizeVT() (n int) {
 		l = m.Host.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.ResumptionToken)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RequestsResumptionToken {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3324,6 +3404,16 @@ func (m *ReplicaMessage_MemberListUpdate) SizeVT() (n int) {
 		l = m.MemberListUpdate.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *ReplicaMessage_ResumptionToken) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.ResumptionToken)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *ReplicaMessage_AuditPage) SizeVT() (n int) {
@@ -4101,6 +4191,60 @@ func (m *OpenSession) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumptionToken", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResumptionToken = append(m.ResumptionToken[:0], dAtA[iNdEx:postIndex]...)
+			if m.ResumptionToken == nil {
+				m.ResumptionToken = []byte{}
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsResumptionToken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsResumptionToken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5400,6 +5544,39 @@ func (m *ReplicaMessage) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Body = &ReplicaMessage_MemberListUpdate{MemberListUpdate: v}
 			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumptionToken", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Body = &ReplicaMessage_ResumptionToken{ResumptionToken: v}
 			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
@@ -7235,6 +7412,57 @@ func (m *OpenSession) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumptionToken", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResumptionToken = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsResumptionToken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsResumptionToken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8529,6 +8757,38 @@ func (m *ReplicaMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Body = &ReplicaMessage_MemberListUpdate{MemberListUpdate: v}
 			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumptionToken", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := dAtA[iNdEx:postIndex]
+			m.Body = &ReplicaMessage_ResumptionToken{ResumptionToken: v}
 			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {

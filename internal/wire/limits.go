@@ -56,6 +56,8 @@ const (
 	MaxBackupReadCount = 12
 	// RetainedEpochCount is how many of a connection's latest epoch records a client keeps.
 	RetainedEpochCount = 4
+	// MaxResumptionTokenBytes bounds what a client keeps for one session and replica.
+	MaxResumptionTokenBytes = 1 << 10
 	// RetainedBindingCount is how many bindings a client holds for a connection: one and its successor.
 	RetainedBindingCount = 2
 )

@@ -967,6 +967,59 @@ func (x *SignerRecord) GetFingerprints() [][]byte {
 	return nil
 }
 
+// ResumedSession is the content of a resumption token (R1).
+type ResumedSession struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signer        *SignerRecord          `protobuf:"bytes,1,opt,name=signer,proto3" json:"signer,omitempty"`
+	PublicKey     []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumedSession) Reset() {
+	*x = ResumedSession{}
+	mi := &file_heptad_v1_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumedSession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumedSession) ProtoMessage() {}
+
+func (x *ResumedSession) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumedSession.ProtoReflect.Descriptor instead.
+func (*ResumedSession) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ResumedSession) GetSigner() *SignerRecord {
+	if x != nil {
+		return x.Signer
+	}
+	return nil
+}
+
+func (x *ResumedSession) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
 // TimerRecord lists the records to delete when the timer fires, if its kind has any.
 type TimerRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -977,7 +1030,7 @@ type TimerRecord struct {
 
 func (x *TimerRecord) Reset() {
 	*x = TimerRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[12]
+	mi := &file_heptad_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1042,7 @@ func (x *TimerRecord) String() string {
 func (*TimerRecord) ProtoMessage() {}
 
 func (x *TimerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[12]
+	mi := &file_heptad_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1055,7 @@ func (x *TimerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerRecord.ProtoReflect.Descriptor instead.
 func (*TimerRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TimerRecord) GetKeys() [][]byte {
@@ -1023,7 +1076,7 @@ type SigningKeyRecord struct {
 
 func (x *SigningKeyRecord) Reset() {
 	*x = SigningKeyRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[13]
+	mi := &file_heptad_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1088,7 @@ func (x *SigningKeyRecord) String() string {
 func (*SigningKeyRecord) ProtoMessage() {}
 
 func (x *SigningKeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[13]
+	mi := &file_heptad_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1101,7 @@ func (x *SigningKeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningKeyRecord.ProtoReflect.Descriptor instead.
 func (*SigningKeyRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SigningKeyRecord) GetCompany() string {
@@ -1079,7 +1132,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[14]
+	mi := &file_heptad_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1144,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[14]
+	mi := &file_heptad_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1157,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MembershipRecord) GetChangeSequence() uint64 {
@@ -1153,7 +1206,7 @@ type ApprovalRecord struct {
 
 func (x *ApprovalRecord) Reset() {
 	*x = ApprovalRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[15]
+	mi := &file_heptad_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1218,7 @@ func (x *ApprovalRecord) String() string {
 func (*ApprovalRecord) ProtoMessage() {}
 
 func (x *ApprovalRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[15]
+	mi := &file_heptad_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1231,7 @@ func (x *ApprovalRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRecord.ProtoReflect.Descriptor instead.
 func (*ApprovalRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ApprovalRecord) GetApproval() *PendingApproval {
@@ -1295,7 +1348,11 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\fnot_before_s\x18\x04 \x01(\x03R\n" +
 	"notBeforeS\x12\x1e\n" +
 	"\vnot_after_s\x18\x05 \x01(\x03R\tnotAfterS\x12\"\n" +
-	"\ffingerprints\x18\x06 \x03(\fR\ffingerprints\"!\n" +
+	"\ffingerprints\x18\x06 \x03(\fR\ffingerprints\"`\n" +
+	"\x0eResumedSession\x12/\n" +
+	"\x06signer\x18\x01 \x01(\v2\x17.heptad.v1.SignerRecordR\x06signer\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"!\n" +
 	"\vTimerRecord\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"_\n" +
 	"\x10SigningKeyRecord\x12\x18\n" +
@@ -1324,7 +1381,7 @@ func file_heptad_v1_state_proto_rawDescGZIP() []byte {
 	return file_heptad_v1_state_proto_rawDescData
 }
 
-var file_heptad_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_heptad_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_heptad_v1_state_proto_goTypes = []any{
 	(*HeadRecord)(nil),       // 0: heptad.v1.HeadRecord
 	(*KeyRecord)(nil),        // 1: heptad.v1.KeyRecord
@@ -1338,45 +1395,47 @@ var file_heptad_v1_state_proto_goTypes = []any{
 	(*CompanyRecord)(nil),    // 9: heptad.v1.CompanyRecord
 	(*RevocationRecord)(nil), // 10: heptad.v1.RevocationRecord
 	(*SignerRecord)(nil),     // 11: heptad.v1.SignerRecord
-	(*TimerRecord)(nil),      // 12: heptad.v1.TimerRecord
-	(*SigningKeyRecord)(nil), // 13: heptad.v1.SigningKeyRecord
-	(*MembershipRecord)(nil), // 14: heptad.v1.MembershipRecord
-	(*ApprovalRecord)(nil),   // 15: heptad.v1.ApprovalRecord
-	(*MetadataEntry)(nil),    // 16: heptad.v1.MetadataEntry
-	(*VersionMetadata)(nil),  // 17: heptad.v1.VersionMetadata
-	(*Change)(nil),           // 18: heptad.v1.Change
-	(*Grant)(nil),            // 19: heptad.v1.Grant
-	(*DataKeyStatus)(nil),    // 20: heptad.v1.DataKeyStatus
-	(*KeyWrap)(nil),          // 21: heptad.v1.KeyWrap
-	(*WrappingKey)(nil),      // 22: heptad.v1.WrappingKey
-	(*CertificateChain)(nil), // 23: heptad.v1.CertificateChain
-	(*MemberState)(nil),      // 24: heptad.v1.MemberState
-	(*PendingApproval)(nil),  // 25: heptad.v1.PendingApproval
-	(*SignedApproval)(nil),   // 26: heptad.v1.SignedApproval
+	(*ResumedSession)(nil),   // 12: heptad.v1.ResumedSession
+	(*TimerRecord)(nil),      // 13: heptad.v1.TimerRecord
+	(*SigningKeyRecord)(nil), // 14: heptad.v1.SigningKeyRecord
+	(*MembershipRecord)(nil), // 15: heptad.v1.MembershipRecord
+	(*ApprovalRecord)(nil),   // 16: heptad.v1.ApprovalRecord
+	(*MetadataEntry)(nil),    // 17: heptad.v1.MetadataEntry
+	(*VersionMetadata)(nil),  // 18: heptad.v1.VersionMetadata
+	(*Change)(nil),           // 19: heptad.v1.Change
+	(*Grant)(nil),            // 20: heptad.v1.Grant
+	(*DataKeyStatus)(nil),    // 21: heptad.v1.DataKeyStatus
+	(*KeyWrap)(nil),          // 22: heptad.v1.KeyWrap
+	(*WrappingKey)(nil),      // 23: heptad.v1.WrappingKey
+	(*CertificateChain)(nil), // 24: heptad.v1.CertificateChain
+	(*MemberState)(nil),      // 25: heptad.v1.MemberState
+	(*PendingApproval)(nil),  // 26: heptad.v1.PendingApproval
+	(*SignedApproval)(nil),   // 27: heptad.v1.SignedApproval
 }
 var file_heptad_v1_state_proto_depIdxs = []int32{
 	3,  // 0: heptad.v1.KeyRecord.current:type_name -> heptad.v1.VersionRecord
-	16, // 1: heptad.v1.KeyRecord.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	17, // 1: heptad.v1.KeyRecord.custom_metadata:type_name -> heptad.v1.MetadataEntry
 	2,  // 2: heptad.v1.KeyRecord.gaps:type_name -> heptad.v1.VersionGap
-	17, // 3: heptad.v1.VersionRecord.metadata:type_name -> heptad.v1.VersionMetadata
-	18, // 4: heptad.v1.ChangeRecord.changes:type_name -> heptad.v1.Change
-	19, // 5: heptad.v1.GrantRecord.grant:type_name -> heptad.v1.Grant
+	18, // 3: heptad.v1.VersionRecord.metadata:type_name -> heptad.v1.VersionMetadata
+	19, // 4: heptad.v1.ChangeRecord.changes:type_name -> heptad.v1.Change
+	20, // 5: heptad.v1.GrantRecord.grant:type_name -> heptad.v1.Grant
 	6,  // 6: heptad.v1.NamespaceRecord.grants:type_name -> heptad.v1.GrantRecord
-	20, // 7: heptad.v1.NamespaceRecord.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	21, // 8: heptad.v1.WrapsRecord.wraps:type_name -> heptad.v1.KeyWrap
-	22, // 9: heptad.v1.CompanyRecord.issuer_key:type_name -> heptad.v1.WrappingKey
-	22, // 10: heptad.v1.CompanyRecord.recovery_key:type_name -> heptad.v1.WrappingKey
-	23, // 11: heptad.v1.SigningKeyRecord.chain:type_name -> heptad.v1.CertificateChain
-	24, // 12: heptad.v1.MembershipRecord.members:type_name -> heptad.v1.MemberState
-	15, // 13: heptad.v1.MembershipRecord.approvals:type_name -> heptad.v1.ApprovalRecord
-	25, // 14: heptad.v1.ApprovalRecord.approval:type_name -> heptad.v1.PendingApproval
-	11, // 15: heptad.v1.ApprovalRecord.signer:type_name -> heptad.v1.SignerRecord
-	26, // 16: heptad.v1.ApprovalRecord.signed:type_name -> heptad.v1.SignedApproval
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	21, // 7: heptad.v1.NamespaceRecord.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	22, // 8: heptad.v1.WrapsRecord.wraps:type_name -> heptad.v1.KeyWrap
+	23, // 9: heptad.v1.CompanyRecord.issuer_key:type_name -> heptad.v1.WrappingKey
+	23, // 10: heptad.v1.CompanyRecord.recovery_key:type_name -> heptad.v1.WrappingKey
+	11, // 11: heptad.v1.ResumedSession.signer:type_name -> heptad.v1.SignerRecord
+	24, // 12: heptad.v1.SigningKeyRecord.chain:type_name -> heptad.v1.CertificateChain
+	25, // 13: heptad.v1.MembershipRecord.members:type_name -> heptad.v1.MemberState
+	16, // 14: heptad.v1.MembershipRecord.approvals:type_name -> heptad.v1.ApprovalRecord
+	26, // 15: heptad.v1.ApprovalRecord.approval:type_name -> heptad.v1.PendingApproval
+	11, // 16: heptad.v1.ApprovalRecord.signer:type_name -> heptad.v1.SignerRecord
+	27, // 17: heptad.v1.ApprovalRecord.signed:type_name -> heptad.v1.SignedApproval
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_state_proto_init() }
@@ -1394,7 +1453,7 @@ func file_heptad_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_state_proto_rawDesc), len(file_heptad_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
