@@ -24,7 +24,8 @@ type peer struct {
 	lapseCause      error
 	lapseReportTime time.Time
 
-	// firstExecutedSequence is from the member's first status since this replica started (C4).
+	// firstExecutedSequence is from the member's first status since this replica started, or from a later one
+	// that is lower (C4).
 	hasSentStatus         bool
 	firstExecutedSequence uint64
 	statusArrivalTime     time.Time

@@ -230,3 +230,33 @@ func TestLastDecisionIsSyncedWithoutAnotherBlock(t *testing.T) {
 	require.NoError(t, s.RunFor(150*time.Millisecond))
 	require.Equal(t, s.GetCommittedSequence(), survivor.durable.committedSequence)
 }
+
+// The first statuses name a block whose decision their senders then lose. It commits again only with the
+// vote of the replica that has seen those statuses.
+func TestC4ReplicaDoesNotWaitForDecisionThatItsPeersLost(t *testing.T) {
+	const starting = 3
+	s := startCluster(t, 4)
+	s.Crash(starting)
+	requireSavedPut(t, s, 0)
+	_, removeFilter := dropMessages(s, func(packet Packet) bool { return packet.To == starting && packet.Message.GetStatus() == nil })
+	waitUntil(t, s, func() bool { return s.GetStatus(1).ExecutedSequence == s.GetCommittedSequence() })
+	sequence := s.GetCommittedSequence()
+	for member := range starting {
+		s.SetDiskLatency(member, time.Minute)
+	}
+	s.Start(starting)
+	waitUntil(t, s, func() bool {
+		peers := s.GetStatus(starting).Peers
+		return peers[0].Status.GetExecutedSequence() == sequence && peers[1].Status.GetExecutedSequence() == sequence
+	})
+	for member := range starting {
+		s.Crash(member)
+		s.SetDiskLatency(member, time.Millisecond)
+	}
+	removeFilter()
+	for member := range 2 {
+		s.Start(member)
+		require.Less(t, s.GetStatus(member).ExecutedSequence, sequence)
+	}
+	requireSavedPut(t, s, 1)
+}
