@@ -16,7 +16,7 @@ A conflict or a delete has no position of its own in either API, so these target
 
 ## Reads through the agent and from Vault
 
-The goal was five times the reads of seven Vault nodes. **It is not met: the ratio of the medians is 4.4 with three cores per server,
+The goal was five times the reads of seven Vault nodes. **It was not met at first ([86](86-agent-and-feature-timing.md) has the later result): the ratio of the medians is 4.4 with three cores per server,
 and 1.4 without pinning.**
 
 `make bench-vault`: 10,000 keys of 512 bytes, Zipf 0.99, 128 outstanding reads for 5 s, Vault 2.0.1, seeds 1 to 3, targets alternating.
