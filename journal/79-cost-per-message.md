@@ -51,7 +51,7 @@ because a request that blocks would then stall other connections.
 
 ## The heap
 
-At `GOGC=200` a replica under `rivenmoor` with 100,000 keys collected about every 4 s. Touching a fresh huge page took 55 µs at the median and 7.8 ms
+At `GOGC=200` a replica under `rivenmoor` with 100,000 keys had about 560 MB of headroom, a few seconds of allocation. Touching a fresh huge page took 55 µs at the median and 7.8 ms
 at worst (512 pages). "Let a busy replica's heap grow until collections are 10 s apart" doubles the headroom while collections are closer,
 and faults the new pages in with `MADV_POPULATE_WRITE` in the background.
 

@@ -43,7 +43,10 @@ failed, because a replica that had bound with a wrong key still counted through 
 | With announced bindings and the replica's heap policy | 246 and 24 ms | 31,561 | 0, 0 |
 | With the generator's pages fixed, and other unrelated commits | 8 and 8 ms | 0 | 0, 0 |
 
-In the second run the revocation was applied in 21 ms. A requested rotation now takes 1.1 s instead of a few blocks.
+In the last two runs the revocation was applied in 21 and 9 ms. A requested rotation now takes 1.1 s instead of a few blocks.
 
 `rotation-storm`, shortened to 13 s and 50,000 keys, with 40,000 sessions, five rotations and the forging proxy: no error, no violation, no view change and
 99.04% on time. The late operations followed the proxy's start and one of the five rotations. It was not run with 2,000,000 keys.
+
+With 100,000 sessions, one rotation of all seven keys had no late operation (read p99 12 ms). A revocation was applied in 10 ms, but two reads of that
+second were late; their cause was not found.

@@ -48,20 +48,14 @@ func BenchmarkRoundTrip(b *testing.B) {
 
 // BenchmarkIdleConnection reports the memory of both ends after a handshake and one round trip.
 func BenchmarkIdleConnection(b *testing.B) {
-	measureBytes := func() float64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return float64(stats.HeapAlloc + stats.StackInuse)
-	}
-	before := measureBytes()
+	before := measureHeapBytes()
 	for b.Loop() {
 		client, server := connectPair(b, largeOptions, largeOptions)
 		go echoFrames(server)
 		require.NoError(b, client.Send(Encoded(make([]byte, 600))))
 		requireFrame(b, client)
 	}
-	b.ReportMetric((measureBytes()-before)/float64(b.N), "bytes/pair")
+	b.ReportMetric((measureHeapBytes()-before)/float64(b.N), "bytes/pair")
 }
 
 func getCPUTime(b *testing.B) time.Duration {

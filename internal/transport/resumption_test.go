@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"runtime"
 	"testing"
 	"time"
 
@@ -88,4 +89,31 @@ func BenchmarkOpenSession(b *testing.B) {
 			require.NotNil(b, conn.ResumeSession(key, members, verifier, messages[index%len(messages)], time.Now()))
 		}
 	})
+}
+
+// BenchmarkSessionMemory reports what a replica retains for a session that it has verified in full, and
+// the size of the token that the client keeps for each replica.
+func BenchmarkSessionMemory(b *testing.B) {
+	clusterID, members, company := testCluster.Genesis.ClusterID, testCluster.Genesis.Epoch.MemberList, testCluster.Companies[2]
+	conn, hostKey := &Conn{exporterValue: make([]byte, 32)}, NewHostKey(clusterID)
+	key, host := deriveTestKey(b, clusterID, company.ActiveKey), hostKey.SignConnection(conn)
+	chains, verifier, sessions := members.NewChainCache(1<<20), signature.NewVerifier(1<<20), map[uint32]*membership.Identity{}
+	before, tokenBytes := measureHeapBytes(), 0
+	for b.Loop() {
+		workload := company.Issue(pki.RoleWorkload, "session-12345", time.Now())
+		message := &wire.OpenSession{Chain: workload.Chain, Signature: hostKey.Endorse(workload.Signer), Host: host}
+		identity, err := conn.VerifySession(clusterID, chains, verifier, message, time.Now())
+		require.NoError(b, err)
+		sessions[uint32(len(sessions))], tokenBytes = identity, len(key.IssueToken(members, message, identity))
+	}
+	b.ReportMetric((measureHeapBytes()-before)/float64(b.N), "bytes/session")
+	b.ReportMetric(float64(tokenBytes), "bytes/token")
+	runtime.KeepAlive([]any{chains, verifier, sessions})
+}
+
+func measureHeapBytes() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc + stats.StackInuse)
 }
