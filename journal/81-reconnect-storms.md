@@ -11,7 +11,7 @@ at least 3 s. Each second of that outage adds a backlog that takes about another
 
 ## Attempts
 
-"On time" is when the last late operation was due, counted from the reconnect or from the start of the processes. The rows are cumulative, and
+"On time" is when service has recovered and the late operations have their answers, counted from the reconnect or from the start of the processes. The rows are cumulative, and
 other commits landed between them.
 
 | Change | Rate, op/s | Reconnect: on time after | Restart: on time after |
