@@ -12,7 +12,7 @@ import (
 
 // These constants are part of the replicated rules.
 const (
-	defaultMaxBytes             = 64 << 30
+	defaultMaxBytes             = 16 << 30
 	defaultMaxKeys              = 10_000_000
 	defaultMaxRequestsPerSecond = 500_000
 	defaultMaxWorkPerSecond     = 250_000
@@ -23,12 +23,14 @@ const (
 	maxRatePerSecond     = 1_000_000_000
 	maxStorageQuota      = 1 << 60
 
+	// Every record's name is in memory, which is scarcer than disk space, so it counts recordWeight times.
 	recordOverheadBytes = 64
+	recordWeight        = 4
 
 	// A unit of work is about a microsecond of execution. Blocks are shared by bytes (V5), so the work
 	// that is proportional to a request's size is free, and only the excess is limited.
 	recordBytesPerWork      = 512
-	principalBytesPerWork   = 256
+	principalBytesPerWork   = 256 * recordWeight
 	accessRecordWork        = 32
 	freeWorkPerOperation    = 8
 	requestBytesPerFreeWork = 16
@@ -101,7 +103,7 @@ func (e *executor) addPrincipalWork(record *wire.NamespaceRecord) {
 	e.writes.workCount += int64(computePrincipalBytes(record) / principalBytesPerWork)
 }
 
-func computeRecordBytes(name string) int { return recordOverheadBytes + len(name) }
+func computeRecordBytes(name string) int { return recordWeight * (recordOverheadBytes + len(name)) }
 
 func computePrincipalBytes(record *wire.NamespaceRecord) (byteCount int) {
 	for _, grant := range record.Grants {
