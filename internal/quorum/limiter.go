@@ -11,8 +11,12 @@ const (
 	overloadDelay = 250 * time.Millisecond
 	// limitInterval is the period over which the throughput is measured.
 	limitInterval = 100 * time.Millisecond
-	// minLimit concurrent operations are always admitted, so a fixed pool of callers is only slowed down.
-	minLimit = 256
+	// Up to maxPoolSize concurrent operations never count as an overload, so a fixed pool of callers is
+	// only slowed down.
+	maxPoolSize = 256
+	// baseLimit is added to the limit, which makes the shares of competing hosts converge. With 32, a
+	// cluster lost a third of its goodput (journal/78-read-faults-and-overload.md).
+	baseLimit = 256
 )
 
 // Limiter refuses a host's reads, or its writes, while they arrive faster than they complete. A replica's refusal costs
@@ -51,12 +55,12 @@ func (l *Limiter) RecordOperation(now time.Time, duration, minDuration time.Dura
 	switch {
 	case l.limit != 0 && activeCount > 1:
 		l.updateLimit(now, slowDuration)
-	case duration <= slowDuration || activeCount <= minLimit:
+	case duration <= slowDuration || activeCount <= maxPoolSize:
 		*l = Limiter{}
 	case l.slowStartTime.IsZero():
 		l.slowStartTime = now
 	case now.Sub(l.slowStartTime) > overloadDelay:
-		*l = Limiter{limit: minLimit, intervalStartTime: now}
+		*l = Limiter{limit: maxPoolSize, intervalStartTime: now}
 	}
 }
 
@@ -66,8 +70,7 @@ func (l *Limiter) updateLimit(now time.Time, slowDuration time.Duration) {
 	switch elapsed := now.Sub(l.intervalStartTime); {
 	case elapsed < limitInterval:
 	case l.hasRefused:
-		// The constant part makes the shares of competing hosts converge.
-		*l = Limiter{limit: minLimit + int(time.Duration(l.completedCount)*slowDuration/elapsed), intervalStartTime: now}
+		*l = Limiter{limit: baseLimit + int(time.Duration(l.completedCount)*slowDuration/elapsed), intervalStartTime: now}
 	default:
 		*l = Limiter{}
 	}
