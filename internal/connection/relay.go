@@ -92,13 +92,13 @@ func (c *call) runRelayedRound(ctx context.Context, selection *quorum.Selection,
 	selection.InitialCount, selection.Required = max(answeredCount, quorumSize), 1<<relay
 	c.read.Start(c.members, selection.Order, selection.InitialCount)
 	c.readRequests = c.read.TakeRequests(c.readRequests[:0])
-	c.handleReadReply(received)
 	for _, request := range c.readRequests[1:answeredCount] {
 		relayed, answer := &c.relayed.answers[request.Member], &c.relayed.answer
 		answer.EpochDigest, answer.ResultDigest = relayed.EpochDigest[:], relayed.ResultDigest[:]
 		answer.LastChange, answer.ExecutedSequence = relayed.LastChange, relayed.ExecutedSequence
 		c.countReply(quorum.ReadReply{Request: request, BoundKey: received.epoch.GetActiveKey(request.Member), Epoch: received.epoch, Answer: answer})
 	}
+	c.handleReadReply(received) // Last, so that no second round depends on a relay that lags behind a quorum.
 	c.relayedRequestCount = answeredCount - 1
 	for _, request := range c.readRequests[answeredCount:] {
 		selection.Required.Add(request.Member)

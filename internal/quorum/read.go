@@ -13,6 +13,9 @@ import (
 // maxNarrowLead is how many blocks S may be ahead of the next member in a narrow second round.
 const maxNarrowLead = 8
 
+// maxNarrowLag is how many blocks behind S a member may be if a narrow second round depends on it.
+const maxNarrowLag = 64
+
 // ReadRequest tells the caller to send the query to one member. The caller answers each request
 // at most once, with HandleReply or HandleFailure.
 type ReadRequest struct {
@@ -181,7 +184,8 @@ func (r *Read) widen() {
 
 // requestNarrowRound asks, as of S, only the members that differ from the one that reported S, and one
 // of them for the result unless it is held. It asks nobody if the replies suggest a lie: two statements
-// for S itself, or an S far above every other member, for which they would have to wait.
+// for S itself, or an S far above every other member, for which they would have to wait. Nor does it wait
+// for a member that is far behind.
 func (r *Read) requestNarrowRound() {
 	sequence, isKnown := r.computeReadSequence()
 	if !isKnown {
@@ -205,10 +209,20 @@ func (r *Read) requestNarrowRound() {
 	if nearCount < 2 {
 		return
 	}
+	matching := r.findMatchingMembers(target)
+	asked := r.reported &^ matching
+	if matching.GetCount() >= r.memberList.GetQuorumSize() { // Only the result is missing.
+		asked = 1 << r.order[slices.IndexFunc(r.order, matching.Has)]
+	}
+	for member := range asked.All() {
+		if executed := r.members[member].executedSequence; executed < sequence && sequence-executed > maxNarrowLag {
+			return
+		}
+	}
 	r.sequence = sequence
 	_, hasResult := r.findResult(target.resultDigest)
 	for _, member := range r.order {
-		if r.reported.Has(member) && r.members[member].latest != target {
+		if asked.Has(member) {
 			r.historicalRequested.Add(member)
 			r.hasSecondRound = true
 			r.requests = append(r.requests, ReadRequest{Member: member, IsHistorical: true, Sequence: sequence, IncludesResult: !hasResult})

@@ -191,6 +191,25 @@ func TestR5NarrowRoundAsksOnlyMembersThatDiffer(t *testing.T) {
 	requireValue(t, read, 11)
 }
 
+func TestR5SecondRoundDoesNotDependOnLaggingMember(t *testing.T) {
+	f := newFixture(t, 7)
+	read, requests := f.startRead()
+	answerRequests(t, read, requests[:1], f.oldEpoch, 10)
+	answerRequests(t, read, requests[1:], f.oldEpoch, 100)
+	requests = read.TakeRequests(nil)
+	require.Equal(t, quorum.ReadRequest{Member: 5, IncludesResult: true}, requests[0])
+	answerRequests(t, read, requests[:1], f.oldEpoch, 100)
+	requireValue(t, read, 100)
+
+	// A quorum of digests needs only the result, from one of its own members.
+	read.Start(f.oldEpoch.MemberList, []int{0, 1, 2, 3, 4, 5, 6}, 6)
+	answerRequests(t, read, read.TakeRequests(nil)[1:], f.oldEpoch, 100)
+	requests = read.TakeRequests(nil)
+	require.Equal(t, []quorum.ReadRequest{{Member: 1, IsHistorical: true, Sequence: 100, IncludesResult: true}}, requests)
+	answerRequests(t, read, requests, f.oldEpoch, 100)
+	requireValue(t, read, 100)
+}
+
 func TestR5LateRepliesLowerSequence(t *testing.T) {
 	f := newFixture(t, 7)
 	read, requests := f.startRead()

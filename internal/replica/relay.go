@@ -30,7 +30,7 @@ const (
 	// relaySelectionLifetime is how long the relay keeps a choice of members that nothing contradicts.
 	relaySelectionLifetime = 5 * time.Millisecond
 	// A member is late once it has been silent for lateRoundFactor average rounds. It then gets no reads
-	// until it answers, or for maxLatePeriod.
+	// until it answers, and counts as failed after maxLatePeriod.
 	lateRoundFactor = 2
 	maxLatePeriod   = 100 * time.Millisecond
 	// A read gets the answers so far after minRelayLifetime plus relayLifetimeFactor hedge timeouts.
@@ -127,7 +127,7 @@ func (r *relay) startRead(source *clientRead, serving *node.ServingState, ownAns
 	read.hedgeTime, read.expiryTime = now.Add(hedgeDelay), now.Add(minRelayLifetime+relayLifetimeFactor*hedgeDelay)
 	work := acquireRelayWork(now)
 	r.askMembers(read, r.selection.InitialCount-1, work)
-	read.required = read.waiting & r.selection.Required
+	read.required = read.waiting &^ r.selection.Probed
 	r.advanceRead(read, work)
 	r.unlockAndSend(work)
 	return nil
@@ -151,12 +151,15 @@ func (r *relay) updateSelection(now time.Time) {
 	r.selection, r.selectionExpiry = r.selector.SelectMembers(now, connected, r.selection.Order), now.Add(relaySelectionLifetime)
 }
 
-// askMembers asks up to count further members: late ones only if necessary, and avoided ones last. It
-// requires r.mutex.
+// askMembers asks up to count further members, the avoided ones last. It requires r.mutex.
 func (r *relay) askMembers(read *relayedRead, count int, work *relayWork) {
+	r.askMembersExcept(read, r.askHealthyMembers(read, count, work), 0, work)
+}
+
+// askHealthyMembers is askMembersExcept for the avoided members, and asks late ones last.
+func (r *relay) askHealthyMembers(read *relayedRead, count int, work *relayWork) int {
 	count = r.askMembersExcept(read, count, r.selection.Avoided|r.findLateMembers(work.now), work)
-	count = r.askMembersExcept(read, count, r.selection.Avoided, work)
-	r.askMembersExcept(read, count, 0, work)
+	return r.askMembersExcept(read, count, r.selection.Avoided, work)
 }
 
 // askMembersExcept returns how many of count members it did not find. It requires r.mutex.
@@ -171,14 +174,15 @@ func (r *relay) askMembersExcept(read *relayedRead, count int, excluded quorum.M
 	return count
 }
 
-// findLateMembers requires r.mutex.
+// findLateMembers also penalizes those that stay late. It requires r.mutex.
 func (r *relay) findLateMembers(now time.Time) (late quorum.MemberSet) {
 	elapsed, lateDelay := now.Sub(r.startTime), r.computeLateDelay()
 	for _, member := range r.selection.Order {
 		switch batch := &r.batches[member]; {
 		case batch.silenceStart == 0:
 		case elapsed-batch.silenceStart > maxLatePeriod+lateDelay:
-			batch.silenceStart = 0
+			batch.silenceStart, r.selectionExpiry = 0, time.Time{}
+			r.selector.RecordOutcome(now, 1<<member, 0)
 		case elapsed-batch.silenceStart > lateDelay:
 			late.Add(member)
 		}
@@ -198,7 +202,7 @@ func (r *relay) replaceLateMembers(work *relayWork) {
 			if work.now.Sub(read.startTime) < lateDelay {
 				return
 			}
-			r.askMembersExcept(read, (read.waiting &^ read.answered).GetCount(), r.selection.Avoided|r.findLateMembers(work.now), work)
+			r.askHealthyMembers(read, (read.waiting &^ read.answered).GetCount(), work)
 		}
 	}
 }
@@ -334,10 +338,12 @@ func (r *relay) handleAnswers(member int, frame []byte) error {
 		}
 	}
 	for rest := frame[wire.RelayBatchHeaderSize:]; len(rest) > 0; rest = rest[wire.RelayReplySize:] {
-		r.batches[member].silenceStart = 0
+		var answer wire.RelayedAnswer
+		if answer.Decode(rest[8:]); answer.HasStatement {
+			r.batches[member].silenceStart = 0
+		}
 		if read := r.takeWaitingRead(binary.BigEndian.Uint64(rest), member); read != nil {
-			var answer wire.RelayedAnswer
-			if answer.Decode(rest[8:]); !read.recordAnswer(member, &answer) {
+			if !read.recordAnswer(member, &answer) {
 				r.askMembers(read, 1, work)
 			}
 			r.advanceRead(read, work)
