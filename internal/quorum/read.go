@@ -209,10 +209,10 @@ func (r *Read) requestNarrowRound() {
 	if nearCount < 2 {
 		return
 	}
-	matching := r.findMatchingMembers(target)
-	asked := r.reported &^ matching
-	if matching.GetCount() >= r.memberList.GetQuorumSize() { // Only the result is missing.
-		asked = 1 << r.order[slices.IndexFunc(r.order, matching.Has)]
+	agreeing := r.findMatchingMembers(target)
+	asked := r.reported &^ agreeing
+	if agreeing.GetCount() >= r.memberList.GetQuorumSize() { // Only the result is missing.
+		asked = 1 << r.order[slices.IndexFunc(r.order, agreeing.Has)]
 	}
 	for member := range asked.All() {
 		if executed := r.members[member].executedSequence; executed < sequence && sequence-executed > maxNarrowLag {
