@@ -32,8 +32,6 @@ var (
 	ShortCommand = Policy{gcPercent: 800}
 	// Replica suits a live heap that is bounded by caches. At the default, a tenth of the CPU goes to marking.
 	Replica = Policy{gcPercent: 200, hugePageBytes: 3 << 30, maxHeadroomBytes: 1536 << 20, extraProcessorCount: 3}
-	// Peer is for a store that is compared with a replica, and has no policy of its own (journal/83-peer-settings.md).
-	Peer = Policy{gcPercent: 800, hugePageBytes: 6 << 30}
 	// Tool is the default of the harness's commands.
 	Tool = Policy{gcPercent: 400}
 	// Generator makes collections rare. All hosts share the process, so each collection delays them all.

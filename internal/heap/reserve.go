@@ -6,7 +6,6 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
-	"sync/atomic"
 )
 
 // Reserve collects garbage, and lets the heap grow by about byteCount, or an eighth of the machine's
@@ -17,16 +16,33 @@ func Reserve(byteCount uint64) {
 	if byteCount = min(byteCount, getMemoryBytes()/8); byteCount == 0 || os.Getenv("GOGC") != "" {
 		return
 	}
-	if reservedBytes.Swap(byteCount) == 0 {
+	reserve.mutex.Lock()
+	defer reserve.mutex.Unlock()
+	if reserve.byteCount == 0 {
 		// This keeps the reserve constant, which a fixed percentage would multiply as the live heap grows.
-		callAfterEachCollection(func() { debug.SetGCPercent(max(100, int(100*reservedBytes.Load()/getLiveBytes()))) })
+		go callAfterEachCollection(func() {
+			reserve.mutex.Lock()
+			defer reserve.mutex.Unlock()
+			applyReserve()
+		})
 	}
+	reserve.byteCount = byteCount
+	// A collection that found the pages live would set a goal of twice their size. The runtime would
+	// take the drop from that goal for a shrinking heap, and return the pages to the kernel.
+	debug.SetGCPercent(-1)
 	touchPages(byteCount)
+	applyReserve()
 	runtime.GC()
+	applyReserve()
 }
 
-// reservedBytes is the argument of the last Reserve.
-var reservedBytes atomic.Uint64
+// reserve holds the argument of the last Reserve.
+var reserve struct {
+	mutex     sync.Mutex
+	byteCount uint64
+}
+
+func applyReserve() { debug.SetGCPercent(max(100, int(100*reserve.byteCount/getLiveBytes()))) }
 
 // touchPages allocates in chunks, which fit into the pages that an earlier call has touched.
 func touchPages(byteCount uint64) {

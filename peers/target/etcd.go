@@ -163,7 +163,7 @@ func (s *etcdSystem) Write(ctx context.Context, session int, writes []generator.
 	var revision int64
 	switch {
 	case errors.Is(err, rpctypes.ErrTooManyRequests):
-		return generator.Answer{}, fmt.Errorf("%w: %w", generator.ErrNoEffect, err)
+		return generator.Answer{}, fmt.Errorf("%w: %w", generator.ErrRefused, err)
 	case err != nil:
 		return generator.Answer{}, err
 	case len(puts) > 1:

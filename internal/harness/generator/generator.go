@@ -4,6 +4,7 @@ package generator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -24,6 +25,9 @@ const (
 // ErrNoEffect marks the error of a write that did not and will not take effect. After any other
 // error the outcome of a write is unknown.
 var ErrNoEffect = errors.New("no effect")
+
+// ErrRefused is the ErrNoEffect of a read or a write that the store or its client declined because of load.
+var ErrRefused = fmt.Errorf("%w: refused", ErrNoEffect)
 
 // Target is a store under test, with sessions numbered from 0. It is safe for concurrent use.
 type Target interface {
@@ -100,9 +104,9 @@ func (g *Generator) GetErrorCounts() map[string]int {
 }
 
 func (g *Generator) countError(err error) {
+	message := err.Error()
 	g.errorMutex.Lock()
 	defer g.errorMutex.Unlock()
-	message := err.Error()
 	if g.errorCounts[message] == 0 && len(g.errorCounts) >= maxErrorMessageCount {
 		message = "other errors"
 	}

@@ -52,6 +52,7 @@ func (g *Generator) sendSegments(ctx context.Context, log *progress.Log, segment
 		operation, err := g.sendScheduledRequest(deadlines.getContext(ctx, start.Add(request.IntendedTime+requestTimeout)), request, next.segment.Operations)
 		request.SendTime, request.EndTime = time.Duration(operation.InvokeNs-startNs), time.Duration(operation.ReturnNs-startNs)
 		if request.IsAnswered = err == nil; err != nil {
+			request.IsRefused = errors.Is(err, ErrRefused)
 			failedCount.Add(1)
 		}
 		next.segment.outstanding.Done()

@@ -18,6 +18,9 @@ const (
 	runnablePerCore = 4
 	// requestsPerCheck spaces the checks of those queues, each of which takes the scheduler's lock.
 	requestsPerCheck = 16
+	// maxHoldDuration is the lag at which a request is released in any case, so that the clients see an
+	// overload and can refuse it.
+	maxHoldDuration = 10 * time.Millisecond
 )
 
 // pacer releases requests at their intended times. One goroutine uses it.
@@ -47,7 +50,7 @@ func (p *pacer) waitUntil(ctx context.Context, intendedTime time.Duration) (time
 	}
 	if p.now >= intendedTime {
 		if p.overdueCount++; p.overdueCount%requestsPerCheck == 0 {
-			p.waitForProcessors()
+			p.waitForProcessors(intendedTime + maxHoldDuration)
 		}
 		return p.now, ctx.Err()
 	}
@@ -68,9 +71,11 @@ func (p *pacer) waitUntil(ctx context.Context, intendedTime time.Duration) (time
 // scheduler. There they would delay the replies to earlier requests, which the clients would take for
 // slow replicas and answer with further requests. A request that waits here is still timed from its
 // intended send time, and the wait is reported as generator lag.
-func (p *pacer) waitForProcessors() {
-	for metrics.Read(p.samples[:]); p.samples[0].Value.Uint64() > p.runnableLimit; metrics.Read(p.samples[:]) {
+func (p *pacer) waitForProcessors(deadline time.Duration) {
+	for p.now = time.Since(p.start); p.now < deadline; p.now = time.Since(p.start) {
+		if metrics.Read(p.samples[:]); p.samples[0].Value.Uint64() <= p.runnableLimit {
+			return
+		}
 		runtime.Gosched()
 	}
-	p.now = time.Since(p.start)
 }

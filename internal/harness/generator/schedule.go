@@ -19,6 +19,7 @@ type Request struct {
 	IsWrite      bool
 	// IsAnswered is false after an error, a refusal or a timeout.
 	IsAnswered bool
+	IsRefused  bool
 	// Company is the index of the company of Session.
 	Company uint8
 	Session uint32

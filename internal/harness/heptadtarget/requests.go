@@ -28,6 +28,9 @@ func (s *system) Get(ctx context.Context, session int, key string) (generator.An
 		return generator.Answer{Outcome: history.NotFound, Versions: []uint64{secret.CurrentVersion}, LastChange: secret.LastChange}, nil
 	}
 	s.countSessionError(session)
+	if errors.Is(err, client.ErrRateLimited) {
+		return generator.Answer{}, convertRefusal(err, key)
+	}
 	return generator.Answer{}, removeKey(err, key)
 }
 
@@ -55,6 +58,9 @@ func (s *system) Write(ctx context.Context, session int, writes []generator.Writ
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		s.countSessionError(session)
 		return generator.Answer{}, removeKey(err, writes[0].Key)
+	case errors.Is(err, client.ErrRateLimited):
+		s.countSessionError(session)
+		return generator.Answer{}, convertRefusal(err, writes[0].Key)
 	default:
 		s.countSessionError(session)
 		// The client promises that every other error means no effect, and the checker holds it to that.
@@ -83,7 +89,17 @@ func (s *system) LimitVersions(ctx context.Context, session int, keys []string, 
 	return err
 }
 
+// errHostOverloaded is built once, because an overload consists mostly of this error.
+var errHostOverloaded = fmt.Errorf("%w: %w", generator.ErrRefused, client.ErrOverloaded)
+
+func convertRefusal(err error, key string) error {
+	if errors.Is(err, client.ErrOverloaded) {
+		return errHostOverloaded
+	}
+	return fmt.Errorf("%w: %w", generator.ErrRefused, removeKey(err, key))
+}
+
 // removeKey makes equal failures on different keys and namespaces count as one message in the report.
 func removeKey(err error, key string) error {
-	return errors.New(strings.NewReplacer(key+": ", "", path.Dir(key)+": ", "").Replace(err.Error()))
+	return errors.New(strings.ReplaceAll(strings.ReplaceAll(err.Error(), key+": ", ""), path.Dir(key)+": ", ""))
 }

@@ -19,13 +19,7 @@ func (s *system) recordReplicaCounters(key incarnation, member client.MemberStat
 
 // countSessionError attributes a failed request to the company of its session.
 func (s *system) countSessionError(session int) {
-	company := s.cluster.Companies[findBlock(session, len(s.sessions), len(s.cluster.Companies))].Name
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.companyErrorCounts == nil {
-		s.companyErrorCounts = map[string]uint64{}
-	}
-	s.companyErrorCounts[company]++
+	s.companyErrorCounts[findBlock(session, len(s.sessions), len(s.companyErrorCounts))].Add(1)
 }
 
 // sumRuleCounts adds up the counters of all replicas and hosts. It requires s.mutex.
@@ -36,8 +30,8 @@ func (s *system) sumRuleCounts() map[string]uint64 {
 			counts[name] += count
 		}
 	}
-	for company, count := range s.companyErrorCounts {
-		counts["client.error."+company] = count
+	for company := range s.companyErrorCounts {
+		counts["client.error."+s.cluster.Companies[company].Name] = s.companyErrorCounts[company].Load()
 	}
 	for _, host := range s.hosts {
 		statistics := host.GetStatistics()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
@@ -53,6 +54,7 @@ func (s *system) Prepare(ctx context.Context, namespaces []string) error {
 	}
 	type batch struct{ company, start, end int }
 	var batches []batch
+	s.companyErrorCounts = make([]atomic.Uint64, len(s.cluster.Companies))
 	s.sessions = make([]*client.Session, s.Workload.SessionCount)
 	companyCount := len(s.cluster.Companies)
 	for company := range companyCount {

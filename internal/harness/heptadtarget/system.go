@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
@@ -39,12 +40,13 @@ type Launcher struct {
 
 type system struct {
 	runner.Environment
-	hasDirectReads bool
-	cluster        *devcluster.Cluster
-	proxy          *proxy.Process // Nil unless a fault needs it.
-	operators      []*client.Session
-	hosts          []*client.Client
-	sessions       []*client.Session
+	hasDirectReads     bool
+	cluster            *devcluster.Cluster
+	proxy              *proxy.Process // Nil unless a fault needs it.
+	operators          []*client.Session
+	hosts              []*client.Client
+	sessions           []*client.Session
+	companyErrorCounts []atomic.Uint64
 	// auditor reads epoch records, which the public client does not expose.
 	auditPool     *connection.Pool
 	auditor       *connection.Session
@@ -54,13 +56,12 @@ type system struct {
 	// byzantineClients is indexed by company.
 	byzantineClients map[int]*byzantine.Client
 
-	mutex              sync.Mutex
-	savedWrites        [][]checker.SavedWrite // In chunks, since copying one slice would stall every write.
-	revocations        []checker.Revocation
-	exits              []error
-	handshakeCounts    map[incarnation]uint64
-	replicaCounters    map[incarnation]map[string]uint64
-	companyErrorCounts map[string]uint64
+	mutex           sync.Mutex
+	savedWrites     [][]checker.SavedWrite // In chunks, since copying one slice would stall every write.
+	revocations     []checker.Revocation
+	exits           []error
+	handshakeCounts map[incarnation]uint64
+	replicaCounters map[incarnation]map[string]uint64
 }
 
 // Start implements runner.StartSystem.

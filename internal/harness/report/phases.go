@@ -19,6 +19,8 @@ type Phase struct {
 	Rate       float64 `json:"rate"`
 	Goodput    float64 `json:"goodput"`
 	OnTimeRate float64 `json:"on_time_rate"`
+	// RefusalCount counts the errors that were definite refusals because of load.
+	RefusalCount int `json:"refusal_count"`
 	// ErrorP50Ms and ErrorP99Ms are the times from the intended send to an error or a refusal.
 	ErrorP50Ms float64   `json:"error_p50_ms"`
 	ErrorP99Ms float64   `json:"error_p99_ms"`
@@ -45,9 +47,10 @@ type Reconnect struct {
 // phaseTally accumulates what a Phase holds besides its latencies.
 type phaseTally struct {
 	workload.Phase
-	start, end time.Duration
-	companies  []Company
-	errorTimes *hdrhistogram.Histogram
+	start, end   time.Duration
+	companies    []Company
+	refusalCount int
+	errorTimes   *hdrhistogram.Histogram
 	// firstAnswers has each session's earliest answer, or neverAnswered. It is nil without a reconnect.
 	firstAnswers map[uint32]time.Duration
 }
@@ -96,6 +99,9 @@ func (t *phaseTally) addRequest(request *generator.Request) {
 	} else {
 		recordDuration(t.errorTimes, request.EndTime-request.IntendedTime)
 	}
+	if request.IsRefused {
+		t.refusalCount++
+	}
 	if !isLate(request) {
 		company.OnTimeCount++
 	}
@@ -105,7 +111,7 @@ func (t *phaseTally) addRequest(request *generator.Request) {
 }
 
 func (t *phaseTally) buildPhase(classes Classes, lateness latenessIndex) Phase {
-	phase := Phase{Name: t.Name, Classes: classes, Companies: t.companies, ErrorP50Ms: getPercentileMs(t.errorTimes, 50), ErrorP99Ms: getPercentileMs(t.errorTimes, 99)}
+	phase := Phase{Name: t.Name, Classes: classes, Companies: t.companies, RefusalCount: t.refusalCount, ErrorP50Ms: getPercentileMs(t.errorTimes, 50), ErrorP99Ms: getPercentileMs(t.errorTimes, 99)}
 	for _, company := range t.companies {
 		seconds := t.Duration.Seconds()
 		phase.Rate += float64(company.Count) / seconds
@@ -130,7 +136,7 @@ func (p *Phase) writeSummary(output io.Writer) {
 	p.Read.writeRow(output, "read")
 	p.Write.writeRow(output, "write")
 	if p.Read.ErrorCount+p.Write.ErrorCount > 0 {
-		fmt.Fprintf(output, "  time to an error: p50 %.1f ms, p99 %.1f ms; answered op/s of each company:", p.ErrorP50Ms, p.ErrorP99Ms)
+		fmt.Fprintf(output, "  %d refusals; time to an error: p50 %.1f ms, p99 %.1f ms; answered op/s of each company:", p.RefusalCount, p.ErrorP50Ms, p.ErrorP99Ms)
 		for _, company := range p.Companies {
 			seconds := float64(p.Read.Count+p.Write.Count) / p.Rate
 			fmt.Fprintf(output, " %.0f/%.0f", float64(company.AnsweredCount)/seconds, float64(company.Count)/seconds)

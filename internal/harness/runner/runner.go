@@ -295,6 +295,11 @@ func (r *run) checkHistory() {
 	// The minimum applies to the measured phases, since set-up alone would satisfy one on the history.
 	answeredCount, requestCount := r.report.GetAnsweredCount(), r.report.Read.Count+r.report.Write.Count
 	r.report.CheckedOperationCount = answeredCount
+	for index, phase := range r.Workload.Phases {
+		if phase.IsOverload {
+			requestCount -= r.report.Phases[index].RefusalCount
+		}
+	}
 	// The last step of a search may be an overload, while its best step had no error.
 	hasCapacity := r.report.Capacity != nil && r.report.Capacity.Best != nil
 	if !hasCapacity && (answeredCount == 0 || float64(answeredCount) < minAnsweredFraction*float64(requestCount)) {

@@ -182,3 +182,31 @@ func TestSoakSendsTheScheduleOfAnOrdinaryRun(t *testing.T) {
 	}
 	require.NotNil(t, results[1].Flatness)
 }
+
+func TestOnlyRefusalsInAnOverloadPhaseLeaveTheCheckComplete(t *testing.T) {
+	for _, testCase := range []struct {
+		isOverload, isComplete bool
+		writeErr               error
+	}{{true, true, generator.ErrRefused}, {false, false, generator.ErrRefused}, {true, false, generator.ErrNoEffect}} {
+		definition, err := workload.Parse([]byte(testWorkload))
+		require.NoError(t, err)
+		definition.Phases[0].IsOverload, definition.Phases[0].Mix = testCase.isOverload, workload.Mix{Get: 1, Delete: 4}
+		result, err := Run(t.Context(), Options{Workload: definition, Log: progress.NewLog(io.Discard)}, func(context.Context, Environment) (System, error) {
+			return deleteRejector{&memorySystem{keys: map[string]storedKey{}, activateDefect: func(*memorySystem) {}}, testCase.writeErr}, nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, testCase.isComplete, len(result.Violations) == 0, result.Violations)
+	}
+}
+
+type deleteRejector struct {
+	*memorySystem
+	err error
+}
+
+func (d deleteRejector) Write(ctx context.Context, session int, writes []generator.Write) (generator.Answer, error) {
+	if writes[0].Kind == history.Delete {
+		return generator.Answer{}, d.err
+	}
+	return d.memorySystem.Write(ctx, session, writes)
+}

@@ -81,6 +81,8 @@ type Phase struct {
 	ListLimit         *int          `json:"list_limit"`
 	TxnKeyCount       *int          `json:"txn_key_count"`
 	ReconnectFraction float64       `json:"reconnect_fraction"`
+	// IsOverload declares a rate beyond capacity, at which refusals do not make the check incomplete.
+	IsOverload bool `json:"is_overload"`
 }
 
 // Mix holds the relative frequency of each operation.

@@ -20,7 +20,11 @@ import (
 	"github.com/rivenmoor/heptad/peers/target"
 )
 
-const defaultEtcdClientCount = 1
+const (
+	defaultEtcdClientCount = 1
+	// etcdHeapReserveBytes makes its collections rare, as a replica's policy does (journal/83-peer-settings.md).
+	etcdHeapReserveBytes = 1536 << 20
+)
 
 var targetNames = []string{"heptad", "agent", "vault", "etcd", "floor"}
 
@@ -83,7 +87,7 @@ func newRootCommand() *cobra.Command {
 func main() {
 	// etcd keeps its own signal handlers.
 	if len(os.Args) > 1 && os.Args[1] == target.EtcdSubcommand {
-		heap.Peer.Apply()
+		heap.Reserve(etcdHeapReserveBytes)
 		etcdmain.Main(os.Args[1:])
 		return
 	}
