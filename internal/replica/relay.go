@@ -245,8 +245,9 @@ func (r *relay) queueBatch(member int, work *relayWork) {
 func (r *relay) unlockAndSend(work *relayWork) {
 	r.replaceLateMembers(work)
 	elapsed := work.now.Sub(r.startTime)
+	batchDelay := min(max(maxRelayBatchDelay, r.roundTime/3), 4*maxRelayBatchDelay)
 	for member := range r.unsentMembers.All() {
-		if tag := r.batches[member].unansweredTag; tag == 0 || elapsed-tag >= maxRelayBatchDelay {
+		if tag := r.batches[member].unansweredTag; tag == 0 || elapsed-tag >= batchDelay {
 			r.queueBatch(member, work)
 		}
 	}
