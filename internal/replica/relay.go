@@ -245,9 +245,8 @@ func (r *relay) queueBatch(member int, work *relayWork) {
 func (r *relay) unlockAndSend(work *relayWork) {
 	r.replaceLateMembers(work)
 	elapsed := work.now.Sub(r.startTime)
-	batchDelay := min(max(maxRelayBatchDelay, r.roundTime/3), 4*maxRelayBatchDelay)
 	for member := range r.unsentMembers.All() {
-		if tag := r.batches[member].unansweredTag; tag == 0 || elapsed-tag >= batchDelay {
+		if tag := r.batches[member].unansweredTag; tag == 0 || elapsed-tag >= maxRelayBatchDelay {
 			r.queueBatch(member, work)
 		}
 	}
