@@ -17,8 +17,6 @@ const (
 	minRelayFailureCount = 5
 	// relayTolerance is how much farther than the nearest member a relay may be.
 	relayTolerance = 3 * time.Millisecond
-	// One in readsPerCongestionProbe reads on a congested wide-area network is direct, and measures it.
-	readsPerCongestionProbe = 16
 )
 
 // findRelays returns the connected candidates that are about as near as the nearest one.
@@ -41,14 +39,11 @@ func (s *Selector) findRelays(candidates []uint8, connected MemberSet) (relays M
 // not failed as a relay recently. It never gives up relaying for failures: under overload every relay
 // fails, and direct reads would multiply the load.
 //
-// It chooses none on a wide-area network, unless that is congested. There a relay adds a hop, and one lost packet between two
+// It chooses none on a wide-area network. There a relay adds a hop, and one lost packet between two
 // replicas delays every read behind it by a round trip.
 func (s *Selector) ChooseRelay(now time.Time, candidates MemberSet, selection *Selection) {
 	if s.ranking.isWideArea {
-		s.congestedReadCount++
-		if !s.ranking.isCongested || s.congestedReadCount%readsPerCongestionProbe == 0 {
-			return
-		}
+		return
 	}
 	best, bestEndTime := -1, time.Time{}
 	for index, member := range selection.Order {

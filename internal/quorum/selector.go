@@ -73,8 +73,6 @@ type ranking struct {
 	timeout      time.Duration
 	minRoundTrip time.Duration // Of a quorum.
 	isWideArea   bool
-	// isCongested reports that a quorum answers much later than its shortest round trip.
-	isCongested bool
 	// probeIndex, if not 0, is the index in order of a member whose probe is due.
 	probeIndex      int
 	relays, avoided MemberSet
@@ -86,7 +84,6 @@ type Selector struct {
 	quorumSize, voterCount int
 	rotation               int
 	isFixed                bool
-	congestedReadCount     int
 	// relayRound is the smoothed duration of a relayed round.
 	relayRound time.Duration
 	// hedgeDebt is the number of reads that must yet be made to pay for the hedges so far.
@@ -200,7 +197,6 @@ func (s *Selector) rankMembers(now time.Time, connected MemberSet) {
 	nearLimit := quorumRoundTrip + quorumRoundTrip/8 + roundTripTolerance
 	ranking.minRoundTrip = s.findQuorumRoundTrip(connected, func(health *memberHealth) (time.Duration, bool) { return health.minRoundTrip, true })
 	ranking.isWideArea = ranking.minRoundTrip > wideAreaRoundTrip
-	ranking.isCongested = quorumRoundTrip > ranking.minRoundTrip+ranking.minRoundTrip/5
 	var ranks [wire.MaxMemberCount]uint8
 	order := ranking.order[:0]
 	for _, member := range s.memberList.GetVoters() {
