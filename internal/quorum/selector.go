@@ -155,7 +155,7 @@ func (s *Selector) SelectMembers(now time.Time, connected MemberSet, buffer []in
 	}
 	selection := Selection{MemberList: s.memberList, Order: order, InitialCount: s.quorumSize, Avoided: ranking.avoided, Timeout: ranking.timeout}
 	if ranking.isWideArea {
-		selection.InitialCount, selection.Required = min(len(order), s.quorumSize+1), 1<<order[0]
+		selection.InitialCount, selection.Required = len(order), 1<<order[0]
 		return selection
 	}
 	if ranking.nearCount > 0 {
