@@ -29,6 +29,9 @@ Cores are from CPU profiles. The rest of the system became faster between the ru
   slices and faulting their memory in was a quarter of a watch read.
 - **Longer intervals** send a fifth fewer messages. The gain in watch reads was below the noise, since each then carries more changes.
 - **`AppendNext`** removed the last allocation per change in the client, which took 0.6 of the generator's cores in the last row.
+- **A smaller burst** ("Halve the burst of hints and watch reads"). When a hot key starts to change, all 1,000 hosts spend their bursts
+  together. With a burst of 4, read p99 in the first three seconds was 380, 407 and 188 ms; with 2, it was 106, 106 and 15 ms (one run
+  each). Delivery p99 was 773 and 759 ms. A burst of 1 was not tried: a new watch's first hint would use it, and delay the first change.
 
 ## Rejected by estimate
 

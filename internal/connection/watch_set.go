@@ -18,7 +18,7 @@ const (
 	// A host reads for its watches about once per watchReadInterval, after a burst of watchReadBurstCount.
 	// A change waits for at most this interval plus the replicas' hint interval, which together are 1 s.
 	watchReadInterval   = 640 * time.Millisecond
-	watchReadBurstCount = 4
+	watchReadBurstCount = 2
 	// watchPollInterval is the period of the read that needs no hint. An outage is reported within it
 	// plus watchReadTimeout.
 	watchPollInterval = 5 * time.Second

@@ -22,7 +22,7 @@ import (
 const (
 	// A connection gets about one message of hints per hintInterval, after a burst of hintBurstCount.
 	hintInterval   = 340 * time.Millisecond
-	hintBurstCount = 4
+	hintBurstCount = 2
 	// hintRoundInterval lets many blocks share one pass over the subscribers that wait.
 	hintRoundInterval = 20 * time.Millisecond
 	// hintAuthorizationInterval bounds how long a reader that lost its access learns when a key changes.
