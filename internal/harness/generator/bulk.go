@@ -57,25 +57,27 @@ func (g *Generator) LoadKeys(ctx context.Context, log *progress.Log, machineCoun
 	type span struct{ start, end int }
 	var batches []span
 	g.operations = slices.Grow(g.operations, g.definition.KeyCount)
-	largestValue := 0
-	for _, size := range g.definition.ValueSizes {
-		largestValue = max(largestValue, size.Bytes)
-	}
-	batchSize := max(1, min(maxLoadBatchKeys, maxLoadBatchBytes/(largestValue+g.definition.KeyLength.Max)))
 	namespaceCount := len(g.dataset.Namespaces)
 	batchCount := 0
-	for base := 0; base < g.definition.KeyCount; base += batchSize * namespaceCount {
-		end := min(base+batchSize*namespaceCount, g.definition.KeyCount)
+	for base := 0; base < g.definition.KeyCount; base += maxLoadBatchKeys * namespaceCount {
+		end := min(base+maxLoadBatchKeys*namespaceCount, g.definition.KeyCount)
 		for first := base; first < min(base+namespaceCount, end); first++ {
 			if batchCount++; batchCount%machineCount != int(g.machine)%machineCount {
 				continue
 			}
 			var keys []uint32
+			byteCount := 0
 			for key := first; key < end; key += namespaceCount {
 				keys = append(keys, uint32(key))
+				size, _ := g.dataset.startValue(g.getNextWriteID(len(keys)-1) * writeIDMultiplier)
+				nextSize, _ := g.dataset.startValue(g.getNextWriteID(len(keys)) * writeIDMultiplier)
+				byteCount += size + g.definition.KeyLength.Max
+				if key+namespaceCount >= end || byteCount+nextSize+g.definition.KeyLength.Max > maxLoadBatchBytes {
+					batches = append(batches, span{len(g.operations), len(g.operations) + len(keys)})
+					g.addRequest(history.Put, keys...)
+					keys, byteCount = keys[:0], 0
+				}
 			}
-			batches = append(batches, span{len(g.operations), len(g.operations) + len(keys)})
-			g.addRequest(history.Put, keys...)
 		}
 	}
 	title := fmt.Sprintf("load %d keys in transactions", len(g.operations))

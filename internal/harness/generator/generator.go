@@ -120,9 +120,14 @@ func (g *Generator) convertTime(moment time.Time) int64 {
 	return g.origin.UnixNano() + int64(moment.Sub(g.origin))
 }
 
+// getNextWriteID returns the ID of the operation at offset in the next request.
+func (g *Generator) getNextWriteID(offset int) uint64 {
+	return uint64(g.machine)<<operationIndexBits | (g.operationCount + 1 + uint64(offset))
+}
+
 // addRequest appends the operations of one request. They count as failed until they are sent.
 func (g *Generator) addRequest(kind history.Kind, keys ...uint32) {
-	requestID := uint64(g.machine)<<operationIndexBits | (g.operationCount + 1)
+	requestID := g.getNextWriteID(0)
 	g.operationCount += uint64(len(keys))
 	for offset, key := range keys {
 		operation := history.Operation{Kind: kind, Outcome: history.Failed, Machine: g.machine, Key: key}

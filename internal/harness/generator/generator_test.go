@@ -176,3 +176,31 @@ func TestCheckSupportRejectsListsOnTargetWithoutThem(t *testing.T) {
 	require.NoError(t, buildGenerator(t, nil, readPhase).CheckSupport())
 	require.ErrorContains(t, buildGenerator(t, nil, strings.Replace(readPhase, `"get"`, `"list"`, 1)).CheckSupport(), "mix.list")
 }
+
+// batchRecorder records the value bytes of each transaction.
+type batchRecorder struct {
+	Target
+	byteCounts chan int
+}
+
+func (b batchRecorder) Write(_ context.Context, _ int, writes []Write) (Answer, error) {
+	byteCount := 0
+	for _, write := range writes {
+		byteCount += len(write.Value)
+	}
+	b.byteCounts <- byteCount
+	return Answer{Outcome: history.OK}, nil
+}
+
+func TestLoadKeysFillsTransactionsByActualValueSizes(t *testing.T) {
+	target := batchRecorder{byteCounts: make(chan int, 1000)}
+	generator := buildGenerator(t, target, readPhase)
+	generator.dataset.Namespaces = generator.dataset.Namespaces[:1]
+	generator.dataset.valueSizes[2].Bytes = 100 << 10 // A quarter of the 1,000 values.
+	require.NoError(t, generator.LoadKeys(t.Context(), progress.NewLog(t.Output()), 1))
+	require.Len(t, generator.operations, 1000)
+	require.Less(t, len(target.byteCounts), 35)
+	for len(target.byteCounts) > 0 {
+		require.LessOrEqual(t, <-target.byteCounts, maxLoadBatchBytes)
+	}
+}

@@ -11,8 +11,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// soakAuditWorkerCount leaves the other cores to the requests, which continue during a soak's audits.
-const soakAuditWorkerCount = 1
+// receiptsPerSoakWorker leaves the other cores to the requests, which continue during a soak's audits.
+// An audit that falls behind gets more workers.
+const receiptsPerSoakWorker = 40_000
 
 // readEpoch returns the verified record of an epoch, or of the current one if number is nil.
 func (s *system) readEpoch(ctx context.Context, number *uint64) (*membership.Epoch, error) {
@@ -49,7 +50,8 @@ func (s *system) AuditReceipts(ctx context.Context) (int, checker.Violations, er
 		}
 		s.auditedEpochs = append(s.auditedEpochs, epoch)
 	}
-	writes, workerCount := slices.Concat(chunks...), soakAuditWorkerCount
+	writes := slices.Concat(chunks...)
+	workerCount := 1 + len(writes)/receiptsPerSoakWorker
 	if !s.Workload.IsSoak {
 		s.Log.Printf("verify %d receipts against %d epochs", len(writes), len(s.auditedEpochs))
 		workerCount = runtime.GOMAXPROCS(0)
