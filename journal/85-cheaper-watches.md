@@ -33,6 +33,13 @@ Cores are from CPU profiles. The rest of the system became faster between the ru
   together. With a burst of 4, read p99 in the first three seconds was 380, 407 and 188 ms; with 2, it was 106, 106 and 15 ms (one run
   each). Delivery p99 was 773 and 759 ms. A burst of 1 was not tried: a new watch's first hint would use it, and delay the first change.
 
+## Result
+
+At that last commit and 33,000 op/s, 40,000 watchers received 18.2 million changes in 15 s, with p50 403 ms, p99 759 ms and p99.9 837 ms,
+no error and no violation. Watches cost a replica about 0.4 of its 2.6 cores, and the generator about 1.4. Other requests had p99 75 ms
+(reads) and 93 ms (writes) over the whole run; after the first two seconds, each second's read p99 was 5 to 46 ms. These runs had
+100,000 keys, which gives more deliveries than 2,000,000 do, but a smaller state and no key rotation.
+
 ## Rejected by estimate
 
 | Option | Why not |
