@@ -6,7 +6,7 @@ A host makes about 30 reads a second, too few to learn quickly which member is s
 for every member and works around the bad ones itself ([76](76-cheaper-relayed-reads.md)); a host only has to avoid a bad relay.
 
 The workload packs the faults of `rivenmoor-faults` into 24 s at 33,000 op/s, with 100,000 keys and 1,000 hosts: two rotations of all keys, a
-paused primary, a stale and a silent member together, and a kill. The first three runs also have an eclipse, whose proxy carries all traffic
+paused primary, a stale and a silent member together, and a kill. The first four runs also have an eclipse, whose proxy carries all traffic
 and doubles the latency, so only rows of one group compare. Each is a single run on a shared machine, with no error and no violation.
 
 | After | Proxy | Late reads of 719,681 | Read p99.9 | Longest read stall |
@@ -14,11 +14,12 @@ and doubles the latency, so only rows of one group compare. Each is a single run
 | "Let the relay choose, hedge and align the members of a read" | Yes | 32,987 | 341 ms | 25 ms |
 | "Keep reads relayed through an epoch change and around a bad relay", announced bindings and three more processors | Yes | 10,982 | 431 ms | 7 ms |
 | "Bound the wait for a silent relay, and hedge only to healthy members" | Yes | 9,960 | 178 ms | 8 ms |
+| The last change below | Yes | 1,812 | 155 ms | 9 ms |
 | "Blame a spare member for a wrong answer too" | No | 61 | 41 ms | 6 ms |
 | "Keep reads independent of a lagging or silent member" | No | 2 | 27 ms | 3 ms |
 
-The last run had 99.95% of all operations on time; its late writes are those of the paused primary. With the proxy, the late reads
-cluster around the rotations, where the generator, with 9 cores, lagged by 100 ms. The last two changes were not measured with the proxy.
+Without the proxy, 99.95% of all operations were on time, and the late writes are those of the paused primary. With it, 99.63% were. The late
+reads then cluster in the rotation that coincides with two faulty members, and the generator, which has 9 cores, lags.
 
 What the runs showed:
 
@@ -30,7 +31,7 @@ What the runs showed:
 - A member that lies only about busy keys earned its penalty back with each quiet key. Failures now expire by time.
 - A lagging relay was asked again for the value, and held the read. A quorum of digests now gets the value from one of its own members.
 
-A stale member still gave 36,000 false answers in 4 s. With two members out, no healthy spare is left, so every read that takes 2 ms also asks
+A stale member still gave 36,000 false answers in 4 s, and 71,000 with the proxy. With two members out, no healthy spare is left, so every read that takes 2 ms also asks
 it. That is the likely cause, and was not confirmed.
 
 ## Overload
