@@ -173,6 +173,7 @@ func (r *run) waitUntilReady(ctx context.Context) error {
 }
 
 func (r *run) runPhases(ctx context.Context) error {
+	r.Share.waitForOtherMachines(ctx)
 	initialCounters, err := r.system.ReadCounters(ctx)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -8,6 +9,9 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/harness/workload"
 )
+
+// counterLeadTime is how long before the start time a generator reads the initial counters.
+const counterLeadTime = 3 * time.Second
 
 // Share identifies one generator of a run on separate machines. The zero value is a run on one machine.
 type Share struct {
@@ -24,6 +28,16 @@ func (s Share) IsSet() bool { return s.MachineCount > 0 }
 func ConvertToMonotonic(wallTime time.Time) time.Time {
 	now := time.Now()
 	return now.Add(wallTime.Sub(now))
+}
+
+// waitForOtherMachines returns shortly before the start time, so that the counters and the profile
+// that start next omit the set-up of slower generators.
+func (s Share) waitForOtherMachines(ctx context.Context) {
+	if s.IsSet() {
+		ctx, cancel := context.WithDeadline(ctx, s.StartTime.Add(-counterLeadTime))
+		defer cancel()
+		<-ctx.Done()
+	}
 }
 
 // GetStartTime returns when the first phase starts, or an error if that time has passed.
