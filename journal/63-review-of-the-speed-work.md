@@ -19,9 +19,12 @@ No schedule was found that loses a saved write, gives a wrong answer or disclose
 | **Replica memory.** The access cache was keyed by an identity whose ID aliased the query's frame: 450 bytes counted, up to 320 KiB retained | `TestRevocationCacheRetainsNoFrame` | The ID is copied |
 | **Client memory.** A value decrypted in place retained its frame, which one member can pad to 8 MiB | `TestValueDoesNotRetainPaddedReply` | The result of a padded frame is copied |
 | **An export omitted the last saved block on every disk**, because its decision was not synced | The restore fixture had needed a third write | Synced within 100 ms, and documented |
-| **The quota does not bound the index's memory.** A record with a name of 1 KiB takes 1,216 bytes and is charged 1,130; with 56 bytes, 29 for 162 | 200,000 entries in `keyindex` | Open; in the threat model |
+| **The quota did not bound the index's memory.** A record with a name of 1 KiB takes 1,216 bytes and was charged 1,130; with 56 bytes, 29 for 162 | 200,000 entries in `keyindex` | Names now count four times, and the default is 16 GiB. That still allows 4.5 GiB of heap per company, as the threat model says |
 
-Still open: a member company can certify expensive intermediates under its own root, and hold the session slots with them.
+Two ways to cause delay remain, found by reading and not measured:
+
+- A member company can certify expensive intermediates under its own root, and hold the session slots with them.
+- A relay penalizes a member that declines a ticket. So a client with invalid tickets can steer that relay's other reads to slower members.
 
 ## Arguments that held
 
@@ -32,6 +35,7 @@ Still open: a member company can certify expensive intermediates under its own r
 | Batch verification | Small-order keys, mixed algorithms, entries that failed to parse. The coefficients depend on every entry |
 | Relay (R8) | Replayed and delayed tickets, a second use below the first answer, an invented epoch record, a replaced connection, retention of the reused frame and query |
 | Host keys, announced bindings, chain caches | Proofs on another connection, expiry of leaf, issuer and root, a new root, differences between cached and uncached verdicts |
+| Resumption tokens | Another host, chain, replica or member list; a token issued while the list changes. A token skips the expiry of the root, as an open session does |
 | Caches of digests, access, signers, outcomes and changes | An entry from an old view, a rolled-back transaction, a restore, work counts or scan budgets that depend on a cache |
 | Overlay and state store | Readers of a replaced hash table, rollbacks, a crash at each step of a commit, reused file numbers, pinned and staged files |
 | Watches and `heptad sync` | Hints during a read, a failed file in a batch, a rename before its sync |
@@ -47,6 +51,10 @@ Those not listed only follow a renamed function or a new format, or assert more.
 | Simulator: `checkExecutionIsDurable`, `checkVoteIsDurable` | Weaker exactly as O5 and O2 are. `checkServingState` and two mutants cover what the syncs guaranteed |
 | `TestFixtureAccessAndRemovedMember` | Its third write hid the export's gap, above |
 | `TestViewChangeAfterSignerOfLastCommitIsRemoved`, `TestReturningReplicaNeedsRestartOnlyIfAtMostFaultCountVotersRemain` | As strict: each now enforces a precondition that had held by chance |
+| `TestByzantineReplicasAreRejectedByRule/silent` | Its workload changed so that it passes: 28 hosts instead of 7, because only a host whose relay is silent now widens a read. No assertion or limit changed, and more hosts meet the fault |
+| The runner's `incomplete_check` | Weaker only for refusals in a phase with `is_overload`, which only `overload.json` sets |
+| `TestR8ForgedOrReplayedTicketIsRefused` | No longer sees the reader's identity, since an answer is a digest. The audit test still asserts it |
+| `TestR8ReadNeedsSessionAndBindingOnOwnConnection` | A member now sends a missing binding instead of declining. `TestR8RelayedAnswerNeedsBindingWithActiveKey` covers the client's check |
 | `TestOutcomeRemovalIsBoundedPerBlock` | Another workload for packed records, with the same bound and exact counts |
 | `TestRelayIsConnectedNearAndSelected`, `TestSelectorPrefersNearMembersAndProbesDistantOnes` | Shorter round trips, because the previous ones now count as wide-area, which has its own test |
 | `TestFailedRelayIsAvoidedAndRelayingContinues` | Expects seven relays instead of five |
@@ -56,5 +64,4 @@ Those not listed only follow a renamed function or a new format, or assert more.
 
 ## Not reviewed
 
-The harness's generator and reports, the peer targets, the release scripts and the heap's system calls. The rewritten
-`replica/relay_test.go` was compared by its list of tests only.
+The harness's generator and reports, the peer targets, the release scripts and the heap's system calls.
