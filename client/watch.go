@@ -98,11 +98,7 @@ type Watcher struct {
 // Watch follows a key, or a prefix if keyOrPrefix ends with a slash, until Close. ctx bounds only the
 // start. To miss nothing, call Watch first and then read the current values.
 func (s *Session) Watch(ctx context.Context, keyOrPrefix string, options WatchOptions) (*Watcher, error) {
-	parse := operation.ParseKey
-	if strings.HasSuffix(keyOrPrefix, "/") {
-		parse = operation.ParsePrefix
-	}
-	if _, err := parse(keyOrPrefix); err != nil {
+	if _, err := operation.ParseKeyOrPrefix(keyOrPrefix); err != nil {
 		return nil, newInvalidError(err)
 	}
 	watch, err := s.replicas.Watch(ctx, keyOrPrefix, connection.Cursor(options.From))

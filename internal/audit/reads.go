@@ -4,7 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"math/bits"
+
+	"github.com/cockroachdb/crlib/crbytes"
 
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -69,23 +70,10 @@ func (e *ReadEncoder) Append(read *Read) {
 }
 
 func (e *ReadEncoder) appendName(previous *[]byte, name []byte) {
-	sharedLength := countSharedBytes(*previous, name)
+	sharedLength := crbytes.CommonPrefix(*previous, name)
 	suffix := name[sharedLength:]
 	e.Output = append(binary.AppendUvarint(binary.AppendUvarint(e.Output, uint64(sharedLength)), uint64(len(suffix))), suffix...)
 	*previous = append((*previous)[:sharedLength], suffix...)
-}
-
-func countSharedBytes(first, second []byte) (count int) {
-	length := min(len(first), len(second))
-	for ; count+8 <= length; count += 8 {
-		if difference := binary.LittleEndian.Uint64(first[count:]) ^ binary.LittleEndian.Uint64(second[count:]); difference != 0 {
-			return count + bits.TrailingZeros64(difference)/8
-		}
-	}
-	for count < length && first[count] == second[count] {
-		count++
-	}
-	return count
 }
 
 // Reset starts another frame in the same memory.

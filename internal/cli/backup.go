@@ -45,13 +45,6 @@ func (i *invocation) printBackup(info backup.Info, verb string) error {
 		verb, i.arguments[0], info.Sequence, info.Time.Format(time.RFC3339), info.ByteCount, signers, info.ClusterID, info.StateDigest)
 }
 
-// newOfflineInvocation adds the only shared flag that a command without a cluster needs.
-func newOfflineInvocation(command *cobra.Command) *invocation {
-	call := &invocation{command: command}
-	command.Flags().BoolVar(&call.isJSON, "json", false, "print the result as JSON")
-	return call
-}
-
 func newCreateBackupCommand() *cobra.Command {
 	return newSessionCommand(&cobra.Command{
 		Use:   "create FILE",

@@ -55,10 +55,16 @@ func newSessionCommand(command *cobra.Command, action sessionAction) *cobra.Comm
 	return newClientCommand(command, func(call *invocation) error { return call.runSession(action) })
 }
 
-func newInvocation(command *cobra.Command) *invocation {
+// newOfflineInvocation adds the only shared flag that a command without a cluster needs.
+func newOfflineInvocation(command *cobra.Command) *invocation {
 	call := &invocation{command: command}
+	command.Flags().BoolVar(&call.isJSON, "json", false, "print the result as JSON")
+	return call
+}
+
+func newInvocation(command *cobra.Command) *invocation {
+	call := newOfflineInvocation(command)
 	command.Flags().DurationVar(&call.timeout, "timeout", defaultTimeout, "how long to wait for a verified answer")
-	call.addJSONFlag()
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if call.timeout <= 0 {
 			return newUsageError("--timeout is %s, expected a positive duration such as 10s", call.timeout)
@@ -66,10 +72,6 @@ func newInvocation(command *cobra.Command) *invocation {
 		return nil
 	}
 	return call
-}
-
-func (i *invocation) addJSONFlag() {
-	i.command.Flags().BoolVar(&i.isJSON, "json", false, "print the result as JSON")
 }
 
 // runSession runs action on a session. The timeout starts here, after any input has been read.

@@ -26,8 +26,7 @@ func newBuildVersionCommand() *cobra.Command {
 		Example: "  heptad version",
 		Args:    cobra.NoArgs,
 	}
-	call := &invocation{command: command}
-	call.addJSONFlag()
+	call := newOfflineInvocation(command)
 	command.RunE = func(*cobra.Command, []string) error {
 		record := versionRecord{Version: releaseVersion, MaxProtocolVersion: wire.MaxProtocolVersion, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 		if build, isRecorded := debug.ReadBuildInfo(); isRecorded && record.Version == "" {

@@ -141,10 +141,7 @@ func (c *call) deliver(received reply) {
 	shouldWake := received.err != nil || len(c.replies) >= c.wakeupCount
 	c.mutex.Unlock()
 	if shouldWake {
-		select {
-		case c.wakeup <- struct{}{}:
-		default:
-		}
+		signalWakeup(c.wakeup)
 	}
 }
 
@@ -205,4 +202,11 @@ func (c *call) describeMembers() string {
 		}
 	}
 	return strings.Join(descriptions, "; ")
+}
+
+func signalWakeup(wakeup chan<- struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
+	}
 }

@@ -122,6 +122,12 @@ func (l *link) queueRequest(request pendingRequest, now time.Time) error {
 	return l.conn.Queue(request.message)
 }
 
+// buildPing returns a ping with the next request ID. It requires l.mutex.
+func (l *link) buildPing() *wire.ClientMessage {
+	l.lastRequestID++
+	return &wire.ClientMessage{RequestId: l.lastRequestID, Body: &wire.ClientMessage_Ping{Ping: true}}
+}
+
 // checkLiveness requires l.mutex and a connection.
 func (l *link) checkLiveness(now time.Time) error {
 	switch {
@@ -129,8 +135,7 @@ func (l *link) checkLiveness(now time.Time) error {
 		l.silentSince = now
 	case l.pingTime.IsZero() && now.Sub(l.silentSince) > pingDelay:
 		l.pingTime = now
-		l.lastRequestID++
-		return l.conn.Queue(&wire.ClientMessage{RequestId: l.lastRequestID, Body: &wire.ClientMessage_Ping{Ping: true}})
+		return l.conn.Queue(l.buildPing())
 	case !l.pingTime.IsZero() && now.Sub(l.pingTime) > pingTimeout:
 		l.conn.Close()
 		return errUnresponsive

@@ -50,34 +50,19 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Statistics counts from the creation of a Pool.
+// Statistics converts to client.Statistics, which documents the fields.
 type Statistics struct {
-	// HandshakeCount is the number of completed TLS handshakes with replicas.
-	HandshakeCount uint64
-	// ReadCount includes the data key checks of writes.
-	ReadCount uint64
-	// WidenedReadCount is the number of reads that asked more than their first replicas.
-	WidenedReadCount uint64
-	// SecondRoundCount is the number of reads that asked for a result as of a sequence number.
-	SecondRoundCount uint64
-	WriteCount       uint64
-	// ResendCount is the number of times that a write was sent to all replicas again.
-	ResendCount uint64
-
-	// These count the replies that were rejected: for a result that its digest or proof does not cover,
-	// an unknown epoch, a channel bound to a key that is not active, or a wrong signature.
+	HandshakeCount                                                                               uint64
+	ReadCount                                                                                    uint64
+	WidenedReadCount                                                                             uint64
+	SecondRoundCount                                                                             uint64
+	WriteCount                                                                                   uint64
+	ResendCount                                                                                  uint64
 	MalformedReplyCount, WrongEpochReplyCount, InactiveKeyReplyCount, InvalidSignatureReplyCount uint64
-	// These count the well-formed replies that differed from the accepted answer. A correct replica
-	// can differ on a read of a key that is being written, but never on a write.
-	OutvotedReadReplyCount, OutvotedWriteReplyCount uint64
-	// UnconfirmedReadCount is the number of times that a read discarded valid replies because fewer
-	// than a quorum matched.
-	UnconfirmedReadCount uint64
-	// These count the connections that were closed because the server did not prove to be the member:
-	// in the TLS handshake, or in a binding.
-	UntrustedServerCount, InvalidBindingCount uint64
-	// ForgedRelayedAnswerCount is the number of answers that a relay altered.
-	ForgedRelayedAnswerCount uint64
+	OutvotedReadReplyCount, OutvotedWriteReplyCount                                              uint64
+	UnconfirmedReadCount                                                                         uint64
+	UntrustedServerCount, InvalidBindingCount                                                    uint64
+	ForgedRelayedAnswerCount                                                                     uint64
 }
 
 type counters struct {

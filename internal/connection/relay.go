@@ -139,10 +139,9 @@ func (c *call) bypassRelay(selection *quorum.Selection, replies []reply, now tim
 
 // buildTickets issues a ticket for each of members that has the session.
 func (c *call) buildTickets(members []int) {
-	round, session, querySize := &c.relayed, c.session, c.query.SizeVT()
+	round, session := &c.relayed, c.session
 	round.ticketNumber, round.ticketRoutes = session.pool.lastTicketNumber.Add(1), *session.pool.routes.Load()
-	round.query, round.tickets = slices.Grow(round.query[:0], querySize)[:querySize], round.tickets[:0]
-	_, _ = c.query.MarshalToSizedBufferVT(round.query) // Generated encoders do not fail.
+	round.query, round.tickets = wire.AppendEncoded(round.query[:0], c.query, c.query.SizeVT()), round.tickets[:0]
 	openMembers := session.getOpenMembers()
 	for _, member := range members {
 		if member < len(round.ticketRoutes) && round.ticketRoutes[member].members == c.members && openMembers.Has(member) {
@@ -167,9 +166,8 @@ func (l *link) sendProbe(session *Session, now time.Time) {
 	l.mutex.Lock()
 	conn := l.conn
 	if conn != nil {
-		l.lastRequestID++
 		// A failure closes the connection or leaves the member unmeasured, and no read depends on it.
-		_ = l.queueRequest(pendingRequest{call: &call{session: session}, message: &wire.ClientMessage{RequestId: l.lastRequestID, Body: &wire.ClientMessage_Ping{Ping: true}}}, now)
+		_ = l.queueRequest(pendingRequest{call: &call{session: session}, message: l.buildPing()}, now)
 	}
 	l.mutex.Unlock()
 	if conn != nil {

@@ -143,13 +143,6 @@ func (w *Watch) GetCursor() Cursor {
 // Close ends the watch with ErrClosed. It may be repeated.
 func (w *Watch) Close() { w.session.pool.watches.endWatch(w, ErrClosed) }
 
-func signalWakeup(wakeup chan<- struct{}) {
-	select {
-	case wakeup <- struct{}{}:
-	default:
-	}
-}
-
 // subscribe sends the subscription now, or with the session's next proof.
 func (l *link) subscribe(watch *Watch) {
 	l.mutex.Lock()
@@ -193,8 +186,7 @@ func (l *link) maintainSubscriptions(sessions []*Session, now time.Time) {
 	}
 	l.openSessions(sessions)
 	// The pong answers the liveness check, which would otherwise count an idle connection as silent.
-	l.lastRequestID++
-	_ = l.conn.Send(&wire.ClientMessage{RequestId: l.lastRequestID, Body: &wire.ClientMessage_Ping{Ping: true}})
+	_ = l.conn.Send(l.buildPing())
 }
 
 // openSessions requires l.mutex and a connection. A session that fails gets CODE_NOT_ADMITTED from this

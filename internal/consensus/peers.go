@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -80,13 +81,11 @@ func (c *Core) GetPeerStatus(member int) (*wire.Status, time.Duration) {
 
 // GetHighestVote returns the latest vote that a member has sent, or nil (C3).
 func (c *Core) GetHighestVote(member int) *wire.Vote {
-	if vote := c.peers[member].highestVote; vote != nil && len(vote.Signature) == ed25519SignatureSize {
+	if vote := c.peers[member].highestVote; vote != nil && len(vote.Signature) == ed25519.SignatureSize {
 		return copyVote(vote)
 	}
 	return nil
 }
-
-const ed25519SignatureSize = 64
 
 // FindKthHighest returns the highest number that k members directly state or exceed, counting
 // ownValue for this replica, or 0 if fewer than k have stated anything.

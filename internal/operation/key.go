@@ -54,6 +54,14 @@ func ParsePrefix(prefix string) (Key, error) {
 	return parsePath(path)
 }
 
+// ParseKeyOrPrefix is ParsePrefix for a name that ends with "/", and otherwise ParseKey.
+func ParseKeyOrPrefix(name string) (Key, error) {
+	if strings.HasSuffix(name, "/") {
+		return ParsePrefix(name)
+	}
+	return ParseKey(name)
+}
+
 // NormalizePrefix validates a prefix whose trailing slash is optional, and returns it with the slash,
 // so that "pay" never matches "pay2/a".
 func NormalizePrefix(prefix string) (string, error) {

@@ -51,12 +51,12 @@ var relayedReadPool = sync.Pool{New: func() any { return &relayedRead{} }}
 
 func newRelayedRead(source *clientRead, serving *node.ServingState, ownAnswer *wire.ReadAnswer) *relayedRead {
 	read, request, self := relayedReadPool.Get().(*relayedRead), source.request, source.client.server.self
-	querySize, memberCount := request.Query.SizeVT(), serving.Epoch.GetMemberCount()
+	memberCount := serving.Epoch.GetMemberCount()
 	*read = relayedRead{
 		client: source.client, requestID: source.requestID, ticketNumber: request.TicketNumber, session: request.Session, reader: source.reader,
-		query: slices.Grow(read.query[:0], querySize)[:querySize], serving: serving, members: slices.Grow(read.members[:0], memberCount)[:memberCount],
+		query: wire.AppendEncoded(read.query[:0], request.Query, request.Query.SizeVT()), serving: serving,
+		members: slices.Grow(read.members[:0], memberCount)[:memberCount],
 	}
-	_, _ = request.Query.MarshalToSizedBufferVT(read.query) // Generated encoders do not fail.
 	for encoded := range slices.Chunk(request.Tickets, wire.RelayTicketSize) {
 		if ticket := wire.DecodeRelayTicket(encoded); int(ticket.Member) < memberCount && int(ticket.Member) != self {
 			read.members[ticket.Member] = relayedMember{ticket: ticket, answer: wire.RelayedAnswer{Member: ticket.Member}}

@@ -146,7 +146,7 @@ func findGrant(namespace *wire.NamespaceRecord, principal string) (index int, is
 	})
 }
 
-// nameParser is operation.ParseKey, ParseNamespace or ParsePrefix.
+// nameParser is one of the Parse functions of package operation.
 type nameParser func(name string) (operation.Key, error)
 
 func (r *recordReader) authorizeName(identity *membership.Identity, parse nameParser, name string, required permission) (operation.Key, accessDecision) {

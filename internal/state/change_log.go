@@ -69,8 +69,7 @@ func (e *executor) saveChanges() {
 		if isPackedRecordFull(packed, len(namespace)+recordBytes) {
 			savePart()
 		}
-		packed = append(appendPackedName(packed, namespace, recordBytes), make([]byte, recordBytes)...)
-		encodeInto(packed[len(packed)-recordBytes:], record)
+		packed = wire.AppendEncoded(appendPackedName(packed, namespace, recordBytes), record, recordBytes)
 		e.changedNamespaces = append(e.changedNamespaces, changedNamespace{name: namespace, part: uint32(len(keys))})
 	}
 	if len(packed) > 0 {

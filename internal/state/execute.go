@@ -319,11 +319,11 @@ func (e *executor) executeOperation(entry *wire.Operation, result *wire.Operatio
 
 func (e *executor) getTime() time.Time { return time.Unix(0, e.head.TimeNs) }
 
-func (e *executor) saveRecord(key []byte, record encodable) { e.writes.setRecord(key, record) }
+func (e *executor) saveRecord(key []byte, record wire.Encodable) { e.writes.setRecord(key, record) }
 
 // saveAccessRecord must write every record that the access cache holds. The earlier cache stays valid for
 // the readers of earlier states, and for a transaction that is rolled back.
-func (e *executor) saveAccessRecord(key []byte, record encodable) {
+func (e *executor) saveAccessRecord(key []byte, record wire.Encodable) {
 	e.saveRecord(key, record)
 	e.writes.workCount += accessRecordWork
 	e.cache = &accessCache{firstSequence: e.head.Sequence}

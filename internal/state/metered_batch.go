@@ -1,9 +1,8 @@
 package state
 
 import (
-	"fmt"
-
 	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // meteredBatch counts the work of a batch's reads and writes, for quotas. It retains no argument.
@@ -29,21 +28,9 @@ func (w *meteredBatch) setValue(key, value []byte) {
 	w.workCount += computeRecordWork(key, value)
 }
 
-type encodable interface {
-	SizeVT() int
-	MarshalToSizedBufferVT(output []byte) (int, error)
-}
-
-// encodeInto requires an output of record.SizeVT() bytes.
-func encodeInto(output []byte, record encodable) {
-	if _, err := record.MarshalToSizedBufferVT(output); err != nil {
-		panic(fmt.Errorf("encode %T: %w", record, err)) // Generated encoders do not fail.
-	}
-}
-
-func (w *meteredBatch) setRecord(key []byte, record encodable) {
+func (w *meteredBatch) setRecord(key []byte, record wire.Encodable) {
 	value := w.batch.Reserve(key, record.SizeVT())
-	encodeInto(value, record)
+	wire.EncodeInto(value, record)
 	w.workCount += computeRecordWork(key, value)
 }
 

@@ -70,7 +70,7 @@ func (m *Machine) answerQuery(reader *membership.Identity, query *wire.Query, se
 	} else {
 		encoded = state.resultBuffer[:byteCount]
 	}
-	encodeInto(encoded, result)
+	wire.EncodeInto(encoded, result)
 	if answer.ResultDigest = operation.ComputeResultDigest(encoded); includesResult {
 		answer.Result = encoded
 	}

@@ -10,11 +10,7 @@ import (
 
 // readChanges serves R6.
 func (q *queryEvaluator) readChanges(query *wire.ChangesQuery) *wire.QueryResult {
-	parse, isPrefix := operation.ParseKey, strings.HasSuffix(query.GetKeyOrPrefix(), "/")
-	if isPrefix {
-		parse = operation.ParsePrefix
-	}
-	name, access := q.authorizeReader(parse, query.GetKeyOrPrefix(), permissionRead)
+	name, access := q.authorizeReader(operation.ParseKeyOrPrefix, query.GetKeyOrPrefix(), permissionRead)
 	if access.code != wire.Code_CODE_OK {
 		return &wire.QueryResult{Code: access.code}
 	}
@@ -30,6 +26,7 @@ func (q *queryEvaluator) readChanges(query *wire.ChangesQuery) *wire.QueryResult
 	if query.ThroughSequence != nil {
 		last = min(last, *query.ThroughSequence)
 	}
+	isPrefix := strings.HasSuffix(query.KeyOrPrefix, "/")
 	filter := changeFilter{name: query.KeyOrPrefix[len(name.Namespace)+1:], isPrefix: isPrefix, from: query.From, limit: getPageLimit(query.Limit)}
 	page := &wire.ChangePage{}
 	window := q.changeCache.getWindow(name.Namespace)

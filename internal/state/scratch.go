@@ -86,13 +86,13 @@ type sharedBuffer struct {
 	nextBytes int
 }
 
-func (b *sharedBuffer) encodeRecord(record encodable) []byte {
+func (b *sharedBuffer) encodeRecord(record wire.Encodable) []byte {
 	byteCount := record.SizeVT()
 	if byteCount > len(b.free) {
 		b.free = make([]byte, max(byteCount, b.nextBytes))
 	}
 	encoded := b.free[:byteCount:byteCount]
 	b.free = b.free[byteCount:]
-	encodeInto(encoded, record)
+	wire.EncodeInto(encoded, record)
 	return encoded
 }

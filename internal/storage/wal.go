@@ -214,10 +214,7 @@ func openSegmentWriter(fileSystem vfs.FS, path string) (*segmentWriter, error) {
 
 // writeRecords writes prefix and one frame at the segment's end, and syncs them.
 func (w *WAL) writeRecords(segment *segmentWriter, prefix []byte, records []*wire.Record) error {
-	data, err := appendFrame(append(w.buffer[:0], prefix...), segment.salt, records)
-	if err != nil {
-		return classifyFatalError(err)
-	}
+	data := appendFrame(append(w.buffer[:0], prefix...), segment.salt, records)
 	endOffset := segment.endOffset + int64(len(data))
 	if endOffset+frameHeaderBytes > segment.fileBytes {
 		zeroCount := frameHeaderBytes // The sync marker needs no allocation either.

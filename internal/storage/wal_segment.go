@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -33,19 +32,15 @@ func encodeFrameHeader(salt segmentSalt, payload []byte) []byte {
 	return appendChecksum(binary.LittleEndian.AppendUint32(header, computeChecksum(payload)))
 }
 
-func appendFrame(output []byte, salt segmentSalt, records []*wire.Record) ([]byte, error) {
+func appendFrame(output []byte, salt segmentSalt, records []*wire.Record) []byte {
 	start := len(output)
 	output = append(output, make([]byte, frameHeaderBytes)...)
 	for _, record := range records {
 		size := record.SizeVT()
-		output = slices.Grow(protowire.AppendVarint(output, uint64(size)), size)
-		output = output[:len(output)+size]
-		if _, err := record.MarshalToSizedBufferVT(output[len(output)-size:]); err != nil {
-			return nil, err
-		}
+		output = wire.AppendEncoded(protowire.AppendVarint(output, uint64(size)), record, size)
 	}
 	copy(output[start:], encodeFrameHeader(salt, output[start+frameHeaderBytes:]))
-	return output, nil
+	return output
 }
 
 func startsWithFrameHeader(data []byte, salt segmentSalt) bool {

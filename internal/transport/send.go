@@ -2,10 +2,11 @@ package transport
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
@@ -24,11 +25,8 @@ const (
 	maxBatchDelay = time.Millisecond
 )
 
-// Message is an encoder, such as any generated message of package wire.
-type Message interface {
-	SizeVT() int
-	MarshalToSizedBufferVT(buffer []byte) (int, error)
-}
+// Message is what a frame holds: a generated message of package wire, or Encoded.
+type Message = wire.Encodable
 
 // Encoded is a Message that is already encoded, for sending one message on many connections.
 type Encoded []byte
@@ -75,11 +73,7 @@ func (q *sendQueue) appendFrame(kind uint32, message Message, size int) {
 	}
 	q.frameCount++
 	data := binary.BigEndian.AppendUint32(slices.Grow(q.frames.data, headerSize+size), kind|uint32(size))
-	start := len(data)
-	q.frames.data = data[:start+size]
-	if _, err := message.MarshalToSizedBufferVT(q.frames.data[start:]); err != nil {
-		panic(fmt.Errorf("encode %T: %w", message, err)) // Generated encoders do not fail.
-	}
+	q.frames.data = wire.AppendEncoded(data, message, size)
 }
 
 // takeFrames removes all waiting messages and one fragment of bulk data. It returns nil if the

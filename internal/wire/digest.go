@@ -55,12 +55,3 @@ func BuildSignedBytes(domain Domain, clusterID Digest, parts ...[]byte) []byte {
 	}
 	return output
 }
-
-// Encode returns the encoding of a message. It is deterministic because no message has a map field.
-func Encode(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	encoded, err := message.MarshalVT()
-	if err != nil {
-		panic(fmt.Errorf("encode %T: %w", message, err)) // Generated encoders do not fail.
-	}
-	return encoded
-}

@@ -3,8 +3,9 @@ package keyindex
 import (
 	"bytes"
 	"encoding/binary"
-	"math/bits"
 	"runtime"
+
+	"github.com/cockroachdb/crlib/crbytes"
 )
 
 const (
@@ -56,7 +57,7 @@ func (l Leaf) skipEntriesBelow(key []byte, matchedLength int) (Leaf, int) {
 		}
 		if sharedLength == matchedLength {
 			keySuffix := key[matchedLength:]
-			count := countCommonPrefix(suffix, keySuffix)
+			count := crbytes.CommonPrefix(suffix, keySuffix)
 			if count == len(keySuffix) || count < len(suffix) && suffix[count] > keySuffix[count] {
 				break
 			}
@@ -102,19 +103,6 @@ func (c *leafCursor) advance() bool {
 	return true
 }
 
-func countCommonPrefix(first, second []byte) int {
-	limit, count := min(len(first), len(second)), 0
-	for ; count+8 <= limit; count += 8 {
-		if difference := binary.LittleEndian.Uint64(first[count:]) ^ binary.LittleEndian.Uint64(second[count:]); difference != 0 {
-			return count + bits.TrailingZeros64(difference)/8
-		}
-	}
-	for count < limit && first[count] == second[count] {
-		count++
-	}
-	return count
-}
-
 // Builder packs entries into leaves. The zero value is empty.
 type Builder struct {
 	leaves                   []Leaf
@@ -145,7 +133,7 @@ func (b *Builder) addWithLimit(key, value []byte, leafBytes int) {
 }
 
 func (b *Builder) appendEntry(key, value []byte) {
-	sharedLength := countCommonPrefix(b.lastKey, key)
+	sharedLength := crbytes.CommonPrefix(b.lastKey, key)
 	suffix := key[sharedLength:]
 	output := binary.AppendUvarint(b.pending, uint64(sharedLength))
 	output = binary.AppendUvarint(binary.AppendUvarint(output, uint64(len(suffix))), uint64(len(value)))

@@ -8,6 +8,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sort"
+
+	"github.com/cockroachdb/crlib/crbytes"
 )
 
 const maxChildCount = 64
@@ -61,7 +63,7 @@ func appendParents(output, children []child) []child {
 	for parentCount := (len(children) + maxChildCount - 1) / maxChildCount; parentCount > 0; parentCount-- {
 		group := make([]child, len(children)/parentCount)
 		children = children[copy(group, children):]
-		prefixLength := countCommonPrefix(group[0].getFirstKey(), group[len(group)-1].getFirstKey())
+		prefixLength := crbytes.CommonPrefix(group[0].getFirstKey(), group[len(group)-1].getFirstKey())
 		abbreviations := make([]uint64, len(group))
 		for index, entry := range group {
 			abbreviations[index] = abbreviateKey(entry.getFirstKey()[prefixLength:])

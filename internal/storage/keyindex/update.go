@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+
+	"github.com/cockroachdb/crlib/crbytes"
 )
 
 // Change sets Key to Value, or deletes Key if Value is empty.
@@ -84,7 +86,7 @@ func (u *treeUpdate) mergeLeaf(leaf Leaf, changes []Change) {
 	for _, change := range changes {
 		if hasEntry && bytes.Compare(cursor.key, change.Key) < 0 {
 			builder.appendEntry(cursor.key, cursor.value)
-			rest, matchedLength := Leaf(cursor.rest).skipEntriesBelow(change.Key, countCommonPrefix(cursor.key, change.Key))
+			rest, matchedLength := Leaf(cursor.rest).skipEntriesBelow(change.Key, crbytes.CommonPrefix(cursor.key, change.Key))
 			builder.pending, cursor.rest = append(builder.pending, cursor.rest[:len(cursor.rest)-len(rest)]...), rest
 			// No key from change.Key on shares more than this prefix with the last copied entry.
 			prefix := change.Key[:matchedLength]
