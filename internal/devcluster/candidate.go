@@ -9,7 +9,7 @@ import (
 )
 
 // AddCompany creates the directory of the next company, on free ports, and appends it to Companies.
-// It can run once q companies have approved its description and JoinCompany has been called.
+// It can run once q companies have approved its description and it has run `heptad company enter`.
 func (c *Cluster) AddCompany() (*Company, error) {
 	company, basePort, err := c.appendCompany(0)
 	if err != nil {
@@ -20,12 +20,6 @@ func (c *Cluster) AddCompany() (*Company, error) {
 	}
 	c.settings.AddedBasePorts = append(c.settings.AddedBasePorts, basePort)
 	return company, config.Save(filepath.Join(c.Directory, manifestFile), c.settings)
-}
-
-// JoinCompany gives an approved candidate the genesis file, and the trust file of a member whose client
-// has seen the decision.
-func (c *Cluster) JoinCompany(candidate, member *Company) error {
-	return provisioning.JoinRunningCluster(candidate.Directory, c.Genesis, member.TrustPath)
 }
 
 // appendCompany reserves the ports at basePort, or any if that is 0.

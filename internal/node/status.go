@@ -137,12 +137,9 @@ type Status struct {
 	// LogTime is the time of the last executed block.
 	LogTime            time.Time
 	CheckpointSequence uint64
-	// CheckpointDigest is the state digest at CheckpointSequence, if that is not zero.
-	CheckpointDigest wire.Digest
 
-	IsRecovering   bool
-	IsSynchronized bool
-	IsVoting       bool
+	IsRecovering bool
+	IsVoting     bool
 	// IsFetchingSnapshot reports a state transfer in progress.
 	IsFetchingSnapshot bool
 
@@ -178,16 +175,12 @@ func (n *Node) GetStatus(now time.Time) Status {
 		LogTime:            time.Unix(0, n.execution.head.Time),
 		CheckpointSequence: n.checkpoints.getLatestSequence(),
 		IsRecovering:       n.isAwaitingReplacement(),
-		IsSynchronized:     n.recovery.isSynchronized,
 		IsVoting:           n.serving.Load().ActiveKey != nil,
 		IsFetchingSnapshot: n.transfer != nil,
 		MemberStates:       n.keys.memberStates,
 		QueuedRequestCount: n.core.GetQueuedRequestCount(),
 		Timeout:            n.core.GetTimeout(),
 		Peers:              make([]PeerStatus, len(n.peers)),
-	}
-	if snapshot := n.checkpoints.find(status.CheckpointSequence); snapshot != nil {
-		status.CheckpointDigest = snapshot.Digest
 	}
 	for member := range n.peers {
 		received, roundTrip := n.core.GetPeerStatus(member)

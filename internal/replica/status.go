@@ -47,10 +47,8 @@ func (r *replica) buildStatusReport(ctx context.Context) (*wire.StatusReport, er
 func (r *replica) convertStatus(status node.Status, now time.Time) *wire.StatusReport {
 	servingErr := r.checkServing(now)
 	report := &wire.StatusReport{
-		Member:                uint32(r.self),
 		Epoch:                 status.Epoch.Number,
 		View:                  status.View,
-		Primary:               uint32(status.Primary),
 		CommittedSequence:     status.CommittedSequence,
 		ExecutedSequence:      status.ExecutedSequence,
 		CheckpointSequence:    status.CheckpointSequence,
@@ -69,15 +67,8 @@ func (r *replica) convertStatus(status node.Status, now time.Time) *wire.StatusR
 		report.Alarms = append(report.Alarms, servingErr.Error())
 	}
 	for member, peer := range status.Peers {
-		entry := &wire.MemberReport{Name: r.members.getName(member), Keys: status.Epoch.GetMemberKeys(member)}
+		entry := &wire.MemberReport{Name: r.members.getName(member), Keys: status.Epoch.GetMemberKeys(member), IsConnected: member == r.self || peer.IsBound}
 		r.addKeyHealth(entry, status, member)
-		if member == r.self {
-			entry.IsConnected, entry.IsRecovering = true, report.IsRecovering
-			entry.Epoch, entry.View, entry.ExecutedSequence = report.Epoch, report.View, report.ExecutedSequence
-		} else {
-			entry.IsConnected, entry.IsRecovering, entry.RoundTripNs = peer.IsBound, peer.Status.GetIsRecovering(), int64(peer.RoundTrip)
-			entry.Epoch, entry.View, entry.ExecutedSequence = peer.Status.GetEpoch(), peer.Status.GetView(), peer.Status.GetExecutedSequence()
-		}
 		report.Members = append(report.Members, entry)
 	}
 	return report

@@ -20,8 +20,6 @@ import (
 const (
 	// Ed25519KeySize is the length of a replica's public keys.
 	Ed25519KeySize = ed25519.PublicKeySize
-	// MaxSignatureSize is the length of the longest ASN.1 ECDSA P-256 signature.
-	MaxSignatureSize = 72
 
 	p256KeySize = 65
 )

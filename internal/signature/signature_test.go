@@ -27,7 +27,6 @@ func TestCachedSignatureIsValidOnlyForItsKeyAndMessage(t *testing.T) {
 	for index, signer := range generateSigners(t) {
 		key, signature := signer.GetPublicKey(), signer.Sign(message)
 		require.Equal(t, signature, signer.Sign(message))
-		require.LessOrEqual(t, len(signature), MaxSignatureSize)
 		for _, verifier := range []*Verifier{nil, NewVerifier(8)} {
 			for range 2 {
 				require.True(t, verifier.Verify(key, message, signature))

@@ -153,7 +153,7 @@ func TestInstallNeedsExactlyTheRecipients(t *testing.T) {
 		f.requireWrite(wire.Code_CODE_STALE_DATA_KEY, writer, install)
 	}
 	f.installDataKey(writer, testNamespace)
-	require.Equal(t, writer.Identity.ID, f.readAsOwner(buildNamespaceQuery(testNamespace)).Namespace.DataKeys[1].Author)
+	require.Equal(t, writer.Identity.ID, f.readAsOwner(&wire.Query{Kind: &wire.Query_Wraps{Wraps: &wire.WrapsQuery{Namespace: testNamespace, IsRecovery: true}}}).Wraps.DataKey.Author)
 
 	f.applyOperations(buildRemoveGrant(writer.Identity.ID))
 	require.Len(t, f.readAsOwner(buildNamespaceQuery(testNamespace)).Namespace.Recipients, 2)

@@ -284,7 +284,7 @@ func buildStatusQuery() *wire.Query {
 }
 
 func buildNamespaceQuery(name string) *wire.Query {
-	return &wire.Query{Kind: &wire.Query_Namespace{Namespace: &wire.NamespaceQuery{Namespace: name, FirstDataKeyVersion: 1}}}
+	return &wire.Query{Kind: &wire.Query_Namespace{Namespace: &wire.NamespaceQuery{Namespace: name}}}
 }
 
 func buildSubject(key pkitest.Key) *wire.Subject {

@@ -174,8 +174,3 @@ func (m *Machine) IsRotationRequested(member int) (bool, error) {
 		return members[member].IsRotationRequested || members[member].HasDeferredRevocation, nil
 	})
 }
-
-// IsKeyKnown reports whether publicKey was ever a signing key in the log.
-func (m *Machine) IsKeyKnown(publicKey []byte) (bool, error) {
-	return readLatest(m, func(state *stateView) (bool, error) { return state.loadSigningKey(publicKey) != nil, nil })
-}

@@ -123,9 +123,6 @@ func TestRevokeKeyPromotesStandbyAndDefersLastKey(t *testing.T) {
 	f.requireRotationRequested(true, 1)
 	f.requireResult(wire.Code_CODE_OK, f.signRotation(1))
 	require.ErrorIs(t, checkBinding(victim.StandbyKey), ErrKeyRetired)
-	isKnown, err := f.machine.IsKeyKnown(standbyKey)
-	require.NoError(t, err)
-	require.True(t, isKnown)
 
 	execution, err := f.machine.Execute(f.buildBlock(f.signTransaction(victim.Operator, buildRevokeFingerprint(channel.Identity.Fingerprints[0]))))
 	require.NoError(t, err)

@@ -198,7 +198,7 @@ func (m *transactionMeter) chargeWork() {
 	}
 }
 
-// checkSetQuota returns the code that executeSetQuota would, and changes nothing.
+// checkSetQuota returns CODE_OK if executeSetQuota may apply set.
 func (e *executor) checkSetQuota(set *wire.SetQuota) wire.Code {
 	quota := set.GetQuota()
 	isRateValid := func(rate, minimum uint64) bool { return rate == 0 || minimum <= rate && rate <= maxRatePerSecond }
@@ -214,18 +214,14 @@ func (e *executor) checkSetQuota(set *wire.SetQuota) wire.Code {
 }
 
 // executeSetQuota requires that q companies have approved set (M9). A quota may be below the usage.
-func (e *executor) executeSetQuota(set *wire.SetQuota) wire.Code {
-	code := e.checkSetQuota(set)
-	if code == wire.Code_CODE_OK {
-		record, quota := e.openAccount(set.Company).record, set.Quota
-		record.ChangeSequence = e.head.Sequence
-		record.Quota = &wire.Quota{
-			MaxBytes: quota.GetMaxBytes(), MaxKeys: quota.GetMaxKeys(),
-			MaxRequestsPerSecond: quota.GetMaxRequestsPerSecond(), MaxWorkPerSecond: quota.GetMaxWorkPerSecond(),
-		}
-		e.auditQuotaChange(set.Company, record.Quota)
+func (e *executor) executeSetQuota(set *wire.SetQuota) {
+	record, quota := e.openAccount(set.Company).record, set.Quota
+	record.ChangeSequence = e.head.Sequence
+	record.Quota = &wire.Quota{
+		MaxBytes: quota.GetMaxBytes(), MaxKeys: quota.GetMaxKeys(),
+		MaxRequestsPerSecond: quota.GetMaxRequestsPerSecond(), MaxWorkPerSecond: quota.GetMaxWorkPerSecond(),
 	}
-	return code
+	e.auditQuotaChange(set.Company, record.Quota)
 }
 
 func (q *queryEvaluator) readQuota() *wire.QueryResult {

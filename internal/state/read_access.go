@@ -29,9 +29,6 @@ func (q *queryEvaluator) readNamespace(query *wire.NamespaceQuery) *wire.QueryRe
 		namespace.Recipients = append(namespace.Recipients, q.buildRecipient(company, false))
 	}
 	namespace.Recipients = append(namespace.Recipients, q.buildRecipient(name.Company, true))
-	for version := query.FirstDataKeyVersion; version != 0 && version <= record.DataKeyStatus.Version && len(namespace.DataKeys) < wire.MaxPageCount; version++ {
-		namespace.DataKeys = append(namespace.DataKeys, q.loadDataKey(name.Namespace, version))
-	}
 	result := &wire.QueryResult{Code: wire.Code_CODE_OK, Namespace: namespace}
 	if result.SizeVT() > wire.MaxQueryResultBytes {
 		return &wire.QueryResult{Code: wire.Code_CODE_LIMIT_EXCEEDED}

@@ -99,7 +99,7 @@ func (q *queryEvaluator) listNamespaces(query *wire.NamespaceListQuery) *wire.Qu
 	if !isValid {
 		return &wire.QueryResult{Code: wire.Code_CODE_INVALID}
 	}
-	page, budget, limit := &wire.ListPage{}, scanBudget{}, getPageLimit(query.Limit)
+	page, budget := &wire.ListPage{}, scanBudget{}
 	q.scanRange(start, buildPrefixEnd(buildKey(tableNamespace, prefix)), func(key, value []byte) bool {
 		name := string(key[1:])
 		if _, access := q.authorizeReader(operation.ParseNamespace, name, permissionAny); access.code == wire.Code_CODE_OK {
@@ -107,7 +107,7 @@ func (q *queryEvaluator) listNamespaces(query *wire.NamespaceListQuery) *wire.Qu
 		}
 		// Where the budget ends depends on the size of every record so far.
 		q.observeChange(q.loadNamespace(name).GetChangeSequence())
-		if budget.chargeRecord(len(value)) || len(page.Names) == limit {
+		if budget.chargeRecord(len(value)) || len(page.Names) == wire.MaxPageCount {
 			page.NextAfter = name
 		}
 		return page.NextAfter == ""

@@ -1156,10 +1156,8 @@ func (x *Refusal) GetDetail() string {
 // StatusReport is one replica's unverified view of the cluster.
 type StatusReport struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
-	Member             uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"` // The reporting replica.
 	Epoch              uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	View               uint64                 `protobuf:"varint,3,opt,name=view,proto3" json:"view,omitempty"`
-	Primary            uint32                 `protobuf:"varint,4,opt,name=primary,proto3" json:"primary,omitempty"`
 	CommittedSequence  uint64                 `protobuf:"varint,5,opt,name=committed_sequence,json=committedSequence,proto3" json:"committed_sequence,omitempty"`
 	ExecutedSequence   uint64                 `protobuf:"varint,6,opt,name=executed_sequence,json=executedSequence,proto3" json:"executed_sequence,omitempty"`
 	CheckpointSequence uint64                 `protobuf:"varint,7,opt,name=checkpoint_sequence,json=checkpointSequence,proto3" json:"checkpoint_sequence,omitempty"`
@@ -1218,13 +1216,6 @@ func (*StatusReport) Descriptor() ([]byte, []int) {
 	return file_heptad_v1_client_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *StatusReport) GetMember() uint32 {
-	if x != nil {
-		return x.Member
-	}
-	return 0
-}
-
 func (x *StatusReport) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
@@ -1235,13 +1226,6 @@ func (x *StatusReport) GetEpoch() uint64 {
 func (x *StatusReport) GetView() uint64 {
 	if x != nil {
 		return x.View
-	}
-	return 0
-}
-
-func (x *StatusReport) GetPrimary() uint32 {
-	if x != nil {
-		return x.Primary
 	}
 	return 0
 }
@@ -1388,15 +1372,10 @@ func (x *StatusReport) GetEquivocationProofs() []*EquivocationProof {
 
 // MemberReport is what the reporting replica knows about one member.
 type MemberReport struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Keys             *MemberKeys            `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`                                   // In the reported epoch.
-	IsConnected      bool                   `protobuf:"varint,3,opt,name=is_connected,json=isConnected,proto3" json:"is_connected,omitempty"` // The fields below are the member's own latest statement, or zero.
-	Epoch            uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	View             uint64                 `protobuf:"varint,5,opt,name=view,proto3" json:"view,omitempty"`
-	ExecutedSequence uint64                 `protobuf:"varint,6,opt,name=executed_sequence,json=executedSequence,proto3" json:"executed_sequence,omitempty"`
-	IsRecovering     bool                   `protobuf:"varint,7,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
-	RoundTripNs      int64                  `protobuf:"varint,8,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Keys        *MemberKeys            `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`                                   // In the reported epoch.
+	IsConnected bool                   `protobuf:"varint,3,opt,name=is_connected,json=isConnected,proto3" json:"is_connected,omitempty"` // Its channel to the reporting replica is bound.
 	// From the reporting replica's state (M7).
 	HasDeferredRevocation bool `protobuf:"varint,50,opt,name=has_deferred_revocation,json=hasDeferredRevocation,proto3" json:"has_deferred_revocation,omitempty"`
 	IsKeyOverdue          bool `protobuf:"varint,51,opt,name=is_key_overdue,json=isKeyOverdue,proto3" json:"is_key_overdue,omitempty"` // Its keys were installed more than two rotation intervals ago.
@@ -1453,41 +1432,6 @@ func (x *MemberReport) GetIsConnected() bool {
 		return x.IsConnected
 	}
 	return false
-}
-
-func (x *MemberReport) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *MemberReport) GetView() uint64 {
-	if x != nil {
-		return x.View
-	}
-	return 0
-}
-
-func (x *MemberReport) GetExecutedSequence() uint64 {
-	if x != nil {
-		return x.ExecutedSequence
-	}
-	return 0
-}
-
-func (x *MemberReport) GetIsRecovering() bool {
-	if x != nil {
-		return x.IsRecovering
-	}
-	return false
-}
-
-func (x *MemberReport) GetRoundTripNs() int64 {
-	if x != nil {
-		return x.RoundTripNs
-	}
-	return 0
 }
 
 func (x *MemberReport) GetHasDeferredRevocation() bool {
@@ -1640,12 +1584,10 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"S\n" +
 	"\aRefusal\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.heptad.v1.RefusalReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xe6\a\n" +
-	"\fStatusReport\x12\x16\n" +
-	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xb4\a\n" +
+	"\fStatusReport\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04view\x18\x03 \x01(\x04R\x04view\x12\x18\n" +
-	"\aprimary\x18\x04 \x01(\rR\aprimary\x12-\n" +
+	"\x04view\x18\x03 \x01(\x04R\x04view\x12-\n" +
 	"\x12committed_sequence\x18\x05 \x01(\x04R\x11committedSequence\x12+\n" +
 	"\x11executed_sequence\x18\x06 \x01(\x04R\x10executedSequence\x12/\n" +
 	"\x13checkpoint_sequence\x18\a \x01(\x04R\x12checkpointSequence\x12\x1d\n" +
@@ -1670,16 +1612,11 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x14is_fetching_snapshot\x186 \x01(\bR\x12isFetchingSnapshot\x12 \n" +
 	"\fis_disk_full\x187 \x01(\bR\n" +
 	"isDiskFull\x12M\n" +
-	"\x13equivocation_proofs\x188 \x03(\v2\x1c.heptad.v1.EquivocationProofR\x12equivocationProofs\"\xee\x02\n" +
+	"\x13equivocation_proofs\x188 \x03(\v2\x1c.heptad.v1.EquivocationProofR\x12equivocationProofs\"\xce\x01\n" +
 	"\fMemberReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04keys\x18\x02 \x01(\v2\x15.heptad.v1.MemberKeysR\x04keys\x12!\n" +
-	"\fis_connected\x18\x03 \x01(\bR\visConnected\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04view\x18\x05 \x01(\x04R\x04view\x12+\n" +
-	"\x11executed_sequence\x18\x06 \x01(\x04R\x10executedSequence\x12#\n" +
-	"\ris_recovering\x18\a \x01(\bR\fisRecovering\x12\"\n" +
-	"\rround_trip_ns\x18\b \x01(\x03R\vroundTripNs\x126\n" +
+	"\fis_connected\x18\x03 \x01(\bR\visConnected\x126\n" +
 	"\x17has_deferred_revocation\x182 \x01(\bR\x15hasDeferredRevocation\x12$\n" +
 	"\x0eis_key_overdue\x183 \x01(\bR\fisKeyOverdue\"3\n" +
 	"\aCounter\x12\x12\n" +

@@ -486,10 +486,8 @@ func (m *StatusReport) CloneVT() *StatusReport {
 		return (*StatusReport)(nil)
 	}
 	r := new(StatusReport)
-	r.Member = m.Member
 	r.Epoch = m.Epoch
 	r.View = m.View
-	r.Primary = m.Primary
 	r.CommittedSequence = m.CommittedSequence
 	r.ExecutedSequence = m.ExecutedSequence
 	r.CheckpointSequence = m.CheckpointSequence
@@ -551,11 +549,6 @@ func (m *MemberReport) CloneVT() *MemberReport {
 	r.Name = m.Name
 	r.Keys = m.Keys.CloneVT()
 	r.IsConnected = m.IsConnected
-	r.Epoch = m.Epoch
-	r.View = m.View
-	r.ExecutedSequence = m.ExecutedSequence
-	r.IsRecovering = m.IsRecovering
-	r.RoundTripNs = m.RoundTripNs
 	r.HasDeferredRevocation = m.HasDeferredRevocation
 	r.IsKeyOverdue = m.IsKeyOverdue
 	if len(m.unknownFields) > 0 {
@@ -1407,16 +1400,10 @@ func (this *StatusReport) EqualVT(that *StatusReport) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Member != that.Member {
-		return false
-	}
 	if this.Epoch != that.Epoch {
 		return false
 	}
 	if this.View != that.View {
-		return false
-	}
-	if this.Primary != that.Primary {
 		return false
 	}
 	if this.CommittedSequence != that.CommittedSequence {
@@ -1550,21 +1537,6 @@ func (this *MemberReport) EqualVT(that *MemberReport) bool {
 		return false
 	}
 	if this.IsConnected != that.IsConnected {
-		return false
-	}
-	if this.Epoch != that.Epoch {
-		return false
-	}
-	if this.View != that.View {
-		return false
-	}
-	if this.ExecutedSequence != that.ExecutedSequence {
-		return false
-	}
-	if this.IsRecovering != that.IsRecovering {
-		return false
-	}
-	if this.RoundTripNs != that.RoundTripNs {
 		return false
 	}
 	if this.HasDeferredRevocation != that.HasDeferredRevocation {
@@ -2813,11 +2785,6 @@ func (m *StatusReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.Primary != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Primary))
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.View != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.View))
 		i--
@@ -2827,11 +2794,6 @@ func (m *StatusReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
 		dAtA[i] = 0x10
-	}
-	if m.Member != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Member))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2889,36 +2851,6 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
-	}
-	if m.RoundTripNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripNs))
-		i--
-		dAtA[i] = 0x40
-	}
-	if m.IsRecovering {
-		i--
-		if m.IsRecovering {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
-	if m.ExecutedSequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExecutedSequence))
-		i--
-		dAtA[i] = 0x30
-	}
-	if m.View != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.View))
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.Epoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.IsConnected {
 		i--
@@ -3481,17 +3413,11 @@ func (m *StatusReport) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Member != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Member))
-	}
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
 	if m.View != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.View))
-	}
-	if m.Primary != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Primary))
 	}
 	if m.CommittedSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedSequence))
@@ -3585,21 +3511,6 @@ func (m *MemberReport) SizeVT() (n int) {
 	}
 	if m.IsConnected {
 		n += 2
-	}
-	if m.Epoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
-	}
-	if m.View != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.View))
-	}
-	if m.ExecutedSequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExecutedSequence))
-	}
-	if m.IsRecovering {
-		n += 2
-	}
-	if m.RoundTripNs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripNs))
 	}
 	if m.HasDeferredRevocation {
 		n += 3
@@ -5934,25 +5845,6 @@ func (m *StatusReport) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: StatusReport: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Member", wireType)
-			}
-			m.Member = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Member |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
@@ -5987,25 +5879,6 @@ func (m *StatusReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.View |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Primary", wireType)
-			}
-			m.Primary = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Primary |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6593,102 +6466,6 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsConnected = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
-			}
-			m.Epoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field View", wireType)
-			}
-			m.View = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.View |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExecutedSequence", wireType)
-			}
-			m.ExecutedSequence = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ExecutedSequence |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovering", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRecovering = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripNs", wireType)
-			}
-			m.RoundTripNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RoundTripNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasDeferredRevocation", wireType)
@@ -9147,25 +8924,6 @@ func (m *StatusReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: StatusReport: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Member", wireType)
-			}
-			m.Member = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Member |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
@@ -9200,25 +8958,6 @@ func (m *StatusReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.View |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Primary", wireType)
-			}
-			m.Primary = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Primary |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9814,102 +9553,6 @@ func (m *MemberReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsConnected = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
-			}
-			m.Epoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field View", wireType)
-			}
-			m.View = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.View |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExecutedSequence", wireType)
-			}
-			m.ExecutedSequence = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ExecutedSequence |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovering", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRecovering = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripNs", wireType)
-			}
-			m.RoundTripNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RoundTripNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasDeferredRevocation", wireType)

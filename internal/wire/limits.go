@@ -84,7 +84,7 @@ const (
 	MaxCommitmentBytes = 64
 
 	MaxMultiGetCount = 256
-	// MaxPageCount bounds the names, changes or data keys in one query result.
+	// MaxPageCount bounds the names or changes in one query result.
 	MaxPageCount = 1000
 	// MaxQueryResultBytes bounds an encoded QueryResult.
 	MaxQueryResultBytes = 4 << 20

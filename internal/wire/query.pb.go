@@ -1173,7 +1173,6 @@ type NamespaceListQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Company       string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
 	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1220,13 +1219,6 @@ func (x *NamespaceListQuery) GetAfter() string {
 		return x.After
 	}
 	return ""
-}
-
-func (x *NamespaceListQuery) GetLimit() uint32 {
-	if x != nil {
-		return x.Limit
-	}
-	return 0
 }
 
 type ListPage struct {
@@ -1662,12 +1654,10 @@ func (x *DataKeyStatus) GetIsStale() bool {
 }
 
 type NamespaceQuery struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	// Namespace.data_keys holds up to MaxPageCount versions from this one; none if it is 0.
-	FirstDataKeyVersion uint64 `protobuf:"varint,2,opt,name=first_data_key_version,json=firstDataKeyVersion,proto3" json:"first_data_key_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NamespaceQuery) Reset() {
@@ -1705,13 +1695,6 @@ func (x *NamespaceQuery) GetNamespace() string {
 		return x.Namespace
 	}
 	return ""
-}
-
-func (x *NamespaceQuery) GetFirstDataKeyVersion() uint64 {
-	if x != nil {
-		return x.FirstDataKeyVersion
-	}
-	return 0
 }
 
 // Recipient is a public key to which data keys are wrapped. The client verifies its certificate.
@@ -1843,7 +1826,6 @@ type Namespace struct {
 	BlockedPrincipals []string               `protobuf:"bytes,4,rep,name=blocked_principals,json=blockedPrincipals,proto3" json:"blocked_principals,omitempty"`
 	// The issuers of the owner and of every company with a grant, then the owner's recovery key.
 	Recipients    []*Recipient `protobuf:"bytes,5,rep,name=recipients,proto3" json:"recipients,omitempty"`
-	DataKeys      []*DataKey   `protobuf:"bytes,6,rep,name=data_keys,json=dataKeys,proto3" json:"data_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1909,13 +1891,6 @@ func (x *Namespace) GetBlockedPrincipals() []string {
 func (x *Namespace) GetRecipients() []*Recipient {
 	if x != nil {
 		return x.Recipients
-	}
-	return nil
-}
-
-func (x *Namespace) GetDataKeys() []*DataKey {
-	if x != nil {
-		return x.DataKeys
 	}
 	return nil
 }
@@ -2649,11 +2624,10 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\fis_recursive\x18\x02 \x01(\bR\visRecursive\x12'\n" +
 	"\x0finclude_deleted\x18\x03 \x01(\bR\x0eincludeDeleted\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"Z\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"D\n" +
 	"\x12NamespaceListQuery\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"?\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"?\n" +
 	"\bListPage\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1d\n" +
 	"\n" +
@@ -2686,10 +2660,9 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x02 \x01(\fR\n" +
 	"commitment\x12\x19\n" +
-	"\bis_stale\x18\x03 \x01(\bR\aisStale\"c\n" +
+	"\bis_stale\x18\x03 \x01(\bR\aisStale\".\n" +
 	"\x0eNamespaceQuery\x12\x1c\n" +
-	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x123\n" +
-	"\x16first_data_key_version\x18\x02 \x01(\x04R\x13firstDataKeyVersion\"p\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"p\n" +
 	"\tRecipient\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
@@ -2700,7 +2673,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x02 \x01(\fR\n" +
 	"commitment\x12\x16\n" +
-	"\x06author\x18\x03 \x01(\tR\x06author\"\xb4\x02\n" +
+	"\x06author\x18\x03 \x01(\tR\x06author\"\x83\x02\n" +
 	"\tNamespace\x12%\n" +
 	"\x0eaccess_version\x18\x01 \x01(\x04R\raccessVersion\x12@\n" +
 	"\x0fdata_key_status\x18\x02 \x01(\v2\x18.heptad.v1.DataKeyStatusR\rdataKeyStatus\x12(\n" +
@@ -2708,8 +2681,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x12blocked_principals\x18\x04 \x03(\tR\x11blockedPrincipals\x124\n" +
 	"\n" +
 	"recipients\x18\x05 \x03(\v2\x14.heptad.v1.RecipientR\n" +
-	"recipients\x12/\n" +
-	"\tdata_keys\x18\x06 \x03(\v2\x12.heptad.v1.DataKeyR\bdataKeys\"=\n" +
+	"recipients\"=\n" +
 	"\aSubject\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\ffingerprints\x18\x02 \x03(\fR\ffingerprints\"\xa3\x01\n" +
@@ -2871,21 +2843,20 @@ var file_heptad_v1_query_proto_depIdxs = []int32{
 	18, // 39: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
 	41, // 40: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
 	20, // 41: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
-	21, // 42: heptad.v1.Namespace.data_keys:type_name -> heptad.v1.DataKey
-	23, // 43: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
-	21, // 44: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
-	42, // 45: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	23, // 46: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
-	29, // 47: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
-	43, // 48: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
-	43, // 49: heptad.v1.MemberCertificates.standby_chain:type_name -> heptad.v1.CertificateChain
-	32, // 50: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
-	44, // 51: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	23, // 42: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
+	21, // 43: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
+	42, // 44: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	23, // 45: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
+	29, // 46: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
+	43, // 47: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
+	43, // 48: heptad.v1.MemberCertificates.standby_chain:type_name -> heptad.v1.CertificateChain
+	32, // 49: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
+	44, // 50: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_query_proto_init() }

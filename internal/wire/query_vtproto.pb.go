@@ -445,7 +445,6 @@ func (m *NamespaceListQuery) CloneVT() *NamespaceListQuery {
 	r := new(NamespaceListQuery)
 	r.Company = m.Company
 	r.After = m.After
-	r.Limit = m.Limit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -615,7 +614,6 @@ func (m *NamespaceQuery) CloneVT() *NamespaceQuery {
 	}
 	r := new(NamespaceQuery)
 	r.Namespace = m.Namespace
-	r.FirstDataKeyVersion = m.FirstDataKeyVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -694,13 +692,6 @@ func (m *Namespace) CloneVT() *Namespace {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Recipients = tmpContainer
-	}
-	if rhs := m.DataKeys; rhs != nil {
-		tmpContainer := make([]*DataKey, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.DataKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1779,9 +1770,6 @@ func (this *NamespaceListQuery) EqualVT(that *NamespaceListQuery) bool {
 	if this.After != that.After {
 		return false
 	}
-	if this.Limit != that.Limit {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1988,9 +1976,6 @@ func (this *NamespaceQuery) EqualVT(that *NamespaceQuery) bool {
 	if this.Namespace != that.Namespace {
 		return false
 	}
-	if this.FirstDataKeyVersion != that.FirstDataKeyVersion {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2100,23 +2085,6 @@ func (this *Namespace) EqualVT(that *Namespace) bool {
 			}
 			if q == nil {
 				q = &Recipient{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.DataKeys) != len(that.DataKeys) {
-		return false
-	}
-	for i, vx := range this.DataKeys {
-		vy := that.DataKeys[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &DataKey{}
-			}
-			if q == nil {
-				q = &DataKey{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -3550,11 +3518,6 @@ func (m *NamespaceListQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Limit != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limit))
-		i--
-		dAtA[i] = 0x18
-	}
 	if len(m.After) > 0 {
 		i -= len(m.After)
 		copy(dAtA[i:], m.After)
@@ -3978,11 +3941,6 @@ func (m *NamespaceQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.FirstDataKeyVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstDataKeyVersion))
-		i--
-		dAtA[i] = 0x10
-	}
 	if len(m.Namespace) > 0 {
 		i -= len(m.Namespace)
 		copy(dAtA[i:], m.Namespace)
@@ -4134,18 +4092,6 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.DataKeys) > 0 {
-		for iNdEx := len(m.DataKeys) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.DataKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x32
-		}
 	}
 	if len(m.Recipients) > 0 {
 		for iNdEx := len(m.Recipients) - 1; iNdEx >= 0; iNdEx-- {
@@ -5309,9 +5255,6 @@ func (m *NamespaceListQuery) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Limit != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Limit))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5473,9 +5416,6 @@ func (m *NamespaceQuery) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.FirstDataKeyVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstDataKeyVersion))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5549,12 +5489,6 @@ func (m *Namespace) SizeVT() (n int) {
 	}
 	if len(m.Recipients) > 0 {
 		for _, e := range m.Recipients {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.DataKeys) > 0 {
-		for _, e := range m.DataKeys {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -8504,25 +8438,6 @@ func (m *NamespaceListQuery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.After = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Limit", wireType)
-			}
-			m.Limit = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Limit |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9507,25 +9422,6 @@ func (m *NamespaceQuery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Namespace = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstDataKeyVersion", wireType)
-			}
-			m.FirstDataKeyVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FirstDataKeyVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10004,40 +9900,6 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Recipients = append(m.Recipients, &Recipient{})
 			if err := m.Recipients[len(m.Recipients)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DataKeys", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.DataKeys = append(m.DataKeys, &DataKey{})
-			if err := m.DataKeys[len(m.DataKeys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -14134,25 +13996,6 @@ func (m *NamespaceListQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.After = stringValue
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Limit", wireType)
-			}
-			m.Limit = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Limit |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15159,25 +15002,6 @@ func (m *NamespaceQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Namespace = stringValue
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstDataKeyVersion", wireType)
-			}
-			m.FirstDataKeyVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FirstDataKeyVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15665,40 +15489,6 @@ func (m *Namespace) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Recipients = append(m.Recipients, &Recipient{})
 			if err := m.Recipients[len(m.Recipients)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DataKeys", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.DataKeys = append(m.DataKeys, &DataKey{})
-			if err := m.DataKeys[len(m.DataKeys)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
