@@ -25,7 +25,7 @@ const (
 	NoticeEquivocation     NoticeKind = "equivocation"
 )
 
-// Notice is something that operators, metrics or tests may want to know. Peers can cause notices
+// Notice reports a protocol event to operators, metrics and tests. Peers can cause notices
 // at any rate, so the caller limits how many it logs.
 type Notice struct {
 	Kind NoticeKind

@@ -1,4 +1,5 @@
-// Package heap holds the garbage collector settings of every command. They trade memory for CPU.
+// Package heap holds the Go runtime settings of every command: the garbage collector's, which trade memory
+// for CPU, and the number of processors.
 package heap
 
 import (
@@ -9,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// Policy is the heap configuration of one kind of process.
+// Policy is the runtime configuration of one kind of process.
 type Policy struct {
 	// gcPercent applies unless GOGC is set. GOMEMLIMIT is never changed.
 	gcPercent int

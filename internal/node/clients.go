@@ -24,13 +24,13 @@ func (n *Node) GetServingState() *ServingState { return n.serving.Load() }
 
 // Read answers a query as of sequence, which may be layered.Latest (R2, R5). It is safe for
 // concurrent use and never waits for the node's goroutine.
-func (n *Node) Read(reader *membership.Identity, query *wire.Query, sequence uint64, wantsResult bool) (*wire.ReadAnswer, error) {
+func (n *Node) Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
 	serving := n.serving.Load()
 	if serving.ActiveKey == nil {
 		return nil, ErrNotServing
 	}
 	read := n.machine.ReadDigest
-	if wantsResult {
+	if includesResult {
 		read = n.machine.Read
 	}
 	answer, err := read(reader, query, sequence)

@@ -171,7 +171,7 @@ type Effects struct {
 	Failure error
 }
 
-// Notice is something that operators, metrics or tests may want to know.
+// Notice reports a protocol event to operators, metrics and tests.
 type Notice = consensus.Notice
 
 // NoticeKind classifies a Notice.

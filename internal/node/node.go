@@ -35,7 +35,7 @@ type Config struct {
 	IsDiskDamaged bool
 	// PauseCheckpoint is layered.PendingCheckpoint.Pause. It may be nil.
 	PauseCheckpoint func(isBehind bool)
-	Limits        Limits
+	Limits          Limits
 }
 
 // Limits are the settings in which replicas may differ.

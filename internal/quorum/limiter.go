@@ -11,16 +11,16 @@ const (
 	overloadDelay = 250 * time.Millisecond
 	// limitInterval is the period over which the throughput is measured.
 	limitInterval = 100 * time.Millisecond
-	// Up to maxPoolSize concurrent operations never count as an overload, so a fixed pool of callers is
+	// Up to maxUnlimitedCount concurrent operations never count as an overload, so a fixed pool of callers is
 	// only slowed down.
-	maxPoolSize = 256
+	maxUnlimitedCount = 256
 	// baseLimit is added to the limit, which makes the shares of competing hosts converge. With 32, a
 	// cluster lost a third of its goodput (journal/78-read-faults-and-overload.md).
 	baseLimit = 256
 )
 
-// Limiter refuses a host's reads, or its writes, while they arrive faster than they complete. A replica's refusal costs
-// nearly as much as its answer, so only the client can shed load. The zero value admits everything.
+// Limiter refuses a host's reads, or its writes, while they arrive faster than they complete. A replica's
+// refusal costs nearly as much as its answer, so only the client can shed load. The zero value admits everything.
 //
 // Under overload it admits as many concurrent operations as complete within the duration of a slow one
 // (Little's law). That keeps the replicas busy and their queues short, so none times out.
@@ -55,12 +55,12 @@ func (l *Limiter) RecordOperation(now time.Time, duration, minDuration time.Dura
 	switch {
 	case l.limit != 0 && activeCount > 1:
 		l.updateLimit(now, slowDuration)
-	case duration <= slowDuration || activeCount <= maxPoolSize:
+	case duration <= slowDuration || activeCount <= maxUnlimitedCount:
 		*l = Limiter{}
 	case l.slowStartTime.IsZero():
 		l.slowStartTime = now
 	case now.Sub(l.slowStartTime) > overloadDelay:
-		*l = Limiter{limit: maxPoolSize, intervalStartTime: now}
+		*l = Limiter{limit: maxUnlimitedCount, intervalStartTime: now}
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package quorum holds the rules by which a client accepts an answer: Read for R2 to R5, Write for
-// W3 to W5, and Selector for the choice of replicas. It has no I/O and no clock. The caller owns
-// the connections and timers, passes in only replies that it received directly (K6), and
-// serializes its calls.
+// W3 to W5, HintTally for R6, Selector for the choice of replicas and Limiter for overload. It has no
+// I/O and no clock. The caller owns the connections and timers, passes in only replies that it received
+// directly (K6), and serializes its calls.
 //
 // Every state machine is tied to one member list. A client that adopts another starts again (R3).
 package quorum

@@ -31,7 +31,7 @@ type logLimit struct {
 	suppressedCount int
 }
 
-// monitor counts and logs what operators want to know. Counter names and log messages come from a
+// monitor counts and logs events for operators. Counter names and log messages come from a
 // fixed set, never from a message's content, which bounds both maps.
 type monitor struct {
 	logger    *slog.Logger

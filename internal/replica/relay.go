@@ -89,22 +89,6 @@ func newRelay(owner *replica, dialAddresses map[string]string) *relay {
 	return r
 }
 
-// checkTickets requires that the request has tickets.
-func checkTickets(request *wire.ReadRequest, size int) error {
-	if size > wire.MaxRelayedReadBytes || request.AsOfSequence != nil || request.Query == nil {
-		return fmt.Errorf("%w: tickets need a query of the latest state, in at most %d bytes", errInvalidMessage, wire.MaxRelayedReadBytes)
-	}
-	var members quorum.MemberSet
-	for rest := request.Tickets; len(rest) > 0; rest = rest[wire.RelayTicketSize:] {
-		member := int(rest[0])
-		if len(rest) < wire.RelayTicketSize || member >= wire.MaxMemberCount || members.Has(member) {
-			return fmt.Errorf("%w: a ticket is malformed or repeats a member", errInvalidMessage)
-		}
-		members.Add(member)
-	}
-	return nil
-}
-
 // startRead passes a read's tickets on, and holds this replica's answer until theirs have arrived. It
 // retains nothing of the request.
 func (r *relay) startRead(source *clientRead, serving *node.ServingState, ownAnswer *wire.ReadAnswer, now time.Time) error {

@@ -103,8 +103,7 @@ func newReplica(genesis *membership.Genesis, members *membership.MemberList, sel
 	return r
 }
 
-// Run runs a replica until ctx ends, hands over, and then returns nil.
-// It returns an error if the replica
+// Run runs a replica until ctx ends, hands over, and then returns nil. It returns an error if the replica
 // cannot start or must stop (O6, C6). It waits for its issuer as long as necessary (C3).
 func Run(ctx context.Context, settings *config.Replica, logger *slog.Logger) error {
 	return RunWith(ctx, settings, logger, NewDependencies())

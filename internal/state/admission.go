@@ -12,6 +12,12 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// chainCacheSize covers the open sessions, whose chains their first writes repeat. The cache also moves
+// the cost of a chain from execution to admission, which runs in parallel.
+const chainCacheSize = 1 << 17
+
+var signerRoles = []pki.Role{pki.RoleWorkload, pki.RoleOperator, pki.RoleIssuer, pki.RoleReplicaSigning}
+
 // Errors of AdmitRequest and CheckBinding.
 var (
 	ErrUnknownSigner  = errors.New("the log holds no valid certificate for the signer; resend the request with its chain")
@@ -129,4 +135,10 @@ func (e *executor) saveSigner(identity *membership.Identity) {
 	e.saveRecord(buildKey(tableSigner, identity.PublicKey), record)
 	e.signers.setIdentity(identity.PublicKey, e.members.DecodeIdentity(record, bytes.Clone(identity.PublicKey)))
 	e.scheduleTimer(buildTimerKey(computeSignerRemovalTime(record), timerSigner, identity.PublicKey), nil)
+}
+
+// VerifyChain is MemberList.VerifyChain with the cache that admission and execution use. The
+// identity is shared and immutable.
+func (m *Machine) VerifyChain(chain *wire.CertificateChain, now time.Time, roles ...pki.Role) (*membership.Identity, error) {
+	return m.latest.Load().chains.VerifyChain(chain, now, roles...)
 }

@@ -112,45 +112,6 @@ func Connect(ctx context.Context, tcp net.Conn, config *tls.Config, options Opti
 	return conn.completeHandshake(ctx, options)
 }
 
-// HandshakeLimiter bounds the number of handshakes that compute at once (R1). A handshake that
-// waits for the network does not count, so silent dialers cannot exhaust it.
-type HandshakeLimiter chan struct{}
-
-// NewHandshakeLimiter returns a limiter that gives handshakes at most coreCount cores.
-func NewHandshakeLimiter(coreCount int) HandshakeLimiter {
-	return make(HandshakeLimiter, max(1, coreCount))
-}
-
-// limitedHandshake holds a slot of its limiter from each read to the next.
-type limitedHandshake struct {
-	ctx     context.Context
-	tcp     net.Conn
-	limiter HandshakeLimiter
-	hasSlot bool
-}
-
-func (h *limitedHandshake) releaseSlot() {
-	if h.hasSlot {
-		<-h.limiter
-		h.hasSlot = false
-	}
-}
-
-func (h *limitedHandshake) readCiphertext(buffer []byte) (int, error) {
-	h.releaseSlot()
-	count, err := h.tcp.Read(buffer)
-	if err != nil {
-		return count, err
-	}
-	select {
-	case h.limiter <- struct{}{}:
-		h.hasSlot = true
-		return count, nil
-	case <-h.ctx.Done():
-		return 0, h.ctx.Err()
-	}
-}
-
 // Accept completes the server's side of the handshake on tcp, and closes tcp if that fails.
 func Accept(ctx context.Context, tcp net.Conn, config *tls.Config, limiter HandshakeLimiter, options Options) (*Conn, error) {
 	handshake := &limitedHandshake{ctx: ctx, tcp: tcp, limiter: limiter}

@@ -84,7 +84,7 @@ const (
 	MaxCommitmentBytes = 64
 
 	MaxMultiGetCount = 256
-	// MaxPageCount bounds the names or changes in one query result.
+	// MaxPageCount bounds the names or changes in one query result, and the wraps in one operation.
 	MaxPageCount = 1000
 	// MaxQueryResultBytes bounds an encoded QueryResult.
 	MaxQueryResultBytes = 4 << 20

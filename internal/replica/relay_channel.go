@@ -4,91 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
-	"sync"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
-	"github.com/rivenmoor/heptad/internal/state/layered"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-// replayWindowWordCount covers two uses each of about 4,000 tickets, since a client's tickets travel
-// through several relays whose batches overtake each other.
-const replayWindowWordCount = 128
-
-var (
-	errInvalidTicket = errors.New("the ticket is forged or was used before")
-	errOldTicket     = errors.New("the ticket is below the replay window")
-)
-
-// connectionIndex finds the client connection that a relay ticket names.
-type connectionIndex struct {
-	mutex       sync.RWMutex
-	connections map[uint64]*clientConn
-}
-
-func (i *connectionIndex) add(client *clientConn) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if i.connections == nil {
-		i.connections = map[uint64]*clientConn{}
-	}
-	if id := client.relayKey.ConnectionID; i.connections[id] == nil {
-		i.connections[id] = client
-	}
-}
-
-func (i *connectionIndex) remove(client *clientConn) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if id := client.relayKey.ConnectionID; i.connections[id] == client {
-		delete(i.connections, id)
-	}
-}
-
-func (i *connectionIndex) find(id uint64) *clientConn {
-	i.mutex.RLock()
-	defer i.mutex.RUnlock()
-	return i.connections[id]
-}
-
-func (i *connectionIndex) list() []*clientConn {
-	i.mutex.RLock()
-	defer i.mutex.RUnlock()
-	return slices.Collect(maps.Values(i.connections))
-}
-
-// replayWindow accepts each ID once, so that a relay cannot spend a client's request rate or
-// add entries to the record of its reads.
-type replayWindow struct {
-	highestWord uint64
-	// seen is a ring with one bit per ID, for highestWord and the words below it.
-	seen [replayWindowWordCount]uint64
-}
-
-// accept returns errInvalidTicket, errOldTicket for an ID below the window, or nil.
-func (w *replayWindow) accept(id uint64) error {
-	word, bit := id/64, uint64(1)<<(id%64)
-	if word > w.highestWord {
-		for offset := range min(word-w.highestWord, replayWindowWordCount) {
-			w.seen[(word-offset)%replayWindowWordCount] = 0
-		}
-		w.highestWord = word
-	}
-	if w.highestWord-word >= replayWindowWordCount {
-		return errOldTicket
-	}
-	seen := &w.seen[word%replayWindowWordCount]
-	if *seen&bit != 0 {
-		return errInvalidTicket
-	}
-	*seen |= bit
-	return nil
-}
 
 // relayChannel is a member's end of the connection on which one relay sends it reads. One goroutine
 // answers them all, so a relay's expensive queries delay only its own reads.
@@ -194,38 +115,6 @@ func (c *relayChannel) answerRead(relayed *wire.RelayedRead, now time.Time) erro
 	held := read
 	held.request = copyRequest(&c.request)
 	return c.heldReads.holdRead(&held, relayed.AsOfSequence, len(relayed.Query), now)
-}
-
-// acceptTicket returns the identity of the session if the ticket is authentic and unused.
-//
-// A ticket may be used a second time, as of a later sequence number than that of this member's first
-// answer. Its state at that number was its latest at some time after the ticket arrived, so the second
-// answer is as fresh as the first (R8).
-func (c *clientConn) acceptTicket(relayed *wire.RelayedRead) (*membership.Identity, error) {
-	if !c.relayKey.VerifyTicket(relayed) {
-		return nil, errInvalidTicket
-	}
-	use := 2 * relayed.TicketNumber
-	if relayed.AsOfSequence != 0 {
-		first := &relayed.FirstAnswer
-		if relayed.AsOfSequence <= first.ExecutedSequence || relayed.AsOfSequence == layered.Latest || !c.relayKey.VerifyAnswer(relayed.TicketNumber, first) {
-			return nil, errInvalidTicket
-		}
-		use++
-	}
-	if c.server.isLeaving.Load() {
-		return nil, errLeaving
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if err := c.tickets.accept(use); err != nil {
-		return nil, err
-	}
-	reader := c.sessions[relayed.Session]
-	if reader == nil {
-		return nil, errNoSession
-	}
-	return reader, nil
 }
 
 // appendReply returns output unchanged with an error.

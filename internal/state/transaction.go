@@ -1,0 +1,85 @@
+package state
+
+import (
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// executeTransaction returns a result that is valid until the next call.
+func (e *executor) executeTransaction(encoded []byte) *wire.Result {
+	var transaction wire.Transaction
+	if transaction.UnmarshalVTUnsafe(encoded) != nil || len(transaction.Operations) == 0 {
+		return &wire.Result{Code: wire.Code_CODE_INVALID}
+	}
+	if len(transaction.Operations) > wire.MaxOperationCount {
+		return &wire.Result{Code: wire.Code_CODE_LIMIT_EXCEEDED}
+	}
+	meter, isAllowed := e.startMeter(len(encoded), transaction.Operations)
+	if !isAllowed {
+		return &wire.Result{Code: wire.Code_CODE_RATE_LIMITED}
+	}
+	defer meter.chargeWork()
+	cache, changeCount, hasAdmissionChanged := e.cache, len(e.changes), e.hasAdmissionChanged
+	e.selectedVersionCount = 0
+	savepoint := e.writes.batch.GetSavepoint()
+	for len(e.operationResults) < len(transaction.Operations) {
+		e.operationResults = append(e.operationResults, &wire.OperationResult{})
+	}
+	results := e.operationResults[:len(transaction.Operations)]
+	for index, entry := range transaction.Operations {
+		*results[index] = wire.OperationResult{}
+		code := e.executeOperation(entry, results[index])
+		if code == wire.Code_CODE_OK {
+			code = meter.checkLimits(index)
+		}
+		if code != wire.Code_CODE_OK {
+			meter.restoreUsage()
+			e.writes.batch.RollBack(savepoint)
+			e.cache, e.changes, e.hasAdmissionChanged = cache, e.changes[:changeCount], hasAdmissionChanged
+			failure := &wire.Result{Code: code, FailedOperationIndex: uint32(index)}
+			if code == wire.Code_CODE_CONFLICT {
+				failure.Operations = results[index : index+1]
+			}
+			return failure
+		}
+	}
+	e.auditOperations(transaction.Operations, results)
+	e.result = wire.Result{Code: wire.Code_CODE_OK, Operations: results}
+	return &e.result
+}
+
+func (e *executor) executeOperation(entry *wire.Operation, result *wire.OperationResult) wire.Code {
+	switch kind := entry.Kind.(type) {
+	case *wire.Operation_Put:
+		return e.executePut(kind.Put, result)
+	case *wire.Operation_Delete:
+		return e.changeVersions(kind.Delete, wire.ChangeKind_CHANGE_KIND_DELETE, e.deleteVersion, result)
+	case *wire.Operation_Undelete:
+		return e.changeVersions(kind.Undelete, wire.ChangeKind_CHANGE_KIND_UNDELETE, e.undeleteVersion, result)
+	case *wire.Operation_Destroy:
+		return e.changeVersions(kind.Destroy, wire.ChangeKind_CHANGE_KIND_DESTROY, e.destroyVersion, result)
+	case *wire.Operation_Purge:
+		return e.executePurge(kind.Purge, result)
+	case *wire.Operation_UpdateMetadata:
+		return e.executeUpdateMetadata(kind.UpdateMetadata, result)
+	case *wire.Operation_Condition:
+		return e.executeCondition(kind.Condition, result)
+	case *wire.Operation_InstallDataKey:
+		return e.executeInstallDataKey(kind.InstallDataKey, result)
+	case *wire.Operation_CreateNamespace:
+		return e.executeCreateNamespace(kind.CreateNamespace, result)
+	case *wire.Operation_SetGrant:
+		return e.executeSetGrant(kind.SetGrant, result)
+	case *wire.Operation_RemoveGrant:
+		return e.executeRemoveGrant(kind.RemoveGrant, result)
+	case *wire.Operation_SetBlock:
+		return e.executeSetBlock(kind.SetBlock, result)
+	case *wire.Operation_RepairWraps:
+		return e.executeRepairWraps(kind.RepairWraps)
+	case *wire.Operation_Revoke:
+		return e.executeRevoke(kind.Revoke)
+	case *wire.Operation_PublishWrappingKeys:
+		return e.executePublishWrappingKeys(kind.PublishWrappingKeys)
+	default:
+		return wire.Code_CODE_INVALID
+	}
+}
