@@ -28,7 +28,7 @@ waits for it.
 or has a later view and so descends from B. After a restart the replica answers only once it has executed up to its lock, or a block that
 a later view or epoch committed, which also descends from B. So its answers never go back, which is all that P2 needs of it. Its statements
 to peers (C1) are about committed blocks, and stay true. M2 does need the barrier to be durable, so a block with membership commands is
-still synced. The commit record is written with the next sync, and within 100 ms, because a restore exports only decided blocks.
+still synced. The commit record is written with the next sync, and within 100 ms.
 
 The cost: after a restart of the whole cluster, reads wait for one commit.
 
@@ -79,6 +79,9 @@ With the reads of `rivenmoor` beside the writes (200,000 keys, 12 s, three alter
 - One of 24,761 simulator seeds (50008317) had a replica with a rolled-back disk vote. It noticed the rollback, but wrote three other records
   before the one that says so, and a power loss kept just enough of them to reach the issuer's position. The real WAL writes all four in
   one atomic frame. The recovery record now comes first anyway.
+- The argument above missed two users of the decision. An export of a surviving disk stopped at the last synced decision, and so lost a
+  write that this very replica had confirmed; the restore drill caught that, and an export now goes on to the lock. And a starting replica
+  could wait forever for a sequence number that the others had stated and then lost (C4); the review found that.
 - When two successive primaries fell silent together, each got a full timeout. A successor is now suspected at once if its last status is
   older than the timeout.
 - When all replicas were stopped together, views advanced 3,000 times a second, because every successor was leaving too.

@@ -106,7 +106,7 @@ func (r *RequestedCheckpoints) AcquireSnapshot(sequence uint64, now time.Time) (
 	return r.snapshot.Retain(), nil
 }
 
-// ReplayDisk executes the WAL's decisions up to lastSequence, which may be layered.Latest, and returns
+// ReplayDisk executes the WAL's decisions and locked blocks up to lastSequence, which may be layered.Latest, and returns
 // the result as a checkpoint, or nil if there is no block. No replica may use store afterwards,
 // because the other members do not have that checkpoint.
 func ReplayDisk(genesis *membership.Genesis, store layered.Store, records []*wire.Record, lastSequence uint64) (*layered.Snapshot, error) {
@@ -126,6 +126,9 @@ func ReplayDisk(genesis *membership.Genesis, store layered.Store, records []*wir
 			return nil, fmt.Errorf("replay WAL record %d: %w", record.Index, err)
 		}
 	}
+	if err := replay.executeLockedBlocks(lastSequence); err != nil {
+		return nil, err
+	}
 	pending, sequence := n.checkpoints.pending, machine.GetHead().Sequence
 	if lastSequence != layered.Latest && sequence != lastSequence {
 		return nil, fmt.Errorf("the disk cannot reproduce sequence %d: its checkpoint is at %d and its replay ends at %d", lastSequence, persistedSequence, sequence)
@@ -144,6 +147,26 @@ func ReplayDisk(genesis *membership.Genesis, store layered.Store, records []*wir
 		snapshot.Release()
 	}
 	return database.OpenDurableSnapshot()
+}
+
+// executeLockedBlocks continues from the last decision toward the lock, because the replica may have
+// replied for those blocks before their decision was durable. It never does for membership commands (O5).
+func (r *walReplay) executeLockedBlocks(lastSequence uint64) error {
+	var digest wire.Digest
+	copy(digest[:], r.lock.GetBallot().GetDigest())
+	for _, block := range r.traceChain(digest) {
+		head := r.node.machine.GetHead()
+		if block.Sequence <= head.Sequence {
+			continue
+		}
+		if block.Parent != head.Digest || block.Epoch != head.Epoch.Number || block.Sequence > lastSequence || block.HasMembershipCommands() {
+			break
+		}
+		if err := r.executeBlock(block); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // limitDecision replaces a decision beyond lastSequence by one for its ancestor at lastSequence.

@@ -174,11 +174,7 @@ func (r *walReplay) applyCommit(commit *wire.Certificate) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrCorruptLog, err)
 	}
-	var chain []*operation.Block
-	for block := r.blocksByDigest[last.Digest]; block != nil; block = r.blocksByDigest[block.Parent] {
-		chain = append(chain, block)
-	}
-	slices.Reverse(chain)
+	chain := r.traceChain(last.Digest)
 	r.blocks = slices.DeleteFunc(r.blocks, func(block *operation.Block) bool {
 		isPassed := block.Sequence <= last.Sequence
 		if isPassed {
@@ -199,6 +195,15 @@ func (r *walReplay) applyCommit(commit *wire.Certificate) error {
 		return fmt.Errorf("%w: block %d is committed, but blocks after %d are missing", ErrCorruptLog, last.Sequence, head.Sequence)
 	}
 	return nil
+}
+
+// traceChain returns the logged block with this digest and its undecided ancestors, oldest first.
+func (r *walReplay) traceChain(last wire.Digest) (chain []*operation.Block) {
+	for block := r.blocksByDigest[last]; block != nil; block = r.blocksByDigest[block.Parent] {
+		chain = append(chain, block)
+	}
+	slices.Reverse(chain)
+	return chain
 }
 
 func (r *walReplay) executeBlock(block *operation.Block) error {

@@ -50,7 +50,7 @@ func (n *Node) sendStatuses() {
 	requestedView := n.core.GetRequestedView()
 	if n.clock.IsDue(reporter.nextPeriodicTime) {
 		reporter.nextPeriodicTime, reporter.isDue = n.clock.Schedule(statusInterval), true
-		n.outbox.RequireOldRecords() // An export of this disk needs the last decision, even if no block follows.
+		n.outbox.RequireOldRecords() // Even if no block follows, so that a restart need not wait for a commit (O5).
 		n.measureDiskLatency()
 		n.maintainCheckpoints()
 		n.eraseUnusableKeys()

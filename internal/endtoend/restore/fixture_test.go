@@ -40,9 +40,7 @@ func (d *drill) writeFixture(outputDirectory string) {
 	d.RequireCommand(0, "kv", "put", "org1/default/in-checkpoint", "first value")
 	d.RequireCommand(0, "workload", "revoke", "org1/revoked")
 	expected := map[string]backup.Info{"backup": runForJSON[backup.Info](d, 0, "backup", "create", filepath.Join(outputDirectory, "certified.backup"))}
-	endtoend.PutValue(t, d.OpenSession(0), "org1/default/in-wal", []byte("second value"))
-	// A block's decision becomes durable with the next block's records.
-	sequence := endtoend.PutValue(t, d.OpenSession(0), "org1/default/last", []byte("third value")).Receipt.Sequence
+	sequence := endtoend.PutValue(t, d.OpenSession(0), "org1/default/in-wal", []byte("second value")).Receipt.Sequence
 	d.waitUntilExecuted(d.OpenSession(0), sequence, 0)
 	d.KillReplicas(0)
 	expected["disk"] = runForJSON[backup.Info](d, 0, "backup", "export", d.getPath("export.backup"), "--dir", company.Directory)
