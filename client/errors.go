@@ -108,6 +108,19 @@ func convertCode(code wire.Code, subject string) error {
 	return fmt.Errorf("%s: %w", subject, err)
 }
 
+// convertReadError returns the error for a read that got no verified answer.
+func convertReadError(err error, subject string) error {
+	switch {
+	case errors.Is(err, connection.ErrOverloaded):
+		return ErrOverloaded // Unwrapped, because a refusal must be cheap.
+	case errors.Is(err, connection.ErrRateLimited):
+		err = fmt.Errorf("%w: %w", ErrRateLimited, err)
+	case errors.Is(err, connection.ErrNotAdmitted):
+		err = fmt.Errorf("%w: %w", ErrDenied, err)
+	}
+	return fmt.Errorf("%s: %w", subject, err)
+}
+
 func convertIssuerError(err error) error {
 	switch {
 	case errors.Is(err, issuerapi.ErrDenied):

@@ -157,17 +157,8 @@ func (s *Session) Prefetch(ctx context.Context, namespaces ...string) error {
 // read returns a verified answer. If its code is an error, it returns both.
 func (s *Session) read(ctx context.Context, subject string, query *wire.Query) (connection.ReadResult, error) {
 	answer, err := s.replicas.Read(ctx, query)
-	if errors.Is(err, connection.ErrOverloaded) {
-		return answer, ErrOverloaded // Unwrapped, because a refusal must be cheap.
-	}
-	if errors.Is(err, connection.ErrRateLimited) {
-		return answer, fmt.Errorf("%s: %w: %w", subject, ErrRateLimited, err)
-	}
-	if errors.Is(err, connection.ErrNotAdmitted) {
-		return answer, fmt.Errorf("%s: %w: %w", subject, ErrDenied, err)
-	}
 	if err != nil {
-		return answer, fmt.Errorf("%s: %w", subject, err)
+		return answer, convertReadError(err, subject)
 	}
 	return answer, convertCode(answer.Result.Code, subject)
 }

@@ -146,13 +146,11 @@ func convertWatchError(err error, keyOrPrefix string) error {
 	var ended connection.CodeError
 	switch {
 	case errors.As(err, &ended) && ended.Code == wire.Code_CODE_NOT_ADMITTED:
-		err = fmt.Errorf("%w: %w", ErrDenied, connection.ErrNotAdmitted)
+		err = connection.ErrNotAdmitted
 	case errors.As(err, &ended):
 		return convertCode(ended.Code, keyOrPrefix)
-	case errors.Is(err, connection.ErrNotAdmitted):
-		err = fmt.Errorf("%w: %w", ErrDenied, err)
 	case errors.Is(err, connection.ErrFutureCursor), errors.Is(err, connection.ErrTooManyWatches):
 		err = newInvalidError(err)
 	}
-	return fmt.Errorf("%s: %w", keyOrPrefix, err)
+	return convertReadError(err, keyOrPrefix)
 }

@@ -55,6 +55,31 @@ func TestR6PeriodicReadDeliversWithoutHints(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrClosed)
 }
 
+func TestR6RateLimitedPeriodicReadDoesNotEndWatch(t *testing.T) {
+	c := startCluster(t)
+	session := c.openOperator(0)
+	watcher, err := session.Watch(c.ctx, testKey, client.WatchOptions{})
+	require.NoError(t, err)
+	c.setScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		if request.GetRead().GetQuery().GetChanges() == nil {
+			return reply
+		}
+		return buildRefusal(request.RequestId, wire.RefusalReason_REFUSAL_REASON_RATE_LIMITED)
+	}, allMembers...)
+	_, err = watcher.Next(c.ctx)
+	require.ErrorIs(t, err, client.ErrNoQuorum)
+	_, err = session.Watch(c.ctx, testKey, client.WatchOptions{})
+	require.ErrorIs(t, err, client.ErrRateLimited)
+
+	c.requirePut(session, "value")
+	page := &wire.ChangePage{}
+	page.AppendChange(wire.PagedChange{Kind: wire.ChangeKind_CHANGE_KIND_PUT, Version: 1, Sequence: 1})
+	c.setScript(answerWatchReads(&wire.QueryResult{Code: wire.Code_CODE_OK, Changes: page}), allMembers...)
+	changes, err := watcher.Next(c.ctx)
+	require.NoError(t, err)
+	require.Len(t, changes, 1)
+}
+
 func TestCursorTextRoundTrips(t *testing.T) {
 	var cursor client.Cursor
 	require.NoError(t, cursor.UnmarshalText([]byte("1042.7")))

@@ -52,7 +52,11 @@ type Watch struct {
 
 // Watch starts to follow keyOrPrefix at from, or after every saved write if from is zero.
 func (s *Session) Watch(ctx context.Context, keyOrPrefix string, from Cursor) (*Watch, error) {
+	if !s.pool.readLimit.acquireSlot() {
+		return nil, ErrOverloaded
+	}
 	sequence, err := s.readWatchStart(ctx, keyOrPrefix)
+	s.pool.readLimit.releaseSlot()
 	if err != nil {
 		return nil, err
 	}
@@ -75,9 +79,10 @@ func (s *Session) Watch(ctx context.Context, keyOrPrefix string, from Cursor) (*
 	return watch, nil
 }
 
-// readWatchStart returns a block that q replicas have executed and that no saved write follows.
+// readWatchStart returns a block that q replicas have executed and that no saved write follows. Like
+// the other reads for watches, it is not subject to readLimit.
 func (s *Session) readWatchStart(ctx context.Context, keyOrPrefix string) (sequence uint64, err error) {
-	answer, err := s.Read(ctx, &wire.Query{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: keyOrPrefix, IsStart: true}}})
+	answer, err := s.read(ctx, &wire.Query{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: keyOrPrefix, IsStart: true}}}, nil)
 	if err != nil {
 		return 0, err
 	}

@@ -90,6 +90,9 @@ func (s *watchSet) pollWatches(now time.Time) {
 	defer cancel()
 	for _, candidate := range s.getWatches() {
 		sequence, err := candidate.session.readWatchStart(ctx, candidate.keyOrPrefix)
+		if errors.Is(err, ErrRateLimited) { // That is temporary, so it must not end the watch.
+			err = fmt.Errorf("%w: %w", ErrNoQuorum, err)
+		}
 		if errors.Is(err, ErrNoQuorum) {
 			s.reportOutage(err)
 			return
