@@ -141,7 +141,7 @@ func (s *ClusterStatus) CheckSafeToStop(company string, spareCount int) error {
 	var reasons []string
 	healthy := map[string]bool{}
 	for _, member := range s.Members {
-		if member.Company == company || member.Standing != "voter" {
+		if member.Company == company || member.Standing != StandingVoter {
 			continue
 		}
 		if err := member.CheckHealthy(); err != nil {
