@@ -65,7 +65,7 @@ halts.
 
 ## Review of the changed tests
 
-A reviewer who wrote neither the tests nor the changes compared each with its earlier version.
+A second model, which wrote neither the tests nor the changes, compared each with its earlier version.
 
 | Change | Verdict | Action |
 |---|---|---|

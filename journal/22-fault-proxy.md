@@ -72,7 +72,7 @@ Each of the 20 rotations of all seven keys took 44 to 213 ms. No read that was d
 
 ## Review of the changed tests
 
-A reviewer who wrote neither the tests nor the changes checked them. The earlier versions were never committed, so the comparison is
+A second model, which wrote neither the tests nor the changes, checked them. The earlier versions were never committed, so the comparison is
 with the table of failures above.
 
 | Change | Verdict |

@@ -3,7 +3,7 @@
 ## Problem
 
 The harness's checker comes from the product's authors, and uses the product's wire types and receipt verifier. A misreading of a promise,
-or a defect in that shared code, would pass both. So a reviewer who wrote none of it listed the promises and built `independent/`.
+or a defect in that shared code, would pass both. So a model that wrote none of it listed the promises and built `independent/`.
 
 ## Options
 
