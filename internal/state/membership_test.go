@@ -82,7 +82,7 @@ func TestInstallKeysStartsOneEpochPerBlock(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnknownEpoch)
 	record := f.readAsOwner(&wire.Query{Kind: &wire.Query_Epoch{Epoch: &wire.EpochQuery{Number: new(uint64(0)), IncludeCertificates: true}}}).Epoch
 	require.Equal(t, first.Encoded, record.Epoch)
-	require.Equal(t, f.Companies[0].StandbyKey.Chain.Certificates, record.Certificates[0].StandbyChain.Certificates)
+	require.Equal(t, f.Companies[0].ActiveKey.Chain.Certificates, record.Certificates[0].ActiveChain.Certificates)
 }
 
 func TestInstallKeysRefusesInvalidKeys(t *testing.T) {

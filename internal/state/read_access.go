@@ -119,10 +119,7 @@ func (q *queryEvaluator) readEpoch(query *wire.EpochQuery) *wire.QueryResult {
 	record.MemberList = q.getBytes(buildKey(tableMemberList, epoch.MemberListDigest))
 	if query.GetIncludeCertificates() {
 		for _, keys := range epoch.Keys {
-			record.Certificates = append(record.Certificates, &wire.MemberCertificates{
-				ActiveChain:  q.loadSigningKey(keys.ActiveKey).GetChain(),
-				StandbyChain: q.loadSigningKey(keys.StandbyKey).GetChain(),
-			})
+			record.Certificates = append(record.Certificates, &wire.MemberCertificates{ActiveChain: q.loadSigningKey(keys.ActiveKey).GetChain()})
 		}
 	}
 	return &wire.QueryResult{Code: wire.Code_CODE_OK, Epoch: record}
@@ -132,7 +129,6 @@ func (q *queryEvaluator) readMembership() *wire.QueryResult {
 	record := q.loadMembership()
 	q.observeChange(record.GetChangeSequence())
 	state := &wire.MembershipState{
-		Epoch:           q.getBytes(buildEpochKey(q.getHeadRecord().NextEpoch)),
 		DecisionCounter: record.GetDecisionCounter(),
 		Members:         record.GetMembers(),
 		ProtocolVersion: getProtocolVersion(q.getHeadRecord()),

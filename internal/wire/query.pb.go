@@ -2230,11 +2230,10 @@ func (x *EpochRecord) GetMemberList() []byte {
 	return nil
 }
 
-// MemberCertificates holds the chains of the keys that a member has in an epoch.
+// MemberCertificates holds the chain of the active key that a member has in an epoch.
 type MemberCertificates struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ActiveChain   *CertificateChain      `protobuf:"bytes,1,opt,name=active_chain,json=activeChain,proto3" json:"active_chain,omitempty"`
-	StandbyChain  *CertificateChain      `protobuf:"bytes,2,opt,name=standby_chain,json=standbyChain,proto3" json:"standby_chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2272,13 +2271,6 @@ func (*MemberCertificates) Descriptor() ([]byte, []int) {
 func (x *MemberCertificates) GetActiveChain() *CertificateChain {
 	if x != nil {
 		return x.ActiveChain
-	}
-	return nil
-}
-
-func (x *MemberCertificates) GetStandbyChain() *CertificateChain {
-	if x != nil {
-		return x.StandbyChain
 	}
 	return nil
 }
@@ -2321,7 +2313,6 @@ func (*MembershipQuery) Descriptor() ([]byte, []int) {
 
 type MembershipState struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
-	Epoch           []byte                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // The current encoded Epoch.
 	DecisionCounter uint64                 `protobuf:"varint,2,opt,name=decision_counter,json=decisionCounter,proto3" json:"decision_counter,omitempty"`
 	Members         []*MemberState         `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"` // In member list order.
 	Approvals       []*PendingApproval     `protobuf:"bytes,4,rep,name=approvals,proto3" json:"approvals,omitempty"`
@@ -2358,13 +2349,6 @@ func (x *MembershipState) ProtoReflect() protoreflect.Message {
 // Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
 func (*MembershipState) Descriptor() ([]byte, []int) {
 	return file_heptad_v1_query_proto_rawDescGZIP(), []int{30}
-}
-
-func (x *MembershipState) GetEpoch() []byte {
-	if x != nil {
-		return x.Epoch
-	}
-	return nil
 }
 
 func (x *MembershipState) GetDecisionCounter() uint64 {
@@ -2707,13 +2691,11 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\fcertificates\x18\x02 \x03(\v2\x1d.heptad.v1.MemberCertificatesR\fcertificates\x12\x1f\n" +
 	"\vmember_list\x18\n" +
 	" \x01(\fR\n" +
-	"memberList\"\x96\x01\n" +
+	"memberList\"T\n" +
 	"\x12MemberCertificates\x12>\n" +
-	"\factive_chain\x18\x01 \x01(\v2\x1b.heptad.v1.CertificateChainR\vactiveChain\x12@\n" +
-	"\rstandby_chain\x18\x02 \x01(\v2\x1b.heptad.v1.CertificateChainR\fstandbyChain\"\x11\n" +
-	"\x0fMembershipQuery\"\xe9\x01\n" +
-	"\x0fMembershipState\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\fR\x05epoch\x12)\n" +
+	"\factive_chain\x18\x01 \x01(\v2\x1b.heptad.v1.CertificateChainR\vactiveChain\"\x11\n" +
+	"\x0fMembershipQuery\"\xd3\x01\n" +
+	"\x0fMembershipState\x12)\n" +
 	"\x10decision_counter\x18\x02 \x01(\x04R\x0fdecisionCounter\x120\n" +
 	"\amembers\x18\x03 \x03(\v2\x16.heptad.v1.MemberStateR\amembers\x128\n" +
 	"\tapprovals\x18\x04 \x03(\v2\x1a.heptad.v1.PendingApprovalR\tapprovals\x12)\n" +
@@ -2849,14 +2831,13 @@ var file_heptad_v1_query_proto_depIdxs = []int32{
 	23, // 45: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
 	29, // 46: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
 	43, // 47: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
-	43, // 48: heptad.v1.MemberCertificates.standby_chain:type_name -> heptad.v1.CertificateChain
-	32, // 49: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
-	44, // 50: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	32, // 48: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
+	44, // 49: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_query_proto_init() }

@@ -851,7 +851,6 @@ func (m *MemberCertificates) CloneVT() *MemberCertificates {
 	}
 	r := new(MemberCertificates)
 	r.ActiveChain = m.ActiveChain.CloneVT()
-	r.StandbyChain = m.StandbyChain.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -886,11 +885,6 @@ func (m *MembershipState) CloneVT() *MembershipState {
 	r := new(MembershipState)
 	r.DecisionCounter = m.DecisionCounter
 	r.ProtocolVersion = m.ProtocolVersion
-	if rhs := m.Epoch; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Epoch = tmpBytes
-	}
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberState, len(rhs))
 		for k, v := range rhs {
@@ -2282,9 +2276,6 @@ func (this *MemberCertificates) EqualVT(that *MemberCertificates) bool {
 	if !this.ActiveChain.EqualVT(that.ActiveChain) {
 		return false
 	}
-	if !this.StandbyChain.EqualVT(that.StandbyChain) {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2315,9 +2306,6 @@ func (this *MembershipState) EqualVT(that *MembershipState) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
-		return false
-	}
-	if string(this.Epoch) != string(that.Epoch) {
 		return false
 	}
 	if this.DecisionCounter != that.DecisionCounter {
@@ -4493,16 +4481,6 @@ func (m *MemberCertificates) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.StandbyChain != nil {
-		size, err := m.StandbyChain.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x12
-	}
 	if m.ActiveChain != nil {
 		size, err := m.ActiveChain.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4612,13 +4590,6 @@ func (m *MembershipState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecisionCounter))
 		i--
 		dAtA[i] = 0x10
-	}
-	if len(m.Epoch) > 0 {
-		i -= len(m.Epoch)
-		copy(dAtA[i:], m.Epoch)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Epoch)))
-		i--
-		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -5625,10 +5596,6 @@ func (m *MemberCertificates) SizeVT() (n int) {
 		l = m.ActiveChain.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.StandbyChain != nil {
-		l = m.StandbyChain.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5649,10 +5616,6 @@ func (m *MembershipState) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Epoch)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.DecisionCounter != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DecisionCounter))
 	}
@@ -10715,42 +10678,6 @@ func (m *MemberCertificates) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StandbyChain", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.StandbyChain == nil {
-				m.StandbyChain = &CertificateChain{}
-			}
-			if err := m.StandbyChain.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10853,40 +10780,6 @@ func (m *MembershipState) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: MembershipState: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Epoch = append(m.Epoch[:0], dAtA[iNdEx:postIndex]...)
-			if m.Epoch == nil {
-				m.Epoch = []byte{}
-			}
-			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DecisionCounter", wireType)
@@ -16305,42 +16198,6 @@ func (m *MemberCertificates) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StandbyChain", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.StandbyChain == nil {
-				m.StandbyChain = &CertificateChain{}
-			}
-			if err := m.StandbyChain.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16443,37 +16300,6 @@ func (m *MembershipState) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: MembershipState: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Epoch = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DecisionCounter", wireType)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rivenmoor/heptad/internal/harness/runner"
+	"github.com/rivenmoor/heptad/internal/harness/fault"
 	"github.com/rivenmoor/heptad/internal/harness/workload"
 )
 
@@ -17,7 +17,7 @@ func LoadSharedWorkload(path string) (*workload.Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	return definition, errors.Join(runner.CheckSupport(definition), definition.CheckSeparateMachines())
+	return definition, errors.Join(fault.CheckSupport(definition), definition.CheckSeparateMachines())
 }
 
 // RequireFlags marks flags of command as required.

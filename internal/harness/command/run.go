@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/internal/harness/chart"
+	"github.com/rivenmoor/heptad/internal/harness/fault"
 	"github.com/rivenmoor/heptad/internal/harness/progress"
 	"github.com/rivenmoor/heptad/internal/harness/report"
 	"github.com/rivenmoor/heptad/internal/harness/runner"
@@ -87,7 +88,7 @@ func (f *runFlags) loadWorkload(path string, hasSeed bool) (err error) {
 	if err := f.Workload.ScaleRates(f.rateScale); err != nil {
 		return fmt.Errorf("--rate-scale: %w", err)
 	}
-	if err := runner.CheckSupport(f.Workload); err != nil {
+	if err := fault.CheckSupport(f.Workload); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	if err := f.CheckLoadMode(); err != nil {

@@ -78,7 +78,7 @@ func (f *Flatness) addTrend(trend Trend) {
 	f.Trends, f.IsFlat = append(f.Trends, trend), f.IsFlat && trend.IsFlat
 }
 
-// computeTrend takes samples at equal intervals. Medians ignore faults and the cycles of collections and compactions.
+// computeTrend takes samples at equal intervals. Medians ignore faults and the cycles of garbage collection.
 func computeTrend[Sample any](measure string, samples []Sample, getValue func(Sample) float64, maxGrowth float64) Trend {
 	computeMedian := func(part []Sample) *float64 {
 		var values []float64

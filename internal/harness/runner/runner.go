@@ -54,11 +54,6 @@ type Options struct {
 	IsCapacitySearch bool
 }
 
-// CheckSupport returns an error if a valid workload uses a feature that Run lacks.
-func CheckSupport(definition *workload.Workload) error {
-	return fault.CheckSupport(definition)
-}
-
 type run struct {
 	Options
 	runID        [32]byte
@@ -77,7 +72,7 @@ func Run(ctx context.Context, options Options, startSystem StartSystem) (*report
 	setupStart := time.Now()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if err := CheckSupport(options.Workload); err != nil {
+	if err := fault.CheckSupport(options.Workload); err != nil {
 		return nil, err
 	}
 	runID, err := options.Share.computeRunID(options.Workload)
