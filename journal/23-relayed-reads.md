@@ -6,7 +6,7 @@ The first complete system could not hold `workloads/rivenmoor.json` on one 32-co
 and latency then grew to seconds. A third of its CPU went to `write` calls: a read cost five messages on five of 7,000 sockets, none of
 which was in a CPU cache.
 
-The machine was also much slower than the roofline's. With all cores busy, one Ed25519 check took 40 to 70 µs instead of 25, and it varied
+The machine was also much slower than the one where the targets were set. With all cores busy, one Ed25519 check took 40 to 70 µs instead of 25, and it varied
 from minute to minute. The transport floor alone used 6.5 of the generator's 11 cores. Until the last four rows below, other builds and tests
 ran beside each run. **Every figure here is a single run, so only large differences mean anything.** A dedicated benchmark machine was no
 help: in six runs its CPUs waited 148 to 1,186 s for their host, and both designs collapsed.

@@ -79,7 +79,7 @@ No whole replica was run with ten versions of 2M keys. Its live heap would be ab
 With 50,000 keys at ten versions (310 MiB live) and 2M further writes, so that the sweep moves values throughout, the store wrote 1.6 bytes
 per record byte and ended at 635 MiB.
 
-## Recovery at 2M keys (T9)
+## Recovery at 2M keys
 
 Seven replicas of 3 cores on one machine and one disk, 1,000 hosts, one run each.
 

@@ -1,9 +1,9 @@
-# Read latency and read capacity (T2, T4)
+# Read latency and read capacity
 
 ## Problem
 
-After [76](76-cheaper-relayed-reads.md), a read at 33,000 op/s took 0.4 ms at p10, but 8 to 9 ms at p99. T2 asks for twice the transport floor,
-which is 1.4 ms on the roofline's machine.
+After [76](76-cheaper-relayed-reads.md), a read at 33,000 op/s took 0.4 ms at p10, but 8 to 9 ms at p99. The target is twice the transport floor,
+or 1.4 ms on the machine where the targets were set.
 
 ## Method
 
@@ -35,11 +35,11 @@ processors, the node loop, signature checks and execution often occupy all, and 
 replica. With more processors than cores, the kernel preempts those threads instead. At 70,000 op/s from 16 hosts the same change took read
 p99 from 31 to 23 ms and write p99 from 73 to 54 ms. It costs a quarter of a core.
 
-The two reverted ways to enlarge batches each save 0.3 cores per replica. They are the levers for T7, at the price of latency.
+The two reverted ways to enlarge batches each save 0.3 cores per replica. They would lower a replica's cost, at the price of latency.
 
 ## What limits the latency
 
-T2's bound from the floor is not met: p99 is 3.4 to 4.0 ms inside the client. A relayed read has four network hops where the floor has two, and
+The target of twice the floor is not met: p99 is 3.4 to 4.0 ms inside the client. A relayed read has four network hops where the floor has two, and
 waits for four members. Each hop is a wake-up on a replica that is 75% busy. Direct reads have two hops, but saturate the generator.
 
 | Share of a replica's 2.0 cores, run A | |
@@ -52,7 +52,7 @@ waits for four members. Each hop is a wake-up on a replica that is 75% busy. Dir
 
 ## What limits the capacity
 
-T4's 300,000 op/s is not met. With 16 hosts and 9 cores, the generator saturates near 100,000 op/s, at 86 µs per operation. Its profile is
+The target of 300,000 op/s is not met. With 16 hosts and 9 cores, the generator saturates near 100,000 op/s, at 86 µs per operation. Its profile is
 flat: gets 35%, writes 22% (over 200 µs each), receiving 20%. Across those, system calls take 15%, allocation 11%, signatures 6% and MACs 5%.
 Read p99 passes 10 ms earlier, at about 70,000 op/s.
 

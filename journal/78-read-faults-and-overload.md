@@ -1,4 +1,4 @@
-# Reads under faults, under overload and across sites (T1, T6, T10)
+# Reads under faults, under overload and across sites
 
 ## Faults
 
