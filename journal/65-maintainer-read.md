@@ -23,8 +23,8 @@ proxy, the tests and `independent` were checked by tools only.
 ## What reading found
 
 **One bug.** A watch reads periodically in case a hint was lost. If that read was refused for overload or by a quota, the watch ended
-permanently. Both errors were newer than the watch. The watch now stays open and reads again later.
-`TestR6RateLimitedPeriodicReadDoesNotEndWatch` failed before the fix. The overload case takes the same branch and has no test of its own.
+permanently. Both errors were newer than the watch. The read now bypasses the client's concurrency limit, and a refusal by quota counts as
+an outage. `TestR6RateLimitedPeriodicReadDoesNotEndWatch` failed before the fix. The overload case has no test of its own.
 
 **Repeated code** that was too short or too differently named for the tool: five encoders into a sized buffer (now `wire.EncodeInto` and
 `wire.AppendEncoded`), two common-prefix functions, the ping builder, the `--json` flag, the parsing of a key or prefix, and the wake-up
