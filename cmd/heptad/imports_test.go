@@ -54,7 +54,7 @@ func TestForbiddenDependencies(t *testing.T) {
 }
 
 func TestImportsPointDownward(t *testing.T) {
-	for _, line := range listPackages(t, "-f", `{{.ImportPath}} {{join .Imports " "}}`, modulePath+"...") {
+	for _, line := range listPackages(t, "-f", `{{.ImportPath}} {{join .Imports " "}}`, "../../...") {
 		paths := strings.Fields(line)
 		importer := paths[0]
 		if strings.HasSuffix(importer, "test") {
