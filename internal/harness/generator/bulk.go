@@ -81,7 +81,7 @@ func (g *Generator) LoadKeys(ctx context.Context, log *progress.Log, machineCoun
 		}
 	}
 	title := fmt.Sprintf("load %d keys in transactions", len(g.operations))
-	return log.RunTasks(ctx, title, len(batches), loadWorkerCount, func(ctx context.Context, worker, index int) error {
+	return log.RunTasks(ctx, title, len(batches), (loadWorkerCount+machineCount-1)/machineCount, func(ctx context.Context, worker, index int) error {
 		operations := g.operations[batches[index].start:batches[index].end]
 		if err := g.limitVersions(ctx, worker, operations); err != nil {
 			return err
