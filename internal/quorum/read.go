@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -162,7 +163,7 @@ func (r *Read) resolveMismatch() {
 	if !r.hasMismatch {
 		return
 	}
-	if !r.isWidened && r.reported.GetCount() < r.memberList.GetQuorumSize() && r.outstanding != 0 {
+	if !r.isWidened && r.outstanding != 0 && r.findCurrentMembers().GetCount() < r.memberList.GetQuorumSize() {
 		return
 	}
 	if !r.isWidened && r.historicalRequested == 0 {
@@ -174,6 +175,18 @@ func (r *Read) resolveMismatch() {
 	r.widen()
 	r.requestRemainingMembers()
 	r.requestHistoricalResults()
+}
+
+// findCurrentMembers returns the members that have reported, except those that are far behind S.
+func (r *Read) findCurrentMembers() MemberSet {
+	current := r.reported
+	sequence, _ := r.computeReadSequence()
+	for member := range r.reported.All() {
+		if executed := r.members[member].executedSequence; executed < sequence && sequence-executed > maxNarrowLag {
+			current.Remove(member)
+		}
+	}
+	return current
 }
 
 func (r *Read) widen() {
@@ -210,14 +223,14 @@ func (r *Read) requestNarrowRound() {
 		return
 	}
 	agreeing := r.findMatchingMembers(target)
-	asked := r.reported &^ agreeing
-	if agreeing.GetCount() >= r.memberList.GetQuorumSize() { // Only the result is missing.
-		asked = 1 << r.order[slices.IndexFunc(r.order, agreeing.Has)]
+	usable := r.findCurrentMembers() | agreeing
+	if usable.GetCount() < r.memberList.GetQuorumSize() {
+		return
 	}
-	for member := range asked.All() {
-		if executed := r.members[member].executedSequence; executed < sequence && sequence-executed > maxNarrowLag {
-			return
-		}
+	asked := usable &^ agreeing
+	if agreeing.GetCount() >= r.memberList.GetQuorumSize() { // Only the result is missing.
+		candidates := cmp.Or(agreeing&r.findCurrentMembers(), agreeing)
+		asked = 1 << r.order[slices.IndexFunc(r.order, candidates.Has)]
 	}
 	r.sequence = sequence
 	_, hasResult := r.findResult(target.resultDigest)

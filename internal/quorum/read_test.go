@@ -210,6 +210,22 @@ func TestR5SecondRoundDoesNotDependOnLaggingMember(t *testing.T) {
 	requireValue(t, read, 100)
 }
 
+func TestR5ReadOfAllMembersSendsLaggingMemberNoSecondRequest(t *testing.T) {
+	f := newFixture(t, 7)
+	read := &quorum.Read{}
+	read.Start(f.oldEpoch.MemberList, []int{0, 1, 2, 3, 4, 5, 6}, 7)
+	requests := read.TakeRequests(nil)
+	for index, sequence := range []uint64{10, 99, 100, 100, 100} {
+		answerRequests(t, read, requests[index:index+1], f.oldEpoch, sequence)
+	}
+	require.Empty(t, read.TakeRequests(nil), "a reply that is due can replace the lagging member")
+	answerRequests(t, read, requests[5:6], f.oldEpoch, 100)
+	requests = read.TakeRequests(nil)
+	require.Equal(t, []quorum.ReadRequest{{Member: 1, IsHistorical: true, Sequence: 100, IncludesResult: true}}, requests)
+	answerRequests(t, read, requests, f.oldEpoch, 100)
+	requireValue(t, read, 100)
+}
+
 func TestR5LateRepliesLowerSequence(t *testing.T) {
 	f := newFixture(t, 7)
 	read, requests := f.startRead()
