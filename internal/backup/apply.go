@@ -110,7 +110,7 @@ func (c *Company) switchCluster(genesis *membership.Genesis, issuer *config.Issu
 	if err := errors.Join(config.WriteFile(c.replica.GenesisFile+suffix, c.genesis.Encoded, config.PublicFileMode), config.SaveTrust(c.getTrustPath()+suffix, c.trust)); err != nil {
 		return err
 	}
-	for _, path := range []string{issuer.DataDirectory, cmp.Or(c.replica.AuditDirectory, filepath.Join(dataPath, "audit"))} {
+	for _, path := range []string{issuer.DataDirectory, c.replica.GetAuditDirectory()} {
 		err := os.Rename(path, path+suffix)
 		if err == nil {
 			err = errors.Join(os.Mkdir(path, config.PrivateDirectoryMode), config.SyncDirectory(filepath.Dir(path)))

@@ -37,17 +37,12 @@ that it sends to the other founding companies.`,
 	addRequiredFlag(command, &options.PeerAddress, "peer-address", "`HOST:PORT` at which the other replicas reach the replica")
 	addRequiredFlag(command, &options.IssuerAddress, "issuer-address", "`HOST:PORT` at which this company reaches its issuer")
 	rotationInterval := command.Flags().Duration("rotation-interval", devcluster.DefaultRotationInterval, "how often each replica replaces its keys; the same for all companies")
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
+	return setOfflineAction(command, func(arguments []string) (string, error) {
 		options.Name, options.Parameters = arguments[0], membership.NewParameters(*rotationInterval)
-		err := provisioning.CreateCompany(directory, options, time.Now())
-		if err != nil {
-			return classifyProvisioningError(err)
-		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Created %s. Send %s to the other companies, run `heptad company assemble` and `sign`, then move %s to offline storage.\n",
+		message := fmt.Sprintf("Created %s. Send %s to the other companies, run `heptad company assemble` and `sign`, then move %s to offline storage.",
 			options.Name, filepath.Join(directory, provisioning.DescriptionFile), filepath.Join(directory, provisioning.OfflineDirectory))
-		return err
-	}
-	return command
+		return message, provisioning.CreateCompany(directory, options, time.Now())
+	})
 }
 
 func newReissueCommand() *cobra.Command {
@@ -63,14 +58,10 @@ The previous CA and operator credential stay valid until they are revoked.`,
 	var directory, rootPath string
 	addRequiredFlag(command, &directory, "dir", "the `DIR` of your company")
 	addRequiredFlag(command, &rootPath, "root", "`FILE` with the company's root key")
-	command.RunE = func(*cobra.Command, []string) error {
-		if err := provisioning.ReissueCredentials(directory, rootPath, time.Now()); err != nil {
-			return classifyProvisioningError(err)
-		}
-		_, err := fmt.Fprintf(command.OutOrStdout(), "Replaced the credentials in %s. Restart the issuer, then the replica.\n", directory)
-		return err
-	}
-	return command
+	return setOfflineAction(command, func([]string) (string, error) {
+		message := fmt.Sprintf("Replaced the credentials in %s. Restart the issuer, then the replica.", directory)
+		return message, provisioning.ReissueCredentials(directory, rootPath, time.Now())
+	})
 }
 
 // classifyProvisioningError marks the errors that a command's arguments or input files caused.
@@ -81,4 +72,17 @@ func classifyProvisioningError(err error) error {
 		}
 	}
 	return err
+}
+
+// setOfflineAction makes run the action of a command that changes only local files.
+func setOfflineAction(command *cobra.Command, run func(arguments []string) (message string, err error)) *cobra.Command {
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		message, err := run(arguments)
+		if err != nil {
+			return classifyProvisioningError(err)
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), message)
+		return err
+	}
+	return command
 }

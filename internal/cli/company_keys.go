@@ -26,19 +26,6 @@ func newCompanyKeyCommands() []*cobra.Command {
 	}
 }
 
-// setOfflineAction makes run the action of a command that changes only local files.
-func setOfflineAction(command *cobra.Command, run func(arguments []string) (message string, err error)) *cobra.Command {
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		message, err := run(arguments)
-		if err != nil {
-			return classifyProvisioningError(err)
-		}
-		_, err = fmt.Fprintln(command.OutOrStdout(), message)
-		return err
-	}
-	return command
-}
-
 func newEnterCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "enter",

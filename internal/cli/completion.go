@@ -121,3 +121,41 @@ func listProposalIDs(ctx context.Context, session *client.Session) (ids []string
 	}
 	return ids
 }
+
+func completeFirstKey(command *cobra.Command, arguments []string, partial string) ([]string, cobra.ShellCompDirective) {
+	if len(arguments) > 0 {
+		return nil, cobra.ShellCompDirectiveNoFileComp
+	}
+	return completeKeys(command, arguments, partial)
+}
+
+// completeKeys completes one segment of a name from the cluster. It offers nothing on any error.
+func completeKeys(command *cobra.Command, _ []string, partial string) ([]string, cobra.ShellCompDirective) {
+	return completeFromCluster(command, partial, func(ctx context.Context, session *client.Session) []string {
+		return listNextSegments(ctx, session, partial)
+	})
+}
+
+func listNextSegments(ctx context.Context, session *client.Session, partial string) (names []string) {
+	parent := partial[:strings.LastIndexByte(partial, '/')+1]
+	switch strings.Count(parent, "/") {
+	case 0:
+		for _, company := range session.GetClient().GetTrust().GetCompanies() {
+			names = append(names, company+"/")
+		}
+	case 1:
+		for namespace, err := range session.ListNamespaces(ctx, strings.TrimSuffix(parent, "/")) {
+			if err == nil {
+				names = append(names, namespace+"/")
+			}
+		}
+	default:
+		options := client.ListOptions{IncludesDeleted: true}
+		if last := len(partial) - 1; partial != parent { // Starts just before the names that begin with partial.
+			options.After = partial[:last] + string([]byte{partial[last] - 1, 0xff})
+		}
+		page, _ := session.ListPage(ctx, parent, options)
+		names = page.Names
+	}
+	return names
+}

@@ -47,9 +47,6 @@ func formatStatus(status client.ClusterStatus) string {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "COMPANY\tADDRESS\tSTATE\tEPOCH\tVIEW\tLAG\tACTIVE KEY\tGENERATION\tCERTIFICATE\tCLOCK SKEW\tISSUER\tPROTOCOL\tRESPONSE TIME")
 	for _, member := range status.Members {
-		if member.Standing == "removed" {
-			continue
-		}
 		if member.IsReachable {
 			issuerState := "down"
 			if member.IsIssuerReachable {

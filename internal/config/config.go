@@ -3,6 +3,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -70,6 +71,11 @@ type Replica struct {
 
 // LoadReplica reads a replica's configuration file.
 func LoadReplica(path string) (*Replica, error) { return loadDocument(path, &Replica{}) }
+
+// GetAuditDirectory returns AuditDirectory or its default.
+func (r *Replica) GetAuditDirectory() string {
+	return cmp.Or(r.AuditDirectory, filepath.Join(r.DataDirectory, "audit"))
+}
 
 func (r *Replica) validate(fields *validator) {
 	fields.requireText("company", r.Company)

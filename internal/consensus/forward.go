@@ -10,8 +10,9 @@ import (
 // A backup forwards only the oldest requests of each queue, so forwarding adds little to an
 // overloaded primary's work, and the primary can serve all of it promptly.
 const (
-	forwardRequestCount = 16
-	forwardBytes        = 256 << 10
+	// MaxForwardRequestCount is the most requests that one Forward message holds.
+	MaxForwardRequestCount = 16
+	forwardBytes           = 256 << 10
 )
 
 // EnqueueRequest queues an admitted request of a company's client. It returns false if that
@@ -75,7 +76,7 @@ func (c *Core) forwardFromSource(source *queueSource) (first *queueEntry, byteCo
 	now := c.Clock.Now
 	var requests [][]byte
 	element := source.waiting.Front()
-	for index := 0; element != nil && index < forwardRequestCount && byteCount < forwardBytes; index, element = index+1, element.Next() {
+	for index := 0; element != nil && index < MaxForwardRequestCount && byteCount < forwardBytes; index, element = index+1, element.Next() {
 		entry := element.Value.(*queueEntry)
 		if now.Sub(entry.arrivalTime) < max(minForwardDelay, forwardLatencies*c.latency) {
 			break
@@ -98,6 +99,3 @@ func (c *Core) forwardFromSource(source *queueSource) (first *queueEntry, byteCo
 	}
 	return first, byteCount
 }
-
-// MaxForwardRequestCount is the most requests that one Forward message holds.
-const MaxForwardRequestCount = forwardRequestCount

@@ -155,7 +155,7 @@ func (q *requestQueue) addForwarded(member int, request *operation.Request, send
 	switch {
 	case entry == nil && q.getCommittedSequence(request.Digest) <= senderSequence:
 		q.add(source, request, now)
-	case entry != nil && entry.waitingIn != nil && !entry.waitingIn.isForwarded && source.waiting.Len() < len(q.sources)*forwardRequestCount:
+	case entry != nil && entry.waitingIn != nil && !entry.waitingIn.isForwarded && source.waiting.Len() < len(q.sources)*MaxForwardRequestCount:
 		entry.stopWaiting()
 		entry.startWaiting(source)
 	}

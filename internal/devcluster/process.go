@@ -22,6 +22,7 @@ import (
 
 const (
 	stopTimeout     = 10 * time.Second
+	pauseTimeout    = 30 * time.Second
 	pollInterval    = 20 * time.Millisecond
 	maxLogTailBytes = 2 << 10
 )
@@ -167,8 +168,6 @@ func (p *Process) Pause() error {
 	}
 	return nil
 }
-
-const pauseTimeout = 30 * time.Second
 
 // hasRunningThread reports whether /proc lists a thread of the process that is neither stopped nor dead.
 // Without /proc it reports false.

@@ -146,7 +146,7 @@ func ReplayDisk(genesis *membership.Genesis, store layered.Store, records []*wir
 		}
 		snapshot.Release()
 	}
-	return database.OpenDurableSnapshot()
+	return database.OpenDurableSnapshot(), nil
 }
 
 // executeLockedBlocks continues from the last decision toward the lock, because the replica may have

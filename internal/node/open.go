@@ -49,10 +49,7 @@ func (n *Node) restore(config Config) error {
 		}
 	}
 	n.checkpoints.digests = replay.replicaState.GetCheckpoints()
-	snapshot, err := n.machine.GetDatabase().OpenDurableSnapshot()
-	if err != nil {
-		return err
-	}
+	snapshot := n.machine.GetDatabase().OpenDurableSnapshot()
 	if snapshot != nil {
 		n.checkpoints.addSnapshot(snapshot)
 	}

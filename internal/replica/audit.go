@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,7 +25,7 @@ const (
 func (r *replica) newAuditRecorder(settings *config.Replica, fileSystem vfs.FS) *auditlog.Recorder {
 	return auditlog.NewRecorder(auditlog.Options{
 		FileSystem:     fileSystem,
-		Directory:      cmp.Or(settings.AuditDirectory, filepath.Join(settings.DataDirectory, "audit")),
+		Directory:      settings.GetAuditDirectory(),
 		ChangeLogBytes: settings.AuditChangeLogBytes,
 		ReadLogBytes:   settings.AuditReadLogBytes,
 		GetCompanies: func() (companies []string) {

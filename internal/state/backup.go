@@ -68,10 +68,7 @@ func ListRevocations(source layered.Reader) (revocations []*wire.KnownRevocation
 // empty disk obtains it, or a later one, like any other snapshot.
 func ApplyRestore(database *layered.Database, genesis *membership.Genesis) error {
 	restore, floor := genesis.Restore, genesis.Restore.GetNumberFloor()
-	source, err := database.OpenDurableSnapshot()
-	if err != nil {
-		return err
-	}
+	source := database.OpenDurableSnapshot()
 	defer source.Release()
 	if !bytes.Equal(source.Digest[:], restore.Plan.StateDigest) {
 		return fmt.Errorf("%w: the state has digest %s, expected %x", membership.ErrInvalidRestore, source.Digest, restore.Plan.StateDigest)

@@ -244,8 +244,7 @@ func (r *modelRun) restartFollower(*rapid.T) {
 }
 
 func (r *modelRun) restoreFollower(*rapid.T) {
-	source, err := r.machine.GetDatabase().OpenDurableSnapshot()
-	require.NoError(r, err)
+	source := r.machine.GetDatabase().OpenDurableSnapshot()
 	if source == nil {
 		return
 	}

@@ -123,10 +123,10 @@ func BenchmarkTwoMillionKeys(b *testing.B) {
 	b.Run("read-uniform", func(b *testing.B) { state.readKeys(b, 100_000, drawUniformIndex) })
 	b.Run("read-zipf", func(b *testing.B) { state.readKeys(b, 500_000, state.drawZipfIndex) })
 
-	snapshot, err := state.database.OpenDurableSnapshot()
-	require.NoError(b, err)
+	snapshot := state.database.OpenDurableSnapshot()
 	chunks := make([][]byte, snapshot.GetChunkCount())
 	b.Run("read-chunks", func(b *testing.B) {
+		var err error
 		for index := range chunks {
 			chunks[index], err = snapshot.ReadChunk(index)
 			require.NoError(b, err)

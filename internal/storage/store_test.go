@@ -107,8 +107,7 @@ func runStoreScenario(database *layered.Database, reference []*layered.Snapshot,
 func requireRecoveredStore(t *testing.T, image crashImage, reference []*layered.Snapshot) {
 	store, database := openStore(t, openDirectory(t, image.disk))
 	require.Contains(t, storeScenario[image.completedSteps:min(image.completedSteps+2, len(storeScenario))], database.GetSequence())
-	snapshot, err := database.OpenDurableSnapshot()
-	require.NoError(t, err)
+	snapshot := database.OpenDurableSnapshot()
 	requireEqualSnapshots(t, reference[database.GetSequence()], snapshot)
 	require.NoError(t, store.Close())
 }
@@ -249,10 +248,7 @@ func readFirstChunk(directory *Directory) error {
 	if err != nil {
 		return err
 	}
-	snapshot, err := database.OpenDurableSnapshot()
-	if err != nil {
-		return err
-	}
+	snapshot := database.OpenDurableSnapshot()
 	if snapshot == nil {
 		return errors.New("checkpoint is missing")
 	}

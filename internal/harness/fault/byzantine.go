@@ -46,18 +46,6 @@ func newModeAction(state condition, setMode modeSetter) action {
 	}
 }
 
-func (i *Injector) addEffects(record *Record, effectCount int, details map[string]int) {
-	i.recordMutex.Lock()
-	defer i.recordMutex.Unlock()
-	record.EffectCount += effectCount
-	if record.Details == nil {
-		record.Details = map[string]int{}
-	}
-	for name, value := range details {
-		record.Details[name] += value
-	}
-}
-
 func killIssuer(_ context.Context, injector *Injector, replica int) (int, error) {
 	cluster, isSupported := injector.cluster.(ByzantineCluster)
 	if !isSupported {

@@ -235,3 +235,23 @@ func (i *Injector) resolveTargets(ctx context.Context, target *workload.Target) 
 	}
 	return []int{backups[i.random.IntN(len(backups))]}, nil
 }
+
+func (i *Injector) addEffects(record *Record, effectCount int, details map[string]int) {
+	i.recordMutex.Lock()
+	defer i.recordMutex.Unlock()
+	record.EffectCount += effectCount
+	if record.Details == nil {
+		record.Details = map[string]int{}
+	}
+	for name, value := range details {
+		record.Details[name] += value
+	}
+}
+
+func (i *Injector) recordError(record *Record, err error) {
+	if err != nil {
+		i.recordMutex.Lock()
+		defer i.recordMutex.Unlock()
+		record.Errors = append(record.Errors, err.Error())
+	}
+}

@@ -68,11 +68,3 @@ func (i *Injector) updateNetworkCauses() {
 		}
 	}
 }
-
-func (i *Injector) recordError(record *Record, err error) {
-	if err != nil {
-		i.recordMutex.Lock()
-		defer i.recordMutex.Unlock()
-		record.Errors = append(record.Errors, err.Error())
-	}
-}

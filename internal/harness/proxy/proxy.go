@@ -6,7 +6,6 @@ package proxy
 import (
 	"context"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 
@@ -95,8 +94,7 @@ func checkConfig(settings Config, members *membership.MemberList) error {
 }
 
 func checkLoopback(address string) error {
-	host, _, err := net.SplitHostPort(address)
-	if err != nil || !net.ParseIP(host).IsLoopback() {
+	if !config.IsLoopbackAddress(address) {
 		return fmt.Errorf("address is %q, expected a loopback IP address and a port", address)
 	}
 	return nil

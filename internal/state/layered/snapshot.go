@@ -22,14 +22,13 @@ func newSnapshot(durable *base) *Snapshot {
 }
 
 // OpenDurableSnapshot returns the newest durable checkpoint, or nil if there is none.
-func (d *Database) OpenDurableSnapshot() (*Snapshot, error) {
+func (d *Database) OpenDurableSnapshot() *Snapshot {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	var snapshot *Snapshot
-	if d.current.base.table.manifest != nil {
-		snapshot = newSnapshot(d.current.base)
+	if d.current.base.table.manifest == nil {
+		return nil
 	}
-	return snapshot, nil
+	return newSnapshot(d.current.base)
 }
 
 // GetChunkCount returns the number of chunks, which is at least 1.

@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/secretfile"
+)
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export PREFIX",
+		Short: "Print the values under a prefix as a .env or JSON file",
+		Long: `Print the current value of every key under PREFIX, unencrypted, with names relative to PREFIX.
+
+env is quoted for sh, so sourcing it expands and runs nothing. A name that sh does not accept is
+converted: db/user-name becomes DB_USER_NAME. json is one flat object, and keeps every name and byte.
+After an error, nothing is printed. --timeout applies to each request.`,
+		Example: `  heptad kv export org1/default/billing --format env
+  (umask 077; heptad kv export org1/default/billing --format json > secrets.json)`,
+		Args: cobra.ExactArgs(1),
+	}
+	format := addFormatFlag(command, "the output's format (default env, or json with --json)")
+	return newSessionCommand(command, func(_ context.Context, session *client.Session, call *invocation) error {
+		if call.isJSON && format.Format == secretfile.FormatEnv {
+			return newUsageError("--json and --format env exclude each other")
+		}
+		store, err := call.parseStore()
+		if err != nil {
+			return err
+		}
+		store.Session = session
+		entries, err := store.ReadAll(command.Context())
+		if err != nil {
+			return err
+		}
+		encode := secretfile.EncodeEnv
+		if call.isJSON || format.Format == secretfile.FormatJSON {
+			encode = secretfile.EncodeJSON
+		}
+		content, err := encode(entries)
+		if err != nil {
+			return addHint(newUsageError("%w", err), "Use --format json, which keeps every name and byte, or a narrower prefix.")
+		}
+		_, err = command.OutOrStdout().Write(content)
+		return err
+	})
+}

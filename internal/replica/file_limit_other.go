@@ -1,5 +1,0 @@
-//go:build !unix
-
-package replica
-
-func getFileLimit() int { return maxClientConnections }
