@@ -5,9 +5,7 @@
 The speed work changed the state store, the relay, sessions, overload handling and the heap settings within hours, in parallel. This
 read looked for what that left behind: repeated code, dead code, files with several jobs, and docs that describe an earlier product.
 
-It covered every product file that the speed work changed, all of `client`, most of `internal/agent`, the changed files of the harness
-and of `peers`, and every page of the docs. The unchanged parts of the CLI, issuer, development cluster, consensus, node, simulator and
-proxy, the tests and `independent` were checked by tools only.
+It covered every page of the docs and nearly all Go code outside tests and generated files. The tests were checked by tools only.
 
 ## What the tools found
 
@@ -27,13 +25,14 @@ permanently. Both errors were newer than the watch. The read now bypasses the cl
 an outage. `TestR6RateLimitedPeriodicReadDoesNotEndWatch` failed before the fix. The overload case has no test of its own.
 
 **Repeated code** that was too short or too differently named for the tool: five encoders into a sized buffer (now `wire.EncodeInto` and
-`wire.AppendEncoded`), two common-prefix functions, the ping builder, the `--json` flag, the parsing of a key or prefix, and the wake-up
-signal.
+`wire.AppendEncoded`), two common-prefix functions, the ping builder, the `--json` flag, the parsing of a key or prefix, the wake-up
+signal, the audit directory's default and the loopback check.
 
-**Dead code:** a few exported functions and status fields without a caller or reader, and twelve proto fields.
+**Dead code:** a few exported functions and status fields without a caller or reader, twelve proto fields, an error result that was
+always nil, and a file for platforms on which the replica does not build.
 
 **Files with several jobs.** The relay's channels, tickets and work, the client session, the handshake limiter, transactions, the watch
-reader, subscriptions and the concurrency limit now have a file each.
+reader, subscriptions, the concurrency limit, `kv export` and the member list commands now have a file each.
 
 **Docs that were wrong:**
 
