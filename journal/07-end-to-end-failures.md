@@ -76,3 +76,11 @@ reproduced. `Pause` now waits until every thread has stopped, and the test is un
 - With every package's tests running at once, the `slow` primary was deposed by the timeout of V4 instead of by V5, which its test asserts: its
   150 ms holds leave only 50 ms for a commit. `make test` now runs the harness's tests on their own. The assertion is unchanged.
 - `TestW5UnansweredWriteHasUnknownOutcome` once canceled its context on a late copy of the previous write. It now reacts only to the second write.
+
+## Two failures on a two-core machine
+
+- Three tests lost a port between its probe and its use. That kernel assigned 16384 to 32767 to outgoing connections, where the search assumed
+  32768 and above. The search now reads the range.
+- `TestRunbook` expected the first healthy status after a lost disk to show the new key generation. A status takes keys from the epoch that
+  f+1 members report, and the recovered member was first. The test now requires that member's own epoch to be new, and reads the generation
+  once that epoch is confirmed.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 )
 
@@ -24,10 +25,9 @@ const (
 )
 
 const (
-	// The search stays below the ephemeral ports, which the kernel assigns to outgoing connections.
 	firstSearchedPort  = 20000
-	firstEphemeralPort = 32768
 	maxSearchAttempts  = 100
+	ephemeralRangePath = "/proc/sys/net/ipv4/ip_local_port_range"
 	maxPort            = 65535
 )
 
@@ -48,13 +48,27 @@ func reservePorts(basePort, companyCount int) (reservation *portReservation, err
 	if basePort != 0 {
 		return reserveRange(basePort, companyCount)
 	}
-	rangeCount := (firstEphemeralPort-firstSearchedPort)/PortsPerCompany - companyCount
+	firstPort, endPort := getSearchedPorts()
+	rangeCount := (endPort-firstPort)/PortsPerCompany - companyCount
 	for range maxSearchAttempts {
-		if reservation, err = reserveRange(firstSearchedPort+rand.IntN(rangeCount)*PortsPerCompany, companyCount); err == nil {
+		if reservation, err = reserveRange(firstPort+rand.IntN(rangeCount)*PortsPerCompany, companyCount); err == nil {
 			return reservation, nil
 		}
 	}
 	return nil, fmt.Errorf("no free range of ports in %d attempts: %w", maxSearchAttempts, err)
+}
+
+// getSearchedPorts avoids the ephemeral ports, which the kernel assigns to outgoing connections.
+func getSearchedPorts() (firstPort, endPort int) {
+	const minPortCount = 10_000
+	firstEphemeral, lastEphemeral := 32768, maxPort // The defaults of Linux and macOS lie within these.
+	if content, err := os.ReadFile(ephemeralRangePath); err == nil {
+		_, _ = fmt.Sscan(string(content), &firstEphemeral, &lastEphemeral)
+	}
+	if firstEphemeral < firstSearchedPort+minPortCount && lastEphemeral < maxPort-minPortCount {
+		return (lastEphemeral/PortsPerCompany + 1) * PortsPerCompany, maxPort
+	}
+	return firstSearchedPort, max(firstEphemeral, firstSearchedPort+minPortCount)
 }
 
 func reserveRange(basePort, companyCount int) (*portReservation, error) {

@@ -120,7 +120,16 @@ func runLostDisk(t *testing.T, book *runbook) {
 	c, before := book.companies[member], book.waitUntilHealthy().Members[member]
 	require.NoError(t, errors.Join(c.processes["replica"].Kill(), os.RemoveAll(c.variables["REPLICA_HOME"])))
 	book.runNextBlock("A lost disk", c)
-	require.Greater(t, book.waitUntilHealthy().Members[member].KeyGeneration, before.KeyGeneration)
+	// A status gives the keys of the epoch that f+1 members report, which can be a moment behind this member's.
+	firstEpoch := book.waitUntilHealthy().Members[member].Epoch
+	require.Greater(t, firstEpoch, before.Epoch)
+	after := book.waitForStatus(func(status client.ClusterStatus) error {
+		if status.Epoch < firstEpoch {
+			return fmt.Errorf("the confirmed epoch is %d, expected %d", status.Epoch, firstEpoch)
+		}
+		return nil
+	})
+	require.Greater(t, after.Members[member].KeyGeneration, before.KeyGeneration)
 }
 
 func runLostIssuer(t *testing.T, book *runbook) {
