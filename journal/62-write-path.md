@@ -65,9 +65,29 @@ With the reads of `rivenmoor` beside the writes (200,000 keys, 12 s, three alter
 | 2 ms | 12.0; 7.5; 21.3 | 31; 17; 57 | 10.6; 6.2; 18.7 |
 | 4 ms | 9.4; 8.2; 13.7 | 24; 16; 32 | 7.4; 5.5; 11.1 |
 
+Two settings of the runtime, in the same way (10 s; the host withheld 15, 17 and 5 CPU seconds):
+
+| Replica | Write p99 (ms) | Read p99 (ms) | Cores |
+|---|---|---|---|
+| Three processors on three cores | 36; 14; 16 | 17; 4.6; 5.4 | 2.20 to 2.33 |
+| Four processors | 16; 15; 12 | 5.7; 4.7; 4.0 | 2.32 to 2.46 |
+| Six processors, now the default ([77](77-read-latency.md)) | 12; 14; 13 | 3.5; 3.8; 5.4 | 2.40 to 2.42 |
+| Three, built with a CPU profile | 24; 17; 14 | 11; 5.7; 4.9 | 2.20 to 2.23 |
+
+Profile-guided optimization saved at most 3% of the CPU time, so no profile is kept.
+
+## Overload
+
+A replica's refusal of a write leaves its outcome unknown, and each replica refuses different requests, so all of them verify more than is
+ordered. The client therefore refuses first, with the limiter that it uses for reads: that error is definite, and costs the replicas nothing.
+With writes of 512 bytes from 16 hosts, goodput was 30,000, 35,000 and 37,000 a second at 30,000, 60,000 and 120,000 offered, with no view change.
+A replica then spent 33% of its CPU time on signatures, 15% on execution and 14% on checkpoints, and the generator's nine cores were saturated.
+
+A bulk load of full blocks still deposes honest primaries, about four times in 2,000,000 keys. Nothing fails, and it was not investigated further.
+
 ## Not built
 
-- **Proposals by digest.** Receiving and decoding proposals is about 5% of a replica's profile at 20,000 writes a second, and a backup that
+- **Proposals by digest.** Sending proposals is under 6% of the primary's profile at 20,000 writes a second, and a backup that
   missed a request would need a fetch.
 - **EXECUTED with COMMIT** saves one message delay. It needs execution that can be undone, and reads that wait for every tentative block.
 - **Direct writes to the WAL** would save 0.13 ms per sync, but the sync marker, which tells a torn write from damage, would be a second write to the disk.
