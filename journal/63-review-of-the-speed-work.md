@@ -18,13 +18,19 @@ No schedule was found that loses a saved write, gives a wrong answer or disclose
 | **Crash.** A relayed read kept a serving state without a key, and dereferenced it if a key returned in time | `TestR8ReadIsRefusedIfTheKeyIsLostWhileItIsAnswered` | Refused |
 | **Replica memory.** The access cache was keyed by an identity whose ID aliased the query's frame: 450 bytes counted, up to 320 KiB retained | `TestRevocationCacheRetainsNoFrame` | The ID is copied |
 | **Client memory.** A value decrypted in place retained its frame, which one member can pad to 8 MiB | `TestValueDoesNotRetainPaddedReply` | The result of a padded frame is copied |
-| **An export omitted the last saved block on every disk**, because its decision was not synced | The restore fixture had needed a third write | Synced within 100 ms, and documented |
+| **An export omitted the last saved block on every disk**, because its decision was not synced | The restore fixture had needed a third write | Synced within 100 ms, and an export continues to the lock |
 | **The quota did not bound the index's memory.** A record with a name of 1 KiB takes 1,216 bytes and was charged 1,130; with 56 bytes, 29 for 162 | 200,000 entries in `keyindex` | Names now count four times, and the default is 16 GiB. That still allows 4.5 GiB of heap per company, as the threat model says |
 
 Two ways to cause delay remain, found by reading and not measured:
 
 - A member company can certify expensive intermediates under its own root, and hold the session slots with them.
 - A relay penalizes a member that declines a ticket. So a client with invalid tickets can steer that relay's other reads to slower members.
+
+An export that continues to the lock has two limits, also found by reading. A survivor that missed a view change can export blocks that
+never committed, and at a higher sequence number than one with the real blocks; backup.md says which to prefer. And a lock on a block that the
+replica never logged adds nothing to the export.
+
+The review missed one defect, which was found later: a periodic read that the host's limiter refused ended its watch.
 
 ## Arguments that held
 
@@ -49,12 +55,14 @@ Those not listed only follow a renamed function or a new format, or assert more.
 | Test or check | Verdict |
 |---|---|
 | Simulator: `checkExecutionIsDurable`, `checkVoteIsDurable` | Weaker exactly as O5 and O2 are. `checkServingState` and two mutants cover what the syncs guaranteed |
-| `TestFixtureAccessAndRemovedMember` | Its third write hid the export's gap, above |
+| `TestFixtureAccessAndRemovedMember` | A third write hid the export's gap for a time, and is gone again |
 | `TestViewChangeAfterSignerOfLastCommitIsRemoved`, `TestReturningReplicaNeedsRestartOnlyIfAtMostFaultCountVotersRemain` | As strict: each now enforces a precondition that had held by chance |
 | `TestByzantineReplicasAreRejectedByRule/silent` | Its workload changed so that it passes: 28 hosts instead of 7, because only a host whose relay is silent now widens a read. No assertion or limit changed, and more hosts meet the fault |
 | The runner's `incomplete_check` | Weaker only for refusals in a phase with `is_overload`, which only `overload.json` sets |
 | `TestR8ForgedOrReplayedTicketIsRefused` | No longer sees the reader's identity, since an answer is a digest. The audit test still asserts it |
 | `TestR8ReadNeedsSessionAndBindingOnOwnConnection` | A member now sends a missing binding instead of declining. `TestR8RelayedAnswerNeedsBindingWithActiveKey` covers the client's check |
+| The runbook's `runLostDisk` | As strict: it waits until the status has the member's epoch, keeps its assertion and adds one |
+| The independent `checkRevokedKeys` | Accepts a key that a concurrent rotation retired first, for which execution returns OK. It now also covers repeated attempts |
 | `TestOutcomeRemovalIsBoundedPerBlock` | Another workload for packed records, with the same bound and exact counts |
 | `TestRelayIsConnectedNearAndSelected`, `TestSelectorPrefersNearMembersAndProbesDistantOnes` | Shorter round trips, because the previous ones now count as wide-area, which has its own test |
 | `TestFailedRelayIsAvoidedAndRelayingContinues` | Expects seven relays instead of five |
