@@ -19,6 +19,13 @@ func isWithin(event, interval *history.Event) bool {
 }
 
 func (c *Checker) checkOutages(verdict *Verdict) {
+	for split := range c.selectEvents(history.KindSplit) {
+		for event := range c.selectEvents(orderedKinds...) {
+			if isWithin(event, split) {
+				verdict.expect(!isAnswered(event), event, "saved while the replicas were split")
+			}
+		}
+	}
 	for outage := range c.selectEvents(history.KindOutage) {
 		for event := range c.selectEvents(requestKinds...) {
 			if isWithin(event, outage) {
@@ -44,7 +51,7 @@ func (c *Checker) checkOutages(verdict *Verdict) {
 // checkResumption requires each kind of request to succeed on both kinds of client after an outage,
 // unless the next outage starts within resumptionTimeout.
 func (c *Checker) checkResumption(verdict *Verdict) {
-	outages := slices.Collect(c.selectEvents(history.KindOutage))
+	outages := slices.Collect(c.selectEvents(outageKinds...))
 	for index, outage := range outages {
 		window := &history.Event{Start: outage.End, End: outage.End + resumptionTimeout}
 		isInterrupted := index+1 < len(outages) && outages[index+1].Start < window.End
@@ -62,7 +69,7 @@ func (c *Checker) checkResumption(verdict *Verdict) {
 
 // checkProgress bounds the time between two saved writes during which at most f replicas were stopped.
 func (c *Checker) checkProgress(verdict *Verdict) {
-	outages := slices.Collect(c.selectEvents(history.KindOutage))
+	outages := slices.Collect(c.selectEvents(outageKinds...))
 	var previous *history.Event
 	for event := range c.selectEvents(history.KindWrite) {
 		if !isOK(event) {

@@ -50,19 +50,31 @@ var Promises = []Promise{
 	{"P6 no server file holds plaintext", (*Checker).checkScans, scanCorruptions},
 	{"P6 no access without a grant", newAccessCheck(history.KindRemoveGrant), listAccessCorruptions(history.KindRemoveGrant)},
 	{"P6 a removal replaces the data key", (*Checker).checkDataKeys, dataKeyCorruptions},
+	{"O2 no crash makes a replica sign conflicting proposals", (*Checker).checkProofs, proofCorruptions},
+	{"Audit: the change log has every change once, in order", (*Checker).checkAudit, auditCorruptions},
+	{"Audit: q-f replicas record each read", (*Checker).checkAuditedReads, auditedReadCorruptions},
 	{"The run had effective faults and every kind of request", (*Checker).checkCoverage, coverageCorruptions},
 }
 
-// Checker checks one history. It is not safe for concurrent use.
+// Checker checks one history. Different promises may be checked concurrently.
 type Checker struct {
-	events   []history.Event
-	verifier *receiptVerifier
+	events        []history.Event
+	indexesByKind map[string][]int
+	verifier      *receiptVerifier
 }
 
 // New returns a Checker for recorded.
 func New(recorded *history.History) (*Checker, error) {
 	verifier, err := newReceiptVerifier(recorded.Trust)
-	return &Checker{events: recorded.Events, verifier: verifier}, err
+	return newChecker(recorded.Events, verifier), err
+}
+
+func newChecker(events []history.Event, verifier *receiptVerifier) *Checker {
+	c := &Checker{events: events, indexesByKind: map[string][]int{}, verifier: verifier}
+	for index := range events {
+		c.indexesByKind[events[index].Kind] = append(c.indexesByKind[events[index].Kind], index)
+	}
+	return c
 }
 
 // CheckPromise returns the verdict on promise. A history with no relevant observation fails.
@@ -76,9 +88,14 @@ func (c *Checker) CheckPromise(promise Promise) (verdict Verdict) {
 
 // selectEvents iterates over the events of the given kinds, in order of completion.
 func (c *Checker) selectEvents(kinds ...string) iter.Seq[*history.Event] {
+	var indexes []int
+	for _, kind := range kinds {
+		indexes = append(indexes, c.indexesByKind[kind]...)
+	}
+	slices.Sort(indexes)
 	return func(yield func(*history.Event) bool) {
-		for index := range c.events {
-			if slices.Contains(kinds, c.events[index].Kind) && !yield(&c.events[index]) {
+		for _, index := range indexes {
+			if !yield(&c.events[index]) {
 				return
 			}
 		}
@@ -87,6 +104,7 @@ func (c *Checker) selectEvents(kinds ...string) iter.Seq[*history.Event] {
 
 var (
 	requestKinds = []string{history.KindRead, history.KindWrite, history.KindList}
+	outageKinds  = []string{history.KindOutage, history.KindSplit}
 	removalKinds = []string{history.KindRemoveGrant, history.KindRevokeWorkload}
 	orderedKinds = []string{history.KindWrite, history.KindRemoveGrant, history.KindRevokeWorkload, history.KindRevokeKey}
 )

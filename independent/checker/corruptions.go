@@ -41,9 +41,9 @@ func (c *Checker) applyCorruption(next corruption) *Checker {
 		}
 		event.Steps, event.Names, event.Receipt = slices.Clone(event.Steps), slices.Clone(event.Names), slices.Clone(event.Receipt)
 		if next.apply(c, &event) {
-			corrupted := &Checker{events: slices.Clone(c.events), verifier: c.verifier}
-			corrupted.events[index] = event
-			return corrupted
+			events := slices.Clone(c.events)
+			events[index] = event
+			return newChecker(events, c.verifier)
 		}
 	}
 	return nil
@@ -171,6 +171,7 @@ func listAccessCorruptions(removalKind string) []corruption {
 }
 
 var outageCorruptions = []corruption{
+	newCorruption("writes during a split", history.KindOutage, isOK, func(event *history.Event) { event.Kind, event.Start = history.KindSplit, 0 }),
 	{"answer during an outage", history.KindRead, func(c *Checker, event *history.Event) bool {
 		event.Outcome = history.OutcomeOK
 		return slices.ContainsFunc(slices.Collect(c.selectEvents(history.KindOutage)), func(outage *history.Event) bool { return isWithin(event, outage) })
@@ -197,6 +198,40 @@ var scanCorruptions = []corruption{
 var dataKeyCorruptions = []corruption{
 	newCorruption("later put under the first data key", history.KindWrite, func(event *history.Event) bool { return hasValue(event) && event.ReceiptFile != nil },
 		func(event *history.Event) { event.Start += time.Hour }),
+}
+
+var proofCorruptions = []corruption{
+	newCorruption("proof against every member", history.KindProofs, isOK, func(event *history.Event) {
+		event.Names = []string{"org1", "org2", "org3", "org4", "org5", "org6", "org7"}
+	}),
+}
+
+// newAuditCorruption changes the entries from the first put onward. The count of entries stays correct.
+func newAuditCorruption(name string, change func(entries []history.Step) []history.Step) corruption {
+	return newCorruption(name, history.KindAudit, isOK, func(event *history.Event) {
+		index := slices.IndexFunc(event.Steps, func(entry history.Step) bool { return entry.Change == changePut })
+		event.Steps = append(event.Steps[:index], change(event.Steps[index:])...)
+		event.Count = len(event.Steps)
+	})
+}
+
+var auditCorruptions = []corruption{
+	newAuditCorruption("missing entry", func(entries []history.Step) []history.Step { return entries[1:] }),
+	newAuditCorruption("repeated entry", func(entries []history.Step) []history.Step { return slices.Insert(entries, 0, entries[0]) }),
+	newAuditCorruption("no revocations", func(entries []history.Step) []history.Step {
+		return slices.DeleteFunc(entries, func(entry history.Step) bool { return entry.Change == history.KindRevokeKey })
+	}),
+	newAuditCorruption("other actors", func(entries []history.Step) []history.Step {
+		for index := range entries {
+			entries[index].Actor = history.ActorOutsider
+		}
+		return entries
+	}),
+	newCorruption("gap", history.KindAudit, isOK, func(event *history.Event) { event.Count++ }),
+}
+
+var auditedReadCorruptions = []corruption{
+	newCorruption("two records", history.KindAuditedRead, isOK, func(event *history.Event) { event.Names = event.Names[:2] }),
 }
 
 var coverageCorruptions = []corruption{

@@ -158,11 +158,14 @@ func (v *receiptVerifier) verifyReceipt(r receipt, isCertified map[signer]bool) 
 		}
 		signingMembers[author.member] = true
 	}
-	if quorumSize := (len(v.members)+(len(v.members)-1)/3)/2 + 1; len(signingMembers) < quorumSize {
-		return fmt.Errorf("%d distinct members signed, expected %d", len(signingMembers), quorumSize)
+	if len(signingMembers) < v.getQuorumSize() {
+		return fmt.Errorf("%d distinct members signed, expected %d", len(signingMembers), v.getQuorumSize())
 	}
 	return nil
 }
+
+func (v *receiptVerifier) getFaultCount() int { return (len(v.members) - 1) / 3 }
+func (v *receiptVerifier) getQuorumSize() int { return (len(v.members)+v.getFaultCount())/2 + 1 }
 
 func (v *receiptVerifier) verifySignature(publicKey string, signedBytes, signature []byte) bool {
 	cacheKey := publicKey + string(signedBytes) + string(signature)

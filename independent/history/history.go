@@ -28,8 +28,19 @@ const (
 	KindRevokeKey      = "revoke_key"
 	// KindFault names a fault in Target. Count is the number of its effects.
 	KindFault = "fault"
-	// KindOutage is an interval during which more than f replicas are stopped.
+	// KindOutage is an interval during which more than f replicas are stopped or unreachable.
 	KindOutage = "outage"
+	// KindSplit is an interval during which clients reach every replica, but no q replicas reach each other.
+	KindSplit = "split"
+	// KindEquivocation names in Target a company that was made to sign conflicting proposals.
+	KindEquivocation = "equivocation"
+	// KindProofs is the final status. Names holds the companies with a proof of conflicting proposals.
+	KindProofs = "proofs"
+	// KindAudit is the final change log of the namespace's owner. Steps holds the entries in order,
+	// and Count is the index of the newest.
+	KindAudit = "audit"
+	// KindAuditedRead is a get after the last fault. Names holds the replicas whose read log has it.
+	KindAuditedRead = "audited_read"
 	// KindScan is a search of the servers' files. Names holds the files with plaintext, and Count the
 	// number of files with a key name, which shows that the search reads stored requests.
 	KindScan = "scan"
@@ -71,9 +82,11 @@ type Step struct {
 	ExpectedVersion *uint64 `json:",omitempty"`
 	// Version is the key's current version in the answer.
 	Version uint64
-	// Position and Change ("put" or "delete") are set in watch results.
+	// Position and Change, such as "put" or "delete", are set in watch results and audit entries.
 	Position Position `json:",omitzero"`
 	Change   string   `json:",omitempty"`
+	// Actor is the last segment of the SPIFFE ID in an audit entry.
+	Actor string `json:",omitempty"`
 }
 
 // Event is one call with its result, or one fault. Start and End are on one monotonic clock.
@@ -100,6 +113,8 @@ type Event struct {
 type History struct {
 	FormatVersion int
 	Seed          uint64
+	// StartTime is the wall-clock time from which the events' times count.
+	StartTime time.Time
 	// Trust is the content of the trust file.
 	Trust  string
 	Events []Event

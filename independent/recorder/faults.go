@@ -174,6 +174,9 @@ func (r *recorder) newByzantineFault(mode string, action func(ctx context.Contex
 			if _, err := r.cluster.setMode(ctx, member, mode); err != nil {
 				return 0, err
 			}
+			if mode == "equivocate" {
+				r.record(&history.Event{Kind: history.KindEquivocation, Target: getCompany(member), Start: r.getTime()}, nil, nil)
+			}
 		}
 		time.Sleep(time.Second)
 		if action != nil {

@@ -16,18 +16,28 @@ import (
 
 const (
 	namespace      = "org1/checked"
-	groupCount     = 6
 	requestTimeout = 5 * time.Second
+	// longRequestTimeout lets the client's own retries carry a write through an outage.
+	longRequestTimeout = time.Minute
+	// groupLifetime is how long a group gets requests. It bounds the length of each linearizability search.
+	groupLifetime = 20 * time.Second
 	// requestInterval is the mean delay between the requests of one actor.
 	requestInterval = 15 * time.Millisecond
 )
 
-// actor is one workload on a client of its own.
+// actor is one workload.
 type actor struct {
-	name     string
-	member   int
-	isDirect bool
-	session  *client.Session
+	name              string
+	member, hostIndex int
+	session           *client.Session
+}
+
+func isDirectHost(hostIndex int) bool { return hostIndex%2 == 1 }
+
+// getGroupRange returns the groups that get requests now. The first ones get the most.
+func (r *recorder) getGroupRange() (firstIndex, count int) {
+	count = r.WorkerCount * 3 / 8
+	return int(r.getTime() * time.Duration(count) / groupLifetime), count
 }
 
 func getGroup(index int) string { return fmt.Sprintf("%s/group%d/", namespace, index) }
@@ -52,9 +62,12 @@ func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
 // runRequests sends one request at a time until ctx ends.
 func (r *recorder) runRequests(ctx context.Context, sender *actor, random *rand.Rand) {
 	for number := 0; sleepUnlessDone(ctx, time.Duration(random.Int64N(int64(2*requestInterval)))); number++ {
-		timeout := requestTimeout
+		timeout := []time.Duration{requestTimeout, longRequestTimeout}[random.IntN(2)]
 		if random.IntN(200) == 0 { // Ends the context at any stage, to test the errors that promise "not applied".
 			timeout = time.Duration(random.Int64N(int64(10 * time.Millisecond)))
+		}
+		if random.IntN(1000) == 0 { // Makes the host's sessions resume with their tokens.
+			r.hosts[sender.hostIndex].Reconnect()
 		}
 		requestContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 		r.sendRandomRequest(requestContext, sender, random, fmt.Sprint(sender.name, "-", number))
@@ -62,8 +75,33 @@ func (r *recorder) runRequests(ctx context.Context, sender *actor, random *rand.
 	}
 }
 
+// followWrites reads the keys of the last saved write until ctx ends. A restart is most likely to lose
+// that write, and perhaps only until the next block.
+func (r *recorder) followWrites(ctx context.Context, reader *actor) {
+	const timeout = 500 * time.Millisecond
+	for sleepUnlessDone(ctx, requestInterval) {
+		r.mutex.Lock()
+		write := r.lastSavedWrite
+		r.mutex.Unlock()
+		if write == nil {
+			continue
+		}
+		requestContext, cancel := context.WithTimeout(ctx, timeout)
+		r.readKeys(requestContext, reader, write.Group, []string{write.Steps[0].Key})
+		cancel()
+	}
+}
+
+// pollStatus connects the host of sender as soon as a replica listens, because GetStatus skips the redial delay.
+func pollStatus(ctx context.Context, sender *actor) {
+	for sleepUnlessDone(ctx, 2*requestInterval) {
+		_, _ = sender.session.GetStatus(ctx) // Only the dial matters.
+	}
+}
+
 func (r *recorder) sendRandomRequest(ctx context.Context, sender *actor, random *rand.Rand, requestID string) {
-	group := getGroup(min(random.IntN(groupCount), random.IntN(groupCount)))
+	firstGroupIndex, groupCount := r.getGroupRange()
+	group := getGroup(firstGroupIndex + min(random.IntN(groupCount), random.IntN(groupCount)))
 	keys := listGroupKeys(group)
 	random.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 	// The largest values exceed the 2 KiB above which a replica stores ciphertext in a separate record.
@@ -100,7 +138,7 @@ func (r *recorder) sendRandomRequest(ctx context.Context, sender *actor, random 
 }
 
 func (r *recorder) startEvent(kind string, sender *actor, group string) *history.Event {
-	return &history.Event{Kind: kind, Actor: sender.name, IsDirect: sender.isDirect, Group: group, Start: r.getTime()}
+	return &history.Event{Kind: kind, Actor: sender.name, IsDirect: isDirectHost(sender.hostIndex), Group: group, Start: r.getTime()}
 }
 
 // readKeys records "not found" as a successful read of no value.
@@ -162,14 +200,24 @@ func (r *recorder) writeKeys(ctx context.Context, sender *actor, group string, v
 	r.record(event, err, &result)
 }
 
-// runWatcher records every result of watcher until ctx or the watch ends.
+// runWatcher records every result of watcher until ctx or the watch ends. On every fourth host it often
+// replaces the watcher with one that resumes at the cursor of a change.
 func (r *recorder) runWatcher(ctx context.Context, sender *actor, watcher *client.Watcher) {
-	defer watcher.Close()
-	for {
+	defer func() { watcher.Close() }()
+	for round := 0; ; round++ {
 		event := r.startEvent(history.KindWatch, sender, "")
 		changes, err := watcher.Next(ctx)
 		if len(changes) == 0 && ctx.Err() != nil {
 			return
+		}
+		if sender.hostIndex%4 == 3 && round%5 == 0 && len(changes) > 1 {
+			startContext, cancel := context.WithTimeout(ctx, time.Second)
+			keptChanges := changes[:len(changes)/2]
+			if resumed, err := sender.session.Watch(startContext, namespace+"/", client.WatchOptions{From: keptChanges[len(keptChanges)-1].Cursor}); err == nil {
+				watcher.Close()
+				watcher, changes = resumed, keptChanges
+			}
+			cancel()
 		}
 		for _, change := range changes {
 			position := history.Position{Sequence: change.Sequence, Index: uint64(change.Index)}
@@ -186,7 +234,8 @@ func (r *recorder) runWatcher(ctx context.Context, sender *actor, watcher *clien
 func (r *recorder) readBack(ctx context.Context) {
 	reader := *r.actors[0]
 	reader.name = history.ActorReadBack
-	for index := range groupCount {
+	firstGroupIndex, groupCount := r.getGroupRange()
+	for index := range firstGroupIndex + groupCount {
 		r.readKeys(ctx, &reader, getGroup(index), listGroupKeys(getGroup(index)))
 	}
 	var keys []string

@@ -1,5 +1,5 @@
-// Package recorder loads a loopback cluster, applies faults, and records what the clients send and
-// receive. It uses only the public client package and the two binaries, and judges nothing.
+// Package recorder loads a cluster and records what the clients send and receive. It uses only the
+// public client package and the two binaries, and judges nothing.
 package recorder
 
 import (
@@ -19,40 +19,61 @@ import (
 	"github.com/rivenmoor/heptad/independent/history"
 )
 
+// Options are the settings of a run.
+type Options struct {
+	OutputDirectory string
+	Seed            uint64
+	// WorkerCount is the number of workloads that keep their access; at least MinWorkerCount.
+	WorkerCount int
+}
+
+// MinWorkerCount gives each of the four watching workers a client that it shares with other workloads.
+const MinWorkerCount = 16
+
 type recorder struct {
+	Options
 	cluster   *cluster
 	random    *rand.Rand
 	startTime time.Time
 	operators []*client.Session
-	// actors includes the other two lists, whose entries lose their access during the run.
+	hosts     []*client.Client
+	// actors includes removedGrantees and revokedWorkloads, which lose their access during the run.
 	actors, removedGrantees, revokedWorkloads []*actor
 
 	mutex    sync.Mutex
 	events   []*history.Event
 	receipts map[*history.Event]*client.Receipt
+	// lastSavedWrite is the write of keys that returned last, or nil.
+	lastSavedWrite *history.Event
 }
 
-// Run creates a cluster under outputDirectory and records one run. After a failure in the run it
-// returns the history so far together with the error.
-func Run(ctx context.Context, binaryDirectory, outputDirectory string, seed uint64) (*history.History, error) {
-	r := &recorder{
-		cluster: &cluster{binaryDirectory: binaryDirectory, directory: filepath.Join(outputDirectory, "cluster")},
-		random:  rand.New(rand.NewPCG(seed, 0)), startTime: time.Now(), receipts: map[*history.Event]*client.Receipt{},
+func newRecorder(options Options, target *cluster) *recorder {
+	return &recorder{
+		Options: options, cluster: target,
+		random: rand.New(rand.NewPCG(options.Seed, 0)), startTime: time.Now(), receipts: map[*history.Event]*client.Receipt{},
 	}
+}
+
+// Run creates a loopback cluster in the output directory, and records one run in which it applies the
+// faults itself. After a failure in the run it returns the history so far together with the error.
+func Run(ctx context.Context, binaryDirectory string, options Options) (*history.History, error) {
+	r := newRecorder(options, &cluster{binaryDirectory: binaryDirectory, directory: filepath.Join(options.OutputDirectory, "cluster")})
 	defer r.cluster.stopAll()
 	if err := r.cluster.startDev(ctx); err != nil {
-		return nil, err
-	}
-	trust, err := os.ReadFile(r.cluster.getPath(0, "trust.toml"))
-	if err != nil {
 		return nil, err
 	}
 	if err := r.createActors(ctx); err != nil {
 		return nil, err
 	}
-	err = errors.Join(r.runLoad(ctx, seed), r.addReceiptFiles(ctx))
-	err = errors.Join(err, r.cluster.killServers(ctx, roleReplica, allMembers...), r.cluster.killServers(ctx, roleIssuer, allMembers...), r.scanFiles(outputDirectory))
-	recorded := &history.History{FormatVersion: history.FormatVersion, Seed: seed, Trust: string(trust)}
+	err := errors.Join(r.runLoad(ctx, r.runFaults), r.addReceiptFiles(ctx))
+	err = errors.Join(err, r.cluster.killServers(ctx, roleReplica, allMembers...), r.cluster.killServers(ctx, roleIssuer, allMembers...), r.scanFiles(options.OutputDirectory))
+	recorded, historyErr := r.buildHistory()
+	return recorded, errors.Join(err, historyErr)
+}
+
+func (r *recorder) buildHistory() (*history.History, error) {
+	trust, err := os.ReadFile(r.cluster.getPath(0, "trust.toml"))
+	recorded := &history.History{FormatVersion: history.FormatVersion, Seed: r.Seed, StartTime: r.startTime, Trust: string(trust)}
 	for _, event := range r.listEvents() {
 		recorded.Events = append(recorded.Events, *event)
 	}
@@ -69,13 +90,21 @@ func (r *recorder) createActors(ctx context.Context) error {
 		}
 		r.operators = append(r.operators, operator)
 	}
+	for index := range r.WorkerCount / 2 {
+		host, err := client.New(r.operators[0].GetClient().GetTrust(), client.Options{HasDirectReads: isDirectHost(index)})
+		if err != nil {
+			return err
+		}
+		r.hosts = append(r.hosts, host)
+	}
+	// Workloads with and without access share hosts, and so connections and the reads of their watches.
 	// Members 0 to 2 keep their access. Members 3 to 5 each have one grant, and member 6 has none.
-	for index := range 16 {
-		r.actors = append(r.actors, &actor{name: fmt.Sprint("worker", index), member: index % 3, isDirect: index%2 == 1})
+	for index := range r.WorkerCount {
+		r.actors = append(r.actors, &actor{name: fmt.Sprint("worker", index), member: index % 3, hostIndex: index % len(r.hosts)})
 	}
 	for index := range 3 {
-		r.removedGrantees = append(r.removedGrantees, &actor{name: fmt.Sprint("grantee", index), member: 3 + index, isDirect: index%2 == 1})
-		r.revokedWorkloads = append(r.revokedWorkloads, &actor{name: fmt.Sprint("revoked", index), member: index, isDirect: index%2 == 0})
+		r.removedGrantees = append(r.removedGrantees, &actor{name: fmt.Sprint("grantee", index), member: 3 + index, hostIndex: index})
+		r.revokedWorkloads = append(r.revokedWorkloads, &actor{name: fmt.Sprint("revoked", index), member: index, hostIndex: index + 1})
 	}
 	r.actors = slices.Concat(r.actors, r.removedGrantees, r.revokedWorkloads, []*actor{{name: history.ActorOutsider, member: 6}})
 	var grants []client.Grant
@@ -112,15 +141,12 @@ func (r *recorder) enrollActor(ctx context.Context, enrolled *actor) error {
 	if err != nil {
 		return err
 	}
-	host, err := client.New(trust, client.Options{HasDirectReads: enrolled.isDirect})
-	if err != nil {
-		return err
-	}
-	enrolled.session, err = host.NewSession(client.SessionConfig{Credential: credential, IssuerAddress: settings.IssuerAddress})
+	enrolled.session, err = r.hosts[enrolled.hostIndex].NewSession(client.SessionConfig{Credential: credential, IssuerAddress: settings.IssuerAddress})
 	return err
 }
 
-func (r *recorder) runLoad(ctx context.Context, seed uint64) error {
+// runLoad sends requests while runFaults runs, and then records the final state.
+func (r *recorder) runLoad(ctx context.Context, runFaults func(context.Context) error) error {
 	var watchers, senders sync.WaitGroup
 	defer watchers.Wait()
 	watchContext, stopWatchers := context.WithCancel(ctx)
@@ -136,33 +162,42 @@ func (r *recorder) runLoad(ctx context.Context, seed uint64) error {
 	}
 	loadContext, stopLoad := context.WithCancel(ctx)
 	for index, sender := range r.actors {
-		senders.Go(func() { r.runRequests(loadContext, sender, rand.New(rand.NewPCG(seed, uint64(index+1)))) })
+		senders.Go(func() { r.runRequests(loadContext, sender, rand.New(rand.NewPCG(r.Seed, uint64(index+1)))) })
+	}
+	for _, reader := range r.actors[4 : MinWorkerCount/2] {
+		senders.Go(func() { r.followWrites(loadContext, reader) })
+		senders.Go(func() { pollStatus(loadContext, reader) })
 	}
 	senders.Go(func() { r.revokeKeys(loadContext) })
 	time.Sleep(2 * time.Second)
-	err := r.runFaults(ctx)
+	err := runFaults(ctx)
 	time.Sleep(2 * time.Second)
 	stopLoad()
 	senders.Wait()
-	readContext, cancel := context.WithTimeout(ctx, 30*time.Second)
+	readContext, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	r.readBack(readContext)
+	r.recordProofs(readContext)
+	r.recordAudit(readContext)
+	err = errors.Join(err, r.recordAuditedReads(readContext))
 	time.Sleep(6 * time.Second) // A watcher that got no hint reads within 5 s.
 	return err
 }
 
-// addReceiptFiles fetches the receipt file of each administrative command, of every tenth event, and
+// addReceiptFiles fetches the receipt file of each administrative command, of a sample of the writes, and
 // of each write that has a new signing key. Only a file has the request and the certificates.
 func (r *recorder) addReceiptFiles(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	knownKeys := map[string]bool{}
-	for index, event := range r.listEvents() {
+	events := r.listEvents()
+	sampleInterval := max(10, len(events)/5000)
+	for index, event := range events {
 		receipt := r.receipts[event]
 		if receipt == nil {
 			continue
 		}
-		needsFile := event.Kind != history.KindWrite || index%10 == 0
+		needsFile := event.Kind != history.KindWrite || index%sampleInterval == 0
 		for _, signer := range receipt.GetInfo().Signers {
 			needsFile = needsFile || !knownKeys[signer.PublicKey]
 			knownKeys[signer.PublicKey] = true
@@ -197,6 +232,9 @@ func (r *recorder) record(event *history.Event, err error, result *client.WriteR
 	if result != nil {
 		event.Position = history.Position{Sequence: result.Sequence, Index: uint64(result.Index)}
 		r.receipts[event] = result.Receipt
+	}
+	if event.Kind == history.KindWrite && err == nil {
+		r.lastSavedWrite = event
 	}
 	r.events = append(r.events, event)
 }

@@ -4,8 +4,10 @@ package main
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"os"
+	"sync"
 
 	"github.com/rivenmoor/heptad/independent/checker"
 	"github.com/rivenmoor/heptad/independent/history"
@@ -14,19 +16,27 @@ import (
 const maxPrintedViolationCount = 5
 
 func main() {
-	if err := runCommand(os.Args[1:]); err != nil {
+	if err := runCommand(); err != nil {
 		fmt.Fprintln(os.Stderr, "check:", err)
 		os.Exit(1)
 	}
 }
 
-func runCommand(arguments []string) error {
-	if len(arguments) != 1 {
-		return errors.New("usage: check HISTORY_FILE")
+func runCommand() error {
+	clockError := flag.Duration("clock-error", 0, "bounds the error of the times in FAULT_FILE against the recorder's clock")
+	flag.Parse()
+	arguments := flag.Args()
+	if len(arguments) == 0 || len(arguments) > 2 {
+		return errors.New("usage: check [--clock-error DURATION] HISTORY_FILE [FAULT_FILE]")
 	}
 	recorded, err := history.Load(arguments[0])
 	if err != nil {
 		return err
+	}
+	if len(arguments) == 2 {
+		if err := recorded.AddFaultFile(arguments[1], *clockError); err != nil {
+			return err
+		}
 	}
 	historyChecker, err := checker.New(recorded)
 	if err != nil {
@@ -37,12 +47,19 @@ func runCommand(arguments []string) error {
 		counts[event.Kind+"."+event.Outcome]++
 	}
 	fmt.Printf("seed=%d events=%v\n%-56s %-7s %12s %11s\n", recorded.Seed, counts, "Promise", "Verdict", "Observations", "Corruptions")
+	verdicts, corruptionVerdicts := make([]checker.Verdict, len(checker.Promises)), make([]checker.Verdict, len(checker.Promises))
+	var checks sync.WaitGroup
+	for index, promise := range checker.Promises {
+		checks.Go(func() {
+			if verdicts[index] = historyChecker.CheckPromise(promise); len(verdicts[index].Violations) == 0 {
+				corruptionVerdicts[index] = historyChecker.CheckCorruptions(promise)
+			}
+		})
+	}
+	checks.Wait()
 	failedCount := 0
-	for _, promise := range checker.Promises {
-		verdict, corruptions, label := historyChecker.CheckPromise(promise), checker.Verdict{}, "held"
-		if len(verdict.Violations) == 0 {
-			corruptions = historyChecker.CheckCorruptions(promise)
-		}
+	for promiseIndex, promise := range checker.Promises {
+		verdict, corruptions, label := verdicts[promiseIndex], corruptionVerdicts[promiseIndex], "held"
 		failures := append(verdict.Violations, corruptions.Violations...)
 		if len(failures) > 0 {
 			failedCount, label = failedCount+1, "FAILED"
