@@ -143,10 +143,13 @@ var executionCorruptions = []corruption{
 }
 
 var revokedKeyCorruptions = []corruption{
+	newCorruption("key of another member", history.KindRevokeKey, func(event *history.Event) bool { return isOK(event) && event.Target != "org1" },
+		func(event *history.Event) { event.Target = "org1" }),
+	newCorruption("key that was retired before the call", history.KindRevokeKey, isOK, func(event *history.Event) { event.Start, event.Position.Sequence = time.Hour, 1<<40 }),
 	{"revoked key signs later", history.KindWrite, func(c *Checker, event *history.Event) bool {
 		decoded := decodeReceipt(event.Receipt)
 		for revocation := range c.selectEvents(history.KindRevokeKey) {
-			if key := c.findRevokedKey(revocation); isOK(revocation) && slices.ContainsFunc(decoded.signatures, func(signature message) bool { return decoded.getSigner(signature).publicKey == key }) {
+			if key := getRevokedKey(revocation); isOK(revocation) && slices.ContainsFunc(decoded.signatures, func(signature message) bool { return decoded.getSigner(signature) == key }) {
 				replaceSequence(event, revocation.Position.Sequence+1)
 				return true
 			}

@@ -87,26 +87,42 @@ func (c *Checker) verifyReceiptFile(event *history.Event, isCertified map[signer
 	return nil
 }
 
-// findRevokedKey returns the key of the target member that the command of a saved revocation contains.
-func (c *Checker) findRevokedKey(revocation *history.Event) string {
-	member := slices.IndexFunc(c.verifier.members, func(member trustedMember) bool { return member.Name == revocation.Target })
-	keys, command := decodeReceipt(revocation.Receipt).getMemberKeys(uint64(member)), decodeReceiptFile(revocation.ReceiptFile).getRequestBody().getMessage(10)
-	for _, key := range []message{keys.getMessage(1), keys.getMessage(2)} {
-		if len(key) > 0 && bytes.Contains(command, key) {
-			return string(key)
+// getRevokedKey returns the member and the key that the signed command of a revocation names.
+func getRevokedKey(revocation *history.Event) signer {
+	command := decodeReceiptFile(revocation.ReceiptFile).getRequestBody().getMessage(10).getMessage(2)
+	return signer{command.getNumber(1), string(command.getMessage(2))}
+}
+
+// wasInForceDuring reports whether key can have been in force between the start of revocation and its
+// position. A concurrent rotation may retire the key first, so the revocation's own epoch can lack it.
+func (c *Checker) wasInForceDuring(key signer, revocation *history.Event, answered []*history.Event) bool {
+	var firstSequence uint64
+	for _, event := range answered {
+		if event.End < revocation.Start {
+			firstSequence = max(firstSequence, event.Position.Sequence)
 		}
 	}
-	return ""
+	return slices.ContainsFunc(answered, func(event *history.Event) bool {
+		if event.Position.Sequence < firstSequence || event.Position.Sequence > revocation.Position.Sequence {
+			return false
+		}
+		keys := decodeReceipt(event.Receipt).getMemberKeys(key.member)
+		return key.publicKey != "" && (string(keys.getMessage(1)) == key.publicKey || string(keys.getMessage(2)) == key.publicKey)
+	})
 }
 
 func (c *Checker) checkRevokedKeys(verdict *Verdict) {
+	answered := slices.DeleteFunc(slices.Collect(c.selectEvents(orderedKinds...)), func(event *history.Event) bool { return !isAnswered(event) })
 	revocationPoints := map[string]uint64{}
 	for event := range c.selectEvents(history.KindRevokeKey) {
-		// The epoch of a repeated attempt can already lack the key.
-		if isOK(event) && decodeReceipt(event.Receipt).sequence == event.Position.Sequence {
-			key := c.findRevokedKey(event)
-			verdict.expect(key != "", event, "the command names no key of the member")
-			revocationPoints[key] = event.Position.Sequence
+		if !isOK(event) {
+			continue
+		}
+		key := getRevokedKey(event)
+		member := slices.IndexFunc(c.verifier.members, func(member trustedMember) bool { return member.Name == event.Target })
+		verdict.expect(uint64(member) == key.member && c.wasInForceDuring(key, event, answered), event, "the command names no key that the member had during the call")
+		if _, isRevoked := revocationPoints[key.publicKey]; !isRevoked {
+			revocationPoints[key.publicKey] = event.Position.Sequence
 		}
 	}
 	for event := range c.selectEvents(orderedKinds...) {
