@@ -77,10 +77,12 @@ reproduced. `Pause` now waits until every thread has stopped, and the test is un
   150 ms holds leave only 50 ms for a commit. `make test` now runs the harness's tests on their own. The assertion is unchanged.
 - `TestW5UnansweredWriteHasUnknownOutcome` once canceled its context on a late copy of the previous write. It now reacts only to the second write.
 
-## Two failures on a two-core machine
+## Failures on a two-core machine
 
 - Three tests lost a port between its probe and its use. That kernel assigned 16384 to 32767 to outgoing connections, where the search assumed
   32768 and above. The search now reads the range.
 - `TestRunbook` expected the first healthy status after a lost disk to show the new key generation. A status takes keys from the epoch that
   f+1 members report, and the recovered member was first. The test now requires that member's own epoch to be new, and reads the generation
   once that epoch is confirmed.
+- The test with a silent member counted no widened read. The first guess was that none of its 7 hosts had that member as its relay, so it got
+  28. That does happen in one run of eight, but the test failed again: a read that bypassed its relay and asked everyone was not counted as widened.

@@ -47,7 +47,7 @@ func (s *Session) read(ctx context.Context, query *wire.Query, batch *watchBatch
 	s.pool.counters.reads.Add(1)
 	c := s.startCall()
 	defer c.finish()
-	c.query, c.watchBatch, c.relayRetryCount = query, batch, 0
+	c.query, c.watchBatch, c.relayRetryCount, c.hasBypassedRelay = query, batch, 0, false
 	for restartInterval := minReadRestartInterval; ; restartInterval = min(2*restartInterval, maxReadRestartInterval) {
 		outcome, err := c.runRead(ctx, restartInterval)
 		if errors.Is(err, errRestartRead) {
@@ -167,7 +167,7 @@ func (c *call) recordRead(now time.Time, duration time.Duration, selection *quor
 	if relay := selection.Order[0]; c.relayedRequestCount > 0 && !outcome.Members.Has(relay) {
 		pool.recordRelayRound(now, relay, 0, true)
 	}
-	if len(c.requests)+c.relayedRequestCount > selection.InitialCount {
+	if c.hasBypassedRelay || len(c.requests)+c.relayedRequestCount > selection.InitialCount {
 		pool.counters.widenedReads.Add(1)
 	}
 	if outvoted := c.read.GetOutvotedMembers(); outvoted != 0 {

@@ -122,6 +122,7 @@ func (c *call) bypassRelay(selection *quorum.Selection, replies []reply, now tim
 		return err
 	}
 	c.session.pool.recordRelayRound(now, relay, 0, true)
+	c.hasBypassedRelay = true
 	// The read has lost time, so it must not depend on a second member that is slow.
 	selection.InitialCount, selection.Required = len(selection.Order), 1<<relay
 	c.read.Start(c.members, selection.Order, selection.InitialCount)
