@@ -59,6 +59,7 @@ type call struct {
 	// mayHedge is set until the read's first timeout.
 	mayHedge                             bool
 	relayedRequestCount, relayRetryCount int
+	hasBypassedRelay                     bool
 	relayed                              relayedRound
 	// The first messageCount of messages are in use.
 	messages     []*readMessage
