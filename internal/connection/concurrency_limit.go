@@ -21,6 +21,8 @@ type concurrencyLimit struct {
 	isLimiting atomic.Bool
 	mutex      sync.Mutex
 	limiter    quorum.Limiter
+	// collapseLimiter learns only from reads, since large writes can take seconds. A write begins with a read (S4).
+	collapseLimiter quorum.CollapseLimiter
 }
 
 // acquireSlot reports whether an operation may start. If so, the caller must call releaseSlot.
@@ -28,7 +30,7 @@ func (l *concurrencyLimit) acquireSlot() bool {
 	if l.isLimiting.Load() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		if !l.limiter.AdmitOperation(int(l.activeCount.Load())) {
+		if activeCount := int(l.activeCount.Load()); !l.collapseLimiter.AdmitRead(activeCount) || !l.limiter.AdmitOperation(activeCount) {
 			return false
 		}
 	}
@@ -42,8 +44,21 @@ func (l *concurrencyLimit) releaseSlot() { l.activeCount.Add(-1) }
 func (l *concurrencyLimit) recordCompletion(now time.Time, duration, minDuration time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.updateLimiter(now, duration, minDuration)
+}
+
+// recordRead is recordCompletion for a read.
+func (l *concurrencyLimit) recordRead(now time.Time, duration, roundTrip time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.collapseLimiter.RecordRead(now, duration, roundTrip)
+	l.updateLimiter(now, duration, roundTrip)
+}
+
+// updateLimiter requires l.mutex.
+func (l *concurrencyLimit) updateLimiter(now time.Time, duration, minDuration time.Duration) {
 	l.limiter.RecordOperation(now, duration, minDuration, int(l.activeCount.Load()))
-	if isLimiting := l.limiter.IsLimiting(); isLimiting != l.isLimiting.Load() {
+	if isLimiting := l.limiter.IsLimiting() || l.collapseLimiter.IsLimiting(); isLimiting != l.isLimiting.Load() {
 		l.isLimiting.Store(isLimiting)
 	}
 }

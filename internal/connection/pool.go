@@ -180,7 +180,7 @@ func (p *Pool) recordOutcome(now time.Time, duration time.Duration, required, ma
 	p.selector.RecordOutcome(now, required, matching)
 	roundTrip := p.selector.GetMinRoundTrip()
 	p.selectorMutex.Unlock()
-	p.readLimit.recordCompletion(now, duration, roundTrip)
+	p.readLimit.recordRead(now, duration, roundTrip)
 }
 
 func (p *Pool) recordConnection(member int, roundTrip time.Duration) {
