@@ -121,7 +121,7 @@ func (c *Checker) checkRevokedKeys(verdict *Verdict) {
 		key := getRevokedKey(event)
 		member := slices.IndexFunc(c.verifier.members, func(member trustedMember) bool { return member.Name == event.Target })
 		verdict.expect(uint64(member) == key.member && c.wasInForceDuring(key, event, answered), event, "the command names no key that the member had during the call")
-		if _, isRevoked := revocationPoints[key.publicKey]; !isRevoked {
+		if point, isRevoked := revocationPoints[key.publicKey]; !isRevoked || event.Position.Sequence < point {
 			revocationPoints[key.publicKey] = event.Position.Sequence
 		}
 	}
