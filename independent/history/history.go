@@ -36,8 +36,8 @@ const (
 	KindEquivocation = "equivocation"
 	// KindProofs is the final status. Names holds the companies with a proof of conflicting proposals.
 	KindProofs = "proofs"
-	// KindAudit is the final change log of the namespace's owner. Steps holds the entries in order,
-	// and Count is the index of the newest.
+	// KindAudit is the run's part of the change log of the namespace's owner. Steps holds the entries
+	// that the replicas supplied, in order, and Count is the number that a quorum states.
 	KindAudit = "audit"
 	// KindAuditedRead is a get after the last fault. Names holds the replicas whose read log has it.
 	KindAuditedRead = "audited_read"

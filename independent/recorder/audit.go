@@ -24,7 +24,7 @@ func (r *recorder) recordProofs(ctx context.Context) {
 
 func (r *recorder) recordAudit(ctx context.Context) {
 	event := history.Event{Kind: history.KindAudit, Start: r.getTime()}
-	summary, err := r.operators[0].ListAudit(ctx, client.AuditOptions{}, func(entry client.AuditEntry) error {
+	summary, err := r.operators[0].ListAudit(ctx, client.AuditOptions{FromIndex: r.earlierAuditEntryCount + 1}, func(entry client.AuditEntry) error {
 		position := history.Position{Sequence: entry.Sequence, Index: uint64(entry.RequestIndex)}
 		event.Steps = append(event.Steps, history.Step{Key: entry.Target, Version: entry.Version, Position: position, Change: entry.Action, Actor: path.Base(entry.Actor)})
 		return nil
@@ -32,7 +32,7 @@ func (r *recorder) recordAudit(ctx context.Context) {
 	for _, gap := range summary.Gaps {
 		event.Names = append(event.Names, fmt.Sprintf("%d to %d", gap.FirstIndex, gap.LastIndex))
 	}
-	event.Count = int(summary.HeadIndex)
+	event.Count = int(summary.HeadIndex - r.earlierAuditEntryCount)
 	r.record(&event, err, nil)
 }
 

@@ -37,6 +37,8 @@ type recorder struct {
 	startTime time.Time
 	operators []*client.Session
 	hosts     []*client.Client
+	// earlierAuditEntryCount counts the entries that precede the run, such as the first write of `heptad dev`.
+	earlierAuditEntryCount uint64
 	// actors includes removedGrantees and revokedWorkloads, which lose their access during the run.
 	actors, removedGrantees, revokedWorkloads []*actor
 
@@ -116,7 +118,12 @@ func (r *recorder) createActors(ctx context.Context) error {
 			grants = append(grants, client.Grant{Grantee: enrolled.session.GetID(), Permission: client.PermissionReadWrite})
 		}
 	}
-	_, err := r.operators[0].CreateNamespace(ctx, namespace, grants...)
+	summary, err := r.operators[0].ListAudit(ctx, client.AuditOptions{LastCount: 1}, func(client.AuditEntry) error { return nil })
+	if err != nil {
+		return err
+	}
+	r.earlierAuditEntryCount = summary.HeadIndex
+	_, err = r.operators[0].CreateNamespace(ctx, namespace, grants...)
 	return err
 }
 
