@@ -35,6 +35,7 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [62-write-path](62-write-path.md) | Fewer syncs per write, block spacing and failure detection |
 | [63-review-of-the-speed-work](63-review-of-the-speed-work.md) | A review of the speed work against the promises |
 | [65-maintainer-read](65-maintainer-read.md) | Repeated and dead code after the speed work, and errors in the docs |
+| [66-independent-check-on-separate-machines](66-independent-check-on-separate-machines.md) | The promises under power loss, partitions and Byzantine replicas |
 | [70-state-store](70-state-store.md) | Replacing Pebble with an index in memory and value files |
 | [73-overlay-and-checkpoints](73-overlay-and-checkpoints.md) | The cost of a put: overlay, packed records and checkpoints |
 | [74-read-evaluation](74-read-evaluation.md) | The cost of evaluating a read |
