@@ -34,6 +34,7 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [61-signature-verification](61-signature-verification.md) | Single, expanded and batched signature verification |
 | [62-write-path](62-write-path.md) | Fewer syncs per write, block spacing and failure detection |
 | [63-review-of-the-speed-work](63-review-of-the-speed-work.md) | A review of the speed work against the promises |
+| [64-final-figures](64-final-figures.md) | Every target on an idle machine, and the comparison with earlier commits |
 | [65-maintainer-read](65-maintainer-read.md) | Repeated and dead code after the speed work, and errors in the docs |
 | [66-independent-check-on-separate-machines](66-independent-check-on-separate-machines.md) | The promises under power loss, partitions and Byzantine replicas |
 | [70-state-store](70-state-store.md) | Replacing Pebble with an index in memory and value files |
