@@ -37,6 +37,8 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [64-final-figures](64-final-figures.md) | Every target on an idle machine, and the comparison with earlier commits |
 | [65-maintainer-read](65-maintainer-read.md) | Repeated and dead code after the speed work, and errors in the docs |
 | [66-independent-check-on-separate-machines](66-independent-check-on-separate-machines.md) | The promises under power loss, partitions and Byzantine replicas |
+| [67-missed-targets](67-missed-targets.md) | The profile, limit and attempts of each missed target |
+| [68-soak](68-soak.md) | 90 minutes at the normal rate with random faults |
 | [70-state-store](70-state-store.md) | Replacing Pebble with an index in memory and value files |
 | [73-overlay-and-checkpoints](73-overlay-and-checkpoints.md) | The cost of a put: overlay, packed records and checkpoints |
 | [74-read-evaluation](74-read-evaluation.md) | The cost of evaluating a read |
@@ -53,3 +55,5 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [85-cheaper-watches](85-cheaper-watches.md) | 40,000 watchers beside the full load |
 | [86-agent-and-feature-timing](86-agent-and-feature-timing.md) | The agent against Vault, and the slowest commands |
 | [87-release](87-release.md) | Release archives and installation |
+| [88-wide-area-network](88-wide-area-network.md) | Four sites |
+| [89-separate-machine-runs](89-separate-machine-runs.md) | The speed work on separate machines |
