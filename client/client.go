@@ -17,7 +17,7 @@ import (
 	"sync"
 
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/membership"
 )
@@ -71,7 +71,7 @@ type Statistics struct {
 type Client struct {
 	trust    *Trust
 	logger   *slog.Logger
-	pool     *connection.Pool
+	pool     *connpool.Pool
 	dataKeys *dataKeyCache
 
 	mutex    sync.Mutex
@@ -99,11 +99,11 @@ func New(trust *Trust, options Options) (*Client, error) {
 		logger = slog.New(slog.DiscardHandler)
 	}
 	ownTrust := &Trust{clusterID: trust.clusterID, originID: trust.originID}
-	poolConfig := connection.Config{ClusterID: trust.clusterID, Members: trust.getMembers(), Addresses: options.ReplicaAddresses, HasDirectReads: options.HasDirectReads, Logger: logger}
+	poolConfig := connpool.Config{ClusterID: trust.clusterID, Members: trust.getMembers(), Addresses: options.ReplicaAddresses, HasDirectReads: options.HasDirectReads, Logger: logger}
 	if options.OnTrustChange != nil {
 		poolConfig.OnMembersChange = func(*membership.MemberList) error { return options.OnTrustChange(ownTrust) }
 	}
-	pool := connection.NewPool(poolConfig)
+	pool := connpool.NewPool(poolConfig)
 	ownTrust.getMembers = pool.GetMembers
 	return &Client{
 		trust:    ownTrust,

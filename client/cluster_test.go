@@ -19,7 +19,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/state"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -67,7 +67,7 @@ func startCluster(t testing.TB) *testCluster {
 		c.replicas, member.ClientAddress = append(c.replicas, replica), replica.listener.Addr().String()
 	}})
 	var err error
-	c.machine, err = state.Open(layered.NewMemoryStore(), c.Genesis)
+	c.machine, err = state.Open(mvcc.NewMemoryStore(), c.Genesis)
 	require.NoError(t, err)
 	for index, replica := range c.replicas {
 		replica.company = c.Companies[index]

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -35,7 +35,7 @@ var (
 	ErrResultTooLarge = fmt.Errorf("%w: the result exceeds %d bytes; read fewer keys at once", ErrInvalid, wire.MaxQueryResultBytes)
 	// ErrOverloaded reports a request that was not sent, because the Client has for some time started
 	// reads or writes faster than they complete.
-	ErrOverloaded = fmt.Errorf("%w: %w", ErrRateLimited, connection.ErrOverloaded)
+	ErrOverloaded = fmt.Errorf("%w: %w", ErrRateLimited, connpool.ErrOverloaded)
 	// ErrCursorTooOld reports that the change log no longer reaches back to a watch's cursor.
 	ErrCursorTooOld = fmt.Errorf("%w: the cursor is older than the change log; start a new watch and read the keys again", ErrRejected)
 )
@@ -44,20 +44,20 @@ var (
 var (
 	// ErrOutcomeUnknown reports a write that was sent and got no recorded outcome. It may have been
 	// applied, or may still be applied up to two minutes after it was first sent.
-	ErrOutcomeUnknown = connection.ErrOutcomeUnknown
+	ErrOutcomeUnknown = connpool.ErrOutcomeUnknown
 	// ErrNoQuorum reports that the context ended without a verified answer. A write that returns it
 	// was never sent.
-	ErrNoQuorum = connection.ErrNoQuorum
+	ErrNoQuorum = connpool.ErrNoQuorum
 	// ErrHistoryChanged accompanies ErrNoQuorum when a quorum states that the cluster was restored.
 	// The client needs the new trust file, and must discard what it has read.
-	ErrHistoryChanged = connection.ErrHistoryChanged
+	ErrHistoryChanged = connpool.ErrHistoryChanged
 	// ErrDeferred reports that the revocation of a member's last key was recorded, and takes effect
 	// only when that member installs new keys. Suspend the member to exclude it now.
 	ErrDeferred = errors.New("revocation deferred: it is the member's last key")
 	// ErrDataKey reports that the issuer gave no usable data key, or that a value does not decrypt.
 	ErrDataKey = errors.New("data key unavailable")
 	// ErrClosed reports a closed Client or Session.
-	ErrClosed = connection.ErrClosed
+	ErrClosed = connpool.ErrClosed
 	// ErrInvalidReceipt reports a receipt that does not prove its result.
 	ErrInvalidReceipt = operation.ErrInvalidReceipt
 )
@@ -111,11 +111,11 @@ func convertCode(code wire.Code, subject string) error {
 // convertReadError returns the error for a read that got no verified answer.
 func convertReadError(err error, subject string) error {
 	switch {
-	case errors.Is(err, connection.ErrOverloaded):
+	case errors.Is(err, connpool.ErrOverloaded):
 		return ErrOverloaded // Unwrapped, because a refusal must be cheap.
-	case errors.Is(err, connection.ErrRateLimited):
+	case errors.Is(err, connpool.ErrRateLimited):
 		err = fmt.Errorf("%w: %w", ErrRateLimited, err)
-	case errors.Is(err, connection.ErrNotAdmitted):
+	case errors.Is(err, connpool.ErrNotAdmitted):
 		err = fmt.Errorf("%w: %w", ErrDenied, err)
 	}
 	return fmt.Errorf("%s: %w", subject, err)

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/consensus"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -50,7 +50,7 @@ type Equivocation struct {
 	Proof []byte `json:"proof"`
 }
 
-func (s *ClusterStatus) addHealth(clusterID wire.Digest, members *membership.MemberList, answers []connection.MemberStatus) {
+func (s *ClusterStatus) addHealth(clusterID wire.Digest, members *membership.MemberList, answers []connpool.MemberStatus) {
 	var offsets []time.Duration
 	var voterReports []*wire.StatusReport
 	for index, answer := range answers {
@@ -93,7 +93,7 @@ func (s *ClusterStatus) addHealth(clusterID wire.Digest, members *membership.Mem
 }
 
 // addEquivocations ignores a proof that does not verify, such as one under a root that was replaced.
-func (s *ClusterStatus) addEquivocations(clusterID wire.Digest, members *membership.MemberList, answers []connection.MemberStatus) {
+func (s *ClusterStatus) addEquivocations(clusterID wire.Digest, members *membership.MemberList, answers []connpool.MemberStatus) {
 	isChecked := map[string]bool{}
 	for _, answer := range answers {
 		proofs := answer.Report.GetEquivocationProofs()

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -68,7 +68,7 @@ func (s *Session) sendSuspend(ctx context.Context, company string, isLift bool) 
 }
 
 func (s *Session) sendCommand(ctx context.Context, company string, command *wire.MembershipCommand) (Approval, error) {
-	result, recorded, err := s.submitRequest(ctx, connection.Payload{MembershipCommand: wire.Encode(command)})
+	result, recorded, err := s.submitRequest(ctx, connpool.Payload{MembershipCommand: wire.Encode(command)})
 	if err != nil {
 		return Approval{}, fmt.Errorf("%s: %w", company, err)
 	}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -50,7 +50,7 @@ type Proposal struct {
 // GetID returns the ID of the change's proposal.
 func (c ClusterChange) GetID() string { return membership.ComputeProposalID(c.encoded) }
 
-func (s *Session) readMembership(ctx context.Context) (connection.ReadResult, error) {
+func (s *Session) readMembership(ctx context.Context) (connpool.ReadResult, error) {
 	return s.read(ctx, "membership", &wire.Query{Kind: &wire.Query_Membership{Membership: &wire.MembershipQuery{}}})
 }
 

@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/quorum"
@@ -21,7 +21,7 @@ const MaxReceiptFileBytes = 2 * wire.MaxRequestBytes
 
 // Receipt holds a quorum's signatures on the outcome of one request. It is immutable.
 type Receipt struct {
-	outcome connection.WriteOutcome
+	outcome connpool.WriteOutcome
 }
 
 // ReceiptInfo is what a receipt proves. Digests and keys are in hexadecimal.
@@ -159,7 +159,7 @@ func VerifyReceiptFile(trust *Trust, content []byte) (ReceiptInfo, error) {
 	case !result.IsRecorded:
 		return ReceiptInfo{}, fmt.Errorf("%w: code=%s is not a recorded outcome", ErrInvalidReceipt, result.Code)
 	}
-	receipt := Receipt{outcome: connection.WriteOutcome{WriteOutcome: &quorum.WriteOutcome{Receipt: message, Epoch: epoch, Result: result}, Request: request}}
+	receipt := Receipt{outcome: connpool.WriteOutcome{WriteOutcome: &quorum.WriteOutcome{Receipt: message, Epoch: epoch, Result: result}, Request: request}}
 	return receipt.GetInfo(), nil
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/state"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -136,7 +136,7 @@ func (c *scriptedConnection) answerRead(read *wire.ReadRequest) *wire.ReplicaMes
 	if reader == nil || reader.CheckValidity(time.Now()) != nil {
 		return buildRefusal(0, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED)
 	}
-	sequence := uint64(layered.Latest)
+	sequence := uint64(mvcc.Latest)
 	if read.AsOfSequence != nil {
 		sequence = *read.AsOfSequence
 	}

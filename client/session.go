@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -35,7 +35,7 @@ type SessionConfig struct {
 // Session is one workload or operator on a Client. It renews its certificate until Close.
 type Session struct {
 	client      *Client
-	replicas    *connection.Session
+	replicas    *connpool.Session
 	issuer      *issuerapi.Caller
 	renewer     renewer
 	id, company string
@@ -155,7 +155,7 @@ func (s *Session) Prefetch(ctx context.Context, namespaces ...string) error {
 }
 
 // read returns a verified answer. If its code is an error, it returns both.
-func (s *Session) read(ctx context.Context, subject string, query *wire.Query) (connection.ReadResult, error) {
+func (s *Session) read(ctx context.Context, subject string, query *wire.Query) (connpool.ReadResult, error) {
 	answer, err := s.replicas.Read(ctx, query)
 	if err != nil {
 		return answer, convertReadError(err, subject)

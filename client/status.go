@@ -7,7 +7,7 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -123,7 +123,7 @@ func selectMemberKeys(reports []*wire.StatusReport, epoch uint64, member int) (s
 	return selected
 }
 
-func convertMemberStatus(company string, answer connection.MemberStatus) MemberStatus {
+func convertMemberStatus(company string, answer connpool.MemberStatus) MemberStatus {
 	status := MemberStatus{Company: company, Address: answer.Address, MaxProtocolVersion: answer.Report.GetMaxProtocolVersion()}
 	status.Standing = formatStanding(answer.Member)
 	report := answer.Report

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -20,7 +20,7 @@ const (
 	// MaxTransactionOperations leaves room for a condition or a fresh data key with each operation.
 	MaxTransactionOperations = wire.MaxOperationCount / 2
 	// MaxTransactionBytes bounds a transaction's keys and values, plus about 60 bytes per operation.
-	MaxTransactionBytes = connection.MaxPayloadBytes
+	MaxTransactionBytes = connpool.MaxPayloadBytes
 )
 
 // WriteResult is the recorded outcome of a write. When the cluster ordered a write and rejected it,
@@ -62,7 +62,7 @@ func (s *Session) commitOperations(ctx context.Context, operations []Operation, 
 		if err != nil {
 			return WriteResult{}, err
 		}
-		result, recorded, err := s.submitRequest(ctx, connection.Payload{Transaction: wire.Encode(&transaction.message)})
+		result, recorded, err := s.submitRequest(ctx, connpool.Payload{Transaction: wire.Encode(&transaction.message)})
 		if err != nil {
 			return WriteResult{}, fmt.Errorf("%s: %w", operations[0].key, err)
 		}
@@ -174,7 +174,7 @@ func (s *Session) encryptOperations(ctx context.Context, operations []Operation,
 }
 
 // submitRequest returns a recorded outcome, whatever its code.
-func (s *Session) submitRequest(ctx context.Context, payload connection.Payload) (WriteResult, *wire.Result, error) {
+func (s *Session) submitRequest(ctx context.Context, payload connpool.Payload) (WriteResult, *wire.Result, error) {
 	if err := checkPayloadSize(len(payload.Transaction)); err != nil {
 		return WriteResult{}, nil, err
 	}
@@ -197,7 +197,7 @@ func (s *Session) submitRequest(ctx context.Context, payload connection.Payload)
 
 // writeOperations commits operations that need no encryption.
 func (s *Session) writeOperations(ctx context.Context, subject string, operations ...*wire.Operation) (WriteResult, error) {
-	result, recorded, err := s.submitRequest(ctx, connection.Payload{Transaction: wire.Encode(&wire.Transaction{Operations: operations})})
+	result, recorded, err := s.submitRequest(ctx, connpool.Payload{Transaction: wire.Encode(&wire.Transaction{Operations: operations})})
 	if err != nil {
 		return result, fmt.Errorf("%s: %w", subject, err)
 	}

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -91,7 +91,7 @@ type WatchOptions struct {
 
 // Watcher delivers every change to a key or under a prefix once, in log order.
 type Watcher struct {
-	watch       *connection.Watch
+	watch       *connpool.Watch
 	keyOrPrefix string
 }
 
@@ -101,7 +101,7 @@ func (s *Session) Watch(ctx context.Context, keyOrPrefix string, options WatchOp
 	if _, err := operation.ParseKeyOrPrefix(keyOrPrefix); err != nil {
 		return nil, newInvalidError(err)
 	}
-	watch, err := s.replicas.Watch(ctx, keyOrPrefix, connection.Cursor(options.From))
+	watch, err := s.replicas.Watch(ctx, keyOrPrefix, connpool.Cursor(options.From))
 	if err != nil {
 		return nil, convertWatchError(err, keyOrPrefix)
 	}
@@ -143,13 +143,13 @@ func (w *Watcher) GetCursor() Cursor { return Cursor(w.watch.GetCursor()) }
 func (w *Watcher) Close() { w.watch.Close() }
 
 func convertWatchError(err error, keyOrPrefix string) error {
-	var ended connection.CodeError
+	var ended connpool.CodeError
 	switch {
 	case errors.As(err, &ended) && ended.Code == wire.Code_CODE_NOT_ADMITTED:
-		err = connection.ErrNotAdmitted
+		err = connpool.ErrNotAdmitted
 	case errors.As(err, &ended):
 		return convertCode(ended.Code, keyOrPrefix)
-	case errors.Is(err, connection.ErrFutureCursor), errors.Is(err, connection.ErrTooManyWatches):
+	case errors.Is(err, connpool.ErrFutureCursor), errors.Is(err, connpool.ErrTooManyWatches):
 		err = newInvalidError(err)
 	}
 	return convertReadError(err, keyOrPrefix)

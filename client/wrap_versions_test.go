@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -20,10 +20,10 @@ func (c *testCluster) installInvalidDataKey(owner *client.Session) {
 	for _, isRecovery := range []bool{false, true} {
 		install.Wraps = append(install.Wraps, &wire.KeyWrap{DataKeyVersion: info.DataKeyVersion + 1, Company: "org1", IsRecovery: isRecovery, Ciphertext: []byte("invalid")})
 	}
-	pool := connection.NewPool(connection.Config{ClusterID: c.Genesis.ClusterID, Members: c.Genesis.Epoch.MemberList, Logger: slog.New(slog.DiscardHandler)})
+	pool := connpool.NewPool(connpool.Config{ClusterID: c.Genesis.ClusterID, Members: c.Genesis.Epoch.MemberList, Logger: slog.New(slog.DiscardHandler)})
 	defer pool.Close()
 	transaction := &wire.Transaction{Operations: []*wire.Operation{{Kind: &wire.Operation_InstallDataKey{InstallDataKey: install}}}}
-	outcome, err := pool.NewSession(c.Companies[0].Operator.Credential).Write(c.ctx, connection.Payload{Transaction: wire.Encode(transaction)})
+	outcome, err := pool.NewSession(c.Companies[0].Operator.Credential).Write(c.ctx, connpool.Payload{Transaction: wire.Encode(transaction)})
 	require.NoError(c.t, err)
 	require.Equal(c.t, wire.Code_CODE_OK, outcome.Result.Code)
 }

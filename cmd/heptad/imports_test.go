@@ -14,9 +14,9 @@ const modulePath = "github.com/rivenmoor/heptad/"
 // layers lists the packages from the top down. A package imports only its own subpackages and later
 // entries, and a subpackage belongs to its parent's entry.
 var layers = []string{
-	"cmd", "internal/endtoend", "internal/harness", "internal/cli", "internal/backup", "internal/delivery", "internal/transfer", "internal/secretfile", "internal/devcluster", "internal/provisioning",
-	"internal/agent", "internal/vaultdata", "internal/issuer", "internal/replica", "internal/monitoring", "client", "internal/connection", "internal/issuerapi", "internal/config",
-	"internal/heap", "internal/auditlog", "internal/storage", "internal/transport",
+	"cmd", "internal/endtoend", "internal/harness", "internal/cli", "internal/backup", "internal/delivery", "internal/importexport", "internal/secretfile", "internal/devcluster", "internal/provisioning",
+	"internal/agent", "internal/vaultdata", "internal/issuer", "internal/replica", "internal/monitoring", "client", "internal/connpool", "internal/issuerapi", "internal/config",
+	"internal/runtimeconfig", "internal/auditlog", "internal/storage", "internal/transport",
 	firstDeterministicLayer, "internal/consensus", "internal/state", "internal/audit", "internal/quorum", "internal/envelope",
 	"internal/operation", "internal/membership", "internal/pki", "internal/signature", "internal/wire",
 }

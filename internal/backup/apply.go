@@ -18,7 +18,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/provisioning"
 	"github.com/rivenmoor/heptad/internal/state"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage"
 )
 
@@ -150,8 +150,8 @@ func (c *Company) loadApprovedKeys(restore *membership.Restore) (keys []storage.
 	return keys, nil
 }
 
-func (f *File) restoreInto(ctx context.Context, store layered.Store, genesis *membership.Genesis, progress Progress) error {
-	database, err := layered.Open(store)
+func (f *File) restoreInto(ctx context.Context, store mvcc.Store, genesis *membership.Genesis, progress Progress) error {
+	database, err := mvcc.Open(store)
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/provisioning"
 	"github.com/rivenmoor/heptad/internal/state"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -138,7 +138,7 @@ func (c *Company) collectRevocations(source *File, options ApprovalOptions) (*Ap
 			}
 		}
 	}
-	addState := func(reader layered.Reader, sequence uint64) error {
+	addState := func(reader mvcc.Reader, sequence uint64) error {
 		revocations, err := state.ListRevocations(reader)
 		addRevocations(revocations)
 		approval.LatestSequence = max(approval.LatestSequence, sequence)
@@ -149,7 +149,7 @@ func (c *Company) collectRevocations(source *File, options ApprovalOptions) (*Ap
 	}
 	approval.Revocations = nil
 	if !options.SkipsOwnDisk {
-		err := c.useDiskState(layered.Latest, func(snapshot *layered.Snapshot) error { return addState(snapshot, snapshot.Sequence) })
+		err := c.useDiskState(mvcc.Latest, func(snapshot *mvcc.Snapshot) error { return addState(snapshot, snapshot.Sequence) })
 		if err != nil && !errors.Is(err, storage.ErrEmptyDirectory) {
 			return nil, fmt.Errorf("read the revocations in data_directory (stop the replica; --skip-own-disk skips a damaged one): %w", err)
 		}

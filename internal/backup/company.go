@@ -14,7 +14,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/provisioning"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -48,12 +48,12 @@ func (c *Company) getTrustPath() string {
 }
 
 // Export writes the stopped replica's state to a new file without a certificate: its checkpoint plus
-// the decisions in its WAL up to sequence, which may be layered.Latest.
+// the decisions in its WAL up to sequence, which may be mvcc.Latest.
 func (c *Company) Export(ctx context.Context, path string, sequence uint64, progress Progress) (info Info, err error) {
 	if err := checkAbsent(path); err != nil {
 		return Info{}, err
 	}
-	err = c.useDiskState(sequence, func(snapshot *layered.Snapshot) (err error) {
+	err = c.useDiskState(sequence, func(snapshot *mvcc.Snapshot) (err error) {
 		info, err = writeFile(ctx, path, &wire.BackupHeader{Manifest: snapshot.ReadManifest()}, c.trust, snapshot.ReadChunk, progress)
 		return err
 	})
@@ -61,7 +61,7 @@ func (c *Company) Export(ctx context.Context, path string, sequence uint64, prog
 }
 
 // useDiskState replays a clone of the data directory, so the original stays as it is.
-func (c *Company) useDiskState(sequence uint64, use func(*layered.Snapshot) error) (err error) {
+func (c *Company) useDiskState(sequence uint64, use func(*mvcc.Snapshot) error) (err error) {
 	path := c.replica.DataDirectory
 	clonePath, err := os.MkdirTemp(path, "replay-")
 	if errors.Is(err, os.ErrNotExist) {

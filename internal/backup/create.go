@@ -9,7 +9,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -48,7 +48,7 @@ func Create(ctx context.Context, session *client.Session, trustPath, path string
 	if header.Manifest, err = readPart(0); err != nil {
 		return Info{}, err
 	}
-	manifest, err := layered.DecodeManifest(header.Manifest)
+	manifest, err := mvcc.DecodeManifest(header.Manifest)
 	if err != nil {
 		return Info{}, fmt.Errorf("%w: %w", ErrInvalidBackup, err)
 	}

@@ -20,7 +20,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/state"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -56,7 +56,7 @@ type Info struct {
 type File struct {
 	Info
 	file     *os.File
-	manifest *layered.Manifest
+	manifest *mvcc.Manifest
 	// offsets holds the start of each chunk, then the file's length.
 	offsets []int64
 	summary state.Summary
@@ -128,7 +128,7 @@ func readHeader(input io.Reader) (header *wire.BackupHeader, headerBytes int, er
 
 // acceptHeader verifies the certificate, if any, and lays out the chunks.
 func (f *File) acceptHeader(header *wire.BackupHeader, headerBytes int, trust *config.Trust) (err error) {
-	if f.manifest, err = layered.DecodeManifest(header.Manifest); err != nil {
+	if f.manifest, err = mvcc.DecodeManifest(header.Manifest); err != nil {
 		return err
 	}
 	f.Info = Info{ClusterID: trust.ClusterID.String(), Sequence: f.manifest.Sequence, StateDigest: f.manifest.Digest.String(), Signers: []string{}}
@@ -160,7 +160,7 @@ func (f *File) verifySummary(trust *config.Trust) (err error) {
 	return nil
 }
 
-func (f *File) getReader() layered.Reader { return f.manifest.NewReader(f.readChunk) }
+func (f *File) getReader() mvcc.Reader { return f.manifest.NewReader(f.readChunk) }
 
 func (f *File) readChunk(index int) ([]byte, error) {
 	data := make([]byte, f.manifest.GetChunkBytes(index))
@@ -182,7 +182,7 @@ func (f *File) processChunks(ctx context.Context, progress Progress, readChunk f
 			if err == nil {
 				err = useChunk(index, data)
 			}
-			if errors.Is(err, layered.ErrInvalidSnapshot) {
+			if errors.Is(err, mvcc.ErrInvalidSnapshot) {
 				return fmt.Errorf("%w: chunk %d at offset %d: %w", ErrInvalidBackup, index, f.offsets[index], err)
 			}
 			addBytes(int64(len(data)))

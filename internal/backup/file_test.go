@@ -12,7 +12,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/membership"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -51,7 +51,7 @@ func TestBackupWithAlteredCertificateIsRefused(t *testing.T) {
 	f := loadFixture(t, wire.FormatVersion)
 	content := readFile(t, f.backupPath)
 	exportPath := filepath.Join(f.directory, "export.backup")
-	_, err := f.Export(t.Context(), exportPath, layered.Latest, nil)
+	_, err := f.Export(t.Context(), exportPath, mvcc.Latest, nil)
 	require.NoError(t, err)
 	laterHeader, _, err := readHeader(bytes.NewReader(readFile(t, exportPath)))
 	require.NoError(t, err)
@@ -89,7 +89,7 @@ func TestFailedWriteLeavesNoFile(t *testing.T) {
 	require.ErrorIs(t, err, ErrInvalidBackup)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err = f.Export(ctx, filepath.Join(outputDirectory, "file"), layered.Latest, nil)
+	_, err = f.Export(ctx, filepath.Join(outputDirectory, "file"), mvcc.Latest, nil)
 	require.ErrorIs(t, err, context.Canceled)
 	entries, err := os.ReadDir(outputDirectory)
 	require.NoError(t, err)

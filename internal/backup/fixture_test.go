@@ -18,7 +18,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/provisioning"
 	"github.com/rivenmoor/heptad/internal/state"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -62,7 +62,7 @@ func TestEveryFormatsFixtureOpens(t *testing.T) {
 		require.NoError(t, file.Close())
 
 		// Equal digests show that this build executes the WAL's blocks as the fixture's build did.
-		for name, sequence := range map[string]uint64{"disk": layered.Latest, "backup": file.Sequence} {
+		for name, sequence := range map[string]uint64{"disk": mvcc.Latest, "backup": file.Sequence} {
 			info, err := f.Export(t.Context(), filepath.Join(f.directory, name), sequence, nil)
 			require.NoError(t, err)
 			require.Equal(t, f.expected[name].StateDigest, info.StateDigest)
@@ -83,7 +83,7 @@ func (f fixture) requireSecrets(t *testing.T, directory *storage.Directory, stor
 	wal, records, err := directory.OpenWAL()
 	require.NoError(t, err)
 	require.NoError(t, wal.Close())
-	snapshot, err := node.ReplayDisk(f.genesis, store, records, layered.Latest)
+	snapshot, err := node.ReplayDisk(f.genesis, store, records, mvcc.Latest)
 	require.NoError(t, err)
 	snapshot.Release()
 	machine, err := state.Open(store, f.genesis)
@@ -92,7 +92,7 @@ func (f fixture) requireSecrets(t *testing.T, directory *storage.Directory, stor
 	operator := &membership.Identity{Identity: pki.Identity{ID: "spiffe://org1.example/heptad/operator/admin", Role: pki.RoleOperator}}
 	issuer := &membership.Identity{Identity: pki.Identity{ID: "spiffe://org1.example/heptad/issuer", Role: pki.RoleIssuer}}
 	readQuery := func(reader *membership.Identity, query *wire.Query) *wire.QueryResult {
-		answer, err := machine.Read(reader, query, layered.Latest)
+		answer, err := machine.Read(reader, query, mvcc.Latest)
 		require.NoError(t, err)
 		result := &wire.QueryResult{}
 		require.NoError(t, result.UnmarshalVT(answer.Result))

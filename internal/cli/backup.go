@@ -16,13 +16,13 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/backup"
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/heap"
 	"github.com/rivenmoor/heptad/internal/membership"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/runtimeconfig"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 
 func newBackupCommand() *cobra.Command {
-	return newGroupCommand("backup", "Take and verify backups", heap.ShortCommand.AttachTo(newCreateBackupCommand()), newVerifyBackupCommand(), newExportBackupCommand())
+	return newGroupCommand("backup", "Take and verify backups", runtimeconfig.ShortCommand.AttachTo(newCreateBackupCommand()), newVerifyBackupCommand(), newExportBackupCommand())
 }
 
 // newByteProgress returns a progress bar on standard error, or nil if that is not a terminal.
@@ -140,7 +140,7 @@ Replicas that export the same sequence number get the same state digest. The dat
 	}
 	sequence := command.Flags().Uint64("sequence", 0, "stop at this sequence `NUMBER` (default: the last decision in the WAL)")
 	return newCompanyDirectoryCommand(command, func(call *invocation, company *backup.Company) error {
-		info, err := company.Export(command.Context(), call.arguments[0], cmp.Or(*sequence, layered.Latest), newByteProgress("exporting"))
+		info, err := company.Export(command.Context(), call.arguments[0], cmp.Or(*sequence, mvcc.Latest), newByteProgress("exporting"))
 		if err != nil {
 			return err
 		}

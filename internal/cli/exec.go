@@ -15,8 +15,8 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/delivery"
+	"github.com/rivenmoor/heptad/internal/importexport"
 	"github.com/rivenmoor/heptad/internal/secretfile"
-	"github.com/rivenmoor/heptad/internal/transfer"
 )
 
 // Exit statuses for a command that does not start, as in sh.
@@ -107,7 +107,7 @@ or if the new values are invalid, the command keeps running. --timeout applies t
 	return command
 }
 
-func buildFirstEnvironment(environment *delivery.Environment, store transfer.Store, update delivery.Update) ([]string, error) {
+func buildFirstEnvironment(environment *delivery.Environment, store importexport.Store, update delivery.Update) ([]string, error) {
 	if len(update.Entries) == 0 {
 		return nil, addHint(fmt.Errorf("%w: no key under %s has a value", client.ErrNotFound, store.Prefix), "The command was not started. Check the prefix with `heptad kv list`.")
 	}
@@ -119,7 +119,7 @@ func buildFirstEnvironment(environment *delivery.Environment, store transfer.Sto
 }
 
 // superviseCommand fails only until the command has started. After that, errors leave it running.
-func superviseCommand(command *cobra.Command, store transfer.Store, environment *delivery.Environment, supervisor *delivery.Supervisor) error {
+func superviseCommand(command *cobra.Command, store importexport.Store, environment *delivery.Environment, supervisor *delivery.Supervisor) error {
 	ctx, cancel := context.WithCancelCause(command.Context())
 	defer cancel(nil)
 	environments := make(chan []string)

@@ -16,20 +16,20 @@ import (
 	"golang.org/x/term"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/importexport"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/secretfile"
-	"github.com/rivenmoor/heptad/internal/transfer"
 )
 
 const maxImportFileBytes = 1 << 30
 
 // parseStore returns the store, still without a session, for the prefix in the first argument.
-func (i *invocation) parseStore() (transfer.Store, error) {
+func (i *invocation) parseStore() (importexport.Store, error) {
 	prefix, err := operation.NormalizePrefix(i.arguments[0])
 	if err != nil {
-		return transfer.Store{}, newUsageError("%w", err)
+		return importexport.Store{}, newUsageError("%w", err)
 	}
-	return transfer.Store{Prefix: prefix, Timeout: i.timeout}, nil
+	return importexport.Store{Prefix: prefix, Timeout: i.timeout}, nil
 }
 
 // formatFlag is the value of --format.
@@ -80,12 +80,12 @@ so an interrupted import can be run again. --timeout applies to each request.`,
 		}
 		entries, err := secretfile.Parse(content, format.Format)
 		if err == nil {
-			err = transfer.ValidateEntries(store.Prefix, entries)
+			err = importexport.ValidateEntries(store.Prefix, entries)
 		}
 		if err != nil {
 			return addHint(newUsageError("%s: %w", path, err), "Nothing was imported. Correct the file, then run the command again.")
 		}
-		return options.runImport(call, store, len(entries), func(importer *transfer.Importer) error {
+		return options.runImport(call, store, len(entries), func(importer *importexport.Importer) error {
 			return importer.ImportEntries(command.Context(), entries)
 		})
 	})
@@ -115,22 +115,22 @@ type importRecord struct {
 }
 
 type importKeyRecord struct {
-	Key    string          `json:"key"`
-	Action transfer.Action `json:"action"`
-	Reason string          `json:"reason,omitempty"`
+	Key    string              `json:"key"`
+	Action importexport.Action `json:"action"`
+	Reason string              `json:"reason,omitempty"`
 }
 
-func (r *importRecord) addOutcome(outcome transfer.Outcome) {
+func (r *importRecord) addOutcome(outcome importexport.Outcome) {
 	r.VersionCount, r.DeletedVersionCount = r.VersionCount+outcome.VersionCount, r.DeletedVersionCount+outcome.DeletedVersionCount
 	switch outcome.Action {
-	case transfer.ActionCreate:
+	case importexport.ActionCreate:
 		r.CreatedCount++
-	case transfer.ActionUpdate:
+	case importexport.ActionUpdate:
 		r.UpdatedCount++
-	case transfer.ActionUnchanged:
+	case importexport.ActionUnchanged:
 		r.UnchangedCount++
 		return
-	case transfer.ActionSkip:
+	case importexport.ActionSkip:
 		r.SkippedCount++
 		r.Keys = append(r.Keys, importKeyRecord{Key: outcome.Key, Action: outcome.Action, Reason: outcome.Err.Error()})
 		return
@@ -140,14 +140,14 @@ func (r *importRecord) addOutcome(outcome transfer.Outcome) {
 	}
 }
 
-func (o *importOptions) runImport(call *invocation, store transfer.Store, keyCount int, importKeys func(*transfer.Importer) error) error {
+func (o *importOptions) runImport(call *invocation, store importexport.Store, keyCount int, importKeys func(*importexport.Importer) error) error {
 	return call.runSession(func(_ context.Context, session *client.Session, call *invocation) error {
 		store.Session = session
 		record, finishedCount := importRecord{IsDryRun: o.isDryRun}, 0
 		isBarVisible := o.showsProgress && keyCount > 0
 		bar := progressbar.NewOptions(keyCount, progressbar.OptionSetWriter(call.command.ErrOrStderr()), progressbar.OptionSetVisibility(isBarVisible),
 			progressbar.OptionShowCount(), progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetDescription("Keys"))
-		err := importKeys(&transfer.Importer{Store: store, IsDryRun: o.isDryRun, OnOutcome: func(outcome transfer.Outcome) {
+		err := importKeys(&importexport.Importer{Store: store, IsDryRun: o.isDryRun, OnOutcome: func(outcome importexport.Outcome) {
 			record.addOutcome(outcome)
 			finishedCount++
 			_ = bar.Add(1) // A failed write to the terminal must not stop the import.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rivenmoor/heptad/internal/transfer"
+	"github.com/rivenmoor/heptad/internal/importexport"
 )
 
 const (
@@ -58,13 +58,13 @@ another history is skipped, and the exit status is then 1. --timeout applies to 
 		if err != nil {
 			return explainVaultError(err)
 		}
-		return options.runImport(call, store, len(names), func(importer *transfer.Importer) error {
+		return options.runImport(call, store, len(names), func(importer *importexport.Importer) error {
 			return importer.ImportVault(command.Context(), source, names)
 		})
 	})
 }
 
-func (o vaultOptions) buildSource(call *invocation) (*transfer.VaultSource, error) {
+func (o vaultOptions) buildSource(call *invocation) (*importexport.VaultSource, error) {
 	address, err := url.Parse(cmp.Or(o.address, os.Getenv("VAULT_ADDR")))
 	if err != nil || address.Host == "" || address.Scheme != "http" && address.Scheme != "https" {
 		return nil, newUsageError("--address or $VAULT_ADDR must be a URL such as https://vault.example:8200")
@@ -75,7 +75,7 @@ func (o vaultOptions) buildSource(call *invocation) (*transfer.VaultSource, erro
 			return nil, err
 		}
 	}
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: transfer.VaultConcurrency}
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: importexport.VaultConcurrency}
 	if path := cmp.Or(o.certificatePath, os.Getenv("VAULT_CACERT")); path != "" {
 		certificates, err := call.readInput(path, maxVaultCertificateBytes)
 		if err != nil {
@@ -86,7 +86,7 @@ func (o vaultOptions) buildSource(call *invocation) (*transfer.VaultSource, erro
 			return nil, newUsageError("%s contains no PEM certificate", path)
 		}
 	}
-	source := &transfer.VaultSource{
+	source := &importexport.VaultSource{
 		Transport: transport, Address: address, Token: strings.TrimSpace(string(token)), Namespace: cmp.Or(o.namespace, os.Getenv("VAULT_NAMESPACE")),
 		Mount: strings.Trim(o.mount, "/"), Path: strings.TrimPrefix(strings.Trim(o.path, "/")+"/", "/"), Timeout: call.timeout,
 	}
@@ -99,11 +99,11 @@ func (o vaultOptions) buildSource(call *invocation) (*transfer.VaultSource, erro
 // explainVaultError adds the next step to the error of a request to Vault.
 func explainVaultError(err error) error {
 	switch {
-	case errors.Is(err, transfer.ErrVaultDenied):
+	case errors.Is(err, importexport.ErrVaultDenied):
 		return addHint(err, "Check the Vault token. It needs read on MOUNT/config and MOUNT/data/*, and read and list on MOUNT/metadata/*.")
-	case errors.Is(err, transfer.ErrVaultNotFound):
+	case errors.Is(err, importexport.ErrVaultNotFound):
 		return addHint(err, "Check that --mount is a KV version 2 engine and has keys under --path.")
-	case errors.Is(err, transfer.ErrVault):
+	case errors.Is(err, importexport.ErrVault):
 		return addHint(err, "Check that --address is Vault's active node and that it is unsealed, and --ca-cert.")
 	}
 	return err

@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rivenmoor/heptad/internal/heap"
+	"github.com/rivenmoor/heptad/internal/runtimeconfig"
 )
 
 // Run executes the command line in arguments and returns the process's exit status.
@@ -51,8 +51,8 @@ func Run(arguments []string) int {
 
 func newRootCommand() *cobra.Command {
 	root := newGroupCommand("heptad", "A Byzantine fault-tolerant secrets store",
-		newDevCommand(), heap.Replica.AttachTo(newReplicaCommand()), newIssuerCommand(), newAgentCommand(), newStatusCommand(),
-		heap.ShortCommand.AttachTo(newKVCommand()), newExecCommand(), newSyncCommand(),
+		newDevCommand(), runtimeconfig.Replica.AttachTo(newReplicaCommand()), newIssuerCommand(), newAgentCommand(), newStatusCommand(),
+		runtimeconfig.ShortCommand.AttachTo(newKVCommand()), newExecCommand(), newSyncCommand(),
 		newNamespaceCommand(), newWorkloadCommand(), newMemberCommand(), newProposalCommand(), newReceiptCommand(), newAuditCommand(), newQuotaCommand(), newCompanyCommand(),
 		newBackupCommand(), newRestoreCommand(), newBuildVersionCommand())
 	root.Long = `Heptad is a secrets store shared by several companies, each of which runs one replica.

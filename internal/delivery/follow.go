@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/importexport"
 	"github.com/rivenmoor/heptad/internal/secretfile"
-	"github.com/rivenmoor/heptad/internal/transfer"
 )
 
 const (
@@ -34,7 +34,7 @@ type Update struct {
 // FollowPrefix passes a complete update to apply, then one for each batch of changes, and an empty one
 // after each idleInterval. After a failed read it starts over with a complete update, unless
 // handleError returns an error. It returns nil when ctx ends.
-func FollowPrefix(ctx context.Context, store transfer.Store, apply func(Update), handleError func(error) error) error {
+func FollowPrefix(ctx context.Context, store importexport.Store, apply func(Update), handleError func(error) error) error {
 	for {
 		err := followWatch(ctx, store, apply, handleError)
 		if ctx.Err() != nil {
@@ -51,7 +51,7 @@ func FollowPrefix(ctx context.Context, store transfer.Store, apply func(Update),
 	}
 }
 
-func followWatch(ctx context.Context, store transfer.Store, apply func(Update), handleError func(error) error) error {
+func followWatch(ctx context.Context, store importexport.Store, apply func(Update), handleError func(error) error) error {
 	startContext, cancel := context.WithTimeout(ctx, store.Timeout)
 	watcher, err := store.Session.Watch(startContext, store.Prefix, client.WatchOptions{})
 	cancel()
@@ -83,7 +83,7 @@ func followWatch(ctx context.Context, store transfer.Store, apply func(Update), 
 	return ctx.Err()
 }
 
-func readChanges(ctx context.Context, store transfer.Store, changes []client.Change) (Update, error) {
+func readChanges(ctx context.Context, store importexport.Store, changes []client.Change) (Update, error) {
 	keys := make(map[string]bool, len(changes))
 	for _, change := range changes {
 		keys[change.Key] = true

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 )
 
 const statusTimeout = time.Second
@@ -31,7 +31,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, members ...int) error {
 	if err != nil {
 		return err
 	}
-	pool := connection.NewPool(connection.Config{ClusterID: trust.ClusterID, Members: trust.Members})
+	pool := connpool.NewPool(connpool.Config{ClusterID: trust.ClusterID, Members: trust.Members})
 	defer pool.Close()
 	session := pool.NewSession(operator)
 	for {

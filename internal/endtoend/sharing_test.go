@@ -7,7 +7,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -18,7 +18,7 @@ func readAsOwner(t *testing.T, cluster *Cluster, query *wire.Query) *wire.QueryR
 	t.Helper()
 	credential, err := config.LoadCredential(cluster.Companies[0].OperatorPath)
 	require.NoError(t, err)
-	pool := connection.NewPool(connection.Config{ClusterID: cluster.Genesis.ClusterID, Members: cluster.Genesis.Epoch.MemberList})
+	pool := connpool.NewPool(connpool.Config{ClusterID: cluster.Genesis.ClusterID, Members: cluster.Genesis.Epoch.MemberList})
 	defer pool.Close()
 	answer, err := pool.NewSession(credential).Read(NewContext(t), query)
 	require.NoError(t, err)

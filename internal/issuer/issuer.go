@@ -23,7 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/monitoring"
@@ -104,7 +104,7 @@ func Run(ctx context.Context, settings *config.Issuer, logger *slog.Logger) (err
 	}
 	defer stopMonitoring()
 
-	pool := connection.NewPool(connection.Config{ClusterID: s.clusterID, Members: s.members, Addresses: settings.DialAddresses, Logger: logger, OnMembersChange: s.saveMembers})
+	pool := connpool.NewPool(connpool.Config{ClusterID: s.clusterID, Members: s.members, Addresses: settings.DialAddresses, Logger: logger, OnMembersChange: s.saveMembers})
 	defer pool.Close()
 	session := pool.NewSession(credential)
 	s.readCluster = func(ctx context.Context, query *wire.Query) (*wire.QueryResult, error) {
@@ -207,7 +207,7 @@ func (s *service) renewOwnCertificate(now time.Time) (membership.Credential, err
 }
 
 // runMaintenance renews the issuer's certificate and purges spent tokens until ctx ends.
-func (s *service) runMaintenance(ctx context.Context, session *connection.Session) error {
+func (s *service) runMaintenance(ctx context.Context, session *connpool.Session) error {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	// Round(0) selects the wall clock, by which certificates expire.

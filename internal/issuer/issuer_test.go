@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/membership"
@@ -56,7 +56,7 @@ func TestTokenIsRefusedOnceItsOperatorIsRevoked(t *testing.T) {
 	_, err := f.caller.Enroll(t.Context(), token, f.generateSigner())
 	require.ErrorIs(t, err, issuerapi.ErrDenied)
 
-	f.setCluster(func(*wire.Query) (*wire.QueryResult, error) { return nil, connection.ErrNoQuorum })
+	f.setCluster(func(*wire.Query) (*wire.QueryResult, error) { return nil, connpool.ErrNoQuorum })
 	operator := f.company.Operator.Identity
 	require.Equal(t, operator.ID, subject.GetId())
 	require.Contains(t, subject.GetFingerprints(), operator.Fingerprints[0][:])
@@ -189,7 +189,7 @@ func TestRenewalsAndTokensNeedTheClustersAdmission(t *testing.T) {
 	_, err = f.caller.CreateTokens(t.Context(), f.operator, []string{"web"}, time.Hour)
 	require.ErrorIs(t, err, issuerapi.ErrDenied)
 
-	f.setCluster(func(*wire.Query) (*wire.QueryResult, error) { return nil, connection.ErrNoQuorum })
+	f.setCluster(func(*wire.Query) (*wire.QueryResult, error) { return nil, connpool.ErrNoQuorum })
 	_, err = f.caller.Renew(t.Context(), f.operator, f.generateSigner())
 	require.ErrorIs(t, err, issuerapi.ErrUnavailable)
 	certified, err = f.caller.CertifyReplicaKey(t.Context(), f.enrollment, pki.RoleReplicaSigning, f.generateSigner())

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/membership"
 )
 
@@ -13,7 +13,7 @@ const memberPollInterval = 5 * time.Minute
 
 // pollMembers pings the replicas, which answer with any later member list (R7). Without it an idle
 // issuer could miss so many changes that it knows too few members to follow them.
-func pollMembers(ctx context.Context, session *connection.Session) {
+func pollMembers(ctx context.Context, session *connpool.Session) {
 	for {
 		select {
 		case <-time.After(memberPollInterval):

@@ -9,7 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/state"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -27,7 +27,7 @@ var (
 type RequestedCheckpoints struct {
 	mutex    sync.Mutex
 	requests [wire.MaxMemberCount]requestedCheckpoint
-	snapshot *layered.Snapshot
+	snapshot *mvcc.Snapshot
 	leaseEnd time.Time
 }
 
@@ -45,7 +45,7 @@ func (r *RequestedCheckpoints) recordRequests(members []int, sequence uint64) {
 	}
 }
 
-func (r *RequestedCheckpoints) recordSnapshot(self int, snapshot *layered.Snapshot, now time.Time) {
+func (r *RequestedCheckpoints) recordSnapshot(self int, snapshot *mvcc.Snapshot, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for member := range r.requests {
@@ -60,7 +60,7 @@ func (r *RequestedCheckpoints) recordSnapshot(self int, snapshot *layered.Snapsh
 }
 
 // replaceSnapshot requires the mutex.
-func (r *RequestedCheckpoints) replaceSnapshot(snapshot *layered.Snapshot) {
+func (r *RequestedCheckpoints) replaceSnapshot(snapshot *mvcc.Snapshot) {
 	if r.snapshot != nil {
 		r.snapshot.Release()
 	}
@@ -96,7 +96,7 @@ func (r *RequestedCheckpoints) GetDigest(member int, sequence uint64) (wire.Dige
 }
 
 // AcquireSnapshot extends the lease of the own company's checkpoint. The caller releases the result.
-func (r *RequestedCheckpoints) AcquireSnapshot(sequence uint64, now time.Time) (*layered.Snapshot, error) {
+func (r *RequestedCheckpoints) AcquireSnapshot(sequence uint64, now time.Time) (*mvcc.Snapshot, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.snapshot == nil || r.snapshot.Sequence != sequence {
@@ -106,10 +106,10 @@ func (r *RequestedCheckpoints) AcquireSnapshot(sequence uint64, now time.Time) (
 	return r.snapshot.Retain(), nil
 }
 
-// ReplayDisk executes the WAL's decisions and locked blocks up to lastSequence, which may be layered.Latest, and returns
+// ReplayDisk executes the WAL's decisions and locked blocks up to lastSequence, which may be mvcc.Latest, and returns
 // the result as a checkpoint, or nil if there is no block. No replica may use store afterwards,
 // because the other members do not have that checkpoint.
-func ReplayDisk(genesis *membership.Genesis, store layered.Store, records []*wire.Record, lastSequence uint64) (*layered.Snapshot, error) {
+func ReplayDisk(genesis *membership.Genesis, store mvcc.Store, records []*wire.Record, lastSequence uint64) (*mvcc.Snapshot, error) {
 	machine, err := state.Open(store, genesis)
 	if err != nil {
 		return nil, err
@@ -130,7 +130,7 @@ func ReplayDisk(genesis *membership.Genesis, store layered.Store, records []*wir
 		return nil, err
 	}
 	pending, sequence := n.checkpoints.pending, machine.GetHead().Sequence
-	if lastSequence != layered.Latest && sequence != lastSequence {
+	if lastSequence != mvcc.Latest && sequence != lastSequence {
 		return nil, fmt.Errorf("the disk cannot reproduce sequence %d: its checkpoint is at %d and its replay ends at %d", lastSequence, persistedSequence, sequence)
 	}
 	if len(pending) > 0 {

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -28,18 +28,18 @@ var ErrStateDiverged = errors.New("f+1 members state another digest for this rep
 
 type checkpointState struct {
 	// pinned holds the durable checkpoints that peers can fetch, oldest first.
-	pinned []*layered.Snapshot
+	pinned []*mvcc.Snapshot
 	// digests is durable. It outlasts the pins, which a restart loses: a member that is ahead of the
 	// others must still vouch for the checkpoint that they can serve.
 	digests []*wire.Checkpoint
 	// pending holds the frozen checkpoints that are not durable yet, oldest first.
-	pending      []*layered.PendingCheckpoint
+	pending      []*mvcc.PendingCheckpoint
 	isPersisting bool
 	pause        func(isBehind bool)
 }
 
-func (c *checkpointState) find(sequence uint64) *layered.Snapshot {
-	if index := slices.IndexFunc(c.pinned, func(snapshot *layered.Snapshot) bool { return snapshot.Sequence == sequence }); index >= 0 {
+func (c *checkpointState) find(sequence uint64) *mvcc.Snapshot {
+	if index := slices.IndexFunc(c.pinned, func(snapshot *mvcc.Snapshot) bool { return snapshot.Sequence == sequence }); index >= 0 {
 		return c.pinned[index]
 	}
 	return nil
@@ -53,7 +53,7 @@ func (c *checkpointState) getLatestSequence() uint64 {
 }
 
 // addSnapshot pins a checkpoint that has become durable, and remembers its digest.
-func (c *checkpointState) addSnapshot(snapshot *layered.Snapshot) {
+func (c *checkpointState) addSnapshot(snapshot *mvcc.Snapshot) {
 	c.pinned = append(c.pinned, snapshot)
 	if len(c.digests) == 0 || c.digests[len(c.digests)-1].Sequence < snapshot.Sequence {
 		c.digests = append(slices.Clip(c.digests[max(0, len(c.digests)+1-maxStatedDigestCount):]), &wire.Checkpoint{Sequence: snapshot.Sequence, StateDigest: snapshot.Digest[:]})
@@ -153,7 +153,7 @@ func (n *Node) checkStateDigests() {
 // releaseCheckpoints unpins all but the newest keptCount checkpoints, unless a peer is fetching them.
 func (n *Node) releaseCheckpoints(keptCount int) {
 	pinned := n.checkpoints.pinned
-	var kept []*layered.Snapshot
+	var kept []*mvcc.Snapshot
 	for index, snapshot := range pinned {
 		if len(pinned)-index <= keptCount || n.isLeased(snapshot.Sequence) {
 			kept = append(kept, snapshot)

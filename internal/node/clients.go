@@ -6,7 +6,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -22,7 +22,7 @@ var (
 // GetServingState is safe for concurrent use.
 func (n *Node) GetServingState() *ServingState { return n.serving.Load() }
 
-// Read answers a query as of sequence, which may be layered.Latest (R2, R5). It is safe for
+// Read answers a query as of sequence, which may be mvcc.Latest (R2, R5). It is safe for
 // concurrent use and never waits for the node's goroutine.
 func (n *Node) Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
 	serving := n.serving.Load()
@@ -35,7 +35,7 @@ func (n *Node) Read(reader *membership.Identity, query *wire.Query, sequence uin
 	}
 	answer, err := read(reader, query, sequence)
 	switch {
-	case errors.Is(err, layered.ErrNotExecuted):
+	case errors.Is(err, mvcc.ErrNotExecuted):
 		return nil, ErrReadHeld
 	case err != nil:
 		return nil, err

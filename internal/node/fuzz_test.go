@@ -14,7 +14,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/signature"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -22,7 +22,7 @@ import (
 const fuzzedMember = 3
 
 func openNode(cluster *pkitest.Cluster, verifier *signature.Verifier, records []*wire.Record) (*node.Node, error) {
-	config := node.Config{Genesis: cluster.Genesis, Self: fuzzedMember, Store: layered.NewMemoryStore(), Verifier: verifier, Records: records, Limits: node.DefaultLimits()}
+	config := node.Config{Genesis: cluster.Genesis, Self: fuzzedMember, Store: mvcc.NewMemoryStore(), Verifier: verifier, Records: records, Limits: node.DefaultLimits()}
 	for _, key := range []pkitest.Key{cluster.Companies[fuzzedMember].ActiveKey, cluster.Companies[fuzzedMember].StandbyKey} {
 		config.Keys = append(config.Keys, node.SigningKey{Signer: key.Signer, Chain: key.Chain, NotAfter: key.Identity.NotAfter})
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/state"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -23,7 +23,7 @@ type Config struct {
 	// TrustedMembers, if not nil, is a member list of this cluster that is known to have been in force.
 	// A replica whose state is older asks its members instead of those of its own epoch (R7).
 	TrustedMembers *membership.MemberList
-	Store          layered.Store
+	Store          mvcc.Store
 	Verifier       *signature.Verifier
 	// Keys are the signing keys on the replica's disk.
 	Keys []SigningKey
@@ -33,7 +33,7 @@ type Config struct {
 	IssuerPosition Position
 	// IsDiskDamaged reports that the caller replaced a corrupt disk with an empty one.
 	IsDiskDamaged bool
-	// PauseCheckpoint is layered.PendingCheckpoint.Pause. It may be nil.
+	// PauseCheckpoint is mvcc.PendingCheckpoint.Pause. It may be nil.
 	PauseCheckpoint func(isBehind bool)
 	Limits          Limits
 }

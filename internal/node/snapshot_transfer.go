@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/consensus"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -29,7 +29,7 @@ type snapshotTransfer struct {
 	sequence uint64
 	digest   wire.Digest
 	// restore is nil until the manifest has arrived.
-	restore *layered.Restore
+	restore *mvcc.Restore
 	// missingParts are not requested yet.
 	missingParts []uint32
 	requests     []*partRequest
@@ -170,7 +170,7 @@ func (n *Node) handleSnapshotResponse(member int, response *wire.SnapshotRespons
 			missingChunks = restore.GetMissingChunks()
 		}
 		switch {
-		case errors.Is(err, layered.ErrInvalidSnapshot):
+		case errors.Is(err, mvcc.ErrInvalidSnapshot):
 			return func() {
 				n.outbox.Reject(member, "C2", err)
 				n.retryPart(transfer, request)

@@ -12,7 +12,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -39,7 +39,7 @@ func (r *replica) newAuditRecorder(settings *config.Replica, fileSystem vfs.FS) 
 
 // readLocally evaluates a query for the replica's own use.
 func (r *replica) readLocally(reader *membership.Identity, query *wire.Query) (*wire.QueryResult, error) {
-	answer, err := r.node.Read(reader, query, layered.Latest, true)
+	answer, err := r.node.Read(reader, query, mvcc.Latest, true)
 	if errors.Is(err, node.ErrReadHeld) {
 		return nil, fmt.Errorf("%w: it is between epochs", errOverloaded)
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/operation"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -68,7 +68,7 @@ func (c *clientConn) handleBackupFetch(requestID uint64, request *wire.BackupFet
 }
 
 // startBackupRead reads on another goroutine, and releases snapshot.
-func (c *clientConn) startBackupRead(requestID uint64, snapshot *layered.Snapshot, part int) error {
+func (c *clientConn) startBackupRead(requestID uint64, snapshot *mvcc.Snapshot, part int) error {
 	if chunkCount := snapshot.GetChunkCount(); part < 0 || part > chunkCount {
 		snapshot.Release()
 		return fmt.Errorf("%w: part=%d chunk_count=%d", errInvalidMessage, part, chunkCount)

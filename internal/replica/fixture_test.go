@@ -19,7 +19,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -105,7 +105,7 @@ func (n *scriptedNode) Read(reader *membership.Identity, query *wire.Query, sequ
 	if changes := query.GetChanges(); changes != nil {
 		return n.answerChanges(changes), nil
 	}
-	if sequence != layered.Latest && sequence > n.executedSequence.Load() {
+	if sequence != mvcc.Latest && sequence > n.executedSequence.Load() {
 		return nil, node.ErrReadHeld
 	}
 	return &wire.ReadAnswer{EpochDigest: serving.Epoch.Digest[:], ExecutedSequence: n.reportedSequence.Load(), ResultDigest: []byte(query.GetGet().GetKey()), Result: append([]byte(reader.ID), make([]byte, n.resultBytes.Load())...)}, nil

@@ -9,7 +9,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -118,7 +118,7 @@ func (r *clientRead) computeAnswer() (*wire.ReadAnswer, error) {
 	if r.watchReaders != nil {
 		return r.readWatches()
 	}
-	sequence := uint64(layered.Latest)
+	sequence := uint64(mvcc.Latest)
 	if r.request.AsOfSequence != nil {
 		sequence = *r.request.AsOfSequence
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/state"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -38,7 +38,7 @@ var refusalReasons = []struct {
 	{errCertificateExpired, wire.RefusalReason_REFUSAL_REASON_NOT_SERVING},
 	{errNoSession, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED},
 	{errWaitTimeout, wire.RefusalReason_REFUSAL_REASON_TIMEOUT},
-	{layered.ErrHistoryUnavailable, wire.RefusalReason_REFUSAL_REASON_HISTORY_UNAVAILABLE},
+	{mvcc.ErrHistoryUnavailable, wire.RefusalReason_REFUSAL_REASON_HISTORY_UNAVAILABLE},
 	{state.ErrUnknownSigner, wire.RefusalReason_REFUSAL_REASON_UNKNOWN_SIGNER},
 	{state.ErrNotAdmitted, wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED},
 	{errSessionNotAdmitted, wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED},

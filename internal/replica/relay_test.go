@@ -12,7 +12,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/audit"
 	"github.com/rivenmoor/heptad/internal/node"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -172,7 +172,7 @@ func TestR8SecondUseOfTicketIsOnlyForLaterSequence(t *testing.T) {
 	}{
 		{"before the first answer", first, 6},
 		{"at the first answer", first, 7},
-		{"the latest state", first, layered.Latest},
+		{"the latest state", first, mvcc.Latest},
 		{"an altered first answer", &lowered, 6},
 		{"the answer to an earlier ticket", earlier, 6},
 	} {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/quorum"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -59,7 +59,7 @@ func (c *clientConn) acceptTicket(relayed *wire.RelayedRead) (*membership.Identi
 	use := 2 * relayed.TicketNumber
 	if relayed.AsOfSequence != 0 {
 		first := &relayed.FirstAnswer
-		if relayed.AsOfSequence <= first.ExecutedSequence || relayed.AsOfSequence == layered.Latest || !c.relayKey.VerifyAnswer(relayed.TicketNumber, first) {
+		if relayed.AsOfSequence <= first.ExecutedSequence || relayed.AsOfSequence == mvcc.Latest || !c.relayKey.VerifyAnswer(relayed.TicketNumber, first) {
 			return nil, errInvalidTicket
 		}
 		use++

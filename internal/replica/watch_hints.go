@@ -15,7 +15,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/state"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -300,7 +300,7 @@ func (h *hintSender) authorizeHint(entry *subscription, now time.Time) bool {
 		return false
 	}
 	query := &wire.Query{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: entry.topic.keyOrPrefix, IsStart: true}}}
-	answer, err := h.replica.node.Read(entry.reader, query, layered.Latest, true)
+	answer, err := h.replica.node.Read(entry.reader, query, mvcc.Latest, true)
 	if errors.Is(err, node.ErrReadHeld) { // An epoch hand-over is brief.
 		h.retryHint(entry)
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/operation"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -45,7 +45,7 @@ func (r *clientRead) readWatches() (*wire.ReadAnswer, error) {
 			continue
 		}
 		changes.KeyOrPrefix, changes.From = read.GetKeyOrPrefix(), read.GetFrom()
-		answer, err := r.client.server.node.Read(r.watchReaders[index], query, layered.Latest, true)
+		answer, err := r.client.server.node.Read(r.watchReaders[index], query, mvcc.Latest, true)
 		if err != nil {
 			return nil, err
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -67,7 +67,7 @@ func TestOutcomeRemovalIsBoundedPerBlock(t *testing.T) {
 // TestOutcomesSurviveIndexRebuildsAndRestarts uses blocks of several records, whose deadlines are not in order.
 func TestOutcomesSurviveIndexRebuildsAndRestarts(t *testing.T) {
 	const requestCount = 600
-	f := newCheckpointingFixture(t, layered.NewMemoryStore())
+	f := newCheckpointingFixture(t, mvcc.NewMemoryStore())
 	var requests []*operation.Request
 	var expected []*wire.Result
 	for round := range 24 {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -33,7 +33,7 @@ type Summary struct {
 }
 
 // ReadSummary describes the state in source, and fails if this build cannot execute on it.
-func ReadSummary(source layered.Reader) (Summary, error) {
+func ReadSummary(source mvcc.Reader) (Summary, error) {
 	records, epoch := &recordReader{source: source}, &wire.Epoch{}
 	head := records.loadHead()
 	if records.err == nil && head.FormatVersion != wire.FormatVersion {
@@ -50,7 +50,7 @@ func ReadSummary(source layered.Reader) (Summary, error) {
 }
 
 // ListRevocations returns the revocations in source, in a canonical order.
-func ListRevocations(source layered.Reader) (revocations []*wire.KnownRevocation, err error) {
+func ListRevocations(source mvcc.Reader) (revocations []*wire.KnownRevocation, err error) {
 	err = source.Scan([]byte{tableRevocation}, []byte{tableRevocation + 1}, func(key, _ []byte) bool {
 		company, target, _ := bytes.Cut(key[1:], []byte{0})
 		if id, isID := bytes.CutPrefix(target, []byte{revokedID}); isID {
@@ -66,7 +66,7 @@ func ListRevocations(source layered.Reader) (revocations []*wire.KnownRevocation
 // ApplyRestore turns the state that the restore plan of genesis names into the restored cluster's
 // first checkpoint (C5). That checkpoint acts as the barrier that ends epoch 0, so a replica with an
 // empty disk obtains it, or a later one, like any other snapshot.
-func ApplyRestore(database *layered.Database, genesis *membership.Genesis) error {
+func ApplyRestore(database *mvcc.Database, genesis *membership.Genesis) error {
 	restore, floor := genesis.Restore, genesis.Restore.GetNumberFloor()
 	source := database.OpenDurableSnapshot()
 	defer source.Release()

@@ -17,7 +17,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -162,7 +162,7 @@ func (f *benchmarkFixture) executeRequests(requests ...*operation.Request) {
 	require.NoError(f, result.UnmarshalVT(execution.Results[0]))
 	require.Equal(f, wire.Code_CODE_OK, result.Code)
 	if execution.Checkpoint != nil {
-		var snapshot *layered.Snapshot
+		var snapshot *mvcc.Snapshot
 		f.measureStep("persist", func() { snapshot, err = execution.Checkpoint.Persist() })
 		require.NoError(f, err)
 		snapshot.Release()
@@ -202,7 +202,7 @@ func (f *benchmarkFixture) benchmarkReads(b *testing.B, name string, queryCount 
 		b.ReportAllocs()
 		f.measureStep(name, func() {
 			for index := 0; b.Loop(); index++ {
-				_, err := f.machine.ReadDigest(f.sessions[f.random.IntN(len(f.sessions))].Identity, queries[index%queryCount], layered.Latest)
+				_, err := f.machine.ReadDigest(f.sessions[f.random.IntN(len(f.sessions))].Identity, queries[index%queryCount], mvcc.Latest)
 				if err != nil {
 					b.Fatal(err)
 				}

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 
 // partBits holds the number of a packed record within its block.
@@ -93,7 +93,7 @@ func (q *queryEvaluator) listChangeLocations(namespace string, first, last uint6
 	index.mutex.RUnlock()
 	switch {
 	case isPruned:
-		q.setError(fmt.Errorf("%w: the changes of block %d were removed during the read", layered.ErrHistoryUnavailable, first))
+		q.setError(fmt.Errorf("%w: the changes of block %d were removed during the read", mvcc.ErrHistoryUnavailable, first))
 		return nil
 	case isLoaded:
 		return locations[index.findFirst(locations, first):index.findFirst(locations, last+1)]
@@ -114,7 +114,7 @@ func (q *queryEvaluator) loadEarlierChanges(first uint64) (isLoaded bool) {
 		return true
 	}
 	if q.view.Sequence+1 < end {
-		q.setError(fmt.Errorf("%w: a snapshot was installed during the read", layered.ErrHistoryUnavailable))
+		q.setError(fmt.Errorf("%w: a snapshot was installed during the read", mvcc.ErrHistoryUnavailable))
 	}
 	earlier := map[string][]changeLocation{}
 	q.scanRange(buildChangeKey(nil, first, 0), buildChangeKey(nil, end, 0), func(key, record []byte) bool {

@@ -9,13 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // The names are long, so that a block's changes take several records.
 func TestChangesAreFoundAfterRestartsAndExpiry(t *testing.T) {
-	f, random := newCheckpointingFixture(t, layered.NewMemoryStore()), rand.New(rand.NewPCG(1, 2))
+	f, random := newCheckpointingFixture(t, mvcc.NewMemoryStore()), rand.New(rand.NewPCG(1, 2))
 	namespaces := []string{"org1/a", "org1/a2", "org1/b", "org1/c", "org1/idle"}
 	for _, namespace := range namespaces {
 		f.applyOperations(buildCreateNamespace(namespace))

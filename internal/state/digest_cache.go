@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/rivenmoor/heptad/internal/operation"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -44,7 +44,7 @@ type digestSlot struct {
 }
 
 // growDigestCache returns previous, which may be nil, unless the state needs a larger cache.
-func growDigestCache(previous *digestCache, database *layered.Database, sequence uint64) *digestCache {
+func growDigestCache(previous *digestCache, database *mvcc.Database, sequence uint64) *digestCache {
 	slotCount := min(digestSlotsPerChunk<<bits.Len(uint(database.GetChunkCount()-1)), maxDigestSlotCount)
 	if previous != nil && len(previous.slots) >= slotCount {
 		return previous

@@ -9,7 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/audit"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -34,7 +34,7 @@ type Execution struct {
 	// Results holds one encoded wire.Result per request.
 	Results [][]byte
 	// Checkpoint is nil unless the block is a checkpoint.
-	Checkpoint *layered.PendingCheckpoint
+	Checkpoint *mvcc.PendingCheckpoint
 	// CheckpointRequesters lists the members whose operators requested that checkpoint.
 	CheckpointRequesters []int
 	// HasAdmissionChanged reports that a certificate or an identity was revoked.

@@ -10,7 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -31,22 +31,22 @@ type fixture struct {
 	testingT
 	*pkitest.Cluster
 	machine *Machine
-	store   layered.Store
+	store   mvcc.Store
 	// owner is the operator of org1.
 	owner         pkitest.Key
 	now           time.Time
 	requestNumber uint64
 	// observeBlock, if set, receives each executed block.
-	observeBlock func(block *operation.Block, execution *Execution, checkpoint *layered.Snapshot)
+	observeBlock func(block *operation.Block, execution *Execution, checkpoint *mvcc.Snapshot)
 }
 
 func newFixture(t testing.TB) *fixture {
-	f := newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{}), layered.NewMemoryStore())
+	f := newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{}), mvcc.NewMemoryStore())
 	f.installDataKey(f.owner, testNamespace)
 	return f
 }
 
-func newEmptyFixture(t testingT, cluster *pkitest.Cluster, store layered.Store) *fixture {
+func newEmptyFixture(t testingT, cluster *pkitest.Cluster, store mvcc.Store) *fixture {
 	machine, err := Open(store, cluster.Genesis)
 	require.NoError(t, err)
 	return &fixture{testingT: t, Cluster: cluster, machine: machine, store: store, owner: cluster.Companies[0].Operator, now: cluster.Time}
@@ -105,7 +105,7 @@ func (f *fixture) executeBlock(requests ...*operation.Request) (results []*wire.
 
 // executeAndPersist returns a released snapshot, of which only the sequence number and digest remain
 // usable, if the block is a checkpoint.
-func executeAndPersist(t testingT, machine *Machine, block *operation.Block) (*Execution, *layered.Snapshot) {
+func executeAndPersist(t testingT, machine *Machine, block *operation.Block) (*Execution, *mvcc.Snapshot) {
 	execution, err := machine.Execute(block)
 	require.NoError(t, err)
 	if execution.Checkpoint == nil {
@@ -158,7 +158,7 @@ func (f *fixture) readAt(reader pkitest.Key, query *wire.Query, sequence uint64)
 
 func (f *fixture) requireRead(expected wire.Code, reader pkitest.Key, query *wire.Query) *wire.QueryResult {
 	f.Helper()
-	result, _ := f.readAt(reader, query, layered.Latest)
+	result, _ := f.readAt(reader, query, mvcc.Latest)
 	require.Equal(f, expected, result.Code)
 	return result
 }
@@ -169,7 +169,7 @@ func (f *fixture) readAsOwner(query *wire.Query) *wire.QueryResult {
 }
 
 func (f *fixture) countRecords(table byte) (count int) {
-	view, err := f.machine.GetDatabase().Acquire(layered.Latest)
+	view, err := f.machine.GetDatabase().Acquire(mvcc.Latest)
 	require.NoError(f, err)
 	defer view.Release()
 	require.NoError(f, view.Scan([]byte{table}, []byte{table + 1}, func(_, _ []byte) bool {

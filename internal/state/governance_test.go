@@ -9,14 +9,14 @@ import (
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func newGovernanceFixture(t *testing.T, memberCount int) *fixture {
 	parameters := membership.NewParameters(time.Hour)
 	parameters.CheckpointIntervalBlocks = 1
-	f := newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{MemberCount: memberCount, SpareCount: 1, Parameters: parameters}), layered.NewMemoryStore())
+	f := newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{MemberCount: memberCount, SpareCount: 1, Parameters: parameters}), mvcc.NewMemoryStore())
 	f.installDataKey(f.owner, testNamespace)
 	return f
 }

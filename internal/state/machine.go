@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/rivenmoor/heptad/internal/membership"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -34,7 +34,7 @@ type Head struct {
 // Machine executes blocks and answers queries. One goroutine calls Execute and FinishRestore; all
 // other methods are safe for concurrent use.
 type Machine struct {
-	database *layered.Database
+	database *mvcc.Database
 	genesis  *membership.Genesis
 	// commitMutex makes a commit and the replacement of latest one step for readers.
 	commitMutex sync.RWMutex
@@ -54,7 +54,7 @@ type derivedState struct {
 type publishedState struct {
 	head    Head
 	record  *wire.HeadRecord
-	version layered.Version
+	version mvcc.Version
 	cache   *accessCache
 	// chains verifies against the member list of head.Epoch.
 	chains  *membership.ChainCache
@@ -63,8 +63,8 @@ type publishedState struct {
 }
 
 // Open returns the machine at the last durable checkpoint of store, or at genesis if there is none.
-func Open(store layered.Store, genesis *membership.Genesis) (*Machine, error) {
-	database, err := layered.Open(store)
+func Open(store mvcc.Store, genesis *membership.Genesis) (*Machine, error) {
+	database, err := mvcc.Open(store)
 	if err != nil {
 		return nil, err
 	}
@@ -81,13 +81,13 @@ func Open(store layered.Store, genesis *membership.Genesis) (*Machine, error) {
 }
 
 // GetDatabase returns the database that holds the records.
-func (m *Machine) GetDatabase() *layered.Database { return m.database }
+func (m *Machine) GetDatabase() *mvcc.Database { return m.database }
 
 // GetHead returns the last executed block.
 func (m *Machine) GetHead() Head { return m.latest.Load().head }
 
 // FinishRestore replaces the state with a complete snapshot of a later sequence number.
-func (m *Machine) FinishRestore(restore *layered.Restore) (*layered.Snapshot, error) {
+func (m *Machine) FinishRestore(restore *mvcc.Restore) (*mvcc.Snapshot, error) {
 	snapshot, err := restore.Finish()
 	if err != nil {
 		return nil, err
@@ -100,7 +100,7 @@ func (m *Machine) FinishRestore(restore *layered.Restore) (*layered.Snapshot, er
 }
 
 func (m *Machine) loadLatestState() error {
-	view, err := m.database.Acquire(layered.Latest)
+	view, err := m.database.Acquire(mvcc.Latest)
 	if err != nil {
 		return err
 	}

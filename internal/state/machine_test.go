@@ -11,7 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -30,7 +30,7 @@ func TestExecuteRefusesBlockThatIsNotNext(t *testing.T) {
 }
 
 // newCheckpointingFixture makes every block a checkpoint.
-func newCheckpointingFixture(t *testing.T, store layered.Store) *fixture {
+func newCheckpointingFixture(t *testing.T, store mvcc.Store) *fixture {
 	parameters := membership.NewParameters(15 * time.Minute)
 	parameters.CheckpointIntervalBlocks = 1
 	f := newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{Parameters: parameters}), store)
@@ -39,23 +39,23 @@ func newCheckpointingFixture(t *testing.T, store layered.Store) *fixture {
 }
 
 func TestOpenRefusesStateOfAnotherCluster(t *testing.T) {
-	f := newCheckpointingFixture(t, layered.NewMemoryStore())
+	f := newCheckpointingFixture(t, mvcc.NewMemoryStore())
 	_, err := Open(f.store, pkitest.NewCluster(pkitest.Options{Seed: 1}).Genesis)
 	require.ErrorIs(t, err, ErrWrongCluster)
 }
 
 // failingStore fails every Get while err is set.
 type failingStore struct {
-	layered.Store
+	mvcc.Store
 	err error
 }
 
 type failingSnapshot struct {
-	layered.StoreSnapshot
+	mvcc.StoreSnapshot
 	store *failingStore
 }
 
-func (s *failingStore) OpenSnapshot() (layered.StoreSnapshot, error) {
+func (s *failingStore) OpenSnapshot() (mvcc.StoreSnapshot, error) {
 	snapshot, err := s.Store.OpenSnapshot()
 	return failingSnapshot{snapshot, s}, err
 }
@@ -70,14 +70,14 @@ func (s failingSnapshot) Get(key []byte) ([]byte, error) {
 func (s failingSnapshot) AppendValue(_, key []byte) ([]byte, error) { return s.Get(key) }
 
 func TestStorageErrorIsNeverAnAnswer(t *testing.T) {
-	store := &failingStore{Store: layered.NewMemoryStore()}
+	store := &failingStore{Store: mvcc.NewMemoryStore()}
 	f := newCheckpointingFixture(t, store)
 	f.applyOperations(buildPut(testKey, "x"))
 	f.machine = newEmptyFixture(t, f.Cluster, store).machine
 
 	store.err = errors.New("injected read error")
 	request := f.signTransaction(f.owner, buildPut(testKey, "y"))
-	_, err := f.machine.Read(f.owner.Identity, buildGet(testKey, 0), layered.Latest)
+	_, err := f.machine.Read(f.owner.Identity, buildGet(testKey, 0), mvcc.Latest)
 	require.ErrorIs(t, err, store.err)
 	f.requireAdmission(store.err, request)
 	_, err = f.machine.Execute(f.buildBlock(request))
@@ -112,7 +112,7 @@ func FuzzExecuteAndRead(fuzz *testing.F) {
 	fuzz.Add(uint8(0), true, wire.Encode(&wire.MembershipCommand{Kind: &wire.MembershipCommand_Suspend{Suspend: &wire.Suspend{Member: 1}}}), []byte{})
 
 	fuzz.Fuzz(func(t *testing.T, signerIndex uint8, isCommand bool, payload, encodedQuery []byte) {
-		f := newEmptyFixture(t, seed.Cluster, layered.NewMemoryStore())
+		f := newEmptyFixture(t, seed.Cluster, mvcc.NewMemoryStore())
 		f.applyOperations(f.buildInstall(f.owner, testNamespace), grant, buildPut(testKey, "x"))
 		signer, sequence := signers[int(signerIndex)%len(signers)], f.machine.GetHead().Sequence
 		body := f.buildBody(signer)
@@ -126,14 +126,14 @@ func FuzzExecuteAndRead(fuzz *testing.F) {
 		if code != wire.Code_CODE_OK && code != wire.Code_CODE_DEFERRED && code != wire.Code_CODE_APPROVAL_PENDING {
 			for _, query := range queries {
 				_, before := f.readAt(f.owner, query, sequence)
-				_, after := f.readAt(f.owner, query, layered.Latest)
+				_, after := f.readAt(f.owner, query, mvcc.Latest)
 				require.Equal(t, before, after)
 			}
 		}
 		f.advanceTime(time.Hour * time.Duration(signerIndex/128))
 		if query := (&wire.Query{}); query.UnmarshalVT(encodedQuery) == nil {
 			for _, reader := range signers {
-				result, answer := f.readAt(reader, query, layered.Latest)
+				result, answer := f.readAt(reader, query, mvcc.Latest)
 				require.NotEqual(t, wire.Code_CODE_UNSPECIFIED, result.Code)
 				require.LessOrEqual(t, len(answer.Result), wire.MaxQueryResultBytes)
 			}

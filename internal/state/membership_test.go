@@ -10,7 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -160,7 +160,7 @@ func TestSuspensionByApproval(t *testing.T) {
 }
 
 func TestEpochChangesAreRateLimited(t *testing.T) {
-	f := newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{Parameters: membership.NewParameters(2 * time.Second)}), layered.NewMemoryStore())
+	f := newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{Parameters: membership.NewParameters(2 * time.Second)}), mvcc.NewMemoryStore())
 	for range epochChangeBurst {
 		f.requireResult(wire.Code_CODE_OK, f.signRotation(0))
 	}

@@ -1,13 +1,13 @@
 package state
 
 import (
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // meteredBatch counts the work of a batch's reads and writes, for quotas. It retains no argument.
 type meteredBatch struct {
-	batch     *layered.Batch
+	batch     *mvcc.Batch
 	workCount int64
 }
 

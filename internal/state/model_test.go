@@ -15,7 +15,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -135,10 +135,10 @@ type modelRun struct {
 	results       [][][]byte
 	digests       map[uint64]wire.Digest
 	follower      *Machine
-	followerStore *layered.MemoryStore
+	followerStore *mvcc.MemoryStore
 }
 
-func (r *modelRun) observeBlock(block *operation.Block, execution *Execution, checkpoint *layered.Snapshot) {
+func (r *modelRun) observeBlock(block *operation.Block, execution *Execution, checkpoint *mvcc.Snapshot) {
 	r.blocks, r.results = append(r.blocks, block), append(r.results, execution.Results)
 	if checkpoint != nil {
 		r.digests[checkpoint.Sequence] = checkpoint.Digest
@@ -150,7 +150,7 @@ func (r *modelRun) observeBlock(block *operation.Block, execution *Execution, ch
 	}
 	for queryIndex, query := range queries {
 		for readerIndex, reader := range []pkitest.Key{r.owner, r.grantee} {
-			_, answer := r.readAt(reader, query, layered.Latest)
+			_, answer := r.readAt(reader, query, mvcc.Latest)
 			require.LessOrEqual(r, answer.LastChange, block.Sequence)
 			index, entry := 2*queryIndex+readerIndex, fmt.Sprint(answer.LastChange, operation.ComputeResultDigest(answer.Result))
 			if history := r.answerHistory[index]; len(history) == 0 || history[len(history)-1] != entry {
@@ -270,11 +270,11 @@ func TestMachineMatchesModelAndRestartedFollower(t *testing.T) {
 	parameters.CheckpointIntervalBlocks, parameters.CheckpointIntervalBytes = 7, 8<<10
 	rapid.Check(t, func(t *rapid.T) {
 		run := &modelRun{
-			fixture:       newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{Parameters: parameters}), layered.NewMemoryStore()),
+			fixture:       newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{Parameters: parameters}), mvcc.NewMemoryStore()),
 			model:         keyModel{},
 			answerHistory: map[int][]string{},
 			digests:       map[uint64]wire.Digest{},
-			followerStore: layered.NewMemoryStore(),
+			followerStore: mvcc.NewMemoryStore(),
 		}
 		run.grantee, run.fixture.observeBlock = run.issueKey(1, pki.RoleWorkload, "app"), run.observeBlock
 		run.restartFollower(t)

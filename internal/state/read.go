@@ -5,7 +5,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -24,7 +24,7 @@ type Answer struct {
 	Rejections []byte
 }
 
-// Read evaluates a query in the state at sequence, or layered.Latest. The caller has verified the
+// Read evaluates a query in the state at sequence, or mvcc.Latest. The caller has verified the
 // reader's certificate; Read checks revocations and grants. A malformed query is an Answer with
 // CODE_INVALID, not an error.
 func (m *Machine) Read(reader *membership.Identity, query *wire.Query, sequence uint64) (Answer, error) {
@@ -44,7 +44,7 @@ func (m *Machine) answerQuery(reader *membership.Identity, query *wire.Query, se
 	defer state.release()
 	head, evaluator := &state.latest.head, &state.evaluator
 	if state.view.Sequence > head.Sequence {
-		return Answer{}, fmt.Errorf("%w: a snapshot is being installed", layered.ErrHistoryUnavailable)
+		return Answer{}, fmt.Errorf("%w: a snapshot is being installed", mvcc.ErrHistoryUnavailable)
 	}
 	evaluator.recordReader, evaluator.view, evaluator.reader = &state.recordReader, &state.view, reader
 	evaluator.changeCache, evaluator.changeIndex = &m.changeCache, state.latest.changeIndex
@@ -84,7 +84,7 @@ func (m *Machine) answerQuery(reader *membership.Identity, query *wire.Query, se
 // queryEvaluator answers one query, and collects the last change of all that it looks at.
 type queryEvaluator struct {
 	*recordReader
-	view        *layered.View
+	view        *mvcc.View
 	reader      *membership.Identity
 	changeCache *changeCache
 	changeIndex *changeIndex

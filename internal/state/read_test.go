@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/pki"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -93,7 +93,7 @@ func TestUnrelatedWritesLeaveAnswersUnchanged(t *testing.T) {
 	f.applyOperations(buildPut(testPrefix+"hot", "y"))
 	requireUnchanged := func(query *wire.Query) {
 		_, before := f.readAt(reader, query, sequence)
-		_, after := f.readAt(reader, query, layered.Latest)
+		_, after := f.readAt(reader, query, mvcc.Latest)
 		require.Equal(t, before, after, "query=%v", query)
 	}
 	requireUnchanged(buildStatusQuery())
@@ -133,7 +133,7 @@ func TestConcurrentReadsMatchTheirState(t *testing.T) {
 		f.applyOperations(grant)
 	}
 	_, err := f.machine.Read(reader.Identity, buildGet(testKey, 0), f.machine.GetHead().Sequence+1)
-	require.ErrorIs(t, err, layered.ErrNotExecuted)
+	require.ErrorIs(t, err, mvcc.ErrNotExecuted)
 }
 
 // Every block writes the key, so a digest that the cache keeps too long or takes from an old state shows.

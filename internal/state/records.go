@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/rivenmoor/heptad/internal/membership"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -19,7 +19,7 @@ type decodable interface {
 // recordReader decodes the records of one state. After a storage error it reports every record as
 // absent, so that the rules need no error paths; its owner checks err before it exposes any result.
 type recordReader struct {
-	source  layered.Reader
+	source  mvcc.Reader
 	members *membership.MemberList
 	// cache is nil if the state is older than the last change to an access record.
 	cache   *accessCache

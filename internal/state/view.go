@@ -3,13 +3,13 @@ package state
 import (
 	"sync"
 
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 
 // stateView is one executed state, with the memory to read it.
 type stateView struct {
 	recordReader
-	view layered.View
+	view mvcc.View
 	// latest was the latest state when the view was acquired.
 	latest *publishedState
 
@@ -22,7 +22,7 @@ var stateViewPool = sync.Pool{New: func() any { return &stateView{} }}
 
 func (m *Machine) acquireView(sequence uint64) (*stateView, error) {
 	state, latest := stateViewPool.Get().(*stateView), m.latest.Load()
-	if isLatest := sequence == layered.Latest || sequence == latest.head.Sequence; !isLatest || !latest.version.TryAcquire(&state.view) {
+	if isLatest := sequence == mvcc.Latest || sequence == latest.head.Sequence; !isLatest || !latest.version.TryAcquire(&state.view) {
 		m.commitMutex.RLock()
 		view, err := m.database.Acquire(sequence)
 		latest = m.latest.Load()
@@ -53,7 +53,7 @@ func (s *stateView) release() {
 // readLatest runs read on the latest state. A storage error takes precedence over its results.
 func readLatest[T any](m *Machine, read func(state *stateView) (T, error)) (T, error) {
 	var zero T
-	state, err := m.acquireView(layered.Latest)
+	state, err := m.acquireView(mvcc.Latest)
 	if err != nil {
 		return zero, err
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 // the key and a small second record, while checkpoints persist in the background.
 type stateBenchmark struct {
 	store    *Store
-	database *layered.Database
+	database *mvcc.Database
 	source   *rand.ChaCha8
 	random   *rand.Rand
 }
@@ -42,7 +42,7 @@ func newStateBenchmark(b *testing.B) *stateBenchmark {
 	store, err := openBenchmarkDirectory(b).OpenStore(StoreOptions{})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, store.Close()) })
-	database, err := layered.Open(store)
+	database, err := mvcc.Open(store)
 	require.NoError(b, err)
 	source := rand.NewChaCha8([32]byte{})
 	return &stateBenchmark{store: store, database: database, source: source, random: rand.New(source)}
@@ -59,7 +59,7 @@ func (s *stateBenchmark) drawZipfIndex(int) int {
 }
 
 func (s *stateBenchmark) writeKeys(b *testing.B, count int, getIndex func(int) int) {
-	checkpoints, finished := make(chan *layered.PendingCheckpoint, 2), make(chan struct{})
+	checkpoints, finished := make(chan *mvcc.PendingCheckpoint, 2), make(chan struct{})
 	var longestPersist time.Duration
 	go func() {
 		defer close(finished)
@@ -101,7 +101,7 @@ func (s *stateBenchmark) writeKeys(b *testing.B, count int, getIndex func(int) i
 
 func (s *stateBenchmark) readKeys(b *testing.B, count int, getIndex func(int) int) {
 	for number := range count {
-		view, err := s.database.Acquire(layered.Latest)
+		view, err := s.database.Acquire(mvcc.Latest)
 		if err != nil {
 			b.Fatal(err)
 		}

@@ -1,5 +1,5 @@
 // Package storage is a replica's disk: the data directory, the WAL, the signing key files and the
-// implementation of layered.Store. All I/O goes through Pebble's vfs.FS, so tests can cut
+// implementation of mvcc.Store. All I/O goes through Pebble's vfs.FS, so tests can cut
 // the power or fail any operation. docs/storage.md describes the formats.
 package storage
 
@@ -8,13 +8,13 @@ import (
 	"fmt"
 	"syscall"
 
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 
 // Error classes. A format that this build does not read is wire.ErrFormatVersion.
 var (
 	// ErrCorrupt reports damage to synced data. The remedy is MoveAside and recovery (C5).
-	ErrCorrupt = layered.ErrCorrupt
+	ErrCorrupt = mvcc.ErrCorrupt
 	// ErrDiskFull reports a write that lost nothing and may be repeated once there is space (C6).
 	ErrDiskFull = errors.New("disk is full")
 	// ErrFatal reports a failed write or sync. The kernel may have dropped the data, so the replica

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage/keyindex"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -25,7 +25,7 @@ type StoreOptions struct {
 	Logger *slog.Logger
 }
 
-// Store implements layered.Store with an index of all keys in memory and the values in append-only
+// Store implements mvcc.Store with an index of all keys in memory and the values in append-only
 // files. On a full disk its writes wait until there is space.
 type Store struct {
 	directory *Directory
@@ -51,7 +51,7 @@ type Store struct {
 	corruptionOnce sync.Once
 }
 
-var _ layered.Store = (*Store)(nil)
+var _ mvcc.Store = (*Store)(nil)
 
 // OpenStore opens the state store. It returns ErrCorrupt if the index is damaged, a value file is
 // missing or truncated, or an earlier process found a damaged value.

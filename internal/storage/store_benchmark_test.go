@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 
 // storeBenchmark drives a store on the real disk with the records of the state machine: a write
@@ -62,7 +62,7 @@ func (s *storeBenchmark) drawZipfIndex(int) int {
 	return int(math.Pow(float64(len(s.versionCounts)), s.random.Float64())) - 1
 }
 
-func (s *storeBenchmark) buildCheckpoint(firstNumber int, getIndex func(int) int) (writes []layered.Write) {
+func (s *storeBenchmark) buildCheckpoint(firstNumber int, getIndex func(int) int) (writes []mvcc.Write) {
 	values := map[string][]byte{}
 	for number := range benchmarkCheckpointKeys {
 		index := getIndex(firstNumber + number)
@@ -81,9 +81,9 @@ func (s *storeBenchmark) buildCheckpoint(firstNumber int, getIndex func(int) int
 		}
 	}
 	for key, value := range values {
-		writes = append(writes, layered.Write{Key: []byte(key), Value: value})
+		writes = append(writes, mvcc.Write{Key: []byte(key), Value: value})
 	}
-	slices.SortFunc(writes, func(first, second layered.Write) int { return bytes.Compare(first.Key, second.Key) })
+	slices.SortFunc(writes, func(first, second mvcc.Write) int { return bytes.Compare(first.Key, second.Key) })
 	return writes
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -50,9 +50,9 @@ func (m *storeModel) drawValue() []byte {
 
 // writeRecords commits, in random order, changes of keyCount keys.
 func (m *storeModel) writeRecords(keyCount int) {
-	var writes []layered.Write
+	var writes []mvcc.Write
 	for _, index := range m.random.Perm(modelKeyCount)[:keyCount] {
-		write := layered.Write{Key: buildModelKey(index)}
+		write := mvcc.Write{Key: buildModelKey(index)}
 		if delete(m.records, string(write.Key)); m.random.IntN(5) > 0 {
 			write.Value = m.drawValue()
 			m.records[string(write.Key)] = write.Value
@@ -65,9 +65,9 @@ func (m *storeModel) writeRecords(keyCount int) {
 // stageRange returns a function that installs the range.
 func (m *storeModel) stageRange() (installRange func()) {
 	first := m.random.IntN(modelKeyCount)
-	content := layered.Range{Start: buildModelKey(first), End: buildModelKey(first + 200)}
+	content := mvcc.Range{Start: buildModelKey(first), End: buildModelKey(first + 200)}
 	for index := first; index < first+200; index += 2 {
-		content.Records = append(content.Records, layered.Write{Key: buildModelKey(index), Value: m.drawValue()})
+		content.Records = append(content.Records, mvcc.Write{Key: buildModelKey(index), Value: m.drawValue()})
 	}
 	require.NoError(m.t, m.store.StageRange(wire.Digest{1}, content))
 	return func() {
@@ -79,7 +79,7 @@ func (m *storeModel) stageRange() (installRange func()) {
 	}
 }
 
-func readAllRecords(t *testing.T, snapshot layered.StoreSnapshot) map[string][]byte {
+func readAllRecords(t *testing.T, snapshot mvcc.StoreSnapshot) map[string][]byte {
 	defer snapshot.Release()
 	records := map[string][]byte{}
 	require.NoError(t, snapshot.Scan(nil, nil, func(key, value []byte) bool {
@@ -90,7 +90,7 @@ func readAllRecords(t *testing.T, snapshot layered.StoreSnapshot) map[string][]b
 	return records
 }
 
-func (m *storeModel) openSnapshot() layered.StoreSnapshot {
+func (m *storeModel) openSnapshot() mvcc.StoreSnapshot {
 	snapshot, err := m.store.OpenSnapshot()
 	require.NoError(m.t, err)
 	return snapshot
@@ -220,7 +220,7 @@ func TestStoreDetectsLossOfAnyFileButTheNewestIndexFile(t *testing.T) {
 func TestStoreDetectsDamageAtEveryByteAndRefusesNewerFormat(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	model := newStoreModel(t, disk)
-	writes := []layered.Write{{Key: []byte("a"), Value: []byte("inline")}, {Key: []byte("b"), Value: make([]byte, 100)}}
+	writes := []mvcc.Write{{Key: []byte("a"), Value: []byte("inline")}, {Key: []byte("b"), Value: make([]byte, 100)}}
 	require.NoError(t, model.store.ApplyWrites(writes))
 	require.NoError(t, model.store.Close())
 	for magic, path := range map[string]string{
@@ -247,7 +247,7 @@ func TestStoreDetectsDamageAtEveryByteAndRefusesNewerFormat(t *testing.T) {
 
 func TestSweepMovesNoDamagedValue(t *testing.T) {
 	model := newStoreModel(t, vfs.NewMem())
-	require.NoError(t, model.store.ApplyWrites([]layered.Write{{Key: []byte("a"), Value: make([]byte, 100)}}))
+	require.NoError(t, model.store.ApplyWrites([]mvcc.Write{{Key: []byte("a"), Value: make([]byte, 100)}}))
 	require.NoError(t, model.store.Close())
 	flipBit(t, model.directory.fileSystem, model.store.files.getPath(1, valueFileSuffix), 50)
 	model.openStore()

@@ -3,7 +3,7 @@ package storage
 import (
 	"sync/atomic"
 
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage/keyindex"
 )
 
@@ -16,8 +16,8 @@ type storeVersion struct {
 	snapshotCount atomic.Int64
 }
 
-// OpenSnapshot implements layered.Store.
-func (s *Store) OpenSnapshot() (layered.StoreSnapshot, error) {
+// OpenSnapshot implements mvcc.Store.
+func (s *Store) OpenSnapshot() (mvcc.StoreSnapshot, error) {
 	if s.isClosed.Load() {
 		return nil, ErrClosed
 	}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage/keyindex"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -34,8 +34,8 @@ func copyRange(index keyindex.Tree, start, end []byte) []keyindex.Leaf {
 	return builder.Finish()
 }
 
-// StageRange implements layered.Store.
-func (s *Store) StageRange(id wire.Digest, content layered.Range) error {
+// StageRange implements mvcc.Store.
+func (s *Store) StageRange(id wire.Digest, content mvcc.Range) error {
 	return s.runWrite(func() (err error) {
 		s.unstageRange(id, 0)
 		var builder keyindex.Builder
@@ -61,7 +61,7 @@ func (s *Store) unstageRange(id wire.Digest, liveSign int64) {
 	delete(s.staged, id)
 }
 
-// DiscardRange implements layered.Store.
+// DiscardRange implements mvcc.Store.
 func (s *Store) DiscardRange(id wire.Digest) error {
 	return s.runWrite(func() error {
 		s.unstageRange(id, 0)
@@ -69,7 +69,7 @@ func (s *Store) DiscardRange(id wire.Digest) error {
 	})
 }
 
-// InstallRanges implements layered.Store. Its index file holds the whole index.
+// InstallRanges implements mvcc.Store. Its index file holds the whole index.
 func (s *Store) InstallRanges(ids []wire.Digest) error {
 	return s.runWrite(func() error {
 		ranges := make([]stagedRange, len(ids))

@@ -14,24 +14,24 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // testValueFileBytes is small, so that each test fills, sweeps and removes value files.
 const testValueFileBytes = 2000
 
-func openStore(t testing.TB, directory *Directory) (*Store, *layered.Database) {
+func openStore(t testing.TB, directory *Directory) (*Store, *mvcc.Database) {
 	store, err := directory.OpenStore(StoreOptions{})
 	require.NoError(t, err)
 	store.values.targetFileBytes = testValueFileBytes
-	database, err := layered.Open(store)
+	database, err := mvcc.Open(store)
 	require.NoError(t, err)
 	return store, database
 }
 
 // writeCheckpoint writes inline, empty and separated values, and deletes some of the previous checkpoint's.
-func writeCheckpoint(database *layered.Database, valueBytes int) (*layered.Snapshot, error) {
+func writeCheckpoint(database *mvcc.Database, valueBytes int) (*mvcc.Snapshot, error) {
 	sequence := int(database.GetSequence()) + 1
 	batch := database.Begin()
 	for index := range 12 {
@@ -43,10 +43,10 @@ func writeCheckpoint(database *layered.Database, valueBytes int) (*layered.Snaps
 }
 
 // buildReferenceSnapshots returns the expected checkpoints, indexed by sequence number.
-func buildReferenceSnapshots(t testing.TB, count, valueBytes int) []*layered.Snapshot {
-	database, err := layered.Open(layered.NewMemoryStore())
+func buildReferenceSnapshots(t testing.TB, count, valueBytes int) []*mvcc.Snapshot {
+	database, err := mvcc.Open(mvcc.NewMemoryStore())
 	require.NoError(t, err)
-	snapshots := make([]*layered.Snapshot, count+1)
+	snapshots := make([]*mvcc.Snapshot, count+1)
 	for sequence := 1; sequence <= count; sequence++ {
 		snapshots[sequence], err = writeCheckpoint(database, valueBytes)
 		require.NoError(t, err)
@@ -54,7 +54,7 @@ func buildReferenceSnapshots(t testing.TB, count, valueBytes int) []*layered.Sna
 	return snapshots
 }
 
-func restoreSnapshot(database *layered.Database, source *layered.Snapshot) (*layered.Snapshot, error) {
+func restoreSnapshot(database *mvcc.Database, source *mvcc.Snapshot) (*mvcc.Snapshot, error) {
 	restore, err := database.BeginRestore(source.Digest, source.ReadManifest())
 	if err != nil {
 		return nil, err
@@ -71,7 +71,7 @@ func restoreSnapshot(database *layered.Database, source *layered.Snapshot) (*lay
 	return restore.Finish()
 }
 
-func requireEqualSnapshots(t testing.TB, expected, actual *layered.Snapshot) {
+func requireEqualSnapshots(t testing.TB, expected, actual *mvcc.Snapshot) {
 	if expected == nil {
 		require.Nil(t, actual)
 		return
@@ -89,7 +89,7 @@ func requireEqualSnapshots(t testing.TB, expected, actual *layered.Snapshot) {
 // storeScenario holds the sequence number after each step: two checkpoints, a restore, a checkpoint.
 var storeScenario = []uint64{0, 1, 2, 5, 6}
 
-func runStoreScenario(database *layered.Database, reference []*layered.Snapshot, valueBytes int, completeStep func()) (err error) {
+func runStoreScenario(database *mvcc.Database, reference []*mvcc.Snapshot, valueBytes int, completeStep func()) (err error) {
 	for _, sequence := range storeScenario[1:] {
 		if sequence == database.GetSequence()+1 {
 			_, err = writeCheckpoint(database, valueBytes)
@@ -104,7 +104,7 @@ func runStoreScenario(database *layered.Database, reference []*layered.Snapshot,
 	return nil
 }
 
-func requireRecoveredStore(t *testing.T, image crashImage, reference []*layered.Snapshot) {
+func requireRecoveredStore(t *testing.T, image crashImage, reference []*mvcc.Snapshot) {
 	store, database := openStore(t, openDirectory(t, image.disk))
 	require.Contains(t, storeScenario[image.completedSteps:min(image.completedSteps+2, len(storeScenario))], database.GetSequence())
 	snapshot := database.OpenDurableSnapshot()
@@ -210,9 +210,9 @@ func TestStoreKeepsPinnedSnapshotsAcrossRestoreAndSweeps(t *testing.T) {
 	defer directory.Close()
 	reference := buildReferenceSnapshots(t, 12, valueBytes)
 	store, database := openStore(t, directory)
-	var pinned []*layered.Snapshot
+	var pinned []*mvcc.Snapshot
 	for database.GetSequence() < 12 {
-		var snapshot *layered.Snapshot
+		var snapshot *mvcc.Snapshot
 		if database.GetSequence() == 4 {
 			snapshot, err = restoreSnapshot(database, reference[7])
 		} else {
@@ -231,7 +231,7 @@ func TestStoreKeepsPinnedSnapshotsAcrossRestoreAndSweeps(t *testing.T) {
 
 func TestStoreRejectsUnstagedRange(t *testing.T) {
 	store, _ := openStore(t, openDirectory(t, vfs.NewMem()))
-	require.NoError(t, store.StageRange(wire.Digest{1}, layered.Range{Start: []byte("a"), End: []byte("b")}))
+	require.NoError(t, store.StageRange(wire.Digest{1}, mvcc.Range{Start: []byte("a"), End: []byte("b")}))
 	require.NoError(t, store.DiscardRange(wire.Digest{1}))
 	require.Error(t, store.InstallRanges([]wire.Digest{{1}}))
 	require.NoError(t, store.Close())
@@ -244,7 +244,7 @@ func readFirstChunk(directory *Directory) error {
 		return err
 	}
 	defer store.Close()
-	database, err := layered.Open(store)
+	database, err := mvcc.Open(store)
 	if err != nil {
 		return err
 	}

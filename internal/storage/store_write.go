@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage/keyindex"
 )
 
@@ -17,9 +17,9 @@ const (
 	minRelocationBytes = 4 << 20
 )
 
-// ApplyWrites implements layered.Store.
-func (s *Store) ApplyWrites(writes []layered.Write) error {
-	compareKeys := func(first, second layered.Write) int { return bytes.Compare(first.Key, second.Key) }
+// ApplyWrites implements mvcc.Store.
+func (s *Store) ApplyWrites(writes []mvcc.Write) error {
+	compareKeys := func(first, second mvcc.Write) int { return bytes.Compare(first.Key, second.Key) }
 	if !slices.IsSortedFunc(writes, compareKeys) {
 		writes = slices.SortedFunc(slices.Values(writes), compareKeys)
 	}
@@ -73,7 +73,7 @@ func (s *Store) sweepRange(index keyindex.Tree, file *indexFile, sweepBytes int,
 		}
 		if location, isInFile := decodeLocation(reference); isInFile && s.values.isSparse(location.fileNumber) {
 			if value, err = s.values.files[location.fileNumber].readValue(value[:0], location); err == nil {
-				reference, err = relocations.addWrite(&s.values, layered.Write{Key: bytes.Clone(key), Value: value})
+				reference, err = relocations.addWrite(&s.values, mvcc.Write{Key: bytes.Clone(key), Value: value})
 			}
 			relocationBytes -= int64(location.length)
 		}
@@ -92,7 +92,7 @@ type changeList struct {
 }
 
 // addWrite appends the value to values and retains the key. The reference is empty for a deletion.
-func (c *changeList) addWrite(values *valueLog, write layered.Write) (reference []byte, err error) {
+func (c *changeList) addWrite(values *valueLog, write mvcc.Write) (reference []byte, err error) {
 	if offset := len(c.references); write.Value != nil {
 		if c.references, err = values.appendValue(c.references, write.Value); err != nil {
 			return nil, err

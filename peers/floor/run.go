@@ -16,8 +16,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/harness/report"
 	"github.com/rivenmoor/heptad/internal/harness/runner"
 	"github.com/rivenmoor/heptad/internal/harness/workload"
-	"github.com/rivenmoor/heptad/internal/heap"
 	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/runtimeconfig"
 	"github.com/rivenmoor/heptad/peers/localcluster"
 )
 
@@ -119,7 +119,7 @@ func measurePhases(ctx context.Context, options runner.Options, cluster *localcl
 		return nil, err
 	}
 
-	heap.Reserve(heapReserveBytes)
+	runtimeconfig.Reserve(heapReserveBytes)
 	start, err := options.Share.GetStartTime()
 	if err != nil {
 		return nil, err

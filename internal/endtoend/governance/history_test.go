@@ -15,7 +15,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/endtoend"
 	"github.com/rivenmoor/heptad/internal/harness/checker"
 	"github.com/rivenmoor/heptad/internal/harness/history"
@@ -139,7 +139,7 @@ func (r *recorder) requireValidHistory(c *cluster) {
 func (c *cluster) readEpochs() (epochs []*membership.Epoch) {
 	operator, err := config.LoadCredential(c.Companies[0].OperatorPath)
 	require.NoError(c.t, err)
-	pool := connection.NewPool(connection.Config{ClusterID: c.Genesis.ClusterID, Members: c.Genesis.Epoch.MemberList})
+	pool := connpool.NewPool(connpool.Config{ClusterID: c.Genesis.ClusterID, Members: c.Genesis.Epoch.MemberList})
 	defer pool.Close()
 	session := pool.NewSession(operator)
 	for number := uint64(0); ; number++ {

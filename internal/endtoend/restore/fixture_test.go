@@ -12,7 +12,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/backup"
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/endtoend"
 	"github.com/rivenmoor/heptad/internal/provisioning"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -67,7 +67,7 @@ func (d *drill) requireOnlyOwnOperatorFetches() {
 	require.NoError(t, err)
 	checkpoint, err := d.OpenSession(0).RequestCheckpoint(ctx)
 	require.NoError(t, err)
-	pool := connection.NewPool(connection.Config{ClusterID: d.Genesis.ClusterID, Members: d.Genesis.Epoch.MemberList})
+	pool := connpool.NewPool(connpool.Config{ClusterID: d.Genesis.ClusterID, Members: d.Genesis.Epoch.MemberList})
 	defer pool.Close()
 	fetchPart := func(credentialPath string, member int, part uint32) error {
 		credential, err := config.LoadCredential(credentialPath)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/harness/byzantine"
-	"github.com/rivenmoor/heptad/internal/heap"
+	"github.com/rivenmoor/heptad/internal/runtimeconfig"
 )
 
 // NewReplicaCommand returns the subcommand "replica".
@@ -31,5 +31,5 @@ func NewReplicaCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&configPath, "config", "", "the replica's configuration `file`")
 	command.Flags().StringVar(&controlPath, "control-file", "", "write the loopback address that switches the mode to this `file`")
-	return heap.Replica.AttachTo(command)
+	return runtimeconfig.Replica.AttachTo(command)
 }

@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rivenmoor/heptad/internal/heap"
+	"github.com/rivenmoor/heptad/internal/runtimeconfig"
 )
 
 // ExecuteRoot is the main function of a harness executable. It exits with status 1 after an error.
 func ExecuteRoot(root *cobra.Command) {
-	root.PersistentPreRun = func(*cobra.Command, []string) { heap.Tool.Apply() } // A command's own hook runs later.
+	root.PersistentPreRun = func(*cobra.Command, []string) { runtimeconfig.Tool.Apply() } // A command's own hook runs later.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

@@ -16,7 +16,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/harness/report"
 	"github.com/rivenmoor/heptad/internal/harness/runner"
 	"github.com/rivenmoor/heptad/internal/harness/workload"
-	"github.com/rivenmoor/heptad/internal/heap"
+	"github.com/rivenmoor/heptad/internal/runtimeconfig"
 )
 
 const defaultReadBackSampleSize = 200_000
@@ -69,7 +69,7 @@ func NewCustomRunCommand(performRun PerformRun) *cobra.Command {
 	flags.IntVar(&values.ClosedLoopWorkerCount, "closed-loop", 0, "keep this many requests outstanding instead of following the schedule; the workload's rate must exceed the throughput")
 	flags.BoolVar(&values.IsCapacitySearch, "search-capacity", false, "repeat the workload's single phase at other rates, to find the highest with read p99 <= 10 ms and write p99 <= 25 ms")
 	values.addShareFlags(command)
-	return heap.Generator.AttachTo(command)
+	return runtimeconfig.Generator.AttachTo(command)
 }
 
 func (f *runFlags) loadWorkload(path string, hasSeed bool) (err error) {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/devcluster"
 	"github.com/rivenmoor/heptad/internal/harness/byzantine"
 	"github.com/rivenmoor/heptad/internal/harness/checker"
@@ -48,8 +48,8 @@ type system struct {
 	sessions           []*client.Session
 	companyErrorCounts []atomic.Uint64
 	// auditor reads epoch records, which the public client does not expose.
-	auditPool     *connection.Pool
-	auditor       *connection.Session
+	auditPool     *connpool.Pool
+	auditor       *connpool.Session
 	auditedEpochs []*membership.Epoch
 	// stopStatusLog is set only on separate machines.
 	stopStatusLog func()
@@ -124,7 +124,7 @@ func (s *system) connectOperators(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.auditPool = connection.NewPool(connection.Config{ClusterID: s.cluster.Genesis.ClusterID, Members: s.cluster.Genesis.Epoch.MemberList})
+	s.auditPool = connpool.NewPool(connpool.Config{ClusterID: s.cluster.Genesis.ClusterID, Members: s.cluster.Genesis.Epoch.MemberList})
 	s.auditor = s.auditPool.NewSession(credential)
 	return s.WaitUntilReady(ctx)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/connection"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/storage"
@@ -42,7 +42,7 @@ type keyStore struct {
 	genesis   *membership.Genesis
 	replicas  []*config.Replica
 	operators []membership.Credential
-	pool      *connection.Pool
+	pool      *connpool.Pool
 
 	copyMutex   sync.Mutex
 	copiedPaths map[string]bool
@@ -68,7 +68,7 @@ func startKeyStore(ctx context.Context, genesis *membership.Genesis, companies [
 		}
 		store.replicas, store.operators = append(store.replicas, replica), append(store.operators, operator)
 	}
-	store.pool = connection.NewPool(connection.Config{ClusterID: genesis.ClusterID, Members: genesis.Epoch.MemberList})
+	store.pool = connpool.NewPool(connpool.Config{ClusterID: genesis.ClusterID, Members: genesis.Epoch.MemberList})
 	context.AfterFunc(ctx, store.pool.Close)
 	store.copyKeys()
 	go repeatUntilDone(ctx, pollInterval, store.copyKeys)
@@ -134,7 +134,7 @@ func (s *keyStore) followEpochs(ctx context.Context, member int) {
 	})
 }
 
-func (s *keyStore) readNextEpoch(ctx context.Context, session *connection.Session) error {
+func (s *keyStore) readNextEpoch(ctx context.Context, session *connpool.Session) error {
 	number := s.getCurrentEpoch().Number + 1
 	answer, err := session.Read(ctx, &wire.Query{Kind: &wire.Query_Epoch{Epoch: &wire.EpochQuery{Number: &number}}})
 	if err != nil {

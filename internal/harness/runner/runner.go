@@ -18,7 +18,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/harness/progress"
 	"github.com/rivenmoor/heptad/internal/harness/report"
 	"github.com/rivenmoor/heptad/internal/harness/workload"
-	"github.com/rivenmoor/heptad/internal/heap"
+	"github.com/rivenmoor/heptad/internal/runtimeconfig"
 )
 
 const (
@@ -157,7 +157,7 @@ func (r *run) prepareLoad(ctx context.Context) error {
 // each, while a collection here delays all of them at once.
 func (r *run) reserveHeap() {
 	start := time.Now()
-	heap.Reserve(min(uint64(r.Workload.GetExpectedRequestCount())*heapBytesPerRequest, maxHeapReserveBytes))
+	runtimeconfig.Reserve(min(uint64(r.Workload.GetExpectedRequestCount())*heapBytesPerRequest, maxHeapReserveBytes))
 	r.Log.Printf("reserve the heap: done in %.1fs", time.Since(start).Seconds())
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/quorum"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -77,7 +77,7 @@ type adversary struct {
 	// forgedBlocks holds the variants and forged children, by digest.
 	forgedBlocks map[wire.Digest]*operation.Block
 	// forgedSnapshot is a well-formed state that no correct replica has.
-	forgedSnapshot *layered.Snapshot
+	forgedSnapshot *mvcc.Snapshot
 	earlierLocks   []*wire.Certificate
 	earlierReplies map[replyKey]quorum.ReadReply
 	// earlierRequests holds client requests to order again.

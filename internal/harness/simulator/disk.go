@@ -5,13 +5,13 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/heptad/internal/node"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // disk is a replica's data directory.
 type disk struct {
-	store *layered.MemoryStore
+	store *mvcc.MemoryStore
 	// records is the WAL, of which the first syncedCount entries survive any crash.
 	records     []*wire.Record
 	syncedCount int

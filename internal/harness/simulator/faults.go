@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/node"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 
 // FaultKind names a kind of random fault.
@@ -368,7 +368,7 @@ func (s *Simulation) injectLostDisk(target *machine) func() {
 	if !s.canBecomeFaulty(target.company) {
 		return nil
 	}
-	replacement := &disk{store: layered.NewMemoryStore()}
+	replacement := &disk{store: mvcc.NewMemoryStore()}
 	if s.random.drawBool(0.3) {
 		replacement.keys, replacement.isCorrupt = slices.Clone(target.disk.keys), true
 	}

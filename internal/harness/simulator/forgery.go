@@ -9,7 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/state"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -122,7 +122,7 @@ func (a *adversary) forgeChild(sequence, epochNumber uint64) *operation.Block {
 
 // forgeSnapshot continues a liar's last checkpoint with blocks that were never proposed, up to a
 // checkpoint above every true one. It returns nil if that is too far.
-func (a *adversary) forgeSnapshot(liar int) *layered.Snapshot {
+func (a *adversary) forgeSnapshot(liar int) *mvcc.Snapshot {
 	const maxBlockCount = 200
 	s := a.simulation
 	if a.forgedSnapshot != nil && a.forgedSnapshot.Sequence > s.ledger.getSequence() {

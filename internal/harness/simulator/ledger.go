@@ -8,7 +8,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/state"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -38,7 +38,7 @@ type ledger struct {
 }
 
 func newLedger(genesis *membership.Genesis, verifier *signature.Verifier) (*ledger, error) {
-	machine, err := state.Open(layered.NewMemoryStore(), genesis)
+	machine, err := state.Open(mvcc.NewMemoryStore(), genesis)
 	return &ledger{
 		genesis:       genesis,
 		verifier:      verifier,

@@ -6,7 +6,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/quorum"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -120,7 +120,7 @@ func (p *process) followMembers() {
 		}
 		// A returning company may keep its replica running, or start it again with its old disk or none.
 		if owner.isApproved && !owner.keepsDiskOnReturn && s.random.drawBool(0.3) && s.canBecomeFaulty(owner) {
-			s.replaceDisk(owner.machine, &disk{store: layered.NewMemoryStore()})
+			s.replaceDisk(owner.machine, &disk{store: mvcc.NewMemoryStore()})
 		}
 		// docs/governance.md prescribes a restart on every return. Omitting it where R7 suffices tests R7.
 		if running := owner.machine.process; running != nil && !s.canAdoptMemberList(running, members) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -96,7 +96,7 @@ func (s *Simulation) liftSuspension(owner *company, writes []*Write) {
 
 func (s *Simulation) readMembership() *wire.MembershipState {
 	query, result := &wire.Query{Kind: &wire.Query_Membership{Membership: &wire.MembershipQuery{}}}, &wire.QueryResult{}
-	answer, err := s.ledger.machine.Read(s.companies[0].Operator.Identity, query, layered.Latest)
+	answer, err := s.ledger.machine.Read(s.companies[0].Operator.Identity, query, mvcc.Latest)
 	if err == nil {
 		err = result.UnmarshalVT(answer.Result)
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -128,7 +128,7 @@ func (p *process) handleFailure(err error) {
 		return
 	}
 	s.tracef("%s stopped: %v", p.name, err)
-	s.replaceDisk(p.machine, &disk{store: layered.NewMemoryStore()})
+	s.replaceDisk(p.machine, &disk{store: mvcc.NewMemoryStore()})
 	s.scheduleAfter(time.Second, func() { s.startMachine(p.machine) })
 }
 
@@ -244,7 +244,7 @@ func (p *process) scheduleSync() {
 // isDecisionDurable reports whether a synced commit record or the stored state covers sequence.
 func (p *process) isDecisionDurable(sequence uint64) bool {
 	if sequence > p.durable.committedSequence {
-		if database, err := layered.Open(p.disk.store.Clone()); err == nil {
+		if database, err := mvcc.Open(p.disk.store.Clone()); err == nil {
 			p.durable.committedSequence = max(p.durable.committedSequence, database.GetSequence())
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/signature"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -103,7 +103,7 @@ func (s *Simulation) Start(member int) { s.startMachine(s.companies[member].mach
 
 // Wipe stops a replica and erases its disk.
 func (s *Simulation) Wipe(member int) {
-	s.replaceDisk(s.companies[member].machine, &disk{store: layered.NewMemoryStore()})
+	s.replaceDisk(s.companies[member].machine, &disk{store: mvcc.NewMemoryStore()})
 }
 
 // SaveDisk copies a replica's disk. rollBack stops the replica and restores that copy.

@@ -8,7 +8,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/quorum"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -99,14 +99,14 @@ func (p *process) serveRead(pending pendingRead) {
 		}
 	case err == nil:
 		s.checkExecutionIsDurable(p, reply.Answer.ExecutedSequence)
-	case !errors.Is(err, node.ErrNotServing) && !errors.Is(err, layered.ErrHistoryUnavailable):
+	case !errors.Is(err, node.ErrNotServing) && !errors.Is(err, mvcc.ErrHistoryUnavailable):
 		s.failf(RuleReplicaFailure, "%s failed %s: %v", p.name, pending.read.name, err)
 	}
 	s.sendToClient(pending.read.client, p.member, func() { pending.handleReply(reply) })
 }
 
 func (p *process) readState(pending pendingRead) (*quorum.ReadReply, error) {
-	sequence := uint64(layered.Latest)
+	sequence := uint64(mvcc.Latest)
 	if pending.request.IsHistorical {
 		sequence = pending.request.Sequence
 	}

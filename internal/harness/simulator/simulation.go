@@ -18,7 +18,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/signature"
-	"github.com/rivenmoor/heptad/internal/state/layered"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -133,7 +133,7 @@ func (s *Simulation) addCompany(source *pkitest.Company) {
 			isByzantine: isTwinned || slices.Contains(s.options.Liars, source.Index),
 			diskLatency: s.options.DiskLatency,
 			isStarting:  owner.isApproved,
-			disk:        &disk{store: layered.NewMemoryStore()},
+			disk:        &disk{store: mvcc.NewMemoryStore()},
 
 			trustedMembers: s.genesis.Epoch.MemberList,
 		}

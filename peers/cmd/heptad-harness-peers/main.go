@@ -14,7 +14,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/harness/heptadtarget"
 	"github.com/rivenmoor/heptad/internal/harness/report"
 	"github.com/rivenmoor/heptad/internal/harness/runner"
-	"github.com/rivenmoor/heptad/internal/heap"
+	"github.com/rivenmoor/heptad/internal/runtimeconfig"
 	"github.com/rivenmoor/heptad/peers/floor"
 	"github.com/rivenmoor/heptad/peers/localcluster"
 	"github.com/rivenmoor/heptad/peers/target"
@@ -87,7 +87,7 @@ func newRootCommand() *cobra.Command {
 func main() {
 	// etcd keeps its own signal handlers.
 	if len(os.Args) > 1 && os.Args[1] == target.EtcdSubcommand {
-		heap.Reserve(etcdHeapReserveBytes)
+		runtimeconfig.Reserve(etcdHeapReserveBytes)
 		etcdmain.Main(os.Args[1:])
 		return
 	}

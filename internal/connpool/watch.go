@@ -1,0 +1,147 @@
+package connpool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/rivenmoor/heptad/internal/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// Errors of watches.
+var (
+	// ErrFutureCursor reports a cursor that this cluster's history cannot have produced.
+	ErrFutureCursor   = errors.New("the cursor is ahead of the cluster's log")
+	ErrTooManyWatches = fmt.Errorf("the client has %d watches, which is the limit", wire.MaxSubscriptionsPerConnection)
+)
+
+// CodeError is a verified answer that refuses or ends a watch.
+type CodeError struct{ Code wire.Code }
+
+func (e CodeError) Error() string { return "the watch ended with " + e.Code.String() }
+
+// Cursor is a position in the change log of one namespace.
+type Cursor struct {
+	Sequence uint64
+	Offset   uint32
+}
+
+// Watch follows a key or prefix (R6). It has no goroutine of its own: the pool's watchSet reads for it.
+type Watch struct {
+	session     *Session
+	id          uint32
+	keyOrPrefix string
+	wakeup      chan struct{}
+
+	// watchSet.mutex guards the rest.
+	hints quorum.HintTally
+	// isDue is set from the scheduling of a read until its end. Hints are only recorded meanwhile.
+	isDue bool
+	// readCursor follows the last verified read, and deliveredCursor what Next has returned.
+	readCursor, deliveredCursor Cursor
+	// targetSequence is a block that a correct replica has executed, and through which the watch must read.
+	// Hints raise it in updateTarget.
+	targetSequence uint64
+	// pages hold the changeCount changes that Next has not returned.
+	pages       []*wire.ChangePage
+	changeCount int
+	// outageErr is returned once. finalErr ends the watch, after its changes.
+	outageErr, finalErr error
+}
+
+// Watch starts to follow keyOrPrefix at from, or after every saved write if from is zero.
+func (s *Session) Watch(ctx context.Context, keyOrPrefix string, from Cursor) (*Watch, error) {
+	if !s.pool.readLimit.acquireSlot() {
+		return nil, ErrOverloaded
+	}
+	sequence, err := s.readWatchStart(ctx, keyOrPrefix)
+	s.pool.readLimit.releaseSlot()
+	if err != nil {
+		return nil, err
+	}
+	if from == (Cursor{}) {
+		from.Sequence = sequence + 1
+	}
+	if from.Sequence > sequence+1 {
+		return nil, fmt.Errorf("%w: sequence=%d, last executed %d", ErrFutureCursor, from.Sequence, sequence)
+	}
+	watch := &Watch{
+		session: s, keyOrPrefix: keyOrPrefix, wakeup: make(chan struct{}, 1),
+		readCursor: from, deliveredCursor: from, targetSequence: sequence,
+	}
+	if err := s.pool.watches.addWatch(watch); err != nil {
+		return nil, err
+	}
+	for _, link := range s.pool.links {
+		link.subscribe(watch)
+	}
+	return watch, nil
+}
+
+// readWatchStart returns a block that q replicas have executed and that no saved write follows. Like
+// the other reads for watches, it is not subject to readLimit.
+func (s *Session) readWatchStart(ctx context.Context, keyOrPrefix string) (sequence uint64, err error) {
+	answer, err := s.read(ctx, &wire.Query{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: keyOrPrefix, IsStart: true}}}, nil)
+	if err != nil {
+		return 0, err
+	}
+	if answer.Result.Code != wire.Code_CODE_OK {
+		return 0, CodeError{answer.Result.Code}
+	}
+	return answer.Result.GetChanges().GetNext().GetSequence() - 1, nil
+}
+
+// Next waits for changes and returns all that have been read, in pages that are not empty. After
+// ErrNoQuorum or the end of ctx the watch continues without a gap; any other error is final.
+func (w *Watch) Next(ctx context.Context) ([]*wire.ChangePage, error) {
+	for {
+		if pages, err := w.takePages(); len(pages) > 0 || err != nil {
+			return pages, err
+		}
+		select {
+		case <-w.wakeup:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (w *Watch) takePages() (pages []*wire.ChangePage, err error) {
+	set := &w.session.pool.watches
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	pages, changeCount := w.pages, w.changeCount
+	w.pages, w.changeCount, w.deliveredCursor = nil, 0, w.readCursor
+	switch {
+	case changeCount >= maxBufferedChangeCount:
+		set.scheduleRead(w) // Its reads were suspended.
+	case changeCount > 0:
+	case w.finalErr != nil:
+		err = w.finalErr
+		signalWakeup(w.wakeup) // For a concurrent Next.
+	default:
+		err, w.outageErr = w.outageErr, nil
+	}
+	return pages, err
+}
+
+// updateTarget requires watchSet.mutex.
+func (w *Watch) updateTarget() uint64 {
+	w.targetSequence = max(w.targetSequence, w.hints.GetSequence(w.session.pool.GetMembers()))
+	return w.targetSequence
+}
+
+// GetCursor returns the position that follows the changes that Next has returned.
+func (w *Watch) GetCursor() Cursor {
+	set := &w.session.pool.watches
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if w.changeCount == 0 {
+		return w.readCursor
+	}
+	return w.deliveredCursor
+}
+
+// Close ends the watch with ErrClosed. It may be repeated.
+func (w *Watch) Close() { w.session.pool.watches.endWatch(w, ErrClosed) }

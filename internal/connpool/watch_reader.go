@@ -1,0 +1,212 @@
+package connpool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// checkWork ends the goroutine's ownership if there is no watch.
+func (s *watchSet) checkWork() (hasWatches, hasDueWatches bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isRunning = len(s.watches) > 0; !s.isRunning {
+		s.due = nil
+	}
+	return s.isRunning, len(s.due) > 0
+}
+
+func (s *watchSet) run() {
+	// Every host hears of a hot key at the same time. Unequal intervals move their reads apart.
+	pacer := quorum.Pacer{Interval: watchReadInterval - rand.N(watchReadInterval/4), BurstCount: watchReadBurstCount}
+	// Hosts that start together must not poll together.
+	pollTime, hasBacklog := time.Now().Add(rand.N(watchPollInterval)), false
+	timer := time.NewTimer(watchPollInterval)
+	defer timer.Stop()
+	for s.pool.lifetime.Err() == nil {
+		hasWatches, hasDueWatches := s.checkWork()
+		if !hasWatches {
+			return
+		}
+		now := time.Now()
+		delay := pollTime.Sub(now)
+		if s.redialReplicas(now) {
+			delay = min(delay, watchRedialInterval)
+		}
+		switch {
+		case !now.Before(pollTime):
+			pollTime = now.Add(watchPollInterval)
+			s.pollWatches(now)
+			continue
+		case hasDueWatches && (hasBacklog || pacer.GetDelay(now) <= 0):
+			if !hasBacklog {
+				pacer.RecordEvent(now)
+			}
+			hasBacklog = s.readDueWatches()
+			continue
+		case hasDueWatches:
+			delay = min(delay, pacer.GetDelay(now))
+		}
+		timer.Reset(delay)
+		select {
+		case <-timer.C:
+		case <-s.wakeup:
+		case <-s.pool.lifetime.Done():
+		}
+	}
+}
+
+// redialReplicas reports whether any replica is disconnected.
+func (s *watchSet) redialReplicas(now time.Time) bool {
+	connected := quorum.MemberSet(s.pool.connected.Load())
+	voters := s.pool.GetMembers().GetVoters()
+	if !slices.ContainsFunc(voters, func(member int) bool { return !connected.Has(member) }) {
+		return false
+	}
+	sessions := s.getSessions()
+	for _, member := range voters {
+		if len(sessions) > 0 && !connected.Has(member) {
+			s.pool.links[member].reconnect(sessions[0], now)
+		}
+	}
+	return true
+}
+
+// pollWatches makes every watch read through the latest block, whatever hints were lost or withheld.
+// That also keeps the cursors of idle watches within the change log.
+func (s *watchSet) pollWatches(now time.Time) {
+	if sessions := s.getSessions(); len(sessions) > 0 {
+		for _, member := range s.pool.GetMembers().GetVoters() {
+			s.pool.links[member].maintainSubscriptions(sessions, now)
+		}
+	}
+	ctx, cancel := context.WithTimeout(s.pool.lifetime, watchReadTimeout)
+	defer cancel()
+	for _, candidate := range s.getWatches() {
+		sequence, err := candidate.session.readWatchStart(ctx, candidate.keyOrPrefix)
+		if errors.Is(err, ErrRateLimited) { // That is temporary, so it must not end the watch.
+			err = fmt.Errorf("%w: %w", ErrNoQuorum, err)
+		}
+		if errors.Is(err, ErrNoQuorum) {
+			s.reportOutage(err)
+			return
+		}
+		if err != nil {
+			s.endWatch(candidate, err)
+			continue
+		}
+		s.mutex.Lock()
+		for _, watch := range s.watches {
+			watch.targetSequence, watch.outageErr = max(watch.targetSequence, sequence), nil
+			s.scheduleRead(watch)
+		}
+		s.mutex.Unlock()
+		return
+	}
+}
+
+func (s *watchSet) reportOutage(cause error) {
+	if s.pool.lifetime.Err() != nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, watch := range s.watches {
+		watch.outageErr = cause
+		signalWakeup(watch.wakeup)
+	}
+}
+
+// readDueWatches reports whether a page ended early, so that the next read must not wait.
+func (s *watchSet) readDueWatches() (hasBacklog bool) {
+	s.mutex.Lock()
+	watches := slices.DeleteFunc(s.due, func(watch *Watch) bool { return watch.finalErr != nil })
+	s.due = nil
+	var throughSequence uint64
+	for _, watch := range watches {
+		throughSequence = max(throughSequence, watch.updateTarget())
+	}
+	s.mutex.Unlock()
+	for batch := range slices.Chunk(watches, wire.MaxWatchReadCount) {
+		isTruncated, err := s.readBatch(batch, throughSequence)
+		hasBacklog = hasBacklog || isTruncated
+		if errors.Is(err, ErrNoQuorum) {
+			s.reportOutage(err)
+			break
+		}
+		if err != nil && !errors.Is(err, ErrClosed) { // A session that closes ends only its own watches.
+			s.endWatches(batch, err)
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, watch := range watches {
+		watch.isDue = false
+		s.scheduleRead(watch)
+	}
+	return hasBacklog
+}
+
+func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64) (isTruncated bool, err error) {
+	batch := &watchBatch{throughSequence: throughSequence, sessions: make([]*Session, len(watches)), reads: make([]*wire.WatchRead, len(watches))}
+	reads, cursors := make([]wire.WatchRead, len(watches)), make([]wire.ChangeCursor, len(watches))
+	for index, watch := range watches { // Only this goroutine changes readCursor.
+		read, from := &reads[index], &cursors[index]
+		from.Sequence, from.Offset = watch.readCursor.Sequence, watch.readCursor.Offset
+		read.Session, read.KeyOrPrefix, read.From = watch.session.number, watch.keyOrPrefix, from
+		batch.sessions[index], batch.reads[index] = watch.session, read
+	}
+	ctx, cancel := context.WithTimeout(s.pool.lifetime, watchReadTimeout)
+	defer cancel()
+	answer, err := watches[0].session.read(ctx, nil, batch)
+	if err != nil {
+		return false, err
+	}
+	results := answer.Result.WatchResults
+	isTruncated = len(results) < len(watches)
+	for index, encoded := range results[:min(len(results), len(watches))] {
+		var result wire.QueryResult
+		switch err := result.UnmarshalVT(encoded); {
+		case err != nil:
+			return false, fmt.Errorf("decode the changes on which a quorum agrees: %w", err)
+		case result.Code != wire.Code_CODE_OK:
+			s.endWatch(watches[index], CodeError{result.Code})
+		default:
+			s.applyPage(watches[index], result.Changes, throughSequence)
+			isTruncated = isTruncated || result.Changes.GetNext() != nil
+		}
+	}
+	return isTruncated, nil
+}
+
+func (s *watchSet) applyPage(watch *Watch, page *wire.ChangePage, throughSequence uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if watch.finalErr != nil {
+		return
+	}
+	if watch.changeCount == 0 {
+		watch.deliveredCursor = watch.readCursor
+	}
+	watch.readCursor, watch.outageErr = Cursor{Sequence: throughSequence + 1}, nil
+	if next := page.GetNext(); next != nil {
+		watch.readCursor = Cursor{Sequence: next.Sequence, Offset: next.Offset}
+	}
+	if changeCount := int(page.GetChangeCount()); changeCount > 0 {
+		watch.pages, watch.changeCount = append(watch.pages, page), watch.changeCount+changeCount
+		signalWakeup(watch.wakeup)
+	}
+}
+
+// watchBatch replaces the query of a read. sessions holds the session of each of reads.
+type watchBatch struct {
+	reads           []*wire.WatchRead
+	sessions        []*Session
+	throughSequence uint64
+}

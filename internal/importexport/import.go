@@ -1,0 +1,132 @@
+package importexport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/secretfile"
+)
+
+// maxConflictCount bounds how often an import compares again after a concurrent write, such as the
+// last transaction of an interrupted run.
+const maxConflictCount = 3
+
+// Action is what an import does to a key.
+type Action string
+
+// The actions. Only a Vault import skips keys.
+const (
+	ActionCreate    Action = "create"
+	ActionUpdate    Action = "update"
+	ActionUnchanged Action = "unchanged"
+	ActionSkip      Action = "skip"
+)
+
+// Outcome is the result of importing one key.
+type Outcome struct {
+	Key    string
+	Action Action
+	// VersionCount is the number of values written.
+	VersionCount int
+	// DeletedVersionCount is the number of soft-deleted versions that became destroyed ones, because
+	// Vault does not return their values.
+	DeletedVersionCount int
+	// Err is the reason for ActionSkip.
+	Err error
+}
+
+// Importer writes keys to a Store.
+type Importer struct {
+	Store
+	// IsDryRun reads and compares everything, and writes nothing.
+	IsDryRun bool
+	// OnOutcome is called once per finished key, and never concurrently.
+	OnOutcome func(Outcome)
+
+	mutex sync.Mutex
+}
+
+func (i *Importer) reportOutcomes(outcomes ...Outcome) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, outcome := range outcomes {
+		i.OnOutcome(outcome)
+	}
+}
+
+// ValidateEntries checks that every entry can be stored under prefix. Its error quotes no input.
+func ValidateEntries(prefix string, entries []secretfile.Entry) error {
+	for _, entry := range entries {
+		if _, err := operation.ParseKey(prefix + entry.Name); err != nil {
+			return fmt.Errorf(`line %d: invalid name, expected no control character, no empty, "." or ".." segment, and at most %d bytes with the prefix`, entry.LineNumber, client.MaxKeyBytes)
+		}
+		if len(entry.Value) > client.MaxValueBytes {
+			return fmt.Errorf("line %d: the value has %d bytes, limit %d", entry.LineNumber, len(entry.Value), client.MaxValueBytes)
+		}
+	}
+	return nil
+}
+
+// ImportEntries puts each entry whose key does not already have its value. The entries must have
+// passed ValidateEntries.
+func (i *Importer) ImportEntries(ctx context.Context, entries []secretfile.Entry) error {
+	if err := i.checkAccess(ctx); err != nil {
+		return err
+	}
+	var batches [][]secretfile.Entry
+	byteCount := 0
+	for index, entry := range entries {
+		entryBytes := len(i.Prefix) + len(entry.Name) + len(entry.Value) + operationOverheadBytes
+		if index == 0 || len(batches[len(batches)-1]) == client.MaxGetManyKeys || byteCount+entryBytes > maxBatchBytes {
+			batches, byteCount = append(batches, nil), 0
+		}
+		batches[len(batches)-1], byteCount = append(batches[len(batches)-1], entry), byteCount+entryBytes
+	}
+	return runConcurrently(ctx, batchConcurrency, len(batches), func(ctx context.Context, index int) error {
+		return retryOnConflict(func() error { return i.importBatch(ctx, batches[index]) })
+	})
+}
+
+func retryOnConflict(write func() error) error {
+	for conflictCount := 0; ; conflictCount++ {
+		if err := write(); !errors.Is(err, client.ErrConflict) || conflictCount == maxConflictCount {
+			return err
+		}
+	}
+}
+
+func (i *Importer) importBatch(ctx context.Context, entries []secretfile.Entry) error {
+	keys := make([]string, len(entries))
+	for index, entry := range entries {
+		keys[index] = i.Prefix + entry.Name
+	}
+	results, err := i.readBatch(ctx, keys)
+	if err != nil {
+		return err
+	}
+	var operations []client.Operation
+	outcomes := make([]Outcome, len(entries))
+	for index, current := range results {
+		if current.Err == nil && bytes.Equal(current.Value, entries[index].Value) {
+			outcomes[index] = Outcome{Key: current.Key, Action: ActionUnchanged}
+			continue
+		}
+		outcomes[index] = Outcome{Key: current.Key, Action: ActionUpdate, VersionCount: 1}
+		if current.Err != nil {
+			outcomes[index].Action = ActionCreate
+		}
+		operations = append(operations, client.NewPut(current.Key, entries[index].Value).WithExpectedVersion(current.CurrentVersion))
+	}
+	if len(operations) > 0 && !i.IsDryRun {
+		if _, err := i.commitOperations(ctx, operations); err != nil {
+			return err
+		}
+	}
+	i.reportOutcomes(outcomes...)
+	return nil
+}

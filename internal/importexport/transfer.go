@@ -1,0 +1,133 @@
+// Package importexport reads and writes many keys at once through the public client: it exports a prefix,
+// and imports a file's entries or a Vault mount. Every import compares before it writes, and writes
+// conditionally, so repeating one adds no version.
+package importexport
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/secretfile"
+)
+
+const (
+	// batchConcurrency is the number of reads or transactions of many keys in flight.
+	batchConcurrency = 8
+	// operationOverheadBytes exceeds what encryption and encoding add to an operation.
+	operationOverheadBytes = 128
+	// maxBatchBytes leaves room for the wraps of a fresh data key.
+	maxBatchBytes = client.MaxTransactionBytes - 256<<10
+	// rateLimitDelay is the wait before a request that exceeded the company's rate is repeated.
+	rateLimitDelay = 100 * time.Millisecond
+)
+
+// Store is the keys under one prefix.
+type Store struct {
+	Session *client.Session
+	// Prefix ends with a slash.
+	Prefix string
+	// Timeout bounds each request, since the duration of a whole transfer is unknown.
+	Timeout time.Duration
+}
+
+// sendRequest repeats request while it exceeds the company's rate, for up to timeout.
+func sendRequest[Result any](ctx context.Context, timeout time.Duration, request func(context.Context) (Result, error)) (Result, error) {
+	for startTime := time.Now(); ; time.Sleep(rateLimitDelay) {
+		requestContext, cancel := context.WithTimeout(ctx, timeout)
+		result, err := request(requestContext)
+		cancel()
+		if !errors.Is(err, client.ErrRateLimited) || time.Since(startTime) > timeout {
+			return result, err
+		}
+	}
+}
+
+// runConcurrently calls process for each index below count, and stops at the first error.
+func runConcurrently(ctx context.Context, concurrency, count int, process func(ctx context.Context, index int) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for index := range count {
+		if groupContext.Err() != nil {
+			group.Go(groupContext.Err)
+			break
+		}
+		group.Go(func() error { return process(groupContext, index) })
+	}
+	return group.Wait()
+}
+
+func (s Store) commitOperations(ctx context.Context, operations []client.Operation) (client.WriteResult, error) {
+	return sendRequest(ctx, s.Timeout, func(ctx context.Context) (client.WriteResult, error) { return s.Session.Commit(ctx, operations...) })
+}
+
+// readBatch is GetMany for values of any total size. A result's only possible Err is ErrNotFound.
+func (s Store) readBatch(ctx context.Context, keys []string) ([]client.GetResult, error) {
+	results := make([]client.GetResult, 0, len(keys))
+	for keyCount := len(keys); len(results) < len(keys); {
+		remaining := keys[len(results):]
+		part, err := sendRequest(ctx, s.Timeout, func(ctx context.Context) ([]client.GetResult, error) {
+			return s.Session.GetMany(ctx, remaining[:min(keyCount, len(remaining))]...)
+		})
+		switch {
+		case errors.Is(err, client.ErrResultTooLarge) && keyCount > 1:
+			keyCount = (keyCount + 3) / 4
+		case err != nil:
+			return nil, err
+		}
+		results = append(results, part...)
+	}
+	for _, result := range results {
+		if result.Err != nil && !errors.Is(result.Err, client.ErrNotFound) {
+			return nil, result.Err
+		}
+	}
+	return results, nil
+}
+
+// ReadKeys returns those of keys, which are full names, that have a value, in the order given.
+func (s Store) ReadKeys(ctx context.Context, keys []string) ([]secretfile.Entry, error) {
+	batches := slices.Collect(slices.Chunk(keys, client.MaxGetManyKeys))
+	entries := make([][]secretfile.Entry, len(batches))
+	err := runConcurrently(ctx, batchConcurrency, len(batches), func(ctx context.Context, index int) error {
+		results, err := s.readBatch(ctx, batches[index])
+		for _, result := range results {
+			if result.Err == nil {
+				entries[index] = append(entries[index], secretfile.Entry{Name: strings.TrimPrefix(result.Key, s.Prefix), Value: result.Value})
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(entries...), nil
+}
+
+// ReadAll returns every key that has a value, in byte order. Up to 256 keys with 4 MiB of values are
+// read at one sequence number.
+func (s Store) ReadAll(ctx context.Context) ([]secretfile.Entry, error) {
+	var keys []string
+	for options := (client.ListOptions{IsRecursive: true}); ; {
+		page, err := sendRequest(ctx, s.Timeout, func(ctx context.Context) (client.Page, error) { return s.Session.ListPage(ctx, s.Prefix, options) })
+		if err != nil {
+			return nil, err
+		}
+		if keys, options.After = append(keys, page.Names...), page.NextAfter; options.After == "" {
+			return s.ReadKeys(ctx, keys)
+		}
+	}
+}
+
+// checkAccess fails if the namespace is missing or unreadable, which a read of keys reports as absent keys.
+func (s Store) checkAccess(ctx context.Context) error {
+	_, err := sendRequest(ctx, s.Timeout, func(ctx context.Context) (client.Page, error) {
+		return s.Session.ListPage(ctx, s.Prefix, client.ListOptions{Limit: 1})
+	})
+	return err
+}

@@ -1,0 +1,230 @@
+package importexport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/vaultdata"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// maxVaultVersion bounds the placeholders that one key's version number can require.
+	maxVaultVersion = 1_000_000
+	// maxVersionsPerTransaction allows two operations per version, a condition and two metadata updates.
+	maxVersionsPerTransaction = (client.MaxTransactionOperations - 3) / 2
+	// maxMetadataBytes is the space that a transaction reserves for custom metadata.
+	maxMetadataBytes = wire.MaxMetadataEntryCount * (wire.MaxMetadataNameBytes + wire.MaxMetadataValueBytes + 16)
+)
+
+// ErrDiverged reports a key whose versions are not the first versions of the key in Vault.
+var ErrDiverged = errors.New("the key already has a different history")
+
+// ImportVault copies the named keys with their versions, settings and custom metadata. Version N in
+// Vault becomes version N above the key's base version. A key that cannot be copied is skipped; an
+// invalid name fails the import before any write.
+func (i *Importer) ImportVault(ctx context.Context, source *VaultSource, names []string) error {
+	for _, name := range names {
+		if _, err := operation.ParseKey(i.Prefix + name); err != nil {
+			return fmt.Errorf("%w: Vault key %.200q: %w", client.ErrInvalid, name, err)
+		}
+	}
+	if err := i.checkAccess(ctx); err != nil {
+		return err
+	}
+	mountSettings, err := fetchData[vaultSettings](ctx, source, "config", "")
+	if err != nil {
+		return err
+	}
+	return runConcurrently(ctx, VaultConcurrency, len(names), func(ctx context.Context, index int) error {
+		var key *keyImport
+		err := retryOnConflict(func() error {
+			key = &keyImport{importer: i, source: source, name: names[index], Outcome: Outcome{Key: i.Prefix + names[index]}}
+			return key.copyKey(ctx, mountSettings)
+		})
+		for _, reason := range []error{ErrDiverged, client.ErrInvalid, ErrVaultDenied, ErrVaultNotFound} {
+			if errors.Is(err, reason) {
+				key.Action, key.Err, err = ActionSkip, err, nil
+			}
+		}
+		if err == nil {
+			i.reportOutcomes(key.Outcome)
+		}
+		return err
+	})
+}
+
+// keyImport is one attempt to copy a key.
+type keyImport struct {
+	Outcome
+	importer *Importer
+	source   *VaultSource
+	name     string
+	original vaultMetadata
+	// existing is the key in the cluster. Its CurrentVersion advances with each transaction.
+	existing client.KeyMetadata
+}
+
+func (k *keyImport) copyKey(ctx context.Context, mountSettings vaultSettings) (err error) {
+	if k.original, err = fetchData[vaultMetadata](ctx, k.source, "metadata/"+k.source.Path+k.name, ""); err != nil {
+		return err
+	}
+	k.original.inheritSettings(mountSettings)
+	if k.original.CurrentVersion > maxVaultVersion || max(int(k.original.MaxVersions), len(k.original.Versions)) > wire.MaxVersionCount {
+		return fmt.Errorf("%w: current_version=%d, limit %d; max_versions=%d and %d retained versions, limit %d", client.ErrInvalid,
+			k.original.CurrentVersion, maxVaultVersion, k.original.MaxVersions, len(k.original.Versions), wire.MaxVersionCount)
+	}
+	k.existing, err = sendRequest(ctx, k.importer.Timeout, func(ctx context.Context) (client.KeyMetadata, error) {
+		return k.importer.Session.GetMetadata(ctx, k.Key)
+	})
+	if k.Action = ActionUpdate; errors.Is(err, client.ErrNotFound) {
+		k.Action = ActionCreate
+	} else if err != nil {
+		return err
+	}
+	copiedCount := k.existing.CurrentVersion - min(k.existing.BaseVersion, k.existing.CurrentVersion)
+	if copiedCount > k.original.CurrentVersion {
+		return fmt.Errorf("%w: it has %d versions, and Vault has %d", ErrDiverged, copiedCount, k.original.CurrentVersion)
+	}
+	operations, err := k.compareVersions(ctx)
+	if err != nil {
+		return err
+	}
+	if k.Action == ActionUpdate && len(operations) == 0 && copiedCount == k.original.CurrentVersion && k.hasSameSettings() {
+		k.Action = ActionUnchanged
+		return nil
+	}
+	if len(operations) > 0 {
+		if err := k.commitVersions(ctx, operations); err != nil {
+			return err
+		}
+	}
+	return k.copyVersions(ctx, copiedCount+1)
+}
+
+func (k *keyImport) hasSameSettings() bool {
+	return k.original.vaultSettings == vaultSettings{k.existing.MaxVersions, k.existing.CASRequired, vaultDuration(k.existing.DeleteVersionAfter)} &&
+		maps.Equal(k.original.CustomMetadata, k.existing.CustomMetadata)
+}
+
+// fetchValue returns nil if Vault has no readable value for version.
+func (k *keyImport) fetchValue(ctx context.Context, version uint64) ([]byte, error) {
+	if state, isRetained := k.original.Versions[version]; !isRetained || state.IsDestroyed {
+		return nil, nil
+	}
+	object, err := k.source.fetchObject(ctx, k.name, version)
+	if object == nil || err != nil {
+		return nil, err
+	}
+	value, err := vaultdata.ConvertToValue(object)
+	if err == nil && len(value) > client.MaxValueBytes {
+		err = fmt.Errorf("the value has %d bytes, limit %d", len(value), client.MaxValueBytes)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: version %d: %w", client.ErrInvalid, version, err)
+	}
+	return append([]byte{}, value...), nil
+}
+
+// compareVersions checks that the existing versions came from Vault, and returns the operations that
+// repeat later deletions there. It changes no key of which no value matches: that key may have
+// another origin.
+func (k *keyImport) compareVersions(ctx context.Context) ([]client.Operation, error) {
+	var deleted, destroyed []uint64
+	hasMatch, hasUncomparedValue := false, false
+	for _, version := range k.existing.Versions {
+		number := version.Version - k.existing.BaseVersion
+		expected, err := k.fetchValue(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		if expected == nil {
+			hasUncomparedValue = hasUncomparedValue || !version.IsDestroyed
+			if state, isRetained := k.original.Versions[number]; state.IsDestroyed && !version.IsDestroyed {
+				destroyed = append(destroyed, version.Version)
+			} else if isRetained && !version.IsDestroyed && !version.IsDeleted {
+				deleted = append(deleted, version.Version)
+			}
+			continue
+		}
+		secret, err := sendRequest(ctx, k.importer.Timeout, func(ctx context.Context) (client.Secret, error) {
+			return k.importer.Session.GetVersion(ctx, k.Key, version.Version)
+		})
+		if errors.Is(err, client.ErrNotFound) || err == nil && !bytes.Equal(secret.Value, expected) {
+			return nil, fmt.Errorf("%w: version %d differs from Vault's", ErrDiverged, number)
+		} else if err != nil {
+			return nil, err
+		}
+		hasMatch = true
+	}
+	if hasUncomparedValue && !hasMatch && (len(deleted)+len(destroyed) > 0 || k.existing.CurrentVersion-k.existing.BaseVersion < k.original.CurrentVersion) {
+		return nil, fmt.Errorf("%w: none of its values is still readable in Vault", ErrDiverged)
+	}
+	var operations []client.Operation
+	for versions := range slices.Chunk(deleted, maxVersionsPerTransaction) {
+		operations = append(operations, client.NewDelete(k.Key, versions...))
+	}
+	for versions := range slices.Chunk(destroyed, maxVersionsPerTransaction) {
+		operations = append(operations, client.NewDestroy(k.Key, versions...))
+	}
+	return operations, nil
+}
+
+// copyVersions appends Vault's versions from firstVersion. One without a readable value becomes a
+// destroyed placeholder, which keeps the numbers of its successors.
+func (k *keyImport) copyVersions(ctx context.Context, firstVersion uint64) error {
+	var operations []client.Operation
+	byteCount := maxMetadataBytes
+	for version := firstVersion; version <= k.original.CurrentVersion; version++ {
+		value, err := k.fetchValue(ctx, version)
+		if err != nil {
+			return err
+		}
+		versionBytes := len(value) + 2*(len(k.Key)+operationOverheadBytes)
+		if len(operations) > 2*(maxVersionsPerTransaction-1) || byteCount+versionBytes > maxBatchBytes {
+			if err := k.commitVersions(ctx, operations); err != nil {
+				return err
+			}
+			operations, byteCount = nil, maxMetadataBytes
+		}
+		byteCount += versionBytes
+		state, isRetained := k.original.Versions[version]
+		if value != nil {
+			operations = append(operations, client.NewPut(k.Key, value).WithExpiry(state.DeletionTime.value))
+			k.VersionCount++
+			continue
+		}
+		operations = append(operations, client.NewPut(k.Key, nil), client.NewDestroy(k.Key))
+		if isRetained && !state.IsDestroyed {
+			k.DeletedVersionCount++
+		}
+	}
+	return k.commitVersions(ctx, operations)
+}
+
+// commitVersions applies operations and the key's settings in one transaction, unless the key has a new
+// version. The settings are suspended during the puts, which they would refuse, expire or prune.
+func (k *keyImport) commitVersions(ctx context.Context, operations []client.Operation) error {
+	if k.importer.IsDryRun {
+		return nil
+	}
+	suspended := client.MetadataUpdate{CASRequired: new(false), DeleteVersionAfter: new(time.Duration), MaxVersions: new(uint32(max(1, len(k.original.Versions))))}
+	settings := client.MetadataUpdate{
+		MaxVersions: &k.original.MaxVersions, CASRequired: &k.original.CASRequired, DeleteVersionAfter: new(time.Duration(k.original.DeleteVersionAfter)),
+		ClearCustomMetadata: true, SetCustomMetadata: k.original.CustomMetadata,
+	}
+	result, err := k.importer.commitOperations(ctx, slices.Concat(
+		[]client.Operation{client.NewUpdateMetadata(k.Key, suspended).WithExpectedVersion(k.existing.CurrentVersion)},
+		operations, []client.Operation{client.NewUpdateMetadata(k.Key, settings)}))
+	if err == nil {
+		k.existing.CurrentVersion = result.Versions[len(result.Versions)-1]
+	}
+	return err
+}

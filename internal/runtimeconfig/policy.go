@@ -1,0 +1,80 @@
+// Package runtimeconfig holds the Go runtime settings of every command: the garbage collector's, which trade memory
+// for CPU, and the number of processors.
+package runtimeconfig
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+)
+
+// Policy is the runtime configuration of one kind of process.
+type Policy struct {
+	// gcPercent applies unless GOGC is set. GOMEMLIMIT is never changed.
+	gcPercent int
+	// hugePageBytes is how much of the heap is backed by transparent huge pages. Where those are opt-in,
+	// the Go runtime does not ask for them, and a virtual machine spends much of its time on page walks.
+	hugePageBytes uint64
+	// maxHeadroomBytes, if not zero, bounds the heap's growth between collections, and lets a busy process
+	// grow beyond gcPercent up to that bound or a sixteenth of its memory.
+	maxHeadroomBytes uint64
+	// extraProcessorCount is added to GOMAXPROCS, at most doubling it. The runtime polls the network only on
+	// an idle processor, so a read otherwise waits whenever all run signatures, execution or a sync. The
+	// kernel instead preempts those for the thread that wakes (journal/77-read-latency.md).
+	extraProcessorCount int
+}
+
+// The policies.
+var (
+	// ShortCommand spares a process the two collections that its start would trigger, each of which wakes
+	// a thread on every core. It also suits a stream of chunks, nearly each of which would trigger one.
+	ShortCommand = Policy{gcPercent: 800}
+	// Replica suits a live heap that is bounded by caches. At the default, a tenth of the CPU goes to marking.
+	Replica = Policy{gcPercent: 200, hugePageBytes: 3 << 30, maxHeadroomBytes: 1536 << 20, extraProcessorCount: 3}
+	// Tool is the default of the harness's commands.
+	Tool = Policy{gcPercent: 400}
+	// Generator makes collections rare. All hosts share the process, so each collection delays them all.
+	Generator = Policy{gcPercent: 400, hugePageBytes: 6 << 30}
+)
+
+// Apply configures this process.
+func (p Policy) Apply() {
+	// A lower setting comes from a CPU quota, which more threads would exhaust early.
+	if coreCount := runtime.NumCPU(); p.extraProcessorCount > 0 && runtime.GOMAXPROCS(0) == coreCount && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(coreCount + min(coreCount, p.extraProcessorCount))
+	}
+	var address uintptr
+	var memoryBytes uint64
+	if p.hugePageBytes > 0 {
+		memoryBytes = getMemoryBytes()
+		p.hugePageBytes = min(p.hugePageBytes, memoryBytes/4)
+		address = reserveHugePages(p.hugePageBytes)
+		// Otherwise the runtime would release that range in the background, as the heap grows into it.
+		debug.FreeOSMemory()
+	}
+	switch {
+	case os.Getenv("GOGC") != "":
+	case p.maxHeadroomBytes == 0:
+		debug.SetGCPercent(p.gcPercent)
+	default:
+		(&headroom{basePercent: p.gcPercent, maxBytes: p.maxHeadroomBytes, maxSpareBytes: memoryBytes / 16}).follow(address, p.hugePageBytes)
+	}
+}
+
+// AttachTo adds Apply to the pre-run hooks of command and its subcommands, and returns command.
+func (p Policy) AttachTo(command *cobra.Command) *cobra.Command {
+	previousHook := command.PreRunE
+	command.PreRunE = func(command *cobra.Command, arguments []string) error {
+		p.Apply()
+		if previousHook == nil {
+			return nil
+		}
+		return previousHook(command, arguments)
+	}
+	for _, subcommand := range command.Commands() {
+		p.AttachTo(subcommand)
+	}
+	return command
+}

@@ -1,0 +1,139 @@
+package mvcc
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// tree is a copy-on-write B-tree.
+type tree = btree.Map[string, []byte]
+
+// treeDegree is low because every checkpoint copies one node per level and written key.
+const treeDegree = 4
+
+// MemoryStore is a Store for tests and the simulator. Every completed write counts as durable.
+type MemoryStore struct {
+	mutex      sync.Mutex
+	records    *tree
+	staged     map[wire.Digest]Range
+	writeError error
+}
+
+// NewMemoryStore returns an empty MemoryStore.
+func NewMemoryStore() *MemoryStore {
+	return &MemoryStore{records: btree.NewMap[string, []byte](treeDegree), staged: map[wire.Digest]Range{}}
+}
+
+// Clone returns, in constant time, an independent store with what would survive a crash now.
+func (s *MemoryStore) Clone() *MemoryStore {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return &MemoryStore{records: s.records.Copy(), staged: map[wire.Digest]Range{}}
+}
+
+// SetWriteError makes every later write fail with err and change nothing, until err is nil again.
+func (s *MemoryStore) SetWriteError(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.writeError = err
+}
+
+// OpenSnapshot implements Store.
+func (s *MemoryStore) OpenSnapshot() (StoreSnapshot, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return memorySnapshot{s.records.Copy()}, nil
+}
+
+// ApplyWrites implements Store.
+func (s *MemoryStore) ApplyWrites(writes []Write) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.writeError != nil {
+		return s.writeError
+	}
+	s.applyWrites(writes)
+	return nil
+}
+
+func (s *MemoryStore) applyWrites(writes []Write) {
+	for _, write := range writes {
+		if write.Value == nil {
+			s.records.Delete(string(write.Key))
+		} else {
+			s.records.Set(string(write.Key), write.Value)
+		}
+	}
+}
+
+// StageRange implements Store.
+func (s *MemoryStore) StageRange(id wire.Digest, content Range) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.writeError != nil {
+		return s.writeError
+	}
+	s.staged[id] = content
+	return nil
+}
+
+// DiscardRange implements Store.
+func (s *MemoryStore) DiscardRange(id wire.Digest) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.staged, id)
+	return nil
+}
+
+// InstallRanges implements Store.
+func (s *MemoryStore) InstallRanges(ids []wire.Digest) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.writeError != nil {
+		return s.writeError
+	}
+	for _, id := range ids {
+		if _, isStaged := s.staged[id]; !isStaged {
+			return fmt.Errorf("range is not staged: id=%s", id)
+		}
+	}
+	previous := s.records.Copy()
+	for _, id := range ids {
+		content := s.staged[id]
+		ascendRange(previous, content.Start, content.End, func(key string, _ []byte) bool {
+			s.records.Delete(key)
+			return true
+		})
+		s.applyWrites(content.Records)
+		delete(s.staged, id)
+	}
+	return nil
+}
+
+type memorySnapshot struct {
+	records *tree
+}
+
+func (s memorySnapshot) Get(key []byte) ([]byte, error) {
+	value, _ := s.records.Get(string(key))
+	return value, nil
+}
+
+func (s memorySnapshot) AppendValue(_, key []byte) ([]byte, error) { return s.Get(key) }
+
+func (s memorySnapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	ascendRange(s.records, start, end, func(key string, value []byte) bool { return visit([]byte(key), value) })
+	return nil
+}
+
+func (memorySnapshot) Release() {}
+
+func ascendRange(records *tree, start, end []byte, visit func(key string, value []byte) bool) {
+	records.Ascend(string(start), func(key string, value []byte) bool {
+		return isBelowEnd(key, end) && visit(key, value)
+	})
+}

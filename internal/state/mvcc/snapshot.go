@@ -1,0 +1,69 @@
+package mvcc
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// Snapshot pins a durable checkpoint (C2). It implements Reader until Release, and is safe for
+// concurrent use.
+type Snapshot struct {
+	version
+	Sequence uint64
+	// Digest covers Sequence and every record.
+	Digest     wire.Digest
+	isReleased atomic.Bool
+}
+
+func newSnapshot(durable *base) *Snapshot {
+	return &Snapshot{version: version{base: durable.retain()}, Sequence: durable.table.sequence, Digest: durable.table.digest}
+}
+
+// OpenDurableSnapshot returns the newest durable checkpoint, or nil if there is none.
+func (d *Database) OpenDurableSnapshot() *Snapshot {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if d.current.base.table.manifest == nil {
+		return nil
+	}
+	return newSnapshot(d.current.base)
+}
+
+// GetChunkCount returns the number of chunks, which is at least 1.
+func (s *Snapshot) GetChunkCount() int { return len(s.base.table.chunks) }
+
+// ReadManifest returns the immutable argument of Database.BeginRestore.
+func (s *Snapshot) ReadManifest() []byte { return s.base.table.manifest }
+
+// ReadChunk returns the argument of Restore.AddChunk. It is empty if the state has no records.
+func (s *Snapshot) ReadChunk(index int) ([]byte, error) {
+	table := s.base.table
+	if index < 0 || index >= len(table.chunks) {
+		return nil, fmt.Errorf("chunk index %d is outside [0, %d)", index, len(table.chunks))
+	}
+	entry := table.chunks[index]
+	data := make([]byte, 0, entry.byteCount)
+	err := s.Scan(entry.start, table.getEnd(index), func(key, value []byte) bool {
+		data = appendRecord(data, key, value)
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	if uint64(len(data)) != entry.byteCount {
+		return nil, fmt.Errorf("%w: chunk %d has %d bytes, expected %d", ErrCorrupt, index, len(data), entry.byteCount)
+	}
+	return data, nil
+}
+
+// Release unpins the checkpoint. No read may be in progress. Further calls do nothing.
+func (s *Snapshot) Release() {
+	if !s.isReleased.Swap(true) {
+		s.base.release()
+	}
+}
+
+// Retain returns another pin of the same checkpoint, with its own Release. s must not be released yet.
+func (s *Snapshot) Retain() *Snapshot { return newSnapshot(s.base) }

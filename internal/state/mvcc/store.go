@@ -1,0 +1,79 @@
+// Package mvcc is a versioned, ordered key-value space with an incremental digest.
+//
+// A version is a stack of overlays, which hold the changes since the last durable
+// checkpoint, over a snapshot of a Store. Only checkpoints reach the Store; the replica's WAL is the
+// redo log for everything after them. docs/storage.md describes the formats.
+package mvcc
+
+import (
+	"errors"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// ErrCorrupt reports stored data that fails a checksum or contradicts its own digest.
+var ErrCorrupt = errors.New("stored data is corrupt")
+
+// Reader reads one version of an ordered key-value space.
+type Reader interface {
+	// Get returns nil for an absent key and a non-nil value, possibly empty, otherwise. The value
+	// is immutable and stays valid.
+	Get(key []byte) (value []byte, err error)
+	// AppendValue is Get without an allocation: the value is in buffer's spare capacity if it fits,
+	// and otherwise in other memory, which the caller must not modify. Neither method retains key.
+	AppendValue(buffer, key []byte) (value []byte, err error)
+	// Scan visits the keys in [start, end) in ascending order. A nil end is unbounded. The keys and
+	// values are immutable and stay valid.
+	Scan(start, end []byte, visit func(key, value []byte) (shouldContinue bool)) error
+}
+
+// Write sets Key to Value, or deletes Key if Value is nil. Both slices are immutable.
+type Write struct {
+	Key, Value []byte
+}
+
+// Range is the complete content of the key range [Start, End).
+type Range struct {
+	Start, End []byte
+	// Records is ordered by key and holds no deletion.
+	Records []Write
+}
+
+// StoreSnapshot is an immutable version of a Store. It is safe for concurrent use.
+type StoreSnapshot interface {
+	Reader
+	Release()
+}
+
+// Store is a durable ordered key-value space. It is safe for concurrent use.
+type Store interface {
+	OpenSnapshot() (StoreSnapshot, error)
+	// ApplyWrites applies writes, whose keys are distinct, atomically and durably.
+	ApplyWrites(writes []Write) error
+	// StageRange stores content under id, outside the key space. Staged ranges need not survive a restart.
+	StageRange(id wire.Digest, content Range) error
+	// DiscardRange deletes a staged range.
+	DiscardRange(id wire.Digest) error
+	// InstallRanges replaces the key ranges of the staged ranges ids, which do not overlap, with
+	// their content, atomically and durably. It consumes the staged ranges.
+	InstallRanges(ids []wire.Digest) error
+}
+
+// The first byte of a Store key selects its table.
+const (
+	manifestPrefix = 'a' // One record: the encoded wire.SnapshotManifest.
+	sumPrefix      = 'b' // A chunk's start key maps to its lattice sum.
+	dataPrefix     = 'd' // The caller's records.
+)
+
+func encodeKey[Key string | []byte](prefix byte, key Key) []byte {
+	return append(append(make([]byte, 0, 1+len(key)), prefix), key...)
+}
+
+// encodeDataEnd returns the Store key for an exclusive upper bound, which is unbounded if nil.
+func encodeDataEnd(end []byte) []byte {
+	if end == nil {
+		return []byte{dataPrefix + 1}
+	}
+	return encodeKey(dataPrefix, end)
+}

@@ -1,0 +1,121 @@
+package mvcc
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+)
+
+func isBelowEnd[Key string | []byte](key Key, end []byte) bool {
+	return end == nil || string(key) < string(end)
+}
+
+// base is a reference-counted durable checkpoint.
+type base struct {
+	snapshot       StoreSnapshot
+	table          *chunkTable
+	referenceCount atomic.Int64
+}
+
+func newBase(snapshot StoreSnapshot, table *chunkTable) *base {
+	return (&base{snapshot: snapshot, table: table}).retain()
+}
+
+// AppendValue also keeps the store's form of key in buffer.
+func (b *base) AppendValue(buffer, key []byte) ([]byte, error) {
+	extended := append(append(slices.Grow(buffer, 1+len(key)), dataPrefix), key...)
+	return b.snapshot.AppendValue(extended, extended[len(buffer):])
+}
+
+func (b *base) retain() *base {
+	b.referenceCount.Add(1)
+	return b
+}
+
+// tryRetain is retain for a caller that holds no reference. It fails once the last one is released.
+func (b *base) tryRetain() bool {
+	for count := b.referenceCount.Load(); count > 0; count = b.referenceCount.Load() {
+		if b.referenceCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *base) release() {
+	if b.referenceCount.Add(-1) == 0 {
+		b.snapshot.Release()
+	}
+}
+
+// version is a stack of overlays, newest first, over a base.
+type version struct {
+	overlays []*overlay
+	// limit applies to the first overlay. The others are frozen.
+	limit position
+	base  *base
+}
+
+func (v version) getLimit(overlayIndex int) position {
+	if overlayIndex == 0 {
+		return v.limit
+	}
+	return unlimited
+}
+
+// Get implements Reader.
+func (v version) Get(key []byte) ([]byte, error) { return v.AppendValue(nil, key) }
+
+// AppendValue implements Reader.
+func (v version) AppendValue(buffer, key []byte) ([]byte, error) {
+	keyHash := hashKey(key)
+	for index, changes := range v.overlays {
+		if value, isChanged := changes.findChange(keyHash, key, v.getLimit(index)); isChanged {
+			return value, nil
+		}
+	}
+	return v.base.AppendValue(buffer, key)
+}
+
+// Scan implements Reader.
+func (v version) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	if !isBelowEnd(start, end) {
+		return nil
+	}
+	return v.base.scanWithChanges(newOverlayIterator(v, start, end), start, end, visit)
+}
+
+// changeIterator visits changes in key order. A nil value is a deletion.
+type changeIterator interface {
+	getChange() (key, value []byte, isValid bool)
+	advance()
+}
+
+// scanWithChanges is Reader.Scan of the checkpoint after changes, of which none is below start.
+func (b *base) scanWithChanges(changes changeIterator, start, end []byte, visit func(key, value []byte) bool) error {
+	shouldContinue := true
+	// visitChanges visits the changes below limit, and reports whether the next one is at limit.
+	visitChanges := func(limit []byte) bool {
+		for ; shouldContinue; changes.advance() {
+			key, value, isValid := changes.getChange()
+			if !isValid || !isBelowEnd(key, limit) {
+				return isValid && bytes.Equal(key, limit)
+			}
+			if value != nil {
+				shouldContinue = visit(key, value)
+			}
+		}
+		return false
+	}
+	err := b.snapshot.Scan(encodeKey(dataPrefix, start), encodeDataEnd(end), func(storeKey, value []byte) bool {
+		key := storeKey[1:]
+		if isShadowed := visitChanges(key); shouldContinue && !isShadowed {
+			shouldContinue = visit(key, value)
+		}
+		return shouldContinue
+	})
+	if err == nil {
+		visitChanges(end)
+	}
+	return err
+}
