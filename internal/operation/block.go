@@ -20,6 +20,9 @@ type BlockHeader struct {
 	Parent   wire.Digest
 	// Time is log time in nanoseconds since 1970.
 	Time int64
+	// HasOriginalRules marks a block of rules revision 0. Its outcomes may have been confirmed, so it
+	// executes under the rules that held when it was proposed.
+	HasOriginalRules bool
 }
 
 // Block is an immutable block whose request signatures are valid.
@@ -49,6 +52,9 @@ func NewBlock(header BlockHeader, requests []*Request) *Block {
 		ParentDigest:  header.Parent[:],
 		TimeNs:        header.Time,
 		Requests:      make([][]byte, len(requests)),
+	}
+	if !header.HasOriginalRules {
+		message.RulesRevision = wire.BlockRulesRevision
 	}
 	for index, request := range requests {
 		message.Requests[index] = request.Encoded
@@ -81,11 +87,14 @@ func decodeBlock(encoded []byte, clusterID wire.Digest, findInvalid verifyFunc) 
 	if err != nil {
 		return nil, fmt.Errorf("%w: parent: %w", ErrInvalidBlock, err)
 	}
+	if message.RulesRevision > wire.BlockRulesRevision {
+		return nil, fmt.Errorf("%w: rules_revision=%d, highest supported %d", ErrInvalidBlock, message.RulesRevision, wire.BlockRulesRevision)
+	}
 	if len(message.Requests) > wire.MaxBlockRequestCount {
 		return nil, fmt.Errorf("%w: %d requests, limit %d", ErrInvalidBlock, len(message.Requests), wire.MaxBlockRequestCount)
 	}
 	block := &Block{
-		BlockHeader: BlockHeader{Epoch: message.Epoch, Sequence: message.Sequence, Parent: parent, Time: message.TimeNs},
+		BlockHeader: BlockHeader{Epoch: message.Epoch, Sequence: message.Sequence, Parent: parent, Time: message.TimeNs, HasOriginalRules: message.RulesRevision == 0},
 		Requests:    make([]*Request, len(message.Requests)),
 		Encoded:     encoded,
 		Digest:      wire.ComputeDigest(blockDomain, encoded),

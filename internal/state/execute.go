@@ -62,6 +62,9 @@ type executor struct {
 	// keys becomes the next epoch's keys. Its entries are replaced, never modified.
 	keys []*wire.MemberKeys
 
+	// hasOriginalRules is the block's operation.BlockHeader.HasOriginalRules.
+	hasOriginalRules bool
+
 	latestDeadline       int64
 	hasAdmissionChanged  bool
 	accounts             []*companyAccount
@@ -135,6 +138,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	record.Sequence, record.BlockEpoch, record.BlockDigest = block.Sequence, block.Epoch, bytes.Clone(block.Digest[:])
 	record.TimeNs = max(record.TimeNs, block.Time)
 	e := m.newExecutor(parent.head.Epoch, parent.chains, parent.cache, record)
+	e.hasOriginalRules = block.HasOriginalRules
 	e.derivedState, e.digests = parent.derivedState, growDigestCache(parent.digests, m.database, block.Sequence)
 
 	e.resultBytes.nextBytes, e.auditBytes.nextBytes = len(block.Requests)*typicalResultBytes, len(block.Requests)*typicalAuditEntryBytes

@@ -82,6 +82,9 @@ type Block struct {
 	ParentDigest  []byte                 `protobuf:"bytes,4,opt,name=parent_digest,json=parentDigest,proto3" json:"parent_digest,omitempty"`
 	TimeNs        int64                  `protobuf:"varint,5,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	Requests      [][]byte               `protobuf:"bytes,6,rep,name=requests,proto3" json:"requests,omitempty"` // Encoded Request messages.
+	// Selects the rules that execute the block, so that a log replays to the same results in every
+	// later build. Zero in blocks of format version 1, otherwise wire.BlockRulesRevision.
+	RulesRevision uint32 `protobuf:"varint,7,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +159,13 @@ func (x *Block) GetRequests() [][]byte {
 		return x.Requests
 	}
 	return nil
+}
+
+func (x *Block) GetRulesRevision() uint32 {
+	if x != nil {
+		return x.RulesRevision
+	}
+	return 0
 }
 
 // Ballot is what a vote signs. For PHASE_VIEW_CHANGE, sequence, digest and lock_view describe the
@@ -1727,14 +1737,15 @@ var File_heptad_v1_peer_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14heptad/v1/peer.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\"\xba\x01\n" +
+	"\x14heptad/v1/peer.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\"\xe1\x01\n" +
 	"\x05Block\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
 	"\rparent_digest\x18\x04 \x01(\fR\fparentDigest\x12\x17\n" +
 	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\x12\x1a\n" +
-	"\brequests\x18\x06 \x03(\fR\brequests\"\xab\x01\n" +
+	"\brequests\x18\x06 \x03(\fR\brequests\x12%\n" +
+	"\x0erules_revision\x18\a \x01(\rR\rrulesRevision\"\xab\x01\n" +
 	"\x06Ballot\x12&\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x10.heptad.v1.PhaseR\x05phase\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +

@@ -28,6 +28,7 @@ func (m *Block) CloneVT() *Block {
 	r.Epoch = m.Epoch
 	r.Sequence = m.Sequence
 	r.TimeNs = m.TimeNs
+	r.RulesRevision = m.RulesRevision
 	if rhs := m.ParentDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -732,6 +733,9 @@ func (this *Block) EqualVT(that *Block) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.RulesRevision != that.RulesRevision {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1853,6 +1857,11 @@ func (m *Block) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RulesRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesRevision))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Requests) > 0 {
 		for iNdEx := len(m.Requests) - 1; iNdEx >= 0; iNdEx-- {
@@ -3419,6 +3428,9 @@ func (m *Block) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RulesRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RulesRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4263,6 +4275,25 @@ func (m *Block) UnmarshalVT(dAtA []byte) error {
 			m.Requests = append(m.Requests, make([]byte, postIndex-iNdEx))
 			copy(m.Requests[len(m.Requests)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesRevision", wireType)
+			}
+			m.RulesRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesRevision |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7886,6 +7917,25 @@ func (m *Block) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Requests = append(m.Requests, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesRevision", wireType)
+			}
+			m.RulesRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesRevision |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
