@@ -64,6 +64,7 @@ type Agent struct {
 	host      *client.Client
 	tokens    *tokenStore
 	workloads *workloadSet
+	health    healthCache
 	// checksHost is false where DNS rebinding cannot occur: under TLS, and on a Unix socket.
 	checksHost bool
 }

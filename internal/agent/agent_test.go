@@ -55,6 +55,7 @@ func TestAgent(t *testing.T) {
 			"PagingDuringWrites": f.testPagingDuringWrites, "Tokens": f.testTokens, "TokenLimit": f.testTokenLimit,
 			"Workloads": f.testWorkloads, "IssuerRenewal": f.testIssuerRenewal, "CertificateLogin": f.testCertificateLogin,
 			"CertificateExpiry": f.testCertificateExpiry, "CertificateReload": f.testCertificateReload, "ClockSkew": f.testClockSkew,
+			"AmbiguousParameters": f.testAmbiguousParameters,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -192,8 +193,16 @@ func (f *fixture) testNoQuorum(t *testing.T) {
 	caller := agenttest.StartAgent(t, agentConfig)
 	f.Require(t, 200, "PUT", dataPath+"outage", smallWrite)
 	waitForStatus(t, caller, 200, dataPath+"outage")
+	agentConfig.CredentialsDirectory, agentConfig.TokenDirectory = t.TempDir(), t.TempDir()
+	withoutCredential := agenttest.StartConfiguredAgent(t, agentConfig)
+	waitForStatus(t, caller, 200, "sys/health")
+	waitForStatus(t, withoutCredential, 200, "sys/health")
 
 	f.cluster.PauseReplicas(4, 5, 6)
+	waitForStatus(t, withoutCredential, 503, "sys/health")
+	waitForStatus(t, caller, 503, "sys/health")
+	require.Equal(t, "true", caller.Require(t, 299, "GET", "sys/health?sealedcode=299", "").GetJSON(t, "sealed"))
+	require.Equal(t, "true", caller.Require(t, 200, "GET", "sys/seal-status", "").GetJSON(t, "sealed"))
 	caller.Require(t, 503, "GET", dataPath+"outage", "")
 	caller.Require(t, 503, "PUT", dataPath+"outage", smallWrite)
 	caller.Require(t, 503, "DELETE", dataPath+"outage", "")
@@ -217,4 +226,6 @@ func (f *fixture) testNoQuorum(t *testing.T) {
 	f.cluster.ResumeReplicas(4, 5, 6)
 	require.NoError(t, <-writeErrors)
 	require.Equal(t, "1", f.Require(t, 404, "GET", dataPath+"outage", "").GetJSON(t, "data.metadata.version"), "a write that got 503 was applied")
+	waitForStatus(t, caller, 200, "sys/health")
+	waitForStatus(t, withoutCredential, 200, "sys/health")
 }

@@ -73,6 +73,9 @@ func createToken(c *call) error {
 	p, parent := &c.parameters, c.token
 	lifetime := cmp.Or(getOrZero(p.takeDuration("ttl")), getOrZero(p.takeDuration("lease")), getOrZero(p.takeDuration("period")), defaultTokenLifetime)
 	maxLifetime := min(cmp.Or(getOrZero(p.takeDuration("explicit_max_ttl")), maxTokenLifetime), maxTokenLifetime)
+	if p.isBlank("renewable") { // Go clients send null for the default.
+		p.ignoreNames("renewable")
+	}
 	isRenewable, useCount, isOrphan := p.takeBoolean("renewable"), p.takeInteger("num_uses"), p.takeBoolean("no_parent")
 	var policies []string
 	var id string

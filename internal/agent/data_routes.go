@@ -62,6 +62,9 @@ func readData(c *call) error { return c.sendSecret("data", vaultdata.AppendObjec
 
 func readSubkeys(c *call) error {
 	depth := getOrZero(c.parameters.takeInteger("depth"))
+	if depth < 0 {
+		c.parameters.rejectField("depth", "at least 0")
+	}
 	return c.sendSecret("subkeys", func(body, value []byte) []byte {
 		return appendSubkeys(body, vaultdata.AppendObject(nil, value), depth)
 	})
@@ -93,6 +96,9 @@ func (c *call) takeWriteParameters() (data []byte, expectedVersion *int64, err e
 	var options parameters
 	data = c.parameters.takeRawValue("data")
 	c.parameters.takeValue("options", &options.fields, "an object")
+	if options.isBlank("cas") { // An unset shell variable yields this, where its caller expects a condition.
+		options.rejectField("cas", "an integer")
+	}
 	expectedVersion = options.takeInteger("cas")
 	switch {
 	case c.parameters.err != nil || options.err != nil:
@@ -204,7 +210,22 @@ func patchData(c *call) error {
 	}
 }
 
-func deleteCurrentVersion(c *call) error { return c.commitAfterRead(client.NewDelete(c.key)) }
+// newDeleteHandler returns the handler of a DELETE. It refuses a version number, since
+// ignoring it would delete other versions than the caller named.
+func newDeleteHandler(newOperation func(key string) client.Operation) func(*call) error {
+	return func(c *call) error {
+		hasQueryVersion := c.parameters.fields["version"] != nil || c.parameters.fields["versions"] != nil
+		if err := c.parseBody(maxAnonymousBodyBytes); err != nil {
+			return err
+		}
+		if hasQueryVersion || c.parameters.takeRawValue("version") != nil || c.parameters.takeRawValue("versions") != nil {
+			return newBadRequestError("DELETE takes no version: send versions to the delete/ or destroy/ path with PUT")
+		}
+		return c.commitAfterRead(newOperation(c.key))
+	}
+}
+
+func newCurrentVersionDelete(key string) client.Operation { return client.NewDelete(key) }
 
 // commitAfterRead commits an operation that needs no read. It reads anyway, so that without a quorum,
 // or with a revoked certificate, the request fails before it is sent and has a known outcome.

@@ -85,6 +85,29 @@ func (f *fixture) testCompareAndSwap(t *testing.T) {
 	f.Require(t, 200, "PUT", dataPath+"cas", buildCASWrite(2))
 }
 
+func (f *fixture) testAmbiguousParameters(t *testing.T) {
+	f.Require(t, 200, "PUT", dataPath+"ambiguous", smallWrite)
+	f.Require(t, 204, "PUT", metadataPath+"ambiguous", `{"max_versions":3,"delete_version_after":"1h","custom_metadata":{"a":"b"}}`)
+	readMetadata := func() string { return f.Require(t, 200, "GET", metadataPath+"ambiguous", "").GetJSON(t, "data") }
+	expectedMetadata := readMetadata()
+	for _, example := range []struct{ method, section, query, body string }{
+		{"PUT", "data", "", `{"data":{},"options":{"cas":""}}`}, {"PUT", "data", "", `{"data":{},"options":{"cas":null}}`},
+		{"PATCH", "data", "", `{"data":{},"options":{"cas":""}}`}, {"PATCH", "data", "", `{"data":{},"options":{"cas":null}}`},
+		{"PUT", "destroy", "", `{"versions":"01"}`}, {"PUT", "destroy", "", `{"versions":"1 2"}`},
+		{"PUT", "metadata", "", `{"custom_metadata":{"a":null}}`}, {"PUT", "metadata", "", `{"custom_metadata":{"a":true}}`},
+		{"DELETE", "data", "?version=2", ""}, {"DELETE", "metadata", "", `{"versions":[2]}`},
+		{"GET", "data", "?version=1&version=2", ""}, {"GET", "subkeys", "?depth=-1", ""},
+	} {
+		f.Require(t, 400, example.method, "org1/"+example.section+"/default/ambiguous"+example.query, example.body)
+	}
+	require.Equal(t, expectedMetadata, readMetadata())
+
+	f.Require(t, 204, "PUT", metadataPath+"ambiguous", `{"max_versions":null,"delete_version_after":"","custom_metadata":null}`)
+	for _, expected := range []string{`"max_versions":0`, `"delete_version_after":"0s"`, `"custom_metadata":null`} {
+		require.Contains(t, readMetadata(), expected)
+	}
+}
+
 func (f *fixture) testPurge(t *testing.T) {
 	f.Require(t, 200, "PUT", dataPath+"purge", smallWrite)
 	f.Require(t, 204, "DELETE", metadataPath+"purge", "")

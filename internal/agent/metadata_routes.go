@@ -4,7 +4,6 @@ import (
 	"errors"
 	"reflect"
 	"strconv"
-	"time"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -47,19 +46,8 @@ func (p *parameters) takeSettings() client.MetadataUpdate {
 
 // takeMetadataUpdate replaces the custom metadata for a write, and merges it for a patch.
 func (p *parameters) takeMetadataUpdate(isPatch bool) client.MetadataUpdate {
-	isNull := func(name string) bool { return isPatch && p.fields[name].Kind() == 'n' }
-	resetsMaxVersions, resetsCASRequired, resetsLifetime := isNull("max_versions"), isNull("cas_required"), isNull("delete_version_after")
 	update := p.takeSettings()
-	if resetsMaxVersions {
-		update.MaxVersions = new(uint32)
-	}
-	if resetsCASRequired {
-		update.CASRequired = new(bool)
-	}
-	if resetsLifetime {
-		update.DeleteVersionAfter = new(time.Duration)
-	}
-	update.ClearCustomMetadata = isNull("custom_metadata")
+	update.ClearCustomMetadata = p.fields["custom_metadata"].Kind() == 'n'
 	var entries jsonObject
 	p.takeValue("custom_metadata", &entries, "an object of strings")
 	if entries == nil {
@@ -67,13 +55,13 @@ func (p *parameters) takeMetadataUpdate(isPatch bool) client.MetadataUpdate {
 	}
 	update.ClearCustomMetadata, update.SetCustomMetadata = !isPatch, map[string]string{}
 	for name, value := range entries {
-		switch value.Kind() {
-		case '{', '[':
-			p.rejectField("custom_metadata", "an object of strings")
-		case 'n':
+		switch kind := value.Kind(); {
+		case kind == '"' || kind == '0':
+			update.SetCustomMetadata[name] = convertToText(value)
+		case kind == 'n' && isPatch:
 			update.RemoveCustomMetadata = append(update.RemoveCustomMetadata, name)
 		default:
-			update.SetCustomMetadata[name] = convertToText(value)
+			p.rejectField("custom_metadata", "an object of strings")
 		}
 	}
 	return update
@@ -113,8 +101,6 @@ func patchMetadata(c *call) error {
 		}
 	}
 }
-
-func purgeKey(c *call) error { return c.commitAfterRead(client.NewPurge(c.key)) }
 
 func readConfig(c *call) error {
 	if err := c.session.CheckAdmission(c.ctx); err != nil {

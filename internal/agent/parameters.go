@@ -30,7 +30,7 @@ const (
 type jsonObject = map[string]jsontext.Value
 
 // parameters holds the fields of a query or a body that no handler has taken yet. Its methods return
-// nil for a field that is absent or null, and convert strings as leniently as Vault does.
+// nil for an absent field. As in Vault, a string converts to a scalar, and null or "" to its zero value.
 type parameters struct {
 	fields jsonObject
 	// ignoredNames are the query fields of a request that has its parameters in the body.
@@ -49,6 +49,9 @@ func (c *call) parseQuery() (string, error) {
 		}
 		p.fields = jsonObject{}
 		for name := range values {
+			if len(slices.Compact(values[name])) > 1 {
+				return "", newBadRequestError("query field %.80q has several values", name)
+			}
 			if p.fields[name], err = jsontext.AppendQuote(nil, values.Get(name)); err != nil {
 				return "", newBadRequestError("query field %.80q is not UTF-8", name)
 			}
@@ -104,6 +107,12 @@ func (p *parameters) ignoreNames(names ...string) {
 	}
 }
 
+// isBlank reports that the field is present, and null or "".
+func (p *parameters) isBlank(name string) bool {
+	value := p.fields[name]
+	return value.Kind() == 'n' || string(value) == `""`
+}
+
 func (p *parameters) rejectField(name, expected string) {
 	if p.err == nil {
 		p.err = newBadRequestError("field validation failed: %q must be %s", name, expected)
@@ -125,9 +134,12 @@ func convertToText(value jsontext.Value) string {
 }
 
 func takeScalar[T any](p *parameters, name, expected string, parse func(string) (T, error)) *T {
+	if p.fields[name] == nil {
+		return nil
+	}
 	text := convertToText(p.takeRawValue(name))
 	if text == "" {
-		return nil
+		return new(T)
 	}
 	value, err := parse(text)
 	if err != nil {
@@ -138,7 +150,7 @@ func takeScalar[T any](p *parameters, name, expected string, parse func(string) 
 }
 
 func (p *parameters) takeInteger(name string) *int64 {
-	return takeScalar(p, name, "an integer", parseInteger)
+	return takeScalar(p, name, "a decimal integer without a leading zero", parseInteger)
 }
 
 func (p *parameters) takeBoolean(name string) *bool {
@@ -149,7 +161,13 @@ func (p *parameters) takeDuration(name string) *time.Duration {
 	return takeScalar(p, name, `a duration such as "1h30m", "7d" or a number of seconds`, parseDuration)
 }
 
-func parseInteger(text string) (int64, error) { return strconv.ParseInt(text, 10, 64) }
+// parseInteger refuses a leading zero, which Vault reads as octal and most callers mean as decimal.
+func parseInteger(text string) (int64, error) {
+	if digits := strings.TrimLeft(text, "+-"); len(digits) > 1 && digits[0] == '0' {
+		return 0, strconv.ErrSyntax
+	}
+	return strconv.ParseInt(text, 10, 64)
+}
 
 func parseDuration(text string) (time.Duration, error) {
 	digits, isDays := strings.CutSuffix(text, "d")
@@ -157,7 +175,7 @@ func parseDuration(text string) (time.Duration, error) {
 	if isDays {
 		unit = 24 * time.Hour
 	}
-	if count, err := parseInteger(digits); err == nil && count >= 0 && count <= math.MaxInt64/int64(unit) {
+	if count, err := strconv.ParseInt(digits, 10, 64); err == nil && count >= 0 && count <= math.MaxInt64/int64(unit) {
 		return time.Duration(count) * unit, nil
 	}
 	duration, err := time.ParseDuration(text)
@@ -170,19 +188,23 @@ func parseDuration(text string) (time.Duration, error) {
 // takeVersions accepts 2, "2", "2,3", [2, 3] and ["2", "3"].
 func (p *parameters) takeVersions(name string) (versions []int64) {
 	value := p.takeRawValue(name)
-	elements := []jsontext.Value{value}
+	var texts []string
 	if value.Kind() == '[' {
+		var elements []jsontext.Value
 		_ = json.Unmarshal(value, &elements) // The body is valid JSON.
-	}
-	for _, element := range elements {
-		for text := range strings.FieldsFuncSeq(convertToText(element), func(character rune) bool { return character == ',' || character == ' ' }) {
-			version, err := parseInteger(text)
-			if err != nil {
-				p.rejectField(name, "a list of integers")
-				return nil
-			}
-			versions = append(versions, version)
+		for _, element := range elements {
+			texts = append(texts, convertToText(element))
 		}
+	} else {
+		texts = strings.FieldsFunc(convertToText(value), func(character rune) bool { return character == ',' })
+	}
+	for _, text := range texts {
+		version, err := parseInteger(strings.TrimSpace(text))
+		if err != nil {
+			p.rejectField(name, "a list of decimal integers without leading zeros")
+			return nil
+		}
+		versions = append(versions, version)
 	}
 	return versions
 }

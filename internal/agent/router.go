@@ -63,8 +63,8 @@ var (
 
 // keyRoutes are under COMPANY/, and are followed by NAMESPACE/NAME.
 var keyRoutes = map[string]methodTable{
-	"data":     {http.MethodGet: readData, http.MethodPut: writeData, http.MethodPatch: patchData, http.MethodDelete: deleteCurrentVersion},
-	"metadata": {http.MethodGet: readMetadata, http.MethodPut: writeMetadata, http.MethodPatch: patchMetadata, http.MethodDelete: purgeKey},
+	"data":     {http.MethodGet: readData, http.MethodPut: writeData, http.MethodPatch: patchData, http.MethodDelete: newDeleteHandler(newCurrentVersionDelete)},
+	"metadata": {http.MethodGet: readMetadata, http.MethodPut: writeMetadata, http.MethodPatch: patchMetadata, http.MethodDelete: newDeleteHandler(client.NewPurge)},
 	"subkeys":  {http.MethodGet: readSubkeys},
 	"delete":   {http.MethodPut: newVersionsHandler(client.NewDelete)},
 	"undelete": {http.MethodPut: newVersionsHandler(client.NewUndelete)},

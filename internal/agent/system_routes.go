@@ -10,19 +10,11 @@ import (
 // vaultVersion is the release whose behavior the agent follows. Terraform selects features by it.
 const vaultVersion = "2.0.1"
 
-// None of these routes needs a quorum. Vault Agent assumes KV version 1 for good after one failed preflight.
-
-func getHealth(c *call) error {
-	return c.sendBareJSON(map[string]any{
-		"initialized": true, "sealed": false, "standby": false, "performance_standby": false, "enterprise": false,
-		"replication_performance_mode": "disabled", "replication_dr_mode": "disabled", "server_time_utc": time.Now().Unix(),
-		"version": vaultVersion, "cluster_name": "heptad", "cluster_id": c.agent.host.GetTrust().GetClusterID(),
-	})
-}
+// These routes answer without a quorum. Vault Agent assumes KV version 1 for good after one failed preflight.
 
 func getSealStatus(c *call) error {
 	return c.sendBareJSON(map[string]any{
-		"type": "heptad", "initialized": true, "sealed": false, "t": 0, "n": 0, "progress": 0, "nonce": "",
+		"type": "heptad", "initialized": true, "sealed": c.agent.checkHealth() != nil, "t": 0, "n": 0, "progress": 0, "nonce": "",
 		"migration": false, "recovery_seal": false, "storage_type": "heptad",
 		"version": vaultVersion, "cluster_name": "heptad", "cluster_id": c.agent.host.GetTrust().GetClusterID(),
 	})

@@ -219,6 +219,16 @@ func (w *workload) removeOldCertificates() {
 	}
 }
 
+// selectSession returns the session of any workload, or nil.
+func (s *workloadSet) selectSession() *client.Session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, w := range s.byName {
+		return w.session
+	}
+	return nil
+}
+
 // prepareLoginToken returns a token, not yet stored, for the held certificate that equals leaf.
 func (s *workloadSet) prepareLoginToken(leaf []byte, id string) (*token, error) {
 	s.mutex.Lock()

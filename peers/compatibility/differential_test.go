@@ -78,6 +78,8 @@ var scriptedRequests = []request{
 	`PUT metadata s {"delete_version_after":"7d"}`, `PUT data s {"data":{}}`, `GET data s`, `GET metadata s`,
 	`PATCH metadata s {"delete_version_after":"0s","custom_metadata":null}`, `GET metadata s`,
 	`PUT data s/x%252Fy {"data":{}}`, `PUT data s/rate%205%251 {"data":{}}`, `PUT data s/q%3Fa%23b {"data":{}}`,
+	`PUT data s {"data":{},"options":{"cas":""}}`, `PUT data s {"data":{},"options":{"cas":null}}`, `PATCH data s {"data":{},"options":{"cas":null}}`,
+	`PUT metadata s {"max_versions":7,"cas_required":true}`, `PUT metadata s {"max_versions":null,"cas_required":""}`, `GET metadata s`,
 	`LIST metadata s`, `GET metadata s/?list=true`, `LIST metadata `,
 }
 
@@ -119,6 +121,10 @@ var intendedDifferences = []struct {
 	{`PUT data d/a {"data":{"a":"\ud800"}}`, 500, 400},
 	{request(`PUT data d/a {"data":{"a":"` + strings.Repeat("x", 600_000) + `","b":"` + strings.Repeat("x", 600_000) + `"}}`), 200, 400},
 	{`PUT metadata d/a {"max_versions":1001}`, 204, 400},
+	{`PUT metadata d/a {"max_versions":"010"}`, 204, 400},
+	{`PUT destroy d/a {"versions":true}`, 204, 400},
+	{`PUT data d/a {"data":null}`, 200, 400},
+	{`DELETE data d/a?version=1`, 204, 400},
 }
 
 func (f *fixture) testDifferential(t *testing.T) {
@@ -143,4 +149,5 @@ func (f *fixture) testDifferential(t *testing.T) {
 	}
 	require.Equal(t, `{"a":9007199254740992,"b":1.1}`, readNumbers(vault))
 	require.Equal(t, numbers, readNumbers(f.Caller))
+	t.Run("ParameterValues", func(t *testing.T) { f.compareParameterValues(t, vault) })
 }

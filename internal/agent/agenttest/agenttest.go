@@ -32,15 +32,21 @@ type Caller struct {
 // StartAgent runs an agent until the test ends, by default on a free loopback port and with a token file.
 func StartAgent(t testing.TB, config agent.Config) Caller {
 	t.Helper()
-	config.ListenAddress = cmp.Or(config.ListenAddress, "127.0.0.1:0")
 	config.TokenPath = cmp.Or(config.TokenPath, filepath.Join(t.TempDir(), "token"))
+	return StartConfiguredAgent(t, config).WithToken(ReadFile(t, config.TokenPath))
+}
+
+// StartConfiguredAgent is StartAgent without a default token file. Its Caller has no token.
+func StartConfiguredAgent(t testing.TB, config agent.Config) Caller {
+	t.Helper()
+	config.ListenAddress = cmp.Or(config.ListenAddress, "127.0.0.1:0")
 	server, err := agent.Listen(config, slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})))
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- server.Serve(ctx) }()
 	address := server.GetAddress()
-	caller := Caller{URL: "http://" + address.String(), Token: ReadFile(t, config.TokenPath), Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
+	caller := Caller{URL: "http://" + address.String(), Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
 	t.Cleanup(func() {
 		caller.Transport.CloseIdleConnections()
 		cancel()
