@@ -96,7 +96,7 @@ func DecodeMemberList(encoded []byte) (*MemberList, error) {
 		if list.FindMember(member.Name) != index || list.findTrustDomain(member.TrustDomain) != index {
 			return nil, fmt.Errorf("%w: the name or trust domain of %s occurs twice", ErrInvalidMemberList, member.Name)
 		}
-		root, err := x509.ParseCertificate(member.RootCertificate)
+		root, err := pki.ParseCertificate(member.RootCertificate)
 		if err != nil {
 			return nil, fmt.Errorf("%w: root certificate of %s: %w", ErrInvalidMemberList, member.Name, err)
 		}

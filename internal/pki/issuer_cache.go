@@ -44,7 +44,7 @@ func (c *IssuerCache) addPath(path []*x509.Certificate) {
 		return
 	}
 	// A parsed certificate aliases its input, which belongs to the caller.
-	if issuer, err := x509.ParseCertificate(bytes.Clone(path[1].Raw)); err == nil {
+	if issuer, err := ParseCertificate(bytes.Clone(path[1].Raw)); err == nil {
 		pool := x509.NewCertPool()
 		pool.AddCert(issuer)
 		c.last.Store(&verifiedIssuer{certificate: issuer, root: path[2], pool: pool})

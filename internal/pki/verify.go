@@ -61,7 +61,7 @@ func ParseChain(encoded *wire.CertificateChain) (*Chain, error) {
 		if len(der) > wire.MaxCertificateBytes {
 			return nil, fmt.Errorf("%w: certificate has %d bytes, limit %d", ErrMalformedChain, len(der), wire.MaxCertificateBytes)
 		}
-		certificate, err := x509.ParseCertificate(der)
+		certificate, err := ParseCertificate(der)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrMalformedChain, err)
 		}
@@ -115,7 +115,12 @@ func (c *Chain) GetUnverifiedIdentity() Identity { return c.identity }
 
 // Verify checks that the chain leads to root, is valid at now, and has one of roles. The
 // caller passes only the root of the chain's own trust domain, and a cache that serves no other root.
+// A zero now selects the start of the root's validity.
 func (c *Chain) Verify(root *x509.Certificate, cache *IssuerCache, now time.Time, roles ...Role) (*Identity, error) {
+	// crypto/x509 would read the wall clock. A verification as of issuance gets here if NotBefore is zero.
+	if now.IsZero() {
+		now = slices.MaxFunc([]time.Time{now.Add(time.Nanosecond), root.NotBefore}, time.Time.Compare)
+	}
 	identity := c.identity
 	if err := identity.CheckRole(roles...); err != nil {
 		return nil, err

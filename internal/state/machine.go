@@ -5,6 +5,7 @@ package state
 
 import (
 	"bytes"
+	"crypto/fips140"
 	"errors"
 	"fmt"
 	"sync"
@@ -64,6 +65,9 @@ type publishedState struct {
 
 // Open returns the machine at the last durable checkpoint of store, or at genesis if there is none.
 func Open(store mvcc.Store, genesis *membership.Genesis) (*Machine, error) {
+	if fips140.Enforced() {
+		return nil, errors.New("GODEBUG=fips140=only disables X25519, so this process would execute blocks differently from the other replicas")
+	}
 	database, err := mvcc.Open(store)
 	if err != nil {
 		return nil, err
