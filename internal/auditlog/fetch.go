@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/storage"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -31,7 +30,7 @@ func (r *Recorder) Fetch(ctx context.Context, company string, request *wire.Audi
 		return nil, err
 	}
 	files := log.segments.Load()
-	return fetch(files.ListSegments(company), request, func(segment storage.AuditSegment) ([]storage.AuditFrame, error) {
+	return fetch(files.ListSegments(company), request, func(segment Segment) ([]Frame, error) {
 		frames, err := files.ReadFrames(company, segment)
 		if errors.Is(err, fs.ErrNotExist) { // The budget has displaced it since it was listed.
 			return nil, nil
@@ -40,9 +39,9 @@ func (r *Recorder) Fetch(ctx context.Context, company string, request *wire.Audi
 	})
 }
 
-type frameReader func(segment storage.AuditSegment) ([]storage.AuditFrame, error)
+type frameReader func(segment Segment) ([]Frame, error)
 
-func fetchChanges(segments []storage.AuditSegment, request *wire.AuditFetch, readFrames frameReader) (*wire.AuditPage, error) {
+func fetchChanges(segments []Segment, request *wire.AuditFetch, readFrames frameReader) (*wire.AuditPage, error) {
 	page, candidateCount := &wire.AuditPage{}, 0
 	for _, segment := range slices.Backward(segments) {
 		if page.OldestIndex == 0 || segment.FirstKey < page.OldestIndex {
@@ -56,7 +55,7 @@ func fetchChanges(segments []storage.AuditSegment, request *wire.AuditFetch, rea
 		if err != nil {
 			return nil, err
 		}
-		frames = slices.DeleteFunc(frames, func(frame storage.AuditFrame) bool {
+		frames = slices.DeleteFunc(frames, func(frame Frame) bool {
 			return frame.FirstKey > request.LastIndex || frame.LastKey < request.FirstIndex
 		})
 		if len(frames) > 0 && frames[len(frames)-1].LastKey >= request.LastIndex {
@@ -68,7 +67,7 @@ func fetchChanges(segments []storage.AuditSegment, request *wire.AuditFetch, rea
 	return page, nil
 }
 
-func fetchReads(segments []storage.AuditSegment, request *wire.AuditFetch, readFrames frameReader) (*wire.AuditPage, error) {
+func fetchReads(segments []Segment, request *wire.AuditFetch, readFrames frameReader) (*wire.AuditPage, error) {
 	sinceNs := uint64(max(request.SinceNs, 0))
 	for index, segment := range segments {
 		if segment.Serial <= request.AfterSegment || index+1 < len(segments) && segments[index+1].FirstKey+uint64(maxReadDisorder) < sinceNs {

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/heptad/internal/audit"
-	"github.com/rivenmoor/heptad/internal/storage"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -176,7 +175,7 @@ func (r *Recorder) queueRun(company string, run *openRun) {
 		return
 	}
 	entryCount := uint64(len(run.Entries))
-	frame := storage.AuditFrame{FirstKey: run.FirstIndex, LastKey: run.FirstIndex + entryCount - 1, Content: audit.CompressFrame(wire.Encode(&run.AuditRun))}
+	frame := Frame{FirstKey: run.FirstIndex, LastKey: run.FirstIndex + entryCount - 1, Content: audit.CompressFrame(wire.Encode(&run.AuditRun))}
 	r.changeLog.queueFrame(writeTask{company: company, frame: frame, recordCount: entryCount})
 }
 

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/rivenmoor/heptad/internal/storage"
 )
 
 const (
@@ -25,7 +23,7 @@ var ErrUnavailable = errors.New("the audit disk is unavailable")
 // writeTask is a frame, or a barrier if done is set.
 type writeTask struct {
 	company     string
-	frame       storage.AuditFrame
+	frame       Frame
 	recordCount uint64
 	gapCount    uint64
 
@@ -36,12 +34,12 @@ type writeTask struct {
 // writer owns the files of one log. Only its goroutine modifies the disk, so nothing else can get stuck.
 type writer struct {
 	name           string
-	open           func() (*storage.AuditSegments, error)
+	open           func() (*Segments, error)
 	maxQueuedBytes int64
 
 	tasks       chan writeTask
 	queuedBytes atomic.Int64
-	segments    atomic.Pointer[storage.AuditSegments]
+	segments    atomic.Pointer[Segments]
 	// taskStartTime is nil while the goroutine is idle.
 	taskStartTime atomic.Pointer[time.Time]
 	lostCount     atomic.Uint64
@@ -56,8 +54,8 @@ type writer struct {
 func newWriter(options Options, name string, maxBytes int64) *writer {
 	return &writer{
 		name: name,
-		open: func() (*storage.AuditSegments, error) {
-			return storage.OpenAuditSegments(options.FileSystem, options.FileSystem.PathJoin(options.Directory, name), maxBytes)
+		open: func() (*Segments, error) {
+			return OpenSegments(options.FileSystem, options.FileSystem.PathJoin(options.Directory, name), maxBytes)
 		},
 		maxQueuedBytes: min(maxQueuedBytes, maxBytes),
 		tasks:          make(chan writeTask, maxQueuedTaskCount),

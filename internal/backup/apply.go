@@ -15,11 +15,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/datadir"
+	"github.com/rivenmoor/heptad/internal/kvstore"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/provisioning"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/storage"
 )
 
 // Apply moves the company's stopped replica and issuer to the restored cluster of genesis. Without
@@ -78,7 +79,7 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 		return err
 	}
 	dataPath := c.replica.DataDirectory
-	if err := errors.Join(storage.CheckUnlocked(vfs.Default, dataPath), storage.CheckUnlocked(vfs.Default, issuer.DataDirectory)); err != nil {
+	if err := errors.Join(datadir.CheckUnlocked(vfs.Default, dataPath), datadir.CheckUnlocked(vfs.Default, issuer.DataDirectory)); err != nil {
 		return fmt.Errorf("stop the replica and the issuer first: %w", err)
 	}
 	stagingPath := filepath.Join(dataPath, "restore-staging")
@@ -86,7 +87,7 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(stagingPath)) }()
-	err = c.useStore(stagingPath, genesis, func(directory *storage.Directory, store *storage.Store) error {
+	err = c.useStore(stagingPath, genesis, func(directory *datadir.Directory, store *kvstore.Store) error {
 		for _, key := range keys {
 			if err := directory.SaveSigningKey(key); err != nil {
 				return err
@@ -119,7 +120,7 @@ func (c *Company) switchCluster(genesis *membership.Genesis, issuer *config.Issu
 			return err
 		}
 	}
-	if err := storage.ReplaceDirectory(vfs.Default, dataPath, stagingPath, filepath.Join(dataPath, "current"+suffix)); err != nil {
+	if err := datadir.ReplaceDirectory(vfs.Default, dataPath, stagingPath, filepath.Join(dataPath, "current"+suffix)); err != nil {
 		return err
 	}
 	return config.WriteFile(c.replica.GenesisFile, genesis.Encoded, config.PublicFileMode)
@@ -127,7 +128,7 @@ func (c *Company) switchCluster(genesis *membership.Genesis, issuer *config.Issu
 
 // loadApprovedKeys returns the private keys of the company's approval, or none if it has not approved.
 // It fails if restore leaves out that approval, and with it the revocations that the company knows.
-func (c *Company) loadApprovedKeys(restore *membership.Restore) (keys []storage.SigningKey, err error) {
+func (c *Company) loadApprovedKeys(restore *membership.Restore) (keys []datadir.SigningKey, err error) {
 	member := restore.Plan.Members.FindMember(c.replica.Company)
 	if member < 0 {
 		return nil, fmt.Errorf("%w: %s is not in the plan's member list", membership.ErrInvalidRestore, c.replica.Company)
@@ -145,7 +146,7 @@ func (c *Company) loadApprovedKeys(restore *membership.Restore) (keys []storage.
 		if !isEd25519 || !bytes.Equal(privateKey[ed25519.SeedSize:], publicKeys[index]) {
 			return nil, fmt.Errorf("%w: the approvals do not include the latest one of %s, whose key is in %s", membership.ErrInvalidRestore, c.replica.Company, path)
 		}
-		keys = append(keys, storage.SigningKey{PrivateKey: privateKey, Chain: pair.Chain})
+		keys = append(keys, datadir.SigningKey{PrivateKey: privateKey, Chain: pair.Chain})
 	}
 	return keys, nil
 }

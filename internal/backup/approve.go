@@ -9,11 +9,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/datadir"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/provisioning"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/storage"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -150,7 +150,7 @@ func (c *Company) collectRevocations(source *File, options ApprovalOptions) (*Ap
 	approval.Revocations = nil
 	if !options.SkipsOwnDisk {
 		err := c.useDiskState(mvcc.Latest, func(snapshot *mvcc.Snapshot) error { return addState(snapshot, snapshot.Sequence) })
-		if err != nil && !errors.Is(err, storage.ErrEmptyDirectory) {
+		if err != nil && !errors.Is(err, datadir.ErrEmptyDirectory) {
 			return nil, fmt.Errorf("read the revocations in data_directory (stop the replica; --skip-own-disk skips a damaged one): %w", err)
 		}
 	}

@@ -11,11 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/datadir"
+	"github.com/rivenmoor/heptad/internal/kvstore"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/provisioning"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/storage"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -65,15 +66,15 @@ func (c *Company) useDiskState(sequence uint64, use func(*mvcc.Snapshot) error) 
 	path := c.replica.DataDirectory
 	clonePath, err := os.MkdirTemp(path, "replay-")
 	if errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("%w: %s", storage.ErrEmptyDirectory, path)
+		return fmt.Errorf("%w: %s", datadir.ErrEmptyDirectory, path)
 	} else if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(clonePath)) }()
-	if err := storage.CloneDirectory(vfs.Default, path, clonePath); err != nil {
+	if err := datadir.CloneDirectory(vfs.Default, path, clonePath); err != nil {
 		return err
 	}
-	return c.useStore(clonePath, c.genesis, func(directory *storage.Directory, store *storage.Store) error {
+	return c.useStore(clonePath, c.genesis, func(directory *datadir.Directory, store *kvstore.Store) error {
 		wal, records, err := directory.OpenWAL()
 		if err != nil {
 			return err
@@ -86,20 +87,20 @@ func (c *Company) useDiskState(sequence uint64, use func(*mvcc.Snapshot) error) 
 			return err
 		}
 		if snapshot == nil {
-			return fmt.Errorf("%w: %s", storage.ErrEmptyDirectory, path)
+			return fmt.Errorf("%w: %s", datadir.ErrEmptyDirectory, path)
 		}
 		defer snapshot.Release()
 		return use(snapshot)
 	})
 }
 
-func (c *Company) useStore(path string, genesis *membership.Genesis, use func(*storage.Directory, *storage.Store) error) (err error) {
-	directory, err := storage.OpenDirectory(vfs.Default, path, storage.Owner{ClusterID: genesis.ClusterID, Member: c.replica.Company})
+func (c *Company) useStore(path string, genesis *membership.Genesis, use func(*datadir.Directory, *kvstore.Store) error) (err error) {
+	directory, err := datadir.OpenDirectory(vfs.Default, path, datadir.Owner{ClusterID: genesis.ClusterID, Member: c.replica.Company})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
-	store, err := directory.OpenStore(storage.StoreOptions{Logger: slog.Default()})
+	store, err := directory.OpenStore(slog.Default())
 	if err != nil {
 		return err
 	}

@@ -12,14 +12,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/datadir"
+	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/envelope"
+	"github.com/rivenmoor/heptad/internal/kvstore"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/provisioning"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/storage"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -69,14 +71,14 @@ func TestEveryFormatsFixtureOpens(t *testing.T) {
 		}
 		_, err = f.Export(t.Context(), filepath.Join(f.directory, "unreachable"), f.expected["disk"].Sequence+1, nil)
 		require.ErrorContains(t, err, "cannot reproduce sequence")
-		require.NoError(t, f.useStore(f.replica.DataDirectory, f.genesis, func(directory *storage.Directory, store *storage.Store) error {
+		require.NoError(t, f.useStore(f.replica.DataDirectory, f.genesis, func(directory *datadir.Directory, store *kvstore.Store) error {
 			f.requireSecrets(t, directory, store)
 			return nil
 		}))
 	}
 }
 
-func (f fixture) requireSecrets(t *testing.T, directory *storage.Directory, store *storage.Store) {
+func (f fixture) requireSecrets(t *testing.T, directory *datadir.Directory, store *kvstore.Store) {
 	signingKeys, err := directory.LoadSigningKeys()
 	require.NoError(t, err)
 	require.Len(t, signingKeys, 2)
@@ -130,7 +132,7 @@ func TestNewerFormatsAreRefusedByName(t *testing.T) {
 	require.NoError(t, os.WriteFile(ownerPath, owner, 0o600))
 	err = f.useStore(f.replica.DataDirectory, f.genesis, nil)
 	require.ErrorIs(t, err, wire.ErrFormatVersion)
-	require.NotErrorIs(t, err, storage.ErrCorrupt, "a replica would move a corrupt directory aside")
+	require.NotErrorIs(t, err, diskfile.ErrCorrupt, "a replica would move a corrupt directory aside")
 	require.ErrorContains(t, err, "OWNER: unsupported format version: file has version 2, this build reads version 1")
 	require.Equal(t, owner, readFile(t, ownerPath))
 }

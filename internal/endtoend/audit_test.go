@@ -20,9 +20,9 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/audit"
+	"github.com/rivenmoor/heptad/internal/auditlog"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/replica"
-	"github.com/rivenmoor/heptad/internal/storage"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -69,9 +69,9 @@ func (c *Cluster) rewriteChangeLog(member int, entries []client.AuditEntry) {
 			Action: entry.Action, Target: entry.Target, Version: entry.Version, Detail: entry.Detail,
 		}))
 	}
-	segments, err := storage.OpenAuditSegments(vfs.Default, directory, smallAuditLogBytes)
+	segments, err := auditlog.OpenSegments(vfs.Default, directory, smallAuditLogBytes)
 	require.NoError(c.t, err)
-	frame := storage.AuditFrame{FirstKey: run.FirstIndex, LastKey: entries[len(entries)-1].Index, Content: audit.CompressFrame(wire.Encode(run))}
+	frame := auditlog.Frame{FirstKey: run.FirstIndex, LastKey: entries[len(entries)-1].Index, Content: audit.CompressFrame(wire.Encode(run))}
 	require.NoError(c.t, segments.Append("org1", frame))
 	require.NoError(c.t, segments.Close())
 }

@@ -16,10 +16,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/datadir"
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
-	"github.com/rivenmoor/heptad/internal/storage"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -131,7 +131,7 @@ func JoinCluster(directory string, genesis *membership.Genesis) error {
 		return err
 	}
 	// The replica cannot start without the genesis file, so it never votes while a staged key exists.
-	if err := moveSigningKeys(directory, storage.Owner{ClusterID: genesis.ClusterID, Member: own.Member.Name}); err != nil {
+	if err := moveSigningKeys(directory, datadir.Owner{ClusterID: genesis.ClusterID, Member: own.Member.Name}); err != nil {
 		return err
 	}
 	if err := config.SaveSignedGenesis(filepath.Join(directory, GenesisFile), genesis); err != nil {
@@ -155,7 +155,7 @@ func checkUnjoined(directory string, genesis *membership.Genesis) error {
 
 // moveSigningKeys leaves the genesis signing keys in the replica's data directory and nowhere else:
 // a replica that loses its disk must lose its keys with its votes (C5).
-func moveSigningKeys(directory string, owner storage.Owner) error {
+func moveSigningKeys(directory string, owner datadir.Owner) error {
 	for _, name := range stagedSigningKeyFiles {
 		path := filepath.Join(directory, name)
 		pair, err := config.LoadKeyPair(path)
@@ -165,12 +165,12 @@ func moveSigningKeys(directory string, owner storage.Owner) error {
 		if err != nil {
 			return err
 		}
-		dataDirectory, err := storage.OpenDirectory(vfs.Default, filepath.Join(directory, ReplicaDataDirectory), owner)
+		dataDirectory, err := datadir.OpenDirectory(vfs.Default, filepath.Join(directory, ReplicaDataDirectory), owner)
 		if err != nil {
 			return err
 		}
 		privateKey, _ := pair.PrivateKey.(ed25519.PrivateKey) // SaveSigningKey refuses nil.
-		if err := errors.Join(dataDirectory.SaveSigningKey(storage.SigningKey{PrivateKey: privateKey, Chain: pair.Chain}), dataDirectory.Close()); err != nil {
+		if err := errors.Join(dataDirectory.SaveSigningKey(datadir.SigningKey{PrivateKey: privateKey, Chain: pair.Chain}), dataDirectory.Close()); err != nil {
 			return err
 		}
 		if err := os.Remove(path); err != nil {

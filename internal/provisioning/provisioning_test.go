@@ -14,10 +14,10 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/datadir"
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
-	"github.com/rivenmoor/heptad/internal/storage"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -88,7 +88,7 @@ func TestCompaniesAgreeOnGenesisAndKeepTheirKeys(t *testing.T) {
 		replica, err := config.LoadReplica(filepath.Join(directory, ReplicaConfigFile))
 		require.NoError(t, err)
 		require.Equal(t, member, genesis.Epoch.FindMember(replica.Company))
-		data, err := storage.OpenDirectory(vfs.Default, replica.DataDirectory, storage.Owner{ClusterID: genesis.ClusterID, Member: replica.Company})
+		data, err := datadir.OpenDirectory(vfs.Default, replica.DataDirectory, datadir.Owner{ClusterID: genesis.ClusterID, Member: replica.Company})
 		require.NoError(t, err)
 		keys, err := data.LoadSigningKeys()
 		require.NoError(t, err)

@@ -16,10 +16,11 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/datadir"
 	"github.com/rivenmoor/heptad/internal/devcluster"
+	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/issuer"
 	"github.com/rivenmoor/heptad/internal/replica"
-	"github.com/rivenmoor/heptad/internal/storage"
 )
 
 const memberCount = 4
@@ -132,7 +133,7 @@ func TestClusterRestartsAndReplacesCorruptDisk(t *testing.T) {
 	c.requireRoundTrip("saved")
 	// Otherwise a second process would fail at the metrics port, before it opens the data directory.
 	require.NoError(t, c.Companies[0].EditReplicaConfig(func(settings *config.Replica) { settings.Monitoring = config.Monitoring{} }))
-	require.ErrorIs(t, c.runReplica(c.ctx, 0, replica.NewDependencies()), storage.ErrLocked)
+	require.ErrorIs(t, c.runReplica(c.ctx, 0, replica.NewDependencies()), datadir.ErrLocked)
 	for _, running := range c.replicas {
 		require.NoError(t, running.stop())
 	}
@@ -189,5 +190,5 @@ func TestFailedSyncStopsReplica(t *testing.T) {
 	require.NoError(t, c.WaitUntilReady(c.ctx))
 	isFailing.Store(true)
 	c.requireRoundTrip("saved by the others")
-	require.ErrorIs(t, c.replicas[2].wait(), storage.ErrFatal)
+	require.ErrorIs(t, c.replicas[2].wait(), diskfile.ErrFatal)
 }

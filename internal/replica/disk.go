@@ -9,15 +9,18 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/datadir"
+	"github.com/rivenmoor/heptad/internal/diskfile"
+	"github.com/rivenmoor/heptad/internal/kvstore"
 	"github.com/rivenmoor/heptad/internal/node"
-	"github.com/rivenmoor/heptad/internal/storage"
+	"github.com/rivenmoor/heptad/internal/wal"
 )
 
 // disk is the open data directory.
 type disk struct {
-	directory *storage.Directory
-	wal       *storage.WAL
-	store     *storage.Store
+	directory *datadir.Directory
+	wal       *wal.WAL
+	store     *kvstore.Store
 	// closeStore may be called early, to end the jobs that wait for disk space.
 	closeStore func() error
 }
@@ -42,10 +45,10 @@ func (r *replica) openNode(settings *config.Replica, dependencies Dependencies, 
 	nodeConfig := node.Config{Genesis: r.genesis, Self: r.self, TrustedMembers: r.members.Load(), Verifier: r.verifier, IssuerPosition: issuerPosition, Limits: limits}
 	nodeConfig.PauseCheckpoint = pauseCheckpoint
 	d, err := r.openNodeOnce(settings, dependencies, nodeConfig)
-	if !errors.Is(err, storage.ErrCorrupt) && !errors.Is(err, node.ErrCorruptLog) {
+	if !errors.Is(err, diskfile.ErrCorrupt) && !errors.Is(err, node.ErrCorruptLog) {
 		return d, err
 	}
-	movedPath, moveErr := storage.MoveAside(dependencies.FileSystem, settings.DataDirectory)
+	movedPath, moveErr := datadir.MoveAside(dependencies.FileSystem, settings.DataDirectory)
 	if moveErr != nil {
 		return nil, fmt.Errorf("%w; moving it aside failed: %w", err, moveErr)
 	}
@@ -55,7 +58,7 @@ func (r *replica) openNode(settings *config.Replica, dependencies Dependencies, 
 }
 
 func (r *replica) openNodeOnce(settings *config.Replica, dependencies Dependencies, nodeConfig node.Config) (_ *disk, err error) {
-	directory, err := storage.OpenDirectory(dependencies.FileSystem, settings.DataDirectory, storage.Owner{ClusterID: r.genesis.ClusterID, Member: settings.Company})
+	directory, err := datadir.OpenDirectory(dependencies.FileSystem, settings.DataDirectory, datadir.Owner{ClusterID: r.genesis.ClusterID, Member: settings.Company})
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +74,7 @@ func (r *replica) openNodeOnce(settings *config.Replica, dependencies Dependenci
 	if d.wal, nodeConfig.Records, err = directory.OpenWAL(); err != nil {
 		return nil, err
 	}
-	if d.store, err = directory.OpenStore(storage.StoreOptions{Logger: r.monitor.logger}); err != nil {
+	if d.store, err = directory.OpenStore(r.monitor.logger); err != nil {
 		return nil, err
 	}
 	d.closeStore = sync.OnceValue(d.store.Close)

@@ -20,11 +20,11 @@ import (
 	"github.com/rivenmoor/heptad/internal/auditlog"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
+	"github.com/rivenmoor/heptad/internal/kvstore"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/monitoring"
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/signature"
-	"github.com/rivenmoor/heptad/internal/storage"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -49,7 +49,7 @@ type replica struct {
 	proofs         *proofStore
 	// isRunning reports that the node loop answers statusRequests.
 	isRunning, isLeaving, isIssuerReachable atomic.Bool
-	store                                   atomic.Pointer[storage.Store]
+	store                                   atomic.Pointer[kvstore.Store]
 
 	walWriter   *walWriter
 	lanes       [node.LaneCount]*workQueue[node.Job]

@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/datadir"
+	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/signature"
-	"github.com/rivenmoor/heptad/internal/storage"
 )
 
-func loadSigningKeys(directory *storage.Directory) ([]node.SigningKey, error) {
+func loadSigningKeys(directory *datadir.Directory) ([]node.SigningKey, error) {
 	storedKeys, err := directory.LoadSigningKeys()
 	if err != nil {
 		return nil, err
@@ -20,13 +21,13 @@ func loadSigningKeys(directory *storage.Directory) ([]node.SigningKey, error) {
 	keys := make([]node.SigningKey, len(storedKeys))
 	for index, stored := range storedKeys {
 		if keys[index], err = convertSigningKey(stored); err != nil {
-			return nil, fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
+			return nil, fmt.Errorf("%w: %w", diskfile.ErrCorrupt, err)
 		}
 	}
 	return keys, nil
 }
 
-func convertSigningKey(stored storage.SigningKey) (node.SigningKey, error) {
+func convertSigningKey(stored datadir.SigningKey) (node.SigningKey, error) {
 	chain, err := pki.ParseChain(stored.Chain)
 	if err != nil {
 		return node.SigningKey{}, fmt.Errorf("signing key of generation %d: %w", stored.Generation, err)
@@ -40,7 +41,7 @@ func convertSigningKey(stored storage.SigningKey) (node.SigningKey, error) {
 }
 
 // createKeys answers the node's key requests (M5).
-func (r *replica) createKeys(ctx context.Context, directory *storage.Directory) error {
+func (r *replica) createKeys(ctx context.Context, directory *datadir.Directory) error {
 	var lastGeneration uint64
 	for requests := r.keyRequests.takeAll(ctx); requests != nil; requests = r.keyRequests.takeAll(ctx) {
 		for _, request := range requests {
@@ -64,8 +65,8 @@ func (r *replica) createKeys(ctx context.Context, directory *storage.Directory) 
 }
 
 // createKey returns a certified, durable key, unless ctx ends first.
-func (r *replica) createKey(ctx context.Context, directory *storage.Directory, generation uint64) (node.SigningKey, error) {
-	stored := storage.SigningKey{Generation: generation}
+func (r *replica) createKey(ctx context.Context, directory *datadir.Directory, generation uint64) (node.SigningKey, error) {
+	stored := datadir.SigningKey{Generation: generation}
 	isCertified := r.retryUntilSuccess(ctx, "cannot obtain signing certificates from the issuer", func(ctx context.Context) error {
 		privateKey, certified, err := r.createCertifiedKey(ctx, pki.RoleReplicaSigning)
 		stored.PrivateKey, stored.Chain = privateKey, certified.Chain
@@ -81,7 +82,7 @@ func (r *replica) createKey(ctx context.Context, directory *storage.Directory, g
 }
 
 // eraseKeys has its own goroutine, so that retired keys are erased while the issuer is down (M2).
-func (r *replica) eraseKeys(ctx context.Context, directory *storage.Directory) error {
+func (r *replica) eraseKeys(ctx context.Context, directory *datadir.Directory) error {
 	for publicKeys := r.keyErasures.takeAll(ctx); publicKeys != nil; publicKeys = r.keyErasures.takeAll(ctx) {
 		for _, publicKey := range publicKeys {
 			if err := r.retryDiskOperation(ctx, "cannot erase a retired signing key", func() error { return directory.EraseSigningKey(publicKey) }); err != nil {
@@ -100,7 +101,7 @@ func (r *replica) retryDiskOperation(ctx context.Context, failureMessage string,
 		if err == nil {
 			return nil
 		}
-		if !errors.Is(err, storage.ErrDiskFull) {
+		if !errors.Is(err, diskfile.ErrDiskFull) {
 			return fmt.Errorf("%s: %w", failureMessage, err)
 		}
 		r.monitor.incrementCounter("disk.full")

@@ -10,7 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// writeAheadLog is what the writer needs from *storage.WAL.
+// writeAheadLog is what the writer needs from *wal.WAL.
 type writeAheadLog interface {
 	Append(records []*wire.Record) error
 	Truncate(index uint64) error

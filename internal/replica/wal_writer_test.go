@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
-	"github.com/rivenmoor/heptad/internal/storage"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -51,7 +51,7 @@ func TestWALWriterGroupsRetriesAndStops(t *testing.T) {
 	require.Equal(t, []node.Event{node.RecordsSynced{Index: 1}}, r.inbox.takeBatch(nil))
 
 	submitRecord(4, 2)
-	wal.results <- storage.ErrDiskFull
+	wal.results <- diskfile.ErrDiskFull
 	require.EqualValues(t, 2, <-wal.truncations)
 	retried := <-wal.appended
 	require.Len(t, retried, 3)

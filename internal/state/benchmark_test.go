@@ -14,11 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/datadir"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/storage"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -45,9 +45,9 @@ type benchmarkFixture struct {
 }
 
 func newBenchmarkFixture(b *testing.B) *benchmarkFixture {
-	directory, err := storage.OpenDirectory(vfs.Default, b.TempDir(), storage.Owner{Member: "org1"})
+	directory, err := datadir.OpenDirectory(vfs.Default, b.TempDir(), datadir.Owner{Member: "org1"})
 	require.NoError(b, err)
-	store, err := directory.OpenStore(storage.StoreOptions{})
+	store, err := directory.OpenStore(nil)
 	require.NoError(b, err)
 	f := &benchmarkFixture{
 		fixture: newEmptyFixture(b, pkitest.NewCluster(pkitest.Options{MemberCount: 7}), store),

@@ -14,9 +14,9 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/connpool"
+	"github.com/rivenmoor/heptad/internal/datadir"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/signature"
-	"github.com/rivenmoor/heptad/internal/storage"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -110,9 +110,9 @@ func (s *keyStore) copyKeys() {
 }
 
 // readKeyFile loads a copy in memory, because the replica holds the lock of its data directory.
-func readKeyFile(path string) ([]storage.SigningKey, error) {
+func readKeyFile(path string) ([]datadir.SigningKey, error) {
 	memory := vfs.NewMem()
-	directory, err := storage.OpenDirectory(memory, "/data", storage.Owner{})
+	directory, err := datadir.OpenDirectory(memory, "/data", datadir.Owner{})
 	if err != nil {
 		return nil, err
 	}

@@ -1,11 +1,11 @@
-package storage
+package kvstore
 
 import (
 	"bytes"
 	"slices"
 
+	"github.com/rivenmoor/heptad/internal/kvstore/keyindex"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/storage/keyindex"
 )
 
 const (

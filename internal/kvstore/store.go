@@ -1,4 +1,5 @@
-package storage
+// Package kvstore implements mvcc.Store on a disk. docs/storage.md describes the formats.
+package kvstore
 
 import (
 	"cmp"
@@ -10,27 +11,29 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivenmoor/heptad/internal/diskfile"
+	"github.com/rivenmoor/heptad/internal/kvstore/keyindex"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/storage/keyindex"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// corruptionFileName marks damage that a read found after the store was opened. Without it a restart
-// would succeed and then stop at the same value again.
-const corruptionFileName = "CORRUPT"
-
-// StoreOptions configures a Store.
-type StoreOptions struct {
+// Options configures a Store.
+type Options struct {
 	// Logger receives a warning when a write starts to wait. If it is nil, that is discarded.
 	Logger *slog.Logger
+	// CorruptionMarkerPath names the file that marks damage found after Open. Without that file a restart
+	// would succeed and then stop at the same value again.
+	CorruptionMarkerPath string
 }
 
 // Store implements mvcc.Store with an index of all keys in memory and the values in append-only
 // files. On a full disk its writes wait until there is space.
 type Store struct {
-	directory *Directory
-	guard     writeGuard
-	files     storeFiles
+	corruptionMarkerPath string
+	guard                writeGuard
+	files                storeFiles
 
 	// writeMutex serializes the writes and guards the fields below it.
 	writeMutex sync.Mutex
@@ -53,21 +56,21 @@ type Store struct {
 
 var _ mvcc.Store = (*Store)(nil)
 
-// OpenStore opens the state store. It returns ErrCorrupt if the index is damaged, a value file is
+// Open opens the store in the existing directory at path. It returns ErrCorrupt if the index is damaged, a value file is
 // missing or truncated, or an earlier process found a damaged value.
-func (d *Directory) OpenStore(options StoreOptions) (*Store, error) {
-	if _, err := d.fileSystem.Stat(d.joinPath(corruptionFileName)); err == nil {
-		return nil, fmt.Errorf("%w: an earlier run found damage, see %s", ErrCorrupt, d.joinPath(corruptionFileName))
+func Open(fileSystem vfs.FS, path string, options Options) (*Store, error) {
+	if _, err := fileSystem.Stat(options.CorruptionMarkerPath); err == nil {
+		return nil, fmt.Errorf("%w: an earlier run found damage, see %s", diskfile.ErrCorrupt, options.CorruptionMarkerPath)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	directory, err := d.fileSystem.OpenDir(d.joinPath(stateDirectoryName))
+	directory, err := fileSystem.OpenDir(path)
 	if err != nil {
 		return nil, fmt.Errorf("open state store: %w", err)
 	}
-	s := &Store{directory: d, staged: map[wire.Digest]stagedRange{}}
+	s := &Store{corruptionMarkerPath: options.CorruptionMarkerPath, staged: map[wire.Digest]stagedRange{}}
 	s.guard.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	s.files = storeFiles{fileSystem: d.fileSystem, path: d.joinPath(stateDirectoryName), guard: &s.guard, directory: directory}
+	s.files = storeFiles{fileSystem: fileSystem, path: path, guard: &s.guard, directory: directory}
 	s.values = valueLog{directory: &s.files, targetFileBytes: defaultValueFileBytes, files: map[uint64]*valueFile{}}
 	if err := s.loadFiles(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open state store: %w", err), s.Close())
@@ -77,9 +80,9 @@ func (d *Directory) OpenStore(options StoreOptions) (*Store, error) {
 
 // recordIfCorrupt returns err. If it is an ErrCorrupt, the store fails, now and at the next start.
 func (s *Store) recordIfCorrupt(err error) error {
-	if errors.Is(err, ErrCorrupt) {
+	if errors.Is(err, diskfile.ErrCorrupt) {
 		s.corruptionOnce.Do(func() {
-			markerError := writeFileAtomically(s.directory.fileSystem, s.directory.joinPath(corruptionFileName), []byte(err.Error()+"\n"))
+			markerError := diskfile.WriteFileAtomically(s.files.fileSystem, s.corruptionMarkerPath, []byte(err.Error()+"\n"))
 			_ = s.guard.recordFailure(errors.Join(err, markerError))
 		})
 	}
@@ -148,7 +151,7 @@ func (s *Store) Close() error {
 	if s.isClosed.Swap(true) {
 		return nil
 	}
-	_ = s.guard.recordFailure(ErrClosed)
+	_ = s.guard.recordFailure(diskfile.ErrClosed)
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.readMutex.Lock()

@@ -1,4 +1,5 @@
-package storage
+// Package wal is a replica's write-ahead log. docs/storage.md describes the format.
+package wal
 
 import (
 	"crypto/rand"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -51,10 +53,10 @@ type segmentWriter struct {
 	fileBytes int64
 }
 
-// OpenWAL returns the WAL and its records, oldest first, all of which are durable. It drops a torn
+// Open returns the WAL in the existing directory at path and its records, oldest first, all of which are durable. It drops a torn
 // final write, and returns ErrCorrupt for damage to anything that was synced (C4).
-func (d *Directory) OpenWAL() (*WAL, []*wire.Record, error) {
-	w := &WAL{fileSystem: d.fileSystem, path: d.joinPath(walDirectoryName), preallocationBytes: defaultPreallocationBytes}
+func Open(fileSystem vfs.FS, path string) (*WAL, []*wire.Record, error) {
+	w := &WAL{fileSystem: fileSystem, path: path, preallocationBytes: defaultPreallocationBytes}
 	if err := w.listFiles(); err != nil {
 		return nil, nil, err
 	}
@@ -63,9 +65,9 @@ func (d *Directory) OpenWAL() (*WAL, []*wire.Record, error) {
 	for _, firstIndex := range w.firstIndexes {
 		path := w.getSegmentPath(firstIndex)
 		if len(records) > 0 && firstIndex != w.lastIndex+1 {
-			return nil, nil, fmt.Errorf("%w: WAL segment %s follows record %d", ErrCorrupt, path, w.lastIndex)
+			return nil, nil, fmt.Errorf("%w: WAL segment %s follows record %d", diskfile.ErrCorrupt, path, w.lastIndex)
 		}
-		data, err := readFile(w.fileSystem, path)
+		data, err := diskfile.ReadFile(w.fileSystem, path)
 		if err == nil {
 			content, err = decodeSegment(data, firstIndex)
 		}
@@ -95,7 +97,7 @@ func (w *WAL) listFiles() error {
 	slices.Sort(names)
 	for _, name := range names {
 		path := w.fileSystem.PathJoin(w.path, name)
-		if strings.HasSuffix(name, segmentSuffix+temporarySuffix) {
+		if strings.HasSuffix(name, segmentSuffix+diskfile.TemporarySuffix) {
 			w.sparePaths = append(w.sparePaths, path)
 		} else if index, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64); err == nil && path == w.getSegmentPath(index) {
 			w.firstIndexes = append(w.firstIndexes, index)
@@ -111,7 +113,7 @@ func (w *WAL) resumeSegment(content segmentContent) (err error) {
 		return err
 	}
 	w.active.salt = content.salt
-	if err := syncDirectory(w.fileSystem, w.path); err != nil {
+	if err := diskfile.SyncDirectory(w.fileSystem, w.path); err != nil {
 		return err
 	}
 	return w.active.syncUpTo(int64(content.endOffset))
@@ -144,12 +146,12 @@ func (w *WAL) Append(records []*wire.Record) error {
 		err = w.writeFrame(records[:count])
 		records = records[count:]
 	}
-	w.isRetryExpected = errors.Is(err, ErrDiskFull)
+	w.isRetryExpected = errors.Is(err, diskfile.ErrDiskFull)
 	return w.recordFailure(err)
 }
 
 func (w *WAL) recordFailure(err error) error {
-	if err != nil && !errors.Is(err, ErrDiskFull) {
+	if err != nil && !errors.Is(err, diskfile.ErrDiskFull) {
 		w.failure = err
 	}
 	return err
@@ -179,15 +181,15 @@ func (w *WAL) writeFrame(records []*wire.Record) (err error) {
 func (w *WAL) startSegment(records []*wire.Record) error {
 	path := w.getSegmentPath(records[0].Index)
 	if len(w.sparePaths) == 0 {
-		w.sparePaths = append(w.sparePaths, path+temporarySuffix)
+		w.sparePaths = append(w.sparePaths, path+diskfile.TemporarySuffix)
 	}
 	segment, err := openSegmentWriter(w.fileSystem, w.sparePaths[0])
 	if err != nil {
 		return err
 	}
 	_, _ = rand.Read(segment.salt[:]) // crypto/rand.Read never fails.
-	if err = w.writeRecords(segment, encodeEnvelope(segmentMagic, formatVersion, segment.salt[:]), records); err == nil {
-		err = renameDurably(w.fileSystem, w.sparePaths[0], path)
+	if err = w.writeRecords(segment, diskfile.EncodeEnvelope(segmentMagic, diskfile.FormatVersion, segment.salt[:]), records); err == nil {
+		err = diskfile.RenameDurably(w.fileSystem, w.sparePaths[0], path)
 	}
 	if err != nil {
 		return errors.Join(err, segment.file.Close())
@@ -197,17 +199,17 @@ func (w *WAL) startSegment(records []*wire.Record) error {
 	if previous == nil {
 		return nil
 	}
-	return classifyFatalError(previous.file.Close())
+	return diskfile.ClassifyFatalError(previous.file.Close())
 }
 
 func openSegmentWriter(fileSystem vfs.FS, path string) (*segmentWriter, error) {
-	file, err := openPrivateFile(fileSystem, path)
+	file, err := diskfile.OpenPrivateFile(fileSystem, path)
 	if err != nil {
 		return nil, err
 	}
 	info, err := file.Stat()
 	if err != nil {
-		return nil, errors.Join(classifyFatalError(err), file.Close())
+		return nil, errors.Join(diskfile.ClassifyFatalError(err), file.Close())
 	}
 	return &segmentWriter{file: file, fileBytes: info.Size()}, nil
 }
@@ -225,7 +227,7 @@ func (w *WAL) writeRecords(segment *segmentWriter, prefix []byte, records []*wir
 	}
 	w.buffer = data
 	if _, err := segment.file.WriteAt(data, segment.endOffset); err != nil {
-		return classifyWriteError(err)
+		return diskfile.ClassifyWriteError(err)
 	}
 	segment.fileBytes = max(segment.fileBytes, segment.endOffset+int64(len(data)))
 	return segment.syncUpTo(endOffset)
@@ -235,11 +237,11 @@ func (w *WAL) writeRecords(segment *segmentWriter, prefix []byte, records []*wir
 // only improves the detection of damage, so it is not synced and a full disk may omit it.
 func (s *segmentWriter) syncUpTo(endOffset int64) error {
 	if err := s.file.SyncData(); err != nil {
-		return classifyFatalError(err)
+		return diskfile.ClassifyFatalError(err)
 	}
 	s.endOffset = endOffset
-	if _, err := s.file.WriteAt(encodeFrameHeader(s.salt, nil), endOffset); !isDiskFull(err) {
-		return classifyFatalError(err)
+	if _, err := s.file.WriteAt(encodeFrameHeader(s.salt, nil), endOffset); !diskfile.IsDiskFull(err) {
+		return diskfile.ClassifyFatalError(err)
 	}
 	return nil
 }
@@ -257,22 +259,22 @@ func (w *WAL) Truncate(index uint64) error {
 
 func (w *WAL) removeSegment(path string) error {
 	if len(w.sparePaths) < maxSpareCount && !w.isRetryExpected {
-		err := renameDurably(w.fileSystem, path, path+temporarySuffix)
-		if !errors.Is(err, ErrDiskFull) {
-			w.sparePaths = append(w.sparePaths, path+temporarySuffix)
+		err := diskfile.RenameDurably(w.fileSystem, path, path+diskfile.TemporarySuffix)
+		if !errors.Is(err, diskfile.ErrDiskFull) {
+			w.sparePaths = append(w.sparePaths, path+diskfile.TemporarySuffix)
 			return err
 		}
 	}
 	if err := w.fileSystem.Remove(path); err != nil {
-		return classifyFatalError(err)
+		return diskfile.ClassifyFatalError(err)
 	}
-	return syncDirectory(w.fileSystem, w.path)
+	return diskfile.SyncDirectory(w.fileSystem, w.path)
 }
 
 // Close closes the WAL. Every appended record is already durable.
 func (w *WAL) Close() error {
 	active := w.active
-	w.active, w.failure = nil, ErrClosed
+	w.active, w.failure = nil, diskfile.ErrClosed
 	if active == nil {
 		return nil
 	}

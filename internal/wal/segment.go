@@ -1,4 +1,4 @@
-package storage
+package wal
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -19,7 +20,7 @@ import (
 const (
 	segmentMagic     = "HEPTADWL"
 	saltBytes        = 8
-	frameHeaderBytes = saltBytes + 4 + checksumBytes + checksumBytes
+	frameHeaderBytes = saltBytes + 4 + diskfile.ChecksumBytes + diskfile.ChecksumBytes
 )
 
 // segmentSalt is random, so that neither a recycled file's old frames nor bytes chosen by a client
@@ -29,7 +30,7 @@ type segmentSalt [saltBytes]byte
 func encodeFrameHeader(salt segmentSalt, payload []byte) []byte {
 	header := append(make([]byte, 0, frameHeaderBytes), salt[:]...)
 	header = binary.LittleEndian.AppendUint32(header, uint32(len(payload)))
-	return appendChecksum(binary.LittleEndian.AppendUint32(header, computeChecksum(payload)))
+	return diskfile.AppendChecksum(binary.LittleEndian.AppendUint32(header, diskfile.ComputeChecksum(payload)))
 }
 
 func appendFrame(output []byte, salt segmentSalt, records []*wire.Record) []byte {
@@ -44,9 +45,9 @@ func appendFrame(output []byte, salt segmentSalt, records []*wire.Record) []byte
 }
 
 func startsWithFrameHeader(data []byte, salt segmentSalt) bool {
-	const checksumOffset = frameHeaderBytes - checksumBytes
+	const checksumOffset = frameHeaderBytes - diskfile.ChecksumBytes
 	return len(data) >= frameHeaderBytes && segmentSalt(data) == salt &&
-		binary.LittleEndian.Uint32(data[checksumOffset:]) == computeChecksum(data[:checksumOffset])
+		binary.LittleEndian.Uint32(data[checksumOffset:]) == diskfile.ComputeChecksum(data[:checksumOffset])
 }
 
 func containsFrameHeader(data []byte, salt segmentSalt) bool {
@@ -69,7 +70,7 @@ func decodeFrame(data []byte, salt segmentSalt) []byte {
 		return nil
 	}
 	end := frameHeaderBytes + int64(binary.LittleEndian.Uint32(data[saltBytes:]))
-	if end > int64(len(data)) || binary.LittleEndian.Uint32(data[saltBytes+4:]) != computeChecksum(data[frameHeaderBytes:end]) {
+	if end > int64(len(data)) || binary.LittleEndian.Uint32(data[saltBytes+4:]) != diskfile.ComputeChecksum(data[frameHeaderBytes:end]) {
 		return nil
 	}
 	return data[frameHeaderBytes:end]
@@ -85,12 +86,12 @@ type segmentContent struct {
 }
 
 func decodeSegment(data []byte, firstIndex uint64) (segmentContent, error) {
-	salt, offset, err := decodeEnvelope(segmentMagic, data)
+	salt, offset, err := diskfile.DecodeEnvelope(segmentMagic, data)
 	if err != nil {
 		return segmentContent{}, err
 	}
 	if len(salt) != saltBytes {
-		return segmentContent{}, fmt.Errorf("%w: salt has %d bytes, expected %d", ErrCorrupt, len(salt), saltBytes)
+		return segmentContent{}, fmt.Errorf("%w: salt has %d bytes, expected %d", diskfile.ErrCorrupt, len(salt), saltBytes)
 	}
 	content := segmentContent{salt: segmentSalt(salt)}
 	for {
@@ -105,7 +106,7 @@ func decodeSegment(data []byte, firstIndex uint64) (segmentContent, error) {
 	}
 	// A segment gets its name only after its first frame is synced.
 	if len(content.records) == 0 || containsFrameHeader(data[min(offset+1, len(data)):], content.salt) {
-		return segmentContent{}, fmt.Errorf("%w: synced frame at offset %d is damaged", ErrCorrupt, offset)
+		return segmentContent{}, fmt.Errorf("%w: synced frame at offset %d is damaged", diskfile.ErrCorrupt, offset)
 	}
 	content.endOffset = offset
 	return content, nil
@@ -116,7 +117,7 @@ func decodeRecords(records []*wire.Record, payload []byte, firstIndex uint64) ([
 		encoded, length := protowire.ConsumeBytes(payload)
 		record, expectedIndex := new(wire.Record), firstIndex+uint64(len(records))
 		if length < 0 || record.UnmarshalVT(encoded) != nil || record.Index != expectedIndex {
-			return nil, fmt.Errorf("%w: record %d is malformed or missing", ErrCorrupt, expectedIndex)
+			return nil, fmt.Errorf("%w: record %d is malformed or missing", diskfile.ErrCorrupt, expectedIndex)
 		}
 		records, payload = append(records, record), payload[length:]
 	}

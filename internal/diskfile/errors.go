@@ -1,7 +1,7 @@
-// Package storage is a replica's disk: the data directory, the WAL, the signing key files and the
-// implementation of mvcc.Store. All I/O goes through Pebble's vfs.FS, so tests can cut
-// the power or fail any operation. docs/storage.md describes the formats.
-package storage
+// Package diskfile holds what all files of a replica share: the envelope, durable file operations and the
+// error classes. All I/O goes through Pebble's vfs.FS, so tests can simulate a power loss or fail any
+// operation. docs/storage.md describes the formats.
+package diskfile
 
 import (
 	"errors"
@@ -24,21 +24,22 @@ var (
 	ErrClosed = errors.New("storage is closed")
 )
 
-func isDiskFull(err error) bool {
+// IsDiskFull reports whether err is ENOSPC or EDQUOT.
+func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// classifyWriteError classifies the result of any modification other than a sync.
-func classifyWriteError(err error) error {
-	if isDiskFull(err) {
+// ClassifyWriteError classifies the result of any modification other than a sync.
+func ClassifyWriteError(err error) error {
+	if IsDiskFull(err) {
 		return fmt.Errorf("%w: %w", ErrDiskFull, err)
 	}
-	return classifyFatalError(err)
+	return ClassifyFatalError(err)
 }
 
-// classifyFatalError is for syncs, which must not be repeated even after ENOSPC: a second one can
+// ClassifyFatalError is for syncs, which must not be repeated even after ENOSPC: a second one can
 // succeed without the data.
-func classifyFatalError(err error) error {
+func ClassifyFatalError(err error) error {
 	if err == nil {
 		return nil
 	}

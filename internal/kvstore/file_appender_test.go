@@ -1,4 +1,4 @@
-package storage
+package kvstore
 
 import (
 	"testing"

@@ -1,4 +1,4 @@
-package storage
+package auditlog
 
 import (
 	"cmp"
@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivenmoor/heptad/internal/diskfile"
 )
 
 const (
@@ -20,31 +22,31 @@ const (
 	minAuditSegmentCount = 32
 )
 
-// AuditFrame is an opaque part of one company's audit log, which covers a range of indexes or times.
-type AuditFrame struct {
+// Frame is an opaque part of one company's audit log, which covers a range of indexes or times.
+type Frame struct {
 	FirstKey, LastKey uint64
 	Content           []byte
 }
 
-// AuditSegment describes one file of frames.
-type AuditSegment struct {
+// Segment describes one file of frames.
+type Segment struct {
 	Serial, FirstKey uint64
 	byteCount        int64
 }
 
 type auditStream struct {
 	company   string
-	segments  []AuditSegment // By serial number.
+	segments  []Segment // By serial number.
 	byteCount int64
 	// file is the last segment while this process appends to it.
 	file       vfs.File
 	isUnsynced bool
 }
 
-// AuditSegments is a directory of segment files within a byte budget. One goroutine calls Append, Sync
+// Segments is a directory of segment files within a byte budget. One goroutine calls Append, Sync
 // and Close; the other methods are safe for concurrent use. A process never appends to the segment of
 // an earlier one, so a torn tail needs no repair.
-type AuditSegments struct {
+type Segments struct {
 	fileSystem vfs.FS
 	path       string
 	maxBytes   int64
@@ -57,9 +59,9 @@ type AuditSegments struct {
 	streams map[string]*auditStream
 }
 
-// OpenAuditSegments creates the directory at path if it is missing.
-func OpenAuditSegments(fileSystem vfs.FS, path string, maxBytes int64) (*AuditSegments, error) {
-	if err := createDirectory(fileSystem, path); err != nil {
+// OpenSegments creates the directory at path if it is missing.
+func OpenSegments(fileSystem vfs.FS, path string, maxBytes int64) (*Segments, error) {
+	if err := diskfile.CreateDirectory(fileSystem, path); err != nil {
 		return nil, err
 	}
 	names, err := fileSystem.List(path)
@@ -67,9 +69,9 @@ func OpenAuditSegments(fileSystem vfs.FS, path string, maxBytes int64) (*AuditSe
 		return nil, err
 	}
 	slices.Sort(names)
-	s := &AuditSegments{fileSystem: fileSystem, path: path, maxBytes: maxBytes, streams: map[string]*auditStream{}}
+	s := &Segments{fileSystem: fileSystem, path: path, maxBytes: maxBytes, streams: map[string]*auditStream{}}
 	for _, name := range names {
-		var segment AuditSegment
+		var segment Segment
 		var company string
 		if _, err := fmt.Sscanf(name, auditNameFormat, &segment.Serial, &segment.FirstKey, &company); err != nil {
 			continue
@@ -84,11 +86,11 @@ func OpenAuditSegments(fileSystem vfs.FS, path string, maxBytes int64) (*AuditSe
 	return s, nil
 }
 
-func (s *AuditSegments) buildPath(company string, segment AuditSegment) string {
+func (s *Segments) buildPath(company string, segment Segment) string {
 	return s.fileSystem.PathJoin(s.path, fmt.Sprintf(auditNameFormat, segment.Serial, segment.FirstKey, company))
 }
 
-func (s *AuditSegments) addSegment(company string, segment AuditSegment) *auditStream {
+func (s *Segments) addSegment(company string, segment Segment) *auditStream {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stream := cmp.Or(s.streams[company], &auditStream{company: company})
@@ -99,9 +101,9 @@ func (s *AuditSegments) addSegment(company string, segment AuditSegment) *auditS
 }
 
 // Append writes a frame without syncing it, after deleting segments as the budget requires.
-func (s *AuditSegments) Append(company string, frame AuditFrame) error {
+func (s *Segments) Append(company string, frame Frame) error {
 	keyRange := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, frame.FirstKey), frame.LastKey)
-	encoded := encodeEnvelope(auditMagic, formatVersion, append(keyRange, frame.Content...))
+	encoded := diskfile.EncodeEnvelope(auditMagic, diskfile.FormatVersion, append(keyRange, frame.Content...))
 	for s.byteCount > 0 && s.byteCount+int64(len(encoded)) > s.maxBytes {
 		if err := s.deleteOldestSegment(); err != nil {
 			return err
@@ -126,12 +128,12 @@ func (s *AuditSegments) Append(company string, frame AuditFrame) error {
 	return nil
 }
 
-func (s *AuditSegments) openStream(company string, firstKey uint64) (*auditStream, error) {
+func (s *Segments) openStream(company string, firstKey uint64) (*auditStream, error) {
 	if stream := s.streams[company]; stream != nil && stream.file != nil {
 		return stream, nil
 	}
-	segment := AuditSegment{Serial: s.lastSerial + 1, FirstKey: firstKey}
-	file, err := openPrivateFile(s.fileSystem, s.buildPath(company, segment))
+	segment := Segment{Serial: s.lastSerial + 1, FirstKey: firstKey}
+	file, err := diskfile.OpenPrivateFile(s.fileSystem, s.buildPath(company, segment))
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +144,7 @@ func (s *AuditSegments) openStream(company string, firstKey uint64) (*auditStrea
 
 // deleteOldestSegment takes from the company with the most bytes, so that no company can displace the
 // history of one that uses less.
-func (s *AuditSegments) deleteOldestSegment() error {
+func (s *Segments) deleteOldestSegment() error {
 	largest := &auditStream{}
 	for _, stream := range s.streams {
 		if stream.byteCount > largest.byteCount {
@@ -153,7 +155,7 @@ func (s *AuditSegments) deleteOldestSegment() error {
 	if len(largest.segments) == 1 {
 		_ = largest.closeFile() // The file is deleted next.
 	}
-	if err := removeIfPresent(s.fileSystem, s.buildPath(largest.company, oldest)); err != nil {
+	if err := diskfile.RemoveIfPresent(s.fileSystem, s.buildPath(largest.company, oldest)); err != nil {
 		return err
 	}
 	s.mutex.Lock()
@@ -181,20 +183,20 @@ func (s *auditStream) closeFile() error {
 }
 
 // Sync makes all appended frames durable.
-func (s *AuditSegments) Sync() (err error) {
+func (s *Segments) Sync() (err error) {
 	for _, stream := range s.streams {
 		if syncErr := stream.syncFile(); syncErr != nil {
 			err = errors.Join(err, syncErr, stream.closeFile()) // Later frames would follow a damaged one.
 		}
 	}
 	if s.hasNewFile {
-		s.hasNewFile, err = false, errors.Join(err, syncDirectory(s.fileSystem, s.path))
+		s.hasNewFile, err = false, errors.Join(err, diskfile.SyncDirectory(s.fileSystem, s.path))
 	}
 	return err
 }
 
 // Close syncs and closes the open segments.
-func (s *AuditSegments) Close() error {
+func (s *Segments) Close() error {
 	err := s.Sync()
 	for _, stream := range s.streams {
 		err = errors.Join(err, stream.closeFile())
@@ -203,7 +205,7 @@ func (s *AuditSegments) Close() error {
 }
 
 // ListSegments returns a company's segments, oldest first.
-func (s *AuditSegments) ListSegments(company string) []AuditSegment {
+func (s *Segments) ListSegments(company string) []Segment {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if stream := s.streams[company]; stream != nil {
@@ -213,14 +215,14 @@ func (s *AuditSegments) ListSegments(company string) []AuditSegment {
 }
 
 // ReadFrames returns the frames of a segment up to the first that is incomplete or damaged.
-func (s *AuditSegments) ReadFrames(company string, segment AuditSegment) (frames []AuditFrame, err error) {
-	data, err := readFile(s.fileSystem, s.buildPath(company, segment))
+func (s *Segments) ReadFrames(company string, segment Segment) (frames []Frame, err error) {
+	data, err := diskfile.ReadFile(s.fileSystem, s.buildPath(company, segment))
 	for err == nil {
-		payload, length, decodeErr := decodeEnvelope(auditMagic, data)
+		payload, length, decodeErr := diskfile.DecodeEnvelope(auditMagic, data)
 		if decodeErr != nil || len(payload) < auditKeyRangeBytes {
 			break
 		}
-		frames = append(frames, AuditFrame{binary.LittleEndian.Uint64(payload), binary.LittleEndian.Uint64(payload[8:]), payload[auditKeyRangeBytes:]})
+		frames = append(frames, Frame{binary.LittleEndian.Uint64(payload), binary.LittleEndian.Uint64(payload[8:]), payload[auditKeyRangeBytes:]})
 		data = data[length:]
 	}
 	return frames, err

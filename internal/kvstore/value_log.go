@@ -1,4 +1,4 @@
-package storage
+package kvstore
 
 import (
 	"encoding/binary"
@@ -8,6 +8,8 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivenmoor/heptad/internal/diskfile"
 )
 
 const (
@@ -37,8 +39,8 @@ func (l valueLocation) appendReference(output []byte) []byte {
 }
 
 func (l valueLocation) verifyValue(value []byte) error {
-	if computeChecksum(value) != l.checksum {
-		return fmt.Errorf("%w: checksum mismatch in value file %d: offset=%d length=%d", ErrCorrupt, l.fileNumber, l.offset, l.length)
+	if diskfile.ComputeChecksum(value) != l.checksum {
+		return fmt.Errorf("%w: checksum mismatch in value file %d: offset=%d length=%d", diskfile.ErrCorrupt, l.fileNumber, l.offset, l.length)
 	}
 	return nil
 }
@@ -47,7 +49,7 @@ func decodeLocation(reference []byte) (location valueLocation, isInFile bool) {
 	if reference[0] != fileReference {
 		return valueLocation{}, false
 	}
-	fields := reference[1+checksumBytes:]
+	fields := reference[1+diskfile.ChecksumBytes:]
 	fileNumber, numberBytes := binary.Uvarint(fields)
 	offset, offsetBytes := binary.Uvarint(fields[numberBytes:])
 	length, _ := binary.Uvarint(fields[numberBytes+offsetBytes:])
@@ -71,7 +73,7 @@ func (f *valueFile) readSpan(buffer []byte, span valueLocation) ([]byte, error) 
 	}
 	data = data[:span.length]
 	if _, err := f.file.ReadAt(data, int64(span.offset)); errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("%w: value file %d is truncated: offset=%d length=%d", ErrCorrupt, span.fileNumber, span.offset, span.length)
+		return nil, fmt.Errorf("%w: value file %d is truncated: offset=%d length=%d", diskfile.ErrCorrupt, span.fileNumber, span.offset, span.length)
 	} else if err != nil {
 		return nil, fmt.Errorf("read value file %d: %w", span.fileNumber, err)
 	}
@@ -104,7 +106,7 @@ type valueLog struct {
 func (l *valueLog) openFile(number uint64, liveBytes, endOffset int64) error {
 	file, err := l.directory.fileSystem.Open(l.directory.getPath(number, valueFileSuffix), vfs.RandomReadsOption)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+		return fmt.Errorf("%w: %w", diskfile.ErrCorrupt, err)
 	} else if err != nil {
 		return err
 	}
@@ -114,13 +116,13 @@ func (l *valueLog) openFile(number uint64, liveBytes, endOffset int64) error {
 		return err
 	}
 	if l.files[number].length = info.Size(); info.Size() < endOffset {
-		return fmt.Errorf("%w: the file has %d bytes, expected at least %d", ErrCorrupt, info.Size(), endOffset)
+		return fmt.Errorf("%w: the file has %d bytes, expected at least %d", diskfile.ErrCorrupt, info.Size(), endOffset)
 	}
-	header := make([]byte, envelopeHeaderBytes+checksumBytes)
+	header := make([]byte, diskfile.EnvelopeHeaderBytes+diskfile.ChecksumBytes)
 	if _, err := file.ReadAt(header, 0); err != nil {
 		return err
 	}
-	_, _, err = decodeEnvelope(valueFileMagic, header)
+	_, _, err = diskfile.DecodeEnvelope(valueFileMagic, header)
 	return err
 }
 
@@ -135,7 +137,7 @@ func (l *valueLog) appendValue(output, value []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
-	location := valueLocation{checksum: computeChecksum(value), fileNumber: l.lastNumber, offset: uint64(l.appender.getLength()), length: uint64(len(value))}
+	location := valueLocation{checksum: diskfile.ComputeChecksum(value), fileNumber: l.lastNumber, offset: uint64(l.appender.getLength()), length: uint64(len(value))}
 	l.appender.appendBytes(value)
 	return location.appendReference(output), l.appender.err
 }
@@ -151,7 +153,7 @@ func (l *valueLog) startFile() error {
 	vfs.RandomReadsOption.Apply(appender.file)
 	l.lastNumber++
 	l.appender, l.files[l.lastNumber] = appender, &valueFile{file: appender.file}
-	appender.appendBytes(encodeEnvelope(valueFileMagic, formatVersion, nil))
+	appender.appendBytes(diskfile.EncodeEnvelope(valueFileMagic, diskfile.FormatVersion, nil))
 	return l.directory.syncDirectory()
 }
 

@@ -1,4 +1,4 @@
-package storage
+package datadir
 
 import (
 	"errors"
@@ -7,6 +7,9 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivenmoor/heptad/internal/diskfile"
+	"github.com/rivenmoor/heptad/internal/kvstore"
 )
 
 // ErrEmptyDirectory reports a data directory that is missing or was never used.
@@ -31,9 +34,9 @@ func CloneDirectory(fileSystem vfs.FS, path, outputPath string) error {
 		}
 		for _, name := range names {
 			cloneFile := vfs.Copy
-			if strings.HasSuffix(name, valueFileSuffix) || strings.HasSuffix(name, indexFileSuffix) {
+			if kvstore.IsDataFile(name) {
 				cloneFile = vfs.LinkOrCopy
-			} else if strings.HasSuffix(name, temporarySuffix) {
+			} else if strings.HasSuffix(name, diskfile.TemporarySuffix) {
 				continue
 			}
 			if err := cloneFile(fileSystem, fileSystem.PathJoin(source, directoryName, name), fileSystem.PathJoin(output, directoryName, name)); err != nil {
@@ -54,11 +57,11 @@ func ReplaceDirectory(fileSystem vfs.FS, path, replacementPath, archivePath stri
 	defer lock.Close()
 	current := fileSystem.PathJoin(path, currentDirectoryName)
 	if _, err := fileSystem.Stat(current); !errors.Is(err, fs.ErrNotExist) {
-		if err := renameDurably(fileSystem, current, archivePath); err != nil {
+		if err := diskfile.RenameDurably(fileSystem, current, archivePath); err != nil {
 			return err
 		}
 	}
-	return renameDurably(fileSystem, fileSystem.PathJoin(replacementPath, currentDirectoryName), current)
+	return diskfile.RenameDurably(fileSystem, fileSystem.PathJoin(replacementPath, currentDirectoryName), current)
 }
 
 // CheckUnlocked returns ErrLocked if a process uses the replica's or issuer's data directory at path.

@@ -1,8 +1,10 @@
-package storage
+package kvstore
 
 import (
 	"cmp"
 	"slices"
+
+	"github.com/rivenmoor/heptad/internal/diskfile"
 )
 
 const (
@@ -35,7 +37,7 @@ type valueRead struct {
 
 func (v *storeVersion) Scan(start, end []byte, visit func(key, value []byte) bool) (err error) {
 	if v.store.isClosed.Load() {
-		return ErrClosed
+		return diskfile.ErrClosed
 	}
 	batch, visitCount, shouldContinue := scanBatch{version: v}, 0, true
 	v.index.Scan(start, end, func(key, reference []byte) bool {

@@ -1,10 +1,11 @@
-package storage
+package kvstore
 
 import (
 	"sync/atomic"
 
+	"github.com/rivenmoor/heptad/internal/diskfile"
+	"github.com/rivenmoor/heptad/internal/kvstore/keyindex"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/storage/keyindex"
 )
 
 // storeVersion is the store's content after one commit. All snapshots of that commit share it.
@@ -19,7 +20,7 @@ type storeVersion struct {
 // OpenSnapshot implements mvcc.Store.
 func (s *Store) OpenSnapshot() (mvcc.StoreSnapshot, error) {
 	if s.isClosed.Load() {
-		return nil, ErrClosed
+		return nil, diskfile.ErrClosed
 	}
 	s.versionMutex.Lock()
 	defer s.versionMutex.Unlock()
@@ -35,7 +36,7 @@ func (s *Store) runRead(read func() error) error {
 	s.readMutex.RLock()
 	defer s.readMutex.RUnlock()
 	if s.isClosed.Load() {
-		return ErrClosed
+		return diskfile.ErrClosed
 	}
 	return s.recordIfCorrupt(read())
 }
@@ -44,7 +45,7 @@ func (v *storeVersion) Get(key []byte) ([]byte, error) { return v.AppendValue(ni
 
 func (v *storeVersion) AppendValue(buffer, key []byte) (value []byte, err error) {
 	if v.store.isClosed.Load() {
-		return nil, ErrClosed
+		return nil, diskfile.ErrClosed
 	}
 	reference := v.index.Get(key)
 	if reference == nil {

@@ -1,7 +1,6 @@
-package storage
+package kvstore
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -31,15 +30,8 @@ type stateBenchmark struct {
 	random   *rand.Rand
 }
 
-func openBenchmarkDirectory(b *testing.B) *Directory {
-	directory, err := OpenDirectory(vfs.Default, b.TempDir(), testOwner)
-	require.NoError(b, err)
-	b.Cleanup(func() { require.NoError(b, directory.Close()) })
-	return directory
-}
-
 func newStateBenchmark(b *testing.B) *stateBenchmark {
-	store, err := openBenchmarkDirectory(b).OpenStore(StoreOptions{})
+	store, err := createDirectory(b, vfs.Default, b.TempDir()).openStore()
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, store.Close()) })
 	database, err := mvcc.Open(store)
@@ -147,20 +139,4 @@ func BenchmarkTwoMillionKeys(b *testing.B) {
 		b.ReportMetric(float64(time.Since(start).Milliseconds()), "finish-ms")
 	})
 	b.Run("read-zipf-restored", func(b *testing.B) { restored.readKeys(b, 500_000, restored.drawZipfIndex) })
-}
-
-func BenchmarkWALAppend(b *testing.B) {
-	for _, blockBytes := range []int{1 << 10, 1 << 20} {
-		b.Run(fmt.Sprintf("bytes=%d", blockBytes), func(b *testing.B) {
-			wal, _, err := openBenchmarkDirectory(b).OpenWAL()
-			require.NoError(b, err)
-			defer wal.Close()
-			records, segmentRecordCount := buildRecords(1, 1, blockBytes), uint64(16<<20/blockBytes)
-			b.SetBytes(int64(blockBytes))
-			for record := records[0]; b.Loop(); record.Index++ {
-				record.StartsSegment = record.Index%segmentRecordCount == 0
-				require.NoError(b, errors.Join(wal.Append(records), wal.Truncate(record.Index)))
-			}
-		})
-	}
 }

@@ -1,4 +1,4 @@
-package storage
+package kvstore
 
 import (
 	"fmt"
@@ -7,12 +7,19 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivenmoor/heptad/internal/diskfile"
 )
 
 const (
 	valueFileSuffix = ".values"
 	indexFileSuffix = ".index"
 )
+
+// IsDataFile reports whether name is that of a value file or an index file, which no later process modifies.
+func IsDataFile(name string) bool {
+	return strings.HasSuffix(name, valueFileSuffix) || strings.HasSuffix(name, indexFileSuffix)
+}
 
 // storeFiles names, creates and removes the files of the state store.
 type storeFiles struct {
@@ -46,13 +53,13 @@ func (f *storeFiles) listNumbers(suffix string) ([]uint64, error) {
 func (f *storeFiles) createFile(number uint64, suffix string) (*fileAppender, error) {
 	appender := &fileAppender{guard: f.guard, pacer: &f.pacer}
 	return appender, f.guard.retryWrite(func() (err error) {
-		appender.file, err = openPrivateFile(f.fileSystem, f.getPath(number, suffix))
+		appender.file, err = diskfile.OpenPrivateFile(f.fileSystem, f.getPath(number, suffix))
 		return err
 	})
 }
 
 func (f *storeFiles) removeFile(number uint64, suffix string) error {
-	return f.guard.retryWrite(func() error { return removeIfPresent(f.fileSystem, f.getPath(number, suffix)) })
+	return f.guard.retryWrite(func() error { return diskfile.RemoveIfPresent(f.fileSystem, f.getPath(number, suffix)) })
 }
 
-func (f *storeFiles) syncDirectory() error { return classifyFatalError(f.directory.Sync()) }
+func (f *storeFiles) syncDirectory() error { return diskfile.ClassifyFatalError(f.directory.Sync()) }

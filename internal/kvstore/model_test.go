@@ -1,4 +1,4 @@
-package storage
+package kvstore
 
 import (
 	"bytes"
@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rivenmoor/heptad/internal/diskfile"
+	"github.com/rivenmoor/heptad/internal/diskfile/disktest"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -21,7 +23,7 @@ import (
 type storeModel struct {
 	t         *testing.T
 	random    *rand.Rand
-	directory *Directory
+	directory testDirectory
 	store     *Store
 	records   map[string][]byte
 }
@@ -36,7 +38,7 @@ func newStoreModel(t *testing.T, fileSystem vfs.FS) *storeModel {
 
 func (m *storeModel) openStore() {
 	var err error
-	m.store, err = m.directory.OpenStore(StoreOptions{})
+	m.store, err = m.directory.openStore()
 	require.NoError(m.t, err)
 	m.store.values.targetFileBytes = 16 << 10
 }
@@ -100,7 +102,7 @@ func (m *storeModel) sumFileBytes(suffix string) (byteCount int) {
 	numbers, err := m.store.files.listNumbers(suffix)
 	require.NoError(m.t, err)
 	for _, number := range numbers {
-		byteCount += len(mustReadFile(m.t, m.directory.fileSystem, m.store.files.getPath(number, suffix)))
+		byteCount += len(disktest.MustReadFile(m.t, m.directory.fileSystem, m.store.files.getPath(number, suffix)))
 	}
 	return byteCount
 }
@@ -143,7 +145,7 @@ func TestStoreBoundsDiskUse(t *testing.T) {
 
 func TestStoreSurvivesPowerCutAtEveryOperationOfSweepCycles(t *testing.T) {
 	history := []map[string][]byte{{}}
-	images := collectCrashImages(func(fileSystem vfs.FS, completeStep func()) {
+	images := disktest.CollectCrashImages(func(fileSystem vfs.FS, completeStep func()) {
 		model := newStoreModel(t, fileSystem)
 		for _, keyCount := range []int{700, 300, 300, 100, 100, 300, 100, 100, 100} {
 			model.writeRecords(keyCount)
@@ -155,10 +157,10 @@ func TestStoreSurvivesPowerCutAtEveryOperationOfSweepCycles(t *testing.T) {
 		require.NoError(t, model.store.Close())
 	})
 	for _, image := range images {
-		model := newStoreModel(t, image.disk)
+		model := newStoreModel(t, image.Disk)
 		model.records = readAllRecords(t, model.openSnapshot())
 		isRecovered := func(records map[string][]byte) bool { return maps.EqualFunc(records, model.records, bytes.Equal) }
-		require.True(t, slices.ContainsFunc(history[image.completedSteps:min(image.completedSteps+2, len(history))], isRecovered))
+		require.True(t, slices.ContainsFunc(history[image.CompletedSteps:min(image.CompletedSteps+2, len(history))], isRecovered))
 		// The files of the interrupted commit must not disturb the next one.
 		model.writeRecords(50)
 		require.NoError(t, model.store.Close())
@@ -191,7 +193,7 @@ func TestStoreServesConcurrentReadersUntilClose(t *testing.T) {
 		model.writeRecords(300)
 	}
 	require.NoError(t, model.store.Close())
-	require.ErrorIs(t, readers.Wait(), ErrClosed)
+	require.ErrorIs(t, readers.Wait(), diskfile.ErrClosed)
 }
 
 func TestStoreDetectsLossOfAnyFileButTheNewestIndexFile(t *testing.T) {
@@ -212,8 +214,8 @@ func TestStoreDetectsLossOfAnyFileButTheNewestIndexFile(t *testing.T) {
 	for _, path := range paths {
 		image := disk.CrashClone(vfs.CrashCloneCfg{})
 		require.NoError(t, image.Remove(path))
-		_, err := openDirectory(t, image).OpenStore(StoreOptions{})
-		require.ErrorIs(t, err, ErrCorrupt, path)
+		_, err := openDirectory(t, image).openStore()
+		require.ErrorIs(t, err, diskfile.ErrCorrupt, path)
 	}
 }
 
@@ -227,21 +229,21 @@ func TestStoreDetectsDamageAtEveryByteAndRefusesNewerFormat(t *testing.T) {
 		indexFileMagic: model.store.files.getPath(2, indexFileSuffix),
 		valueFileMagic: model.store.files.getPath(1, valueFileSuffix),
 	} {
-		data := mustReadFile(t, disk, path)
+		data := disktest.MustReadFile(t, disk, path)
 		for offset := range data {
 			image := disk.CrashClone(vfs.CrashCloneCfg{})
-			flipBit(t, image, path, offset)
-			store, err := openDirectory(t, image).OpenStore(StoreOptions{})
+			disktest.FlipBit(t, image, path, offset)
+			store, err := openDirectory(t, image).openStore()
 			if err == nil {
 				err = store.current.Scan(nil, nil, func(_, _ []byte) bool { return true })
 			}
-			require.ErrorIs(t, err, ErrCorrupt, "path=%s offset=%d", path, offset)
+			require.ErrorIs(t, err, diskfile.ErrCorrupt, "path=%s offset=%d", path, offset)
 		}
 		image := disk.CrashClone(vfs.CrashCloneCfg{})
-		require.NoError(t, overwriteFile(image, path, encodeEnvelope(magic, formatVersion+1, nil)))
-		_, err := openDirectory(t, image).OpenStore(StoreOptions{})
+		require.NoError(t, diskfile.OverwriteFile(image, path, diskfile.EncodeEnvelope(magic, diskfile.FormatVersion+1, nil)))
+		_, err := openDirectory(t, image).openStore()
 		require.ErrorIs(t, err, wire.ErrFormatVersion)
-		require.NotErrorIs(t, err, ErrCorrupt)
+		require.NotErrorIs(t, err, diskfile.ErrCorrupt)
 	}
 }
 
@@ -249,10 +251,10 @@ func TestSweepMovesNoDamagedValue(t *testing.T) {
 	model := newStoreModel(t, vfs.NewMem())
 	require.NoError(t, model.store.ApplyWrites([]mvcc.Write{{Key: []byte("a"), Value: make([]byte, 100)}}))
 	require.NoError(t, model.store.Close())
-	flipBit(t, model.directory.fileSystem, model.store.files.getPath(1, valueFileSuffix), 50)
+	disktest.FlipBit(t, model.directory.fileSystem, model.store.files.getPath(1, valueFileSuffix), 50)
 	model.openStore()
-	require.ErrorIs(t, model.store.ApplyWrites(nil), ErrCorrupt)
+	require.ErrorIs(t, model.store.ApplyWrites(nil), diskfile.ErrCorrupt)
 	require.NoError(t, model.store.Close())
-	_, err := model.directory.OpenStore(StoreOptions{})
-	require.ErrorIs(t, err, ErrCorrupt)
+	_, err := model.directory.openStore()
+	require.ErrorIs(t, err, diskfile.ErrCorrupt)
 }

@@ -1,10 +1,12 @@
-package storage
+package kvstore
 
 import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/rivenmoor/heptad/internal/diskfile"
 )
 
 const (
@@ -66,7 +68,7 @@ func (a *fileAppender) appendBytes(data []byte) {
 		a.pacer.waitForTurn()
 		// On Linux this waits for the previous writeback and starts the next.
 		_, err := a.file.SyncTo(a.writtenBytes)
-		a.err = classifyFatalError(err)
+		a.err = diskfile.ClassifyFatalError(err)
 	}
 }
 
@@ -74,7 +76,7 @@ func (a *fileAppender) writeBuffer(byteCount int) {
 	if a.err == nil && byteCount > 0 {
 		a.err = a.guard.retryWrite(func() error {
 			_, err := a.file.WriteAt(a.buffer[:byteCount], a.writtenBytes)
-			return classifyWriteError(err)
+			return diskfile.ClassifyWriteError(err)
 		})
 	}
 	a.writtenBytes, a.buffer = a.writtenBytes+int64(byteCount), a.buffer[:copy(a.buffer, a.buffer[byteCount:])]
@@ -82,7 +84,7 @@ func (a *fileAppender) writeBuffer(byteCount int) {
 
 func (a *fileAppender) syncFile() error {
 	if a.writeBuffer(len(a.buffer)); a.err == nil && a.syncedBytes < a.writtenBytes {
-		a.err, a.syncedBytes = classifyFatalError(a.file.SyncData()), a.writtenBytes
+		a.err, a.syncedBytes = diskfile.ClassifyFatalError(a.file.SyncData()), a.writtenBytes
 	}
 	return a.err
 }

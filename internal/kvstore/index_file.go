@@ -1,4 +1,4 @@
-package storage
+package kvstore
 
 import (
 	"bytes"
@@ -10,7 +10,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/rivenmoor/heptad/internal/storage/keyindex"
+	"github.com/rivenmoor/heptad/internal/diskfile"
+	"github.com/rivenmoor/heptad/internal/kvstore/keyindex"
 )
 
 const indexFileMagic = "HEPTADIX"
@@ -58,17 +59,17 @@ type indexFile struct {
 
 // writeIndexFile is the commit point of the store. The values that file refers to must be durable.
 func (f *storeFiles) writeIndexFile(file indexFile) error {
-	appender, err := f.createFile(file.number, temporarySuffix)
+	appender, err := f.createFile(file.number, diskfile.TemporarySuffix)
 	if err != nil {
 		return err
 	}
 	header := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, file.number), file.cycle)
-	appender.appendBytes(encodeEnvelope(indexFileMagic, formatVersion, append(protowire.AppendBytes(header, file.start), file.end...)))
+	appender.appendBytes(diskfile.EncodeEnvelope(indexFileMagic, diskfile.FormatVersion, append(protowire.AppendBytes(header, file.start), file.end...)))
 	var checksum uint32
 	var encoded []byte
 	appendLeaf := func(leaf keyindex.Leaf) {
 		encoded = protowire.AppendBytes(encoded[:0], leaf)
-		checksum = crc32.Update(checksum, castagnoliTable, encoded)
+		checksum = crc32.Update(checksum, diskfile.CastagnoliTable, encoded)
 		appender.appendBytes(encoded)
 	}
 	for _, leaves := range [][]keyindex.Leaf{file.changes, file.rangeContent} {
@@ -78,11 +79,11 @@ func (f *storeFiles) writeIndexFile(file indexFile) error {
 		appendLeaf(nil)
 	}
 	appender.appendBytes(binary.LittleEndian.AppendUint32(nil, checksum))
-	if err := errors.Join(appender.syncFile(), classifyFatalError(appender.file.Close())); err != nil {
+	if err := errors.Join(appender.syncFile(), diskfile.ClassifyFatalError(appender.file.Close())); err != nil {
 		return err
 	}
 	err = f.guard.retryWrite(func() error {
-		return classifyWriteError(f.fileSystem.Rename(f.getPath(file.number, temporarySuffix), f.getPath(file.number, indexFileSuffix)))
+		return diskfile.ClassifyWriteError(f.fileSystem.Rename(f.getPath(file.number, diskfile.TemporarySuffix), f.getPath(file.number, indexFileSuffix)))
 	})
 	if err != nil {
 		return err
@@ -91,15 +92,15 @@ func (f *storeFiles) writeIndexFile(file indexFile) error {
 }
 
 func (f *storeFiles) readIndexFile(number uint64) (indexFile, error) {
-	data, err := readFile(f.fileSystem, f.getPath(number, indexFileSuffix))
+	data, err := diskfile.ReadFile(f.fileSystem, f.getPath(number, indexFileSuffix))
 	if errors.Is(err, fs.ErrNotExist) {
-		return indexFile{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
+		return indexFile{}, fmt.Errorf("%w: %w", diskfile.ErrCorrupt, err)
 	} else if err != nil {
 		return indexFile{}, err
 	}
 	file, err := decodeIndexFile(data)
 	if err == nil && file.number != number {
-		err = fmt.Errorf("%w: the header has number %d", ErrCorrupt, file.number)
+		err = fmt.Errorf("%w: the header has number %d", diskfile.ErrCorrupt, file.number)
 	}
 	if err != nil {
 		return indexFile{}, fmt.Errorf("index file %d: %w", number, err)
@@ -110,14 +111,14 @@ func (f *storeFiles) readIndexFile(number uint64) (indexFile, error) {
 // decodeIndexFile returns leaves that alias data.
 func decodeIndexFile(data []byte) (indexFile, error) {
 	const numberBytes = 8
-	header, offset, err := decodeEnvelope(indexFileMagic, data)
+	header, offset, err := diskfile.DecodeEnvelope(indexFileMagic, data)
 	if err != nil {
 		return indexFile{}, err
 	}
 	start, startBytes := protowire.ConsumeBytes(header[min(2*numberBytes, len(header)):])
-	end := len(data) - checksumBytes
-	if startBytes < 0 || end < offset || binary.LittleEndian.Uint32(data[end:]) != computeChecksum(data[offset:end]) {
-		return indexFile{}, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
+	end := len(data) - diskfile.ChecksumBytes
+	if startBytes < 0 || end < offset || binary.LittleEndian.Uint32(data[end:]) != diskfile.ComputeChecksum(data[offset:end]) {
+		return indexFile{}, fmt.Errorf("%w: checksum mismatch", diskfile.ErrCorrupt)
 	}
 	file := indexFile{indexHeader: indexHeader{
 		number: binary.LittleEndian.Uint64(header),
@@ -130,7 +131,7 @@ func decodeIndexFile(data []byte) (indexFile, error) {
 		for {
 			leaf, length := protowire.ConsumeBytes(data)
 			if length < 0 {
-				return indexFile{}, fmt.Errorf("%w: a leaf is truncated", ErrCorrupt)
+				return indexFile{}, fmt.Errorf("%w: a leaf is truncated", diskfile.ErrCorrupt)
 			}
 			if data = data[length:]; len(leaf) == 0 {
 				break

@@ -1,4 +1,4 @@
-package storage
+package datadir
 
 import (
 	"crypto/ed25519"
@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -40,7 +41,7 @@ func (d *Directory) SaveSigningKey(key SigningKey) error {
 	d.keyMutex.Lock()
 	defer d.keyMutex.Unlock()
 	payload := slices.Concat(binary.LittleEndian.AppendUint64(nil, key.Generation), key.PrivateKey.Seed(), wire.Encode(key.Chain))
-	return writeFileAtomically(d.fileSystem, d.getKeyPath(key.PrivateKey[ed25519.SeedSize:]), encodeEnvelope(keyMagic, formatVersion, payload))
+	return diskfile.WriteFileAtomically(d.fileSystem, d.getKeyPath(key.PrivateKey[ed25519.SeedSize:]), diskfile.EncodeEnvelope(keyMagic, diskfile.FormatVersion, payload))
 }
 
 // LoadSigningKeys returns all keys, ordered by public key. It erases what an interrupted save or
@@ -57,7 +58,7 @@ func (d *Directory) LoadSigningKeys() ([]SigningKey, error) {
 	for _, name := range names {
 		path := d.joinPath(keyDirectoryName, name)
 		switch {
-		case strings.HasSuffix(name, temporarySuffix):
+		case strings.HasSuffix(name, diskfile.TemporarySuffix):
 			if err := d.eraseFile(path); err != nil {
 				return nil, err
 			}
@@ -70,22 +71,22 @@ func (d *Directory) LoadSigningKeys() ([]SigningKey, error) {
 		}
 	}
 	// A killed process may have renamed a key file without syncing the directory.
-	return keys, syncDirectory(d.fileSystem, d.joinPath(keyDirectoryName))
+	return keys, diskfile.SyncDirectory(d.fileSystem, d.joinPath(keyDirectoryName))
 }
 
 func (d *Directory) readSigningKey(path string) (SigningKey, error) {
-	data, err := readFile(d.fileSystem, path)
+	data, err := diskfile.ReadFile(d.fileSystem, path)
 	if err != nil {
 		return SigningKey{}, err
 	}
-	payload, _, err := decodeEnvelope(keyMagic, data)
+	payload, _, err := diskfile.DecodeEnvelope(keyMagic, data)
 	if err != nil {
 		return SigningKey{}, err
 	}
 	const chainOffset = generationBytes + ed25519.SeedSize
 	chain := new(wire.CertificateChain)
 	if len(payload) < chainOffset || chain.UnmarshalVT(payload[chainOffset:]) != nil {
-		return SigningKey{}, fmt.Errorf("%w: payload is malformed", ErrCorrupt)
+		return SigningKey{}, fmt.Errorf("%w: payload is malformed", diskfile.ErrCorrupt)
 	}
 	privateKey := ed25519.NewKeyFromSeed(payload[generationBytes:chainOffset])
 	return SigningKey{PrivateKey: privateKey, Chain: chain, Generation: binary.LittleEndian.Uint64(payload)}, nil
@@ -97,10 +98,10 @@ func (d *Directory) EraseSigningKey(publicKey []byte) error {
 	defer d.keyMutex.Unlock()
 	// The rename comes first, or a crash would leave a key file that looks corrupt.
 	path := d.getKeyPath(publicKey)
-	if err := renameDurably(d.fileSystem, path, path+temporarySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := diskfile.RenameDurably(d.fileSystem, path, path+diskfile.TemporarySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return d.eraseFile(path + temporarySuffix)
+	return d.eraseFile(path + diskfile.TemporarySuffix)
 }
 
 func (d *Directory) eraseFile(path string) error {
@@ -111,11 +112,11 @@ func (d *Directory) eraseFile(path string) error {
 		return err
 	}
 	// A copy-on-write file system needs space for the zeros, and would not overwrite the key anyway.
-	if err := overwriteFile(d.fileSystem, path, make([]byte, info.Size())); err != nil && !errors.Is(err, ErrDiskFull) {
+	if err := diskfile.OverwriteFile(d.fileSystem, path, make([]byte, info.Size())); err != nil && !errors.Is(err, diskfile.ErrDiskFull) {
 		return err
 	}
-	if err := removeIfPresent(d.fileSystem, path); err != nil {
+	if err := diskfile.RemoveIfPresent(d.fileSystem, path); err != nil {
 		return err
 	}
-	return syncDirectory(d.fileSystem, d.fileSystem.PathDir(path))
+	return diskfile.SyncDirectory(d.fileSystem, d.fileSystem.PathDir(path))
 }

@@ -1,16 +1,22 @@
-package storage
+// Package datadir is a replica's data directory: its lock, its owner, its signing keys and the locations
+// of the WAL and the state store. docs/storage.md describes the layout.
+package datadir
 
 import (
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rivenmoor/heptad/internal/diskfile"
+	"github.com/rivenmoor/heptad/internal/kvstore"
+	"github.com/rivenmoor/heptad/internal/wal"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -23,6 +29,7 @@ const (
 	keyDirectoryName     = "keys"
 	walDirectoryName     = "wal"
 	stateDirectoryName   = "state"
+	corruptionFileName   = "CORRUPT"
 
 	ownerMagic = "HEPTADOW"
 )
@@ -54,7 +61,7 @@ type Directory struct {
 // refuses one that belongs to anyone else.
 func OpenDirectory(fileSystem vfs.FS, path string, owner Owner) (*Directory, error) {
 	path = filepath.Clean(path)
-	if err := createDirectory(fileSystem, path); err != nil {
+	if err := diskfile.CreateDirectory(fileSystem, path); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
 	}
 	lock, err := lockDirectory(fileSystem, path)
@@ -83,48 +90,58 @@ func (d *Directory) joinPath(names ...string) string {
 }
 
 func (d *Directory) initializeLayout(owner Owner) error {
-	if err := createDirectory(d.fileSystem, d.path); err != nil {
+	if err := diskfile.CreateDirectory(d.fileSystem, d.path); err != nil {
 		return err
 	}
 	if err := d.pinOwner(owner); err != nil {
 		return err
 	}
 	for _, name := range []string{keyDirectoryName, walDirectoryName, stateDirectoryName} {
-		if err := createDirectory(d.fileSystem, d.joinPath(name)); err != nil {
+		if err := diskfile.CreateDirectory(d.fileSystem, d.joinPath(name)); err != nil {
 			return err
 		}
 	}
 	// A killed process may have left these entries unsynced.
-	return errors.Join(syncDirectory(d.fileSystem, d.path), syncDirectory(d.fileSystem, d.fileSystem.PathDir(d.path)))
+	return errors.Join(diskfile.SyncDirectory(d.fileSystem, d.path), diskfile.SyncDirectory(d.fileSystem, d.fileSystem.PathDir(d.path)))
 }
 
 func (d *Directory) pinOwner(owner Owner) error {
-	data, err := readFile(d.fileSystem, d.joinPath(ownerFileName))
+	data, err := diskfile.ReadFile(d.fileSystem, d.joinPath(ownerFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		names, err := d.fileSystem.List(d.path)
 		if err != nil {
 			return err
 		}
 		if slices.Contains(names, walDirectoryName) {
-			return fmt.Errorf("%w: %s is missing", ErrCorrupt, ownerFileName)
+			return fmt.Errorf("%w: %s is missing", diskfile.ErrCorrupt, ownerFileName)
 		}
 		payload := append(owner.ClusterID[:], owner.Member...)
-		return writeFileAtomically(d.fileSystem, d.joinPath(ownerFileName), encodeEnvelope(ownerMagic, formatVersion, payload))
+		return diskfile.WriteFileAtomically(d.fileSystem, d.joinPath(ownerFileName), diskfile.EncodeEnvelope(ownerMagic, diskfile.FormatVersion, payload))
 	} else if err != nil {
 		return err
 	}
-	payload, _, err := decodeEnvelope(ownerMagic, data)
+	payload, _, err := diskfile.DecodeEnvelope(ownerMagic, data)
 	if err != nil {
 		return fmt.Errorf("%s: %w", ownerFileName, err)
 	}
 	if len(payload) < len(owner.ClusterID) {
-		return fmt.Errorf("%w: %s has %d payload bytes", ErrCorrupt, ownerFileName, len(payload))
+		return fmt.Errorf("%w: %s has %d payload bytes", diskfile.ErrCorrupt, ownerFileName, len(payload))
 	}
 	if stored := (Owner{ClusterID: wire.Digest(payload), Member: string(payload[len(owner.ClusterID):])}); stored != owner {
 		return fmt.Errorf("%w: it has member=%q cluster=%s, expected member=%q cluster=%s",
 			ErrWrongOwner, stored.Member, stored.ClusterID, owner.Member, owner.ClusterID)
 	}
 	return nil
+}
+
+// OpenWAL is wal.Open on this directory's WAL.
+func (d *Directory) OpenWAL() (*wal.WAL, []*wire.Record, error) {
+	return wal.Open(d.fileSystem, d.joinPath(walDirectoryName))
+}
+
+// OpenStore is kvstore.Open on this directory's state store. logger may be nil.
+func (d *Directory) OpenStore(logger *slog.Logger) (*kvstore.Store, error) {
+	return kvstore.Open(d.fileSystem, d.joinPath(stateDirectoryName), kvstore.Options{Logger: logger, CorruptionMarkerPath: d.joinPath(corruptionFileName)})
 }
 
 // Close unlocks the directory. Its WAL and Store must be closed first.
@@ -145,7 +162,7 @@ func MoveAside(fileSystem vfs.FS, path string) (string, error) {
 	for number := 1; ; number++ {
 		if name := fmt.Sprintf("corrupt-%d", number); !slices.Contains(names, name) {
 			movedPath := fileSystem.PathJoin(path, name)
-			return movedPath, renameDurably(fileSystem, fileSystem.PathJoin(path, currentDirectoryName), movedPath)
+			return movedPath, diskfile.RenameDurably(fileSystem, fileSystem.PathJoin(path, currentDirectoryName), movedPath)
 		}
 	}
 }

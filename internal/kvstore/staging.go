@@ -1,12 +1,12 @@
-package storage
+package kvstore
 
 import (
 	"bytes"
 	"fmt"
 	"slices"
 
+	"github.com/rivenmoor/heptad/internal/kvstore/keyindex"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/storage/keyindex"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 

@@ -1,4 +1,4 @@
-package storage
+package datadir
 
 import (
 	"bytes"
@@ -10,8 +10,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/diskfile"
+	"github.com/rivenmoor/heptad/internal/diskfile/disktest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+const testPath = "/replica/data"
+
+var testOwner = Owner{ClusterID: wire.Digest{1}, Member: "acme"}
+
+func openDirectory(t testing.TB, fileSystem vfs.FS) *Directory {
+	directory, err := OpenDirectory(fileSystem, testPath, testOwner)
+	require.NoError(t, err)
+	return directory
+}
 
 func buildSigningKey(generation byte) SigningKey {
 	return SigningKey{
@@ -39,7 +51,7 @@ func TestDirectoryIsLockedAndPinned(t *testing.T) {
 func TestMoveAsideKeepsCorruptDataAndLeavesEmptyDisk(t *testing.T) {
 	path := t.TempDir()
 	for _, damage := range []func(path string){
-		func(path string) { flipBit(t, vfs.Default, path, 20) },
+		func(path string) { disktest.FlipBit(t, vfs.Default, path, 20) },
 		func(path string) { require.NoError(t, os.Remove(path)) },
 	} {
 		directory, err := OpenDirectory(vfs.Default, path, testOwner)
@@ -52,7 +64,7 @@ func TestMoveAsideKeepsCorruptDataAndLeavesEmptyDisk(t *testing.T) {
 
 		damage(directory.joinPath(ownerFileName))
 		_, err = OpenDirectory(vfs.Default, path, testOwner)
-		require.ErrorIs(t, err, ErrCorrupt)
+		require.ErrorIs(t, err, diskfile.ErrCorrupt)
 		movedPath, err := MoveAside(vfs.Default, path)
 		require.NoError(t, err)
 		names, err := vfs.Default.List(movedPath + "/" + keyDirectoryName)
@@ -74,22 +86,22 @@ func TestSigningKeyFileIsPrivateCheckedAndOverwritten(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, os.FileMode(0o600), info.Mode())
 
-	flipBit(t, vfs.Default, path, 30)
+	disktest.FlipBit(t, vfs.Default, path, 30)
 	_, err = directory.LoadSigningKeys()
-	require.ErrorIs(t, err, ErrCorrupt)
+	require.ErrorIs(t, err, diskfile.ErrCorrupt)
 
 	linkPath := directory.joinPath("link")
 	require.NoError(t, os.Link(path, linkPath))
 	require.NoError(t, directory.EraseSigningKey(publicKey))
 	require.NoError(t, directory.EraseSigningKey(publicKey))
 	require.NoFileExists(t, path)
-	require.Equal(t, make([]byte, info.Size()), mustReadFile(t, vfs.Default, linkPath))
+	require.Equal(t, make([]byte, info.Size()), disktest.MustReadFile(t, vfs.Default, linkPath))
 }
 
 func TestSigningKeysSurvivePowerCutAtEveryOperation(t *testing.T) {
 	first, second := buildSigningKey(1), buildSigningKey(2)
 	expectedAfterStep := [][]uint64{nil, {1}, {1, 2}, {2}}
-	images := collectCrashImages(func(fileSystem vfs.FS, completeStep func()) {
+	images := disktest.CollectCrashImages(func(fileSystem vfs.FS, completeStep func()) {
 		directory := openDirectory(t, fileSystem)
 		require.NoError(t, directory.SaveSigningKey(first))
 		completeStep()
@@ -99,7 +111,7 @@ func TestSigningKeysSurvivePowerCutAtEveryOperation(t *testing.T) {
 		completeStep()
 	})
 	for _, image := range images {
-		directory := openDirectory(t, image.disk)
+		directory := openDirectory(t, image.Disk)
 		keys, err := directory.LoadSigningKeys()
 		require.NoError(t, err)
 		var generations []uint64
@@ -110,8 +122,8 @@ func TestSigningKeysSurvivePowerCutAtEveryOperation(t *testing.T) {
 			generations = append(generations, key.Generation)
 		}
 		slices.Sort(generations)
-		require.Contains(t, expectedAfterStep[image.completedSteps:min(image.completedSteps+2, len(expectedAfterStep))], generations)
-		names, err := image.disk.List(directory.joinPath(keyDirectoryName))
+		require.Contains(t, expectedAfterStep[image.CompletedSteps:min(image.CompletedSteps+2, len(expectedAfterStep))], generations)
+		names, err := image.Disk.List(directory.joinPath(keyDirectoryName))
 		require.NoError(t, err)
 		require.Len(t, names, len(keys))
 	}

@@ -1,4 +1,4 @@
-package storage
+package kvstore
 
 import (
 	"errors"
@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/rivenmoor/heptad/internal/diskfile"
 )
 
 const writeRetryInterval = 50 * time.Millisecond
@@ -37,7 +39,7 @@ func (g *writeGuard) retryWrite(write func() error) error {
 	defer g.isWaiting.Store(false)
 	for ; g.getFailure() == nil; time.Sleep(writeRetryInterval) {
 		err := write()
-		if !errors.Is(err, ErrDiskFull) && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
+		if !errors.Is(err, diskfile.ErrDiskFull) && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
 			return err
 		}
 		if !g.isWaiting.Swap(true) {

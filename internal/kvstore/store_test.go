@@ -1,4 +1,4 @@
-package storage
+package kvstore
 
 import (
 	"bytes"
@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/diskfile"
+	"github.com/rivenmoor/heptad/internal/diskfile/disktest"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -21,8 +23,30 @@ import (
 // testValueFileBytes is small, so that each test fills, sweeps and removes value files.
 const testValueFileBytes = 2000
 
-func openStore(t testing.TB, directory *Directory) (*Store, *mvcc.Database) {
-	store, err := directory.OpenStore(StoreOptions{})
+// testDirectory is an existing directory for a store.
+type testDirectory struct {
+	fileSystem vfs.FS
+	path       string
+}
+
+func createDirectory(t testing.TB, fileSystem vfs.FS, parentPath string) testDirectory {
+	directory := testDirectory{fileSystem, fileSystem.PathJoin(parentPath, "state")}
+	require.NoError(t, diskfile.CreateDirectory(fileSystem, directory.path))
+	return directory
+}
+
+func openDirectory(t testing.TB, fileSystem vfs.FS) testDirectory {
+	return createDirectory(t, fileSystem, "/replica")
+}
+
+func (d testDirectory) joinPath(name string) string { return d.fileSystem.PathJoin(d.path, name) }
+
+func (d testDirectory) openStore() (*Store, error) {
+	return Open(d.fileSystem, d.path, Options{CorruptionMarkerPath: d.path + ".corrupt"})
+}
+
+func openStore(t testing.TB, directory testDirectory) (*Store, *mvcc.Database) {
+	store, err := directory.openStore()
 	require.NoError(t, err)
 	store.values.targetFileBytes = testValueFileBytes
 	database, err := mvcc.Open(store)
@@ -104,9 +128,9 @@ func runStoreScenario(database *mvcc.Database, reference []*mvcc.Snapshot, value
 	return nil
 }
 
-func requireRecoveredStore(t *testing.T, image crashImage, reference []*mvcc.Snapshot) {
-	store, database := openStore(t, openDirectory(t, image.disk))
-	require.Contains(t, storeScenario[image.completedSteps:min(image.completedSteps+2, len(storeScenario))], database.GetSequence())
+func requireRecoveredStore(t *testing.T, image disktest.CrashImage, reference []*mvcc.Snapshot) {
+	store, database := openStore(t, openDirectory(t, image.Disk))
+	require.Contains(t, storeScenario[image.CompletedSteps:min(image.CompletedSteps+2, len(storeScenario))], database.GetSequence())
 	snapshot := database.OpenDurableSnapshot()
 	requireEqualSnapshots(t, reference[database.GetSequence()], snapshot)
 	require.NoError(t, store.Close())
@@ -117,7 +141,7 @@ func TestStoreSurvivesPowerCutAtEveryOperation(t *testing.T) {
 	// to verify, so every seventh one is checked.
 	for valueBytes, imageStride := range map[int]int{700: 1, 230_000: 7} {
 		reference := buildReferenceSnapshots(t, 6, valueBytes)
-		images := collectCrashImages(func(fileSystem vfs.FS, completeStep func()) {
+		images := disktest.CollectCrashImages(func(fileSystem vfs.FS, completeStep func()) {
 			store, database := openStore(t, openDirectory(t, fileSystem))
 			require.NoError(t, runStoreScenario(database, reference, valueBytes, completeStep))
 			require.NoError(t, store.Close())
@@ -131,9 +155,9 @@ func TestStoreSurvivesPowerCutAtEveryOperation(t *testing.T) {
 func TestStoreFailsAfterAnyFailedSync(t *testing.T) {
 	reference := buildReferenceSnapshots(t, 6, 700)
 	for skipCount := 0; ; skipCount++ {
-		disk, injector := vfs.NewCrashableMem(), &faultInjector{}
+		disk, injector := vfs.NewCrashableMem(), &disktest.FaultInjector{}
 		store, database := openStore(t, openDirectory(t, errorfs.Wrap(disk, injector)))
-		injector.scheduleFault(isSync, skipCount, syscall.ENOSPC)
+		injector.ScheduleFault(disktest.IsSync, skipCount, syscall.ENOSPC)
 		completedSteps := 0
 		err := runStoreScenario(database, reference, 700, func() { completedSteps++ })
 		if err == nil {
@@ -141,32 +165,23 @@ func TestStoreFailsAfterAnyFailedSync(t *testing.T) {
 			require.NoError(t, store.Close())
 			return
 		}
-		require.ErrorIs(t, err, ErrFatal)
-		require.ErrorIs(t, store.ApplyWrites(nil), ErrFatal)
+		require.ErrorIs(t, err, diskfile.ErrFatal)
+		require.ErrorIs(t, store.ApplyWrites(nil), diskfile.ErrFatal)
 		require.NoError(t, store.Close())
-		requireRecoveredStore(t, crashImage{disk.CrashClone(vfs.CrashCloneCfg{}), completedSteps}, reference)
-	}
-}
-
-func needsSpace(operation errorfs.Op) bool {
-	switch operation.Kind {
-	case errorfs.OpCreate, errorfs.OpLink, errorfs.OpRename, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
-		return true
-	default:
-		return false
+		requireRecoveredStore(t, disktest.CrashImage{Disk: disk.CrashClone(vfs.CrashCloneCfg{}), CompletedSteps: completedSteps}, reference)
 	}
 }
 
 func TestStoreRetriesEveryWriteOnFullDisk(t *testing.T) {
 	reference := buildReferenceSnapshots(t, 6, 700)
 	for skipCount := 0; ; skipCount++ {
-		disk, injector := vfs.NewCrashableMem(), &faultInjector{}
+		disk, injector := vfs.NewCrashableMem(), &disktest.FaultInjector{}
 		store, database := openStore(t, openDirectory(t, errorfs.Wrap(disk, injector)))
-		injector.scheduleFault(needsSpace, skipCount, syscall.ENOSPC)
+		injector.ScheduleFault(disktest.NeedsSpace, skipCount, syscall.ENOSPC)
 		require.NoError(t, runStoreScenario(database, reference, 700, func() {}))
 		require.NoError(t, store.Close())
-		requireRecoveredStore(t, crashImage{disk.CrashClone(vfs.CrashCloneCfg{}), len(storeScenario) - 1}, reference)
-		if !injector.hasTriggered() {
+		requireRecoveredStore(t, disktest.CrashImage{Disk: disk.CrashClone(vfs.CrashCloneCfg{}), CompletedSteps: len(storeScenario) - 1}, reference)
+		if !injector.HasTriggered() {
 			require.Greater(t, skipCount, 8)
 			return
 		}
@@ -176,7 +191,7 @@ func TestStoreRetriesEveryWriteOnFullDisk(t *testing.T) {
 func TestStoreServesReadsAndClosesOnFullDisk(t *testing.T) {
 	var isFull atomic.Bool
 	directory := openDirectory(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFull.Load() && needsSpace(operation) {
+		if isFull.Load() && disktest.NeedsSpace(operation) {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -194,9 +209,9 @@ func TestStoreServesReadsAndClosesOnFullDisk(t *testing.T) {
 	requireEqualSnapshots(t, buildReferenceSnapshots(t, 1, 700)[1], snapshot)
 
 	require.NoError(t, store.Close())
-	require.ErrorIs(t, <-result, ErrClosed)
+	require.ErrorIs(t, <-result, diskfile.ErrClosed)
 	_, err = snapshot.ReadChunk(0)
-	require.ErrorIs(t, err, ErrClosed)
+	require.ErrorIs(t, err, diskfile.ErrClosed)
 	isFull.Store(false)
 	store, database = openStore(t, directory)
 	require.EqualValues(t, 1, database.GetSequence())
@@ -205,14 +220,13 @@ func TestStoreServesReadsAndClosesOnFullDisk(t *testing.T) {
 
 func TestStoreKeepsPinnedSnapshotsAcrossRestoreAndSweeps(t *testing.T) {
 	const valueBytes = 300_000
-	directory, err := OpenDirectory(vfs.Default, t.TempDir(), testOwner)
-	require.NoError(t, err)
-	defer directory.Close()
+	directory := createDirectory(t, vfs.Default, t.TempDir())
 	reference := buildReferenceSnapshots(t, 12, valueBytes)
 	store, database := openStore(t, directory)
 	var pinned []*mvcc.Snapshot
 	for database.GetSequence() < 12 {
 		var snapshot *mvcc.Snapshot
+		var err error
 		if database.GetSequence() == 4 {
 			snapshot, err = restoreSnapshot(database, reference[7])
 		} else {
@@ -238,8 +252,8 @@ func TestStoreRejectsUnstagedRange(t *testing.T) {
 }
 
 // readFirstChunk opens the store and reads every record of a small state.
-func readFirstChunk(directory *Directory) error {
-	store, err := directory.OpenStore(StoreOptions{})
+func readFirstChunk(directory testDirectory) error {
+	store, err := directory.openStore()
 	if err != nil {
 		return err
 	}
@@ -261,13 +275,13 @@ func readFirstChunk(directory *Directory) error {
 
 func TestStoreReportsDamagedFiles(t *testing.T) {
 	for damageName, damage := range map[string]func(t *testing.T, disk vfs.FS, path string){
-		"first block": func(t *testing.T, disk vfs.FS, path string) { flipBit(t, disk, path, 20) },
+		"first block": func(t *testing.T, disk vfs.FS, path string) { disktest.FlipBit(t, disk, path, 20) },
 		"middle block": func(t *testing.T, disk vfs.FS, path string) {
-			flipBit(t, disk, path, len(mustReadFile(t, disk, path))/3)
+			disktest.FlipBit(t, disk, path, len(disktest.MustReadFile(t, disk, path))/3)
 		},
 		"removed": func(t *testing.T, disk vfs.FS, path string) { require.NoError(t, disk.Remove(path)) },
 		"truncated": func(t *testing.T, disk vfs.FS, path string) {
-			require.NoError(t, writeFileAtomically(disk, path, mustReadFile(t, disk, path)[:10]))
+			require.NoError(t, diskfile.WriteFileAtomically(disk, path, disktest.MustReadFile(t, disk, path)[:10]))
 		},
 	} {
 		for _, pattern := range []string{"*" + valueFileSuffix, "*" + indexFileSuffix} {
@@ -278,16 +292,16 @@ func TestStoreReportsDamagedFiles(t *testing.T) {
 				_, err := writeCheckpoint(database, 700)
 				require.NoError(t, err)
 				require.NoError(t, store.Close())
-				names, err := disk.List(directory.joinPath(stateDirectoryName))
+				names, err := disk.List(directory.path)
 				require.NoError(t, err)
 				for _, name := range names {
 					if isMatch, _ := filepath.Match(pattern, name); isMatch {
-						damage(t, disk, directory.joinPath(stateDirectoryName, name))
+						damage(t, disk, directory.joinPath(name))
 					}
 				}
-				require.ErrorIs(t, readFirstChunk(directory), ErrCorrupt)
-				_, err = directory.OpenStore(StoreOptions{})
-				require.ErrorIs(t, err, ErrCorrupt, "a restart must find the damage at once")
+				require.ErrorIs(t, readFirstChunk(directory), diskfile.ErrCorrupt)
+				_, err = directory.openStore()
+				require.ErrorIs(t, err, diskfile.ErrCorrupt, "a restart must find the damage at once")
 			})
 		}
 	}

@@ -1,4 +1,4 @@
-package storage
+package kvstore
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
@@ -20,7 +21,7 @@ import (
 // storeBenchmark drives a store on the real disk with the records of the state machine: a write
 // replaces a key's record, stores the old one as a version, and deletes the oldest version.
 type storeBenchmark struct {
-	directory *Directory
+	directory testDirectory
 	store     *Store
 	random    *rand.Rand
 	value     []byte
@@ -145,11 +146,11 @@ func (s *storeBenchmark) reportFootprint(b *testing.B) {
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
 	b.ReportMetric(float64(getProcessStatistics(b).ResidentMemory()>>20), "resident-MiB")
-	names, err := s.directory.fileSystem.List(s.directory.joinPath(stateDirectoryName))
+	names, err := s.directory.fileSystem.List(s.directory.path)
 	require.NoError(b, err)
 	var diskBytes int64
 	for _, name := range names {
-		if info, err := s.directory.fileSystem.Stat(s.directory.joinPath(stateDirectoryName, name)); err == nil {
+		if info, err := s.directory.fileSystem.Stat(s.directory.joinPath(name)); err == nil {
 			diskBytes += info.Size()
 		}
 	}
@@ -164,7 +165,7 @@ func (s *storeBenchmark) reopenStore(b *testing.B) {
 	secondsBefore := getProcessStatistics(b).CPUTime()
 	b.StartTimer()
 	var err error
-	s.store, err = s.directory.OpenStore(StoreOptions{})
+	s.store, err = s.directory.openStore()
 	require.NoError(b, err)
 	b.ReportMetric(getProcessStatistics(b).CPUTime()-secondsBefore, "cpu-s")
 }
@@ -173,7 +174,7 @@ func (s *storeBenchmark) runPhases(b *testing.B, keyCount, valueBytes, versionCo
 	s.random, s.versionCounts = rand.New(rand.NewPCG(1, 2)), make([]uint32, keyCount)
 	s.value = bytes.Repeat([]byte{1}, valueBytes)
 	var err error
-	s.store, err = s.directory.OpenStore(StoreOptions{})
+	s.store, err = s.directory.openStore()
 	require.NoError(b, err)
 	b.Run("load", func(b *testing.B) {
 		s.writeKeys(b, keyCount*versionCount, func(number int) int { return number % keyCount })
@@ -198,7 +199,7 @@ func BenchmarkStore(b *testing.B) {
 	// The record of a 64-byte secret has about 200 bytes.
 	for _, size := range []struct{ keyCount, valueBytes, versionCount int }{{5e4, 650, benchmarkVersionCount}, {2e6, 650, 1}, {2e6, 200, 1}, {2e6, 200, benchmarkVersionCount}, {20e6, 200, 1}} {
 		b.Run(fmt.Sprintf("%dk-%dB-%dv", size.keyCount/1000, size.valueBytes, size.versionCount), func(b *testing.B) {
-			(&storeBenchmark{directory: openBenchmarkDirectory(b)}).runPhases(b, size.keyCount, size.valueBytes, size.versionCount)
+			(&storeBenchmark{directory: createDirectory(b, vfs.Default, b.TempDir())}).runPhases(b, size.keyCount, size.valueBytes, size.versionCount)
 		})
 	}
 }

@@ -1,4 +1,4 @@
-package storage
+package kvstore
 
 import (
 	"bytes"
@@ -9,7 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rivenmoor/heptad/internal/storage/keyindex"
+	"github.com/rivenmoor/heptad/internal/diskfile"
+	"github.com/rivenmoor/heptad/internal/kvstore/keyindex"
 )
 
 // loadFiles rebuilds the index, opens its value files and removes all other files. It reads no value.
@@ -18,18 +19,18 @@ func (s *Store) loadFiles() error {
 	if err := s.files.syncDirectory(); err != nil {
 		return err
 	}
-	temporaryNumbers, temporaryError := s.files.listNumbers(temporarySuffix)
+	temporaryNumbers, temporaryError := s.files.listNumbers(diskfile.TemporarySuffix)
 	indexNumbers, indexError := s.files.listNumbers(indexFileSuffix)
 	valueNumbers, valueError := s.files.listNumbers(valueFileSuffix)
 	if err := errors.Join(temporaryError, indexError, valueError); err != nil {
 		return err
 	}
-	if err := s.removeFilesExcept(temporaryNumbers, temporarySuffix, func(uint64) bool { return false }); err != nil {
+	if err := s.removeFilesExcept(temporaryNumbers, diskfile.TemporarySuffix, func(uint64) bool { return false }); err != nil {
 		return err
 	}
 	if len(indexNumbers) == 0 {
 		if len(valueNumbers) > 0 {
-			return fmt.Errorf("%w: there are %d value files and no index file", ErrCorrupt, len(valueNumbers))
+			return fmt.Errorf("%w: there are %d value files and no index file", diskfile.ErrCorrupt, len(valueNumbers))
 		}
 		return s.commitIndex(keyindex.Tree{}, indexFile{indexHeader: indexHeader{number: 1, cycle: 1}})
 	}

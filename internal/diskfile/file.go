@@ -1,0 +1,161 @@
+package diskfile
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// FormatVersion is the version of the directory layout and of every file in it.
+const FormatVersion = 1
+
+// File modes, names and envelope field lengths.
+const (
+	directoryMode   = 0o700
+	fileMode        = 0o600
+	TemporarySuffix = ".tmp"
+
+	magicBytes          = 8
+	EnvelopeHeaderBytes = magicBytes + 4 + 4
+	ChecksumBytes       = 4
+)
+
+// CastagnoliTable is the table of CRC-32C.
+var CastagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// ComputeChecksum returns the CRC-32C of data.
+func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, CastagnoliTable) }
+
+// AppendChecksum appends the checksum of data to data.
+func AppendChecksum(data []byte) []byte {
+	return binary.LittleEndian.AppendUint32(data, ComputeChecksum(data))
+}
+
+// EncodeEnvelope returns magic, version, payload length, payload and checksum. Every file starts
+// with an envelope. Its layout is the same in all versions, so a newer file differs from a damaged one.
+func EncodeEnvelope(magic string, version uint32, payload []byte) []byte {
+	output := binary.LittleEndian.AppendUint32([]byte(magic), version)
+	output = binary.LittleEndian.AppendUint32(output, uint32(len(payload)))
+	return AppendChecksum(append(output, payload...))
+}
+
+// DecodeEnvelope returns the payload of the envelope at the start of data, and the envelope's length.
+func DecodeEnvelope(magic string, data []byte) (payload []byte, length int, err error) {
+	if len(data) < EnvelopeHeaderBytes+ChecksumBytes || string(data[:magicBytes]) != magic {
+		return nil, 0, fmt.Errorf("%w: file does not start with %q", ErrCorrupt, magic)
+	}
+	end := EnvelopeHeaderBytes + int64(binary.LittleEndian.Uint32(data[magicBytes+4:]))
+	if end+ChecksumBytes > int64(len(data)) || binary.LittleEndian.Uint32(data[end:]) != ComputeChecksum(data[:end]) {
+		return nil, 0, fmt.Errorf("%w: header checksum mismatch", ErrCorrupt)
+	}
+	if version := binary.LittleEndian.Uint32(data[magicBytes:]); version != FormatVersion {
+		return nil, 0, fmt.Errorf("%w: file has version %d, this build reads version %d", wire.ErrFormatVersion, version, FormatVersion)
+	}
+	return data[EnvelopeHeaderBytes:end], int(end) + ChecksumBytes, nil
+}
+
+// ReadFile returns the content of the file at path.
+func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	_, err = io.ReadFull(file, data)
+	return data, err
+}
+
+// OpenPrivateFile opens or creates a file with mode 0600. vfs.FS takes no mode; until the mode is
+// set, the directory's own mode protects the empty file.
+func OpenPrivateFile(fileSystem vfs.FS, path string) (vfs.File, error) {
+	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, ClassifyWriteError(err)
+	}
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		if err := syscall.Fchmod(int(descriptor), fileMode); err != nil {
+			return nil, errors.Join(ClassifyWriteError(fmt.Errorf("chmod %s: %w", path, err)), file.Close())
+		}
+	}
+	return file, nil
+}
+
+// OverwriteFile writes data at the start of a file and syncs it.
+func OverwriteFile(fileSystem vfs.FS, path string, data []byte) error {
+	file, err := OpenPrivateFile(fileSystem, path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := file.WriteAt(data, 0); err != nil {
+		return ClassifyWriteError(err)
+	}
+	return ClassifyFatalError(file.Sync())
+}
+
+// WriteFileAtomically leaves either the old file or the new one after a crash.
+func WriteFileAtomically(fileSystem vfs.FS, path string, data []byte) error {
+	if err := RemoveIfPresent(fileSystem, path+TemporarySuffix); err != nil {
+		return err
+	}
+	if err := OverwriteFile(fileSystem, path+TemporarySuffix, data); err != nil {
+		return err
+	}
+	return RenameDurably(fileSystem, path+TemporarySuffix, path)
+}
+
+// RemoveIfPresent removes a file without syncing its directory.
+func RemoveIfPresent(fileSystem vfs.FS, path string) error {
+	if err := fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return ClassifyWriteError(err)
+	}
+	return nil
+}
+
+// RenameDurably renames a file within its directory.
+func RenameDurably(fileSystem vfs.FS, oldPath, newPath string) error {
+	if err := fileSystem.Rename(oldPath, newPath); err != nil {
+		return ClassifyWriteError(err)
+	}
+	return SyncDirectory(fileSystem, fileSystem.PathDir(newPath))
+}
+
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return ClassifyFatalError(err)
+	}
+	defer directory.Close()
+	return ClassifyFatalError(directory.Sync())
+}
+
+// CreateDirectory durably creates path and its missing ancestors.
+func CreateDirectory(fileSystem vfs.FS, path string) error {
+	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := fileSystem.PathDir(path)
+	if parent != path {
+		if err := CreateDirectory(fileSystem, parent); err != nil {
+			return err
+		}
+	}
+	if err := fileSystem.MkdirAll(path, directoryMode); err != nil {
+		return ClassifyWriteError(err)
+	}
+	return SyncDirectory(fileSystem, parent)
+}
