@@ -46,6 +46,9 @@ func (p *parameters) takeSettings() client.MetadataUpdate {
 
 // takeMetadataUpdate replaces the custom metadata for a write, and merges it for a patch.
 func (p *parameters) takeMetadataUpdate(isPatch bool) client.MetadataUpdate {
+	if !isPatch && p.fields["delete_version_after"].Kind() == 'n' { // Vault reads a null duration as absent.
+		p.ignoreNames("delete_version_after")
+	}
 	update := p.takeSettings()
 	update.ClearCustomMetadata = p.fields["custom_metadata"].Kind() == 'n'
 	var entries jsonObject

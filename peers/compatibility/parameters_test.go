@@ -29,7 +29,7 @@ var parameterTemplates = []string{
 	`PUT metadata KEY {"delete_version_after":VALUE}`, `PATCH metadata KEY {"delete_version_after":VALUE}`,
 	`PUT metadata KEY {"custom_metadata":VALUE}`, `PATCH metadata KEY {"custom_metadata":VALUE}`,
 	`PUT destroy KEY {"versions":VALUE}`, `PUT delete KEY {"versions":VALUE}`,
-	`GET data KEY?version=VALUE`, `GET subkeys KEY?depth=VALUE`, `GET data KEY?version=1&version=VALUE`,
+	`GET data KEY?version=VALUE`, `GET subkeys KEY?depth=VALUE`, `GET data KEY?version=3&version=VALUE`,
 	`DELETE data KEY?version=VALUE`, `DELETE data KEY {"versions":VALUE}`,
 }
 
