@@ -36,7 +36,7 @@ var (
 	// Tool is the default of the harness's commands.
 	Tool = Policy{gcPercent: 400}
 	// Generator makes collections rare. All hosts share the process, so each collection delays them all.
-	Generator = Policy{gcPercent: 400, hugePageBytes: 6 << 30}
+	Generator = Policy{gcPercent: 400, hugePageBytes: 32 << 30}
 )
 
 // Apply configures this process.

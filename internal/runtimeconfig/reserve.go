@@ -38,11 +38,37 @@ func Reserve(byteCount uint64) {
 
 // reserve holds the argument of the last Reserve.
 var reserve struct {
-	mutex     sync.Mutex
-	byteCount uint64
+	mutex       sync.Mutex
+	byteCount   uint64
+	isSuspended bool
 }
 
-func applyReserve() { debug.SetGCPercent(max(100, int(100*reserve.byteCount/getLiveBytes()))) }
+func applyReserve() {
+	if !reserve.isSuspended {
+		debug.SetGCPercent(max(100, int(100*reserve.byteCount/getLiveBytes())))
+	}
+}
+
+// SuspendCollections prevents collections until resume is called, unless the process reaches a third of
+// the machine's memory. It has no effect if GOGC is set.
+func SuspendCollections() (resume func()) {
+	memoryBytes := getMemoryBytes()
+	if memoryBytes == 0 || os.Getenv("GOGC") != "" {
+		return func() {}
+	}
+	reserve.mutex.Lock()
+	defer reserve.mutex.Unlock()
+	reserve.isSuspended = true
+	limit := debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(memoryBytes/3)))
+	percent := debug.SetGCPercent(-1)
+	return func() {
+		reserve.mutex.Lock()
+		defer reserve.mutex.Unlock()
+		reserve.isSuspended = false
+		debug.SetGCPercent(percent)
+		debug.SetMemoryLimit(limit)
+	}
+}
 
 // touchPages allocates in chunks, which fit into the pages that an earlier call has touched.
 func touchPages(byteCount uint64) {

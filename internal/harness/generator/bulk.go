@@ -29,7 +29,7 @@ func (g *Generator) getBulkSession(worker int) int {
 func (g *Generator) sendBulkRequest(ctx context.Context, worker int, operations []history.Operation) error {
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
-	return g.sendRequest(ctx, g.getBulkSession(worker), operations)
+	return retryRefusals(ctx, func() error { return g.sendRequest(ctx, g.getBulkSession(worker), operations) })
 }
 
 // VersionLimiter is a Target that supports max_versions.

@@ -18,24 +18,26 @@ var ErrScheduleExhausted = errors.New("the closed loop sent all scheduled reques
 // that it sent. Their intended times become their send times, so latencies exclude queueing.
 func (g *Generator) RunClosedLoop(ctx context.Context, requests []Request, start time.Time, workerCount int) ([]Request, error) {
 	defer g.finishObservations()
-	if _, err := newPacer(start).waitUntil(ctx, 0); err != nil {
-		return nil, err
-	}
+	sleepWithContext(ctx, time.Until(start))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	deadlines := deadlineCache{parent: ctx}
 	duration := g.definition.GetDuration()
 	var startedCount atomic.Int64
 	var group sync.WaitGroup
 	for range workerCount {
 		group.Go(func() {
-			var deadlines deadlineCache
-			defer deadlines.releaseContext()
 			for now := time.Since(start); now < duration && ctx.Err() == nil; now = time.Since(start) {
 				index := int(startedCount.Add(1)) - 1
 				if index >= len(requests) {
 					return
 				}
 				request := &requests[index]
-				_, err := g.sendScheduledRequest(deadlines.getContext(ctx, start.Add(now+requestTimeout)), request, g.operations)
+				_, err := g.sendScheduledRequest(deadlines.getContext(index, start.Add(now+requestTimeout)), request, g.operations)
 				request.IntendedTime, request.SendTime, request.EndTime, request.IsAnswered = now, now, time.Since(start), err == nil
+				if request.IsRefused = errors.Is(err, ErrRefused); request.IsRefused {
+					sleepWithContext(ctx, refusalBackoff)
+				}
 			}
 		})
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,6 +19,8 @@ const (
 	// A write ID is the machine index followed by this many bits of the operation's index.
 	operationIndexBits   = 48
 	maxErrorMessageCount = 20
+	// refusalBackoff is how long a closed loop, a bulk request or a watcher waits after a refusal.
+	refusalBackoff = 20 * time.Millisecond
 )
 
 // ErrNoEffect marks the error of a write that did not and will not take effect. After any other
@@ -72,20 +73,21 @@ type Generator struct {
 	// lastWriteSequence is the highest block of an answered write.
 	lastWriteSequence atomic.Uint64
 
+	spinTimes    []time.Duration
 	keysByName   [][]uint32 // Nil unless the workload has lists.
 	watchers     watcherSet
 	observations observations
 
-	errorMutex  sync.Mutex
-	errorCounts map[string]int
+	errorCounts       sync.Map // From a message to its *atomic.Int64.
+	errorMessageCount atomic.Int64
 }
 
 // New returns a generator. The machine index makes its write IDs unique within a run.
 func New(definition *workload.Workload, dataset *Dataset, target Target, machine uint16) *Generator {
 	created := &Generator{
 		definition: definition, dataset: dataset, target: target, machine: machine, origin: time.Now(),
-		isWritten: make([]bool, definition.KeyCount), errorCounts: map[string]int{},
-		watchers: watcherSet{random: rand.New(rand.NewPCG(definition.Seed, ^uint64(machine))), byKey: map[uint32]*keyChanges{}},
+		isWritten: make([]bool, definition.KeyCount),
+		watchers:  watcherSet{random: rand.New(rand.NewPCG(definition.Seed, ^uint64(machine))), byKey: map[uint32]*keyChanges{}},
 	}
 	if slices.ContainsFunc(definition.Phases, func(phase workload.Phase) bool { return phase.Mix.CAS > 0 }) {
 		created.latestVersions = make([]atomic.Uint64, definition.KeyCount)
@@ -98,19 +100,45 @@ func (g *Generator) GetOperations() []history.Operation { return g.operations }
 
 // GetErrorCounts returns the first distinct error messages and how often each occurred.
 func (g *Generator) GetErrorCounts() map[string]int {
-	g.errorMutex.Lock()
-	defer g.errorMutex.Unlock()
-	return maps.Clone(g.errorCounts)
+	counts := map[string]int{}
+	for message, count := range g.errorCounts.Range {
+		counts[message.(string)] = int(count.(*atomic.Int64).Load())
+	}
+	return counts
 }
 
+// countError takes no lock for a known message, because most requests of an overload end here.
 func (g *Generator) countError(err error) {
 	message := err.Error()
-	g.errorMutex.Lock()
-	defer g.errorMutex.Unlock()
-	if g.errorCounts[message] == 0 && len(g.errorCounts) >= maxErrorMessageCount {
-		message = "other errors"
+	count, isKnown := g.errorCounts.Load(message)
+	if !isKnown {
+		if g.errorMessageCount.Load() >= maxErrorMessageCount {
+			message = "other errors"
+		}
+		if count, isKnown = g.errorCounts.LoadOrStore(message, &atomic.Int64{}); !isKnown {
+			g.errorMessageCount.Add(1)
+		}
 	}
-	g.errorCounts[message]++
+	count.(*atomic.Int64).Add(1)
+}
+
+// sleepWithContext returns false if ctx ends before duration has passed.
+func sleepWithContext(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// retryRefusals repeats send until it returns no ErrRefused, or ctx ends.
+func retryRefusals(ctx context.Context, send func() error) error {
+	for {
+		if err := send(); !errors.Is(err, ErrRefused) || !sleepWithContext(ctx, refusalBackoff) {
+			return err
+		}
+	}
 }
 
 // readClock returns Unix time from the monotonic clock, so a clock step cannot reorder a history.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/harness/history"
 	"github.com/rivenmoor/heptad/internal/harness/progress"
+	"github.com/rivenmoor/heptad/internal/runtimeconfig"
 )
 
 // nullTarget answers at once, with a value that the generator verifies.
@@ -25,11 +27,18 @@ func (*nullTarget) Write(context.Context, int, []Write) (Answer, error) {
 	return Answer{Outcome: history.OK}, nil
 }
 
-// BenchmarkNullTarget reports the generator's own lag. Run it with -benchtime 1x.
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkNullTarget reports the generator's own lag and CPU time. Run it with -benchtime 1x.
 func BenchmarkNullTarget(b *testing.B) {
-	for _, rate := range []int{33_000, 300_000, 600_000} {
+	for _, rate := range []int{33_000, 400_000, 1_000_000} {
 		b.Run(fmt.Sprintf("rate=%d", rate), func(b *testing.B) {
 			var lags []time.Duration
+			var cpuTime time.Duration
 			for b.Loop() {
 				target := &nullTarget{}
 				generator := buildGenerator(b, target, fmt.Sprintf(`{"name": "mixed", "duration": "1s", "rate": %d, "mix": {"get": 10, "put": 1},
@@ -38,12 +47,16 @@ func BenchmarkNullTarget(b *testing.B) {
 					target.value = generator.dataset.BuildValue(writeID)
 				}
 				requests := generator.BuildSchedule()
+				runtimeconfig.Reserve(256 << 20)
+				startCPUTime := readCPUTime(b)
 				require.NoError(b, generator.RunSchedule(b.Context(), progress.NewLog(io.Discard), requests, time.Now()))
+				cpuTime += readCPUTime(b) - startCPUTime
 				for _, request := range requests {
 					lags = append(lags, request.SendTime-request.IntendedTime)
 				}
 			}
 			slices.Sort(lags)
+			b.ReportMetric(cpuTime.Seconds()*1e6/float64(len(lags)), "cpu-µs/request")
 			b.ReportMetric(lags[len(lags)/2].Seconds()*1e6, "lag-p50-µs")
 			b.ReportMetric(lags[len(lags)*99/100].Seconds()*1e6, "lag-p99-µs")
 		})

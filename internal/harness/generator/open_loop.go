@@ -47,42 +47,63 @@ func (g *Generator) sendScheduledRequest(ctx context.Context, request *Request, 
 func (g *Generator) sendSegments(ctx context.Context, log *progress.Log, segments iter.Seq[*Segment], start time.Time) error {
 	startNs := g.convertTime(start)
 	var failedCount atomic.Int64
-	workers := &workerPool{runTask: func(next task, deadlines *deadlineCache) {
-		request := next.request
-		operation, err := g.sendScheduledRequest(deadlines.getContext(ctx, start.Add(request.IntendedTime+requestTimeout)), request, next.segment.Operations)
-		request.SendTime, request.EndTime = time.Duration(operation.InvokeNs-startNs), time.Duration(operation.ReturnNs-startNs)
-		if request.IsAnswered = err == nil; err != nil {
-			request.IsRefused = errors.Is(err, ErrRefused)
-			failedCount.Add(1)
+	pacer, err := newPacer(start)
+	if err != nil {
+		return err
+	}
+	defer pacer.closeTimer()
+	defer func() { g.spinTimes = pacer.spinTimes }()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	deadlines := deadlineCache{parent: ctx}
+	workers := &workerPool{runTask: func(next task) {
+		defer next.segment.outstanding.Done()
+		// A worker also sends the requests that are overdue when its own ends. That spares the pacer the
+		// wake-ups that would limit its rate.
+		for index, isClaimed := next.index, true; isClaimed; {
+			request := &next.segment.Requests[index]
+			operation, err := g.sendScheduledRequest(deadlines.getContext(index, start.Add(request.IntendedTime+requestTimeout)), request, next.segment.Operations)
+			request.SendTime, request.EndTime = time.Duration(operation.InvokeNs-startNs), time.Duration(operation.ReturnNs-startNs)
+			if request.IsAnswered = err == nil; err != nil {
+				request.IsRefused = errors.Is(err, ErrRefused)
+				failedCount.Add(1)
+			}
+			index, isClaimed = next.segment.claimOverdueRequest(request.EndTime)
 		}
-		next.segment.outstanding.Done()
 	}}
 	defer workers.stopWorkers()
 	var logWrites sync.WaitGroup
 	defer logWrites.Wait()
 
-	pacer, dueCount, nextLogTime := newPacer(start), 0, logInterval
+	dueCount, nextLogTime := 0, logInterval
 	for segment := range segments {
-		for index := range segment.Requests {
+		for index := 0; index < len(segment.Requests); index = int(segment.claimedCount.Load()) {
 			request := &segment.Requests[index]
 			now, err := pacer.waitUntil(ctx, request.IntendedTime)
 			if err != nil {
 				return err
 			}
+			if !segment.claimedCount.CompareAndSwap(int64(index), int64(index+1)) {
+				continue
+			}
 			segment.outstanding.Add(1)
-			if now > request.IntendedTime+maxLag || !workers.startTask(task{segment, request}) {
+			if now > request.IntendedTime+maxLag || !workers.startTask(task{segment, index}) {
 				request.SendTime, request.EndTime = now, now
 				segment.outstanding.Done()
 				failedCount.Add(1)
 				g.countError(errOverloaded)
 			}
-			if dueCount++; now >= nextLogTime {
+			if now >= nextLogTime {
 				nextLogTime = now + logInterval
 				// A slow terminal must not delay the next request.
-				count, lag := dueCount, (now - request.IntendedTime).Round(time.Microsecond)
+				count, lag := dueCount+index, (now - request.IntendedTime).Round(time.Microsecond)
 				logWrites.Go(func() { log.Printf("requests: %d due, %d failed; lag %v", count, failedCount.Load(), lag) })
 			}
 		}
+		dueCount += len(segment.Requests)
 	}
 	return nil
 }
+
+// GetSpinTimes returns how long the last schedule's pacing spun in each second. That is no cost of a request.
+func (g *Generator) GetSpinTimes() []time.Duration { return g.spinTimes }

@@ -21,6 +21,10 @@ const (
 	// maxHoldDuration is the lag at which a request is released in any case, so that the clients see an
 	// overload and can refuse it.
 	maxHoldDuration = 10 * time.Millisecond
+	// With fewer than minSpinCoreCount cores, a spin would keep the runtime from polling the sockets. The
+	// pacer then uses a timer, and wakes at most once per minWakeInterval.
+	minSpinCoreCount = 4
+	minWakeInterval  = 100 * time.Microsecond
 )
 
 // pacer releases requests at their intended times. One goroutine uses it.
@@ -32,19 +36,32 @@ type pacer struct {
 	overdueCount  int
 	samples       [1]metrics.Sample
 	runnableLimit uint64
+	// timer is nil if the pacer spins, and spinTimes holds how long it did in each second.
+	timer     *preciseTimer
+	spinTimes []time.Duration
 }
 
-// newPacer returns a pacer whose times count from start.
-func newPacer(start time.Time) *pacer {
-	return &pacer{
+// newPacer returns a pacer whose times count from start. The caller closes it.
+func newPacer(start time.Time) (created *pacer, err error) {
+	created = &pacer{
 		start: start, now: time.Since(start), runnableLimit: uint64(runnablePerCore * runtime.GOMAXPROCS(0)),
 		samples: [1]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}},
 	}
+	if runtime.GOMAXPROCS(0) < minSpinCoreCount {
+		created.timer, err = newPreciseTimer()
+	}
+	return created, err
 }
 
-// waitUntil returns the current time, which is at least intendedTime. It sleeps in the kernel and then
-// spins, because a Go timer can overshoot by a millisecond.
+func (p *pacer) closeTimer() {
+	if p.timer != nil {
+		_ = p.timer.Close() // It holds no data.
+	}
+}
+
+// waitUntil returns the current time, which is at least intendedTime.
 func (p *pacer) waitUntil(ctx context.Context, intendedTime time.Duration) (time.Duration, error) {
+	previousTime := p.now
 	if p.now < intendedTime {
 		p.now = time.Since(p.start)
 	}
@@ -55,16 +72,39 @@ func (p *pacer) waitUntil(ctx context.Context, intendedTime time.Duration) (time
 		return p.now, ctx.Err()
 	}
 	p.overdueCount = 0
-	// The goroutine that the caller has just woken is queued on this processor. Another processor would
-	// take it only after a sleep of about 50 µs, so it runs here, and the pacer continues on any.
-	runtime.Gosched()
-	for p.now = time.Since(p.start); p.now < intendedTime && ctx.Err() == nil; p.now = time.Since(p.start) {
-		if remaining := intendedTime - p.now - spinDuration; remaining > 0 {
-			timeout := unix.NsecToTimeval(int64(min(remaining, maxSleepDuration)))
-			_, _ = unix.Select(0, nil, nil, nil, &timeout) // After EINTR the loop repeats.
+	if p.timer == nil {
+		p.spinUntil(ctx, intendedTime)
+	}
+	for ; p.now < intendedTime && ctx.Err() == nil; p.now = time.Since(p.start) {
+		if err := p.timer.sleepFor(min(max(intendedTime, previousTime+minWakeInterval)-p.now, maxSleepDuration)); err != nil {
+			return p.now, err
 		}
 	}
 	return p.now, ctx.Err()
+}
+
+// spinUntil sleeps in the kernel and then spins, because waking a thread takes longer than a request.
+func (p *pacer) spinUntil(ctx context.Context, intendedTime time.Duration) {
+	// The goroutine that the caller has just woken is queued on this processor. Another processor would
+	// take it only after a sleep of about 50 µs, so it runs here, and the pacer continues on any.
+	runtime.Gosched()
+	p.now = time.Since(p.start)
+	spinStart := p.now
+	for p.now < intendedTime && ctx.Err() == nil {
+		remaining := intendedTime - p.now - spinDuration
+		if remaining > 0 {
+			timeout := unix.NsecToTimeval(int64(min(remaining, maxSleepDuration)))
+			_, _ = unix.Select(0, nil, nil, nil, &timeout) // After EINTR the loop repeats.
+		}
+		if p.now = time.Since(p.start); remaining > 0 {
+			spinStart = p.now
+		}
+	}
+	second := int(intendedTime / time.Second)
+	for len(p.spinTimes) <= second {
+		p.spinTimes = append(p.spinTimes, 0)
+	}
+	p.spinTimes[second] += max(0, min(p.now, intendedTime)-spinStart)
 }
 
 // waitForProcessors keeps a generator that is short of CPU from queueing its requests inside the Go

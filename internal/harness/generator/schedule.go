@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/harness/history"
@@ -51,6 +52,18 @@ type Segment struct {
 	EndTime time.Duration
 
 	outstanding sync.WaitGroup
+	// claimedCount requests, from the first, have a goroutine that sends them.
+	claimedCount atomic.Int64
+}
+
+// claimOverdueRequest returns the index of the next request, if that is due at now and within maxLag.
+func (s *Segment) claimOverdueRequest(now time.Duration) (index int, isClaimed bool) {
+	index = int(s.claimedCount.Load())
+	if index == len(s.Requests) {
+		return 0, false
+	}
+	lag := now - s.Requests[index].IntendedTime
+	return index, lag >= 0 && lag <= maxLag && s.claimedCount.CompareAndSwap(int64(index), int64(index+1))
 }
 
 // drawRequests yields every request of every phase in order, with its kind and keys. The keys are

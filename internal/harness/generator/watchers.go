@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/harness/history"
@@ -94,22 +95,30 @@ type watcherSet struct {
 	startCount uint64
 	byKey      map[uint32]*keyChanges
 	goroutines sync.WaitGroup
+
+	unstartedCount atomic.Int64
 }
 
 // StartWatchers starts the watchers of the first phase, ahead of the measurement. They end with
 // RunSchedule or ctx.
 func (g *Generator) StartWatchers(ctx context.Context, log *progress.Log) error {
-	return g.resizeWatchers(ctx, log, &g.definition.Phases[0])
+	startContext, cancel := context.WithTimeout(ctx, bulkTimeout)
+	defer cancel()
+	return g.resizeWatchers(ctx, startContext, log, &g.definition.Phases[0])
 }
 
-func (g *Generator) resizeWatchers(ctx context.Context, log *progress.Log, phase *workload.Phase) error {
+// GetUnstartedWatcherCount returns the number of watchers that the target did not start within their phase.
+func (g *Generator) GetUnstartedWatcherCount() int { return int(g.watchers.unstartedCount.Load()) }
+
+// resizeWatchers counts the watchers that have not started when startContext ends, and continues without them.
+func (g *Generator) resizeWatchers(ctx, startContext context.Context, log *progress.Log, phase *workload.Phase) error {
 	set := &g.watchers
 	g.stopWatchers(phase.WatcherCount)
 	if len(set.stops) == phase.WatcherCount {
 		return nil
 	}
 	drawKey := newPopulation(g.definition.KeyCount).newSampler(phase.ReadKeys, set.random)
-	var starts []func(context.Context) error
+	var starts []func() error
 	for len(set.stops) < phase.WatcherCount {
 		set.startCount++
 		watch := history.Operation{Kind: history.Watch, Machine: g.machine, Key: drawKey(), RequestID: uint64(g.machine)<<operationIndexBits | set.startCount}
@@ -120,19 +129,25 @@ func (g *Generator) resizeWatchers(ctx context.Context, log *progress.Log, phase
 		session, changes := len(set.stops)*g.definition.SessionCount/phase.WatcherCount, set.byKey[watch.Key]
 		running, stop := context.WithCancel(ctx)
 		set.stops = append(set.stops, stop)
-		starts = append(starts, func(startContext context.Context) error {
-			startContext, cancel := context.WithTimeout(startContext, bulkTimeout)
-			defer cancel()
-			watch.InvokeNs = g.readClock()
-			watcher, err := g.target.(WatchTarget).Watch(startContext, session, g.dataset.BuildKey(watch.Key))
-			if err == nil {
-				watch.ReturnNs, watch.LastChange = g.readClock(), watcher.GetSequence()
-				set.goroutines.Go(func() { g.runWatcher(ctx, running, watcher, watch, changes) })
-			}
-			return err
+		starts = append(starts, func() error {
+			return retryRefusals(startContext, func() error {
+				watch.InvokeNs = g.readClock()
+				watcher, err := g.target.(WatchTarget).Watch(startContext, session, g.dataset.BuildKey(watch.Key))
+				if err == nil {
+					watch.ReturnNs, watch.LastChange = g.readClock(), watcher.GetSequence()
+					set.goroutines.Go(func() { g.runWatcher(ctx, running, watcher, watch, changes) })
+				}
+				return err
+			})
 		})
 	}
-	return log.RunTasks(ctx, "start watchers", len(starts), watchWorkerCount, func(ctx context.Context, _, index int) error { return starts[index](ctx) })
+	return log.RunTasks(ctx, "start watchers", len(starts), watchWorkerCount, func(_ context.Context, _, index int) error {
+		if err := starts[index](); err != nil {
+			set.unstartedCount.Add(1)
+			g.countError(fmt.Errorf("start a watcher: %w", err))
+		}
+		return nil
+	})
 }
 
 func (g *Generator) stopWatchers(remainingCount int) {
@@ -153,6 +168,7 @@ func (g *Generator) runWatcher(ctx, running context.Context, watcher Watcher, wa
 		if err != nil && ctx.Err() == nil {
 			g.countError(err)
 			isEnded = errors.Is(err, ErrWatchEnded)
+			sleepWithContext(ctx, refusalBackoff)
 		}
 		if len(received) > 0 {
 			deliveries = append(deliveries, history.Operation{
@@ -179,9 +195,7 @@ func (g *Generator) runWatcher(ctx, running context.Context, watcher Watcher, wa
 // returns at the end of the last.
 func (g *Generator) applyPhaseSettings(ctx context.Context, log *progress.Log, start time.Time) error {
 	for index := range len(g.definition.Phases) + 1 {
-		select {
-		case <-time.After(time.Until(start)):
-		case <-ctx.Done():
+		if !sleepWithContext(ctx, time.Until(start)) {
 			return ctx.Err()
 		}
 		if index == len(g.definition.Phases) {
@@ -193,10 +207,13 @@ func (g *Generator) applyPhaseSettings(ctx context.Context, log *progress.Log, s
 				g.target.(Reconnector).Reconnect(host)
 			}
 		}
-		if err := g.resizeWatchers(ctx, log, phase); err != nil {
+		start = start.Add(phase.Duration.Duration)
+		startContext, cancel := context.WithDeadline(ctx, start)
+		err := g.resizeWatchers(ctx, startContext, log, phase)
+		cancel()
+		if err != nil {
 			return err
 		}
-		start = start.Add(phase.Duration.Duration)
 	}
 	return nil
 }

@@ -3,49 +3,64 @@ package generator
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	// maxWorkerCount bounds the outstanding requests. It covers a stall of 3 s at 33,000 requests/s.
-	maxWorkerCount = 100_000
+	// maxWorkerCount bounds the outstanding requests. It covers a wait of 500 ms at 400,000 requests/s.
+	maxWorkerCount = 200_000
+	// workerStackBytes is what a client needs for a read.
+	workerStackBytes = 12 << 10
 	// deadlineTolerance is how much earlier than its deadline a request may time out.
 	deadlineTolerance = 100 * time.Millisecond
+	// contextShardCount spreads the contention for a context's Done channel, which each select locks.
+	contextShardCount = 64
 )
 
-// deadlineCache reuses one context for consecutive requests of one goroutine, which saves a timer and
-// three allocations per request. Goroutines do not share one, since a select locks the Done channel.
+// deadlineCache shares contexts between requests with nearly equal deadlines, which saves each a timer,
+// three allocations and the parent's lock. It is safe for concurrent use.
 type deadlineCache struct {
+	// The end of parent releases the contexts that have not expired.
+	parent context.Context
+	shards [contextShardCount]atomic.Pointer[sharedContext]
+}
+
+type sharedContext struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	deadline time.Time
 }
 
-func (c *deadlineCache) getContext(parent context.Context, deadline time.Time) context.Context {
-	if offset := deadline.Sub(c.deadline); offset < 0 || offset > deadlineTolerance {
-		c.releaseContext()
-		c.ctx, c.cancel = context.WithDeadline(parent, deadline)
-		c.deadline = deadline
+func (c *deadlineCache) getContext(requestIndex int, deadline time.Time) context.Context {
+	shard := &c.shards[requestIndex%contextShardCount]
+	shared := shard.Load()
+	if shared == nil || deadline.Sub(shared.deadline) > deadlineTolerance {
+		shared = &sharedContext{deadline: deadline}
+		shared.ctx, shared.cancel = context.WithDeadline(c.parent, deadline)
+		shard.Store(shared)
 	}
-	return c.ctx
+	return shared.ctx
 }
 
-func (c *deadlineCache) releaseContext() {
-	if c.cancel != nil {
-		c.cancel()
-	}
+// growStack enlarges a new goroutine's stack in one step, while there are no frames to copy.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [workerStackBytes]byte
+	return frame[index]
 }
 
 // task is one request of a segment.
 type task struct {
 	segment *Segment
-	request *Request
+	index   int
 }
 
 // workerPool runs each task on the goroutine that became idle last. Its stack has the size that a
 // request needs and is still in the CPU cache, however many goroutines an earlier stall has started.
 type workerPool struct {
-	runTask     func(next task, deadlines *deadlineCache)
+	runTask     func(next task)
 	workerCount int
 	goroutines  sync.WaitGroup
 
@@ -76,10 +91,9 @@ func (p *workerPool) startTask(next task) bool {
 }
 
 func (p *workerPool) runWorker(tasks chan task) {
-	var deadlines deadlineCache
-	defer deadlines.releaseContext()
+	growStack(0)
 	for next := range tasks {
-		p.runTask(next, &deadlines)
+		p.runTask(next)
 		p.mutex.Lock()
 		if p.isClosed {
 			close(tasks)

@@ -28,10 +28,14 @@ func (s *system) Get(ctx context.Context, session int, key string) (generator.An
 		return generator.Answer{Outcome: history.NotFound, Versions: []uint64{secret.CurrentVersion}, LastChange: secret.LastChange}, nil
 	}
 	s.countSessionError(session)
+	return generator.Answer{}, convertReadError(err, key)
+}
+
+func convertReadError(err error, key string) error {
 	if errors.Is(err, client.ErrRateLimited) {
-		return generator.Answer{}, convertRefusal(err, key)
+		return convertRefusal(err, key)
 	}
-	return generator.Answer{}, removeKey(err, key)
+	return removeKey(err, key)
 }
 
 func (s *system) Write(ctx context.Context, session int, writes []generator.Write) (generator.Answer, error) {

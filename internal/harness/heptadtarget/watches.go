@@ -15,7 +15,7 @@ func (s *system) ListPage(ctx context.Context, session int, namespace, after str
 	page, err := s.sessions[session].ListPage(ctx, namespace, client.ListOptions{IsRecursive: true, After: after, Limit: min(limit, client.MaxPageNames)})
 	if err != nil {
 		s.countSessionError(session)
-		return generator.Page{}, removeKey(err, namespace+"/")
+		return generator.Page{}, convertReadError(err, namespace+"/")
 	}
 	return generator.Page(page), nil
 }
@@ -24,7 +24,10 @@ func (s *system) Reconnect(host int) { s.hosts[host].Reconnect() }
 
 func (s *system) Watch(ctx context.Context, session int, key string) (generator.Watcher, error) {
 	watcher, err := s.sessions[session].Watch(ctx, key, client.WatchOptions{})
-	return &keyWatcher{Watcher: watcher, key: key}, err
+	if err != nil {
+		return nil, convertReadError(err, key)
+	}
+	return &keyWatcher{Watcher: watcher, key: key}, nil
 }
 
 type keyWatcher struct {
@@ -42,8 +45,8 @@ func (w *keyWatcher) Next(ctx context.Context) ([]history.Operation, error) {
 	if err != nil && ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	if errors.Is(err, client.ErrNoQuorum) {
-		return nil, removeKey(err, w.key)
+	if errors.Is(err, client.ErrNoQuorum) || errors.Is(err, client.ErrRateLimited) {
+		return nil, convertReadError(err, w.key)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", generator.ErrWatchEnded, removeKey(err, w.key))

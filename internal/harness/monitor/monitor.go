@@ -25,6 +25,8 @@ type Usage struct {
 type Interval struct {
 	Replicas  []Usage `json:"replicas"`
 	Generator Usage   `json:"generator"`
+	// GeneratorSpinCores is the part of the generator's CPU use in which it waited for the next request's time.
+	GeneratorSpinCores float64 `json:"generator_spin_cores"`
 	// NetworkBytes and NetworkPacketCount are what all processes of this machine sent, with headers.
 	NetworkBytes       uint64 `json:"network_bytes"`
 	NetworkPacketCount uint64 `json:"network_packet_count"`
@@ -32,6 +34,8 @@ type Interval struct {
 	DiskWriteBytes uint64 `json:"disk_write_bytes"`
 	// GeneratorCollectionCount counts the garbage collections of this process, each of which delays all hosts.
 	GeneratorCollectionCount uint64 `json:"generator_collection_count"`
+	// StealCores is the CPU time per second that the hypervisor withheld from this machine.
+	StealCores float64 `json:"steal_cores"`
 }
 
 // Measurement holds the usage over a whole run and in each second of it.
@@ -64,7 +68,7 @@ func (s *sampler) addSample(pid int, usages ...*Usage) {
 	s.cpuSecondsByPID[pid] = stat.CPUTime()
 }
 
-// addMachineSample adds the traffic, the disk writes and the collections since the previous sample to intervals.
+// addMachineSample adds the traffic, the disk writes, the steal time and the collections since the previous sample to intervals.
 func (s *sampler) addMachineSample(intervals ...*Interval) {
 	previous, totals := s.machineTotals, &s.machineTotals
 	if process, err := procfs.Self(); err == nil {
@@ -73,11 +77,17 @@ func (s *sampler) addMachineSample(intervals ...*Interval) {
 		}
 	}
 	totals.DiskWriteBytes = max(totals.DiskWriteBytes, readDiskWriteBytes())
+	if files, err := procfs.NewDefaultFS(); err == nil {
+		if stat, err := files.Stat(); err == nil {
+			totals.StealCores = stat.CPUTotal.Steal
+		}
+	}
 	collections := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
 	metrics.Read(collections)
 	totals.GeneratorCollectionCount = collections[0].Value.Uint64()
 	for _, interval := range intervals {
 		interval.DiskWriteBytes += totals.DiskWriteBytes - previous.DiskWriteBytes
+		interval.StealCores += totals.StealCores - previous.StealCores
 		interval.NetworkBytes += totals.NetworkBytes - previous.NetworkBytes
 		interval.NetworkPacketCount += totals.NetworkPacketCount - previous.NetworkPacketCount
 		interval.GeneratorCollectionCount += totals.GeneratorCollectionCount - previous.GeneratorCollectionCount
@@ -101,6 +111,8 @@ func readDiskWriteBytes() (byteCount uint64) {
 
 // convertToCores divides the accumulated CPU seconds by duration.
 func (i *Interval) convertToCores(duration time.Duration) {
+	i.GeneratorSpinCores /= duration.Seconds()
+	i.StealCores /= duration.Seconds()
 	i.Generator.CPUCores /= duration.Seconds()
 	for index := range i.Replicas {
 		i.Replicas[index].CPUCores /= duration.Seconds()
@@ -142,4 +154,31 @@ func MeasureUsage(ctx context.Context, start time.Time, duration time.Duration, 
 	}
 	measurement.Total.convertToCores(duration)
 	return measurement
+}
+
+// SelectInterval returns the usage from start to end, except the memory. It assumes an even usage within each second.
+func (m *Measurement) SelectInterval(start, end time.Duration) Interval {
+	selected := Interval{Replicas: make([]Usage, len(m.Total.Replicas))}
+	for index, second := range m.Seconds {
+		overlap := max(0, min(end.Seconds(), float64(index+1))-max(start.Seconds(), float64(index)))
+		for replica, usage := range second.Replicas {
+			selected.Replicas[replica].CPUCores += overlap * usage.CPUCores
+		}
+		selected.Generator.CPUCores += overlap * second.Generator.CPUCores
+		selected.GeneratorSpinCores += overlap * second.GeneratorSpinCores
+		selected.StealCores += overlap * second.StealCores
+		selected.DiskWriteBytes += uint64(overlap * float64(second.DiskWriteBytes))
+		selected.NetworkBytes += uint64(overlap * float64(second.NetworkBytes))
+		selected.NetworkPacketCount += uint64(overlap * float64(second.NetworkPacketCount))
+	}
+	selected.convertToCores(end - start)
+	return selected
+}
+
+// AddSpinTimes takes how long the generator spun in each second of duration.
+func (m *Measurement) AddSpinTimes(spinTimes []time.Duration, duration time.Duration) {
+	for index, spinTime := range spinTimes[:min(len(spinTimes), len(m.Seconds))] {
+		m.Seconds[index].GeneratorSpinCores = spinTime.Seconds() / min(1, duration.Seconds()-float64(index))
+		m.Total.GeneratorSpinCores += spinTime.Seconds() / duration.Seconds()
+	}
 }

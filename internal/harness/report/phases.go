@@ -8,6 +8,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/rivenmoor/heptad/internal/harness/generator"
+	"github.com/rivenmoor/heptad/internal/harness/monitor"
 	"github.com/rivenmoor/heptad/internal/harness/workload"
 )
 
@@ -25,6 +26,7 @@ type Phase struct {
 	ErrorP50Ms float64   `json:"error_p50_ms"`
 	ErrorP99Ms float64   `json:"error_p99_ms"`
 	Companies  []Company `json:"companies"`
+	Cost       Cost      `json:"cost_per_operation"`
 	// Reconnect is set if the phase has a reconnect_fraction.
 	Reconnect *Reconnect `json:"reconnect,omitempty"`
 }
@@ -110,8 +112,9 @@ func (t *phaseTally) addRequest(request *generator.Request) {
 	}
 }
 
-func (t *phaseTally) buildPhase(classes Classes, lateness latenessIndex) Phase {
+func (t *phaseTally) buildPhase(classes Classes, lateness latenessIndex, usage monitor.Measurement) Phase {
 	phase := Phase{Name: t.Name, Classes: classes, Companies: t.companies, RefusalCount: t.refusalCount, ErrorP50Ms: getPercentileMs(t.errorTimes, 50), ErrorP99Ms: getPercentileMs(t.errorTimes, 99)}
+	phase.Cost = computeCost(usage.SelectInterval(t.start, t.end), t.Duration.Duration, classes.GetAnsweredCount())
 	for _, company := range t.companies {
 		seconds := t.Duration.Seconds()
 		phase.Rate += float64(company.Count) / seconds
@@ -135,6 +138,7 @@ func (p *Phase) writeSummary(output io.Writer) {
 	fmt.Fprintf(output, "phase %s: %.0f op/s, goodput %.0f, on time %.0f; within limits: %t\n", p.Name, p.Rate, p.Goodput, p.OnTimeRate, p.IsWithinLimits())
 	p.Read.writeRow(output, "read")
 	p.Write.writeRow(output, "write")
+	fmt.Fprintf(output, "  %v\n", p.Cost)
 	if p.Read.ErrorCount+p.Write.ErrorCount > 0 {
 		fmt.Fprintf(output, "  %d refusals; time to an error: p50 %.1f ms, p99 %.1f ms; answered op/s of each company:", p.RefusalCount, p.ErrorP50Ms, p.ErrorP99Ms)
 		for _, company := range p.Companies {

@@ -99,6 +99,7 @@ type Coverage struct {
 	HistoryOperationCount   int     `json:"history_operation_count"`
 	UnknownWriteCount       int     `json:"unknown_write_count"`
 	ListedKeyCount          int     `json:"listed_key_count"`
+	UnstartedWatcherCount   int     `json:"unstarted_watcher_count"`
 	ReceiptCount            int     `json:"receipt_count"`
 	KeyCount                int     `json:"key_count"`
 	ReadBackWrittenKeyCount int     `json:"read_back_written_key_count"`
@@ -126,7 +127,7 @@ func (r *Report) AddMeasurements(phases []workload.Phase, requests []generator.R
 	tallies := newPhaseTallies(phases)
 	r.tallyRequests(tallies, requests)
 	for _, tally := range tallies {
-		r.Phases = append(r.Phases, tally.buildPhase(summarizeClasses(tally.start, tally.end), r.lateness))
+		r.Phases = append(r.Phases, tally.buildPhase(summarizeClasses(tally.start, tally.end), r.lateness, usage))
 	}
 	for second, interval := range usage.Seconds {
 		start := time.Duration(second) * time.Second
@@ -218,7 +219,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 	r.Capacity.writeSummary(output)
 	fmt.Fprintf(output, "replica maximum: %.2f cores, %d MiB; generator: %.2f cores, lag p99 %.2f ms, %d collections\n",
 		r.ReplicaCPUCoresMax, r.ReplicaRSSBytesMax>>20, r.Usage.Generator.CPUCores, r.GeneratorLagP99Ms, r.Usage.GeneratorCollectionCount)
-	r.Cost.writeSummary(output)
+	fmt.Fprintln(output, r.Cost)
 	r.writeResources(output)
 	fmt.Fprintf(output, "view changes: %d, epochs: %d, TLS handshakes: %d\n", r.ViewChangeCount, r.EpochCount, r.TLSHandshakeCount)
 	r.WriteFaults(output)

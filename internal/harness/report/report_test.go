@@ -98,3 +98,16 @@ func TestRecoveryTimesFollowAnOutage(t *testing.T) {
 	require.Equal(t, []Company{{3600, 3600, 2340}, {400, 399, 259}}, phase.Companies)
 	require.InDeltaSlice(t, []float64{1000, 999.75, 649.75, 1}, []float64{phase.Rate, phase.Goodput, phase.OnTimeRate, phase.ErrorP99Ms}, 0.001)
 }
+
+func TestEachPhaseHasItsOwnCost(t *testing.T) {
+	built, second := New(&workload.Workload{}), workload.Duration{Duration: time.Second}
+	usage := monitor.Measurement{Total: monitor.Interval{Replicas: make([]monitor.Usage, 2)}, Seconds: []monitor.Interval{
+		{Replicas: []monitor.Usage{{CPUCores: 1}, {CPUCores: 3}}, Generator: monitor.Usage{CPUCores: 2}},
+		{Replicas: []monitor.Usage{{CPUCores: 1}, {CPUCores: 1}}, Generator: monitor.Usage{CPUCores: 1}, StealCores: 4},
+	}}
+	usage.AddSpinTimes([]time.Duration{time.Second}, 2*time.Second)
+	built.AddMeasurements([]workload.Phase{{Duration: second}, {Duration: second}},
+		[]generator.Request{buildRead(0, 1, true), buildRead(1, 2, true), buildRead(1000, 1001, true), buildRead(1001, 1002, false)}, usage)
+	require.Equal(t, Cost{ReplicaCPUMicroseconds: 1e6, ReplicaCPUMicrosecondsMax: 1.5e6, GeneratorCPUMicroseconds: 0.5e6}, built.Phases[0].Cost)
+	require.Equal(t, Cost{ReplicaCPUMicroseconds: 1e6, ReplicaCPUMicrosecondsMax: 1e6, GeneratorCPUMicroseconds: 1e6, StealCores: 4}, built.Phases[1].Cost)
+}

@@ -101,7 +101,7 @@ func (s *Stream) Finish(usage monitor.Measurement) {
 	r := s.report
 	r.Classes, r.GeneratorLagP99Ms = s.total.buildClasses(), getPercentileMs(s.lags, 99)
 	for index, phase := range s.phases {
-		r.Phases = append(r.Phases, phase.buildPhase(s.phaseLatencies[index].buildClasses(), r.lateness))
+		r.Phases = append(r.Phases, phase.buildPhase(s.phaseLatencies[index].buildClasses(), r.lateness, usage))
 	}
 	r.Timeline = r.Timeline[:min(len(r.Timeline), len(usage.Seconds))]
 	for second := range r.Timeline {

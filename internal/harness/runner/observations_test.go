@@ -171,3 +171,37 @@ func TestRunReportsDefectsOfListsTransactionsAndWatches(t *testing.T) {
 		})
 	}
 }
+
+// refusingSystem refuses every other read, and every watch of the second phase.
+type refusingSystem struct {
+	*observedSystem
+	readCount, watchCount atomic.Int64
+}
+
+func (s *refusingSystem) Get(ctx context.Context, session int, key string) (generator.Answer, error) {
+	if s.readCount.Add(1)%2 == 0 {
+		return generator.Answer{}, generator.ErrRefused
+	}
+	return s.observedSystem.Get(ctx, session, key)
+}
+
+func (s *refusingSystem) Watch(ctx context.Context, session int, key string) (generator.Watcher, error) {
+	if count := s.watchCount.Add(1); count == 1 || count > 9 {
+		return nil, generator.ErrRefused
+	}
+	return s.observedSystem.Watch(ctx, session, key)
+}
+
+func TestRefusedWatchersAndReadBackStillGiveReport(t *testing.T) {
+	definition, err := workload.Parse([]byte(observedWorkload))
+	require.NoError(t, err)
+	system := &refusingSystem{observedSystem: &observedSystem{
+		memorySystem: &memorySystem{keys: map[string]storedKey{}}, changesByKey: map[string][]history.Operation{}, writeSlot: make(chan struct{}, 1),
+	}}
+	options := Options{Workload: definition, ReadBackSampleSize: 60, Log: progress.NewLog(io.Discard)}
+	result, err := Run(t.Context(), options, func(context.Context, Environment) (System, error) { return system, nil })
+	require.NoError(t, err)
+	require.Equal(t, checker.Violations{{Kind: checker.IncompleteCheck, Description: "4 watchers did not start within their phase"}}, result.Violations)
+	require.Equal(t, 8, result.Watches.WatcherCount)
+	require.Equal(t, 60, result.Coverage.ReadBackWrittenKeyCount+result.Coverage.ReadBackSampledKeyCount)
+}

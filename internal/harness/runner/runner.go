@@ -153,7 +153,7 @@ func (r *run) prepareLoad(ctx context.Context) error {
 	return r.waitUntilReady(ctx)
 }
 
-// reserveHeap keeps page faults and most collections out of the measurement. Real hosts have a small heap
+// reserveHeap keeps page faults out of the measurement. Real hosts have a small heap
 // each, while a collection here delays all of them at once.
 func (r *run) reserveHeap() {
 	start := time.Now()
@@ -184,6 +184,9 @@ func (r *run) runPhases(ctx context.Context) error {
 			return err
 		}
 		defer pprof.StopCPUProfile()
+	}
+	if r.soak == nil {
+		defer runtimeconfig.SuspendCollections()()
 	}
 	duration := r.Workload.GetDuration()
 	r.Log.Printf("run about %.0f requests in %v", r.Workload.GetExpectedRequestCount(), duration)
@@ -216,6 +219,7 @@ func (r *run) runPhases(ctx context.Context) error {
 		return err
 	}
 
+	usage.AddSpinTimes(r.generator.GetSpinTimes(), duration)
 	if r.report.Resources = resources; r.soak != nil {
 		r.soak.report.Finish(usage)
 		r.report.AddFlatness()
@@ -223,6 +227,9 @@ func (r *run) runPhases(ctx context.Context) error {
 		r.report.AddMeasurements(r.Workload.Phases, r.requests, usage)
 	}
 	r.report.ErrorCounts = r.generator.GetErrorCounts()
+	if r.report.Coverage.UnstartedWatcherCount = r.generator.GetUnstartedWatcherCount(); r.report.Coverage.UnstartedWatcherCount > 0 {
+		r.report.Violations.Add(checker.IncompleteCheck, "%d watchers did not start within their phase", r.report.Coverage.UnstartedWatcherCount)
+	}
 	if countersErr != nil {
 		r.Log.Printf("the counters of the report are zero: %v", countersErr)
 	} else {
