@@ -57,6 +57,16 @@ func (s *blockStore) removeWhere(shouldRemove func(storedBlock) bool) {
 	}
 }
 
+// storeBlock is the only way in for the body of a block. A ballot binds the block's digest but not the
+// epoch in its header, and a committed block of another epoch could not execute.
+func (c *Core) storeBlock(block *operation.Block) (isStored bool) {
+	if !block.IsExecutableIn(c.epoch.Number) {
+		return false
+	}
+	c.blocks.add(block)
+	return true
+}
+
 // GetUncommittedBlock returns a block that the replica holds but has not committed, or nil.
 func (c *Core) GetUncommittedBlock(block Reference) *operation.Block { return c.blocks.get(block) }
 

@@ -78,7 +78,7 @@ func (c *Core) VerifyFetchedDecision(decision Decision) error {
 		return errors.New("the response holds no block")
 	}
 	for index, block := range decision.Blocks {
-		if block.Epoch != c.epoch.Number {
+		if !block.IsExecutableIn(c.epoch.Number) {
 			return fmt.Errorf("block %d has epoch %d, expected %d", block.Sequence, block.Epoch, c.epoch.Number)
 		}
 		if index > 0 && !isChild(block, getBlockReference(decision.Blocks[index-1])) {
@@ -103,7 +103,7 @@ func (c *Core) CommitFetchedDecision(decision Decision) error {
 	if len(decision.Blocks) == 0 {
 		return nil
 	}
-	if first := decision.Blocks[0]; !isChild(first, c.head.Reference) || first.Epoch != c.epoch.Number {
+	if first := decision.Blocks[0]; !isChild(first, c.head.Reference) || decision.Commit.Ballot.Epoch != c.epoch.Number {
 		return fmt.Errorf("block %d does not extend the committed block %d", first.Sequence, c.head.Sequence)
 	}
 	c.commitDecision(decision)

@@ -70,8 +70,7 @@ func NewCore(config Config, durable DurableState) (*Core, error) {
 		c.lock, c.restoredLock = durable.Lock, getLockRank(durable.Lock)
 	}
 	for _, block := range durable.Blocks {
-		if block.Epoch == c.epoch.Number {
-			c.blocks.add(block)
+		if c.storeBlock(block) {
 			c.blocks.markLogged(block)
 		}
 	}

@@ -24,6 +24,7 @@ type peer struct {
 	highestVote *wire.Vote
 	// resendTime is when the member last made progress or was sent votes again.
 	resendTime time.Time
+	budget     signatureBudget
 }
 
 const roundTripSampleCount = 5
@@ -36,7 +37,7 @@ type sentVote struct {
 // ForgetMember discards every statement of a member whose binding has ended, so that the statements
 // of members that were faulty at different times never add up (K6).
 func (c *Core) ForgetMember(member int, isDisconnected bool) {
-	c.peers[member] = peer{isDisconnected: isDisconnected, highestVote: c.peers[member].highestVote}
+	c.peers[member] = peer{isDisconnected: isDisconnected, highestVote: c.peers[member].highestVote, budget: c.peers[member].budget}
 	c.round.prepares.removeMember(member)
 	c.round.viewChanges[member] = nil
 	c.commits.removeMember(member)

@@ -37,6 +37,9 @@ func (c *Core) checkDirectVote(member int, vote *wire.Vote, phase wire.Phase) bo
 }
 
 func (c *Core) verifyVote(member int, vote *wire.Vote, phase wire.Phase) bool {
+	if !c.ChargeSignatureChecks(member, 1) {
+		return false
+	}
 	err := c.epoch.VerifyVote(c.Verifier, vote, phase)
 	if err != nil {
 		c.Outbox.Reject(member, "K5", err)
@@ -56,8 +59,7 @@ func (c *Core) handleProposal(member int, vote *wire.Vote, block *operation.Bloc
 	}
 	c.handlePrepare(member, vote, nil)
 	reference := getBlockReference(block)
-	if proposal := c.round.proposals[block.Sequence]; proposal != nil && getBallotBlock(proposal.Ballot) == reference && c.hasRoomFor(c.findFetch(reference)) {
-		c.blocks.add(block)
+	if proposal := c.round.proposals[block.Sequence]; proposal != nil && getBallotBlock(proposal.Ballot) == reference && c.hasRoomFor(c.findFetch(reference)) && c.storeBlock(block) {
 		proposal.verificationTime = verificationTime
 	}
 }
@@ -182,6 +184,12 @@ func (c *Core) getLastBlockTime(window []*operation.Block) int64 {
 func (c *Core) isValidChild(block *operation.Block, parentTime int64) bool {
 	if block.Parent != c.voting.anchor.Digest {
 		c.rejectProposal("O2", fmt.Errorf("block %d is not a child of the last prepared block", block.Sequence))
+		return false
+	}
+	// Only a view's tip and its ancestors can have the original rules, and they do not pass here. So no
+	// such block follows one with the current rules.
+	if block.HasOriginalRules {
+		c.rejectProposal("O3", fmt.Errorf("block %d has rules_revision=0, expected %d", block.Sequence, wire.BlockRulesRevision))
 		return false
 	}
 	if block.Time < parentTime {

@@ -24,7 +24,7 @@ func (c *Core) proposeBlock() {
 		Time:     max(c.Clock.Now.UnixNano(), c.getLastBlockTime(window)),
 	}
 	block := operation.NewBlock(header, c.queue.takeBatch(c.Clock.Now))
-	c.blocks.add(block)
+	c.storeBlock(block)
 	c.voting.anchor = getBlockReference(block)
 	c.round.lastProposalTime, c.round.lastRequestCount = c.Clock.Now, len(block.Requests)
 	vote := c.prepareAnchor([]*operation.Block{block})

@@ -87,6 +87,9 @@ func (c *Core) handleViewChange(member int, viewChange *wire.ViewChange) {
 		!c.isPrimary() || c.voting.hasTip || c.round.viewChanges[member] != nil || !c.verifyVote(member, vote, wire.Phase_PHASE_VIEW_CHANGE) {
 		return
 	}
+	if !c.ChargeSignatureChecks(member, len(viewChange.Lock.GetSignatures())) {
+		return
+	}
 	if err := c.verifyLock(vote.Ballot, viewChange.Lock); err != nil {
 		c.Outbox.Reject(member, "V2", err)
 		return
@@ -149,6 +152,9 @@ func (c *Core) handleNewView(member int, newView *wire.NewView) {
 	}
 	known := c.round.newView
 	if c.voting.hasTip && (known == nil || c.monitor.hasEquivocated || slices.Equal(known.Tip.GetBallot().GetDigest(), newView.Tip.GetBallot().GetDigest())) {
+		return
+	}
+	if !c.ChargeSignatureChecks(member, 1+len(newView.ViewChanges)+len(newView.Tip.GetSignatures())) {
 		return
 	}
 	if err := c.verifyNewView(newView); err != nil {

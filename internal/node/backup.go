@@ -159,7 +159,7 @@ func (r *walReplay) executeLockedBlocks(lastSequence uint64) error {
 		if block.Sequence <= head.Sequence {
 			continue
 		}
-		if block.Parent != head.Digest || block.Epoch != head.Epoch.Number || block.Sequence > lastSequence || block.HasMembershipCommands() {
+		if block.Parent != head.Digest || !block.IsExecutableIn(head.Epoch.Number) || block.Sequence > lastSequence || block.HasMembershipCommands() {
 			break
 		}
 		if err := r.executeBlock(block); err != nil {
@@ -177,7 +177,7 @@ func (r *walReplay) limitDecision(record *wire.Record, lastSequence uint64) *wir
 	}
 	for block := r.blocksByDigest[digest]; block != nil; block = r.blocksByDigest[block.Parent] {
 		if block.Sequence == lastSequence {
-			ballot := &wire.Ballot{Sequence: block.Sequence, Digest: block.Digest[:]}
+			ballot := &wire.Ballot{Epoch: record.GetCommit().Ballot.Epoch, Sequence: block.Sequence, Digest: block.Digest[:]}
 			return &wire.Record{Index: record.Index, Body: &wire.Record_Commit{Commit: &wire.Certificate{Ballot: ballot}}}
 		}
 	}

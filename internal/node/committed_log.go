@@ -51,7 +51,7 @@ func (l *committedLog) appendDecision(decision consensus.Decision) {
 		l.reset(parent)
 	}
 	for _, block := range decision.Blocks {
-		l.entries = append(l.entries, logEntry{encoded: block.Encoded, digest: block.Digest, epoch: block.Epoch})
+		l.entries = append(l.entries, logEntry{encoded: block.Encoded, digest: block.Digest, epoch: decision.Commit.Ballot.Epoch})
 		l.byteCount += len(block.Encoded) + logEntryOverhead
 	}
 	l.entries[len(l.entries)-1].commit = decision.Commit

@@ -42,6 +42,8 @@ type PeerDisconnected struct {
 type MessageReceived struct {
 	member  int
 	message consensus.Message
+	// listStatement is the verified content of a NextMemberList.
+	listStatement listStatement
 }
 
 // SetVerificationTime records how long Node.DecodeMessage took, which counts toward the timeout (V4).

@@ -80,7 +80,7 @@ func (n *Node) finishBatch(batch []executedBlock) {
 	n.execution.committed = n.execution.committed[len(batch):]
 	n.effects.HasReadStateChanged = true
 	for _, executed := range batch {
-		isBarrier := executed.Head.Epoch.Number != executed.block.Epoch
+		isBarrier := executed.Head.Epoch.Number != executed.Head.BlockEpoch
 		n.execution.head = executed.Head
 		n.effects.ChangedKeys = append(n.effects.ChangedKeys, executed.ChangedKeys...)
 		wasBehind := n.core.IsBehindRestoredLock()

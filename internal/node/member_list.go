@@ -12,9 +12,7 @@ const stepResendInterval = 250 * time.Millisecond
 
 // listStatement is a peer's word on the successor of one member list. It ends with the binding (K6).
 type listStatement struct {
-	base *membership.MemberList
-	// next is nil if the step was invalid, so that a peer costs one verification per list.
-	next *membership.MemberList
+	base, next *membership.MemberList
 }
 
 // sendMemberListStep gives a lagging member the step that follows its list (R7): the remaining members
@@ -32,16 +30,22 @@ func (n *Node) sendMemberListStep(member int, status *wire.Status) {
 	}
 }
 
-func (n *Node) handleNextMemberList(member int, message *wire.NextMemberList) {
-	sender := n.peers[member]
-	if message.GetBaseVersion() != n.members.Version || sender.listStatement.base == n.members || !n.core.IsCounted(member) {
+// verifyMemberListStep runs on the sender's goroutine, because it verifies certificate chains. It returns
+// the zero value for a step that does not concern this replica's list.
+func (n *Node) verifyMemberListStep(member int, message *wire.NextMemberList) (listStatement, error) {
+	base := n.serving.Load().Members
+	if message.GetBaseVersion() != base.Version || !base.IsVoter(member) {
+		return listStatement{}, nil
+	}
+	next, err := base.VerifyStep(n.genesis.ClusterID, message.GetStep())
+	return listStatement{base: base, next: next}, err
+}
+
+func (n *Node) handleListStatement(member int, statement listStatement) {
+	if statement.base != n.members || !n.core.IsCounted(member) {
 		return
 	}
-	next, err := n.members.VerifyStep(n.genesis.ClusterID, message.GetStep())
-	if sender.listStatement = (listStatement{base: n.members, next: next}); err != nil {
-		n.outbox.Reject(member, "R7", err)
-		return
-	}
+	n.peers[member].listStatement = statement
 	statements := make([]quorum.MemberListStatement, len(n.peers))
 	for index, other := range n.peers {
 		if other.binding != nil && n.core.IsCounted(index) {

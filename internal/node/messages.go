@@ -14,13 +14,17 @@ import (
 var ErrInvalidMessage = errors.New("invalid peer message")
 
 // DecodeMessage does the work on a message that needs no replica state: it decodes blocks and
-// requests and verifies their signatures. It is safe for concurrent use, and retains message.
+// requests, and verifies their signatures and the steps of the member list. It is safe for concurrent use, and retains message.
 func (n *Node) DecodeMessage(member int, message *wire.PeerMessage) (MessageReceived, error) {
-	decoded := consensus.Message{PeerMessage: message}
-	if err := n.decodeBodies(&decoded); err != nil {
+	event := MessageReceived{member: member, message: consensus.Message{PeerMessage: message}}
+	err := n.decodeBodies(&event.message)
+	if step := message.GetNextMemberList(); step != nil {
+		event.listStatement, err = n.verifyMemberListStep(member, step)
+	}
+	if err != nil {
 		return MessageReceived{}, fmt.Errorf("%w: member=%d: %w", ErrInvalidMessage, member, err)
 	}
-	return MessageReceived{member: member, message: decoded}, nil
+	return event, nil
 }
 
 func (n *Node) decodeBodies(message *consensus.Message) error {
@@ -117,7 +121,7 @@ func (e MessageReceived) applyTo(n *Node) {
 			n.core.EnqueueReplicaCommand(member, request)
 		}
 	case *wire.PeerMessage_NextMemberList:
-		n.handleNextMemberList(member, body.NextMemberList)
+		n.handleListStatement(member, e.listStatement)
 	case *wire.PeerMessage_BlockRequest:
 		n.serveBlocks(member, body.BlockRequest)
 	case *wire.PeerMessage_LogRequest:

@@ -123,8 +123,8 @@ func (n *Node) updateVoting() {
 // checkForgottenVote stops using a key under which a peer shows a vote that the disk does not
 // remember (C3). It does not start a recovery: the key may be a retired one that a Byzantine member
 // has stolen, and a lagging replica must then vote again as soon as it has caught up.
-func (n *Node) checkForgottenVote(vote *wire.Vote) {
-	if vote.GetBallot() == nil || n.recovery.isRecovering || !n.core.IsAboveOwnVotes(vote.Ballot) {
+func (n *Node) checkForgottenVote(member int, vote *wire.Vote) {
+	if vote.GetBallot() == nil || n.recovery.isRecovering || !n.core.IsAboveOwnVotes(vote.Ballot) || !n.core.ChargeSignatureChecks(member, len(n.keys.keys)) {
 		return
 	}
 	message := membership.BuildBallotBytes(n.genesis.ClusterID, vote.Ballot)

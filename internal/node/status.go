@@ -107,7 +107,7 @@ func (n *Node) handleStatus(member int, status *wire.Status) {
 	if status.EchoTimeNs > 0 {
 		roundTrip = n.getUptime() - time.Duration(status.EchoTimeNs)
 	}
-	n.checkForgottenVote(status.HighestVoteOfReceiver)
+	n.checkForgottenVote(member, status.HighestVoteOfReceiver)
 	n.core.HandleStatus(member, status, roundTrip)
 	n.sendMemberListStep(member, status)
 }

@@ -25,6 +25,12 @@ type BlockHeader struct {
 	HasOriginalRules bool
 }
 
+// IsExecutableIn reports whether the block may be committed and executed in epoch. Replicas with the
+// original rules could commit a block that names an earlier epoch, and their log must still execute.
+func (h BlockHeader) IsExecutableIn(epoch uint64) bool {
+	return h.Epoch == epoch || h.HasOriginalRules && h.Epoch < epoch
+}
+
 // Block is an immutable block whose request signatures are valid.
 type Block struct {
 	BlockHeader

@@ -127,7 +127,7 @@ func (m *Machine) newExecutor(epoch *membership.Epoch, chains *membership.ChainC
 // a storage failure.
 func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	parent := m.latest.Load()
-	if head := parent.head; block.Sequence != head.Sequence+1 || block.Parent != head.Digest || block.Epoch != head.Epoch.Number {
+	if head := parent.head; block.Sequence != head.Sequence+1 || block.Parent != head.Digest || !block.IsExecutableIn(head.Epoch.Number) {
 		return nil, fmt.Errorf("%w: sequence=%d epoch=%d parent=%s, expected sequence=%d epoch=%d parent=%s",
 			ErrUnexpectedBlock, block.Sequence, block.Epoch, block.Parent, head.Sequence+1, head.Epoch.Number, head.Digest)
 	}
@@ -135,7 +135,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 		return nil, err
 	}
 	record := parent.record.CloneVT()
-	record.Sequence, record.BlockEpoch, record.BlockDigest = block.Sequence, block.Epoch, bytes.Clone(block.Digest[:])
+	record.Sequence, record.BlockEpoch, record.BlockDigest = block.Sequence, parent.head.Epoch.Number, bytes.Clone(block.Digest[:])
 	record.TimeNs = max(record.TimeNs, block.Time)
 	e := m.newExecutor(parent.head.Epoch, parent.chains, parent.cache, record)
 	e.hasOriginalRules = block.HasOriginalRules
@@ -164,7 +164,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 		return nil, fmt.Errorf("execute block %d: %w", block.Sequence, e.err)
 	}
 
-	head := Head{Sequence: block.Sequence, Digest: block.Digest, Time: record.TimeNs, BlockEpoch: block.Epoch, Epoch: epoch}
+	head := Head{Sequence: block.Sequence, Digest: block.Digest, Time: record.TimeNs, BlockEpoch: record.BlockEpoch, Epoch: epoch}
 	e.changeIndex.addBlock(head.Sequence, e.changedNamespaces)
 	m.commitMutex.Lock()
 	e.writes.batch.Commit(head.Sequence, head.Time)

@@ -65,6 +65,10 @@ type adversary struct {
 	replyStrategy replyStrategy
 	isSilent      bool
 
+	// proposalVariation, if not nil, is sent in place of lastProposal.
+	lastProposal      *wire.PeerMessage
+	proposalVariation []*wire.PeerMessage
+
 	earlierMessages []*wire.PeerMessage
 	// statuses holds each member's latest status.
 	statuses []*wire.Status
@@ -186,6 +190,17 @@ func (a *adversary) alterMessage(liar, to int, original *wire.PeerMessage) []*wi
 	if a.isSilent || a.lies.DropsSelectively && a.isVictim[to] && slices.Contains(a.droppedKinds, GetMessageKind(original)) {
 		return nil
 	}
+	// A varied block needs a quorum to be committed, so every recipient gets the same variation.
+	if proposal := original.GetProposal(); proposal != nil {
+		if original != a.lastProposal {
+			if a.lastProposal, a.proposalVariation = original, nil; a.random.drawBool(a.lies.VariationProbability) {
+				a.proposalVariation = a.varyProposal(proposal)
+			}
+		}
+		if a.proposalVariation != nil {
+			return a.proposalVariation
+		}
+	}
 	messages := a.applyLies(liar, to, original)
 	if a.random.drawBool(a.lies.VariationProbability) {
 		if variation := a.buildVariation(messages[0]); a.random.drawBool(0.5) {
@@ -225,24 +240,46 @@ func (a *adversary) applyLies(liar, to int, original *wire.PeerMessage) []*wire.
 	return []*wire.PeerMessage{original}
 }
 
-// buildVariation changes one field, inside the block too, and repairs the signatures that it can.
+// buildVariation changes one field, inside encoded messages too, and usually repairs the signatures that it can.
 func (a *adversary) buildVariation(original *wire.PeerMessage) *wire.PeerMessage {
 	message := original.CloneVT()
-	if proposal := message.GetProposal(); proposal.GetVote().GetBallot() != nil && a.random.drawBool(0.5) {
-		block := &wire.Block{}
-		if block.UnmarshalVT(proposal.Block) == nil {
-			a.mutateField(block)
-			proposal.Block = wire.Encode(block)
-		}
-		if decoded := a.simulation.ledger.decodeBlock(proposal.Block); decoded != nil {
-			ballot := proposal.Vote.Ballot
-			ballot.Epoch, ballot.Sequence, ballot.Digest = decoded.Epoch, decoded.Sequence, decoded.Digest[:]
-		}
-	} else {
-		a.mutateField(message)
-	}
+	a.mutateField(message)
 	if a.random.drawBool(0.9) {
 		a.signMessage(message)
 	}
 	return message
+}
+
+// varyProposal replaces a proposal with a few messages about a block that differs in one field. Each
+// ballot takes its epoch and its sequence number from the block or from the original ballot, so a check
+// that one message fails cannot rely on another.
+func (a *adversary) varyProposal(original *wire.Proposal) []*wire.PeerMessage {
+	encoded := a.mutateEncoded(original.Block, &wire.Block{})
+	block := a.simulation.ledger.decodeBlock(encoded)
+	if block == nil {
+		return []*wire.PeerMessage{{Body: &wire.PeerMessage_Proposal{Proposal: &wire.Proposal{Vote: original.Vote, Block: encoded}}}}
+	}
+	a.forgedBlocks[block.Digest] = block
+	messages := make([]*wire.PeerMessage, 1+a.random.IntN(8))
+	for index := range messages {
+		vote := original.Vote.CloneVT()
+		ballot := vote.Ballot
+		ballot.Epoch, ballot.Sequence = drawElement(a.random, ballot.Epoch, block.Epoch), drawElement(a.random, ballot.Sequence, block.Sequence)
+		ballot.Digest = block.Digest[:]
+		switch a.random.IntN(6) {
+		case 0:
+			messages[index] = &wire.PeerMessage{Body: &wire.PeerMessage_BlockResponse{BlockResponse: encoded}}
+		case 1:
+			ballot.Phase = wire.Phase_PHASE_COMMIT
+			fallthrough
+		case 2:
+			messages[index] = wrapVote(vote)
+		default:
+			messages[index] = &wire.PeerMessage{Body: &wire.PeerMessage_Proposal{Proposal: &wire.Proposal{Vote: vote, Block: encoded}}}
+		}
+		if a.random.drawBool(0.8) {
+			a.signMessage(messages[index])
+		}
+	}
+	return messages
 }

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
@@ -15,6 +16,7 @@ import (
 // ledgerEntry is one committed block and what executing it must yield.
 type ledgerEntry struct {
 	block       *operation.Block
+	epoch       uint64
 	executed    *wire.Executed
 	stateDigest []byte // Nil unless the block is a checkpoint.
 }
@@ -204,11 +206,14 @@ func (s *Simulation) executeDecisions() {
 
 func (s *Simulation) executeBlock(block *operation.Block) error {
 	ledger, epoch := s.ledger, s.ledger.getLatestEpoch()
+	if parent := ledger.findEntry(block.Sequence - 1); block.HasOriginalRules && parent != nil && !parent.block.HasOriginalRules {
+		return errors.New("it has the original rules, and its parent the current ones")
+	}
 	execution, err := ledger.machine.Execute(block)
 	if err != nil {
 		return err
 	}
-	entry := ledgerEntry{block: block, executed: operation.NewBlockResults(epoch.Digest, block, execution.Results).Executed}
+	entry := ledgerEntry{block: block, epoch: epoch.Number, executed: operation.NewBlockResults(epoch.Digest, block, execution.Results).Executed}
 	if execution.Checkpoint != nil {
 		snapshot, err := execution.Checkpoint.Persist()
 		if err != nil {
@@ -250,7 +255,7 @@ func (s *Simulation) checkStatus(sender *process, status *wire.Status) {
 func (s *Simulation) checkExecutionIsDurable(sender *process, sequence uint64) {
 	sender.disk.exposedSequence = max(sender.disk.exposedSequence, sequence)
 	entry, lock := s.ledger.findEntry(sequence), sender.durable.lock
-	isLocked := entry != nil && lock.epoch == entry.block.Epoch && lock.sequence >= sequence
+	isLocked := entry != nil && lock.epoch == entry.epoch && lock.sequence >= sequence
 	if next := lock.epoch + 1; next < uint64(len(s.ledger.epochs)) && s.ledger.epochs[next].ParentSequence == sequence {
 		isLocked = false
 	}

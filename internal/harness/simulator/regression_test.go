@@ -34,6 +34,8 @@ var regressionSeeds = []uint64{
 	11005532,
 	// A second PREPARE at one sequence number after a commit moved the anchor (O2).
 	12000849,
+	// A rollback that lost keys whose INSTALL-KEYS was ordered after another member's barrier.
+	731001513,
 }
 
 func TestRegressionSeeds(t *testing.T) {

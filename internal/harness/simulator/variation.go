@@ -5,9 +5,23 @@ import (
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const rememberedValueCount = 32
+
+// encodedFields gives the type of the message that a field of bytes holds.
+var encodedFields = map[protoreflect.FullName]proto.Message{
+	"heptad.v1.Proposal.block":             &wire.Block{},
+	"heptad.v1.LogResponse.blocks":         &wire.Block{},
+	"heptad.v1.PeerMessage.block_response": &wire.Block{},
+	"heptad.v1.PeerMessage.own_request":    &wire.Request{},
+	"heptad.v1.Forward.requests":           &wire.Request{},
+	"heptad.v1.Block.requests":             &wire.Request{},
+	"heptad.v1.Request.body":               &wire.RequestBody{},
+	"heptad.v1.MemberListStep.change":      &wire.ClusterChange{},
+}
 
 // mutator makes one small change to a valid message. It works by reflection, so a field that is
 // added to the protocol is covered without a change here.
@@ -73,7 +87,15 @@ func (m *mutator) mutateField(message proto.Message) {
 	reference := drawElement(m.random, references...)
 	target, field := reference.message, reference.field
 	earlierValues := m.earlierValues[field.FullName()]
+	prototype := encodedFields[field.FullName()]
+	isNested := prototype != nil && target.Has(field) && m.random.drawBool(0.7)
 	switch {
+	case isNested && field.IsList():
+		list := target.Mutable(field).List()
+		index := m.random.IntN(list.Len())
+		list.Set(index, protoreflect.ValueOfBytes(m.mutateEncoded(list.Get(index).Bytes(), prototype)))
+	case isNested:
+		target.Set(field, protoreflect.ValueOfBytes(m.mutateEncoded(target.Get(field).Bytes(), prototype)))
 	case field.IsList():
 		m.mutateList(target.Mutable(field).List())
 	case len(earlierValues) > 0 && m.random.drawBool(0.4):
@@ -83,6 +105,16 @@ func (m *mutator) mutateField(message proto.Message) {
 	default:
 		target.Set(field, m.mutateScalar(target.Get(field)))
 	}
+}
+
+// mutateEncoded changes one field of an encoded message that has the type of prototype.
+func (m *mutator) mutateEncoded(encoded []byte, prototype proto.Message) []byte {
+	message := prototype.ProtoReflect().New().Interface()
+	if proto.Unmarshal(encoded, message) != nil {
+		return m.mutateBytes(encoded)
+	}
+	m.mutateField(message)
+	return wire.Encode(message.(interface{ MarshalVT() ([]byte, error) }))
 }
 
 func cloneValue(value protoreflect.Value) protoreflect.Value {

@@ -90,6 +90,19 @@ var mutations = []mutation{
 		detectors: []detector{{consensusPackage, "TestO2ProposalWithUnpreparedParentGetsNoVote", "O2 violated"}},
 	},
 	{
+		name:  "block_of_another_epoch_stored",
+		edits: []edit{{"internal/consensus/block_store.go", "!block.IsExecutableIn(c.epoch.Number)", "false"}},
+		detectors: []detector{
+			{simulatorPackage, "TestBlockOfPreviousEpochIsNotCommitted", "does not extend the log"},
+			{simulatorPackage, "TestVariedProposalsStopNoCorrectReplica", "does not extend the log: block does not follow"},
+		},
+	},
+	{
+		name:      "new_block_with_original_rules_prepared",
+		edits:     []edit{{"internal/consensus/prepare.go", "if block.HasOriginalRules {", "if false {"}},
+		detectors: []detector{{simulatorPackage, "TestVariedProposalsStopNoCorrectReplica", "it has the original rules"}},
+	},
+	{
 		name:      "lock_not_synced",
 		edits:     []edit{{"internal/consensus/commit.go", "c.saveLock()", "defer c.saveLock()"}},
 		detectors: []detector{{simulatorPackage, "TestLockSurvivesPowerLossOfAllReplicas", "unsynced_vote at .*O4 violated"}},
