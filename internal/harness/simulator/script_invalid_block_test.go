@@ -46,9 +46,10 @@ func TestVariedProposalsStopNoCorrectReplica(t *testing.T) {
 		options := DefaultOptions(4)
 		options.Seed, options.Liars = seed, []int{0}
 		s := New(options)
-		rotateKeys(t, s, 3)
+		waitForCode(t, s, s.RevokeKey(0, 3, s.genesis.Epoch.GetActiveKey(3)), wire.Code_CODE_OK)
 		s.adversary.lies.VariationProbability = 1
-		requireSavedPut(t, s, 0)
+		write := s.Put(0)
+		require.NoError(t, s.RunUntil(stepTimeout, func() bool { return write.IsDone }), "seed=%d", seed)
 	}
 }
 
