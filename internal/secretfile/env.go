@@ -3,7 +3,6 @@ package secretfile
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"regexp"
 	"strings"
 	"unicode"
@@ -16,6 +15,7 @@ const blanks = " \t"
 // parseEnv is not a library's parser because those expand "$" or quote the input in their errors.
 func parseEnv(text []byte) ([]Entry, error) {
 	var entries []Entry
+	var previousValue []byte
 	for lineNumber := 1; len(text) > 0; {
 		line, rest, _ := bytes.Cut(text, []byte("\n"))
 		// Concatenated files have a byte order mark at the start of a later line.
@@ -25,10 +25,13 @@ func parseEnv(text []byte) ([]Entry, error) {
 			if err == nil {
 				value, rest, err = parseValue(text[bytes.IndexByte(line, '=')+1:])
 			}
+			if err == nil && isBase64Continuation(previousValue, statement) {
+				err = errors.New(`the line may continue a base64 value; put that value on one line or in quotes, or quote this line's value, as in NAME=""`)
+			}
 			if err != nil {
 				return nil, newLineError(lineNumber, err.Error())
 			}
-			entries = append(entries, Entry{Name: name, Value: value, LineNumber: lineNumber})
+			entries, previousValue = append(entries, Entry{Name: name, Value: value, LineNumber: lineNumber}), value
 		}
 		lineNumber, text = lineNumber+countNewlines(text[:len(text)-len(rest)]), rest
 	}
@@ -63,8 +66,13 @@ func parseValue(text []byte) (value, rest []byte, err error) {
 		return value, rest, err
 	}
 	// Adjacent quoted parts are joined, because that is how sh writes a quote: 'it'\''s'.
-	for value = []byte{}; err == nil; {
+	value = []byte{}
+	for previousStart := byte(0); err == nil; {
+		start := rest[:min(len(rest), 1)]
 		switch {
+		// EncodeEnv doubles a quote only between CR and LF.
+		case bytes.IndexByte(start, previousStart) == 0 && previousStart != '\\' && !(bytes.HasSuffix(value, []byte("\r")) && bytes.HasPrefix(rest, []byte("'\n"))):
+			return nil, nil, errors.New(`a doubled quote, which sh drops and other formats keep; write '\'' or \" for a quote`)
 		case bytes.HasPrefix(rest, []byte(`\'`)):
 			value, rest = append(value, '\''), rest[2:]
 		case bytes.HasPrefix(rest, []byte(`'`)):
@@ -81,6 +89,7 @@ func parseValue(text []byte) (value, rest []byte, err error) {
 			}
 			return value, rest, nil
 		}
+		previousStart = start[0]
 	}
 	return nil, nil, err
 }
@@ -95,6 +104,10 @@ func parseUnquotedValue(line []byte) ([]byte, error) {
 	first, _ := utf8.DecodeRune(value)
 	last, _ := utf8.DecodeLastRune(value)
 	switch {
+	case first == '`' || bytes.HasPrefix(value, []byte("$'")):
+		return nil, errors.New("the value starts with ` or $', which only some programs read as a quote; put the intended value in single quotes")
+	case isCommentQuoted(line):
+		return nil, errors.New(`"#" is between quotes inside an unquoted value, so it may not start a comment; quote the whole value`)
 	case strings.ContainsRune("“”‘’„", first):
 		return nil, errors.New(`the value starts with a typographic quote; use ' or ", around it if it is part of the value`)
 	case bytes.IndexByte(value, '#') > 0 && ambiguousCommentPattern.Match(value):
@@ -119,85 +132,26 @@ var controlEscapes = map[byte]byte{'n': '\n', 'r': '\r', 't': '\t'}
 
 // appendDoubleQuoted reads from after an opening double quote.
 func appendDoubleQuoted(value, text []byte) (extended, rest []byte, err error) {
-	hasControlEscape, hasLiteralBackslash := false, false
+	var backslashes backslashUsage
 	for index := 0; index < len(text); index++ {
 		character := text[index]
 		if character == '"' {
-			if hasControlEscape && hasLiteralBackslash { // As in "C:\new\directory".
-				return nil, nil, errors.New(`the value mixes \n, \r or \t with literal backslashes; use single quotes, or double each literal backslash`)
-			}
-			return value, text[index+1:], nil
+			return value, text[index+1:], backslashes.checkUnambiguous(text[:index])
 		}
 		if character == '\\' && index+1 < len(text) {
-			if control, isControl := controlEscapes[text[index+1]]; isControl {
-				character, index, hasControlEscape = control, index+1, true
-			} else if strings.IndexByte("\"\\$`", text[index+1]) >= 0 {
-				character, index = text[index+1], index+1
-			} else {
-				hasLiteralBackslash = true
+			next := text[index+1]
+			switch control, isControl := controlEscapes[next]; {
+			case isControl:
+				character, index, backslashes.hasControlEscape = control, index+1, true
+			case next == '\\':
+				index, backslashes.hasDoubled = index+1, true
+			case strings.IndexByte("\"$`", next) >= 0:
+				character, index, backslashes.hasPunctuationEscape = next, index+1, true
+			default:
+				backslashes.hasLiteral = true
 			}
 		}
 		value = append(value, character)
 	}
 	return nil, nil, errors.New("the value has no closing double quote")
-}
-
-// ConvertToVariableName returns name if sh accepts it as a variable name. Otherwise it converts name to
-// upper case, replaces every other character with "_", and puts "_" before a leading digit.
-func ConvertToVariableName(name string) string {
-	variable := strings.Map(func(character rune) rune {
-		if character < utf8.RuneSelf && (unicode.IsLetter(character) || unicode.IsDigit(character)) {
-			return character
-		}
-		return '_'
-	}, name)
-	if variable == "" || variable[0] <= '9' {
-		variable = "_" + variable
-	}
-	if variable == name {
-		return name
-	}
-	return strings.ToUpper(variable)
-}
-
-// ConvertToVariables returns entries under their variable names, each after namePrefix. It fails if
-// two names collide or a value contains NUL.
-func ConvertToVariables(entries []Entry, namePrefix string) ([]Entry, error) {
-	variables, sources := make([]Entry, len(entries)), make(map[string]string, len(entries))
-	for index, entry := range entries {
-		variable := namePrefix + ConvertToVariableName(entry.Name)
-		if other, isTaken := sources[variable]; isTaken {
-			return nil, fmt.Errorf("the keys %q and %q both map to the variable %s", other, entry.Name, variable)
-		}
-		if bytes.IndexByte(entry.Value, 0) >= 0 {
-			return nil, fmt.Errorf("the value of %q contains a NUL byte, which no variable can hold", entry.Name)
-		}
-		sources[variable], variables[index] = entry.Name, Entry{Name: variable, Value: entry.Value}
-	}
-	return variables, nil
-}
-
-// escapeSingleQuoted also separates CR from LF, so that Parse does not take them for a line ending.
-func escapeSingleQuoted(value []byte) string {
-	return strings.ReplaceAll(strings.ReplaceAll(string(value), "'", `'\''`), "\r\n", "\r''\n")
-}
-
-// EncodeEnv returns a file from which both sh and Parse read exactly the entries' values.
-func EncodeEnv(entries []Entry) ([]byte, error) {
-	variables, err := ConvertToVariables(entries, "")
-	if err != nil {
-		return nil, err
-	}
-	byteCount := 0
-	for _, variable := range variables {
-		byteCount += len("export =''\n") + len(variable.Name) + len(variable.Value)
-	}
-	content := make([]byte, 0, byteCount)
-	for index, variable := range variables {
-		if !utf8.Valid(variable.Value) {
-			return nil, fmt.Errorf("the value of %q is not UTF-8 text", entries[index].Name)
-		}
-		content = fmt.Appendf(content, "export %s='%s'\n", variable.Name, escapeSingleQuoted(variable.Value))
-	}
-	return content, nil
 }

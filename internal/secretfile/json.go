@@ -6,6 +6,7 @@ import (
 	"io"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/rivenmoor/heptad/internal/vaultdata"
@@ -72,9 +73,30 @@ func convertMember(member jsontext.Value) ([]byte, error) {
 		return nil, errors.New("an object in the value has a duplicate name; remove one of them")
 	}
 	if member.Kind() == '{' {
-		return vaultdata.ConvertToValue(member)
+		return unwrapObject(member)
 	}
 	return member, nil
+}
+
+// unwrapObject returns the content of a wrapper, and any other object itself. The agent keeps a wrapper
+// that is not canonical, since it must return the same object; the author of a file means its content.
+func unwrapObject(object jsontext.Value) ([]byte, error) {
+	var members map[string]jsontext.Value
+	if err := json.Unmarshal(object, &members); err != nil {
+		return nil, vaultdata.ErrInvalidObject
+	}
+	text, binary := members[vaultdata.TextField], members[vaultdata.BinaryField]
+	switch {
+	case len(members) == 1 && text.Kind() == '"':
+		return jsontext.AppendUnquote([]byte{}, text)
+	case len(members) == 1 && binary.Kind() == '"':
+		var value []byte
+		if json.Unmarshal(binary, &value) != nil {
+			return nil, errors.New("value_base64 is not standard base64 with padding on one line")
+		}
+		return value, nil
+	}
+	return object, nil
 }
 
 // EncodeJSON returns an object from which Parse reads exactly the entries. A value is a string, or

@@ -31,7 +31,7 @@ type Entry struct {
 // Parse returns the entries of a file in order, or its first error. An empty format selects JSON for
 // content that starts with a brace or a bracket, and .env otherwise.
 func Parse(content []byte, format Format) ([]Entry, error) {
-	text, err := decodeText(content)
+	text, err := DecodeText(content)
 	if err != nil {
 		return nil, err
 	}
@@ -49,8 +49,8 @@ func Parse(content []byte, format Format) ([]Entry, error) {
 	return removeDuplicates(entries)
 }
 
-// decodeText returns UTF-8 with LF line endings and no byte order mark.
-func decodeText(content []byte) ([]byte, error) {
+// DecodeText returns UTF-8 with LF line endings and no byte order mark.
+func DecodeText(content []byte) ([]byte, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	if err != nil {
 		return nil, fmt.Errorf("decode the text: %w", err)
@@ -59,7 +59,9 @@ func decodeText(content []byte) ([]byte, error) {
 	if !bytes.Contains(text, []byte("\n")) {
 		lineEnding = []byte("\r")
 	}
-	text = bytes.ReplaceAll(text, lineEnding, []byte("\n"))
+	if bytes.Contains(text, lineEnding) { // ReplaceAll always copies.
+		text = bytes.ReplaceAll(text, lineEnding, []byte("\n"))
+	}
 	lineNumber := 0
 	for line := range bytes.Lines(text) {
 		if lineNumber++; !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
