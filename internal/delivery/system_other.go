@@ -6,3 +6,6 @@ import "os"
 
 // startWriteback leaves all the work to the fsync that follows.
 func startWriteback(*os.File) {}
+
+// adoptOrphans leaves orphans to process 1.
+func adoptOrphans() {}

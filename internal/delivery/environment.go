@@ -1,0 +1,62 @@
+package delivery
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/rivenmoor/heptad/internal/secretfile"
+)
+
+// maxVariableBytes is Linux's limit on NAME=VALUE, without the terminating NUL.
+const maxVariableBytes = 128<<10 - 1
+
+// Environment combines a process's variables with the keys under a prefix.
+type Environment struct {
+	// Inherited is in the form of os.Environ.
+	Inherited []string
+	// NamePrefix precedes the name of every key's variable.
+	NamePrefix string
+	// AllowsOverride lets a key replace an inherited variable, such as PATH.
+	AllowsOverride bool
+
+	values map[string][]byte
+}
+
+// Apply records update and returns the resulting variables, in the form of os.Environ.
+func (e *Environment) Apply(update Update) ([]string, error) {
+	if update.IsComplete {
+		e.values = map[string][]byte{}
+	}
+	for _, name := range update.RemovedNames {
+		delete(e.values, name)
+	}
+	for _, entry := range update.Entries {
+		e.values[entry.Name] = entry.Value
+	}
+	var entries []secretfile.Entry
+	for _, name := range slices.Sorted(maps.Keys(e.values)) {
+		entries = append(entries, secretfile.Entry{Name: name, Value: e.values[name]})
+	}
+	variables, err := secretfile.ConvertToVariables(entries, e.NamePrefix)
+	if err != nil {
+		return nil, err
+	}
+	assignments := make(map[string]string, len(e.Inherited)+len(variables))
+	for _, assignment := range e.Inherited {
+		name, _, _ := strings.Cut(assignment, "=")
+		assignments[name] = assignment
+	}
+	for index, variable := range variables {
+		assignment := variable.Name + "=" + string(variable.Value)
+		if inherited, isSet := assignments[variable.Name]; isSet && inherited != assignment && !e.AllowsOverride {
+			return nil, fmt.Errorf("the key %q would replace the inherited variable %s", entries[index].Name, variable.Name)
+		}
+		if len(assignment) > maxVariableBytes {
+			return nil, fmt.Errorf("the variable for the key %q has %d bytes, limit %d", entries[index].Name, len(assignment), maxVariableBytes)
+		}
+		assignments[variable.Name] = assignment
+	}
+	return slices.Sorted(maps.Values(assignments)), nil
+}
