@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -29,6 +30,10 @@ const (
 	fileConcurrency = 8
 	// fileBatchCount files are written before the first is synced, so that they share writes of metadata.
 	fileBatchCount = 64
+	// inspectionInterval bounds the time between searches for missing or edited files under constant updates.
+	inspectionInterval = 15 * time.Second
+	// timestampMargin exceeds the granularity of a file system's modification times.
+	timestampMargin = 2 * time.Second
 )
 
 // manifest lists the files that a Directory may replace or remove.
@@ -58,9 +63,15 @@ type FileEvent struct {
 // Directory keeps one file per key. All access goes through an os.Root, so neither a name nor a
 // symbolic link leads outside it.
 type Directory struct {
+	path   string
 	root   *os.Root
 	lock   *os.File
 	prefix string
+	// values is the expected content of each file, as of the last update.
+	values         map[string][]byte
+	inspectionTime time.Time
+	// syncFile syncs an open directory. Tests replace it.
+	syncFile func(*os.File) error
 	// ownedNames is the content of the manifest, which lists a file before it is created.
 	ownedNames map[string]bool
 	// Writes and removals that failed stay pending, and each Apply repeats them.
@@ -77,7 +88,10 @@ func OpenDirectory(directoryPath, prefix string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Directory{root: root, prefix: prefix, ownedNames: map[string]bool{}, pendingWrites: map[string][]byte{}, pendingRemovals: map[string]bool{}}
+	d := &Directory{
+		path: directoryPath, root: root, prefix: prefix, values: map[string][]byte{}, syncFile: (*os.File).Sync,
+		ownedNames: map[string]bool{}, pendingWrites: map[string][]byte{}, pendingRemovals: map[string]bool{},
+	}
 	if d.lock, err = root.Open("."); err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
@@ -115,47 +129,124 @@ func (d *Directory) loadState() error {
 // Close releases the lock and leaves the files.
 func (d *Directory) Close() error { return errors.Join(d.lock.Close(), d.root.Close()) }
 
-// Apply makes the files match update. A failure for one name does not affect the others.
+// Apply makes the files match update. A failure for one name does not affect the others. An empty update
+// restores the files that were removed or edited.
 func (d *Directory) Apply(update Update) []FileEvent {
 	if update.IsComplete {
-		d.pendingWrites, d.pendingRemovals = map[string][]byte{}, maps.Clone(d.ownedNames)
+		d.values, d.pendingWrites, d.pendingRemovals = map[string][]byte{}, map[string][]byte{}, maps.Clone(d.ownedNames)
+		d.inspectionTime = time.Now()
 	}
 	for _, name := range update.RemovedNames {
+		delete(d.values, name)
 		delete(d.pendingWrites, name)
 		if d.ownedNames[name] {
 			d.pendingRemovals[name] = true
 		}
 	}
 	for _, entry := range update.Entries {
-		d.pendingWrites[entry.Name] = entry.Value
+		d.values[entry.Name], d.pendingWrites[entry.Name] = entry.Value, entry.Value
 		delete(d.pendingRemovals, entry.Name)
+	}
+	if err := d.repairDirectories(); err != nil {
+		return []FileEvent{{Name: StateDirectory, Action: FileFailed, Err: err}}
+	}
+	if len(update.Entries)+len(update.RemovedNames) == 0 || time.Since(d.inspectionTime) > inspectionInterval {
+		d.inspectFiles()
 	}
 	// Removals come first, because a file "a" may make way for "a/b".
 	events := d.removeFiles()
-	names, claimEvents := d.claimNames(len(events) > 0)
+	_, manifestErr := d.root.Lstat(manifestPath)
+	names, claimEvents := d.claimNames(manifestErr != nil || slices.ContainsFunc(events, func(event FileEvent) bool { return event.Err == nil }))
 	return slices.Concat(events, claimEvents, d.writeFiles(names))
 }
 
-func (d *Directory) removeFiles() (events []FileEvent) {
-	for _, name := range slices.Sorted(maps.Keys(d.pendingRemovals)) {
-		info, err := d.root.Lstat(name)
-		if err == nil && info.Mode().IsRegular() {
-			err = d.root.Remove(name)
+// repairDirectories creates the output directory and the temporary directory again if they were removed.
+func (d *Directory) repairDirectories() error {
+	opened, err := d.lock.Stat()
+	if err != nil {
+		return err
+	}
+	if current, err := os.Stat(d.path); err != nil || !os.SameFile(opened, current) {
+		replacement, err := OpenDirectory(d.path, d.prefix)
+		if err != nil {
+			return err
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
-			events = append(events, FileEvent{Name: name, Action: FileFailed, Err: err})
+		_ = d.Close() // Nothing was written through these handles.
+		replacement.values, replacement.pendingWrites, replacement.pendingRemovals = d.values, maps.Clone(d.values), maps.Clone(replacement.ownedNames)
+		maps.DeleteFunc(replacement.pendingRemovals, func(name string, _ bool) bool { _, hasValue := d.values[name]; return hasValue })
+		*d = *replacement
+	}
+	return d.root.MkdirAll(temporaryDirectory, directoryMode)
+}
+
+// inspectFiles schedules a comparison of each file that may have changed since the last inspection.
+func (d *Directory) inspectFiles() {
+	unchangedBefore := d.inspectionTime.Add(-timestampMargin)
+	d.inspectionTime = time.Now()
+	for name, value := range d.values {
+		if info, err := d.root.Lstat(name); err != nil || info.Size() != int64(len(value)) || info.ModTime().After(unchangedBefore) {
+			d.pendingWrites[name] = value
+		}
+	}
+}
+
+// removeFiles gives up a name only after its removal is durable. Otherwise a crash could bring back a
+// deleted secret that no manifest lists.
+func (d *Directory) removeFiles() []FileEvent {
+	var events []FileEvent
+	for _, name := range slices.Sorted(maps.Keys(d.pendingRemovals)) {
+		events = append(events, FileEvent{Name: name, Action: FileFailed, Err: d.removeFile(name)})
+	}
+	syncErrors := map[string]error{}
+	for index := range events {
+		event := &events[index]
+		if event.Err != nil {
 			continue
 		}
-		delete(d.pendingRemovals, name)
-		delete(d.ownedNames, name)
-		events = append(events, FileEvent{Name: name, Action: FileRemoved})
-		for parent := path.Dir(name); parent != "."; parent = path.Dir(parent) {
-			if info, err := d.root.Lstat(parent); err != nil || !info.IsDir() || d.root.Remove(parent) != nil { // Not empty.
-				break
-			}
+		parent := path.Dir(event.Name)
+		for parent != "." && !d.isDirectory(parent) {
+			parent = path.Dir(parent)
+		}
+		if _, isSynced := syncErrors[parent]; !isSynced {
+			syncErrors[parent] = d.syncDirectory(parent)
+		}
+		if event.Err = syncErrors[parent]; event.Err == nil {
+			event.Action = FileRemoved
+			delete(d.pendingRemovals, event.Name)
+			delete(d.ownedNames, event.Name)
 		}
 	}
 	return events
+}
+
+// removeFile also removes the parents that become empty.
+func (d *Directory) removeFile(name string) error {
+	info, err := d.root.Lstat(name)
+	if err == nil && info.Mode().IsRegular() {
+		err = d.root.Remove(name)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+		return err
+	}
+	for parent := path.Dir(name); parent != "."; parent = path.Dir(parent) {
+		if info, err := d.root.Lstat(parent); err != nil || !info.IsDir() || d.root.Remove(parent) != nil { // Not empty.
+			break
+		}
+	}
+	return nil
+}
+
+func (d *Directory) isDirectory(name string) bool {
+	info, err := d.root.Stat(name)
+	return err == nil && info.IsDir()
+}
+
+func (d *Directory) syncDirectory(name string) error {
+	directory, err := d.root.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.syncFile(directory), directory.Close())
 }
 
 // claimNames returns the pending names that may be written, after the manifest lists them durably.
@@ -209,11 +300,7 @@ func (d *Directory) saveManifest() error {
 	if err != nil {
 		return err
 	}
-	directory, err := d.root.Open(StateDirectory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return d.syncDirectory(StateDirectory)
 }
 
 func (d *Directory) writeFiles(names []string) []FileEvent {
@@ -270,6 +357,7 @@ func (d *Directory) replaceFiles(names []string, contents map[string][]byte) []e
 		if files[index], errs[index] = d.root.OpenFile(paths[index], os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode); errs[index] == nil {
 			_, err := files[index].Write(contents[name])
 			errs[index] = errors.Join(err, files[index].Chmod(fileMode))
+			d.copyOwner(name, files[index])
 			startWriteback(files[index])
 		}
 	}
@@ -287,6 +375,14 @@ func (d *Directory) replaceFiles(names []string, contents map[string][]byte) []e
 		}
 	}
 	return errs
+}
+
+// copyOwner keeps a replaced file readable for the user to whom an administrator gave it.
+func (d *Directory) copyOwner(name string, replacement *os.File) {
+	if info, err := d.root.Lstat(name); err == nil && info.Mode().IsRegular() {
+		owner := info.Sys().(*syscall.Stat_t)
+		_ = replacement.Chown(int(owner.Uid), int(owner.Gid)) // Without the privilege, a current file is better than a stale one.
+	}
 }
 
 func (d *Directory) renameFile(temporaryPath, name string) error {

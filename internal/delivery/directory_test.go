@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -118,4 +119,64 @@ func BenchmarkFirstUpdate(b *testing.B) {
 		require.Len(b, directory.Apply(update), len(update.Entries))
 		require.NoError(b, directory.Close())
 	}
+}
+
+func TestUpdateRepairsTheDirectory(t *testing.T) {
+	for _, removedPath := range []string{temporaryDirectory, StateDirectory, "b", "."} {
+		output := filepath.Join(t.TempDir(), "output")
+		directory, err := OpenDirectory(output, testPrefix)
+		require.NoError(t, err)
+		directory.Apply(buildUpdate(true, "a", "b/c"))
+		require.NoError(t, os.RemoveAll(filepath.Join(output, removedPath)))
+		directory.Apply(Update{Entries: []secretfile.Entry{{Name: "a", Value: []byte("new")}}})
+		requireContent(t, filepath.Join(output, "a"), "new")
+		directory.Apply(Update{})
+		requireContent(t, filepath.Join(output, "b/c"), "secret")
+		_, err = OpenDirectory(output, testPrefix)
+		require.ErrorContains(t, err, "another process")
+		require.NoError(t, directory.Close())
+
+		directory, err = OpenDirectory(output, testPrefix)
+		require.NoError(t, err)
+		require.Equal(t, map[string]FileAction{"a": FileRemoved, "b/c": FileRemoved}, applyUpdate(directory, buildUpdate(true)), removedPath)
+		require.NoError(t, directory.Close())
+	}
+}
+
+func TestIdleUpdateUndoesALocalEdit(t *testing.T) {
+	output := t.TempDir()
+	directory, err := OpenDirectory(output, testPrefix)
+	require.NoError(t, err)
+	defer directory.Close()
+	directory.Apply(buildUpdate(true, "a", "b"))
+	require.NoError(t, os.WriteFile(filepath.Join(output, "a"), []byte("edited"), fileMode))
+	require.Equal(t, map[string]FileAction{"a": FileWritten}, applyUpdate(directory, Update{}))
+	requireContent(t, filepath.Join(output, "a"), "secret")
+}
+
+func requireContent(t *testing.T, path, expected string) {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(content))
+}
+
+// After a crash, a file that the manifest no longer lists would never be removed.
+func TestManifestListsAFileUntilItsRemovalIsDurable(t *testing.T) {
+	output := t.TempDir()
+	directory, err := OpenDirectory(output, testPrefix)
+	require.NoError(t, err)
+	defer directory.Close()
+	directory.Apply(buildUpdate(true, "a/b/c", "a/d", "e"))
+	var syncedNames []string
+	directory.syncFile = func(*os.File) error { return syscall.EIO }
+	require.Equal(t, map[string]FileAction{"a/b/c": FileFailed, "e": FileFailed}, applyUpdate(directory, Update{RemovedNames: []string{"a/b/c", "e"}}))
+	requireContent(t, filepath.Join(output, manifestPath), `{"version":1,"prefix":"org1/default/","names":["a/b/c","a/d","e"]}`)
+
+	directory.syncFile = func(file *os.File) error {
+		syncedNames = append(syncedNames, filepath.Base(file.Name()))
+		return nil
+	}
+	require.Equal(t, map[string]FileAction{"a/b/c": FileRemoved, "e": FileRemoved}, applyUpdate(directory, Update{}))
+	require.Equal(t, []string{"a", ".", StateDirectory}, syncedNames)
 }
