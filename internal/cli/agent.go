@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -41,16 +42,25 @@ logs in with its certificate if the agent has --tls-cert.`,
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	newClientCommand(command, func(call *invocation) error {
 		agentConfig.ClientConfigPath, agentConfig.Timeout = call.configPath, call.timeout
-		server, err := agent.Listen(agentConfig, slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})))
-		switch {
-		case errors.Is(err, client.ErrDenied):
-			return addHint(err, "Obtain a new credential: see `heptad workload enroll --help`.")
-		case errors.Is(err, config.ErrInvalid) || errors.Is(err, fs.ErrNotExist):
-			return newUsageError("%w", err)
-		case err != nil:
-			return err
-		}
-		return server.Serve(command.Context())
+		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
+		var previous *agent.Agent
+		return call.runForEachCluster(command.Context(), func(ctx context.Context) error {
+			server, err := agent.Listen(agentConfig, logger)
+			switch {
+			case errors.Is(err, client.ErrDenied):
+				return addHint(err, "Obtain a new credential: see `heptad workload enroll --help`.")
+			case errors.Is(err, config.ErrInvalid) || errors.Is(err, fs.ErrNotExist):
+				return newUsageError("%w", err)
+			case err != nil:
+				return err
+			case previous != nil:
+				server.InheritTokens(previous)
+			}
+			if previous = server; server.GetAddress().Network() == "tcp" { // Port 0 must not select another port.
+				agentConfig.ListenAddress = server.GetAddress().String()
+			}
+			return server.Serve(ctx)
+		})
 	})
 	_ = flags.MarkHidden("json") // The agent prints no record. This fails only for an undefined flag.
 	return command

@@ -10,45 +10,50 @@ import (
 	"github.com/rivenmoor/heptad/internal/config"
 )
 
-const credentialPollInterval = time.Second
+const filePollInterval = time.Second
 
-// runLongSession is runSession for a command that can outlive its certificate. The session follows the
-// credential file when another process, such as an external PKI, replaces it.
-func (i *invocation) runLongSession(action sessionAction) error {
+// runLongSession is runSession for a command that can outlive its certificate and its cluster ID. The
+// session follows the credential file when another process, such as an external PKI, replaces it. The
+// context of action has no timeout: it ends with ctx, or at a new cluster ID, and action then runs again.
+func (i *invocation) runLongSession(ctx context.Context, action sessionAction) error {
 	file, err := config.LoadClient(i.configPath)
 	if err != nil {
 		return newConfigError(err)
 	}
-	// This read precedes the session's, so no replacement is missed. runSession reports a failure.
-	content, _ := config.ReadFile(file.CredentialFile)
-	return i.runSession(func(ctx context.Context, session *client.Session, call *invocation) error {
-		reloadContext, cancel := context.WithCancel(context.Background())
-		defer cancel()
-		go i.reloadCredential(reloadContext, session, file.CredentialFile, content)
-		return action(ctx, session, call)
+	return i.runForEachCluster(ctx, func(ctx context.Context) error {
+		// This read precedes the session's, so no replacement is missed. runSession reports a failure.
+		content, _ := config.ReadFile(file.CredentialFile)
+		return i.runSession(func(_ context.Context, session *client.Session, call *invocation) error {
+			go pollFile(ctx, file.CredentialFile, content, func([]byte) { i.reloadCredential(session, file.CredentialFile) })
+			return action(ctx, session, call)
+		})
 	})
 }
 
-func (i *invocation) reloadCredential(ctx context.Context, session *client.Session, path string, lastContent []byte) {
+// pollFile calls onChange whenever the content of path differs from the last, until ctx ends. An unreadable
+// file has no content.
+func pollFile(ctx context.Context, path string, lastContent []byte, onChange func(content []byte)) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(credentialPollInterval):
+		case <-time.After(filePollInterval):
 		}
-		content, _ := config.ReadFile(path) // LoadCredential reports a failure.
-		if bytes.Equal(content, lastContent) {
-			continue
+		if content, _ := config.ReadFile(path); !bytes.Equal(content, lastContent) {
+			lastContent = content
+			onChange(content)
 		}
-		lastContent = content
-		credential, err := client.LoadCredential(path)
-		if err == nil {
-			err = session.SetCredential(credential)
-		}
-		if err != nil {
-			fmt.Fprintf(i.command.ErrOrStderr(), "The previous credential stays in use: %v\n", err)
-		} else {
-			fmt.Fprintf(i.command.ErrOrStderr(), "Reloaded the credential in %s\n", path)
-		}
+	}
+}
+
+func (i *invocation) reloadCredential(session *client.Session, path string) {
+	credential, err := client.LoadCredential(path)
+	if err == nil {
+		err = session.SetCredential(credential)
+	}
+	if err != nil {
+		fmt.Fprintf(i.command.ErrOrStderr(), "The previous credential stays in use: %v\n", err)
+	} else {
+		fmt.Fprintf(i.command.ErrOrStderr(), "Reloaded the credential in %s\n", path)
 	}
 }

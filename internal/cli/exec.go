@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -16,7 +17,6 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/delivery"
 	"github.com/rivenmoor/heptad/internal/importexport"
-	"github.com/rivenmoor/heptad/internal/secretfile"
 )
 
 // Exit statuses for a command that does not start, as in sh.
@@ -48,11 +48,12 @@ func newExecCommand() *cobra.Command {
 		Use:   "exec PREFIX [flags] -- COMMAND [ARGUMENT...]",
 		Short: "Run a command with secrets in its environment",
 		Long: `Run COMMAND with one environment variable per key under PREFIX. A name that sh does not accept is
-converted: db/user-name becomes DB_USER_NAME. The command receives heptad's signals, and its exit
-status is heptad's.
+converted: db/user-name becomes DB_USER_NAME. One that a shell or loader interprets, such as LD_PRELOAD,
+is refused. The command receives heptad's signals, and its exit status is heptad's.
 
-With --restart, a changed value stops the command with SIGTERM and starts it again. During an outage,
-or if the new values are invalid, the command keeps running. --timeout applies to each request.`,
+With --restart, a changed value stops the command's process group with SIGTERM, after a random delay,
+and starts the command again. During an outage, or if the new values are invalid, the command keeps
+running. --timeout applies to each request.`,
 		Example: `  heptad exec org1/default/billing -- ./server --port 8080
   heptad exec org1/default/billing --restart --env-prefix APP_ -- ./server`,
 		Args: func(command *cobra.Command, arguments []string) error {
@@ -65,28 +66,23 @@ or if the new values are invalid, the command keeps running. --timeout applies t
 	environment, supervisor := &delivery.Environment{}, &delivery.Supervisor{}
 	shouldRestart := command.Flags().Bool("restart", false, "restart the command when a value changes")
 	command.Flags().DurationVar(&supervisor.StopTimeout, "stop-timeout", 10*time.Second, "how long a restart waits between SIGTERM and SIGKILL")
-	command.Flags().StringVar(&environment.NamePrefix, "env-prefix", "", "put `TEXT` before each variable's name")
-	command.Flags().BoolVar(&environment.AllowsOverride, "override", false, "let a key replace an inherited variable")
+	command.Flags().DurationVar(&supervisor.MaxRestartDelay, "restart-jitter", 5*time.Second, "delay each restart by a random time of up to `DURATION`")
+	addVariableFlags(command, &environment.VariableOptions)
+	command.Flags().BoolVar(&environment.AllowsOverride, "override", false, "let a key replace any inherited variable, even PATH")
 	newClientCommand(command, func(call *invocation) error {
 		store, err := call.parseStore()
 		if err != nil {
 			return err
 		}
-		if name := environment.NamePrefix; name != "" && secretfile.ConvertToVariableName(name) != name {
-			return newUsageError("--env-prefix is %q, expected ASCII letters, digits and _, and no leading digit", name)
-		}
-		if supervisor.StopTimeout < 0 {
-			return newUsageError("--stop-timeout is %s, expected a duration such as 10s", supervisor.StopTimeout)
+		if supervisor.StopTimeout < 0 || supervisor.MaxRestartDelay < 0 {
+			return newUsageError("--stop-timeout is %s and --restart-jitter is %s, expected durations such as 10s", supervisor.StopTimeout, supervisor.MaxRestartDelay)
 		}
 		environment.Inherited, supervisor.Arguments = os.Environ(), call.arguments[1:]
 		if supervisor.Path, err = exec.LookPath(supervisor.Arguments[0]); err != nil {
 			return newStartError(err)
 		}
 		if *shouldRestart {
-			return call.runLongSession(func(_ context.Context, session *client.Session, _ *invocation) error {
-				store.Session = session
-				return superviseCommand(command, store, environment, supervisor)
-			})
+			return superviseCommand(call, store, environment, supervisor)
 		}
 		var variables []string
 		err = call.runSession(func(_ context.Context, session *client.Session, _ *invocation) error {
@@ -113,15 +109,16 @@ func buildFirstEnvironment(environment *delivery.Environment, store importexport
 	}
 	variables, err := environment.Apply(update)
 	if err != nil {
-		return nil, addHint(newUsageError("%w", err), "The command was not started. Rename the key, or use --env-prefix or --override for an inherited variable, or `heptad sync` for a binary or large value.")
+		return nil, newVariableError(fmt.Errorf("the command was not started: %w", err), "Rename the key, or use --env-prefix or --override for an inherited variable, or `heptad sync` for a binary or large value.")
 	}
 	return variables, nil
 }
 
 // superviseCommand fails only until the command has started. After that, errors leave it running.
-func superviseCommand(command *cobra.Command, store importexport.Store, environment *delivery.Environment, supervisor *delivery.Supervisor) error {
-	ctx, cancel := context.WithCancelCause(command.Context())
-	defer cancel(nil)
+func superviseCommand(call *invocation, store importexport.Store, environment *delivery.Environment, supervisor *delivery.Supervisor) error {
+	command := call.command
+	// SIGINT and SIGTERM end the command's context. The command may survive them, so the watch must too.
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(command.Context()))
 	environments := make(chan []string)
 	var current []string
 	lastWarning := ""
@@ -152,20 +149,37 @@ func superviseCommand(command *cobra.Command, store importexport.Store, environm
 			}
 		}
 	}
-	go func() {
-		cancel(delivery.FollowPrefix(ctx, store, applyUpdate, func(err error) error {
-			if current == nil {
-				return err
+	handleError := func(err error) error {
+		if current == nil {
+			return err
+		}
+		printWarning(err)
+		return nil
+	}
+	followPrefix := func(ctx context.Context, session *client.Session, _ *invocation) error {
+		store.Session = session
+		return delivery.FollowPrefix(ctx, store, applyUpdate, handleError)
+	}
+	var follower sync.WaitGroup
+	defer follower.Wait() // Closing the session completes a renewal in progress.
+	defer cancel(nil)
+	follower.Go(func() {
+		for {
+			err := call.runLongSession(ctx, followPrefix)
+			if ctx.Err() != nil || handleError(err) != nil {
+				cancel(err)
+				return
 			}
-			printWarning(err)
-			return nil
-		}))
-	}()
+			time.Sleep(filePollInterval) // A new session failed on a file that may be replaced.
+		}
+	})
 	select {
+	case <-command.Context().Done():
+		return context.Cause(command.Context())
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	case initial := <-environments:
-		status, err := supervisor.Run(ctx, initial, environments)
+		status, err := supervisor.Run(command.Context(), initial, environments)
 		if err != nil {
 			return newStartError(err)
 		}

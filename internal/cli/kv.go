@@ -1,19 +1,18 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"time"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/secretfile"
+	"github.com/rivenmoor/heptad/internal/vaultdata"
 )
 
 func newKVCommand() *cobra.Command {
@@ -183,21 +182,25 @@ func newGetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "get KEY...",
 		Short: "Read, verify and decrypt values",
-		Long: `Print the bytes of a value. Nothing is added unless the output is a terminal, which gets a final newline.
+		Long: `Print the bytes of a value. Nothing is added unless the output is a terminal, which gets a final newline
+and shows control characters escaped.
 
 Several keys, up to 256, are read at one point of the log and printed as a JSON array. If any of
 them cannot be read, nothing is printed.`,
 		Example: `  heptad kv get org1/default/database-password
+  heptad kv get org1/default/database --field password
   heptad kv get org1/default/tls-key --version 1 > server.key
   heptad kv get org1/default/tls-key org1/default/tls-certificate`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: completeKeys,
 	}
 	version := command.Flags().Uint64("version", 0, "read version `N` instead of the latest")
+	fieldName := command.Flags().String("field", "", "print only the field `NAME` of a value that is a JSON object")
 	return newSessionCommand(command, func(ctx context.Context, session *client.Session, call *invocation) error {
+		hasField := command.Flags().Changed("field")
 		if len(call.arguments) > 1 {
-			if *version != 0 {
-				return newUsageError("--version needs exactly one key, not %d", len(call.arguments))
+			if *version != 0 || hasField {
+				return newUsageError("--version and --field need exactly one key, not %d", len(call.arguments))
 			}
 			return printValues(ctx, session, call)
 		}
@@ -206,8 +209,13 @@ them cannot be read, nothing is printed.`,
 		if err != nil {
 			return explainMissingVersion(err, key, secret)
 		}
+		if hasField {
+			if secret.Value, err = selectField(secret.Value, *fieldName); err != nil {
+				return err
+			}
+		}
 		if !call.isJSON {
-			return printValue(command.OutOrStdout(), secret.Value)
+			return call.printExactBytes(secret.Value)
 		}
 		return call.printResult(buildSecretRecord(key, secret), "")
 	})
@@ -243,10 +251,14 @@ func explainMissingVersion(err error, key string, secret client.Secret) error {
 	}
 }
 
-func printValue(output io.Writer, value []byte) error {
-	if file, isFile := output.(*os.File); isFile && term.IsTerminal(int(file.Fd())) && !bytes.HasSuffix(value, []byte("\n")) {
-		value = append(value, '\n')
+// selectField sees the same fields as a Vault client, so a value that is no object has the field "value".
+func selectField(value []byte, name string) ([]byte, error) {
+	fields, _ := secretfile.ParseFields(vaultdata.AppendObject(nil, value))
+	for _, field := range fields {
+		if field.Name == name {
+			return field.Value, nil
+		}
 	}
-	_, err := output.Write(value)
-	return err
+	// The names of the other fields are part of the secret.
+	return nil, addHint(fmt.Errorf("%w: the value has no field %q", client.ErrNotFound, name), "Run the command without --field to see the whole value.")
 }

@@ -16,16 +16,24 @@ func newExportCommand() *cobra.Command {
 		Long: `Print the current value of every key under PREFIX, unencrypted, with names relative to PREFIX.
 
 env is quoted for sh, so sourcing it expands and runs nothing. A name that sh does not accept is
-converted: db/user-name becomes DB_USER_NAME. json is one flat object, and keeps every name and byte.
+converted: db/user-name becomes DB_USER_NAME. One that a shell or loader interprets, such as PATH, is
+refused. json is one flat object, and keeps every name and byte.
+
 After an error, nothing is printed. --timeout applies to each request.`,
 		Example: `  heptad kv export org1/default/billing --format env
   (umask 077; heptad kv export org1/default/billing --format json > secrets.json)`,
 		Args: cobra.ExactArgs(1),
 	}
 	format := addFormatFlag(command, "the output's format (default env, or json with --json)")
+	var options secretfile.VariableOptions
+	addVariableFlags(command, &options)
 	return newSessionCommand(command, func(_ context.Context, session *client.Session, call *invocation) error {
 		if call.isJSON && format.Format == secretfile.FormatEnv {
 			return newUsageError("--json and --format env exclude each other")
+		}
+		isJSON := call.isJSON || format.Format == secretfile.FormatJSON
+		if isJSON && (options.NamePrefix != "" || options.SplitsFields) {
+			return newUsageError("--env-prefix and --fields need --format env")
 		}
 		store, err := call.parseStore()
 		if err != nil {
@@ -36,15 +44,15 @@ After an error, nothing is printed. --timeout applies to each request.`,
 		if err != nil {
 			return err
 		}
-		encode := secretfile.EncodeEnv
-		if call.isJSON || format.Format == secretfile.FormatJSON {
-			encode = secretfile.EncodeJSON
+		var content []byte
+		if isJSON {
+			content, err = secretfile.EncodeJSON(entries)
+		} else {
+			content, err = secretfile.EncodeEnv(entries, options)
 		}
-		content, err := encode(entries)
 		if err != nil {
-			return addHint(newUsageError("%w", err), "Use --format json, which keeps every name and byte, or a narrower prefix.")
+			return newVariableError(err, "Use --format json, which keeps every name and byte, or a narrower prefix.")
 		}
-		_, err = command.OutOrStdout().Write(content)
-		return err
+		return call.printExactBytes(content)
 	})
 }

@@ -21,7 +21,11 @@ import (
 	"github.com/rivenmoor/heptad/internal/secretfile"
 )
 
-const maxImportFileBytes = 1 << 30
+const (
+	maxImportFileBytes = 1 << 30
+	// unchangedNotice starts the hint of a rejected transaction. An import has many transactions.
+	unchangedNotice = "Nothing was changed. "
+)
 
 // parseStore returns the store, still without a session, for the prefix in the first argument.
 func (i *invocation) parseStore() (importexport.Store, error) {
@@ -145,7 +149,7 @@ func (o *importOptions) runImport(call *invocation, store importexport.Store, ke
 		store.Session = session
 		record, finishedCount := importRecord{IsDryRun: o.isDryRun}, 0
 		isBarVisible := o.showsProgress && keyCount > 0
-		bar := progressbar.NewOptions(keyCount, progressbar.OptionSetWriter(call.command.ErrOrStderr()), progressbar.OptionSetVisibility(isBarVisible),
+		bar := progressbar.NewOptions(keyCount, progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetVisibility(isBarVisible),
 			progressbar.OptionShowCount(), progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetDescription("Keys"))
 		err := importKeys(&importexport.Importer{Store: store, IsDryRun: o.isDryRun, OnOutcome: func(outcome importexport.Outcome) {
 			record.addOutcome(outcome)
@@ -160,7 +164,11 @@ func (o *importOptions) runImport(call *invocation, store importexport.Store, ke
 				err = fmt.Errorf("interrupted: %w", err)
 			}
 			_, hint := classifyError(explainVaultError(err), call.command)
-			return addHint(fmt.Errorf("after %d of %d keys: %w", finishedCount, keyCount, err), "%s Running the import again continues it and adds no duplicate version.", hint)
+			if !o.isDryRun {
+				// Other transactions were in flight, so more keys than finishedCount may be saved.
+				hint = strings.TrimPrefix(hint, unchangedNotice) + " The keys imported so far stay saved. Running the import again continues it and adds no duplicate version."
+			}
+			return addHint(fmt.Errorf("after %d of %d keys: %w", finishedCount, keyCount, err), "%s", hint)
 		}
 		return printImport(call, record)
 	})

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,32 +29,63 @@ While no quorum answers, the command says so on standard error and continues wit
 	}
 	cursorText := command.Flags().String("from", "", "resume at `CURSOR` (default now)")
 	changeCount := command.Flags().Uint("count", 0, "exit after `N` changes (default never)")
-	watchChanges := func(ctx context.Context, session *client.Session, call *invocation) error {
-		var options client.WatchOptions
+	return newClientCommand(command, func(call *invocation) error {
+		printer := &changePrinter{call: call, maxChangeCount: *changeCount}
 		if command.Flags().Changed("from") {
-			if err := options.From.UnmarshalText([]byte(*cursorText)); err != nil {
+			if err := printer.options.From.UnmarshalText([]byte(*cursorText)); err != nil {
 				return err
 			}
 		}
-		watcher, err := session.Watch(ctx, call.arguments[0], options)
-		if err != nil {
-			return err
-		}
-		defer watcher.Close()
-		fmt.Fprintf(command.ErrOrStderr(), "Watching %s from cursor %s\n", call.arguments[0], watcher.GetCursor())
-		return printChanges(watcher, call, *changeCount)
-	}
-	return newClientCommand(command, func(call *invocation) error { return call.runLongSession(watchChanges) })
+		return call.runLongSession(command.Context(), printer.watchCluster)
+	})
 }
 
-// printChanges returns after maxChangeCount changes, unless that is 0, or when the command is interrupted.
-func printChanges(watcher *client.Watcher, call *invocation, maxChangeCount uint) error {
-	ctx, output, diagnostics := call.command.Context(), call.command.OutOrStdout(), call.command.ErrOrStderr()
+// changePrinter is the state of `kv watch` that outlives a restore.
+type changePrinter struct {
+	call    *invocation
+	options client.WatchOptions
+	// maxChangeCount is 0 for no limit.
+	changeCount, maxChangeCount uint
+	hasStarted                  bool
+}
+
+func (p *changePrinter) watchCluster(ctx context.Context, session *client.Session, call *invocation) error {
+	diagnostics := call.command.ErrOrStderr()
+	for {
+		startContext, cancel := context.WithTimeout(ctx, call.timeout)
+		watcher, err := session.Watch(startContext, call.arguments[0], p.options)
+		cancel()
+		switch {
+		case err == nil:
+			defer watcher.Close()
+			if p.hasStarted {
+				fmt.Fprintln(diagnostics, "The cluster was restored: printed changes may be undone, and others not printed. Read the current values.")
+			}
+			p.hasStarted, p.options = true, client.WatchOptions{} // No cursor is valid after a restore.
+			fmt.Fprintf(diagnostics, "Watching %s from cursor %s\n", call.arguments[0], watcher.GetCursor())
+			return p.printChanges(ctx, watcher)
+		case p.hasStarted && ctx.Err() != nil:
+			return nil
+		case !p.hasStarted || !errors.Is(err, client.ErrNoQuorum):
+			return err
+		}
+		// The trust file can arrive before the restored replicas start.
+		fmt.Fprintf(diagnostics, "Changes are delayed; still trying: %v\n", err)
+		time.Sleep(filePollInterval)
+	}
+}
+
+// printChanges returns after maxChangeCount changes, or when ctx ends.
+func (p *changePrinter) printChanges(ctx context.Context, watcher *client.Watcher) error {
+	call := p.call
+	output, diagnostics := call.command.OutOrStdout(), call.command.ErrOrStderr()
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
-	for changeCount := uint(0); ; {
+	for {
 		changes, err := watcher.Next(ctx)
 		switch {
+		case err != nil && errors.Is(context.Cause(ctx), errClusterChanged):
+			return nil
 		case err != nil && ctx.Err() != nil:
 			fmt.Fprintf(diagnostics, "Resume with --from %s\n", watcher.GetCursor())
 			return nil
@@ -68,7 +100,7 @@ func printChanges(watcher *client.Watcher, call *invocation, maxChangeCount uint
 			} else {
 				_, err = fmt.Fprintln(output, change.Cursor, change.Kind, change.Version, change.Key)
 			}
-			if changeCount++; err != nil || changeCount == maxChangeCount {
+			if p.changeCount++; err != nil || p.changeCount == p.maxChangeCount {
 				return err
 			}
 		}

@@ -26,6 +26,8 @@ func Run(arguments []string) int {
 
 	root := newRootCommand()
 	root.SetArgs(arguments)
+	root.SetOut(protectTerminal(os.Stdout))
+	root.SetErr(&escapingWriter{output: os.Stderr}) // A log is also read on a terminal.
 	// Cobra reports an invalid command line as an untyped error, always before this hook runs.
 	isParsed := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {

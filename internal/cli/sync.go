@@ -31,7 +31,7 @@ removed. During an outage, and after the command exits, the files stay. --timeou
 		if err != nil {
 			return err
 		}
-		return call.runLongSession(func(_ context.Context, session *client.Session, call *invocation) error {
+		return call.runLongSession(command.Context(), func(ctx context.Context, session *client.Session, call *invocation) error {
 			store.Session = session
 			directory, err := delivery.OpenDirectory(call.arguments[1], store.Prefix)
 			if err != nil {
@@ -40,7 +40,7 @@ removed. During an outage, and after the command exits, the files stay. --timeou
 			defer directory.Close()
 			printer := &fileEventPrinter{call: call}
 			if !*isOnce {
-				return delivery.FollowPrefix(command.Context(), store, func(update delivery.Update) { printer.printEvents(directory.Apply(update)) }, func(err error) error {
+				return delivery.FollowPrefix(ctx, store, func(update delivery.Update) { printer.printEvents(directory.Apply(update)) }, func(err error) error {
 					if errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) {
 						return err
 					}
@@ -48,7 +48,7 @@ removed. During an outage, and after the command exits, the files stay. --timeou
 					return nil
 				})
 			}
-			entries, err := store.ReadAll(command.Context())
+			entries, err := store.ReadAll(ctx)
 			if err != nil {
 				return err
 			}

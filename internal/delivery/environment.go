@@ -16,8 +16,7 @@ const maxVariableBytes = 128<<10 - 1
 type Environment struct {
 	// Inherited is in the form of os.Environ.
 	Inherited []string
-	// NamePrefix precedes the name of every key's variable.
-	NamePrefix string
+	secretfile.VariableOptions
 	// AllowsOverride lets a key replace an inherited variable, such as PATH.
 	AllowsOverride bool
 
@@ -39,22 +38,25 @@ func (e *Environment) Apply(update Update) ([]string, error) {
 	for _, name := range slices.Sorted(maps.Keys(e.values)) {
 		entries = append(entries, secretfile.Entry{Name: name, Value: e.values[name]})
 	}
-	variables, err := secretfile.ConvertToVariables(entries, e.NamePrefix)
+	options, assignments := e.VariableOptions, make(map[string]string, len(e.Inherited)+len(entries))
+	options.AllowedNames = slices.Clone(options.AllowedNames)
+	for _, assignment := range e.Inherited {
+		name, _, _ := strings.Cut(assignment, "=")
+		if assignments[name] = assignment; e.AllowsOverride {
+			options.AllowedNames = append(options.AllowedNames, name)
+		}
+	}
+	variables, err := secretfile.ConvertToVariables(entries, options)
 	if err != nil {
 		return nil, err
 	}
-	assignments := make(map[string]string, len(e.Inherited)+len(variables))
-	for _, assignment := range e.Inherited {
-		name, _, _ := strings.Cut(assignment, "=")
-		assignments[name] = assignment
-	}
-	for index, variable := range variables {
+	for _, variable := range variables {
 		assignment := variable.Name + "=" + string(variable.Value)
 		if inherited, isSet := assignments[variable.Name]; isSet && inherited != assignment && !e.AllowsOverride {
-			return nil, fmt.Errorf("the key %q would replace the inherited variable %s", entries[index].Name, variable.Name)
+			return nil, fmt.Errorf("the key %q would replace the inherited variable %s", variable.Source, variable.Name)
 		}
 		if len(assignment) > maxVariableBytes {
-			return nil, fmt.Errorf("the variable for the key %q has %d bytes, limit %d", entries[index].Name, len(assignment), maxVariableBytes)
+			return nil, fmt.Errorf("the variable for the key %q has %d bytes, limit %d", variable.Source, len(assignment), maxVariableBytes)
 		}
 		assignments[variable.Name] = assignment
 	}

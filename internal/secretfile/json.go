@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"maps"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
@@ -97,6 +99,23 @@ func unwrapObject(object jsontext.Value) ([]byte, error) {
 		return value, nil
 	}
 	return object, nil
+}
+
+// ParseFields returns the members of a value that is a JSON object, as a secret from Vault is, in name
+// order. A string becomes its text, and any other member stays JSON.
+func ParseFields(value []byte) (fields []Entry, isObject bool) {
+	var members map[string]jsontext.Value
+	if json.Unmarshal(value, &members) != nil || members == nil {
+		return nil, false
+	}
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		field := Entry{Name: name, Value: members[name]}
+		if members[name].Kind() == '"' {
+			field.Value, _ = jsontext.AppendUnquote(nil, field.Value) // Unmarshal has validated it.
+		}
+		fields = append(fields, field)
+	}
+	return fields, true
 }
 
 // EncodeJSON returns an object from which Parse reads exactly the entries. A value is a string, or

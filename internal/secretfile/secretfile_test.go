@@ -88,7 +88,7 @@ func TestErrorsNameTheLineAndQuoteNoInput(t *testing.T) {
 
 func TestSourcedExportIsLiteral(t *testing.T) {
 	const value = "it's \"$(touch marker)\" `touch marker` $HOME \\ !\r\n'; touch marker; '\n"
-	content, err := EncodeEnv([]Entry{{Name: "a;touch marker", Value: []byte(value)}})
+	content, err := EncodeEnv([]Entry{{Name: "a;touch marker", Value: []byte(value)}}, VariableOptions{})
 	require.NoError(t, err)
 	command := exec.Command("sh", "-c", `. ./file; printf %s "$A_TOUCH_MARKER"`)
 	command.Dir = t.TempDir()
@@ -103,9 +103,9 @@ func TestVariableNames(t *testing.T) {
 	for name, expected := range map[string]string{"lower_1": "lower_1", "db/user-name": "DB_USER_NAME", "2fa": "_2FA", "é": "_"} {
 		require.Equal(t, expected, ConvertToVariableName(name))
 	}
-	_, err := EncodeEnv([]Entry{{Name: "a-b"}, {Name: "A_B"}})
+	_, err := EncodeEnv([]Entry{{Name: "a-b"}, {Name: "A_B"}}, VariableOptions{})
 	require.EqualError(t, err, `the keys "a-b" and "A_B" both map to the variable A_B`)
-	_, err = EncodeEnv([]Entry{{Name: "a", Value: []byte("x\x00")}})
+	_, err = EncodeEnv([]Entry{{Name: "a", Value: []byte("x\x00")}}, VariableOptions{})
 	require.ErrorContains(t, err, "NUL")
 }
 
@@ -126,7 +126,7 @@ func FuzzRoundTrip(f *testing.F) {
 		content, err := EncodeJSON(entries)
 		require.NoError(t, err)
 		require.Equal(t, map[string]string{"A": string(value)}, parseValues(t, string(content)))
-		content, err = EncodeEnv(entries)
+		content, err = EncodeEnv(entries, VariableOptions{})
 		require.Equal(t, utf8.Valid(value) && !strings.Contains(string(value), "\x00"), err == nil)
 		if err == nil {
 			require.Equal(t, map[string]string{"A": string(value)}, parseValues(t, string(content)))

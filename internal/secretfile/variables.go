@@ -3,6 +3,7 @@ package secretfile
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -26,21 +27,55 @@ func ConvertToVariableName(name string) string {
 	return strings.ToUpper(variable)
 }
 
-// ConvertToVariables returns entries under their variable names, each after namePrefix. It fails if
-// two names collide or a value contains NUL.
-func ConvertToVariables(entries []Entry, namePrefix string) ([]Entry, error) {
-	variables, sources := make([]Entry, len(entries)), make(map[string]string, len(entries))
+// VariableOptions say how entries become variables.
+type VariableOptions struct {
+	// NamePrefix precedes every name.
+	NamePrefix string
+	// AllowedNames are exempt from ErrInterpretedName.
+	AllowedNames []string
+	// SplitsFields turns an entry that holds a JSON object into one named NAME/FIELD per field.
+	SplitsFields bool
+}
+
+// Variable is an environment variable, and the name of the entry that it came from.
+type Variable struct {
+	Name, Source string
+	Value        []byte
+}
+
+// ConvertToVariables fails if two names collide, a name is interpreted or a value contains NUL.
+func ConvertToVariables(entries []Entry, options VariableOptions) ([]Variable, error) {
+	if options.SplitsFields {
+		entries = splitFields(entries)
+	}
+	variables, sources := make([]Variable, len(entries)), make(map[string]string, len(entries))
 	for index, entry := range entries {
-		variable := namePrefix + ConvertToVariableName(entry.Name)
-		if other, isTaken := sources[variable]; isTaken {
-			return nil, fmt.Errorf("the keys %q and %q both map to the variable %s", other, entry.Name, variable)
+		name := options.NamePrefix + ConvertToVariableName(entry.Name)
+		if other, isTaken := sources[name]; isTaken {
+			return nil, fmt.Errorf("the keys %q and %q both map to the variable %s", other, entry.Name, name)
+		}
+		if isInterpretedName(name) && !slices.Contains(options.AllowedNames, name) {
+			return nil, fmt.Errorf("the key %q maps to the variable %s: %w", entry.Name, name, ErrInterpretedName)
 		}
 		if bytes.IndexByte(entry.Value, 0) >= 0 {
 			return nil, fmt.Errorf("the value of %q contains a NUL byte, which no variable can hold", entry.Name)
 		}
-		sources[variable], variables[index] = entry.Name, Entry{Name: variable, Value: entry.Value}
+		sources[name], variables[index] = entry.Name, Variable{Name: name, Source: entry.Name, Value: entry.Value}
 	}
 	return variables, nil
+}
+
+func splitFields(entries []Entry) (split []Entry) {
+	for _, entry := range entries {
+		fields, isObject := ParseFields(entry.Value)
+		if !isObject {
+			split = append(split, entry)
+		}
+		for _, field := range fields {
+			split = append(split, Entry{Name: entry.Name + "/" + field.Name, Value: field.Value})
+		}
+	}
+	return split
 }
 
 // escapeSingleQuoted also separates CR from LF, so that Parse does not take them for a line ending.
@@ -49,8 +84,8 @@ func escapeSingleQuoted(value []byte) string {
 }
 
 // EncodeEnv returns a file from which both sh and Parse read exactly the entries' values.
-func EncodeEnv(entries []Entry) ([]byte, error) {
-	variables, err := ConvertToVariables(entries, "")
+func EncodeEnv(entries []Entry, options VariableOptions) ([]byte, error) {
+	variables, err := ConvertToVariables(entries, options)
 	if err != nil {
 		return nil, err
 	}
@@ -59,9 +94,9 @@ func EncodeEnv(entries []Entry) ([]byte, error) {
 		byteCount += len("export =''\n") + len(variable.Name) + len(variable.Value)
 	}
 	content := make([]byte, 0, byteCount)
-	for index, variable := range variables {
+	for _, variable := range variables {
 		if !utf8.Valid(variable.Value) {
-			return nil, fmt.Errorf("the value of %q is not UTF-8 text", entries[index].Name)
+			return nil, fmt.Errorf("the value of %q is not UTF-8 text", variable.Source)
 		}
 		content = fmt.Appendf(content, "export %s='%s'\n", variable.Name, escapeSingleQuoted(variable.Value))
 	}

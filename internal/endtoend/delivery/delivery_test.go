@@ -4,7 +4,9 @@ import (
 	"crypto"
 	"crypto/x509"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/creack/pty"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
@@ -41,7 +44,10 @@ func (f *fixture) testExec(t *testing.T) {
 	f.requireStatus(t, 128+9, "exec", prefix, "--restart", "--", "sh", "-c", "kill -9 $$")
 	f.requireStatus(t, 2, "exec", prefix, "true")
 
-	for name, expected := range map[string]string{"DB_USER_NAME": "both map to the variable DB_USER_NAME", "nul": "NUL byte", "large": "limit 131071", "PATH": "inherited variable PATH"} {
+	for name, expected := range map[string]string{
+		"DB_USER_NAME": "both map to the variable DB_USER_NAME", "nul": "NUL byte", "large": "limit 131071",
+		"HEPTAD_CONFIG": "interprets it", "GORACE": "inherited variable GORACE", "ld-preload": "variable LD_PRELOAD: a shell, loader or runtime interprets it",
+	} {
 		f.putValue(t, prefix+"/"+name, "hunter2"+map[string]string{"nul": "\x00", "large": strings.Repeat("x", 128<<10)}[name])
 		output := f.requireStatus(t, 2, "exec", prefix, "--", "true")
 		require.Contains(t, output, expected)
@@ -53,13 +59,39 @@ func (f *fixture) testExec(t *testing.T) {
 	require.Equal(t, "/replaced\n", f.requireStatus(t, 0, "exec", prefix, "--env-prefix", "APP_", "--", "printenv", "APP_PATH"))
 }
 
+func (f *fixture) testFields(t *testing.T) {
+	const prefix = "org1/default/fields"
+	f.putValue(t, prefix+"/db", `{"password": "a\"b", "port": 5432}`)
+	f.putValue(t, prefix+"/ENV", "production")
+	require.Equal(t, `a"b`, f.requireStatus(t, 0, "kv", "get", prefix+"/db", "--field", "password"))
+	require.Equal(t, "production", f.requireStatus(t, 0, "kv", "get", prefix+"/ENV", "--field", "value"))
+	f.requireStatus(t, 3, "kv", "get", prefix+"/db", "--field", "user")
+	require.NotContains(t, f.requireStatus(t, 2, "kv", "export", prefix), "production")
+	require.Equal(t, "a\"b\n5432\nproduction\n", f.requireStatus(t, 0, "exec", prefix, "--fields", "--allow-variable", "ENV", "--", "printenv", "DB_PASSWORD", "DB_PORT", "ENV"))
+}
+
+func (f *fixture) testTerminalOutput(t *testing.T) {
+	const prefix, sequence = "org1/default/terminal", "\x1b[2J\u009b2J"
+	f.putValue(t, prefix+"/A", sequence)
+	require.Equal(t, sequence, f.requireStatus(t, 0, "kv", "get", prefix+"/A"))
+	for _, arguments := range [][]string{{"kv", "get", prefix + "/A"}, {"kv", "get", prefix + "/A", "--json"}, {"kv", "export", prefix}, {"kv", "import", prefix, sequence}} {
+		command := exec.Command("heptad", append(addTimeout(arguments), "--config", f.Companies[0].ClientConfigPath)...)
+		terminal, err := pty.Start(command)
+		require.NoError(t, err)
+		output, _ := io.ReadAll(terminal) // Linux reports the command's exit as EIO.
+		_, _ = command.Wait(), terminal.Close()
+		require.Contains(t, string(output), `\u001b[2J\u009b2J`, arguments)
+	}
+}
+
 func (f *fixture) testExecRestart(t *testing.T) {
 	const prefix = "org1/default/restart"
 	f.putValue(t, prefix+"/TOKEN", "one")
-	server := f.startProcess(t, "exec", prefix, "--restart", "--", "sh", "-c", serverScript)
-	ignoringServer := f.startProcess(t, "exec", prefix, "--restart", "--stop-timeout", "100ms", "--", "sh", "-c", `trap '' TERM; echo "started $TOKEN."; exec sleep 600`)
+	server := f.startProcess(t, "exec", prefix, "--restart", "--restart-jitter", "10ms", "--", "sh", "-c", serverScript)
+	ignoringServer := f.startProcess(t, "exec", prefix, "--restart", "--restart-jitter", "0", "--stop-timeout", "100ms", "--", "sh", "-c", `trap '' TERM; echo "started $TOKEN."; exec sleep 600`)
 	server.waitForOutput(t, "started one.", 1)
 	ignoringServer.waitForOutput(t, "started one.", 1)
+	require.NoError(t, ignoringServer.command.Process.Signal(syscall.SIGTERM)) // The watch must survive it too.
 	f.putValue(t, prefix+"/TOKEN", "one")
 	f.putValue(t, prefix+"/TOKEN", "\x00")
 	server.waitForOutput(t, "keeps its environment", 1)
@@ -125,7 +157,7 @@ func (f *fixture) testOutage(t *testing.T) {
 	f.putValue(t, prefix+"/old/file", "old")
 	directory := t.TempDir()
 	sync := f.startProcess(t, "sync", prefix, directory, "--timeout", "2s")
-	server := f.startProcess(t, "exec", prefix, "--restart", "--", "sh", "-c", serverScript)
+	server := f.startProcess(t, "exec", prefix, "--restart", "--restart-jitter", "0", "--", "sh", "-c", serverScript)
 	sync.waitForOutput(t, "written", 2)
 	server.waitForOutput(t, "started one.", 1)
 

@@ -134,6 +134,7 @@ func TestRestoreAfterFiveDisksAreDestroyed(t *testing.T) {
 	d.RequireCommand(0, "workload", "revoke", "org1/on-disk")
 	d.waitForSurvivors(session)
 	d.requireRefusal("in use", 5, "backup", "export", d.getPath("running.backup"), "--dir", d.Companies[5].Directory)
+	followers := d.startFollowers(admitted, "lost")
 	d.destroyDisks()
 
 	// From a backup. Only org6 has a disk that holds the revocation.
@@ -154,6 +155,7 @@ func TestRestoreAfterFiveDisksAreDestroyed(t *testing.T) {
 	d.requireRefusal(fmt.Sprintf("restored to sequence %d", info.Sequence), 0, "kv", "get", versionedKey, "--config", admitted)
 	d.distributeTrust(admitted, revokedOnDisk, revokedByHand)
 	require.Equal(t, "second", d.RequireCommand(0, "kv", "get", versionedKey, "--config", admitted))
+	followers.waitForRestore("second")
 	for _, path := range []string{revokedOnDisk, revokedByHand} {
 		d.requireRefusal("revoked", 0, "kv", "get", versionedKey, "--config", path)
 	}
@@ -163,6 +165,7 @@ func TestRestoreAfterFiveDisksAreDestroyed(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrNotFound)
 	d.requireRefusal("cursor", 0, "kv", "watch", versionedKey, "--from", fmt.Sprintf("%d.0", info.Sequence+1))
 	d.requireVersionsAboveFloor(session, lost[0].Key, first.NumberFloor)
+	followers.requireChangeAndStop("after")
 	require.Contains(t, d.RequireCommand(0, "audit"), versionedKey)
 
 	// An approver that loses its new disk gets no keys from a repeated apply, and joins by snapshot.

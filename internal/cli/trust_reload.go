@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/config"
+)
+
+var errClusterChanged = errors.New("the trust file names a new cluster ID")
+
+// runForEachCluster calls run, which loads the trust file. When that file names another cluster ID, as
+// after a restore, it cancels run's context and calls it again: connections, cursors and caches all belong
+// to one cluster ID. A client follows any other change of the member list by itself.
+func (i *invocation) runForEachCluster(ctx context.Context, run func(context.Context) error) error {
+	file, err := config.LoadClient(i.configPath)
+	if err != nil {
+		return newConfigError(err)
+	}
+	for {
+		// This read precedes that of run, so no replacement is missed.
+		trust, err := client.LoadTrust(file.TrustFile)
+		if err != nil {
+			return newConfigError(err)
+		}
+		runContext, cancel := context.WithCancelCause(ctx)
+		go pollFile(runContext, file.TrustFile, nil, func(content []byte) {
+			// An invalid file may be a copy in progress.
+			if replacement, err := client.ParseTrust(content); err == nil && replacement.GetClusterID() != trust.GetClusterID() {
+				cancel(errClusterChanged)
+			}
+		})
+		err = run(runContext)
+		cancel(nil)
+		if !errors.Is(context.Cause(runContext), errClusterChanged) {
+			return err
+		}
+		fmt.Fprintf(i.command.ErrOrStderr(), "%s names a new cluster ID; reconnecting\n", file.TrustFile)
+	}
+}
