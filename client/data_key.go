@@ -113,7 +113,7 @@ func (s *Session) getDataKeys(ctx context.Context, names []issuerapi.DataKeyName
 		if err := s.replicas.CheckOpen(); err != nil {
 			return nil, err
 		}
-		results, err := s.issuer.UnwrapDataKeys(ctx, s.replicas.GetCredential(), missingNames)
+		results, err := s.unwrapCommittedKeys(ctx, missingNames)
 		for index, result := range results {
 			name := missingNames[index]
 			if result.Err != nil {
@@ -145,21 +145,38 @@ type writeKey struct {
 	key  envelope.DataKey
 	// install is set for a fresh key, which is valid only if the transaction succeeds.
 	install *wire.InstallDataKey
+	// isFresh reports that the key was installed after the write began.
+	isFresh bool
+}
+
+// initialVersions holds, for one write, the data key version that its first read showed in each namespace.
+type initialVersions map[string]uint64
+
+// observeStatus reports whether the current key was installed after the write began. No revocation that
+// preceded the write affects such a key, so the write may use it although it is stale (S4).
+func (v initialVersions) observeStatus(namespace string, status *wire.DataKeyStatus) (isFresh bool) {
+	initial, isKnown := v[namespace]
+	if !isKnown {
+		v[namespace] = status.GetVersion()
+	}
+	return isKnown && status.GetVersion() > initial
 }
 
 // prepareWriteKey returns the key that a verified read shows to be current, or a fresh one if that
 // is stale. Even a rejected write shows its ciphertext to every replica, so it always reads (S4).
-func (s *Session) prepareWriteKey(ctx context.Context, namespace string) (writeKey, error) {
+func (s *Session) prepareWriteKey(ctx context.Context, namespace string, initial initialVersions) (writeKey, error) {
 	status, err := s.readDataKeyStatus(ctx, namespace)
 	if err != nil {
 		return writeKey{}, err
 	}
-	if status.GetIsStale() {
+	isFresh := initial.observeStatus(namespace, status)
+	if status.GetIsStale() && !isFresh {
 		record, err := s.readNamespace(ctx, namespace)
 		if err != nil {
 			return writeKey{}, err
 		}
-		if status = record.GetDataKeyStatus(); status.GetIsStale() {
+		status = record.GetDataKeyStatus()
+		if isFresh = initial.observeStatus(namespace, status); status.GetIsStale() && !isFresh {
 			return s.generateWriteKey(namespace, record)
 		}
 	}
@@ -168,10 +185,7 @@ func (s *Session) prepareWriteKey(ctx context.Context, namespace string) (writeK
 	if err != nil {
 		return writeKey{}, err
 	}
-	if err := envelope.CheckCommitment(s.client.trust.buildDataKeyID(name), key, status.GetCommitment()); err != nil {
-		return writeKey{}, fmt.Errorf("%w: namespace=%s data_key_version=%d: %w", ErrDataKey, namespace, name.Version, err)
-	}
-	return writeKey{name: name, key: key}, nil
+	return writeKey{name: name, key: key, isFresh: isFresh}, nil
 }
 
 func (s *Session) generateWriteKey(namespace string, record *wire.Namespace) (writeKey, error) {

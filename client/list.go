@@ -43,6 +43,11 @@ type Page struct {
 // ListPage returns one page of the names under prefix, which is a namespace or a key, with or without
 // a trailing slash. A quorum confirms the whole page, so no replica can add or hide a name.
 func (s *Session) ListPage(ctx context.Context, prefix string, options ListOptions) (Page, error) {
+	return s.listPageAt(ctx, nil, prefix, options)
+}
+
+// listPageAt reads the latest state if point is nil.
+func (s *Session) listPageAt(ctx context.Context, point *wire.LogPoint, prefix string, options ListOptions) (Page, error) {
 	prefix, err := operation.NormalizePrefix(prefix)
 	if err != nil {
 		return Page{}, newInvalidError(err)
@@ -63,7 +68,7 @@ func (s *Session) ListPage(ctx context.Context, prefix string, options ListOptio
 	}
 	return s.readPage(ctx, prefix, &wire.Query{Kind: &wire.Query_List{List: &wire.ListQuery{
 		Prefix: prefix, IsRecursive: options.IsRecursive, IncludeDeleted: options.IncludesDeleted, After: options.After, Limit: uint32(options.Limit),
-	}}})
+	}}, Point: point})
 }
 
 // List iterates over all pages. Each name that exists throughout appears exactly once, whatever others

@@ -21,6 +21,9 @@ type VersionInfo struct {
 	CreatedAt time.Time `json:"created_at"`
 	// DeletionTime is when the version was deleted or will expire, or the zero time.
 	DeletionTime time.Time `json:"deletion_time,omitzero"`
+	// ExplicitExpiry is the time from Operation.WithExpiry while the version has a value, or the zero time.
+	// Pass it on when you write the value again.
+	ExplicitExpiry time.Time `json:"explicit_expiry,omitzero"`
 	// IsDeleted reports a soft delete or an expiry.
 	IsDeleted   bool `json:"is_deleted"`
 	IsDestroyed bool `json:"is_destroyed"`
@@ -122,11 +125,15 @@ func (u *MetadataUpdate) buildMessage(key string) *wire.UpdateMetadata {
 }
 
 func convertVersion(version *wire.VersionMetadata) VersionInfo {
-	return VersionInfo{
+	info := VersionInfo{
 		Version: version.GetVersion(), Sequence: version.GetSequence(), Index: version.GetIndex(),
 		CreatedAt: convertLogTime(version.GetCreatedAtNs()), DeletionTime: convertLogTime(version.GetDeletionTimeNs()),
 		IsDeleted: version.GetIsDeleted(), IsDestroyed: version.GetIsDestroyed(),
 	}
+	if !info.IsDeleted && !info.IsDestroyed && !version.GetHasDefaultExpiry() {
+		info.ExplicitExpiry = info.DeletionTime
+	}
+	return info
 }
 
 // convertLogTime maps 0 to the zero time.

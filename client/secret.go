@@ -63,6 +63,11 @@ type GetResult struct {
 // GetMany returns the current versions of 1 to MaxGetManyKeys keys, in the order given and as of one
 // sequence number, so it sees all of a transaction or none. The values may total 4 MiB.
 func (s *Session) GetMany(ctx context.Context, keys ...string) ([]GetResult, error) {
+	return s.getManyAt(ctx, nil, keys)
+}
+
+// getManyAt reads the latest state if point is nil.
+func (s *Session) getManyAt(ctx context.Context, point *wire.LogPoint, keys []string) ([]GetResult, error) {
 	if len(keys) == 0 || len(keys) > MaxGetManyKeys {
 		return nil, fmt.Errorf("%w: %d keys, expected 1 to %d", ErrInvalid, len(keys), MaxGetManyKeys)
 	}
@@ -74,7 +79,7 @@ func (s *Session) GetMany(ctx context.Context, keys ...string) ([]GetResult, err
 		}
 		query.Gets[index], namespaces[index] = &wire.GetQuery{Key: key}, parsed.Namespace
 	}
-	answer, err := s.read(ctx, fmt.Sprintf("%d keys from %s", len(keys), keys[0]), &wire.Query{Kind: &wire.Query_MultiGet{MultiGet: query}})
+	answer, err := s.read(ctx, fmt.Sprintf("%d keys from %s", len(keys), keys[0]), &wire.Query{Kind: &wire.Query_MultiGet{MultiGet: query}, Point: point})
 	if answer.Result.GetCode() == wire.Code_CODE_LIMIT_EXCEEDED {
 		return nil, fmt.Errorf("%d keys from %s: %w", len(keys), keys[0], ErrResultTooLarge)
 	}
@@ -152,8 +157,8 @@ func (s *Session) Purge(ctx context.Context, key string) (WriteResult, error) {
 	return s.Commit(ctx, NewPurge(key))
 }
 
-// Rollback stores the value of an earlier version as a new version. It returns ErrNotFound if that
-// version is deleted, destroyed or pruned, and ErrConflict if another put intervenes.
+// Rollback stores the value and the explicit expiry of an earlier version as a new version. It returns
+// ErrNotFound if that version is deleted, destroyed or pruned, and ErrConflict if another put intervenes.
 func (s *Session) Rollback(ctx context.Context, key string, version uint64) (WriteResult, error) {
 	if version == 0 {
 		return WriteResult{}, fmt.Errorf("%s: %w: version=0, expected at least 1", key, ErrInvalid)
@@ -162,5 +167,5 @@ func (s *Session) Rollback(ctx context.Context, key string, version uint64) (Wri
 	if err != nil {
 		return WriteResult{}, fmt.Errorf("read version %d of %w", version, err)
 	}
-	return s.CompareAndSwap(ctx, key, secret.CurrentVersion, secret.Value)
+	return s.Commit(ctx, NewPut(key, secret.Value).WithExpectedVersion(secret.CurrentVersion).WithExpiry(secret.ExplicitExpiry))
 }

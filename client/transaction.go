@@ -57,8 +57,9 @@ func (s *Session) Commit(ctx context.Context, operations ...Operation) (result W
 }
 
 func (s *Session) commitOperations(ctx context.Context, operations []Operation, namespaces []string) (WriteResult, error) {
+	initial := initialVersions{}
 	return retryWhileStale(func() (WriteResult, error) {
-		transaction, err := s.encryptOperations(ctx, operations, namespaces)
+		transaction, err := s.encryptOperations(ctx, operations, namespaces, initial)
 		if err != nil {
 			return WriteResult{}, err
 		}
@@ -138,7 +139,7 @@ func (t *encryptedTransaction) appendStep(sourceIndex int, step *wire.Operation)
 	t.message.Operations, t.sourceIndexes = append(t.message.Operations, step), append(t.sourceIndexes, sourceIndex)
 }
 
-func (s *Session) encryptOperations(ctx context.Context, operations []Operation, namespaces []string) (*encryptedTransaction, error) {
+func (s *Session) encryptOperations(ctx context.Context, operations []Operation, namespaces []string, initial initialVersions) (*encryptedTransaction, error) {
 	transaction := &encryptedTransaction{}
 	for index, step := range operations {
 		if condition := step.buildCondition(); condition != nil {
@@ -152,7 +153,7 @@ func (s *Session) encryptOperations(ctx context.Context, operations []Operation,
 		}
 		keyIndex := slices.IndexFunc(transaction.keys, func(key writeKey) bool { return key.name.Namespace == namespaces[index] })
 		if keyIndex < 0 {
-			key, err := s.prepareWriteKey(ctx, namespaces[index])
+			key, err := s.prepareWriteKey(ctx, namespaces[index], initial)
 			if err != nil {
 				return nil, err
 			}
@@ -168,6 +169,7 @@ func (s *Session) encryptOperations(ctx context.Context, operations []Operation,
 		}
 		transaction.appendStep(index, &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{
 			Key: step.key, Ciphertext: ciphertext, DataKeyVersion: key.name.Version, ExpectedVersion: step.expectedVersion, ExpiresAtNs: step.getExpiryNs(),
+			IsDataKeyFresh: key.isFresh,
 		}}})
 	}
 	return transaction, nil

@@ -5,7 +5,6 @@ package delivery
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -22,7 +21,7 @@ const (
 	retryDelay   = time.Second
 )
 
-// Update is a verified change to the keys under a prefix.
+// Update takes the keys under a prefix from one point of the log to another.
 type Update struct {
 	Entries []secretfile.Entry
 	// RemovedNames have no value any more.
@@ -60,12 +59,12 @@ func followWatch(ctx context.Context, store importexport.Store, apply func(Updat
 	}
 	defer watcher.Close()
 	// The watch starts first, so no change falls between it and this read.
-	entries, err := store.ReadAll(ctx)
+	snapshot, entries, err := store.ReadSnapshot(ctx, 0)
 	if err != nil {
 		return err
 	}
 	apply(Update{Entries: entries, IsComplete: true})
-	for ctx.Err() == nil {
+	for sequence := snapshot.Sequence; ctx.Err() == nil; {
 		idleContext, cancel := context.WithTimeout(ctx, idleInterval)
 		changes, err := watcher.Next(idleContext)
 		isIdle := idleContext.Err() != nil
@@ -74,8 +73,8 @@ func followWatch(ctx context.Context, store importexport.Store, apply func(Updat
 		if err != nil && !isIdle && (!errors.Is(err, client.ErrNoQuorum) || handleError(err) != nil) {
 			return err
 		}
-		update, err := readChanges(ctx, store, changes)
-		if err != nil {
+		var update Update
+		if update, sequence, err = readUpdate(ctx, store, sequence, changes); err != nil {
 			return err
 		}
 		apply(update)
@@ -83,18 +82,17 @@ func followWatch(ctx context.Context, store importexport.Store, apply func(Updat
 	return ctx.Err()
 }
 
-func readChanges(ctx context.Context, store importexport.Store, changes []client.Change) (Update, error) {
-	keys := make(map[string]bool, len(changes))
-	for _, change := range changes {
-		keys[change.Key] = true
+// readUpdate brings the state at sequence to a later point, and returns that point. Reading only the keys
+// of changes would mix their latest values with the earlier values of keys whose changes are yet to arrive.
+func readUpdate(ctx context.Context, store importexport.Store, sequence uint64, changes []client.Change) (update Update, nextSequence uint64, err error) {
+	index := slices.IndexFunc(changes, func(change client.Change) bool { return change.Sequence > sequence })
+	if index < 0 {
+		return Update{}, sequence, nil
 	}
-	entries, err := store.ReadKeys(ctx, slices.Sorted(maps.Keys(keys)))
-	for _, entry := range entries {
-		delete(keys, store.Prefix+entry.Name)
-	}
-	update := Update{Entries: entries}
-	for key := range keys {
+	snapshot, entries, err := store.ReadSnapshot(ctx, changes[index].Sequence)
+	update.Entries = entries
+	for _, key := range snapshot.RemovedKeys {
 		update.RemovedNames = append(update.RemovedNames, strings.TrimPrefix(key, store.Prefix))
 	}
-	return update, err
+	return update, snapshot.Sequence, err
 }

@@ -6,6 +6,7 @@ package importexport
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -90,38 +91,20 @@ func (s Store) readBatch(ctx context.Context, keys []string) ([]client.GetResult
 	return results, nil
 }
 
-// ReadKeys returns those of keys, which are full names, that have a value, in the order given.
-func (s Store) ReadKeys(ctx context.Context, keys []string) ([]secretfile.Entry, error) {
-	batches := slices.Collect(slices.Chunk(keys, client.MaxGetManyKeys))
-	entries := make([][]secretfile.Entry, len(batches))
-	err := runConcurrently(ctx, batchConcurrency, len(batches), func(ctx context.Context, index int) error {
-		results, err := s.readBatch(ctx, batches[index])
-		for _, result := range results {
-			if result.Err == nil {
-				entries[index] = append(entries[index], secretfile.Entry{Name: strings.TrimPrefix(result.Key, s.Prefix), Value: result.Value})
-			}
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
+// ReadSnapshot is Session.ReadSnapshot, whose values it also returns as entries in byte order.
+func (s Store) ReadSnapshot(ctx context.Context, fromSequence uint64) (client.Snapshot, []secretfile.Entry, error) {
+	snapshot, err := s.Session.ReadSnapshot(ctx, s.Prefix, client.SnapshotOptions{FromSequence: fromSequence, RequestTimeout: s.Timeout})
+	entries := make([]secretfile.Entry, 0, len(snapshot.Secrets))
+	for _, key := range slices.Sorted(maps.Keys(snapshot.Secrets)) {
+		entries = append(entries, secretfile.Entry{Name: strings.TrimPrefix(key, s.Prefix), Value: snapshot.Secrets[key].Value})
 	}
-	return slices.Concat(entries...), nil
+	return snapshot, entries, err
 }
 
-// ReadAll returns every key that has a value, in byte order. Up to 256 keys with 4 MiB of values are
-// read at one sequence number.
+// ReadAll returns every key that has a value at one point of the log, in byte order.
 func (s Store) ReadAll(ctx context.Context) ([]secretfile.Entry, error) {
-	var keys []string
-	for options := (client.ListOptions{IsRecursive: true}); ; {
-		page, err := sendRequest(ctx, s.Timeout, func(ctx context.Context) (client.Page, error) { return s.Session.ListPage(ctx, s.Prefix, options) })
-		if err != nil {
-			return nil, err
-		}
-		if keys, options.After = append(keys, page.Names...), page.NextAfter; options.After == "" {
-			return s.ReadKeys(ctx, keys)
-		}
-	}
+	_, entries, err := s.ReadSnapshot(ctx, 0)
+	return entries, err
 }
 
 // checkAccess fails if the namespace is missing or unreadable, which a read of keys reports as absent keys.

@@ -61,9 +61,9 @@ func (r *recordReader) loadNamespaceAccess(name string) *namespaceAccess {
 	return loadCached(r, r.scratch.buildKey(tableNamespace, name), func(key, value []byte) *namespaceAccess {
 		record := &wire.NamespaceRecord{DataKeyStatus: &wire.DataKeyStatus{}}
 		r.decodeRecord(key, value, record)
-		if sum, sequence := r.sumInvalidations(record.RecipientCompanies); sum != record.InvalidationSum {
-			record.AccessVersion += sum - record.InvalidationSum
-			record.InvalidationSum = sum
+		if sum, revocationSum, sequence := r.sumInvalidations(record.RecipientCompanies); sum != record.InvalidationSum {
+			record.AccessVersion += sum - record.InvalidationSum - (revocationSum - record.RevocationSum)
+			record.InvalidationSum, record.RevocationSum = sum, revocationSum
 			record.DataKeyStatus.IsStale = true
 			record.ChangeSequence = max(record.ChangeSequence, sequence)
 		}
@@ -83,13 +83,14 @@ func (a *namespaceAccess) addPrincipal(principal string, access principalAccess)
 	a.principalLengths |= 1 << (len(principal) % 64)
 }
 
-func (r *recordReader) sumInvalidations(companies []string) (sum, lastSequence uint64) {
+func (r *recordReader) sumInvalidations(companies []string) (sum, revocationSum, lastSequence uint64) {
 	for _, name := range companies {
 		company := r.loadCompany(name)
 		sum += company.GetInvalidationCount()
+		revocationSum += company.GetRevocationCount()
 		lastSequence = max(lastSequence, company.GetInvalidationSequence())
 	}
-	return sum, lastSequence
+	return sum, revocationSum, lastSequence
 }
 
 // accessDecision is the verdict on one identity in one namespace.

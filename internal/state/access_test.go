@@ -81,12 +81,14 @@ func TestWithdrawalMakesDataKeyStale(t *testing.T) {
 
 			test.withdraw(f, grantee)
 			require.True(t, f.readDataKeyStatus().IsStale)
-			require.Equal(t, accessVersion+1, f.readAsOwner(buildNamespaceQuery(testNamespace)).Namespace.AccessVersion)
 			f.requireRead(test.expectedCode, grantee, buildGet(testKey, 0))
 			f.requireRead(test.expectedCode, issuer, buildWrapsQuery(grantee))
 			f.requireWrite(test.expectedCode, grantee, buildDelete(testKey))
 			f.requireWrite(wire.Code_CODE_STALE_DATA_KEY, f.owner, buildPut(testKey, "y"))
-			f.requireWrite(wire.Code_CODE_STALE_DATA_KEY, f.owner, earlierInstall)
+			if test.expectedCode == wire.Code_CODE_DENIED { // A revocation voids no install.
+				require.Equal(t, accessVersion+1, f.readAsOwner(buildNamespaceQuery(testNamespace)).Namespace.AccessVersion)
+				f.requireWrite(wire.Code_CODE_STALE_DATA_KEY, f.owner, earlierInstall)
+			}
 
 			f.applyOperations(f.buildGrant("org3", "spiffe://org3.example/", permissionRead))
 			require.True(t, f.readDataKeyStatus().IsStale, "a later grant hid the withdrawal")

@@ -115,6 +115,7 @@ func (e *executor) executeRevoke(revoke *wire.Revoke) wire.Code {
 		e.saveAccessRecord(key, &wire.RevocationRecord{Sequence: e.head.Sequence})
 		e.addUsage(company, computeRecordBytes(string(key)), 0)
 		e.invalidateDataKeys(company, nil, nil)
+		e.countRevocation()
 		e.hasAdmissionChanged = true
 	}
 	return wire.Code_CODE_OK
@@ -128,6 +129,9 @@ func (e *executor) executePublishWrappingKeys(publish *wire.PublishWrappingKeys)
 	recoveryKey, isRecoveryKeyValid := e.admitWrappingKey(publish.RecoveryKey, pki.RoleRecovery)
 	if !isIssuerKeyValid || !isRecoveryKeyValid || issuerKey == nil && recoveryKey == nil {
 		return wire.Code_CODE_INVALID
+	}
+	if !e.takePublicationToken() {
+		return wire.Code_CODE_RATE_LIMITED
 	}
 	e.invalidateDataKeys(e.getCompanyName(e.signer.Member), issuerKey, recoveryKey)
 	return wire.Code_CODE_OK

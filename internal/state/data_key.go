@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/audit"
 	"github.com/rivenmoor/heptad/internal/operation"
@@ -35,6 +36,51 @@ func (e *executor) executeInstallDataKey(install *wire.InstallDataKey, result *w
 	e.saveNamespace(name.Namespace, record)
 	result.Version = version
 	return wire.Code_CODE_OK
+}
+
+// isDataKeyUsable accepts a key that was installed after the write began, although it is stale by now.
+// Whoever lost access before the write began never had that key. A rejection would hide the ciphertext
+// from no replica, and would let a grantee that keeps revoking starve every writer (S4).
+func (e *executor) isDataKeyUsable(put *wire.Put, status *wire.DataKeyStatus) bool {
+	if put.IsDataKeyFresh && !e.hasOriginalRules {
+		return put.DataKeyVersion != 0 && put.DataKeyVersion <= status.Version
+	}
+	return !status.IsStale && put.DataKeyVersion == status.Version
+}
+
+// A new wrapping key voids every pending install in the company's namespaces, so writers need time
+// between two of them.
+const (
+	publicationInterval   = 2 * time.Second
+	publicationBurstCount = 8
+)
+
+// takePublicationToken reports whether the signer's company may replace its wrapping keys now.
+func (e *executor) takePublicationToken() bool {
+	if e.hasOriginalRules {
+		return true
+	}
+	isAllowed := false
+	e.updateSignerCompany(func(record *wire.CompanyRecord) {
+		record.PublicationRefillTimeNs = max(record.PublicationRefillTimeNs, e.head.TimeNs) + int64(publicationInterval)
+		isAllowed = record.PublicationRefillTimeNs <= e.head.TimeNs+int64(publicationBurstCount*publicationInterval)
+	})
+	return isAllowed
+}
+
+// countRevocation exempts the invalidation that a revocation causes from the access version. A pending
+// install stays valid: its key is wrapped to issuers alone, which give it to no revoked identity.
+func (e *executor) countRevocation() {
+	if !e.hasOriginalRules {
+		e.updateSignerCompany(func(record *wire.CompanyRecord) { record.RevocationCount++ })
+	}
+}
+
+func (e *executor) updateSignerCompany(update func(record *wire.CompanyRecord)) {
+	key, record := buildKey(tableCompany, e.getCompanyName(e.signer.Member)), &wire.CompanyRecord{}
+	e.loadRequiredRecord(key, record)
+	update(record)
+	e.saveAccessRecord(key, record)
 }
 
 func areWrapSizesValid(wraps []*wire.KeyWrap) bool {

@@ -29,7 +29,7 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 		return wire.Code_CODE_INVALID
 	case len(put.Ciphertext) > wire.MaxCiphertextBytes:
 		return wire.Code_CODE_LIMIT_EXCEEDED
-	case status.IsStale || put.DataKeyVersion != status.Version:
+	case !e.isDataKeyUsable(put, status):
 		return wire.Code_CODE_STALE_DATA_KEY
 	case put.ExpectedVersion == nil && record.CasRequired:
 		return wire.Code_CODE_CAS_REQUIRED
@@ -134,17 +134,26 @@ func (e *executor) deleteVersion(key *mutableKey, version *wire.VersionRecord) b
 		return false
 	}
 	e.cancelExpiry(key, version)
+	if !e.hasOriginalRules && !version.Metadata.HasDefaultExpiry {
+		version.SuspendedExpiryNs = version.Metadata.DeletionTimeNs
+	}
 	version.Metadata.IsDeleted, version.Metadata.DeletionTimeNs = true, e.head.TimeNs
 	return true
 }
 
+// undeleteVersion keeps an explicit expiry that lies ahead. Otherwise it applies the key's setting anew,
+// as Vault does also for a version that has not expired yet.
 func (e *executor) undeleteVersion(key *mutableKey, version *wire.VersionRecord) bool {
-	if !version.Metadata.IsDeleted || version.Metadata.IsDestroyed {
+	if !version.Metadata.IsDeleted && !version.Metadata.HasDefaultExpiry || version.Metadata.IsDestroyed {
 		return false
 	}
 	e.cancelExpiry(key, version)
-	version.Metadata.IsDeleted = false
-	e.scheduleExpiry(key, version, 0)
+	expiresAtNs := version.SuspendedExpiryNs
+	if expiresAtNs <= e.head.TimeNs {
+		expiresAtNs = 0
+	}
+	version.Metadata.IsDeleted, version.SuspendedExpiryNs = false, 0
+	e.scheduleExpiry(key, version, expiresAtNs)
 	return true
 }
 

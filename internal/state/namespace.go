@@ -34,7 +34,7 @@ func (e *executor) saveNewNamespace(name, company string) {
 func (e *executor) saveNamespace(name string, record *wire.NamespaceRecord) {
 	e.addNamespaceUsage(name, record)
 	record.ChangeSequence = e.head.Sequence
-	record.InvalidationSum, _ = e.sumInvalidations(record.RecipientCompanies)
+	record.InvalidationSum, record.RevocationSum, _ = e.sumInvalidations(record.RecipientCompanies)
 	e.saveAccessRecord(buildKey(tableNamespace, name), record)
 }
 

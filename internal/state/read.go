@@ -37,6 +37,14 @@ func (m *Machine) ReadDigest(reader *membership.Identity, query *wire.Query, seq
 }
 
 func (m *Machine) answerQuery(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (Answer, error) {
+	if query.GetPoint() != nil {
+		return m.answerAtPoint(reader, query, sequence, includesResult)
+	}
+	return m.answerInState(reader, query, sequence, nil, includesResult)
+}
+
+// answerInState fails with errAccessEnded if later, which may be nil, denies what the state at sequence allows.
+func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, sequence uint64, later *recordReader, includesResult bool) (Answer, error) {
 	state, err := m.acquireView(sequence)
 	if err != nil {
 		return Answer{}, err
@@ -46,6 +54,7 @@ func (m *Machine) answerQuery(reader *membership.Identity, query *wire.Query, se
 	if state.view.Sequence > head.Sequence {
 		return Answer{}, fmt.Errorf("%w: a snapshot is being installed", mvcc.ErrHistoryUnavailable)
 	}
+	evaluator.later = later
 	evaluator.recordReader, evaluator.view, evaluator.reader = &state.recordReader, &state.view, reader
 	evaluator.changeCache, evaluator.changeIndex = &m.changeCache, state.latest.changeIndex
 	if state.view.Sequence == head.Sequence {
@@ -84,6 +93,8 @@ func (m *Machine) answerQuery(reader *membership.Identity, query *wire.Query, se
 // queryEvaluator answers one query, and collects the last change of all that it looks at.
 type queryEvaluator struct {
 	*recordReader
+	// later is set for a query with a point: the state in which it was asked.
+	later       *recordReader
 	view        *mvcc.View
 	reader      *membership.Identity
 	changeCache *changeCache
@@ -106,14 +117,24 @@ func (q *queryEvaluator) getHeadRecord() *wire.HeadRecord {
 }
 
 func (q *queryEvaluator) authorizeReader(parse nameParser, name string, required permission) (operation.Key, accessDecision) {
-	parsed, access := q.authorizeName(q.reader, parse, name, required)
+	return q.authorizeSubject(q.reader, parse, name, required)
+}
+
+func (q *queryEvaluator) authorizeSubject(subject *membership.Identity, parse nameParser, name string, required permission) (operation.Key, accessDecision) {
+	parsed, access := q.authorizeName(subject, parse, name, required)
 	q.observeChange(access.lastChange)
+	if access.code == wire.Code_CODE_OK && q.later != nil && q.later.authorizeAccess(subject, parsed, required).code != wire.Code_CODE_OK {
+		q.setError(errAccessEnded)
+	}
 	return parsed, access
 }
 
 func (q *queryEvaluator) isRevoked(identity *membership.Identity) bool {
 	sequence := q.findRevocation(identity)
 	q.observeChange(sequence)
+	if sequence == 0 && q.later != nil && q.later.findRevocation(identity) != 0 {
+		q.setError(errAccessEnded)
+	}
 	return sequence != 0
 }
 
@@ -140,6 +161,8 @@ func (q *queryEvaluator) evaluateQuery(query *wire.Query) *wire.QueryResult {
 		return q.readNamespace(kind.Namespace)
 	case *wire.Query_NamespaceList:
 		return q.listNamespaces(kind.NamespaceList)
+	case *wire.Query_Commitments:
+		return q.readCommitments(kind.Commitments)
 	case *wire.Query_Wraps:
 		return q.readWraps(kind.Wraps)
 	case *wire.Query_Admission:

@@ -42,6 +42,22 @@ func (q *queryEvaluator) loadDataKey(namespace string, version uint64) *wire.Dat
 	return dataKey
 }
 
+// readCommitments observes no change of a namespace: a version is never removed, and its commitment never changes.
+func (q *queryEvaluator) readCommitments(query *wire.CommitmentsQuery) *wire.QueryResult {
+	keyCount := len(query.GetNamespaces())
+	if keyCount == 0 || keyCount > wire.MaxPageCount || keyCount != len(query.Versions) {
+		return &wire.QueryResult{Code: wire.Code_CODE_INVALID}
+	}
+	result := &wire.QueryResult{Code: wire.Code_CODE_OK, Commitments: make([][]byte, keyCount)}
+	for index, version := range query.Versions {
+		name, access := q.authorizeReader(operation.ParseNamespace, query.Namespaces[index], permissionAny)
+		if version != 0 && version <= access.namespace.GetDataKeyStatus().GetVersion() {
+			result.Commitments[index] = q.loadDataKey(name.Namespace, version).Commitment
+		}
+	}
+	return result
+}
+
 func (q *queryEvaluator) buildRecipient(company string, isRecovery bool) *wire.Recipient {
 	record := q.loadCompany(company)
 	q.observeChange(record.GetInvalidationSequence())
@@ -87,8 +103,7 @@ func (q *queryEvaluator) readWraps(query *wire.WrapsQuery) *wire.QueryResult {
 		}
 		required = permissionAny
 	}
-	name, access := q.authorizeName(subject, operation.ParseNamespace, query.GetNamespace(), required)
-	q.observeChange(access.lastChange)
+	name, access := q.authorizeSubject(subject, operation.ParseNamespace, query.GetNamespace(), required)
 	if access.code != wire.Code_CODE_OK {
 		return &wire.QueryResult{Code: access.code}
 	}

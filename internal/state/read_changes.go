@@ -17,7 +17,7 @@ func (q *queryEvaluator) readChanges(query *wire.ChangesQuery) *wire.QueryResult
 	head := q.getHeadRecord()
 	if query.IsStart {
 		q.observeChange(head.Sequence)
-		return &wire.QueryResult{Code: wire.Code_CODE_OK, Changes: &wire.ChangePage{Next: &wire.ChangeCursor{Sequence: head.Sequence + 1}}}
+		return &wire.QueryResult{Code: wire.Code_CODE_OK, Changes: &wire.ChangePage{Next: &wire.ChangeCursor{Sequence: head.Sequence + 1}, StartTimeNs: head.TimeNs}}
 	}
 	first, last := query.From.GetSequence(), head.Sequence
 	if head.ChangeLogHorizon != 0 && first <= head.ChangeLogHorizon {

@@ -119,7 +119,8 @@ func buildExpiryKey(key *mutableKey, version *wire.VersionRecord) []byte {
 
 // scheduleExpiry sets a version's expiry time. An expiresAtNs of 0 applies the key's setting.
 func (e *executor) scheduleExpiry(key *mutableKey, version *wire.VersionRecord, expiresAtNs int64) {
-	if expiresAtNs == 0 && key.record.DeleteVersionAfterNs != 0 {
+	isDefault := expiresAtNs == 0 && key.record.DeleteVersionAfterNs != 0
+	if version.Metadata.HasDefaultExpiry = isDefault && !e.hasOriginalRules; isDefault {
 		expiresAtNs = e.head.TimeNs + key.record.DeleteVersionAfterNs
 	}
 	if version.Metadata.DeletionTimeNs = expiresAtNs; expiresAtNs != 0 {

@@ -462,13 +462,15 @@ type Put struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Key            string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Ciphertext     []byte                 `protobuf:"bytes,2,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
-	DataKeyVersion uint64                 `protobuf:"varint,3,opt,name=data_key_version,json=dataKeyVersion,proto3" json:"data_key_version,omitempty"` // Must be current and not stale.
+	DataKeyVersion uint64                 `protobuf:"varint,3,opt,name=data_key_version,json=dataKeyVersion,proto3" json:"data_key_version,omitempty"` // Must be current and not stale, unless is_data_key_fresh.
 	// Must equal the current version, even a deleted one; 0 if the key has no version.
 	ExpectedVersion *uint64 `protobuf:"varint,4,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
 	// The version is soft-deleted at this time. 0 applies the key's delete_version_after_ns.
-	ExpiresAtNs   int64 `protobuf:"varint,5,opt,name=expires_at_ns,json=expiresAtNs,proto3" json:"expires_at_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiresAtNs int64 `protobuf:"varint,5,opt,name=expires_at_ns,json=expiresAtNs,proto3" json:"expires_at_ns,omitempty"`
+	// The data key was installed after the write began, so whatever made it stale since is concurrent (S4).
+	IsDataKeyFresh bool `protobuf:"varint,6,opt,name=is_data_key_fresh,json=isDataKeyFresh,proto3" json:"is_data_key_fresh,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Put) Reset() {
@@ -534,6 +536,13 @@ func (x *Put) GetExpiresAtNs() int64 {
 		return x.ExpiresAtNs
 	}
 	return 0
+}
+
+func (x *Put) GetIsDataKeyFresh() bool {
+	if x != nil {
+		return x.IsDataKeyFresh
+	}
+	return false
 }
 
 // VersionSelection names versions of one key. A key or version that does not exist is ignored.
@@ -1941,7 +1950,7 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\frepair_wraps\x18\r \x01(\v2\x16.heptad.v1.RepairWrapsH\x00R\vrepairWraps\x12+\n" +
 	"\x06revoke\x18\x0e \x01(\v2\x11.heptad.v1.RevokeH\x00R\x06revoke\x12T\n" +
 	"\x15publish_wrapping_keys\x18\x0f \x01(\v2\x1e.heptad.v1.PublishWrappingKeysH\x00R\x13publishWrappingKeysB\x06\n" +
-	"\x04kind\"\xca\x01\n" +
+	"\x04kind\"\xf5\x01\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
 	"\n" +
@@ -1949,7 +1958,8 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"ciphertext\x12(\n" +
 	"\x10data_key_version\x18\x03 \x01(\x04R\x0edataKeyVersion\x12.\n" +
 	"\x10expected_version\x18\x04 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\"\n" +
-	"\rexpires_at_ns\x18\x05 \x01(\x03R\vexpiresAtNsB\x13\n" +
+	"\rexpires_at_ns\x18\x05 \x01(\x03R\vexpiresAtNs\x12)\n" +
+	"\x11is_data_key_fresh\x18\x06 \x01(\bR\x0eisDataKeyFreshB\x13\n" +
 	"\x11_expected_version\"@\n" +
 	"\x10VersionSelection\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +

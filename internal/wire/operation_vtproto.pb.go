@@ -205,6 +205,7 @@ func (m *Put) CloneVT() *Put {
 	r.Key = m.Key
 	r.DataKeyVersion = m.DataKeyVersion
 	r.ExpiresAtNs = m.ExpiresAtNs
+	r.IsDataKeyFresh = m.IsDataKeyFresh
 	if rhs := m.Ciphertext; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1221,6 +1222,9 @@ func (this *Put) EqualVT(that *Put) bool {
 		return false
 	}
 	if this.ExpiresAtNs != that.ExpiresAtNs {
+		return false
+	}
+	if this.IsDataKeyFresh != that.IsDataKeyFresh {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2414,6 +2418,16 @@ func (m *Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDataKeyFresh {
+		i--
+		if m.IsDataKeyFresh {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ExpiresAtNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAtNs))
@@ -3960,6 +3974,9 @@ func (m *Put) SizeVT() (n int) {
 	if m.ExpiresAtNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtNs))
 	}
+	if m.IsDataKeyFresh {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5382,6 +5399,26 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDataKeyFresh", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDataKeyFresh = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9174,6 +9211,26 @@ func (m *Put) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDataKeyFresh", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDataKeyFresh = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -99,6 +99,7 @@ type Query struct {
 	//	*Query_DataKeyStatus
 	//	*Query_Namespace
 	//	*Query_NamespaceList
+	//	*Query_Commitments
 	//	*Query_Wraps
 	//	*Query_Admission
 	//	*Query_Epoch
@@ -106,7 +107,9 @@ type Query struct {
 	//	*Query_WrappingKeys
 	//	*Query_Quota
 	//	*Query_Audit
-	Kind          isQuery_Kind `protobuf_oneof:"kind"`
+	Kind isQuery_Kind `protobuf_oneof:"kind"`
+	// If present, the query is evaluated in the state of that block instead (R9).
+	Point         *LogPoint `protobuf:"bytes,60,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +223,15 @@ func (x *Query) GetNamespaceList() *NamespaceListQuery {
 	return nil
 }
 
+func (x *Query) GetCommitments() *CommitmentsQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Commitments); ok {
+			return x.Commitments
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetWraps() *WrapsQuery {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_Wraps); ok {
@@ -283,6 +295,13 @@ func (x *Query) GetAudit() *AuditQuery {
 	return nil
 }
 
+func (x *Query) GetPoint() *LogPoint {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -319,6 +338,10 @@ type Query_Namespace struct {
 
 type Query_NamespaceList struct {
 	NamespaceList *NamespaceListQuery `protobuf:"bytes,8,opt,name=namespace_list,json=namespaceList,proto3,oneof"`
+}
+
+type Query_Commitments struct {
+	Commitments *CommitmentsQuery `protobuf:"bytes,14,opt,name=commitments,proto3,oneof"`
 }
 
 type Query_Wraps struct {
@@ -368,6 +391,8 @@ func (*Query_Namespace) isQuery_Kind() {}
 
 func (*Query_NamespaceList) isQuery_Kind() {}
 
+func (*Query_Commitments) isQuery_Kind() {}
+
 func (*Query_Wraps) isQuery_Kind() {}
 
 func (*Query_Admission) isQuery_Kind() {}
@@ -381,6 +406,60 @@ func (*Query_WrappingKeys) isQuery_Kind() {}
 func (*Query_Quota) isQuery_Kind() {}
 
 func (*Query_Audit) isQuery_Kind() {}
+
+// LogPoint names a block that q replicas have executed. A query gets CODE_INVALID before that block,
+// and CODE_CURSOR_TOO_OLD once log time is 1.5 s past time_ns or the reader's access has ended.
+type LogPoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	TimeNs        int64                  `protobuf:"varint,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPoint) Reset() {
+	*x = LogPoint{}
+	mi := &file_heptad_v1_query_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPoint) ProtoMessage() {}
+
+func (x *LogPoint) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_query_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPoint.ProtoReflect.Descriptor instead.
+func (*LogPoint) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogPoint) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *LogPoint) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
 
 // QueryResult is the answer to a Query. Its encoding is identical on all correct replicas. Only the
 // field for the query's kind is set, and only with CODE_OK unless its comment says otherwise.
@@ -398,6 +477,7 @@ type QueryResult struct {
 	Epoch         *EpochRecord           `protobuf:"bytes,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Membership    *MembershipState       `protobuf:"bytes,11,opt,name=membership,proto3" json:"membership,omitempty"`
 	WrappingKeys  []*Recipient           `protobuf:"bytes,12,rep,name=wrapping_keys,json=wrappingKeys,proto3" json:"wrapping_keys,omitempty"` // The issuer's key, then the recovery key.
+	Commitments   [][]byte               `protobuf:"bytes,13,rep,name=commitments,proto3" json:"commitments,omitempty"`                       // In query order; empty for a version that is absent or denied.
 	WatchResults  [][]byte               `protobuf:"bytes,20,rep,name=watch_results,json=watchResults,proto3" json:"watch_results,omitempty"` // For ReadRequest.watch_reads: an encoded QueryResult each.
 	Quota         *QuotaStatus           `protobuf:"bytes,40,opt,name=quota,proto3" json:"quota,omitempty"`
 	Audit         *AuditAnchor           `protobuf:"bytes,41,opt,name=audit,proto3" json:"audit,omitempty"`
@@ -407,7 +487,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_heptad_v1_query_proto_msgTypes[1]
+	mi := &file_heptad_v1_query_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +499,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[1]
+	mi := &file_heptad_v1_query_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +512,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{1}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *QueryResult) GetCode() Code {
@@ -519,6 +599,13 @@ func (x *QueryResult) GetWrappingKeys() []*Recipient {
 	return nil
 }
 
+func (x *QueryResult) GetCommitments() [][]byte {
+	if x != nil {
+		return x.Commitments
+	}
+	return nil
+}
+
 func (x *QueryResult) GetWatchResults() [][]byte {
 	if x != nil {
 		return x.WatchResults
@@ -557,7 +644,7 @@ type ReadAnswer struct {
 
 func (x *ReadAnswer) Reset() {
 	*x = ReadAnswer{}
-	mi := &file_heptad_v1_query_proto_msgTypes[2]
+	mi := &file_heptad_v1_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +656,7 @@ func (x *ReadAnswer) String() string {
 func (*ReadAnswer) ProtoMessage() {}
 
 func (x *ReadAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[2]
+	mi := &file_heptad_v1_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +669,7 @@ func (x *ReadAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAnswer.ProtoReflect.Descriptor instead.
 func (*ReadAnswer) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadAnswer) GetEpochDigest() []byte {
@@ -637,7 +724,7 @@ type GetQuery struct {
 
 func (x *GetQuery) Reset() {
 	*x = GetQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[3]
+	mi := &file_heptad_v1_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +736,7 @@ func (x *GetQuery) String() string {
 func (*GetQuery) ProtoMessage() {}
 
 func (x *GetQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[3]
+	mi := &file_heptad_v1_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +749,7 @@ func (x *GetQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetQuery.ProtoReflect.Descriptor instead.
 func (*GetQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{3}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetQuery) GetKey() string {
@@ -690,7 +777,7 @@ type MultiGetQuery struct {
 
 func (x *MultiGetQuery) Reset() {
 	*x = MultiGetQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[4]
+	mi := &file_heptad_v1_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +789,7 @@ func (x *MultiGetQuery) String() string {
 func (*MultiGetQuery) ProtoMessage() {}
 
 func (x *MultiGetQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[4]
+	mi := &file_heptad_v1_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +802,7 @@ func (x *MultiGetQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetQuery.ProtoReflect.Descriptor instead.
 func (*MultiGetQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MultiGetQuery) GetGets() []*GetQuery {
@@ -730,20 +817,21 @@ type VersionMetadata struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The block and the index in it of the request that wrote the version.
-	Sequence       uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Index          uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	CreatedAtNs    int64  `protobuf:"varint,4,opt,name=created_at_ns,json=createdAtNs,proto3" json:"created_at_ns,omitempty"`
-	DataKeyVersion uint64 `protobuf:"varint,5,opt,name=data_key_version,json=dataKeyVersion,proto3" json:"data_key_version,omitempty"`
-	DeletionTimeNs int64  `protobuf:"varint,6,opt,name=deletion_time_ns,json=deletionTimeNs,proto3" json:"deletion_time_ns,omitempty"` // When it was deleted, or when it will expire; 0 if neither.
-	IsDeleted      bool   `protobuf:"varint,7,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`                  // Soft-deleted or expired.
-	IsDestroyed    bool   `protobuf:"varint,8,opt,name=is_destroyed,json=isDestroyed,proto3" json:"is_destroyed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Sequence         uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Index            uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	CreatedAtNs      int64  `protobuf:"varint,4,opt,name=created_at_ns,json=createdAtNs,proto3" json:"created_at_ns,omitempty"`
+	DataKeyVersion   uint64 `protobuf:"varint,5,opt,name=data_key_version,json=dataKeyVersion,proto3" json:"data_key_version,omitempty"`
+	DeletionTimeNs   int64  `protobuf:"varint,6,opt,name=deletion_time_ns,json=deletionTimeNs,proto3" json:"deletion_time_ns,omitempty"` // When it was deleted, or when it will expire; 0 if neither.
+	IsDeleted        bool   `protobuf:"varint,7,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`                  // Soft-deleted or expired.
+	IsDestroyed      bool   `protobuf:"varint,8,opt,name=is_destroyed,json=isDestroyed,proto3" json:"is_destroyed,omitempty"`
+	HasDefaultExpiry bool   `protobuf:"varint,9,opt,name=has_default_expiry,json=hasDefaultExpiry,proto3" json:"has_default_expiry,omitempty"` // The expiry time comes from delete_version_after_ns, and not from the put.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VersionMetadata) Reset() {
 	*x = VersionMetadata{}
-	mi := &file_heptad_v1_query_proto_msgTypes[5]
+	mi := &file_heptad_v1_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +843,7 @@ func (x *VersionMetadata) String() string {
 func (*VersionMetadata) ProtoMessage() {}
 
 func (x *VersionMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[5]
+	mi := &file_heptad_v1_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +856,7 @@ func (x *VersionMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionMetadata.ProtoReflect.Descriptor instead.
 func (*VersionMetadata) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VersionMetadata) GetVersion() uint64 {
@@ -827,6 +915,13 @@ func (x *VersionMetadata) GetIsDestroyed() bool {
 	return false
 }
 
+func (x *VersionMetadata) GetHasDefaultExpiry() bool {
+	if x != nil {
+		return x.HasDefaultExpiry
+	}
+	return false
+}
+
 // KeyValue is the answer for one key.
 type KeyValue struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -846,7 +941,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_heptad_v1_query_proto_msgTypes[6]
+	mi := &file_heptad_v1_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +953,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[6]
+	mi := &file_heptad_v1_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +966,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyValue) GetCode() Code {
@@ -939,7 +1034,7 @@ type MetadataQuery struct {
 
 func (x *MetadataQuery) Reset() {
 	*x = MetadataQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[7]
+	mi := &file_heptad_v1_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1046,7 @@ func (x *MetadataQuery) String() string {
 func (*MetadataQuery) ProtoMessage() {}
 
 func (x *MetadataQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[7]
+	mi := &file_heptad_v1_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1059,7 @@ func (x *MetadataQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataQuery.ProtoReflect.Descriptor instead.
 func (*MetadataQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MetadataQuery) GetKey() string {
@@ -993,7 +1088,7 @@ type KeyMetadata struct {
 
 func (x *KeyMetadata) Reset() {
 	*x = KeyMetadata{}
-	mi := &file_heptad_v1_query_proto_msgTypes[8]
+	mi := &file_heptad_v1_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1100,7 @@ func (x *KeyMetadata) String() string {
 func (*KeyMetadata) ProtoMessage() {}
 
 func (x *KeyMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[8]
+	mi := &file_heptad_v1_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1113,7 @@ func (x *KeyMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyMetadata.ProtoReflect.Descriptor instead.
 func (*KeyMetadata) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyMetadata) GetCurrentVersion() uint64 {
@@ -1105,7 +1200,7 @@ type ListQuery struct {
 
 func (x *ListQuery) Reset() {
 	*x = ListQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[9]
+	mi := &file_heptad_v1_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1212,7 @@ func (x *ListQuery) String() string {
 func (*ListQuery) ProtoMessage() {}
 
 func (x *ListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[9]
+	mi := &file_heptad_v1_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1225,7 @@ func (x *ListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuery.ProtoReflect.Descriptor instead.
 func (*ListQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListQuery) GetPrefix() string {
@@ -1179,7 +1274,7 @@ type NamespaceListQuery struct {
 
 func (x *NamespaceListQuery) Reset() {
 	*x = NamespaceListQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[10]
+	mi := &file_heptad_v1_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1286,7 @@ func (x *NamespaceListQuery) String() string {
 func (*NamespaceListQuery) ProtoMessage() {}
 
 func (x *NamespaceListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[10]
+	mi := &file_heptad_v1_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1299,7 @@ func (x *NamespaceListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceListQuery.ProtoReflect.Descriptor instead.
 func (*NamespaceListQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NamespaceListQuery) GetCompany() string {
@@ -1232,7 +1327,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_heptad_v1_query_proto_msgTypes[11]
+	mi := &file_heptad_v1_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1339,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[11]
+	mi := &file_heptad_v1_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1352,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListPage) GetNames() []string {
@@ -1282,14 +1377,14 @@ type ChangesQuery struct {
 	Limit       uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// If present, the last block to read. Replicas that are at different later blocks then agree.
 	ThroughSequence *uint64 `protobuf:"varint,4,opt,name=through_sequence,json=throughSequence,proto3,oneof" json:"through_sequence,omitempty"`
-	IsStart         bool    `protobuf:"varint,5,opt,name=is_start,json=isStart,proto3" json:"is_start,omitempty"` // Asks only for ChangePage.next: the cursor that follows the last executed block.
+	IsStart         bool    `protobuf:"varint,5,opt,name=is_start,json=isStart,proto3" json:"is_start,omitempty"` // Asks only for the cursor that follows the last executed block, and for its time.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChangesQuery) Reset() {
 	*x = ChangesQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[12]
+	mi := &file_heptad_v1_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1396,7 @@ func (x *ChangesQuery) String() string {
 func (*ChangesQuery) ProtoMessage() {}
 
 func (x *ChangesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[12]
+	mi := &file_heptad_v1_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1409,7 @@ func (x *ChangesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesQuery.ProtoReflect.Descriptor instead.
 func (*ChangesQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangesQuery) GetKeyOrPrefix() string {
@@ -1363,7 +1458,7 @@ type ChangeCursor struct {
 
 func (x *ChangeCursor) Reset() {
 	*x = ChangeCursor{}
-	mi := &file_heptad_v1_query_proto_msgTypes[13]
+	mi := &file_heptad_v1_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1470,7 @@ func (x *ChangeCursor) String() string {
 func (*ChangeCursor) ProtoMessage() {}
 
 func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[13]
+	mi := &file_heptad_v1_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1483,7 @@ func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCursor.ProtoReflect.Descriptor instead.
 func (*ChangeCursor) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeCursor) GetSequence() uint64 {
@@ -1418,7 +1513,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_heptad_v1_query_proto_msgTypes[14]
+	mi := &file_heptad_v1_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1525,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[14]
+	mi := &file_heptad_v1_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1538,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Change) GetKey() string {
@@ -1486,13 +1581,14 @@ type ChangePage struct {
 	// Set if the page ended early. Otherwise it is complete up to the lower of through_sequence and
 	// the sequence number that was read.
 	Next          *ChangeCursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	StartTimeNs   int64         `protobuf:"varint,5,opt,name=start_time_ns,json=startTimeNs,proto3" json:"start_time_ns,omitempty"` // For is_start.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_heptad_v1_query_proto_msgTypes[15]
+	mi := &file_heptad_v1_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1600,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[15]
+	mi := &file_heptad_v1_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1613,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangePage) GetNumbers() []byte {
@@ -1548,6 +1644,13 @@ func (x *ChangePage) GetNext() *ChangeCursor {
 	return nil
 }
 
+func (x *ChangePage) GetStartTimeNs() int64 {
+	if x != nil {
+		return x.StartTimeNs
+	}
+	return 0
+}
+
 // DataKeyStatusQuery is the check that precedes every write (S4).
 type DataKeyStatusQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1558,7 +1661,7 @@ type DataKeyStatusQuery struct {
 
 func (x *DataKeyStatusQuery) Reset() {
 	*x = DataKeyStatusQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[16]
+	mi := &file_heptad_v1_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1673,7 @@ func (x *DataKeyStatusQuery) String() string {
 func (*DataKeyStatusQuery) ProtoMessage() {}
 
 func (x *DataKeyStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[16]
+	mi := &file_heptad_v1_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1686,7 @@ func (x *DataKeyStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKeyStatusQuery.ProtoReflect.Descriptor instead.
 func (*DataKeyStatusQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DataKeyStatusQuery) GetNamespace() string {
@@ -1604,7 +1707,7 @@ type DataKeyStatus struct {
 
 func (x *DataKeyStatus) Reset() {
 	*x = DataKeyStatus{}
-	mi := &file_heptad_v1_query_proto_msgTypes[17]
+	mi := &file_heptad_v1_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1719,7 @@ func (x *DataKeyStatus) String() string {
 func (*DataKeyStatus) ProtoMessage() {}
 
 func (x *DataKeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[17]
+	mi := &file_heptad_v1_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1732,7 @@ func (x *DataKeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKeyStatus.ProtoReflect.Descriptor instead.
 func (*DataKeyStatus) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{17}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DataKeyStatus) GetVersion() uint64 {
@@ -1653,6 +1756,59 @@ func (x *DataKeyStatus) GetIsStale() bool {
 	return false
 }
 
+// CommitmentsQuery reads the commitments of 1 to MaxPageCount data keys. Entry i of each list names one.
+type CommitmentsQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespaces    []string               `protobuf:"bytes,1,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
+	Versions      []uint64               `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitmentsQuery) Reset() {
+	*x = CommitmentsQuery{}
+	mi := &file_heptad_v1_query_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitmentsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitmentsQuery) ProtoMessage() {}
+
+func (x *CommitmentsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_query_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitmentsQuery.ProtoReflect.Descriptor instead.
+func (*CommitmentsQuery) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CommitmentsQuery) GetNamespaces() []string {
+	if x != nil {
+		return x.Namespaces
+	}
+	return nil
+}
+
+func (x *CommitmentsQuery) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 type NamespaceQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -1662,7 +1818,7 @@ type NamespaceQuery struct {
 
 func (x *NamespaceQuery) Reset() {
 	*x = NamespaceQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[18]
+	mi := &file_heptad_v1_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1830,7 @@ func (x *NamespaceQuery) String() string {
 func (*NamespaceQuery) ProtoMessage() {}
 
 func (x *NamespaceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[18]
+	mi := &file_heptad_v1_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1843,7 @@ func (x *NamespaceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceQuery.ProtoReflect.Descriptor instead.
 func (*NamespaceQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{18}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NamespaceQuery) GetNamespace() string {
@@ -1709,7 +1865,7 @@ type Recipient struct {
 
 func (x *Recipient) Reset() {
 	*x = Recipient{}
-	mi := &file_heptad_v1_query_proto_msgTypes[19]
+	mi := &file_heptad_v1_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1877,7 @@ func (x *Recipient) String() string {
 func (*Recipient) ProtoMessage() {}
 
 func (x *Recipient) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[19]
+	mi := &file_heptad_v1_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1890,7 @@ func (x *Recipient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recipient.ProtoReflect.Descriptor instead.
 func (*Recipient) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{19}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recipient) GetCompany() string {
@@ -1769,7 +1925,7 @@ type DataKey struct {
 
 func (x *DataKey) Reset() {
 	*x = DataKey{}
-	mi := &file_heptad_v1_query_proto_msgTypes[20]
+	mi := &file_heptad_v1_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1937,7 @@ func (x *DataKey) String() string {
 func (*DataKey) ProtoMessage() {}
 
 func (x *DataKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[20]
+	mi := &file_heptad_v1_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1950,7 @@ func (x *DataKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKey.ProtoReflect.Descriptor instead.
 func (*DataKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{20}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DataKey) GetVersion() uint64 {
@@ -1832,7 +1988,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_heptad_v1_query_proto_msgTypes[21]
+	mi := &file_heptad_v1_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +2000,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[21]
+	mi := &file_heptad_v1_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +2013,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{21}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Namespace) GetAccessVersion() uint64 {
@@ -1906,7 +2062,7 @@ type Subject struct {
 
 func (x *Subject) Reset() {
 	*x = Subject{}
-	mi := &file_heptad_v1_query_proto_msgTypes[22]
+	mi := &file_heptad_v1_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2074,7 @@ func (x *Subject) String() string {
 func (*Subject) ProtoMessage() {}
 
 func (x *Subject) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[22]
+	mi := &file_heptad_v1_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2087,7 @@ func (x *Subject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subject.ProtoReflect.Descriptor instead.
 func (*Subject) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{22}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Subject) GetId() string {
@@ -1963,7 +2119,7 @@ type WrapsQuery struct {
 
 func (x *WrapsQuery) Reset() {
 	*x = WrapsQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[23]
+	mi := &file_heptad_v1_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2131,7 @@ func (x *WrapsQuery) String() string {
 func (*WrapsQuery) ProtoMessage() {}
 
 func (x *WrapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[23]
+	mi := &file_heptad_v1_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2144,7 @@ func (x *WrapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrapsQuery.ProtoReflect.Descriptor instead.
 func (*WrapsQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{23}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WrapsQuery) GetNamespace() string {
@@ -2030,7 +2186,7 @@ type WrappedDataKey struct {
 
 func (x *WrappedDataKey) Reset() {
 	*x = WrappedDataKey{}
-	mi := &file_heptad_v1_query_proto_msgTypes[24]
+	mi := &file_heptad_v1_query_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2198,7 @@ func (x *WrappedDataKey) String() string {
 func (*WrappedDataKey) ProtoMessage() {}
 
 func (x *WrappedDataKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[24]
+	mi := &file_heptad_v1_query_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2211,7 @@ func (x *WrappedDataKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrappedDataKey.ProtoReflect.Descriptor instead.
 func (*WrappedDataKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{24}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WrappedDataKey) GetDataKey() *DataKey {
@@ -2083,7 +2239,7 @@ type AdmissionQuery struct {
 
 func (x *AdmissionQuery) Reset() {
 	*x = AdmissionQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[25]
+	mi := &file_heptad_v1_query_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2251,7 @@ func (x *AdmissionQuery) String() string {
 func (*AdmissionQuery) ProtoMessage() {}
 
 func (x *AdmissionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[25]
+	mi := &file_heptad_v1_query_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2264,7 @@ func (x *AdmissionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmissionQuery.ProtoReflect.Descriptor instead.
 func (*AdmissionQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{25}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AdmissionQuery) GetSubject() *Subject {
@@ -2128,7 +2284,7 @@ type EpochQuery struct {
 
 func (x *EpochQuery) Reset() {
 	*x = EpochQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[26]
+	mi := &file_heptad_v1_query_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2296,7 @@ func (x *EpochQuery) String() string {
 func (*EpochQuery) ProtoMessage() {}
 
 func (x *EpochQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[26]
+	mi := &file_heptad_v1_query_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2309,7 @@ func (x *EpochQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochQuery.ProtoReflect.Descriptor instead.
 func (*EpochQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{26}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EpochQuery) GetNumber() uint64 {
@@ -2181,7 +2337,7 @@ type EpochRecord struct {
 
 func (x *EpochRecord) Reset() {
 	*x = EpochRecord{}
-	mi := &file_heptad_v1_query_proto_msgTypes[27]
+	mi := &file_heptad_v1_query_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2349,7 @@ func (x *EpochRecord) String() string {
 func (*EpochRecord) ProtoMessage() {}
 
 func (x *EpochRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[27]
+	mi := &file_heptad_v1_query_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2362,7 @@ func (x *EpochRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRecord.ProtoReflect.Descriptor instead.
 func (*EpochRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{27}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EpochRecord) GetEpoch() []byte {
@@ -2240,7 +2396,7 @@ type MemberCertificates struct {
 
 func (x *MemberCertificates) Reset() {
 	*x = MemberCertificates{}
-	mi := &file_heptad_v1_query_proto_msgTypes[28]
+	mi := &file_heptad_v1_query_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2408,7 @@ func (x *MemberCertificates) String() string {
 func (*MemberCertificates) ProtoMessage() {}
 
 func (x *MemberCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[28]
+	mi := &file_heptad_v1_query_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2421,7 @@ func (x *MemberCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberCertificates.ProtoReflect.Descriptor instead.
 func (*MemberCertificates) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{28}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MemberCertificates) GetActiveChain() *CertificateChain {
@@ -2283,7 +2439,7 @@ type MembershipQuery struct {
 
 func (x *MembershipQuery) Reset() {
 	*x = MembershipQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[29]
+	mi := &file_heptad_v1_query_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2451,7 @@ func (x *MembershipQuery) String() string {
 func (*MembershipQuery) ProtoMessage() {}
 
 func (x *MembershipQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[29]
+	mi := &file_heptad_v1_query_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2464,7 @@ func (x *MembershipQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipQuery.ProtoReflect.Descriptor instead.
 func (*MembershipQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{29}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{31}
 }
 
 type MembershipState struct {
@@ -2323,7 +2479,7 @@ type MembershipState struct {
 
 func (x *MembershipState) Reset() {
 	*x = MembershipState{}
-	mi := &file_heptad_v1_query_proto_msgTypes[30]
+	mi := &file_heptad_v1_query_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2491,7 @@ func (x *MembershipState) String() string {
 func (*MembershipState) ProtoMessage() {}
 
 func (x *MembershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[30]
+	mi := &file_heptad_v1_query_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2504,7 @@ func (x *MembershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
 func (*MembershipState) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{30}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MembershipState) GetDecisionCounter() uint64 {
@@ -2393,7 +2549,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_heptad_v1_query_proto_msgTypes[31]
+	mi := &file_heptad_v1_query_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2561,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[31]
+	mi := &file_heptad_v1_query_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2574,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{31}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MemberState) GetCheckpointRequestedAtNs() int64 {
@@ -2473,7 +2629,7 @@ type WrappingKeysQuery struct {
 
 func (x *WrappingKeysQuery) Reset() {
 	*x = WrappingKeysQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[32]
+	mi := &file_heptad_v1_query_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2641,7 @@ func (x *WrappingKeysQuery) String() string {
 func (*WrappingKeysQuery) ProtoMessage() {}
 
 func (x *WrappingKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[32]
+	mi := &file_heptad_v1_query_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2654,7 @@ func (x *WrappingKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrappingKeysQuery.ProtoReflect.Descriptor instead.
 func (*WrappingKeysQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{32}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WrappingKeysQuery) GetCompany() string {
@@ -2512,7 +2668,7 @@ var File_heptad_v1_query_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\"\xd0\x06\n" +
+	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\"\xbc\a\n" +
 	"\x05Query\x12'\n" +
 	"\x03get\x18\x01 \x01(\v2\x13.heptad.v1.GetQueryH\x00R\x03get\x127\n" +
 	"\tmulti_get\x18\x02 \x01(\v2\x18.heptad.v1.MultiGetQueryH\x00R\bmultiGet\x126\n" +
@@ -2521,7 +2677,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\achanges\x18\x05 \x01(\v2\x17.heptad.v1.ChangesQueryH\x00R\achanges\x12G\n" +
 	"\x0fdata_key_status\x18\x06 \x01(\v2\x1d.heptad.v1.DataKeyStatusQueryH\x00R\rdataKeyStatus\x129\n" +
 	"\tnamespace\x18\a \x01(\v2\x19.heptad.v1.NamespaceQueryH\x00R\tnamespace\x12F\n" +
-	"\x0enamespace_list\x18\b \x01(\v2\x1d.heptad.v1.NamespaceListQueryH\x00R\rnamespaceList\x12-\n" +
+	"\x0enamespace_list\x18\b \x01(\v2\x1d.heptad.v1.NamespaceListQueryH\x00R\rnamespaceList\x12?\n" +
+	"\vcommitments\x18\x0e \x01(\v2\x1b.heptad.v1.CommitmentsQueryH\x00R\vcommitments\x12-\n" +
 	"\x05wraps\x18\t \x01(\v2\x15.heptad.v1.WrapsQueryH\x00R\x05wraps\x129\n" +
 	"\tadmission\x18\n" +
 	" \x01(\v2\x19.heptad.v1.AdmissionQueryH\x00R\tadmission\x12-\n" +
@@ -2531,8 +2688,12 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"membership\x12C\n" +
 	"\rwrapping_keys\x18\r \x01(\v2\x1c.heptad.v1.WrappingKeysQueryH\x00R\fwrappingKeys\x12-\n" +
 	"\x05quota\x18( \x01(\v2\x15.heptad.v1.QuotaQueryH\x00R\x05quota\x12-\n" +
-	"\x05audit\x18) \x01(\v2\x15.heptad.v1.AuditQueryH\x00R\x05auditB\x06\n" +
-	"\x04kind\"\xe5\x05\n" +
+	"\x05audit\x18) \x01(\v2\x15.heptad.v1.AuditQueryH\x00R\x05audit\x12)\n" +
+	"\x05point\x18< \x01(\v2\x13.heptad.v1.LogPointR\x05pointB\x06\n" +
+	"\x04kind\"?\n" +
+	"\bLogPoint\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\x87\x06\n" +
 	"\vQueryResult\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.heptad.v1.KeyValueR\x05value\x12+\n" +
@@ -2548,7 +2709,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\v \x01(\v2\x1a.heptad.v1.MembershipStateR\n" +
 	"membership\x129\n" +
-	"\rwrapping_keys\x18\f \x03(\v2\x14.heptad.v1.RecipientR\fwrappingKeys\x12#\n" +
+	"\rwrapping_keys\x18\f \x03(\v2\x14.heptad.v1.RecipientR\fwrappingKeys\x12 \n" +
+	"\vcommitments\x18\r \x03(\fR\vcommitments\x12#\n" +
 	"\rwatch_results\x18\x14 \x03(\fR\fwatchResults\x12,\n" +
 	"\x05quota\x18( \x01(\v2\x16.heptad.v1.QuotaStatusR\x05quota\x12,\n" +
 	"\x05audit\x18) \x01(\v2\x16.heptad.v1.AuditAnchorR\x05audit\"\xda\x01\n" +
@@ -2567,7 +2729,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"8\n" +
 	"\rMultiGetQuery\x12'\n" +
-	"\x04gets\x18\x01 \x03(\v2\x13.heptad.v1.GetQueryR\x04gets\"\x97\x02\n" +
+	"\x04gets\x18\x01 \x03(\v2\x13.heptad.v1.GetQueryR\x04gets\"\xc5\x02\n" +
 	"\x0fVersionMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -2577,7 +2739,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x10deletion_time_ns\x18\x06 \x01(\x03R\x0edeletionTimeNs\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\a \x01(\bR\tisDeleted\x12!\n" +
-	"\fis_destroyed\x18\b \x01(\bR\visDestroyed\"\xe0\x02\n" +
+	"\fis_destroyed\x18\b \x01(\bR\visDestroyed\x12,\n" +
+	"\x12has_default_expiry\x18\t \x01(\bR\x10hasDefaultExpiry\"\xe0\x02\n" +
 	"\bKeyValue\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x124\n" +
 	"\aversion\x18\x02 \x01(\v2\x1a.heptad.v1.VersionMetadataR\aversion\x12\x1e\n" +
@@ -2630,13 +2793,14 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.heptad.v1.ChangeKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\rR\x05index\"\x92\x01\n" +
+	"\x05index\x18\x05 \x01(\rR\x05index\"\xb6\x01\n" +
 	"\n" +
 	"ChangePage\x12\x18\n" +
 	"\anumbers\x18\x01 \x01(\fR\anumbers\x12!\n" +
 	"\fchange_count\x18\x04 \x01(\rR\vchangeCount\x12\x1a\n" +
 	"\bsuffixes\x18\x03 \x03(\tR\bsuffixes\x12+\n" +
-	"\x04next\x18\x02 \x01(\v2\x17.heptad.v1.ChangeCursorR\x04next\"2\n" +
+	"\x04next\x18\x02 \x01(\v2\x17.heptad.v1.ChangeCursorR\x04next\x12\"\n" +
+	"\rstart_time_ns\x18\x05 \x01(\x03R\vstartTimeNs\"2\n" +
 	"\x12DataKeyStatusQuery\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"d\n" +
 	"\rDataKeyStatus\x12\x18\n" +
@@ -2644,7 +2808,12 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x02 \x01(\fR\n" +
 	"commitment\x12\x19\n" +
-	"\bis_stale\x18\x03 \x01(\bR\aisStale\".\n" +
+	"\bis_stale\x18\x03 \x01(\bR\aisStale\"N\n" +
+	"\x10CommitmentsQuery\x12\x1e\n" +
+	"\n" +
+	"namespaces\x18\x01 \x03(\tR\n" +
+	"namespaces\x12\x1a\n" +
+	"\bversions\x18\x02 \x03(\x04R\bversions\".\n" +
 	"\x0eNamespaceQuery\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"p\n" +
 	"\tRecipient\x12\x18\n" +
@@ -2734,110 +2903,114 @@ func file_heptad_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_heptad_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_heptad_v1_query_proto_goTypes = []any{
 	(ChangeKind)(0),            // 0: heptad.v1.ChangeKind
 	(*Query)(nil),              // 1: heptad.v1.Query
-	(*QueryResult)(nil),        // 2: heptad.v1.QueryResult
-	(*ReadAnswer)(nil),         // 3: heptad.v1.ReadAnswer
-	(*GetQuery)(nil),           // 4: heptad.v1.GetQuery
-	(*MultiGetQuery)(nil),      // 5: heptad.v1.MultiGetQuery
-	(*VersionMetadata)(nil),    // 6: heptad.v1.VersionMetadata
-	(*KeyValue)(nil),           // 7: heptad.v1.KeyValue
-	(*MetadataQuery)(nil),      // 8: heptad.v1.MetadataQuery
-	(*KeyMetadata)(nil),        // 9: heptad.v1.KeyMetadata
-	(*ListQuery)(nil),          // 10: heptad.v1.ListQuery
-	(*NamespaceListQuery)(nil), // 11: heptad.v1.NamespaceListQuery
-	(*ListPage)(nil),           // 12: heptad.v1.ListPage
-	(*ChangesQuery)(nil),       // 13: heptad.v1.ChangesQuery
-	(*ChangeCursor)(nil),       // 14: heptad.v1.ChangeCursor
-	(*Change)(nil),             // 15: heptad.v1.Change
-	(*ChangePage)(nil),         // 16: heptad.v1.ChangePage
-	(*DataKeyStatusQuery)(nil), // 17: heptad.v1.DataKeyStatusQuery
-	(*DataKeyStatus)(nil),      // 18: heptad.v1.DataKeyStatus
-	(*NamespaceQuery)(nil),     // 19: heptad.v1.NamespaceQuery
-	(*Recipient)(nil),          // 20: heptad.v1.Recipient
-	(*DataKey)(nil),            // 21: heptad.v1.DataKey
-	(*Namespace)(nil),          // 22: heptad.v1.Namespace
-	(*Subject)(nil),            // 23: heptad.v1.Subject
-	(*WrapsQuery)(nil),         // 24: heptad.v1.WrapsQuery
-	(*WrappedDataKey)(nil),     // 25: heptad.v1.WrappedDataKey
-	(*AdmissionQuery)(nil),     // 26: heptad.v1.AdmissionQuery
-	(*EpochQuery)(nil),         // 27: heptad.v1.EpochQuery
-	(*EpochRecord)(nil),        // 28: heptad.v1.EpochRecord
-	(*MemberCertificates)(nil), // 29: heptad.v1.MemberCertificates
-	(*MembershipQuery)(nil),    // 30: heptad.v1.MembershipQuery
-	(*MembershipState)(nil),    // 31: heptad.v1.MembershipState
-	(*MemberState)(nil),        // 32: heptad.v1.MemberState
-	(*WrappingKeysQuery)(nil),  // 33: heptad.v1.WrappingKeysQuery
-	(*QuotaQuery)(nil),         // 34: heptad.v1.QuotaQuery
-	(*AuditQuery)(nil),         // 35: heptad.v1.AuditQuery
-	(Code)(0),                  // 36: heptad.v1.Code
-	(*QuotaStatus)(nil),        // 37: heptad.v1.QuotaStatus
-	(*AuditAnchor)(nil),        // 38: heptad.v1.AuditAnchor
-	(*MetadataEntry)(nil),      // 39: heptad.v1.MetadataEntry
-	(*WrappingKey)(nil),        // 40: heptad.v1.WrappingKey
-	(*Grant)(nil),              // 41: heptad.v1.Grant
-	(*KeyWrap)(nil),            // 42: heptad.v1.KeyWrap
-	(*CertificateChain)(nil),   // 43: heptad.v1.CertificateChain
-	(*PendingApproval)(nil),    // 44: heptad.v1.PendingApproval
+	(*LogPoint)(nil),           // 2: heptad.v1.LogPoint
+	(*QueryResult)(nil),        // 3: heptad.v1.QueryResult
+	(*ReadAnswer)(nil),         // 4: heptad.v1.ReadAnswer
+	(*GetQuery)(nil),           // 5: heptad.v1.GetQuery
+	(*MultiGetQuery)(nil),      // 6: heptad.v1.MultiGetQuery
+	(*VersionMetadata)(nil),    // 7: heptad.v1.VersionMetadata
+	(*KeyValue)(nil),           // 8: heptad.v1.KeyValue
+	(*MetadataQuery)(nil),      // 9: heptad.v1.MetadataQuery
+	(*KeyMetadata)(nil),        // 10: heptad.v1.KeyMetadata
+	(*ListQuery)(nil),          // 11: heptad.v1.ListQuery
+	(*NamespaceListQuery)(nil), // 12: heptad.v1.NamespaceListQuery
+	(*ListPage)(nil),           // 13: heptad.v1.ListPage
+	(*ChangesQuery)(nil),       // 14: heptad.v1.ChangesQuery
+	(*ChangeCursor)(nil),       // 15: heptad.v1.ChangeCursor
+	(*Change)(nil),             // 16: heptad.v1.Change
+	(*ChangePage)(nil),         // 17: heptad.v1.ChangePage
+	(*DataKeyStatusQuery)(nil), // 18: heptad.v1.DataKeyStatusQuery
+	(*DataKeyStatus)(nil),      // 19: heptad.v1.DataKeyStatus
+	(*CommitmentsQuery)(nil),   // 20: heptad.v1.CommitmentsQuery
+	(*NamespaceQuery)(nil),     // 21: heptad.v1.NamespaceQuery
+	(*Recipient)(nil),          // 22: heptad.v1.Recipient
+	(*DataKey)(nil),            // 23: heptad.v1.DataKey
+	(*Namespace)(nil),          // 24: heptad.v1.Namespace
+	(*Subject)(nil),            // 25: heptad.v1.Subject
+	(*WrapsQuery)(nil),         // 26: heptad.v1.WrapsQuery
+	(*WrappedDataKey)(nil),     // 27: heptad.v1.WrappedDataKey
+	(*AdmissionQuery)(nil),     // 28: heptad.v1.AdmissionQuery
+	(*EpochQuery)(nil),         // 29: heptad.v1.EpochQuery
+	(*EpochRecord)(nil),        // 30: heptad.v1.EpochRecord
+	(*MemberCertificates)(nil), // 31: heptad.v1.MemberCertificates
+	(*MembershipQuery)(nil),    // 32: heptad.v1.MembershipQuery
+	(*MembershipState)(nil),    // 33: heptad.v1.MembershipState
+	(*MemberState)(nil),        // 34: heptad.v1.MemberState
+	(*WrappingKeysQuery)(nil),  // 35: heptad.v1.WrappingKeysQuery
+	(*QuotaQuery)(nil),         // 36: heptad.v1.QuotaQuery
+	(*AuditQuery)(nil),         // 37: heptad.v1.AuditQuery
+	(Code)(0),                  // 38: heptad.v1.Code
+	(*QuotaStatus)(nil),        // 39: heptad.v1.QuotaStatus
+	(*AuditAnchor)(nil),        // 40: heptad.v1.AuditAnchor
+	(*MetadataEntry)(nil),      // 41: heptad.v1.MetadataEntry
+	(*WrappingKey)(nil),        // 42: heptad.v1.WrappingKey
+	(*Grant)(nil),              // 43: heptad.v1.Grant
+	(*KeyWrap)(nil),            // 44: heptad.v1.KeyWrap
+	(*CertificateChain)(nil),   // 45: heptad.v1.CertificateChain
+	(*PendingApproval)(nil),    // 46: heptad.v1.PendingApproval
 }
 var file_heptad_v1_query_proto_depIdxs = []int32{
-	4,  // 0: heptad.v1.Query.get:type_name -> heptad.v1.GetQuery
-	5,  // 1: heptad.v1.Query.multi_get:type_name -> heptad.v1.MultiGetQuery
-	8,  // 2: heptad.v1.Query.metadata:type_name -> heptad.v1.MetadataQuery
-	10, // 3: heptad.v1.Query.list:type_name -> heptad.v1.ListQuery
-	13, // 4: heptad.v1.Query.changes:type_name -> heptad.v1.ChangesQuery
-	17, // 5: heptad.v1.Query.data_key_status:type_name -> heptad.v1.DataKeyStatusQuery
-	19, // 6: heptad.v1.Query.namespace:type_name -> heptad.v1.NamespaceQuery
-	11, // 7: heptad.v1.Query.namespace_list:type_name -> heptad.v1.NamespaceListQuery
-	24, // 8: heptad.v1.Query.wraps:type_name -> heptad.v1.WrapsQuery
-	26, // 9: heptad.v1.Query.admission:type_name -> heptad.v1.AdmissionQuery
-	27, // 10: heptad.v1.Query.epoch:type_name -> heptad.v1.EpochQuery
-	30, // 11: heptad.v1.Query.membership:type_name -> heptad.v1.MembershipQuery
-	33, // 12: heptad.v1.Query.wrapping_keys:type_name -> heptad.v1.WrappingKeysQuery
-	34, // 13: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
-	35, // 14: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
-	36, // 15: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
-	7,  // 16: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
-	7,  // 17: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
-	9,  // 18: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
-	12, // 19: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
-	16, // 20: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
-	18, // 21: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	22, // 22: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
-	25, // 23: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
-	28, // 24: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
-	31, // 25: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
-	20, // 26: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
-	37, // 27: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
-	38, // 28: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
-	4,  // 29: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
-	36, // 30: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
-	6,  // 31: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
-	39, // 32: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	39, // 33: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	6,  // 34: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
-	14, // 35: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
-	0,  // 36: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
-	14, // 37: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
-	40, // 38: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
-	18, // 39: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	41, // 40: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
-	20, // 41: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
-	23, // 42: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
-	21, // 43: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
-	42, // 44: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	23, // 45: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
-	29, // 46: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
-	43, // 47: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
-	32, // 48: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
-	44, // 49: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	5,  // 0: heptad.v1.Query.get:type_name -> heptad.v1.GetQuery
+	6,  // 1: heptad.v1.Query.multi_get:type_name -> heptad.v1.MultiGetQuery
+	9,  // 2: heptad.v1.Query.metadata:type_name -> heptad.v1.MetadataQuery
+	11, // 3: heptad.v1.Query.list:type_name -> heptad.v1.ListQuery
+	14, // 4: heptad.v1.Query.changes:type_name -> heptad.v1.ChangesQuery
+	18, // 5: heptad.v1.Query.data_key_status:type_name -> heptad.v1.DataKeyStatusQuery
+	21, // 6: heptad.v1.Query.namespace:type_name -> heptad.v1.NamespaceQuery
+	12, // 7: heptad.v1.Query.namespace_list:type_name -> heptad.v1.NamespaceListQuery
+	20, // 8: heptad.v1.Query.commitments:type_name -> heptad.v1.CommitmentsQuery
+	26, // 9: heptad.v1.Query.wraps:type_name -> heptad.v1.WrapsQuery
+	28, // 10: heptad.v1.Query.admission:type_name -> heptad.v1.AdmissionQuery
+	29, // 11: heptad.v1.Query.epoch:type_name -> heptad.v1.EpochQuery
+	32, // 12: heptad.v1.Query.membership:type_name -> heptad.v1.MembershipQuery
+	35, // 13: heptad.v1.Query.wrapping_keys:type_name -> heptad.v1.WrappingKeysQuery
+	36, // 14: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
+	37, // 15: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
+	2,  // 16: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
+	38, // 17: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
+	8,  // 18: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
+	8,  // 19: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
+	10, // 20: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
+	13, // 21: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
+	17, // 22: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
+	19, // 23: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	24, // 24: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
+	27, // 25: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
+	30, // 26: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
+	33, // 27: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
+	22, // 28: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
+	39, // 29: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
+	40, // 30: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
+	5,  // 31: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
+	38, // 32: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
+	7,  // 33: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
+	41, // 34: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	41, // 35: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	7,  // 36: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
+	15, // 37: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
+	0,  // 38: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
+	15, // 39: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
+	42, // 40: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
+	19, // 41: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	43, // 42: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
+	22, // 43: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
+	25, // 44: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
+	23, // 45: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
+	44, // 46: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	25, // 47: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
+	31, // 48: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
+	45, // 49: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
+	34, // 50: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
+	46, // 51: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_query_proto_init() }
@@ -2859,6 +3032,7 @@ func file_heptad_v1_query_proto_init() {
 		(*Query_DataKeyStatus)(nil),
 		(*Query_Namespace)(nil),
 		(*Query_NamespaceList)(nil),
+		(*Query_Commitments)(nil),
 		(*Query_Wraps)(nil),
 		(*Query_Admission)(nil),
 		(*Query_Epoch)(nil),
@@ -2867,15 +3041,15 @@ func file_heptad_v1_query_proto_init() {
 		(*Query_Quota)(nil),
 		(*Query_Audit)(nil),
 	}
-	file_heptad_v1_query_proto_msgTypes[12].OneofWrappers = []any{}
-	file_heptad_v1_query_proto_msgTypes[26].OneofWrappers = []any{}
+	file_heptad_v1_query_proto_msgTypes[13].OneofWrappers = []any{}
+	file_heptad_v1_query_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_query_proto_rawDesc), len(file_heptad_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

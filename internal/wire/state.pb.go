@@ -373,13 +373,14 @@ func (x *VersionGap) GetNextVersion() uint64 {
 }
 
 type VersionRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Metadata      *VersionMetadata       `protobuf:"bytes,1,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	Ciphertext    []byte                 `protobuf:"bytes,2,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
-	HasBlob       bool                   `protobuf:"varint,3,opt,name=has_blob,json=hasBlob,proto3" json:"has_blob,omitempty"`        // The ciphertext is a record of its own.
-	BlobBytes     uint32                 `protobuf:"varint,10,opt,name=blob_bytes,json=blobBytes,proto3" json:"blob_bytes,omitempty"` // The length of that record.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Metadata          *VersionMetadata       `protobuf:"bytes,1,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Ciphertext        []byte                 `protobuf:"bytes,2,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	HasBlob           bool                   `protobuf:"varint,3,opt,name=has_blob,json=hasBlob,proto3" json:"has_blob,omitempty"`                                 // The ciphertext is a record of its own.
+	SuspendedExpiryNs int64                  `protobuf:"varint,4,opt,name=suspended_expiry_ns,json=suspendedExpiryNs,proto3" json:"suspended_expiry_ns,omitempty"` // While the version is deleted: the explicit expiry time that it had.
+	BlobBytes         uint32                 `protobuf:"varint,10,opt,name=blob_bytes,json=blobBytes,proto3" json:"blob_bytes,omitempty"`                          // The length of that record.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *VersionRecord) Reset() {
@@ -431,6 +432,13 @@ func (x *VersionRecord) GetHasBlob() bool {
 		return x.HasBlob
 	}
 	return false
+}
+
+func (x *VersionRecord) GetSuspendedExpiryNs() int64 {
+	if x != nil {
+		return x.SuspendedExpiryNs
+	}
+	return 0
 }
 
 func (x *VersionRecord) GetBlobBytes() uint32 {
@@ -605,6 +613,7 @@ type NamespaceRecord struct {
 	InvalidationSum uint64         `protobuf:"varint,8,opt,name=invalidation_sum,json=invalidationSum,proto3" json:"invalidation_sum,omitempty"`
 	AccessVersion   uint64         `protobuf:"varint,9,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
 	DataKeyStatus   *DataKeyStatus `protobuf:"bytes,10,opt,name=data_key_status,json=dataKeyStatus,proto3" json:"data_key_status,omitempty"`
+	RevocationSum   uint64         `protobuf:"varint,12,opt,name=revocation_sum,json=revocationSum,proto3" json:"revocation_sum,omitempty"`         // The part of invalidation_sum that leaves access_version as it is.
 	HasPurgeRecords bool           `protobuf:"varint,11,opt,name=has_purge_records,json=hasPurgeRecords,proto3" json:"has_purge_records,omitempty"` // False spares each new or absent key a lookup.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -710,6 +719,13 @@ func (x *NamespaceRecord) GetDataKeyStatus() *DataKeyStatus {
 	return nil
 }
 
+func (x *NamespaceRecord) GetRevocationSum() uint64 {
+	if x != nil {
+		return x.RevocationSum
+	}
+	return 0
+}
+
 func (x *NamespaceRecord) GetHasPurgeRecords() bool {
 	if x != nil {
 		return x.HasPurgeRecords
@@ -771,13 +787,15 @@ func (x *WrapsRecord) GetRepairingCompanies() []string {
 }
 
 type CompanyRecord struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	IssuerKey            *WrappingKey           `protobuf:"bytes,1,opt,name=issuer_key,json=issuerKey,proto3" json:"issuer_key,omitempty"`
-	RecoveryKey          *WrappingKey           `protobuf:"bytes,2,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
-	InvalidationCount    uint64                 `protobuf:"varint,3,opt,name=invalidation_count,json=invalidationCount,proto3" json:"invalidation_count,omitempty"` // Revocations and replacements of wrapping keys.
-	InvalidationSequence uint64                 `protobuf:"varint,4,opt,name=invalidation_sequence,json=invalidationSequence,proto3" json:"invalidation_sequence,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	IssuerKey               *WrappingKey           `protobuf:"bytes,1,opt,name=issuer_key,json=issuerKey,proto3" json:"issuer_key,omitempty"`
+	RecoveryKey             *WrappingKey           `protobuf:"bytes,2,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
+	InvalidationCount       uint64                 `protobuf:"varint,3,opt,name=invalidation_count,json=invalidationCount,proto3" json:"invalidation_count,omitempty"` // Revocations and replacements of wrapping keys.
+	InvalidationSequence    uint64                 `protobuf:"varint,4,opt,name=invalidation_sequence,json=invalidationSequence,proto3" json:"invalidation_sequence,omitempty"`
+	RevocationCount         uint64                 `protobuf:"varint,5,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`                             // Those of invalidation_count that void no InstallDataKey.
+	PublicationRefillTimeNs int64                  `protobuf:"varint,6,opt,name=publication_refill_time_ns,json=publicationRefillTimeNs,proto3" json:"publication_refill_time_ns,omitempty"` // When the token bucket of PublishWrappingKeys is full again.
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *CompanyRecord) Reset() {
@@ -834,6 +852,20 @@ func (x *CompanyRecord) GetInvalidationCount() uint64 {
 func (x *CompanyRecord) GetInvalidationSequence() uint64 {
 	if x != nil {
 		return x.InvalidationSequence
+	}
+	return 0
+}
+
+func (x *CompanyRecord) GetRevocationCount() uint64 {
+	if x != nil {
+		return x.RevocationCount
+	}
+	return 0
+}
+
+func (x *CompanyRecord) GetPublicationRefillTimeNs() int64 {
+	if x != nil {
+		return x.PublicationRefillTimeNs
 	}
 	return 0
 }
@@ -1299,13 +1331,14 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"VersionGap\x12)\n" +
 	"\x10previous_version\x18\x01 \x01(\x04R\x0fpreviousVersion\x12!\n" +
-	"\fnext_version\x18\x02 \x01(\x04R\vnextVersion\"\xa1\x01\n" +
+	"\fnext_version\x18\x02 \x01(\x04R\vnextVersion\"\xd1\x01\n" +
 	"\rVersionRecord\x126\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x1a.heptad.v1.VersionMetadataR\bmetadata\x12\x1e\n" +
 	"\n" +
 	"ciphertext\x18\x02 \x01(\fR\n" +
 	"ciphertext\x12\x19\n" +
-	"\bhas_blob\x18\x03 \x01(\bR\ahasBlob\x12\x1d\n" +
+	"\bhas_blob\x18\x03 \x01(\bR\ahasBlob\x12.\n" +
+	"\x13suspended_expiry_ns\x18\x04 \x01(\x03R\x11suspendedExpiryNs\x12\x1d\n" +
 	"\n" +
 	"blob_bytes\x18\n" +
 	" \x01(\rR\tblobBytes\"R\n" +
@@ -1316,7 +1349,7 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x03(\v2\x11.heptad.v1.ChangeR\achanges\"Q\n" +
 	"\vGrantRecord\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.heptad.v1.GrantR\x05grant\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x91\x04\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xb8\x04\n" +
 	"\x0fNamespaceRecord\x12)\n" +
 	"\x10created_sequence\x18\x01 \x01(\x04R\x0fcreatedSequence\x12'\n" +
 	"\x0fchange_sequence\x18\x02 \x01(\x04R\x0echangeSequence\x12/\n" +
@@ -1328,17 +1361,20 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x10invalidation_sum\x18\b \x01(\x04R\x0finvalidationSum\x12%\n" +
 	"\x0eaccess_version\x18\t \x01(\x04R\raccessVersion\x12@\n" +
 	"\x0fdata_key_status\x18\n" +
-	" \x01(\v2\x18.heptad.v1.DataKeyStatusR\rdataKeyStatus\x12*\n" +
+	" \x01(\v2\x18.heptad.v1.DataKeyStatusR\rdataKeyStatus\x12%\n" +
+	"\x0erevocation_sum\x18\f \x01(\x04R\rrevocationSum\x12*\n" +
 	"\x11has_purge_records\x18\v \x01(\bR\x0fhasPurgeRecords\"h\n" +
 	"\vWrapsRecord\x12(\n" +
 	"\x05wraps\x18\x01 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\x12/\n" +
-	"\x13repairing_companies\x18\x02 \x03(\tR\x12repairingCompanies\"\xe5\x01\n" +
+	"\x13repairing_companies\x18\x02 \x03(\tR\x12repairingCompanies\"\xcd\x02\n" +
 	"\rCompanyRecord\x125\n" +
 	"\n" +
 	"issuer_key\x18\x01 \x01(\v2\x16.heptad.v1.WrappingKeyR\tissuerKey\x129\n" +
 	"\frecovery_key\x18\x02 \x01(\v2\x16.heptad.v1.WrappingKeyR\vrecoveryKey\x12-\n" +
 	"\x12invalidation_count\x18\x03 \x01(\x04R\x11invalidationCount\x123\n" +
-	"\x15invalidation_sequence\x18\x04 \x01(\x04R\x14invalidationSequence\".\n" +
+	"\x15invalidation_sequence\x18\x04 \x01(\x04R\x14invalidationSequence\x12)\n" +
+	"\x10revocation_count\x18\x05 \x01(\x04R\x0frevocationCount\x12;\n" +
+	"\x1apublication_refill_time_ns\x18\x06 \x01(\x03R\x17publicationRefillTimeNs\".\n" +
 	"\x10RevocationRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\xb2\x01\n" +
 	"\fSignerRecord\x12\x0e\n" +

@@ -129,6 +129,7 @@ func (m *VersionRecord) CloneVT() *VersionRecord {
 	r := new(VersionRecord)
 	r.Metadata = m.Metadata.CloneVT()
 	r.HasBlob = m.HasBlob
+	r.SuspendedExpiryNs = m.SuspendedExpiryNs
 	r.BlobBytes = m.BlobBytes
 	if rhs := m.Ciphertext; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -217,6 +218,7 @@ func (m *NamespaceRecord) CloneVT() *NamespaceRecord {
 	r.InvalidationSum = m.InvalidationSum
 	r.AccessVersion = m.AccessVersion
 	r.DataKeyStatus = m.DataKeyStatus.CloneVT()
+	r.RevocationSum = m.RevocationSum
 	r.HasPurgeRecords = m.HasPurgeRecords
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*GrantRecord, len(rhs))
@@ -283,6 +285,8 @@ func (m *CompanyRecord) CloneVT() *CompanyRecord {
 	r.RecoveryKey = m.RecoveryKey.CloneVT()
 	r.InvalidationCount = m.InvalidationCount
 	r.InvalidationSequence = m.InvalidationSequence
+	r.RevocationCount = m.RevocationCount
+	r.PublicationRefillTimeNs = m.PublicationRefillTimeNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -643,6 +647,9 @@ func (this *VersionRecord) EqualVT(that *VersionRecord) bool {
 	if this.HasBlob != that.HasBlob {
 		return false
 	}
+	if this.SuspendedExpiryNs != that.SuspendedExpiryNs {
+		return false
+	}
 	if this.BlobBytes != that.BlobBytes {
 		return false
 	}
@@ -798,6 +805,9 @@ func (this *NamespaceRecord) EqualVT(that *NamespaceRecord) bool {
 	if this.HasPurgeRecords != that.HasPurgeRecords {
 		return false
 	}
+	if this.RevocationSum != that.RevocationSum {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -866,6 +876,12 @@ func (this *CompanyRecord) EqualVT(that *CompanyRecord) bool {
 		return false
 	}
 	if this.InvalidationSequence != that.InvalidationSequence {
+		return false
+	}
+	if this.RevocationCount != that.RevocationCount {
+		return false
+	}
+	if this.PublicationRefillTimeNs != that.PublicationRefillTimeNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1417,6 +1433,11 @@ func (m *VersionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
+	if m.SuspendedExpiryNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspendedExpiryNs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.HasBlob {
 		i--
 		if m.HasBlob {
@@ -1613,6 +1634,11 @@ func (m *NamespaceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevocationSum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationSum))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.HasPurgeRecords {
 		i--
 		if m.HasPurgeRecords {
@@ -1779,6 +1805,16 @@ func (m *CompanyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PublicationRefillTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PublicationRefillTimeNs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.RevocationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationCount))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.InvalidationSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InvalidationSequence))
@@ -2364,6 +2400,9 @@ func (m *VersionRecord) SizeVT() (n int) {
 	if m.HasBlob {
 		n += 2
 	}
+	if m.SuspendedExpiryNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SuspendedExpiryNs))
+	}
 	if m.BlobBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlobBytes))
 	}
@@ -2469,6 +2508,9 @@ func (m *NamespaceRecord) SizeVT() (n int) {
 	if m.HasPurgeRecords {
 		n += 2
 	}
+	if m.RevocationSum != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationSum))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2514,6 +2556,12 @@ func (m *CompanyRecord) SizeVT() (n int) {
 	}
 	if m.InvalidationSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InvalidationSequence))
+	}
+	if m.RevocationCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationCount))
+	}
+	if m.PublicationRefillTimeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PublicationRefillTimeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3611,6 +3659,25 @@ func (m *VersionRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasBlob = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendedExpiryNs", wireType)
+			}
+			m.SuspendedExpiryNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspendedExpiryNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BlobBytes", wireType)
@@ -4229,6 +4296,25 @@ func (m *NamespaceRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasPurgeRecords = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationSum", wireType)
+			}
+			m.RevocationSum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationSum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4503,6 +4589,44 @@ func (m *CompanyRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InvalidationSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationCount", wireType)
+			}
+			m.RevocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublicationRefillTimeNs", wireType)
+			}
+			m.PublicationRefillTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PublicationRefillTimeNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6455,6 +6579,25 @@ func (m *VersionRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasBlob = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendedExpiryNs", wireType)
+			}
+			m.SuspendedExpiryNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspendedExpiryNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BlobBytes", wireType)
@@ -7081,6 +7224,25 @@ func (m *NamespaceRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasPurgeRecords = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationSum", wireType)
+			}
+			m.RevocationSum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationSum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7359,6 +7521,44 @@ func (m *CompanyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InvalidationSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationCount", wireType)
+			}
+			m.RevocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublicationRefillTimeNs", wireType)
+			}
+			m.PublicationRefillTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PublicationRefillTimeNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

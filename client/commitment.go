@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rivenmoor/heptad/internal/envelope"
+	"github.com/rivenmoor/heptad/internal/issuerapi"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// unwrapCommittedKeys returns no key that differs from its commitment in the log. A Client's sessions
+// share a cache, so one company's issuer could otherwise replace the keys that another's sessions use.
+func (s *Session) unwrapCommittedKeys(ctx context.Context, names []issuerapi.DataKeyName) ([]issuerapi.UnwrapResult, error) {
+	readContext, cancelRead := context.WithCancel(ctx)
+	defer cancelRead()
+	var reader errgroup.Group
+	var commitments [][]byte
+	reader.Go(func() (err error) { // The issuer makes a read of its own meanwhile, so this one adds no latency.
+		commitments, err = s.readCommitments(readContext, names)
+		return err
+	})
+	results, err := s.issuer.UnwrapDataKeys(ctx, s.replicas.GetCredential(), names)
+	if err != nil {
+		return nil, err
+	}
+	if err := reader.Wait(); err != nil {
+		return nil, err
+	}
+	for index, result := range results {
+		switch {
+		case result.Err != nil:
+		case len(commitments[index]) == 0:
+			results[index] = issuerapi.UnwrapResult{Err: fmt.Errorf("%w: the replicas show no such data key to this session", ErrDenied)}
+		default:
+			if err := envelope.CheckCommitment(s.client.trust.buildDataKeyID(names[index]), result.Key, commitments[index]); err != nil {
+				results[index] = issuerapi.UnwrapResult{Err: err}
+			}
+		}
+	}
+	return results, nil
+}
+
+func (s *Session) readCommitments(ctx context.Context, names []issuerapi.DataKeyName) (commitments [][]byte, err error) {
+	for batch := range slices.Chunk(names, wire.MaxPageCount) {
+		query := &wire.CommitmentsQuery{}
+		for _, name := range batch {
+			query.Namespaces, query.Versions = append(query.Namespaces, name.Namespace), append(query.Versions, name.Version)
+		}
+		answer, err := s.read(ctx, batch[0].Namespace, &wire.Query{Kind: &wire.Query_Commitments{Commitments: query}})
+		if err != nil {
+			return nil, err
+		}
+		if count := len(answer.Result.Commitments); count != len(batch) {
+			return nil, fmt.Errorf("the quorum's result has %d commitments, expected %d", count, len(batch))
+		}
+		commitments = append(commitments, answer.Result.Commitments...)
+	}
+	return commitments, nil
+}
