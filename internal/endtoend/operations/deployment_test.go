@@ -52,6 +52,14 @@ func checkFileModes(t *testing.T, book *runbook) {
 	}
 }
 
+// The Go runtime reports a panic and an exhausted heap with status 2, and the kernel's OOM killer sends SIGKILL.
+func TestUnitsRestartAfterEveryFailure(t *testing.T) {
+	for _, name := range []string{"heptad-replica.service", "heptad-issuer.service"} {
+		settings := regexp.MustCompile(`(?m)^(Restart|RestartPreventExitStatus|SuccessExitStatus|StartLimitIntervalSec)=.*`).FindAllString(readRepositoryFile(t, "deploy/"+name), -1)
+		require.ElementsMatch(t, []string{"Restart=on-failure", "StartLimitIntervalSec=0"}, settings, name)
+	}
+}
+
 func TestExampleConfigurationsLoad(t *testing.T) {
 	_, clientErr := config.LoadClient(filepath.Join(repositoryRoot, "deploy/client.toml"))
 	require.NoError(t, clientErr)
