@@ -18,11 +18,14 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/importexport"
 	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/runtimeconfig"
 	"github.com/rivenmoor/heptad/internal/secretfile"
 )
 
 const (
 	maxImportFileBytes = 1 << 30
+	// bulkFileBytes is the size from which memory matters more than the CPU time of garbage collections.
+	bulkFileBytes = 1 << 20
 	// unchangedNotice starts the hint of a rejected transaction. An import has many transactions.
 	unchangedNotice = "Nothing was changed. "
 )
@@ -78,6 +81,9 @@ so an interrupted import can be run again. --timeout applies to each request.`,
 		content, err := call.readInput(path, maxImportFileBytes)
 		if err != nil {
 			return err
+		}
+		if len(content) >= bulkFileBytes {
+			runtimeconfig.BulkCommand.Apply()
 		}
 		if format.Format == "" && strings.EqualFold(filepath.Ext(path), ".json") {
 			format.Format = secretfile.FormatJSON

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/internal/importexport"
+	"github.com/rivenmoor/heptad/internal/secretfile"
 )
 
 const (
@@ -74,12 +75,18 @@ func (o vaultOptions) buildSource(call *invocation) (*importexport.VaultSource, 
 		if token, err = call.readInput(o.tokenPath, maxVaultTokenBytes); err != nil {
 			return nil, err
 		}
+		if token, err = secretfile.DecodeText(token); err != nil {
+			return nil, newUsageError("%s: %w", o.tokenPath, err)
+		}
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: importexport.VaultConcurrency}
 	if path := cmp.Or(o.certificatePath, os.Getenv("VAULT_CACERT")); path != "" {
 		certificates, err := call.readInput(path, maxVaultCertificateBytes)
 		if err != nil {
 			return nil, err
+		}
+		if certificates, err = secretfile.DecodeText(certificates); err != nil {
+			return nil, newUsageError("%s contains no PEM certificate: %w", path, err)
 		}
 		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
 		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates) {

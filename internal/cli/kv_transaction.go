@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,9 +12,11 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/secretfile"
 )
 
 // maxTransactionFileBytes allows for JSON escapes of six bytes each.
@@ -85,10 +88,15 @@ have "cas", the version that the key must have.
 
 // parseOperations returns errors that quote no value, since values are secret.
 func parseOperations(content []byte) ([]client.Operation, error) {
+	text, err := secretfile.DecodeText(content)
+	if err != nil {
+		return nil, err
+	}
 	var elements []json.RawMessage
-	err := json.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &elements)
+	err = json.Unmarshal(text, &elements)
 	if syntaxError, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
-		return nil, fmt.Errorf("invalid JSON at byte %d", syntaxError.Offset)
+		lines := bytes.Split(text[:syntaxError.Offset], []byte("\n"))
+		return nil, fmt.Errorf("invalid JSON at byte %d of line %d", len(lines[len(lines)-1]), len(lines))
 	}
 	if err != nil {
 		return nil, errors.New("expected a JSON array of operations")
@@ -108,11 +116,17 @@ func parseOperation(element []byte) (client.Operation, error) {
 	if json.Unmarshal(element, &fields) != nil {
 		return client.Operation{}, errors.New("expected an object")
 	}
+	if !jsontext.Value(element).IsValid(jsontext.AllowInvalidUTF8(true)) { // The last "cas" would replace the first.
+		return client.Operation{}, errors.New("a field appears twice")
+	}
 	if err := json.Unmarshal(element, &record); err != nil {
 		if typeError, isTypeError := errors.AsType[*json.UnmarshalTypeError](err); isTypeError {
 			return client.Operation{}, fmt.Errorf("field %q, expected %s", typeError.Field, typeError.Type)
 		}
-		return client.Operation{}, errors.New("value_base64 is not base64, or expires_at is not an RFC 3339 time")
+		if _, isBase64Error := errors.AsType[base64.CorruptInputError](err); isBase64Error {
+			return client.Operation{}, errors.New("value_base64 is not base64")
+		}
+		return client.Operation{}, errors.New("expires_at is not an RFC 3339 time, such as 2030-01-31T12:00:00Z or 2030-01-31T14:00:00+02:00")
 	}
 	allowedFields, isKnown := operationFields[record.Kind]
 	if !isKnown {
@@ -135,6 +149,8 @@ func (r *operationRecord) buildOperation() (client.Operation, error) {
 	switch {
 	case r.Versions != nil && len(r.Versions) == 0, r.Kind == "destroy" && r.Versions == nil:
 		return client.Operation{}, errors.New("versions must name at least one version")
+	case slices.Contains(r.Versions, 0): // Also the result of null.
+		return client.Operation{}, errors.New("versions are numbered from 1")
 	case r.Kind == "put":
 		return r.buildPut()
 	case r.Kind == "delete":

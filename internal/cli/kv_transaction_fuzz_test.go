@@ -1,11 +1,12 @@
 package cli
 
 import (
-	"bytes"
 	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/secretfile"
 )
 
 func FuzzParseOperations(fuzz *testing.F) {
@@ -16,8 +17,10 @@ func FuzzParseOperations(fuzz *testing.F) {
 		if err != nil {
 			return
 		}
+		text, err := secretfile.DecodeText(content)
+		require.NoError(t, err)
 		var objects []map[string]json.RawMessage
-		require.NoError(t, json.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &objects))
+		require.NoError(t, json.Unmarshal(text, &objects))
 		require.Len(t, operations, len(objects))
 	})
 }

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -152,6 +153,20 @@ func TestIdleUpdateUndoesALocalEdit(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(output, "a"), []byte("edited"), fileMode))
 	require.Equal(t, map[string]FileAction{"a": FileWritten}, applyUpdate(directory, Update{}))
 	requireContent(t, filepath.Join(output, "a"), "secret")
+}
+
+func TestReplacedFileKeepsItsOwner(t *testing.T) {
+	output := t.TempDir()
+	directory, err := OpenDirectory(output, testPrefix)
+	require.NoError(t, err)
+	defer directory.Close()
+	directory.Apply(buildUpdate(true, "a"))
+	userID := cmp.Or(os.Getuid(), 1234) // Only root can give a file away.
+	require.NoError(t, os.Chown(filepath.Join(output, "a"), userID, -1))
+	require.Equal(t, map[string]FileAction{"a": FileWritten}, applyUpdate(directory, Update{Entries: []secretfile.Entry{{Name: "a", Value: []byte("new")}}}))
+	info, err := os.Stat(filepath.Join(output, "a"))
+	require.NoError(t, err)
+	require.EqualValues(t, userID, info.Sys().(*syscall.Stat_t).Uid)
 }
 
 func requireContent(t *testing.T, path, expected string) {

@@ -32,7 +32,8 @@ func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){supervisorCommand: runTestSupervisor})
 }
 
-// runTestSupervisor takes a stop timeout and a script. Each line of descriptor 3 is a new value of TOKEN.
+// runTestSupervisor takes a stop timeout, a script and optionally a restart delay.
+// Each line of descriptor 3 is a new value of TOKEN.
 func runTestSupervisor() {
 	buildEnvironment := func(token string) []string { return append(os.Environ(), "TOKEN="+token) }
 	replacements := make(chan []string)
@@ -43,8 +44,12 @@ func runTestSupervisor() {
 	}()
 	stopTimeout, timeoutErr := time.ParseDuration(os.Args[1])
 	supervisor := Supervisor{Path: "/bin/sh", Arguments: []string{"sh", "-c", os.Args[2]}, StopTimeout: stopTimeout}
+	var delayErr error
+	if len(os.Args) > 3 {
+		supervisor.MaxRestartDelay, delayErr = time.ParseDuration(os.Args[3])
+	}
 	status, err := supervisor.Run(context.Background(), buildEnvironment("one"), replacements)
-	if err = errors.Join(timeoutErr, err); err != nil {
+	if err = errors.Join(timeoutErr, delayErr, err); err != nil {
 		fmt.Println(err)
 	}
 	os.Exit(status)
@@ -138,6 +143,19 @@ func TestRestartFollowsASurvivedSignal(t *testing.T) {
 	p.waitForOutput("survived\n")
 	p.sendToken("two")
 	p.waitForOutput("started two\n")
+}
+
+func TestRestartIsDelayed(t *testing.T) {
+	const restartCount, maxDelay = 14, 200 * time.Millisecond
+	p := startProcess(t, exec.Command(supervisorCommand, "1m", `echo "started $TOKEN"; exec sleep 60`, maxDelay.String()))
+	p.waitForOutput("started one\n")
+	startTime := time.Now()
+	for index := range restartCount {
+		p.sendToken(strconv.Itoa(index))
+		p.waitForOutput(fmt.Sprintf("started %d\n", index))
+	}
+	// The sum of the delays is lower once in five million runs, and a slow machine only raises it.
+	require.Greater(t, time.Since(startTime), 2*maxDelay)
 }
 
 func TestChangeDuringTerminationStartsNothing(t *testing.T) {

@@ -3,6 +3,8 @@ package endtoend
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,6 +33,11 @@ func TestQuotas(t *testing.T) {
 	result := cluster.RunCommand(0, "kv", "put", "org1/default/third", "value")
 	require.Equal(t, 1, result.ExitStatus)
 	require.Contains(t, result.Stderr, "heptad quota show")
+	path := filepath.Join(t.TempDir(), "input.env")
+	require.NoError(t, os.WriteFile(path, []byte("A=1\n"), 0o600))
+	result = cluster.RunCommand(0, "kv", "import", "org1/default", path)
+	require.Contains(t, result.Stderr, "The keys imported so far stay saved")
+	require.NotContains(t, result.Stderr, "Nothing was changed")
 	PutValue(t, neighbor, "org2/default/large", make([]byte, 100_000))
 	RequireValue(t, operator, "org1/default/second", []byte("value"))
 	cluster.RequireCommand(0, "kv", "delete", "org1/default/second")

@@ -79,13 +79,13 @@ func (i *Importer) ImportEntries(ctx context.Context, entries []secretfile.Entry
 		return err
 	}
 	var batches [][]secretfile.Entry
-	byteCount := 0
+	startIndex, byteCount := 0, 0
 	for index, entry := range entries {
 		entryBytes := len(i.Prefix) + len(entry.Name) + len(entry.Value) + operationOverheadBytes
-		if index == 0 || len(batches[len(batches)-1]) == client.MaxGetManyKeys || byteCount+entryBytes > maxBatchBytes {
-			batches, byteCount = append(batches, nil), 0
+		if index == 0 || index-startIndex == client.MaxGetManyKeys || byteCount+entryBytes > maxBatchBytes {
+			batches, startIndex, byteCount = append(batches, nil), index, 0
 		}
-		batches[len(batches)-1], byteCount = append(batches[len(batches)-1], entry), byteCount+entryBytes
+		batches[len(batches)-1], byteCount = entries[startIndex:index+1], byteCount+entryBytes
 	}
 	return runConcurrently(ctx, batchConcurrency, len(batches), func(ctx context.Context, index int) error {
 		return retryOnConflict(func() error { return i.importBatch(ctx, batches[index]) })

@@ -119,7 +119,7 @@ func (k *keyImport) fetchValue(ctx context.Context, version uint64) ([]byte, err
 	if state, isRetained := k.original.Versions[version]; !isRetained || state.IsDestroyed {
 		return nil, nil
 	}
-	object, err := k.source.fetchObject(ctx, k.name, version)
+	object, err := k.source.fetchObject(ctx, k.name, version, k.original.Versions[version])
 	if object == nil || err != nil {
 		return nil, err
 	}

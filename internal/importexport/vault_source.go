@@ -31,6 +31,8 @@ var (
 	ErrVault         = errors.New("request to Vault")
 	ErrVaultDenied   = errors.New("permission denied")
 	ErrVaultNotFound = errors.New("not found")
+	// errVaultPathEmpty is the engine's own 404. A proxy or a missing mount also answers with that status.
+	errVaultPathEmpty = fmt.Errorf("%w: the path is empty", ErrVaultNotFound)
 )
 
 // VaultSource reads the keys under one path of a KV version 2 mount. It sends only GET requests.
@@ -101,7 +103,7 @@ func (v *VaultSource) ListNames(ctx context.Context) ([]string, error) {
 			for _, child := range list.Keys {
 				children[index] = append(children[index], prefixes[index]+child)
 			}
-			if errors.Is(err, ErrVaultNotFound) && prefixes[index] != "" { // Its keys were removed meanwhile.
+			if errors.Is(err, errVaultPathEmpty) && prefixes[index] != "" { // Its keys were removed meanwhile.
 				return nil
 			}
 			return err
@@ -126,10 +128,15 @@ func (v *VaultSource) ListNames(ctx context.Context) ([]string, error) {
 	return names, nil
 }
 
-// fetchObject returns nil for a version that is deleted, destroyed or pruned.
-func (v *VaultSource) fetchObject(ctx context.Context, name string, version uint64) ([]byte, error) {
-	secret, err := fetchData[struct{ Data json.RawMessage }](ctx, v, "data/"+v.Path+name, "version="+strconv.FormatUint(version, 10))
-	if errors.Is(err, ErrVaultNotFound) {
+// fetchObject returns nil for a version that is deleted or destroyed. A 404 alone does not show that:
+// either its body or state, which is from the key's metadata, must agree.
+func (v *VaultSource) fetchObject(ctx context.Context, name string, version uint64, state vaultVersion) ([]byte, error) {
+	secret, err := fetchData[struct {
+		Data     json.RawMessage
+		Metadata vaultVersion
+	}](ctx, v, "data/"+v.Path+name, "version="+strconv.FormatUint(version, 10))
+	wasDeleted := !state.DeletionTime.value.IsZero() && state.DeletionTime.value.Before(time.Now())
+	if errors.Is(err, ErrVaultNotFound) && (wasDeleted || secret.Metadata != vaultVersion{}) {
 		return nil, nil
 	}
 	if err == nil && secret.Data == nil {
@@ -138,7 +145,8 @@ func (v *VaultSource) fetchObject(ctx context.Context, name string, version uint
 	return secret.Data, err
 }
 
-// fetchData returns the data member of the response for a path in the mount. No error quotes a response.
+// fetchData returns the data member of the response for a path in the mount, also with
+// ErrVaultNotFound. No error quotes a response.
 func fetchData[Data any](ctx context.Context, source *VaultSource, path, query string) (data Data, err error) {
 	target := *source.Address
 	target.Path, target.RawQuery = strings.TrimSuffix(target.Path, "/")+"/v1/"+source.Mount+"/"+path, query
@@ -152,19 +160,28 @@ func fetchData[Data any](ctx context.Context, source *VaultSource, path, query s
 		}
 		time.Sleep(50 * time.Millisecond << attemptCount)
 	}
-	var response struct{ Data *Data }
+	var response struct {
+		Data   *Data
+		Errors []string
+	}
+	isDecoded := json.Unmarshal(body, &response) == nil
+	if isDecoded && response.Data != nil {
+		data = *response.Data
+	}
 	switch {
 	case err != nil:
 	case status == http.StatusForbidden:
 		err = ErrVaultDenied
+	case status == http.StatusNotFound && response.Errors != nil && len(response.Errors) == 0:
+		err = errVaultPathEmpty
 	case status == http.StatusNotFound:
 		err = ErrVaultNotFound
 	case status != http.StatusOK:
 		err = fmt.Errorf("status %d %s", status, http.StatusText(status))
-	case json.Unmarshal(body, &response) != nil || response.Data == nil:
+	case !isDecoded || response.Data == nil:
 		err = errors.New("the response is not one of a KV version 2 engine")
 	default:
-		return *response.Data, nil
+		return data, nil
 	}
 	return data, fmt.Errorf("%w: GET %s: %w", ErrVault, target.Redacted(), err)
 }

@@ -31,6 +31,8 @@ var (
 	// ShortCommand spares a process the two collections that its start would trigger, each of which wakes
 	// a thread on every core. It also suits a stream of chunks, nearly each of which would trigger one.
 	ShortCommand = Policy{gcPercent: 800}
+	// BulkCommand suits a live heap that grows with the input, which ShortCommand would multiply by nine.
+	BulkCommand = Policy{gcPercent: 50}
 	// Replica suits a live heap that is bounded by caches. At the default, a tenth of the CPU goes to marking.
 	Replica = Policy{gcPercent: 200, hugePageBytes: 3 << 30, maxHeadroomBytes: 1536 << 20, extraProcessorCount: 3}
 	// Tool is the default of the harness's commands.

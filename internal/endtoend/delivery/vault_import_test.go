@@ -30,6 +30,7 @@ func (v *mockVault) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		writer.WriteHeader(response)
 	default:
 		writer.WriteHeader(http.StatusNotFound)
+		fmt.Fprint(writer, `{"errors":[]}`)
 	}
 }
 
@@ -121,6 +122,15 @@ func (f *fixture) testVaultImport(t *testing.T) {
 		longHistory[index] = fmt.Sprint(index + 1)
 	}
 	require.Len(t, requireVersions("long", longHistory...).Versions, 300)
+
+	// A proxy's 404 is no deletion, and no empty prefix.
+	vault.responses.Store("data/a?version=2", http.StatusNotFound)
+	require.Contains(t, importVault(1), "skip "+prefix+"a: ")
+	requireVersions("a", "destroyed", "two", "destroyed", "destroyed", numbers)
+	vault.responses.Store("data/a?version=2", `{"data":{"value":"two"}}`)
+	vault.responses.Store("metadata/a/?list=true", http.StatusNotFound)
+	require.Contains(t, importVault(1), "metadata/a/?list=true: not found")
+	vault.responses.Delete("metadata/a/?list=true")
 
 	// Later changes in Vault follow, except to a key that was written here meanwhile.
 	vault.storeKey("a", settings, "pruned", "deleted", "deleted", "destroyed", numbers, `{"value":"six"}`)
