@@ -98,7 +98,7 @@ func New(trust *Trust, options Options) (*Client, error) {
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
-	ownTrust := &Trust{clusterID: trust.clusterID, originID: trust.originID}
+	ownTrust := &Trust{clusterID: trust.clusterID, originID: trust.originID, company: trust.company}
 	poolConfig := connpool.Config{ClusterID: trust.clusterID, Members: trust.getMembers(), Addresses: options.ReplicaAddresses, HasDirectReads: options.HasDirectReads, Logger: logger}
 	if options.OnTrustChange != nil {
 		poolConfig.OnMembersChange = func(*membership.MemberList) error { return options.OnTrustChange(ownTrust) }

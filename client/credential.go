@@ -36,7 +36,8 @@ func LoadCredential(path string) (Credential, error) {
 	return Credential{PrivateKey: pair.PrivateKey, Chain: pair.Chain.GetCertificates()}, err
 }
 
-// Save atomically replaces a file with the credential, readable only by its owner.
+// Save atomically replaces a file with the credential, readable only by its owner. The file keeps
+// that owner, and a symbolic link to it stays.
 func (c Credential) Save(path string) error { return config.SaveKeyPair(path, c.getKeyPair()) }
 
 // EncodePEM returns the content that Save writes. It includes the private key.
@@ -68,26 +69,21 @@ func (c Credential) parse() (membership.Credential, *pki.Chain, error) {
 	return membership.Credential{Signer: signer, Chain: encodedChain}, chain, nil
 }
 
-// Enroll generates a key, and spends a one-time token on a workload certificate for it.
+// Enroll generates a key, and spends a one-time token on a workload certificate for it. issuerAddress
+// is as in SessionConfig, and must include the issuer that created the token.
 func Enroll(ctx context.Context, trust *Trust, issuerAddress, token string) (Credential, error) {
 	company, err := issuerapi.ParseTokenCompany(token)
 	if err != nil {
 		return Credential{}, newInvalidError(err)
 	}
-	if _, err := trust.findMember(company); err != nil {
+	if err := trust.checkIssuer(company, issuerAddress); err != nil {
 		return Credential{}, err
-	}
-	if err := config.CheckAddress(issuerAddress); err != nil {
-		return Credential{}, fmt.Errorf("%w: issuer address: %w", ErrInvalid, err)
 	}
 	issuer := trust.newIssuerCaller(company, issuerAddress)
 	defer issuer.Close()
-	_, privateKey, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return Credential{}, err
-	}
+	privateKey, signer := generateKey()
 	certified, err := callIssuer(ctx, func() (issuerapi.Certified, error) {
-		return issuer.Enroll(ctx, token, signature.NewEd25519Signer(privateKey))
+		return issuer.Enroll(ctx, token, signer)
 	})
 	if err != nil {
 		return Credential{}, err

@@ -27,7 +27,8 @@ func (s *Session) SetCredential(replacement Credential) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	s.replicas.SetCredential(credential)
-	r.notAfter, r.retryDelay = identity.NotAfter, 0
+	r.notAfter.Store(&identity.NotAfter)
+	r.retryDelay = 0
 	if !r.isStopped {
 		r.timer.Reset(computeRenewalDelay(identity))
 	}

@@ -39,7 +39,7 @@ func TestWorkloadEnrollsOnceAndIsRevoked(t *testing.T) {
 func TestOpenRenewsCertificateAndSavesIt(t *testing.T) {
 	c := startCluster(t)
 	directory := t.TempDir()
-	file := config.Client{TrustFile: c.trustFile, CredentialFile: filepath.Join(directory, "operator.pem"), IssuerAddress: c.getIssuerAddress(0)}
+	file := config.Client{TrustFile: c.trustFile, CredentialFile: filepath.Join(directory, "operator.pem"), IssuerAddress: config.AddressList{c.getIssuerAddress(0)}}
 	configPath := filepath.Join(directory, "client.toml")
 	require.NoError(t, config.Save(configPath, &file))
 	aged := convertKey(c.Companies[0].IssueFor(pki.RoleOperator, "admin", time.Now().Add(-50*time.Minute), time.Hour))

@@ -2,11 +2,9 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/pki"
@@ -20,12 +18,13 @@ const prefetchTimeout = 3 * time.Second
 type SessionConfig struct {
 	Credential Credential
 	// IssuerAddress is the issuer of the credential's company. It unwraps data keys and renews the
-	// certificate.
+	// certificate. It is HOST:PORT, or several separated by commas, of which any one suffices.
 	IssuerAddress string
 	// OnRenew, if set, stores a renewed credential. It runs on a background goroutine. After an
 	// error the session uses the new credential, and renews again soon.
 	OnRenew func(Credential) error
-	// IsRenewalDisabled is for a certificate that an external PKI renews; see Session.SetCredential.
+	// IsRenewalDisabled leaves renewals to Session.SetCredential. A certificate from an external CA is
+	// never renewed.
 	IsRenewalDisabled bool
 	// SettleTimeout, if positive, replaces the context of a write from the moment it is sent: the
 	// write waits this long for its outcome, up to two minutes, even if its context ends.
@@ -48,9 +47,11 @@ type Session struct {
 // NewSession returns a session on the client's connections. It fails with ErrDenied if the
 // certificate has expired.
 func (c *Client) NewSession(sessionConfig SessionConfig) (*Session, error) {
-	if err := config.CheckAddress(sessionConfig.IssuerAddress); err != nil {
-		return nil, fmt.Errorf("%w: issuer address: %w", ErrInvalid, err)
-	}
+	return c.addSession(sessionConfig, nil)
+}
+
+// addSession returns a session that renews by a login if getJWT is not nil.
+func (c *Client) addSession(sessionConfig SessionConfig, getJWT func() (string, error)) (*Session, error) {
 	credential, chain, err := sessionConfig.Credential.parse()
 	if err != nil {
 		return nil, fmt.Errorf("%w: credential: %w", ErrInvalid, err)
@@ -63,50 +64,19 @@ func (c *Client) NewSession(sessionConfig SessionConfig) (*Session, error) {
 	if err := checkUnexpired(identity); err != nil {
 		return nil, err
 	}
+	issuer, err := c.getIssuerCaller(company, sessionConfig.IssuerAddress)
+	if err != nil {
+		return nil, err
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.sessions == nil {
 		return nil, ErrClosed
 	}
-	name := issuerName{company: company, address: sessionConfig.IssuerAddress}
-	if c.issuers[name] == nil {
-		c.issuers[name] = c.trust.newIssuerCaller(name.company, name.address)
-	}
-	session := &Session{client: c, replicas: c.pool.NewSession(credential), issuer: c.issuers[name], id: identity.ID, company: company, isOperator: identity.Role == pki.RoleOperator}
-	session.settleTimeout, session.renewer.isStopped = sessionConfig.SettleTimeout, sessionConfig.IsRenewalDisabled
-	session.renewer.start(session, identity, sessionConfig.OnRenew)
+	session := &Session{client: c, replicas: c.pool.NewSession(credential), issuer: issuer, id: identity.ID, company: company, isOperator: identity.Role == pki.RoleOperator}
+	session.settleTimeout = sessionConfig.SettleTimeout
+	session.renewer.start(session, identity, sessionConfig, getJWT)
 	c.sessions[session] = struct{}{}
-	return session, nil
-}
-
-// Open returns the session that a client configuration file describes, on a Client of its own.
-// A renewed certificate replaces the credential file atomically, and a new member list the trust file.
-func Open(configPath string) (*Session, error) {
-	file, err := config.LoadClient(configPath)
-	if err != nil {
-		return nil, err
-	}
-	trust, err := LoadTrust(file.TrustFile)
-	if err != nil {
-		return nil, err
-	}
-	credential, err := LoadCredential(file.CredentialFile)
-	if err != nil {
-		return nil, err
-	}
-	client, err := New(trust, Options{ReplicaAddresses: file.DialAddresses, OnTrustChange: func(changed *Trust) error { return changed.Save(file.TrustFile) }})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", configPath, err)
-	}
-	session, err := client.NewSession(SessionConfig{
-		Credential:    credential,
-		IssuerAddress: file.IssuerAddress,
-		OnRenew:       func(renewed Credential) error { return renewed.Save(file.CredentialFile) },
-	})
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", file.CredentialFile, err), client.Close())
-	}
-	session.ownsClient = true
 	return session, nil
 }
 
@@ -156,6 +126,9 @@ func (s *Session) Prefetch(ctx context.Context, namespaces ...string) error {
 
 // read returns a verified answer. If its code is an error, it returns both.
 func (s *Session) read(ctx context.Context, subject string, query *wire.Query) (connpool.ReadResult, error) {
+	if err := s.renewer.logInIfExpired(ctx); err != nil {
+		return connpool.ReadResult{}, err
+	}
 	answer, err := s.replicas.Read(ctx, query)
 	if err != nil {
 		return answer, convertReadError(err, subject)

@@ -180,6 +180,9 @@ func (s *Session) submitRequest(ctx context.Context, payload connpool.Payload) (
 	if err := checkPayloadSize(len(payload.Transaction)); err != nil {
 		return WriteResult{}, nil, err
 	}
+	if err := s.renewer.logInIfExpired(ctx); err != nil {
+		return WriteResult{}, nil, err
+	}
 	if s.settleTimeout > 0 && ctx.Err() == nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), s.settleTimeout)

@@ -14,6 +14,7 @@ import (
 type Trust struct {
 	clusterID  wire.Digest
 	originID   wire.Digest // Zero unless the cluster was restored.
+	company    string      // The default of LoginConfig.Company.
 	getMembers func() *membership.MemberList
 }
 
@@ -27,12 +28,12 @@ func convertTrust(trust *config.Trust, err error) (*Trust, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Trust{clusterID: trust.ClusterID, originID: trust.OriginID, getMembers: func() *membership.MemberList { return trust.Members }}, nil
+	return &Trust{clusterID: trust.ClusterID, originID: trust.OriginID, company: trust.Company, getMembers: func() *membership.MemberList { return trust.Members }}, nil
 }
 
 // Save atomically writes a trust file, unless it already holds this member list or a later one.
 func (t *Trust) Save(path string) error {
-	return config.UpdateTrust(path, &config.Trust{ClusterID: t.clusterID, OriginID: t.originID, Members: t.getMembers()})
+	return config.UpdateTrust(path, &config.Trust{ClusterID: t.clusterID, OriginID: t.originID, Company: t.company, Members: t.getMembers()})
 }
 
 // GetMemberListVersion returns the number of changes that the member list has had.
@@ -75,6 +76,14 @@ func (t *Trust) findCompany(trustDomain string) (string, error) {
 		}
 	}
 	return "", fmt.Errorf("%w: no member has trust domain %q", ErrInvalid, trustDomain)
+}
+
+func (t *Trust) checkIssuer(company, address string) error {
+	if _, err := config.ParseAddressList(address); err != nil {
+		return fmt.Errorf("%w: issuer address: %w", ErrInvalid, err)
+	}
+	_, err := t.findMember(company)
+	return err
 }
 
 func (t *Trust) newIssuerCaller(company, address string) *issuerapi.Caller {

@@ -101,6 +101,9 @@ func (s *Session) Watch(ctx context.Context, keyOrPrefix string, options WatchOp
 	if _, err := operation.ParseKeyOrPrefix(keyOrPrefix); err != nil {
 		return nil, newInvalidError(err)
 	}
+	if err := s.renewer.logInIfExpired(ctx); err != nil {
+		return nil, err
+	}
 	watch, err := s.replicas.Watch(ctx, keyOrPrefix, connpool.Cursor(options.From))
 	if err != nil {
 		return nil, convertWatchError(err, keyOrPrefix)

@@ -153,7 +153,7 @@ func (s *workloadSet) addWorkload(name string, files credentialFiles, certificat
 
 func (s *workloadSet) buildSessionConfig(certificate *heldCertificate) client.SessionConfig {
 	return client.SessionConfig{
-		Credential: certificate.credential, IssuerAddress: s.clientConfig.IssuerAddress,
+		Credential: certificate.credential, IssuerAddress: s.clientConfig.IssuerAddress.String(),
 		IsRenewalDisabled: true, SettleTimeout: s.agent.config.SettleTimeout,
 	}
 }

@@ -24,7 +24,9 @@ func (i *invocation) runLongSession(ctx context.Context, action sessionAction) e
 		// This read precedes the session's, so no replacement is missed. runSession reports a failure.
 		content, _ := config.ReadFile(file.CredentialFile)
 		return i.runSession(func(_ context.Context, session *client.Session, call *invocation) error {
-			go pollFile(ctx, file.CredentialFile, content, func([]byte) { i.reloadCredential(session, file.CredentialFile) })
+			if file.JWTFile == "" { // The session itself reads that file at each login.
+				go pollFile(ctx, file.CredentialFile, content, func([]byte) { i.reloadCredential(session, file.CredentialFile) })
+			}
 			return action(ctx, session, call)
 		})
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/issuerapi"
 )
 
 const (
@@ -76,16 +77,20 @@ func newInvocation(command *cobra.Command) *invocation {
 
 // runSession runs action on a session. The timeout starts here, after any input has been read.
 func (i *invocation) runSession(action sessionAction) error {
-	session, err := client.Open(i.configPath)
-	if errors.Is(err, client.ErrDenied) {
+	ctx, cancel := context.WithTimeout(i.command.Context(), i.timeout)
+	defer cancel()
+	session, err := client.OpenContext(ctx, i.configPath)
+	switch {
+	case errors.Is(err, issuerapi.ErrDenied):
+		return addHint(err, "Obtain a fresh JWT, or compare its claims with the jwt_login rules of your company's issuer.")
+	case errors.Is(err, client.ErrDenied):
 		return addHint(err, "Obtain a new credential: see `heptad workload enroll --help`.")
-	}
-	if err != nil {
+	case errors.Is(err, issuerapi.ErrUnavailable):
+		return addHint(err, "Check that your company's issuer is running, and that it reaches the cluster and the JWT's provider.")
+	case err != nil:
 		return newConfigError(err)
 	}
 	defer session.Close()
-	ctx, cancel := context.WithTimeout(i.command.Context(), i.timeout)
-	defer cancel()
 	return action(ctx, session, i)
 }
 

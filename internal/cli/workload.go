@@ -59,7 +59,7 @@ func newTokenCommand() *cobra.Command {
 			fmt.Fprintf(command.ErrOrStderr(), "Within %s, with the token in TOKEN_FILE, run:\n  heptad workload enroll --trust %s --issuer %s --token-file TOKEN_FILE --dir DIR\n",
 				*lifetime, quoteForShell(clientConfig.TrustFile), clientConfig.IssuerAddress)
 		}
-		return call.printResult(tokenRecord{Token: token, TrustFile: clientConfig.TrustFile, IssuerAddress: clientConfig.IssuerAddress}, "%s", token)
+		return call.printResult(tokenRecord{Token: token, TrustFile: clientConfig.TrustFile, IssuerAddress: clientConfig.IssuerAddress.String()}, "%s", token)
 	})
 }
 
@@ -85,7 +85,7 @@ files that it names. The private key never leaves this machine.`,
 	}
 	var options enrollOptions
 	addRequiredFlag(command, &options.trustPath, "trust", "the cluster's trust `FILE`")
-	addRequiredFlag(command, &options.issuerAddress, "issuer", "`HOST:PORT` of the company's issuer")
+	addRequiredFlag(command, &options.issuerAddress, "issuer", "`HOST:PORT` of the company's issuer, or several separated by commas")
 	addRequiredFlag(command, &options.tokenPath, "token-file", "`FILE` with the token, or - for standard input")
 	addRequiredFlag(command, &options.outputDirectory, "dir", "output `DIR`; created if it does not exist")
 	call := newInvocation(command)
@@ -99,7 +99,8 @@ func (o *enrollOptions) enrollWorkload(call *invocation) error {
 	if err != nil {
 		return err
 	}
-	if err := config.CheckAddress(o.issuerAddress); err != nil {
+	issuerAddresses, err := config.ParseAddressList(o.issuerAddress)
+	if err != nil {
 		return newUsageError("--issuer: %w", err)
 	}
 	trustContent, err := config.ReadFile(o.trustPath)
@@ -135,7 +136,7 @@ func (o *enrollOptions) enrollWorkload(call *invocation) error {
 	if err := credential.Save(credentialPath); err != nil {
 		return err
 	}
-	if err := config.Save(configPath, &config.Client{TrustFile: provisioning.TrustFile, CredentialFile: credentialFileName, IssuerAddress: o.issuerAddress}); err != nil {
+	if err := config.Save(configPath, &config.Client{TrustFile: provisioning.TrustFile, CredentialFile: credentialFileName, IssuerAddress: issuerAddresses}); err != nil {
 		return err
 	}
 	session, err := client.Open(configPath)

@@ -29,8 +29,12 @@ const minAuditLogBytes = 512 << 10
 type Client struct {
 	TrustFile string `toml:"trust_file"`
 	// CredentialFile holds a key pair. A renewal replaces it.
-	CredentialFile string `toml:"credential_file"`
-	IssuerAddress  string `toml:"issuer_address"`
+	CredentialFile string `toml:"credential_file,omitempty"`
+	// JWTFile, in place of CredentialFile, holds a platform's JWT. It is read at each login.
+	JWTFile string `toml:"jwt_file,omitempty"`
+	// Company is the one whose issuer may see that JWT, by default the company of TrustFile.
+	Company       string      `toml:"company,omitempty"`
+	IssuerAddress AddressList `toml:"issuer_address"`
 	// DialAddresses overrides the client addresses of the member list, by company name.
 	DialAddresses map[string]string `toml:"dial_addresses,omitempty"`
 }
@@ -40,19 +44,24 @@ func LoadClient(path string) (*Client, error) { return loadDocument(path, &Clien
 
 func (c *Client) validate(fields *validator) {
 	fields.resolvePath("trust_file", &c.TrustFile)
-	fields.resolvePath("credential_file", &c.CredentialFile)
-	fields.requireAddress("issuer_address", c.IssuerAddress)
+	if c.JWTFile == "" {
+		fields.resolvePath("credential_file", &c.CredentialFile)
+	} else {
+		fields.resolvePath("jwt_file", &c.JWTFile)
+		fields.requireCondition("jwt_file", c.CredentialFile == "", "cannot be set together with credential_file")
+	}
+	fields.requireAddressList("issuer_address", c.IssuerAddress)
 	fields.requireDialAddresses(c.DialAddresses)
 }
 
 // Replica configures `heptad replica`.
 type Replica struct {
-	Company             string `toml:"company"`
-	GenesisFile         string `toml:"genesis_file"`
-	DataDirectory       string `toml:"data_directory"`
-	ClientListenAddress string `toml:"client_listen_address"`
-	PeerListenAddress   string `toml:"peer_listen_address"`
-	IssuerAddress       string `toml:"issuer_address"`
+	Company             string      `toml:"company"`
+	GenesisFile         string      `toml:"genesis_file"`
+	DataDirectory       string      `toml:"data_directory"`
+	ClientListenAddress string      `toml:"client_listen_address"`
+	PeerListenAddress   string      `toml:"peer_listen_address"`
+	IssuerAddress       AddressList `toml:"issuer_address"`
 	// EnrollmentCredentialFile holds the key pair with which the replica calls its issuer (K2).
 	EnrollmentCredentialFile string `toml:"enrollment_credential_file"`
 	// TrustFile, if set, holds the latest member list that the process knows, and is updated (R7).
@@ -86,7 +95,7 @@ func (r *Replica) validate(fields *validator) {
 	fields.resolvePath("data_directory", &r.DataDirectory)
 	fields.requireAddress("client_listen_address", r.ClientListenAddress)
 	fields.requireAddress("peer_listen_address", r.PeerListenAddress)
-	fields.requireAddress("issuer_address", r.IssuerAddress)
+	fields.requireAddressList("issuer_address", r.IssuerAddress)
 	fields.resolvePath("enrollment_credential_file", &r.EnrollmentCredentialFile)
 	if relative, err := filepath.Rel(r.DataDirectory, r.EnrollmentCredentialFile); err == nil && r.DataDirectory != "" {
 		fields.requireCondition("enrollment_credential_file", !filepath.IsLocal(relative), "must be outside data_directory, because recovery from a lost disk needs it")
@@ -122,6 +131,7 @@ type Issuer struct {
 	Monitoring
 	// DialAddresses overrides the client addresses of the member list, by company name.
 	DialAddresses map[string]string `toml:"dial_addresses,omitempty"`
+	JWTLogins     []JWTLogin        `toml:"jwt_login,omitempty"`
 }
 
 // NewIssuer returns the defaults of an issuer's configuration.
@@ -146,9 +156,11 @@ func (i *Issuer) validate(fields *validator) {
 	fields.resolvePath("authority_file", &i.AuthorityFile)
 	fields.resolvePath("wrapping_key_file", &i.WrappingKeyFile)
 	fields.resolvePath("enrollment_certificate_file", &i.EnrollmentCertificateFile)
-	tooShort := `must be a duration like "24h", and at least ` + minCertificateLifetime.String()
-	fields.requireCondition("workload_certificate_lifetime", i.WorkloadCertificateLifetime.Duration >= minCertificateLifetime, tooShort)
-	fields.requireCondition("operator_certificate_lifetime", i.OperatorCertificateLifetime.Duration >= minCertificateLifetime, tooShort)
+	fields.requireCertificateLifetime("workload_certificate_lifetime", i.WorkloadCertificateLifetime)
+	fields.requireCertificateLifetime("operator_certificate_lifetime", i.OperatorCertificateLifetime)
+	for index := range i.JWTLogins {
+		i.JWTLogins[index].validate(fields, fmt.Sprintf("jwt_login[%d].", index))
+	}
 	i.validateAddresses(fields)
 	fields.requireDialAddresses(i.DialAddresses)
 }

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
@@ -39,6 +41,12 @@ func ReadFile(path string) ([]byte, error) {
 	return content, nil
 }
 
+// DecodeText returns UTF-8 without a byte order mark, which Windows tools put before UTF-8 or UTF-16.
+func DecodeText(content []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	return text, err
+}
+
 // LoadFile reads a file and decodes it. A decoding error names the path and matches ErrInvalid.
 func LoadFile[T any](path string, decode func(content []byte) (T, error)) (T, error) {
 	var zero T
@@ -51,22 +59,6 @@ func LoadFile[T any](path string, decode func(content []byte) (T, error)) (T, er
 		return zero, fmt.Errorf("%w: %s: %w", ErrInvalid, path, err)
 	}
 	return value, nil
-}
-
-// WriteFile replaces a file atomically and durably. The content is never readable beyond mode.
-func WriteFile(path string, content []byte, mode os.FileMode) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(file.Name())))
-	}
-	return SyncDirectory(filepath.Dir(path))
 }
 
 // CreateFile writes a public file. It fails if path exists with other content, which may be a key.
@@ -122,7 +114,7 @@ func SaveKeyPair(path string, pair pki.KeyPair) error {
 	if err != nil {
 		return err
 	}
-	return WriteFile(path, encoded, PrivateFileMode)
+	return ReplaceFile(path, encoded, PrivateFileMode)
 }
 
 // NewFieldError reports that the file which a configuration field names cannot be used.

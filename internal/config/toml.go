@@ -40,7 +40,7 @@ func Save(path string, document any) error {
 	if err != nil {
 		return err
 	}
-	return WriteFile(path, encoded, PublicFileMode)
+	return ReplaceFile(path, encoded, PublicFileMode)
 }
 
 // EncodeTOML returns a struct as TOML, after a format_version field.
@@ -55,6 +55,10 @@ func EncodeTOML(document any) ([]byte, error) {
 // DecodeTOML is the inverse of EncodeTOML. It refuses unknown fields, and a missing format_version
 // means 1. Its errors quote no line of content, which may be a key file that was passed by mistake.
 func DecodeTOML(content []byte, document any) error {
+	content, err := DecodeText(content)
+	if err != nil {
+		return err
+	}
 	header := struct {
 		FormatVersion int `toml:"format_version"`
 	}{formatVersion}
@@ -64,7 +68,7 @@ func DecodeTOML(content []byte, document any) error {
 	if header.FormatVersion != formatVersion {
 		return fmt.Errorf("format_version: got %d, expected %d", header.FormatVersion, formatVersion)
 	}
-	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(document)
+	err = toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(document)
 	unknownFields, hasUnknownFields := errors.AsType[*toml.StrictMissingError](err)
 	if !hasUnknownFields {
 		return describeDecodeError(err)
@@ -135,6 +139,16 @@ func (v *validator) requireAddress(field, address string) {
 			v.errs = append(v.errs, fmt.Errorf("%s: %w", field, err))
 		}
 	}
+}
+
+func (v *validator) requireAddressList(field string, addresses AddressList) {
+	if err := addresses.checkAddresses(); err != nil {
+		v.errs = append(v.errs, fmt.Errorf("%s: %w", field, err))
+	}
+}
+
+func (v *validator) requireCertificateLifetime(field string, lifetime Duration) {
+	v.requireCondition(field, lifetime.Duration >= minCertificateLifetime, `must be a duration like "24h", and at least `+minCertificateLifetime.String())
 }
 
 func (v *validator) requireDialAddresses(addresses map[string]string) {

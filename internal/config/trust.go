@@ -17,6 +17,8 @@ type Trust struct {
 	// OriginID is the cluster ID before any restore, to which data keys are bound. Zero means ClusterID.
 	OriginID wire.Digest
 	Members  *membership.MemberList
+	// Company, if set, is the member that distributes this file to its clients.
+	Company string
 }
 
 // NewTrust returns the trust in the cluster of genesis under members.
@@ -27,6 +29,7 @@ func NewTrust(genesis *membership.Genesis, members *membership.MemberList) *Trus
 type trustDocument struct {
 	ClusterID string `toml:"cluster_id"`
 	OriginID  string `toml:"origin_cluster_id,omitempty"`
+	Company   string `toml:"company,omitempty"`
 	// EarlierMemberLists holds the digest of each earlier version of the member list.
 	EarlierMemberLists []string      `toml:"earlier_member_lists,multiline,omitempty"`
 	Members            []trustMember `toml:"members"`
@@ -100,14 +103,14 @@ func ParseTrust(content []byte) (*Trust, error) {
 	if err != nil {
 		return nil, fmt.Errorf("members: %w", err)
 	}
-	trust := &Trust{ClusterID: wire.Digest(clusterID), Members: memberList}
+	trust := &Trust{ClusterID: wire.Digest(clusterID), Members: memberList, Company: document.Company}
 	copy(trust.OriginID[:], originID)
 	return trust, nil
 }
 
 // Encode returns the content of a trust file.
 func (t *Trust) Encode() ([]byte, error) {
-	document := trustDocument{ClusterID: t.ClusterID.String()}
+	document := trustDocument{ClusterID: t.ClusterID.String(), Company: t.Company}
 	if t.OriginID != (wire.Digest{}) && t.OriginID != t.ClusterID {
 		document.OriginID = t.OriginID.String()
 	}
@@ -129,13 +132,17 @@ func (t *Trust) Encode() ([]byte, error) {
 	return EncodeTOML(document)
 }
 
-// SaveTrust writes a trust file.
+// SaveTrust writes a trust file. If trust names no company, the file keeps the one that it names.
 func SaveTrust(path string, trust *Trust) error {
-	encoded, err := trust.Encode()
+	saved := *trust
+	if stored, err := LoadTrust(path); err == nil && saved.Company == "" {
+		saved.Company = stored.Company
+	}
+	encoded, err := saved.Encode()
 	if err != nil {
 		return err
 	}
-	return WriteFile(path, encoded, PublicFileMode)
+	return ReplaceFile(path, encoded, PublicFileMode)
 }
 
 // UpdateTrust is SaveTrust unless the file already holds this member list or a later one, which

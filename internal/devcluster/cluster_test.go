@@ -140,6 +140,6 @@ func TestProcessLifecycle(t *testing.T) {
 
 func TestStartReportsTheLogOfAFailedProcess(t *testing.T) {
 	cluster := openCluster(t, Options{Directory: t.TempDir(), ReplicaCount: 4})
-	require.NoError(t, cluster.Companies[2].EditReplicaConfig(func(settings *config.Replica) { settings.IssuerAddress = "" }))
+	require.NoError(t, cluster.Companies[2].EditReplicaConfig(func(settings *config.Replica) { settings.IssuerAddress = nil }))
 	require.ErrorContains(t, cluster.Start(t.Context()), "issuer_address: is required")
 }

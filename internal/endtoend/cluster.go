@@ -36,6 +36,8 @@ type Options struct {
 	AuditLogBytes int64
 	// WorkloadCertificateLifetime is by default the issuer's default.
 	WorkloadCertificateLifetime time.Duration
+	// JWTLogins are the login rules of every issuer.
+	JWTLogins []config.JWTLogin
 }
 
 // Cluster is a running cluster whose methods fail the test on any error.
@@ -93,6 +95,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 		}))
 		require.NoError(t, company.EditIssuerConfig(func(issuer *config.Issuer) {
 			issuer.WorkloadCertificateLifetime.Duration = cmp.Or(options.WorkloadCertificateLifetime, issuer.WorkloadCertificateLifetime.Duration)
+			issuer.JWTLogins = options.JWTLogins
 		}))
 	}
 	require.NoError(t, processes.Start(NewContext(t)))

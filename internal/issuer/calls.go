@@ -21,6 +21,8 @@ type call struct {
 	now     time.Time
 	// caller is nil until authenticateCaller succeeds.
 	caller *membership.Identity
+	// isAuthenticated is also set by a login, which has no caller.
+	isAuthenticated bool
 	// kind is the name of the call's field in IssuerCall, once that is decoded.
 	kind string
 	// creatorVerdicts lets the tokens of one batch share a read for each encoded wire.Subject.
@@ -31,12 +33,25 @@ type call struct {
 func (s *service) handleRequest(ctx context.Context, channel issuerapi.Channel, frame []byte) (response *wire.IssuerResponse, isAuthenticated bool) {
 	c := &call{service: s, channel: channel, request: &wire.IssuerRequest{}, now: time.Now()}
 	results, err := c.dispatch(ctx, frame)
-	s.metrics.recordCall(c.kind, err, time.Since(c.now))
+	s.metrics.recordCall(c.kind, findFailure(results, err), time.Since(c.now))
 	if err != nil {
 		s.failureLogLimiter.Do(func() { s.logger.Warn("call failed; at most one is logged per second", "error", err) })
-		return &wire.IssuerResponse{Failure: issuerapi.EncodeFailure(err)}, c.caller != nil
+		return &wire.IssuerResponse{Failure: issuerapi.EncodeFailure(err)}, c.isAuthenticated
 	}
-	return &wire.IssuerResponse{Results: results}, c.caller != nil
+	return &wire.IssuerResponse{Results: results}, c.isAuthenticated
+}
+
+// findFailure returns the failure of a call, or else that of its first failed entry, or nil.
+func findFailure(results []*wire.IssuerResult, err error) *wire.IssuerFailure {
+	if err != nil {
+		return issuerapi.EncodeFailure(err)
+	}
+	for _, result := range results {
+		if failure := result.GetFailure(); failure != nil {
+			return failure
+		}
+	}
+	return nil
 }
 
 func (c *call) dispatch(ctx context.Context, frame []byte) ([]*wire.IssuerResult, error) {
@@ -54,6 +69,8 @@ func (c *call) dispatch(ctx context.Context, frame []byte) ([]*wire.IssuerResult
 		return c.createTokens(ctx, kind.CreateTokens)
 	case *wire.IssuerCall_Enroll:
 		return c.enrollWorkloads(ctx, kind.Enroll.GetEntries())
+	case *wire.IssuerCall_Login:
+		return c.logInWorkload(ctx, kind.Login)
 	case *wire.IssuerCall_Renew:
 		return c.renewCertificate(ctx, kind.Renew)
 	case *wire.IssuerCall_CertifyChannelKey:
@@ -81,7 +98,7 @@ func (c *call) authenticateCaller(roles ...pki.Role) error {
 	case !signature.Verify(identity.PublicKey, c.channel.BuildCallBytes(c.request.Call), c.request.CallerSignature):
 		return fmt.Errorf("%w: the signature of %s does not cover this call, connection and cluster", issuerapi.ErrDenied, identity.ID)
 	}
-	c.caller = identity
+	c.caller, c.isAuthenticated = identity, true
 	return nil
 }
 
@@ -200,6 +217,9 @@ func (c *call) renewCertificate(ctx context.Context, request *wire.CertificateRe
 	if err := c.checkPossession(request); err != nil {
 		return nil, err
 	}
+	if err := pki.CheckRenewable(c.request.CallerChain); err != nil {
+		return nil, fmt.Errorf("%w: %w", issuerapi.ErrDenied, err)
+	}
 	if err := c.checkAdmission(ctx, c.buildSubject()); err != nil {
 		return nil, err
 	}
@@ -228,5 +248,12 @@ func (c *call) reportPosition(reported *wire.WalPosition) ([]*wire.IssuerResult,
 		return nil, err
 	}
 	position, err := c.store.raisePosition(reported)
-	return []*wire.IssuerResult{{Kind: &wire.IssuerResult_Position{Position: position}}}, err
+	if err != nil {
+		return nil, err
+	}
+	if reported.GetKeyGeneration() != 0 || reported.GetRecordIndex() != 0 {
+		c.hasPositionReport.Store(true)
+	}
+	position.IsCurrent = c.hasPositionReport.Load()
+	return []*wire.IssuerResult{{Kind: &wire.IssuerResult_Position{Position: position}}}, nil
 }

@@ -26,9 +26,11 @@ const (
 // clusterReader returns the result of a verified read (R3).
 type clusterReader func(ctx context.Context, query *wire.Query) (*wire.QueryResult, error)
 
-func (c *call) buildSubject() *wire.Subject {
-	subject := &wire.Subject{Id: c.caller.ID}
-	for _, fingerprint := range c.caller.Fingerprints {
+func (c *call) buildSubject() *wire.Subject { return buildSubjectOf(&c.caller.Identity) }
+
+func buildSubjectOf(identity *pki.Identity) *wire.Subject {
+	subject := &wire.Subject{Id: identity.ID}
+	for _, fingerprint := range identity.Fingerprints {
 		subject.Fingerprints = append(subject.Fingerprints, fingerprint[:])
 	}
 	return subject

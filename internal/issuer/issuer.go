@@ -25,6 +25,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/envelope"
+	"github.com/rivenmoor/heptad/internal/jwtlogin"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/monitoring"
 	"github.com/rivenmoor/heptad/internal/pki"
@@ -64,6 +65,9 @@ type service struct {
 
 	store  *store
 	tokens tokenCodec
+	logins *jwtlogin.Verifier
+	// hasPositionReport is set by the replica's first report to this process.
+	hasPositionReport atomic.Bool
 
 	readCluster       clusterReader
 	readPermits       *semaphore.Weighted
@@ -152,6 +156,9 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 	}
 	if s.wrappingKeys, err = config.LoadFile(settings.WrappingKeyFile, envelope.DecodePrivateWrappingKeys); err != nil {
 		return nil, config.NewFieldError("wrapping_key_file", err)
+	}
+	if s.logins, err = jwtlogin.NewVerifier(settings.JWTLogins, logger); err != nil {
+		return nil, err
 	}
 	enrollment, err := config.LoadFile(settings.EnrollmentCertificateFile, func(content []byte) (*membership.Identity, error) {
 		chain, err := pki.DecodeChain(content)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/monitoring"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -25,7 +24,7 @@ type callMetrics struct {
 func newCallMetrics() callMetrics {
 	return callMetrics{
 		counts: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: metricPrefix + "calls_total", Help: "Calls by kind and outcome. A batch with failed entries counts as ok.",
+			Name: metricPrefix + "calls_total", Help: "Calls by kind and outcome. A batch has the outcome of its first failed entry.",
 		}, []string{"call", "outcome"}),
 		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: metricPrefix + "call_duration_seconds", Help: "Time to answer a call.", Buckets: prometheus.ExponentialBuckets(0.00025, 4, 9),
@@ -33,10 +32,10 @@ func newCallMetrics() callMetrics {
 	}
 }
 
-func (m callMetrics) recordCall(kind string, err error, duration time.Duration) {
+func (m callMetrics) recordCall(kind string, failure *wire.IssuerFailure, duration time.Duration) {
 	kind, outcome := cmp.Or(kind, "unknown"), "ok"
-	if err != nil {
-		outcome = strings.ToLower(strings.TrimPrefix(issuerapi.EncodeFailure(err).Reason.String(), "REASON_"))
+	if failure != nil {
+		outcome = strings.ToLower(strings.TrimPrefix(failure.Reason.String(), "REASON_"))
 	}
 	m.counts.WithLabelValues(kind, outcome).Inc()
 	m.durations.WithLabelValues(kind).Observe(duration.Seconds())

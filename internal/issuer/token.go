@@ -49,7 +49,7 @@ func (c tokenCodec) verifyToken(token string, now time.Time) (id tokenID, worklo
 	encoded, hasPrefix := strings.CutPrefix(token, c.prefix)
 	decoded, err := base64.RawURLEncoding.DecodeString(encoded)
 	if !hasPrefix || err != nil || len(decoded) < sha256.Size+tokenIDSize || !hmac.Equal(decoded[:sha256.Size], c.computeMAC(decoded[sha256.Size:])) {
-		return tokenID{}, "", fmt.Errorf("%w: this issuer did not create the enrollment token", issuerapi.ErrDenied)
+		return tokenID{}, "", fmt.Errorf("%w: this issuer did not create it", issuerapi.ErrUnknownToken)
 	}
 	payload := decoded[sha256.Size:]
 	if expiry := time.Unix(0, int64(binary.BigEndian.Uint64(payload))); now.After(expiry) {

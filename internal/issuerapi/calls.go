@@ -88,10 +88,20 @@ func (c *Caller) EnrollAll(ctx context.Context, enrollments []Enrollment) ([]Cer
 		})
 }
 
+// LogIn exchanges a platform's JWT for a workload certificate for signer's key.
+func (c *Caller) LogIn(ctx context.Context, jwt string, signer signature.Signer) (Certified, error) {
+	if err := CheckJWTSize(len(jwt)); err != nil {
+		return Certified{}, err
+	}
+	return c.certifyKey(ctx, nil, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
+		return &wire.IssuerCall{Kind: &wire.IssuerCall_Login{Login: &wire.LoginCall{Jwt: []byte(jwt), Request: request}}}
+	})
+}
+
 // Renew certifies signer's key under the ID of a workload or operator whose certificate is still
 // valid and that the cluster has not revoked.
 func (c *Caller) Renew(ctx context.Context, credential membership.Credential, signer signature.Signer) (Certified, error) {
-	return c.certifyKey(ctx, credential, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
+	return c.certifyKey(ctx, &credential, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
 		return &wire.IssuerCall{Kind: &wire.IssuerCall_Renew{Renew: request}}
 	})
 }
@@ -102,32 +112,12 @@ func (c *Caller) CertifyReplicaKey(ctx context.Context, enrollment membership.Cr
 	if role != pki.RoleReplicaChannel && role != pki.RoleReplicaSigning {
 		return Certified{}, fmt.Errorf("%w: role %s is not that of a replica key", ErrInvalid, role)
 	}
-	return c.certifyKey(ctx, enrollment, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
+	return c.certifyKey(ctx, &enrollment, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
 		if role == pki.RoleReplicaChannel {
 			return &wire.IssuerCall{Kind: &wire.IssuerCall_CertifyChannelKey{CertifyChannelKey: request}}
 		}
 		return &wire.IssuerCall{Kind: &wire.IssuerCall_CertifySigningKey{CertifySigningKey: request}}
 	})
-}
-
-// GetPosition returns the highest WAL position that the replica has reported, or the zero position.
-func (c *Caller) GetPosition(ctx context.Context, enrollment membership.Credential) (*wire.WalPosition, error) {
-	return c.ReportPosition(ctx, enrollment, &wire.WalPosition{})
-}
-
-// ReportPosition returns the highest position reported so far, including this one, once it is
-// durable (C3).
-func (c *Caller) ReportPosition(ctx context.Context, enrollment membership.Credential, position *wire.WalPosition) (*wire.WalPosition, error) {
-	results, err := c.callIssuer(ctx, &enrollment, 1, func(Channel) *wire.IssuerCall {
-		return &wire.IssuerCall{Kind: &wire.IssuerCall_ReportPosition{ReportPosition: position}}
-	})
-	if err != nil {
-		return nil, err
-	}
-	if results[0].GetPosition() == nil {
-		return nil, fmt.Errorf("%w: the response has no position", ErrUnavailable)
-	}
-	return results[0].GetPosition(), nil
 }
 
 // UnwrapDataKeys returns one result for each name. The issuer has checked every key against the
@@ -157,7 +147,7 @@ func callInBatches[Entry, Result any](ctx context.Context, caller *Caller, crede
 ) ([]Result, error) {
 	decodedResults := make([]Result, 0, len(entries))
 	for batch := range slices.Chunk(entries, MaxBatchSize) {
-		results, err := caller.callIssuer(ctx, credential, len(batch), func(channel Channel) *wire.IssuerCall { return buildCall(channel, batch) })
+		results, err := caller.callAnyIssuer(ctx, pendingCall{credential, len(batch), func(channel Channel) *wire.IssuerCall { return buildCall(channel, batch) }})
 		if err != nil {
 			return nil, err
 		}
@@ -172,10 +162,10 @@ func callInBatches[Entry, Result any](ctx context.Context, caller *Caller, crede
 	return decodedResults, nil
 }
 
-func (c *Caller) certifyKey(ctx context.Context, credential membership.Credential, signer signature.Signer, buildCall func(*wire.CertificateRequest) *wire.IssuerCall) (Certified, error) {
-	results, err := c.callIssuer(ctx, &credential, 1, func(channel Channel) *wire.IssuerCall {
+func (c *Caller) certifyKey(ctx context.Context, credential *membership.Credential, signer signature.Signer, buildCall func(*wire.CertificateRequest) *wire.IssuerCall) (Certified, error) {
+	results, err := c.callAnyIssuer(ctx, pendingCall{credential, 1, func(channel Channel) *wire.IssuerCall {
 		return buildCall(buildCertificateRequest(channel, signer))
-	})
+	}})
 	if err != nil {
 		return Certified{}, err
 	}

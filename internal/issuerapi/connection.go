@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -24,20 +23,10 @@ const (
 	exchangeTimeout = 30 * time.Second
 )
 
-// Config selects an issuer.
-type Config struct {
-	Address   string
-	ClusterID wire.Digest
-	Members   *membership.MemberList
-	// GetMembers, if set, replaces Members with a list that can change.
-	GetMembers func() *membership.MemberList
-	// Company is the member whose root must vouch for the issuer.
-	Company string
-}
-
-// Caller calls one issuer for any number of identities. It is safe for concurrent use.
-type Caller struct {
-	config Config
+// endpoint holds the connections to one issuer.
+type endpoint struct {
+	config  *Config
+	address string
 	// permits holds one element per call in progress.
 	permits chan struct{}
 
@@ -52,28 +41,23 @@ type connection struct {
 	idleTimer *time.Timer
 }
 
-// NewCaller returns a Caller that connects on demand and closes idle connections.
-func NewCaller(config Config) *Caller {
-	return &Caller{config: config, permits: make(chan struct{}, maxConnectionCount)}
-}
-
-// Close closes the idle connections, and the others as their calls end.
-func (c *Caller) Close() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isClosed = true
-	for _, idle := range c.idleConnections {
+// close closes the idle connections, and the others as their calls end.
+func (e *endpoint) close() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isClosed = true
+	for _, idle := range e.idleConnections {
 		idle.idleTimer.Stop()
 		idle.Close()
 	}
-	c.idleConnections = nil
+	e.idleConnections = nil
 }
 
-// callIssuer sends the call that buildCall returns for the connection, and expects resultCount
-// results. A nil credential makes an anonymous call.
-func (c *Caller) callIssuer(ctx context.Context, credential *membership.Credential, resultCount int, buildCall func(Channel) *wire.IssuerCall) ([]*wire.IssuerResult, error) {
-	response, err := c.exchangeOnAnyConnection(ctx, func(channel Channel) *wire.IssuerRequest {
-		request := &wire.IssuerRequest{FormatVersion: wire.FormatVersion, Call: wire.Encode(buildCall(channel))}
+// callIssuer returns call.resultCount results, or the failure of the whole call.
+func (e *endpoint) callIssuer(ctx context.Context, call pendingCall) ([]*wire.IssuerResult, error) {
+	credential, resultCount := call.credential, call.resultCount
+	response, err := e.exchangeOnAnyConnection(ctx, func(channel Channel) *wire.IssuerRequest {
+		request := &wire.IssuerRequest{FormatVersion: wire.FormatVersion, Call: wire.Encode(call.buildMessage(channel))}
 		if credential != nil {
 			request.CallerChain = credential.Chain
 			request.CallerSignature = credential.Signer.Sign(channel.BuildCallBytes(request.Call))
@@ -84,7 +68,7 @@ func (c *Caller) callIssuer(ctx context.Context, credential *membership.Credenti
 	case errors.Is(err, ErrUntrusted), errors.Is(err, ErrInvalid):
 		return nil, err
 	case err != nil:
-		return nil, fmt.Errorf("%w: address=%s: %w", ErrUnavailable, c.config.Address, err)
+		return nil, fmt.Errorf("%w: address=%s: %w", ErrUnavailable, e.address, err)
 	case response.Failure != nil:
 		return nil, decodeFailure(response.Failure)
 	case len(response.Results) != resultCount:
@@ -93,33 +77,33 @@ func (c *Caller) callIssuer(ctx context.Context, credential *membership.Credenti
 	return response.Results, nil
 }
 
-func (c *Caller) exchangeOnAnyConnection(ctx context.Context, buildRequest func(Channel) *wire.IssuerRequest) (*wire.IssuerResponse, error) {
+func (e *endpoint) exchangeOnAnyConnection(ctx context.Context, buildRequest func(Channel) *wire.IssuerRequest) (*wire.IssuerResponse, error) {
 	select {
-	case c.permits <- struct{}{}:
-		defer func() { <-c.permits }()
+	case e.permits <- struct{}{}:
+		defer func() { <-e.permits }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	// An idle connection may have been closed by a restart of the issuer, so its failure is not final.
-	if idle := c.takeIdleConnection(); idle != nil {
-		if response, err := c.exchangeMessages(ctx, idle, buildRequest); err == nil || errors.Is(err, ErrInvalid) || ctx.Err() != nil {
+	if idle := e.takeIdleConnection(); idle != nil {
+		if response, err := e.exchangeMessages(ctx, idle, buildRequest); err == nil || errors.Is(err, ErrInvalid) || ctx.Err() != nil {
 			return response, err
 		}
 	}
-	dialed, err := c.dialIssuer(ctx)
+	dialed, err := e.dialIssuer(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return c.exchangeMessages(ctx, dialed, buildRequest)
+	return e.exchangeMessages(ctx, dialed, buildRequest)
 }
 
 // exchangeMessages takes ownership of the connection.
-func (c *Caller) exchangeMessages(ctx context.Context, active *connection, buildRequest func(Channel) *wire.IssuerRequest) (*wire.IssuerResponse, error) {
-	request := buildRequest(NewChannel(c.config.ClusterID, active.Conn))
+func (e *endpoint) exchangeMessages(ctx context.Context, active *connection, buildRequest func(Channel) *wire.IssuerRequest) (*wire.IssuerResponse, error) {
+	request := buildRequest(NewChannel(e.config.ClusterID, active.Conn))
 	if size := request.SizeVT(); size > MaxRequestBytes {
-		c.releaseConnection(active)
+		e.releaseConnection(active)
 		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrInvalid, size, MaxRequestBytes)
 	}
 	stopAbort := context.AfterFunc(ctx, active.Close)
@@ -139,21 +123,21 @@ func (c *Caller) exchangeMessages(ctx context.Context, active *connection, build
 		active.Close()
 		return nil, err
 	}
-	c.releaseConnection(active)
+	e.releaseConnection(active)
 	return response, nil
 }
 
-func (c *Caller) dialIssuer(ctx context.Context) (*connection, error) {
-	members := c.config.Members
-	if c.config.GetMembers != nil {
-		members = c.config.GetMembers()
+func (e *endpoint) dialIssuer(ctx context.Context) (*connection, error) {
+	members := e.config.Members
+	if e.config.GetMembers != nil {
+		members = e.config.GetMembers()
 	}
-	member := members.FindMember(c.config.Company)
+	member := members.FindMember(e.config.Company)
 	if member < 0 {
-		return nil, fmt.Errorf("%w: company %q is not in the member list", ErrInvalid, c.config.Company)
+		return nil, fmt.Errorf("%w: company %q is not in the member list", ErrInvalid, e.config.Company)
 	}
 	tlsConfig := transport.NewClientConfig(transport.IssuerProtocol, members, member)
-	dialed, err := transport.Dial(ctx, c.config.Address, tlsConfig, transport.Options{MaxFrameBytes: maxResponseBytes})
+	dialed, err := transport.Dial(ctx, e.address, tlsConfig, transport.Options{MaxFrameBytes: maxResponseBytes})
 	if errors.Is(err, transport.ErrWrongMember) || errors.Is(err, pki.ErrUntrustedChain) || errors.Is(err, pki.ErrWrongRole) {
 		return nil, fmt.Errorf("%w: %w", ErrUntrusted, err)
 	}
@@ -163,15 +147,15 @@ func (c *Caller) dialIssuer(ctx context.Context) (*connection, error) {
 	return &connection{Conn: dialed, dialTime: time.Now()}, nil
 }
 
-func (c *Caller) takeIdleConnection() *connection {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	last := len(c.idleConnections) - 1
+func (e *endpoint) takeIdleConnection() *connection {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	last := len(e.idleConnections) - 1
 	if last < 0 {
 		return nil
 	}
-	idle := c.idleConnections[last]
-	c.idleConnections = slices.Delete(c.idleConnections, last, last+1)
+	idle := e.idleConnections[last]
+	e.idleConnections = slices.Delete(e.idleConnections, last, last+1)
 	idle.idleTimer.Stop()
 	if time.Since(idle.dialTime) > maxConnectionAge {
 		idle.Close()
@@ -180,19 +164,19 @@ func (c *Caller) takeIdleConnection() *connection {
 	return idle
 }
 
-func (c *Caller) releaseConnection(idle *connection) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isClosed {
+func (e *endpoint) releaseConnection(idle *connection) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isClosed {
 		idle.Close()
 		return
 	}
-	c.idleConnections = append(c.idleConnections, idle)
+	e.idleConnections = append(e.idleConnections, idle)
 	idle.idleTimer = time.AfterFunc(idleTimeout, func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if index := slices.Index(c.idleConnections, idle); index >= 0 {
-			c.idleConnections = slices.Delete(c.idleConnections, index, index+1)
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		if index := slices.Index(e.idleConnections, idle); index >= 0 {
+			e.idleConnections = slices.Delete(e.idleConnections, index, index+1)
 			idle.Close()
 		}
 	})

@@ -1,4 +1,4 @@
-// Package issuerapi calls a company's issuer, and defines the parts of the protocol that the caller
+// Package issuerapi calls a company's issuers, and defines the parts of the protocol that the caller
 // and the issuer share. A connection carries one call at a time, and every call can
 // be repeated safely.
 package issuerapi
@@ -28,6 +28,8 @@ const (
 	MaxRequestBytes = 192 << 10
 	// MaxTokenBytes bounds an enrollment token.
 	MaxTokenBytes = 512
+	// MaxJWTBytes bounds the JWT of a login.
+	MaxJWTBytes = 16 << 10
 	// MaxTokenLifetime bounds how long the issuer must remember a spent token.
 	MaxTokenLifetime = 30 * 24 * time.Hour
 
@@ -36,9 +38,11 @@ const (
 
 // Errors of calls. A wrap that the issuer cannot open yields envelope.ErrInvalidWrap.
 var (
-	ErrInvalid  = errors.New("invalid issuer call")
-	ErrDenied   = errors.New("denied by the issuer")
-	ErrNotFound = errors.New("data key not found")
+	ErrInvalid = errors.New("invalid issuer call")
+	ErrDenied  = errors.New("denied by the issuer")
+	// ErrUnknownToken reports an enrollment token of another issuer. It also matches ErrDenied.
+	ErrUnknownToken = fmt.Errorf("%w: unknown enrollment token", ErrDenied)
+	ErrNotFound     = errors.New("data key not found")
 	// ErrUnavailable reports that the issuer, or the cluster behind it, gave no answer. Retry later.
 	ErrUnavailable = errors.New("issuer unavailable")
 	// ErrUntrusted reports a server that is not the company's issuer.
@@ -50,6 +54,7 @@ var failureErrors = []struct {
 	err    error
 }{
 	{wire.IssuerFailure_REASON_INVALID, ErrInvalid},
+	{wire.IssuerFailure_REASON_UNKNOWN_TOKEN, ErrUnknownToken},
 	{wire.IssuerFailure_REASON_DENIED, ErrDenied},
 	{wire.IssuerFailure_REASON_NOT_FOUND, ErrNotFound},
 	{wire.IssuerFailure_REASON_INVALID_WRAP, envelope.ErrInvalidWrap},
@@ -87,6 +92,14 @@ func ParseTokenCompany(token string) (string, error) {
 		return "", fmt.Errorf("%w: an enrollment token has the form %sCOMPANY.SECRET", ErrInvalid, TokenPrefix)
 	}
 	return company, nil
+}
+
+// CheckJWTSize returns ErrDenied for a JWT of more than MaxJWTBytes.
+func CheckJWTSize(size int) error {
+	if size > MaxJWTBytes {
+		return fmt.Errorf("%w: the JWT exceeds the limit of %d bytes", ErrDenied, MaxJWTBytes)
+	}
+	return nil
 }
 
 // Channel is what ties signatures to one connection of one cluster.

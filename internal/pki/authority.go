@@ -64,7 +64,7 @@ func NewRoot(trustDomain string, privateKey ed25519.PrivateKey, validity Validit
 
 // IssueAuthority returns the CA with which an issuer signs leaves. That CA cannot create further CAs.
 func (a *Authority) IssueAuthority(privateKey ed25519.PrivateKey, validity Validity) (*Authority, error) {
-	template := buildAuthorityTemplate("issuer", a.trustDomain, privateKey, validity)
+	template := buildAuthorityTemplate(issuerAuthorityName, a.trustDomain, privateKey, validity)
 	template.MaxPathLenZero = true
 	return a.signAuthority(template, privateKey)
 }
@@ -125,6 +125,10 @@ func CheckName(role Role, name string) error {
 // Issue certifies publicKey, in the encoding of package signature. Only operators and workloads have
 // a name. The caller has checked that the requester possesses the private key.
 func (a *Authority) Issue(role Role, name string, publicKey []byte, validity Validity) (*wire.CertificateChain, error) {
+	return a.issueLeaf(role, name, publicKey, validity, pkix.Name{})
+}
+
+func (a *Authority) issueLeaf(role Role, name string, publicKey []byte, validity Validity, subject pkix.Name) (*wire.CertificateChain, error) {
 	if err := CheckName(role, name); err != nil {
 		return nil, err
 	}
@@ -138,7 +142,7 @@ func (a *Authority) Issue(role Role, name string, publicKey []byte, validity Val
 	id := a.trustDomain.ID().URL()
 	id.Path = BuildPath(role, name)
 	template := buildTemplate(id, publicKey, validity)
-	template.KeyUsage = x509.KeyUsageDigitalSignature
+	template.Subject, template.KeyUsage = subject, x509.KeyUsageDigitalSignature
 	der, err := x509.CreateCertificate(nil, template, a.Certificate, decodedKey, a.privateKey)
 	if err != nil {
 		return nil, fmt.Errorf("sign the certificate of %s: %w", id, err)

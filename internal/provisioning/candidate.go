@@ -38,7 +38,9 @@ func JoinRunningCluster(directory string, genesis *membership.Genesis, trustPath
 			return err
 		}
 	}
-	if err := config.UpdateTrust(filepath.Join(directory, TrustFile), config.NewTrust(genesis, members)); err != nil {
+	ownTrust := config.NewTrust(genesis, members)
+	ownTrust.Company = own.Member.Name
+	if err := config.UpdateTrust(filepath.Join(directory, TrustFile), ownTrust); err != nil {
 		return err
 	}
 	return config.SaveSignedGenesis(filepath.Join(directory, GenesisFile), genesis)

@@ -179,7 +179,7 @@ func (b *companyBuilder) createCredentials() (*pki.Authority, error) {
 		config.SaveKeyPair(b.getPath(IssuerAuthorityFile), issuer.GetKeyPair()),
 		config.SaveKeyPair(b.getPath(OperatorFile), operator),
 		config.SaveKeyPair(b.getPath(EnrollmentFile), enrollment),
-		config.WriteFile(b.getPath(EnrollmentCertificateFile), pki.EncodeChain(enrollment.Chain), config.PublicFileMode),
+		config.ReplaceFile(b.getPath(EnrollmentCertificateFile), pki.EncodeChain(enrollment.Chain), config.PublicFileMode),
 	)
 }
 
@@ -234,7 +234,7 @@ func (b *companyBuilder) writeConfigurations() error {
 	issuer.EnrollmentCertificateFile = EnrollmentCertificateFile
 	return errors.Join(
 		config.Save(b.getPath(IssuerConfigFile), issuer),
-		config.Save(b.getPath(ClientConfigFile), &config.Client{TrustFile: TrustFile, CredentialFile: OperatorFile, IssuerAddress: b.options.IssuerAddress}),
+		config.Save(b.getPath(ClientConfigFile), &config.Client{TrustFile: TrustFile, CredentialFile: OperatorFile, IssuerAddress: config.AddressList{b.options.IssuerAddress}}),
 		config.Save(b.getPath(ReplicaConfigFile), &config.Replica{
 			Company:                  b.options.Name,
 			GenesisFile:              GenesisFile,
@@ -242,7 +242,7 @@ func (b *companyBuilder) writeConfigurations() error {
 			DataDirectory:            ReplicaDataDirectory,
 			ClientListenAddress:      b.options.ClientAddress,
 			PeerListenAddress:        b.options.PeerAddress,
-			IssuerAddress:            b.options.IssuerAddress,
+			IssuerAddress:            config.AddressList{b.options.IssuerAddress},
 			EnrollmentCredentialFile: EnrollmentFile,
 			Monitoring:               b.options.ReplicaMonitoring,
 		}),

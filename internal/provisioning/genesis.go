@@ -137,7 +137,7 @@ func JoinCluster(directory string, genesis *membership.Genesis) error {
 	if err := config.SaveSignedGenesis(filepath.Join(directory, GenesisFile), genesis); err != nil {
 		return err
 	}
-	return config.UpdateTrust(filepath.Join(directory, TrustFile), &config.Trust{ClusterID: genesis.ClusterID, Members: genesis.Epoch.MemberList})
+	return config.UpdateTrust(filepath.Join(directory, TrustFile), &config.Trust{ClusterID: genesis.ClusterID, Members: genesis.Epoch.MemberList, Company: own.Member.Name})
 }
 
 // checkUnjoined fails if directory has joined another cluster.

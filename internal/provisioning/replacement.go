@@ -69,7 +69,7 @@ func ReplaceWrappingKey(directory, rootPath string, now time.Time) error {
 	for _, earlier := range earlierKeys {
 		content = append(content, earlier.Encode()...)
 	}
-	if err := config.WriteFile(keyPath, content, config.PrivateFileMode); err != nil {
+	if err := config.ReplaceFile(keyPath, content, config.PrivateFileMode); err != nil {
 		return err
 	}
 	return config.SaveDescription(builder.getPath(DescriptionFile), description)

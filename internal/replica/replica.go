@@ -127,7 +127,7 @@ func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger,
 	if err := r.loadEnrollment(settings.EnrollmentCredentialFile); err != nil {
 		return config.NewFieldError("enrollment_credential_file", err)
 	}
-	r.issuer = issuerapi.NewCaller(issuerapi.Config{Address: settings.IssuerAddress, ClusterID: genesis.ClusterID, Members: members, Company: settings.Company})
+	r.issuer = issuerapi.NewCaller(issuerapi.Config{Address: settings.IssuerAddress.String(), ClusterID: genesis.ClusterID, Members: members, Company: settings.Company})
 	defer r.issuer.Close()
 	defer r.monitor.startLog()()
 	stopMonitoring, err := monitoring.Start(settings.Monitoring, r.buildMonitoredProcess(), logger)

@@ -24,12 +24,13 @@ const (
 type IssuerFailure_Reason int32
 
 const (
-	IssuerFailure_REASON_UNSPECIFIED  IssuerFailure_Reason = 0
-	IssuerFailure_REASON_INVALID      IssuerFailure_Reason = 1
-	IssuerFailure_REASON_DENIED       IssuerFailure_Reason = 2
-	IssuerFailure_REASON_NOT_FOUND    IssuerFailure_Reason = 3
-	IssuerFailure_REASON_UNAVAILABLE  IssuerFailure_Reason = 4
-	IssuerFailure_REASON_INVALID_WRAP IssuerFailure_Reason = 5
+	IssuerFailure_REASON_UNSPECIFIED   IssuerFailure_Reason = 0
+	IssuerFailure_REASON_INVALID       IssuerFailure_Reason = 1
+	IssuerFailure_REASON_DENIED        IssuerFailure_Reason = 2
+	IssuerFailure_REASON_NOT_FOUND     IssuerFailure_Reason = 3
+	IssuerFailure_REASON_UNAVAILABLE   IssuerFailure_Reason = 4
+	IssuerFailure_REASON_INVALID_WRAP  IssuerFailure_Reason = 5
+	IssuerFailure_REASON_UNKNOWN_TOKEN IssuerFailure_Reason = 6
 )
 
 // Enum value maps for IssuerFailure_Reason.
@@ -41,14 +42,16 @@ var (
 		3: "REASON_NOT_FOUND",
 		4: "REASON_UNAVAILABLE",
 		5: "REASON_INVALID_WRAP",
+		6: "REASON_UNKNOWN_TOKEN",
 	}
 	IssuerFailure_Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":  0,
-		"REASON_INVALID":      1,
-		"REASON_DENIED":       2,
-		"REASON_NOT_FOUND":    3,
-		"REASON_UNAVAILABLE":  4,
-		"REASON_INVALID_WRAP": 5,
+		"REASON_UNSPECIFIED":   0,
+		"REASON_INVALID":       1,
+		"REASON_DENIED":        2,
+		"REASON_NOT_FOUND":     3,
+		"REASON_UNAVAILABLE":   4,
+		"REASON_INVALID_WRAP":  5,
+		"REASON_UNKNOWN_TOKEN": 6,
 	}
 )
 
@@ -76,7 +79,7 @@ func (x IssuerFailure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use IssuerFailure_Reason.Descriptor instead.
 func (IssuerFailure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{7, 0}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // IssuerRequest is one call on a TLS connection to an issuer. The connection has no client
@@ -85,7 +88,7 @@ type IssuerRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion   uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Call            []byte                 `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`                                              // Encoded IssuerCall.
-	CallerChain     *CertificateChain      `protobuf:"bytes,3,opt,name=caller_chain,json=callerChain,proto3" json:"caller_chain,omitempty"`             // Absent for enrollment, where tokens authenticate.
+	CallerChain     *CertificateChain      `protobuf:"bytes,3,opt,name=caller_chain,json=callerChain,proto3" json:"caller_chain,omitempty"`             // Absent for enrollment and login, where tokens authenticate.
 	CallerSignature []byte                 `protobuf:"bytes,4,opt,name=caller_signature,json=callerSignature,proto3" json:"caller_signature,omitempty"` // Covers the TLS exporter value and call.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -160,6 +163,7 @@ type IssuerCall struct {
 	//	*IssuerCall_CertifySigningKey
 	//	*IssuerCall_ReportPosition
 	//	*IssuerCall_Unwrap
+	//	*IssuerCall_Login
 	Kind          isIssuerCall_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -265,6 +269,15 @@ func (x *IssuerCall) GetUnwrap() *UnwrapCall {
 	return nil
 }
 
+func (x *IssuerCall) GetLogin() *LoginCall {
+	if x != nil {
+		if x, ok := x.Kind.(*IssuerCall_Login); ok {
+			return x.Login
+		}
+	}
+	return nil
+}
+
 type isIssuerCall_Kind interface {
 	isIssuerCall_Kind()
 }
@@ -299,6 +312,10 @@ type IssuerCall_Unwrap struct {
 	Unwrap *UnwrapCall `protobuf:"bytes,7,opt,name=unwrap,proto3,oneof"`
 }
 
+type IssuerCall_Login struct {
+	Login *LoginCall `protobuf:"bytes,8,opt,name=login,proto3,oneof"`
+}
+
 func (*IssuerCall_CreateTokens) isIssuerCall_Kind() {}
 
 func (*IssuerCall_Enroll) isIssuerCall_Kind() {}
@@ -312,6 +329,8 @@ func (*IssuerCall_CertifySigningKey) isIssuerCall_Kind() {}
 func (*IssuerCall_ReportPosition) isIssuerCall_Kind() {}
 
 func (*IssuerCall_Unwrap) isIssuerCall_Kind() {}
+
+func (*IssuerCall_Login) isIssuerCall_Kind() {}
 
 // CertificateRequest asks to certify a key.
 type CertificateRequest struct {
@@ -462,18 +481,73 @@ func (x *EnrollCall) GetEntries() []*EnrollCall_Entry {
 	return nil
 }
 
+// LoginCall exchanges a platform's JWT for a workload certificate.
+type LoginCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Jwt           []byte                 `protobuf:"bytes,1,opt,name=jwt,proto3" json:"jwt,omitempty"`
+	Request       *CertificateRequest    `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoginCall) Reset() {
+	*x = LoginCall{}
+	mi := &file_heptad_v1_issuer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoginCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoginCall) ProtoMessage() {}
+
+func (x *LoginCall) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_issuer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoginCall.ProtoReflect.Descriptor instead.
+func (*LoginCall) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LoginCall) GetJwt() []byte {
+	if x != nil {
+		return x.Jwt
+	}
+	return nil
+}
+
+func (x *LoginCall) GetRequest() *CertificateRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 // WalPosition is a replica's progress (C3), ordered by key generation, then record index.
 type WalPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	KeyGeneration uint64                 `protobuf:"varint,1,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
 	RecordIndex   uint64                 `protobuf:"varint,2,opt,name=record_index,json=recordIndex,proto3" json:"record_index,omitempty"`
+	// In a result: the issuer has received a report since it started, so it has missed none by being down.
+	IsCurrent     bool `protobuf:"varint,3,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WalPosition) Reset() {
 	*x = WalPosition{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[5]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +559,7 @@ func (x *WalPosition) String() string {
 func (*WalPosition) ProtoMessage() {}
 
 func (x *WalPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[5]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +572,7 @@ func (x *WalPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalPosition.ProtoReflect.Descriptor instead.
 func (*WalPosition) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WalPosition) GetKeyGeneration() uint64 {
@@ -515,6 +589,13 @@ func (x *WalPosition) GetRecordIndex() uint64 {
 	return 0
 }
 
+func (x *WalPosition) GetIsCurrent() bool {
+	if x != nil {
+		return x.IsCurrent
+	}
+	return false
+}
+
 type UnwrapCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*UnwrapCall_Entry    `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -524,7 +605,7 @@ type UnwrapCall struct {
 
 func (x *UnwrapCall) Reset() {
 	*x = UnwrapCall{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[6]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +617,7 @@ func (x *UnwrapCall) String() string {
 func (*UnwrapCall) ProtoMessage() {}
 
 func (x *UnwrapCall) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[6]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +630,7 @@ func (x *UnwrapCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnwrapCall.ProtoReflect.Descriptor instead.
 func (*UnwrapCall) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UnwrapCall) GetEntries() []*UnwrapCall_Entry {
@@ -570,7 +651,7 @@ type IssuerFailure struct {
 
 func (x *IssuerFailure) Reset() {
 	*x = IssuerFailure{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[7]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +663,7 @@ func (x *IssuerFailure) String() string {
 func (*IssuerFailure) ProtoMessage() {}
 
 func (x *IssuerFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[7]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +676,7 @@ func (x *IssuerFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerFailure.ProtoReflect.Descriptor instead.
 func (*IssuerFailure) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IssuerFailure) GetReason() IssuerFailure_Reason {
@@ -629,7 +710,7 @@ type IssuerResult struct {
 
 func (x *IssuerResult) Reset() {
 	*x = IssuerResult{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[8]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +722,7 @@ func (x *IssuerResult) String() string {
 func (*IssuerResult) ProtoMessage() {}
 
 func (x *IssuerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[8]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +735,7 @@ func (x *IssuerResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerResult.ProtoReflect.Descriptor instead.
 func (*IssuerResult) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IssuerResult) GetKind() isIssuerResult_Kind {
@@ -754,7 +835,7 @@ type IssuerResponse struct {
 
 func (x *IssuerResponse) Reset() {
 	*x = IssuerResponse{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[9]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +847,7 @@ func (x *IssuerResponse) String() string {
 func (*IssuerResponse) ProtoMessage() {}
 
 func (x *IssuerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[9]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +860,7 @@ func (x *IssuerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerResponse.ProtoReflect.Descriptor instead.
 func (*IssuerResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IssuerResponse) GetFailure() *IssuerFailure {
@@ -806,7 +887,7 @@ type EnrollCall_Entry struct {
 
 func (x *EnrollCall_Entry) Reset() {
 	*x = EnrollCall_Entry{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +899,7 @@ func (x *EnrollCall_Entry) String() string {
 func (*EnrollCall_Entry) ProtoMessage() {}
 
 func (x *EnrollCall_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +939,7 @@ type UnwrapCall_Entry struct {
 
 func (x *UnwrapCall_Entry) Reset() {
 	*x = UnwrapCall_Entry{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +951,7 @@ func (x *UnwrapCall_Entry) String() string {
 func (*UnwrapCall_Entry) ProtoMessage() {}
 
 func (x *UnwrapCall_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +964,7 @@ func (x *UnwrapCall_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnwrapCall_Entry.ProtoReflect.Descriptor instead.
 func (*UnwrapCall_Entry) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{6, 0}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *UnwrapCall_Entry) GetNamespace() string {
@@ -909,7 +990,7 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\fR\x04call\x12>\n" +
 	"\fcaller_chain\x18\x03 \x01(\v2\x1b.heptad.v1.CertificateChainR\vcallerChain\x12)\n" +
-	"\x10caller_signature\x18\x04 \x01(\fR\x0fcallerSignature\"\xd6\x03\n" +
+	"\x10caller_signature\x18\x04 \x01(\fR\x0fcallerSignature\"\x84\x04\n" +
 	"\n" +
 	"IssuerCall\x12B\n" +
 	"\rcreate_tokens\x18\x01 \x01(\v2\x1b.heptad.v1.CreateTokensCallH\x00R\fcreateTokens\x12/\n" +
@@ -918,7 +999,8 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\x13certify_channel_key\x18\x04 \x01(\v2\x1d.heptad.v1.CertificateRequestH\x00R\x11certifyChannelKey\x12O\n" +
 	"\x13certify_signing_key\x18\x05 \x01(\v2\x1d.heptad.v1.CertificateRequestH\x00R\x11certifySigningKey\x12A\n" +
 	"\x0freport_position\x18\x06 \x01(\v2\x16.heptad.v1.WalPositionH\x00R\x0ereportPosition\x12/\n" +
-	"\x06unwrap\x18\a \x01(\v2\x15.heptad.v1.UnwrapCallH\x00R\x06unwrapB\x06\n" +
+	"\x06unwrap\x18\a \x01(\v2\x15.heptad.v1.UnwrapCallH\x00R\x06unwrap\x12,\n" +
+	"\x05login\x18\b \x01(\v2\x14.heptad.v1.LoginCallH\x00R\x05loginB\x06\n" +
 	"\x04kind\"^\n" +
 	"\x12CertificateRequest\x12\x1d\n" +
 	"\n" +
@@ -933,26 +1015,32 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x1b.heptad.v1.EnrollCall.EntryR\aentries\x1aV\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x127\n" +
-	"\arequest\x18\x02 \x01(\v2\x1d.heptad.v1.CertificateRequestR\arequest\"W\n" +
+	"\arequest\x18\x02 \x01(\v2\x1d.heptad.v1.CertificateRequestR\arequest\"V\n" +
+	"\tLoginCall\x12\x10\n" +
+	"\x03jwt\x18\x01 \x01(\fR\x03jwt\x127\n" +
+	"\arequest\x18\x02 \x01(\v2\x1d.heptad.v1.CertificateRequestR\arequest\"v\n" +
 	"\vWalPosition\x12%\n" +
 	"\x0ekey_generation\x18\x01 \x01(\x04R\rkeyGeneration\x12!\n" +
-	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\"\x84\x01\n" +
+	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\x12\x1d\n" +
+	"\n" +
+	"is_current\x18\x03 \x01(\bR\tisCurrent\"\x84\x01\n" +
 	"\n" +
 	"UnwrapCall\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.heptad.v1.UnwrapCall.EntryR\aentries\x1a?\n" +
 	"\x05Entry\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf3\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8d\x02\n" +
 	"\rIssuerFailure\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.heptad.v1.IssuerFailure.ReasonR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x8e\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xa8\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x11\n" +
 	"\rREASON_DENIED\x10\x02\x12\x14\n" +
 	"\x10REASON_NOT_FOUND\x10\x03\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x04\x12\x17\n" +
-	"\x13REASON_INVALID_WRAP\x10\x05\"\xec\x01\n" +
+	"\x13REASON_INVALID_WRAP\x10\x05\x12\x18\n" +
+	"\x14REASON_UNKNOWN_TOKEN\x10\x06\"\xec\x01\n" +
 	"\fIssuerResult\x124\n" +
 	"\afailure\x18\x01 \x01(\v2\x18.heptad.v1.IssuerFailureH\x00R\afailure\x12\x16\n" +
 	"\x05token\x18\x02 \x01(\tH\x00R\x05token\x123\n" +
@@ -977,7 +1065,7 @@ func file_heptad_v1_issuer_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_issuer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_heptad_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_heptad_v1_issuer_proto_goTypes = []any{
 	(IssuerFailure_Reason)(0),  // 0: heptad.v1.IssuerFailure.Reason
 	(*IssuerRequest)(nil),      // 1: heptad.v1.IssuerRequest
@@ -985,38 +1073,41 @@ var file_heptad_v1_issuer_proto_goTypes = []any{
 	(*CertificateRequest)(nil), // 3: heptad.v1.CertificateRequest
 	(*CreateTokensCall)(nil),   // 4: heptad.v1.CreateTokensCall
 	(*EnrollCall)(nil),         // 5: heptad.v1.EnrollCall
-	(*WalPosition)(nil),        // 6: heptad.v1.WalPosition
-	(*UnwrapCall)(nil),         // 7: heptad.v1.UnwrapCall
-	(*IssuerFailure)(nil),      // 8: heptad.v1.IssuerFailure
-	(*IssuerResult)(nil),       // 9: heptad.v1.IssuerResult
-	(*IssuerResponse)(nil),     // 10: heptad.v1.IssuerResponse
-	(*EnrollCall_Entry)(nil),   // 11: heptad.v1.EnrollCall.Entry
-	(*UnwrapCall_Entry)(nil),   // 12: heptad.v1.UnwrapCall.Entry
-	(*CertificateChain)(nil),   // 13: heptad.v1.CertificateChain
+	(*LoginCall)(nil),          // 6: heptad.v1.LoginCall
+	(*WalPosition)(nil),        // 7: heptad.v1.WalPosition
+	(*UnwrapCall)(nil),         // 8: heptad.v1.UnwrapCall
+	(*IssuerFailure)(nil),      // 9: heptad.v1.IssuerFailure
+	(*IssuerResult)(nil),       // 10: heptad.v1.IssuerResult
+	(*IssuerResponse)(nil),     // 11: heptad.v1.IssuerResponse
+	(*EnrollCall_Entry)(nil),   // 12: heptad.v1.EnrollCall.Entry
+	(*UnwrapCall_Entry)(nil),   // 13: heptad.v1.UnwrapCall.Entry
+	(*CertificateChain)(nil),   // 14: heptad.v1.CertificateChain
 }
 var file_heptad_v1_issuer_proto_depIdxs = []int32{
-	13, // 0: heptad.v1.IssuerRequest.caller_chain:type_name -> heptad.v1.CertificateChain
+	14, // 0: heptad.v1.IssuerRequest.caller_chain:type_name -> heptad.v1.CertificateChain
 	4,  // 1: heptad.v1.IssuerCall.create_tokens:type_name -> heptad.v1.CreateTokensCall
 	5,  // 2: heptad.v1.IssuerCall.enroll:type_name -> heptad.v1.EnrollCall
 	3,  // 3: heptad.v1.IssuerCall.renew:type_name -> heptad.v1.CertificateRequest
 	3,  // 4: heptad.v1.IssuerCall.certify_channel_key:type_name -> heptad.v1.CertificateRequest
 	3,  // 5: heptad.v1.IssuerCall.certify_signing_key:type_name -> heptad.v1.CertificateRequest
-	6,  // 6: heptad.v1.IssuerCall.report_position:type_name -> heptad.v1.WalPosition
-	7,  // 7: heptad.v1.IssuerCall.unwrap:type_name -> heptad.v1.UnwrapCall
-	11, // 8: heptad.v1.EnrollCall.entries:type_name -> heptad.v1.EnrollCall.Entry
-	12, // 9: heptad.v1.UnwrapCall.entries:type_name -> heptad.v1.UnwrapCall.Entry
-	0,  // 10: heptad.v1.IssuerFailure.reason:type_name -> heptad.v1.IssuerFailure.Reason
-	8,  // 11: heptad.v1.IssuerResult.failure:type_name -> heptad.v1.IssuerFailure
-	13, // 12: heptad.v1.IssuerResult.chain:type_name -> heptad.v1.CertificateChain
-	6,  // 13: heptad.v1.IssuerResult.position:type_name -> heptad.v1.WalPosition
-	8,  // 14: heptad.v1.IssuerResponse.failure:type_name -> heptad.v1.IssuerFailure
-	9,  // 15: heptad.v1.IssuerResponse.results:type_name -> heptad.v1.IssuerResult
-	3,  // 16: heptad.v1.EnrollCall.Entry.request:type_name -> heptad.v1.CertificateRequest
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	7,  // 6: heptad.v1.IssuerCall.report_position:type_name -> heptad.v1.WalPosition
+	8,  // 7: heptad.v1.IssuerCall.unwrap:type_name -> heptad.v1.UnwrapCall
+	6,  // 8: heptad.v1.IssuerCall.login:type_name -> heptad.v1.LoginCall
+	12, // 9: heptad.v1.EnrollCall.entries:type_name -> heptad.v1.EnrollCall.Entry
+	3,  // 10: heptad.v1.LoginCall.request:type_name -> heptad.v1.CertificateRequest
+	13, // 11: heptad.v1.UnwrapCall.entries:type_name -> heptad.v1.UnwrapCall.Entry
+	0,  // 12: heptad.v1.IssuerFailure.reason:type_name -> heptad.v1.IssuerFailure.Reason
+	9,  // 13: heptad.v1.IssuerResult.failure:type_name -> heptad.v1.IssuerFailure
+	14, // 14: heptad.v1.IssuerResult.chain:type_name -> heptad.v1.CertificateChain
+	7,  // 15: heptad.v1.IssuerResult.position:type_name -> heptad.v1.WalPosition
+	9,  // 16: heptad.v1.IssuerResponse.failure:type_name -> heptad.v1.IssuerFailure
+	10, // 17: heptad.v1.IssuerResponse.results:type_name -> heptad.v1.IssuerResult
+	3,  // 18: heptad.v1.EnrollCall.Entry.request:type_name -> heptad.v1.CertificateRequest
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_issuer_proto_init() }
@@ -1033,8 +1124,9 @@ func file_heptad_v1_issuer_proto_init() {
 		(*IssuerCall_CertifySigningKey)(nil),
 		(*IssuerCall_ReportPosition)(nil),
 		(*IssuerCall_Unwrap)(nil),
+		(*IssuerCall_Login)(nil),
 	}
-	file_heptad_v1_issuer_proto_msgTypes[8].OneofWrappers = []any{
+	file_heptad_v1_issuer_proto_msgTypes[9].OneofWrappers = []any{
 		(*IssuerResult_Failure)(nil),
 		(*IssuerResult_Token)(nil),
 		(*IssuerResult_Chain)(nil),
@@ -1047,7 +1139,7 @@ func file_heptad_v1_issuer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_issuer_proto_rawDesc), len(file_heptad_v1_issuer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

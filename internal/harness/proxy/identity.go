@@ -60,7 +60,7 @@ func (f *activeFault) enrollIdentity(replica *config.Replica) (identity, error) 
 	if err != nil {
 		return identity{}, err
 	}
-	issuer := issuerapi.NewCaller(issuerapi.Config{Address: replica.IssuerAddress, ClusterID: f.genesis.ClusterID, Members: f.genesis.Epoch.MemberList, Company: replica.Company})
+	issuer := issuerapi.NewCaller(issuerapi.Config{Address: replica.IssuerAddress.String(), ClusterID: f.genesis.ClusterID, Members: f.genesis.Epoch.MemberList, Company: replica.Company})
 	defer issuer.Close()
 	ctx, cancel := context.WithTimeout(f.ctx, issuerTimeout)
 	defer cancel()

@@ -59,8 +59,10 @@ func startKeyStore(ctx context.Context, genesis *membership.Genesis, companies [
 		if err != nil {
 			return nil, err
 		}
-		if err := checkLoopback(replica.IssuerAddress); err != nil {
-			return nil, err
+		for _, address := range replica.IssuerAddress {
+			if err := checkLoopback(address); err != nil {
+				return nil, err
+			}
 		}
 		operator, err := config.LoadCredential(company.OperatorPath)
 		if err != nil {

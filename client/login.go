@@ -1,0 +1,103 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/issuerapi"
+	"github.com/rivenmoor/heptad/internal/signature"
+)
+
+// MaxJWTBytes bounds the JWT of a login.
+const MaxJWTBytes = issuerapi.MaxJWTBytes
+
+// LoginConfig describes a workload that proves its identity with its platform's JWT.
+type LoginConfig struct {
+	// Company is the member whose issuers may see the JWT, by default the one that the trust file names.
+	Company string
+	// IssuerAddress and SettleTimeout are as in SessionConfig.
+	IssuerAddress string
+	SettleTimeout time.Duration
+	// GetJWT is called for each login, also on a background goroutine.
+	GetJWT func() (string, error)
+	// IsRenewalDisabled makes the session end with its first certificate.
+	IsRenewalDisabled bool
+}
+
+// NewJWTFileReader returns a LoginConfig.GetJWT that reads the file at path.
+func NewJWTFileReader(path string) func() (string, error) {
+	return func() (string, error) {
+		file, err := os.Open(path)
+		if err != nil {
+			return "", err
+		}
+		defer file.Close()
+		// The start of a larger file suffices for the refusal, in any encoding.
+		content, err := io.ReadAll(io.LimitReader(file, 4*MaxJWTBytes))
+		if err == nil {
+			content, err = config.DecodeText(content)
+		}
+		return string(bytes.TrimSpace(content)), err
+	}
+}
+
+// LogIn exchanges a JWT for a session, whose name the issuer's jwt_login rules derive from the claims.
+// A refused JWT yields ErrDenied. The session logs in again before its certificate expires, or at its
+// next request if it could not. Its private key stays in memory.
+func (c *Client) LogIn(ctx context.Context, loginConfig LoginConfig) (*Session, error) {
+	// Accepting any member's issuer would let that company intercept the JWT, and log in with it.
+	company := cmp.Or(loginConfig.Company, c.trust.company)
+	if company == "" {
+		return nil, fmt.Errorf("%w: a login needs the issuer's company: set company in the client configuration or the trust file", ErrInvalid)
+	}
+	if loginConfig.GetJWT == nil {
+		return nil, fmt.Errorf("%w: GetJWT is nil", ErrInvalid)
+	}
+	issuer, err := c.getIssuerCaller(company, loginConfig.IssuerAddress)
+	if err != nil {
+		return nil, err
+	}
+	privateKey, signer := generateKey()
+	certified, err := callIssuer(ctx, func() (issuerapi.Certified, error) { return logInWithJWT(ctx, issuer, loginConfig.GetJWT, signer) })
+	if err != nil {
+		return nil, fmt.Errorf("log in at the issuer of %s: %w", company, err)
+	}
+	return c.addSession(SessionConfig{
+		Credential:    Credential{PrivateKey: privateKey, Chain: certified.Chain.GetCertificates()},
+		IssuerAddress: loginConfig.IssuerAddress, IsRenewalDisabled: loginConfig.IsRenewalDisabled, SettleTimeout: loginConfig.SettleTimeout,
+	}, loginConfig.GetJWT)
+}
+
+func logInWithJWT(ctx context.Context, issuer *issuerapi.Caller, getJWT func() (string, error), signer signature.Signer) (issuerapi.Certified, error) {
+	jwt, err := getJWT()
+	if err != nil {
+		return issuerapi.Certified{}, fmt.Errorf("%w: read the JWT: %w", ErrInvalid, err)
+	}
+	return issuer.LogIn(ctx, jwt, signer)
+}
+
+// GetExpiryTime returns when the session's current certificate expires.
+func (s *Session) GetExpiryTime() time.Time { return *s.renewer.notAfter.Load() }
+
+// getIssuerCaller returns the connections to a company's issuers, which all sessions share.
+func (c *Client) getIssuerCaller(company, address string) (*issuerapi.Caller, error) {
+	if err := c.trust.checkIssuer(company, address); err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.issuers == nil {
+		return nil, ErrClosed
+	}
+	name := issuerName{company: company, address: address}
+	if c.issuers[name] == nil {
+		c.issuers[name] = c.trust.newIssuerCaller(company, address)
+	}
+	return c.issuers[name], nil
+}

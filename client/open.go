@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/pki"
+)
+
+const defaultLoginTimeout = 30 * time.Second
+
+// Open is OpenContext with 30 seconds for a login.
+func Open(configPath string) (*Session, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), defaultLoginTimeout)
+	defer cancel()
+	return OpenContext(ctx, configPath)
+}
+
+// OpenContext returns the session that a client configuration file describes, on a Client of its own.
+// ctx bounds only the first login with a jwt_file. A renewed certificate replaces the credential file
+// atomically, and a new member list the trust file.
+func OpenContext(ctx context.Context, configPath string) (*Session, error) {
+	file, err := config.LoadClient(configPath)
+	if err != nil {
+		return nil, err
+	}
+	trust, err := LoadTrust(file.TrustFile)
+	if err != nil {
+		return nil, err
+	}
+	client, err := New(trust, Options{ReplicaAddresses: file.DialAddresses, OnTrustChange: func(changed *Trust) error { return changed.Save(file.TrustFile) }})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", configPath, err)
+	}
+	session, err := client.openConfiguredSession(ctx, file)
+	if err != nil {
+		return nil, errors.Join(err, client.Close())
+	}
+	session.ownsClient = true
+	return session, nil
+}
+
+func (c *Client) openConfiguredSession(ctx context.Context, file *config.Client) (*Session, error) {
+	if file.JWTFile != "" {
+		session, err := c.LogIn(ctx, LoginConfig{Company: file.Company, IssuerAddress: file.IssuerAddress.String(), GetJWT: NewJWTFileReader(file.JWTFile)})
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", file.JWTFile, err)
+		}
+		return session, nil
+	}
+	credential, err := LoadCredential(file.CredentialFile)
+	if err != nil {
+		return nil, err
+	}
+	session, err := c.NewSession(SessionConfig{Credential: credential, IssuerAddress: file.IssuerAddress.String(), OnRenew: func(renewed Credential) error {
+		// An external PKI may have taken over the file since it was loaded.
+		if stored, err := config.LoadKeyPair(file.CredentialFile); err == nil && pki.CheckRenewable(stored.Chain) != nil {
+			return nil
+		}
+		return renewed.Save(file.CredentialFile)
+	}})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file.CredentialFile, err)
+	}
+	return session, nil
+}

@@ -1,0 +1,56 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// MaxIssuerCount bounds the addresses in issuer_address.
+const MaxIssuerCount = 8
+
+// AddressList holds the addresses of a company's issuers. In TOML it is a string or an array of strings.
+type AddressList []string
+
+// ParseAddressList decodes and checks HOST:PORT, or several of them separated by commas.
+func ParseAddressList(text string) (AddressList, error) {
+	list := SplitAddressList(text)
+	return list, list.checkAddresses()
+}
+
+// SplitAddressList is ParseAddressList without the checks.
+func SplitAddressList(text string) AddressList {
+	list := strings.Split(text, ",")
+	for index, address := range list {
+		list[index] = strings.TrimSpace(address)
+	}
+	return list
+}
+
+// String is the inverse of ParseAddressList.
+func (l AddressList) String() string { return strings.Join(l, ",") }
+
+// UnmarshalText decodes a TOML string. The library decodes an array by itself.
+func (l *AddressList) UnmarshalText(text []byte) error {
+	*l = SplitAddressList(string(text))
+	return nil
+}
+
+func (l AddressList) checkAddresses() error {
+	if l.String() == "" {
+		return errors.New("is required")
+	}
+	if len(l) > MaxIssuerCount {
+		return fmt.Errorf("got %d addresses, expected at most %d", len(l), MaxIssuerCount)
+	}
+	for index, address := range l {
+		if err := CheckAddress(address); err != nil {
+			return err
+		}
+		if slices.Index(l, address) != index {
+			return fmt.Errorf("%q is listed twice", address)
+		}
+	}
+	return nil
+}

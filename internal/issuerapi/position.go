@@ -1,0 +1,92 @@
+package issuerapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// positionTimeout bounds the wait for one of several issuers, and so the reports that queue for a silent one.
+const positionTimeout = time.Second
+
+// ComparePositions orders WAL positions by key generation, then by record index.
+func ComparePositions(a, b *wire.WalPosition) int {
+	return cmp.Or(cmp.Compare(a.GetKeyGeneration(), b.GetKeyGeneration()), cmp.Compare(a.GetRecordIndex(), b.GetRecordIndex()))
+}
+
+// GetPosition returns the highest WAL position that the replica has reported, or the zero position.
+// An issuer that has restarted may have missed reports that another received, so it fails unless
+// every issuer answers, or one that has run without interruption since a report (C3).
+func (c *Caller) GetPosition(ctx context.Context, enrollment membership.Credential) (*wire.WalPosition, error) {
+	if len(c.endpoints) > 1 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, positionTimeout)
+		defer cancel()
+	}
+	answers := c.startReports(ctx, enrollment, &wire.WalPosition{})
+	highest, hasCurrentAnswer := &wire.WalPosition{}, false
+	var errs []error
+	for range c.endpoints {
+		position, err := decodePosition(<-answers)
+		if err != nil {
+			errs = append(errs, err)
+		} else if ComparePositions(position, highest) > 0 {
+			highest = position
+		}
+		hasCurrentAnswer = hasCurrentAnswer || position.GetIsCurrent()
+	}
+	switch {
+	case len(errs) == 0 || hasCurrentAnswer:
+		return highest, nil
+	case len(errs) < len(c.endpoints):
+		return nil, fmt.Errorf("the issuers that answer have restarted since their last report; start the others, or remove them from issuer_address: %w", errors.Join(errs...))
+	default:
+		return nil, errors.Join(errs...)
+	}
+}
+
+// ReportPosition sends position to every issuer. It returns the highest position of the first one that
+// has made it durable, while the other calls continue (C3).
+func (c *Caller) ReportPosition(ctx context.Context, enrollment membership.Credential, position *wire.WalPosition) (*wire.WalPosition, error) {
+	if len(c.endpoints) > 1 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(context.WithoutCancel(ctx))
+		time.AfterFunc(positionTimeout, cancel)
+	}
+	answers := c.startReports(ctx, enrollment, position)
+	var errs []error
+	for range c.endpoints {
+		highest, err := decodePosition(<-answers)
+		if err == nil {
+			return highest, nil
+		}
+		errs = append(errs, err)
+	}
+	return nil, errors.Join(errs...)
+}
+
+func (c *Caller) startReports(ctx context.Context, enrollment membership.Credential, position *wire.WalPosition) <-chan endpointAnswer {
+	call := pendingCall{&enrollment, 1, func(Channel) *wire.IssuerCall {
+		return &wire.IssuerCall{Kind: &wire.IssuerCall_ReportPosition{ReportPosition: position}}
+	}}
+	answers := make(chan endpointAnswer, len(c.endpoints))
+	for index := range c.endpoints {
+		c.startCall(ctx, index, call, answers)
+	}
+	return answers
+}
+
+func decodePosition(answer endpointAnswer) (*wire.WalPosition, error) {
+	if answer.err != nil {
+		return nil, answer.err
+	}
+	if answer.results[0].GetPosition() == nil {
+		return nil, fmt.Errorf("%w: the response has no position", ErrUnavailable)
+	}
+	return answer.results[0].GetPosition(), nil
+}

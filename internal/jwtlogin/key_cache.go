@@ -1,0 +1,158 @@
+package jwtlogin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"golang.org/x/time/rate"
+
+	"github.com/rivenmoor/heptad/internal/config"
+)
+
+const (
+	loadTimeout = 5 * time.Second
+	// loadBurst lets a few rotations in quick succession take effect at once.
+	loadBurst = 5
+)
+
+// cachePolicy bounds how often a provider's keys are loaded, and how long a removed key is accepted.
+type cachePolicy struct {
+	// loadInterval is the mean time between loads, whatever tokens arrive.
+	loadInterval time.Duration
+	// Keys are loaded again before a use after refreshAge. If that fails, they serve until maxAge.
+	refreshAge, maxAge time.Duration
+}
+
+var (
+	discoveryPolicy = cachePolicy{loadInterval: 5 * time.Second, refreshAge: time.Minute, maxAge: 24 * time.Hour}
+	// filePolicy outlasts a rewrite in place, but not the removal of the file.
+	filePolicy = cachePolicy{loadInterval: 100 * time.Millisecond, refreshAge: time.Second, maxAge: 10 * time.Second}
+)
+
+// keyCache follows one provider's keys. oidc.RemoteKeySet would instead fetch for every invalid token,
+// and keep a removed key until such a token arrives.
+type keyCache struct {
+	loadKeys func(context.Context) ([]jose.JSONWebKey, error)
+	policy   cachePolicy
+	limiter  *rate.Limiter
+	logger   *slog.Logger
+
+	mutex sync.Mutex
+	state keyState
+	// loadDone is closed when the load in progress ends. It is nil if there is none.
+	loadDone chan struct{}
+}
+
+type keyState struct {
+	keys     []jose.JSONWebKey
+	loadTime time.Time
+	// loadErr is the failure of the latest load.
+	loadErr error
+}
+
+func newKeyCache(settings *config.JWTLogin, logger *slog.Logger) (*keyCache, error) {
+	logger = logger.With("jwt_issuer", settings.Issuer)
+	if settings.JWKSFile == "" {
+		if err := checkProviderURL(settings.Issuer); err != nil {
+			return nil, fmt.Errorf("issuer: without jwks_file: %w", err)
+		}
+		return newKeyCacheWith(discoveryPolicy, logger, func(ctx context.Context) ([]jose.JSONWebKey, error) { return discoverKeys(ctx, settings.Issuer) }), nil
+	}
+	loadKeys := func(context.Context) ([]jose.JSONWebKey, error) {
+		return config.LoadFile(settings.JWKSFile, decodeKeySet)
+	}
+	if _, err := loadKeys(context.Background()); err != nil {
+		return nil, fmt.Errorf("jwks_file: %w", err)
+	}
+	return newKeyCacheWith(filePolicy, logger, loadKeys), nil
+}
+
+func newKeyCacheWith(policy cachePolicy, logger *slog.Logger, loadKeys func(context.Context) ([]jose.JSONWebKey, error)) *keyCache {
+	return &keyCache{loadKeys: loadKeys, policy: policy, limiter: rate.NewLimiter(rate.Every(policy.loadInterval), loadBurst), logger: logger}
+}
+
+// verifySignature returns the payload of token if one of the provider's keys has signed it.
+func (c *keyCache) verifySignature(ctx context.Context, token string) ([]byte, error) {
+	signed, err := jose.ParseSignedCompact(token, signatureAlgorithms)
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	state := c.state
+	c.mutex.Unlock()
+	// While the provider is failing, the keys at hand are used without waiting for it.
+	if age := time.Since(state.loadTime); age < c.policy.refreshAge || state.loadErr != nil && age < c.policy.maxAge {
+		if payload, err := state.verifySignature(signed); err == nil {
+			if age >= c.policy.refreshAge {
+				c.startLoad()
+			}
+			return payload, nil
+		}
+	}
+	if done := c.startLoad(); done != nil {
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %w", ErrKeysUnavailable, ctx.Err())
+		}
+	}
+	c.mutex.Lock()
+	state = c.state
+	c.mutex.Unlock()
+	if time.Since(state.loadTime) >= c.policy.maxAge {
+		return nil, errors.Join(ErrKeysUnavailable, state.loadErr)
+	}
+	payload, err := state.verifySignature(signed)
+	if err != nil && state.loadErr != nil {
+		// The key may be a new one.
+		return nil, errors.Join(ErrKeysUnavailable, state.loadErr)
+	}
+	return payload, err
+}
+
+// startLoad returns the completion of a new load or of the one in progress, or nil at the rate limit.
+func (c *keyCache) startLoad() <-chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.loadDone == nil && c.limiter.Allow() {
+		c.loadDone = make(chan struct{})
+		go c.runLoad()
+	}
+	return c.loadDone
+}
+
+func (c *keyCache) runLoad() {
+	ctx, cancel := context.WithTimeout(context.Background(), loadTimeout)
+	defer cancel()
+	keys, err := c.loadKeys(ctx)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil {
+		c.state = keyState{keys: keys, loadTime: time.Now()}
+	} else {
+		if c.state.loadErr == nil {
+			c.logger.Warn("cannot load the JWT provider's keys", "error", err)
+		}
+		c.state.loadErr = err
+	}
+	close(c.loadDone)
+	c.loadDone = nil
+}
+
+func (s keyState) verifySignature(signed *jose.JSONWebSignature) ([]byte, error) {
+	header := signed.Signatures[0].Header
+	for _, key := range s.keys {
+		if header.KeyID != "" && key.KeyID != "" && key.KeyID != header.KeyID || key.Algorithm != "" && key.Algorithm != header.Algorithm {
+			continue
+		}
+		if payload, err := signed.Verify(key.Key); err == nil {
+			return payload, nil
+		}
+	}
+	return nil, fmt.Errorf("the JWT's signature matches no key of the provider: kid=%.100q alg=%s", header.KeyID, header.Algorithm)
+}

@@ -1,0 +1,132 @@
+package jwtlogin
+
+import (
+	"context"
+	"crypto/rsa"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/netip"
+	"net/url"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
+
+	"github.com/rivenmoor/heptad/internal/config"
+)
+
+const (
+	maxDocumentBytes = 1 << 20
+	// These bound the work for a token that names no key.
+	maxKeyCount   = 128
+	maxRSAKeyBits = 8192
+	// minRSAKeyBits is required by RFC 7518.
+	minRSAKeyBits = 2048
+)
+
+// checkProviderURL refuses plain HTTP beyond loopback, where the network could substitute its own keys.
+func checkProviderURL(text string) error {
+	parsed, err := url.Parse(text)
+	if err != nil {
+		return err
+	}
+	address, _ := netip.ParseAddr(parsed.Hostname())
+	isLoopback := address.IsLoopback() || parsed.Hostname() == "localhost"
+	if parsed.Host == "" || parsed.Scheme != "https" && (parsed.Scheme != "http" || !isLoopback) {
+		return fmt.Errorf("got %q, expected an https URL, or an http URL on loopback", text)
+	}
+	return nil
+}
+
+// providerTransport applies checkProviderURL and maxDocumentBytes to every request, redirects included.
+type providerTransport struct{}
+
+func (providerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if err := checkProviderURL(request.URL.String()); err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if err == nil {
+		response.Body = http.MaxBytesReader(nil, response.Body, maxDocumentBytes)
+	}
+	return response, err
+}
+
+// discoverKeys repeats the discovery at each load, so it follows a change of jwks_uri too.
+func discoverKeys(ctx context.Context, issuerURL string) ([]jose.JSONWebKey, error) {
+	httpClient := &http.Client{Transport: providerTransport{}}
+	var metadata struct {
+		KeySetURL string `json:"jwks_uri"`
+	}
+	provider, err := oidc.NewProvider(oidc.ClientContext(ctx, httpClient), issuerURL)
+	if err == nil {
+		err = provider.Claims(&metadata)
+	}
+	if err != nil {
+		// The library's error can hold a whole response body.
+		return nil, fmt.Errorf("OIDC discovery at %s: %.300s", issuerURL, err.Error())
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, metadata.KeySetURL, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s: status %d", metadata.KeySetURL, response.StatusCode)
+	}
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, fmt.Errorf("GET %s: %w", metadata.KeySetURL, err)
+	}
+	return decodeKeySet(content)
+}
+
+// decodeKeySet returns the signature keys of a JWK Set. It skips the others, as RFC 7517 advises,
+// unless none is usable. An empty set is valid, and withdraws every key.
+func decodeKeySet(content []byte) ([]jose.JSONWebKey, error) {
+	var set struct {
+		Keys []json.RawMessage `json:"keys"`
+	}
+	content, err := config.DecodeText(content)
+	if err == nil {
+		err = json.Unmarshal(content, &set)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("expected a JWK Set in JSON: %w", err)
+	}
+	if set.Keys == nil || len(set.Keys) > maxKeyCount {
+		return nil, fmt.Errorf(`expected a JWK Set: an object with an array "keys" of at most %d keys`, maxKeyCount)
+	}
+	var keys []jose.JSONWebKey
+	var errs []error
+	for index, encoded := range set.Keys {
+		if key, err := decodeSignatureKey(encoded); err != nil {
+			errs = append(errs, fmt.Errorf("keys[%d]: %w", index, err))
+		} else {
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) == 0 {
+		return nil, errors.Join(errs...)
+	}
+	return keys, nil
+}
+
+func decodeSignatureKey(encoded []byte) (key jose.JSONWebKey, err error) {
+	if err := key.UnmarshalJSON(encoded); err != nil {
+		return key, err
+	}
+	if !key.IsPublic() || key.Use != "" && key.Use != "sig" {
+		return key, errors.New("expected a public key for signatures")
+	}
+	if rsaKey, isRSA := key.Key.(*rsa.PublicKey); isRSA && (rsaKey.N.BitLen() < minRSAKeyBits || rsaKey.N.BitLen() > maxRSAKeyBits) {
+		return key, fmt.Errorf("the RSA key has %d bits, expected %d to %d", rsaKey.N.BitLen(), minRSAKeyBits, maxRSAKeyBits)
+	}
+	return key, nil
+}

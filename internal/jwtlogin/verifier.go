@@ -1,0 +1,166 @@
+// Package jwtlogin verifies a platform's JWT against an issuer's jwt_login rules, and derives a
+// workload name from its claims.
+package jwtlogin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+
+	"github.com/rivenmoor/heptad/internal/config"
+)
+
+// ErrKeysUnavailable reports that a provider's keys could not be loaded. Any other error of
+// VerifyToken is a refusal.
+var ErrKeysUnavailable = errors.New("the JWT provider's keys are unavailable")
+
+// signatureAlgorithms has no HMAC, with which a public key could be used as the secret, and not "none".
+var signatureAlgorithms = []jose.SignatureAlgorithm{
+	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
+}
+
+// Login is what a valid JWT entitles its holder to.
+type Login struct {
+	Rule         *config.JWTLogin
+	WorkloadName string
+	// Subject is the claim sub.
+	Subject string
+}
+
+// Verifier holds an issuer's rules. It is safe for concurrent use.
+type Verifier struct{ rules []*rule }
+
+type rule struct {
+	settings *config.JWTLogin
+	// label is how errors name the rule.
+	label    string
+	template *nameTemplate
+	keys     *keyCache
+}
+
+// NewVerifier checks the rules and their jwks_file. It contacts no provider, so an issuer starts while
+// one is down. Its errors match config.ErrInvalid.
+func NewVerifier(settings []config.JWTLogin, logger *slog.Logger) (*Verifier, error) {
+	v := &Verifier{}
+	for index := range settings {
+		added := &rule{settings: &settings[index], label: fmt.Sprintf("jwt_login[%d]", index)}
+		if err := v.addRule(added, logger); err != nil {
+			return nil, config.NewFieldError(added.label, err)
+		}
+	}
+	return v, nil
+}
+
+func (v *Verifier) addRule(added *rule, logger *slog.Logger) (err error) {
+	if added.template, err = parseNameTemplate(added.settings.Workload); err != nil {
+		return fmt.Errorf("workload: %w", err)
+	}
+	for _, earlier := range v.rules {
+		if earlier.settings.Issuer == added.settings.Issuer && earlier.settings.JWKSFile == added.settings.JWKSFile {
+			added.keys = earlier.keys
+		}
+		if earlier.template.pattern.String() == added.template.pattern.String() && !added.canShareNames(earlier) {
+			return fmt.Errorf("workload: %q yields the same names as %q of %s; give each rule its own prefix", added.settings.Workload, earlier.settings.Workload, earlier.label)
+		}
+	}
+	if added.keys == nil {
+		if added.keys, err = newKeyCache(added.settings, logger); err != nil {
+			return err
+		}
+	}
+	v.rules = append(v.rules, added)
+	return nil
+}
+
+// canShareNames reports whether two rules that yield one name always mean one workload: the name is
+// a constant, or both take the same claims from the same provider.
+func (r *rule) canShareNames(other *rule) bool {
+	return r.settings.Workload == other.settings.Workload && (len(r.template.claimNames) == 0 || r.settings.Issuer == other.settings.Issuer)
+}
+
+// VerifyToken applies the first rule that accepts token. Its errors never contain the token.
+func (v *Verifier) VerifyToken(ctx context.Context, token string) (Login, error) {
+	parsed, err := jwt.ParseSigned(token, signatureAlgorithms)
+	if wrongAlgorithm, isWrongAlgorithm := errors.AsType[*jose.ErrUnexpectedSignatureAlgorithm](err); isWrongAlgorithm {
+		return Login{}, fmt.Errorf("the JWT has the algorithm %.20q, expected one of %v", wrongAlgorithm.Got, signatureAlgorithms)
+	}
+	var unverified jwt.Claims
+	if err != nil || parsed.UnsafeClaimsWithoutVerification(&unverified) != nil {
+		return Login{}, errors.New("the token is not a well-formed JWT: expected only HEADER.PAYLOAD.SIGNATURE, each in base64url")
+	}
+	// The unverified claims only select the rules, so that a token causes no work for other providers.
+	refusal := fmt.Errorf("no jwt_login rule has the JWT's issuer %.200q", unverified.Issuer)
+	var errs []error
+	for _, rule := range v.rules {
+		if rule.settings.Issuer != unverified.Issuer {
+			continue
+		}
+		if !unverified.Audience.Contains(rule.settings.Audience) {
+			refusal = fmt.Errorf("no jwt_login rule for issuer %q has the JWT's audience %.200q", unverified.Issuer, unverified.Audience[:min(len(unverified.Audience), 4)])
+			continue
+		}
+		login, err := v.applyRule(ctx, rule, token)
+		if err == nil {
+			return login, nil
+		}
+		// A later rule must not name the workload just because this one cannot be evaluated now.
+		if errs = append(errs, fmt.Errorf("%s: %w", rule.label, err)); errors.Is(err, ErrKeysUnavailable) {
+			break
+		}
+	}
+	if len(errs) == 0 {
+		return Login{}, refusal
+	}
+	return Login{}, errors.Join(errs...)
+}
+
+// signatureChecker is the oidc.KeySet of one verification. It keeps the error, which oidc does not wrap.
+type signatureChecker struct {
+	keys *keyCache
+	err  error
+}
+
+func (c *signatureChecker) VerifySignature(ctx context.Context, token string) (payload []byte, err error) {
+	payload, c.err = c.keys.verifySignature(ctx, token)
+	return payload, c.err
+}
+
+func (v *Verifier) applyRule(ctx context.Context, applied *rule, token string) (Login, error) {
+	checker, settings := &signatureChecker{keys: applied.keys}, &oidc.Config{ClientID: applied.settings.Audience}
+	for _, algorithm := range signatureAlgorithms {
+		settings.SupportedSigningAlgs = append(settings.SupportedSigningAlgs, string(algorithm))
+	}
+	verified, err := oidc.NewVerifier(applied.settings.Issuer, checker, settings).Verify(ctx, token)
+	if checker.err != nil {
+		return Login{}, checker.err
+	}
+	if err != nil {
+		return Login{}, err
+	}
+	var claims claimSet
+	if err := verified.Claims(&claims); err != nil {
+		return Login{}, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(applied.settings.BoundClaims)) {
+		if err := claims.checkClaim(name, applied.settings.BoundClaims[name]); err != nil {
+			return Login{}, err
+		}
+	}
+	name, err := applied.template.buildName(claims)
+	if err != nil {
+		return Login{}, err
+	}
+	for _, other := range v.rules {
+		if !applied.canShareNames(other) && other.template.pattern.MatchString(name) && !applied.template.isMoreSpecific(other.template) {
+			return Login{}, fmt.Errorf("the workload name %q belongs to %s", name, other.label)
+		}
+	}
+	return Login{Rule: applied.settings, WorkloadName: name, Subject: verified.Subject}, nil
+}
