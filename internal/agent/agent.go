@@ -26,6 +26,7 @@ const (
 	DefaultSettleTimeout = 2 * time.Minute
 
 	reloadInterval  = time.Second
+	readTimeout     = time.Minute
 	shutdownTimeout = 5 * time.Second
 	maxHeaderBytes  = 16 << 10
 
@@ -50,6 +51,8 @@ type Config struct {
 	TokenDirectory string
 	// TLSCertificatePath and TLSKeyPath enable HTTPS, and with it certificate login.
 	TLSCertificatePath, TLSKeyPath string
+	// Mounts holds definitions of the form PATH=COMPANY[/NAMESPACE[/PREFIX]].
+	Mounts []string
 	// Timeout bounds a read, one page of a list, and a write until it is sent.
 	Timeout time.Duration
 	// SettleTimeout is how long a write that was sent waits for its outcome.
@@ -58,13 +61,17 @@ type Config struct {
 
 // Agent is a listening server.
 type Agent struct {
-	config    Config
-	logger    *slog.Logger
-	listener  net.Listener
-	host      *client.Client
-	tokens    *tokenStore
-	workloads *workloadSet
-	health    healthCache
+	config           Config
+	logger           *slog.Logger
+	listener         net.Listener
+	host             *client.Client
+	tokens           *tokenStore
+	workloads        *workloadSet
+	configuredMounts []mount
+	// bytes is the budget that all workloads share.
+	bytes    *fairQueue
+	keyLocks keyLocks
+	health   healthCache
 	// checksHost is false where DNS rebinding cannot occur: under TLS, and on a Unix socket.
 	checksHost bool
 }
@@ -85,7 +92,10 @@ func Listen(agentConfig Config, logger *slog.Logger) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Agent{config: agentConfig, logger: logger, tokens: newTokenStore()}
+	a := &Agent{config: agentConfig, logger: logger, tokens: newTokenStore(), bytes: newFairQueue(maxAgentBytes), keyLocks: keyLocks{byKey: map[string]*keyLock{}}}
+	if a.configuredMounts, err = parseMounts(agentConfig.Mounts, trust.GetCompanies()); err != nil {
+		return nil, fmt.Errorf("%w: %w", config.ErrInvalid, err)
+	}
 	if a.host, err = client.New(trust, client.Options{
 		ReplicaAddresses: clientConfig.DialAddresses, Logger: logger,
 		OnTrustChange: func(changed *client.Trust) error { return changed.Save(clientConfig.TrustFile) },
@@ -125,9 +135,6 @@ func (c *Config) validate() error {
 	return nil
 }
 
-// getCompanies returns the mounts. They follow the member list.
-func (a *Agent) getCompanies() []string { return a.host.GetTrust().GetCompanies() }
-
 // GetAddress returns the listener's address.
 func (a *Agent) GetAddress() net.Addr { return a.listener.Addr() }
 
@@ -137,7 +144,7 @@ func (a *Agent) Serve(ctx context.Context) error {
 	server := &http.Server{
 		Handler:           http.HandlerFunc(a.handleRequest),
 		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       time.Minute,
+		ReadTimeout:       readTimeout,
 		WriteTimeout:      10 * time.Minute,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    maxHeaderBytes,

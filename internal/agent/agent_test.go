@@ -55,7 +55,8 @@ func TestAgent(t *testing.T) {
 			"PagingDuringWrites": f.testPagingDuringWrites, "Tokens": f.testTokens, "TokenLimit": f.testTokenLimit,
 			"Workloads": f.testWorkloads, "IssuerRenewal": f.testIssuerRenewal, "CertificateLogin": f.testCertificateLogin,
 			"CertificateExpiry": f.testCertificateExpiry, "CertificateReload": f.testCertificateReload, "ClockSkew": f.testClockSkew,
-			"AmbiguousParameters": f.testAmbiguousParameters,
+			"AmbiguousParameters": f.testAmbiguousParameters, "CredentialLinks": f.testCredentialLinks, "Mounts": f.testMounts,
+			"ChunkedBodies": f.testChunkedBodies,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -63,6 +64,7 @@ func TestAgent(t *testing.T) {
 			})
 		}
 	})
+	t.Run("LargeReadBacklog", f.testLargeReadBacklog)
 	t.Run("UnknownOutcome", f.testUnknownOutcome)
 	t.Run("NoQuorum", f.testNoQuorum)
 }

@@ -3,7 +3,6 @@ package agent
 import (
 	"cmp"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/spiffe/go-spiffe/v2/svid/x509svid"
@@ -77,18 +76,22 @@ func createToken(c *call) error {
 		p.ignoreNames("renewable")
 	}
 	isRenewable, useCount, isOrphan := p.takeBoolean("renewable"), p.takeInteger("num_uses"), p.takeBoolean("no_parent")
+	hasNoDefaultPolicy := p.takeBoolean("no_default_policy")
 	var policies []string
-	var id string
+	var id, entityAlias string
+	p.takeValue("entity_alias", &entityAlias, "a string")
 	p.takeValue("policies", &policies, "a list of strings")
 	p.takeValue("id", &id, "a string")
-	p.ignoreNames("display_name", "meta", "type", "entity_alias", "no_default_policy")
+	p.ignoreNames("display_name", "meta", "type")
 	switch {
 	case p.err != nil:
 		return p.err
-	case len(policies) > 0 && !slices.Equal(policies, tokenPolicies):
-		return newBadRequestError("policies are not supported: a token has the grants of its identity")
-	case getOrZero(useCount) != 0 || getOrZero(isOrphan) || id != "":
-		return newBadRequestError("num_uses, no_parent and id are not supported")
+	case len(p.ignoredNames) > 0:
+		return newBadRequestError("expected the parameters of a token in the body, not in the query")
+	case len(policies) > 0 || getOrZero(hasNoDefaultPolicy):
+		return newBadRequestError("policies and no_default_policy are not supported: a token has all the grants of its identity; enroll a workload for narrower access")
+	case getOrZero(useCount) != 0 || getOrZero(isOrphan) || id != "" || entityAlias != "":
+		return newBadRequestError("num_uses, no_parent, id and entity_alias are not supported")
 	case parent.depth >= maxTokenDepth:
 		return newBadRequestError("the token has %d ancestors, the limit for creating another", parent.depth)
 	}

@@ -15,28 +15,63 @@ import (
 )
 
 // credentialFiles locates a workload's certificate chain and private key.
-type credentialFiles struct{ certificatePath, keyPath string }
+type credentialFiles struct {
+	// directory is empty for the client configuration's credential, whose names are paths that no workload controls.
+	directory, certificateName, keyName string
+}
 
 // credentialLayouts lists the file names that a workload's directory may use, in order of precedence.
 var credentialLayouts = []credentialFiles{
-	{"credential.pem", "credential.pem"}, // heptad workload enroll
-	{"svid.pem", "svid_key.pem"},
-	{"tls.crt", "tls.key"},
+	{certificateName: "credential.pem", keyName: "credential.pem"}, // heptad workload enroll
+	{certificateName: "svid.pem", keyName: "svid_key.pem"},
+	{certificateName: "tls.crt", keyName: "tls.key"},
 }
 
 func findCredentialFiles(directory string) (files credentialFiles, isFound bool) {
-	for _, layout := range credentialLayouts {
-		files = credentialFiles{filepath.Join(directory, layout.certificatePath), filepath.Join(directory, layout.keyPath)}
-		if _, err := os.Stat(files.certificatePath); err == nil {
+	for _, files = range credentialLayouts {
+		files.directory = directory
+		if _, err := os.Lstat(files.getCertificatePath()); err == nil {
 			return files, true
 		}
 	}
 	return credentialFiles{}, false
 }
 
+func (f credentialFiles) getCertificatePath() string {
+	return filepath.Join(f.directory, f.certificateName)
+}
+
 // isExternal reports that another PKI renews the files. Renewing them at the issuer would keep an
 // identity alive after that PKI has stopped vouching for it.
-func (f credentialFiles) isExternal() bool { return f.certificatePath != f.keyPath }
+func (f credentialFiles) isExternal() bool { return f.certificateName != f.keyName }
+
+func (f credentialFiles) readFile(name string) ([]byte, error) {
+	if f.directory == "" {
+		return config.ReadFile(name)
+	}
+	directory, err := openCredentialDirectory(f.directory)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	return directory.readFile(name)
+}
+
+func (f credentialFiles) saveCredential(credential client.Credential) error {
+	if f.directory == "" {
+		return credential.Save(f.certificateName)
+	}
+	content, err := credential.EncodePEM()
+	if err != nil {
+		return err
+	}
+	directory, err := openCredentialDirectory(f.directory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.replaceFile(f.certificateName, content)
+}
 
 // heldCertificate is one credential of a workload.
 type heldCertificate struct {
@@ -50,25 +85,25 @@ type heldCertificate struct {
 
 // loadCertificate returns previous, which may be nil, if the chain's file is unchanged.
 func (f credentialFiles) loadCertificate(previous *heldCertificate) (*heldCertificate, error) {
-	encoded, err := config.ReadFile(f.certificatePath)
+	encoded, err := f.readFile(f.certificateName)
 	if err != nil {
 		return nil, err
 	}
 	if previous != nil && bytes.Equal(encoded, previous.encoded) {
 		return previous, nil
 	}
-	encodedKey, err := config.ReadFile(f.keyPath)
+	encodedKey, err := f.readFile(f.keyName)
 	if err != nil {
 		return nil, err
 	}
 	// This also accepts the SEC 1 keys that other PKIs write, and detects a half-replaced pair.
 	pair, err := tls.X509KeyPair(encoded, encodedKey)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", config.ErrInvalid, f.certificatePath, err)
+		return nil, fmt.Errorf("%w: %s: %w", config.ErrInvalid, f.getCertificatePath(), err)
 	}
 	chain, err := pki.ParseChain(&wire.CertificateChain{Certificates: pair.Certificate})
 	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", config.ErrInvalid, f.certificatePath, err)
+		return nil, fmt.Errorf("%w: %s: %w", config.ErrInvalid, f.getCertificatePath(), err)
 	}
 	privateKey, _ := pair.PrivateKey.(crypto.Signer) // The client refuses nil.
 	return &heldCertificate{

@@ -14,6 +14,9 @@ import (
 // agent subtracts the key's base version from every number that it sends, and adds it to every one
 // that it receives.
 
+// maxPatchConflictCount is how many writes of other hosts a patch outlasts before its timeout applies.
+const maxPatchConflictCount = 1000
+
 // versionState is one entry of a key's version list.
 type versionState struct {
 	CreatedTime  string `json:"created_time"`
@@ -52,6 +55,7 @@ func (c *call) readSecret(version int64) (secret client.Secret, hasValue bool, e
 		baseVersion = secret.BaseVersion
 		secret, err = c.session.GetVersion(c.ctx, c.key, baseVersion+uint64(version))
 	}
+	c.token.workload.budget.recordValueSize(len(secret.Value))
 	if errors.Is(err, client.ErrNotFound) && secret.Version != 0 {
 		return secret, false, nil
 	}
@@ -76,19 +80,28 @@ func (c *call) sendSecret(field string, appendValue func(body, value []byte) []b
 	if c.parameters.err != nil {
 		return c.parameters.err
 	}
-	secret, hasValue, err := c.readSecret(version)
-	if err != nil {
-		return err
+	for {
+		secret, hasValue, err := c.readSecret(version)
+		if err != nil {
+			return err
+		}
+		status, body := http.StatusOK, startEnvelope(len(secret.Value)*4/3)
+		body = append(append(append(body, `{"`...), field...), `":`...)
+		if hasValue {
+			body = appendValue(body, secret.Value)
+		} else {
+			status, body = http.StatusNotFound, append(body, jsonNull...)
+		}
+		if c.tryReserveBytes(len(body)) {
+			body = appendJSON(append(body, `,"metadata":`...), buildVersionMetadata(secret.VersionInfo, secret.BaseVersion, secret.CustomMetadata))
+			return c.sendEnvelope(status, append(body, '}'))
+		}
+		// The value is larger than expected. Reading it again is cheaper than holding it during the wait.
+		if err := c.reserveBytes(int64(len(body))); err != nil {
+			return err
+		}
+		c.restartTimeout()
 	}
-	status, body := http.StatusOK, startEnvelope(len(secret.Value)*4/3)
-	body = append(append(append(body, `{"`...), field...), `":`...)
-	if hasValue {
-		body = appendValue(body, secret.Value)
-	} else {
-		status, body = http.StatusNotFound, append(body, jsonNull...)
-	}
-	body = appendJSON(append(body, `,"metadata":`...), buildVersionMetadata(secret.VersionInfo, secret.BaseVersion, secret.CustomMetadata))
-	return c.sendEnvelope(status, append(body, '}'))
 }
 
 // takeWriteParameters returns the data object and options.cas.
@@ -153,9 +166,8 @@ func writeData(c *call) error {
 
 // sendWrittenVersion reports a saved write. It never answers with an error, which would cause a retry.
 func (c *call) sendWrittenVersion(nativeVersion uint64) error {
-	ctx, cancel := c.newTimeoutContext() // The write may have outlasted c.ctx.
-	defer cancel()
-	metadata, err := c.session.GetMetadata(ctx, c.key)
+	c.restartTimeout() // The write may have outlasted c.ctx.
+	metadata, err := c.session.GetMetadata(c.ctx, c.key)
 	if err != nil || metadata.BaseVersion >= nativeVersion {
 		c.warnings = append(c.warnings, "The write is saved, but its metadata could not be read. Its version may count versions from before a purge, and its created_time is the agent's.")
 		metadata = client.KeyMetadata{}
@@ -167,7 +179,6 @@ func (c *call) sendWrittenVersion(nativeVersion uint64) error {
 	return c.sendData(buildVersionMetadata(info, metadata.BaseVersion, metadata.CustomMetadata))
 }
 
-// patchData is a compare-and-swap loop, since replicas cannot merge ciphertext.
 func patchData(c *call) error {
 	patch, expectedVersion, err := c.takeWriteParameters()
 	if err != nil {
@@ -181,31 +192,52 @@ func patchData(c *call) error {
 	case metadata.CurrentVersion == 0 && getOrZero(expectedVersion) != 0:
 		return errCASMismatch
 	}
-	for {
+	// Only a caller that has just read the key can wait for its lock. The response is sent outside the
+	// lock, so a caller that does not read it delays nobody.
+	var secret client.Secret
+	var writtenVersion uint64
+	if err := c.runWithKeyLock(func() (err error) {
+		secret, writtenVersion, err = c.commitPatch(patch, expectedVersion)
+		return err
+	}); err != nil {
+		return err
+	}
+	if writtenVersion == 0 {
+		return c.sendEnvelope(http.StatusNotFound, appendJSON(startEnvelope(0), buildVersionMetadata(secret.VersionInfo, secret.BaseVersion, secret.CustomMetadata)))
+	}
+	return c.sendWrittenVersion(writtenVersion)
+}
+
+// commitPatch is a compare-and-swap loop, since replicas cannot merge ciphertext. If the current version
+// has no value, it returns that version, and a writtenVersion of 0.
+func (c *call) commitPatch(patch []byte, expectedVersion *int64) (tombstone client.Secret, writtenVersion uint64, err error) {
+	for conflictCount := 0; ; conflictCount++ {
 		secret, hasValue, err := c.readSecret(0)
 		switch {
 		case err != nil:
-			return err
+			return client.Secret{}, 0, err
 		case expectedVersion != nil && uint64(*expectedVersion) != secret.Version-secret.BaseVersion:
-			return errCASMismatch
+			return client.Secret{}, 0, errCASMismatch
 		case !hasValue:
-			return c.sendEnvelope(http.StatusNotFound, appendJSON(startEnvelope(0), buildVersionMetadata(secret.VersionInfo, secret.BaseVersion, secret.CustomMetadata)))
+			return secret, 0, nil
 		}
 		merged, err := applyMergePatch(vaultdata.AppendObject(nil, secret.Value), patch, 0)
 		if err != nil {
-			return err
+			return client.Secret{}, 0, err
 		}
 		put, err := c.buildPut(merged)
 		if err != nil {
-			return err
+			return client.Secret{}, 0, err
 		}
 		// A soft delete keeps the version number, so it needs a condition of its own.
 		result, err := c.session.Commit(c.ctx, client.NewValueCondition(c.key, true), put.WithExpectedVersion(secret.Version))
-		if err == nil {
-			return c.sendWrittenVersion(result.Versions[1])
-		}
-		if !errors.Is(err, client.ErrConflict) {
-			return err
+		switch {
+		case err == nil:
+			return client.Secret{}, result.Versions[1], nil
+		case !errors.Is(err, client.ErrConflict):
+			return client.Secret{}, 0, err
+		case conflictCount < maxPatchConflictCount:
+			c.restartTimeout() // Another host's write was saved, so the cluster makes progress.
 		}
 	}
 }

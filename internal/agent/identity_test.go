@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -67,11 +68,16 @@ func (f *fixture) testTokens(t *testing.T) {
 	}
 	lookup := root.WithToken("").WithHeader("Authorization", "Bearer "+root.Token).Require(t, 200, "GET", lookupPath, "")
 	require.Equal(t, "service", lookup.GetString(t, "data.type"))
-	require.Equal(t, "0", lookup.GetJSON(t, "data.ttl"))
+	require.Equal(t, "60", lookup.GetJSON(t, "data.ttl"), "Vault Agent logs in every second with a TTL of 0")
 	require.Equal(t, "null", lookup.GetJSON(t, "data.expire_time"))
-	root.Require(t, 400, "PUT", "auth/token/renew-self", "")
+	require.Equal(t, "60", root.Require(t, 200, "PUT", "auth/token/renew-self", `{"increment":1}`).GetJSON(t, "auth.lease_duration"))
+	require.Equal(t, "null", root.Require(t, 200, "GET", lookupPath, "").GetJSON(t, "data.expire_time"))
+	root.Require(t, 400, "POST", "auth/token/create?policies=default", "")
 	root.Require(t, 400, "PUT", loginPath, "")
-	for _, body := range []string{`{"policies":["read-only"]}`, `{"num_uses":1}`, `{"no_parent":true}`, `{"id":"chosen"}`, `{"ttl":"x"}`} {
+	for _, body := range []string{
+		`{"policies":["read-only"]}`, `{"policies":["default"]}`, `{"policies":"default"}`, `{"no_default_policy":true}`, `{"entity_alias":"other"}`,
+		`{"num_uses":1}`, `{"no_parent":true}`, `{"id":"chosen"}`, `{"ttl":"x"}`,
+	} {
 		root.Require(t, 400, "POST", "auth/token/create", body)
 	}
 
@@ -225,4 +231,36 @@ func (f *fixture) testClockSkew(t *testing.T) {
 	}
 	h.logIn(t, installAhead("ahead", 20*time.Second)).Require(t, 200, "GET", lookupPath, "")
 	require.Contains(t, string(h.WithCertificate(installAhead("far-ahead", 10*time.Minute)).Require(t, 403, "POST", loginPath, "").Body), "clock")
+}
+
+func (f *fixture) testCredentialLinks(t *testing.T) {
+	h := f.startWorkloadHost(t)
+	directory := h.config.CredentialsDirectory
+	linkFiles := func(name string, createLink func(target, path string) error, targetDirectory string) {
+		require.NoError(t, os.MkdirAll(filepath.Join(directory, name), 0o700))
+		for _, fileName := range []string{"tls.key", "tls.crt"} {
+			path := filepath.Join(directory, name, fileName)
+			require.NoError(t, createLink(filepath.Join(targetDirectory, fileName), path+".new"))
+			require.NoError(t, os.Rename(path+".new", path))
+		}
+	}
+	h.installCertificate(t, "victim", time.Hour)
+	h.installCertificate(t, "replaced", time.Hour)
+	h.waitForWorkload(t, "victim")
+	replaced := h.waitForWorkload(t, "replaced")
+	linkFiles("replaced", os.Symlink, "../victim")
+	linkFiles("absolute", os.Symlink, filepath.Join(directory, "victim"))
+	linkFiles("hard", os.Link, filepath.Join(directory, "victim"))
+	linkFiles("fifo", func(_, path string) error { return syscall.Mkfifo(path, 0o600) }, "")
+
+	// A Kubernetes volume links within its directory. Its name sorts last, so its token follows a full reload.
+	agenttest.SaveCertificate(t, filepath.Join(directory, "volume", "..2027"), h.authority.IssueCertificate(t, time.Now().Add(-time.Hour), time.Now().Add(time.Hour), idPrefix+"volume"))
+	require.NoError(t, os.Symlink("..2027", filepath.Join(directory, "volume", "..data")))
+	linkFiles("volume", os.Symlink, "..data")
+	h.waitForWorkload(t, "volume").Require(t, 200, "GET", lookupPath, "")
+	for _, name := range []string{"absolute", "hard", "fifo"} {
+		require.NoFileExists(t, filepath.Join(h.config.TokenDirectory, name))
+	}
+	require.Equal(t, replaced.Token, h.waitForWorkload(t, "replaced").Token)
+	require.Equal(t, idPrefix+"replaced", replaced.Require(t, 200, "GET", lookupPath, "").GetString(t, "data.meta.spiffe_id"))
 }

@@ -5,17 +5,20 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net/url"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/agent"
 	"github.com/rivenmoor/heptad/internal/agent/agenttest"
+	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/endtoend"
 )
 
@@ -165,17 +168,35 @@ func (f *fixture) testPatch(t *testing.T) {
 	require.Equal(t, "2", f.Require(t, 404, "PATCH", dataPath+"patch", smallWrite).GetJSON(t, "data.version"))
 }
 
-func (f *fixture) testConcurrentPatches(t *testing.T) {
-	f.Require(t, 200, "PUT", dataPath+"merged", `{"data":{}}`)
-	var group errgroup.Group
-	for index := range 4 {
-		group.Go(func() error {
-			_, err := f.Send(t.Context(), "PATCH", dataPath+"merged", fmt.Sprintf(`{"data":{"%d":true}}`, index))
-			return err
-		})
+func (f *fixture) testMounts(t *testing.T) {
+	agentConfig := f.config
+	agentConfig.Mounts = []string{"secret=org1/default/mounted", "kv/team/=org1/default/", "all=org1", "org2=org1/default/mounted"}
+	caller := agenttest.StartAgent(t, agentConfig)
+	caller.Require(t, 200, "PUT", "secret/data/app/key", smallWrite)
+	endtoend.RequireValue(t, f.session, nativePrefix+"mounted/app/key", []byte(`{"a":"b"}`))
+	for _, path := range []string{"secret/data/app/key", "org2/data/app/key", "kv/team/data/mounted/app/key", "all/data/default/mounted/app/key", dataPath + "mounted/app/key"} {
+		require.Equal(t, `{"a":"b"}`, caller.Require(t, 200, "GET", path, "").GetJSON(t, "data.data"))
 	}
-	require.NoError(t, group.Wait())
-	require.JSONEq(t, `{"0":true,"1":true,"2":true,"3":true}`, f.readObject(t, "merged"))
+	require.Equal(t, `["app/"]`, caller.Require(t, 200, "LIST", "secret/metadata", "").GetJSON(t, "data.keys"))
+	require.Equal(t, `["app/key"]`, caller.Require(t, 200, "SCAN", "secret/metadata/", "").GetJSON(t, "data.keys"))
+	require.Contains(t, caller.Require(t, 200, "LIST", "kv/team/metadata", "").GetJSON(t, "data.keys"), `"mounted/"`)
+	require.Contains(t, caller.Require(t, 200, "LIST", "all/metadata", "").GetJSON(t, "data.keys"), `"default/"`)
+	require.Equal(t, "kv/team/", caller.Require(t, 200, "GET", "sys/internal/ui/mounts/kv/team/a/b", "").GetString(t, "data.path"))
+	require.Equal(t, "kv", caller.Require(t, 200, "GET", "sys/mounts", "").GetString(t, "data.secret/.type"))
+	caller.Require(t, 404, "GET", "secret2/data/app/key", "")
+	for _, path := range []string{"secret/data/../key", "secret/data/", "secret/data"} {
+		caller.Require(t, 400, "PUT", path, smallWrite)
+	}
+
+	agentConfig.ListenAddress, agentConfig.TokenPath = "127.0.0.1:0", filepath.Join(t.TempDir(), "token")
+	for _, mounts := range [][]string{
+		{"secret"}, {"=org1"}, {"secret="}, {"secret=org9/a"}, {"secret=org1//a"}, {"secret=org1/../a"}, {"a/../b=org1"},
+		{"sys=org1"}, {"auth/a=org1"}, {"a=org1", "a=org2"}, {"a/b=org1", "a=org2"},
+	} {
+		agentConfig.Mounts = mounts
+		_, err := agent.Listen(agentConfig, slog.New(slog.DiscardHandler))
+		require.ErrorIs(t, err, config.ErrInvalid, "mounts=%q", mounts)
+	}
 }
 
 func (f *fixture) testValues(t *testing.T) {

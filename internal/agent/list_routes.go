@@ -15,6 +15,8 @@ import (
 // maxListBytes bounds one response, which is built whole so that a failure cannot truncate it.
 const maxListBytes = 128 << 20
 
+var errReservationTooSmall = errors.New("the response exceeds the reserved bytes")
+
 func listKeys(c *call) error { return c.sendNames(false) }
 
 func scanKeys(c *call) error { return c.sendNames(true) }
@@ -36,17 +38,34 @@ func (c *call) sendNames(isRecursive bool) error {
 	if after != "" {
 		options.After = prefix + after
 	}
+	body, err := c.buildNameList(prefix, options, limit)
+	if errors.Is(err, errReservationTooSmall) { // A list's size is unknown until its end, so it takes the whole budget.
+		if err = c.reserveBytes(maxWorkloadBytes); err == nil {
+			c.restartTimeout()
+			body, err = c.buildNameList(prefix, options, limit)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return c.sendEnvelope(http.StatusOK, body)
+}
+
+func (c *call) buildNameList(prefix string, options client.ListOptions, limit int64) ([]byte, error) {
 	names := c.session.List(c.request.Context(), prefix, options)
-	if c.path == "" {
-		names = c.iterateMountRoot(options)
+	if c.path == "" && !strings.Contains(c.mount.target, "/") {
+		names = c.iterateCompany(options)
 	}
 	body, nameCount := append(startEnvelope(0), `{"keys":[`...), int64(0)
 	for name, err := range names {
 		if err != nil {
-			return convertNotFound(err)
+			return nil, convertNotFound(err)
 		}
 		if len(body) > maxListBytes {
-			return newBadRequestError("the list exceeds the limit of %d bytes; read it in pages with the parameters after and limit", maxListBytes)
+			return nil, newBadRequestError("the list exceeds the limit of %d bytes; read it in pages with the parameters after and limit", maxListBytes)
+		}
+		if int64(len(body)) > c.reservedBytes && !c.tryReserveBytes(cap(body)) {
+			return nil, errReservationTooSmall
 		}
 		body, _ = jsontext.AppendQuote(body, name[len(prefix):]) // Names are valid UTF-8.
 		body = append(body, ',')
@@ -55,16 +74,16 @@ func (c *call) sendNames(isRecursive bool) error {
 		}
 	}
 	if nameCount == 0 {
-		return errNotFound
+		return nil, errNotFound
 	}
-	return c.sendEnvelope(http.StatusOK, append(body[:len(body)-1], "]}"...))
+	return append(body[:len(body)-1], "]}"...), nil
 }
 
-// iterateMountRoot yields the company's namespaces as prefixes, or the keys of the readable ones.
-func (c *call) iterateMountRoot(options client.ListOptions) iter.Seq2[string, error] {
+// iterateCompany yields the company's namespaces as prefixes, or the keys of the readable ones.
+func (c *call) iterateCompany(options client.ListOptions) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		var prefixes []string
-		for namespace, err := range c.session.ListNamespaces(c.ctx, c.company) {
+		for namespace, err := range c.session.ListNamespaces(c.ctx, c.mount.target) {
 			if err != nil {
 				yield("", err)
 				return

@@ -120,7 +120,7 @@ func writeConfig(c *call) error {
 	}
 	maxVersions := getOrZero(settings.MaxVersions)
 	if getOrZero(settings.CASRequired) || getOrZero(settings.DeleteVersionAfter) != 0 || maxVersions != 0 && maxVersions != wire.DefaultMaxVersions {
-		return newBadRequestError("mount-wide settings are not supported: set them per key, at %s/metadata/NAMESPACE/NAME", c.company)
+		return newBadRequestError("mount-wide settings are not supported: set them per key, at %s/metadata/PATH", c.mount.path)
 	}
 	if err := c.session.CheckAdmission(c.ctx); err != nil {
 		return err

@@ -78,7 +78,7 @@ func (c *call) parseQuery() (string, error) {
 func (c *call) parseBody(maxBytes int) error {
 	var body bytes.Buffer
 	body.Grow(int(min(max(c.request.ContentLength, 0), int64(maxBytes))) + bytes.MinRead)
-	_, err := body.ReadFrom(http.MaxBytesReader(c.writer, c.request.Body, int64(maxBytes)))
+	_, err := body.ReadFrom(http.MaxBytesReader(c.writer, c.body, int64(maxBytes)))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return newStatusError(http.StatusRequestEntityTooLarge, "the request body exceeds the limit of %d bytes", maxBytes)
 	}

@@ -15,7 +15,7 @@ func FuzzParseParameters(fuzz *testing.F) {
 	fuzz.Add("list=true&integer=2", []byte(`{"integer": "1", "boolean": true, "duration": "7d", "versions": [2, "3,4"]}`))
 	fuzz.Fuzz(func(t *testing.T, query string, body []byte) {
 		request := &http.Request{Method: http.MethodGet, URL: &url.URL{RawQuery: query}, Body: io.NopCloser(bytes.NewReader(body))}
-		c := &call{writer: httptest.NewRecorder(), request: request}
+		c := &call{writer: httptest.NewRecorder(), request: request, body: request.Body}
 		takeFields := func() {
 			c.parameters.takeInteger("integer")
 			c.parameters.takeBoolean("boolean")

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"io"
 	"maps"
 	"mime"
 	"net/http"
@@ -24,14 +25,20 @@ type call struct {
 	agent   *Agent
 	writer  http.ResponseWriter
 	request *http.Request
-	// ctx ends at the agent's timeout.
-	ctx        context.Context
-	token      *token
-	session    *client.Session
-	parameters parameters
-	warnings   []string
-	// path is the decoded URL path after the route. key is company/path.
-	path, company, key string
+	body    io.ReadCloser
+	// ctx ends at the agent's timeout, which no wait in a queue counts against.
+	ctx           context.Context
+	cancel        context.CancelFunc
+	reservedBytes int64
+	token         *token
+	session       *client.Session
+	parameters    parameters
+	warnings      []string
+	mount         mount
+	// path is the decoded URL path after the route. key is the mount's target, a slash and path.
+	path, key string
+	// readsValue is set for the routes that read a secret's value.
+	readsValue bool
 }
 
 // methodTable maps methods to handlers. PUT stands for POST too, and GET for HEAD.
@@ -61,7 +68,7 @@ var (
 	listRoute     = methodTable{methodList: listKeys, methodScan: scanKeys}
 )
 
-// keyRoutes are under COMPANY/, and are followed by NAMESPACE/NAME.
+// keyRoutes are under a mount, and are followed by the rest of a key.
 var keyRoutes = map[string]methodTable{
 	"data":     {http.MethodGet: readData, http.MethodPut: writeData, http.MethodPatch: patchData, http.MethodDelete: newDeleteHandler(newCurrentVersionDelete)},
 	"metadata": {http.MethodGet: readMetadata, http.MethodPut: writeMetadata, http.MethodPatch: patchMetadata, http.MethodDelete: newDeleteHandler(client.NewPurge)},
@@ -73,7 +80,7 @@ var keyRoutes = map[string]methodTable{
 
 // handleRequest uses no http.ServeMux, which would redirect an invalid name such as a//b to another key.
 func (a *Agent) handleRequest(writer http.ResponseWriter, request *http.Request) {
-	c := &call{agent: a, writer: writer, request: request}
+	c := &call{agent: a, writer: writer, request: request, body: request.Body}
 	if err := c.dispatchRequest(); err != nil {
 		c.sendError(err)
 	}
@@ -114,19 +121,29 @@ func (c *call) dispatchRequest() error {
 			return newStatusError(http.StatusUnsupportedMediaType, "PATCH requires Content-Type of %s, provided %.80s", mergePatchType, mediaType)
 		}
 	}
-	if method == http.MethodPut || method == http.MethodPatch {
-		if err := c.parseBody(maxBodyBytes); err != nil {
-			return err
+	runHandler := func() error {
+		if method == http.MethodPut || method == http.MethodPatch {
+			if err := c.parseBody(maxBodyBytes); err != nil {
+				return err
+			}
 		}
+		c.restartTimeout()
+		defer func() { c.cancel() }()
+		return handler(c)
 	}
-	var cancel context.CancelFunc
-	c.ctx, cancel = c.newTimeoutContext()
-	defer cancel()
-	return handler(c)
+	// The mount routes read nothing, and Vault Agent assumes KV version 1 for good after one failed preflight.
+	if c.token == nil || strings.HasPrefix(path, "sys/") {
+		return runHandler()
+	}
+	return c.runWithinBudget(runHandler)
 }
 
-func (c *call) newTimeoutContext() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(c.request.Context(), c.agent.config.Timeout)
+// restartTimeout replaces c.ctx.
+func (c *call) restartTimeout() {
+	if c.cancel != nil {
+		c.cancel()
+	}
+	c.ctx, c.cancel = context.WithTimeout(c.request.Context(), c.agent.config.Timeout)
 }
 
 func getBearerToken(request *http.Request) string {
@@ -149,12 +166,14 @@ func (c *call) findRoute(path, method string) (methodTable, error) {
 			return mountRoute, nil
 		}
 	}
-	company, rest, _ := strings.Cut(path, "/")
-	if !slices.Contains(c.agent.getCompanies(), company) {
-		return nil, newStatusError(http.StatusNotFound, "no handler for route %.200q: expected a mount among the companies %v", path, c.agent.getCompanies())
+	var err error
+	if c.mount, err = c.agent.findMount(path, http.StatusNotFound, "no handler for route"); err != nil {
+		return nil, err
 	}
+	rest := strings.TrimPrefix(path[len(c.mount.path):], "/")
 	section, name, _ := strings.Cut(rest, "/")
-	c.company, c.path, c.key = company, name, company+"/"+name
+	c.path, c.key = name, c.mount.target+"/"+name
+	c.readsValue = (section == "data" || section == "subkeys") && (method == http.MethodGet || method == http.MethodPatch)
 	isList := method == methodList || method == methodScan
 	switch {
 	case rest == "config":
@@ -162,7 +181,7 @@ func (c *call) findRoute(path, method string) (methodTable, error) {
 	case isList && section == "metadata":
 		return listRoute, nil
 	case isList || keyRoutes[section] == nil:
-		return nil, newStatusError(http.StatusNotFound, "invalid path for a versioned K/V secrets engine: expected %s/data/NAMESPACE/NAME, or %[1]s/metadata/ for a list", company)
+		return nil, newStatusError(http.StatusNotFound, "invalid path for a versioned K/V secrets engine: expected %s/data/PATH, or %[1]s/metadata/ for a list", c.mount.path)
 	}
 	if _, err := operation.ParseKey(c.key); err != nil {
 		return nil, newBadRequestError("%v", err)

@@ -2,15 +2,11 @@ package agent
 
 import (
 	"net/http"
-	"slices"
-	"strings"
 	"time"
 )
 
 // vaultVersion is the release whose behavior the agent follows. Terraform selects features by it.
 const vaultVersion = "2.0.1"
-
-// These routes answer without a quorum. Vault Agent assumes KV version 1 for good after one failed preflight.
 
 func getSealStatus(c *call) error {
 	return c.sendBareJSON(map[string]any{
@@ -29,20 +25,20 @@ func getLeader(c *call) error {
 
 func getInitStatus(c *call) error { return c.sendBareJSON(map[string]any{"initialized": true}) }
 
-func describeMount(company string) map[string]any {
+func describeMount(m mount) map[string]any {
 	return map[string]any{
-		"type": "kv", "options": map[string]string{"version": "2"}, "accessor": "kv_" + company,
-		"description": "Heptad company " + company, "local": false, "seal_wrap": false, "external_entropy_access": false,
+		"type": "kv", "options": map[string]string{"version": "2"}, "accessor": "kv_" + m.path,
+		"description": "Heptad keys under " + m.target + "/", "local": false, "seal_wrap": false, "external_entropy_access": false,
 		"config": map[string]any{"default_lease_ttl": 0, "max_lease_ttl": 0, "force_no_cache": false},
 	}
 }
 
 func (a *Agent) describeMounts() map[string]any {
-	mounts := map[string]any{}
-	for _, company := range a.getCompanies() {
-		mounts[company+"/"] = describeMount(company)
+	descriptions := map[string]any{}
+	for _, m := range a.getMounts() {
+		descriptions[m.path+"/"] = describeMount(m)
 	}
-	return mounts
+	return descriptions
 }
 
 func listMounts(c *call) error { return c.sendData(c.agent.describeMounts()) }
@@ -53,11 +49,11 @@ func listVisibleMounts(c *call) error {
 
 // getMount answers the preflight with which clients find the mount of a path and its KV version.
 func getMount(c *call) error {
-	company, _, _ := strings.Cut(c.path, "/")
-	if !slices.Contains(c.agent.getCompanies(), company) {
-		return newStatusError(http.StatusForbidden, "permission denied: mount %.80q does not exist, expected one of the companies %v", company, c.agent.getCompanies())
+	m, err := c.agent.findMount(c.path, http.StatusForbidden, "permission denied: no mount exists for")
+	if err != nil {
+		return err
 	}
-	mount := describeMount(company)
-	mount["path"] = company + "/"
-	return c.sendData(mount)
+	description := describeMount(m)
+	description["path"] = m.path + "/"
+	return c.sendData(description)
 }

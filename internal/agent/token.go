@@ -16,7 +16,10 @@ const (
 	tokenPrefix = "hpa1."
 
 	defaultTokenLifetime = time.Hour
-	maxTokenLifetime     = 32 * 24 * time.Hour
+	// fileTokenLease is the TTL that a token without expiry reports. A client that renews it notices within
+	// this time that a restarted agent has replaced the token file.
+	fileTokenLease   = time.Minute
+	maxTokenLifetime = 32 * 24 * time.Hour
 	// maxWorkloadTokenCount is per workload, so that one cannot displace the tokens of another.
 	maxWorkloadTokenCount = 1024
 	maxTokenDepth         = 8
@@ -58,11 +61,11 @@ func (t *token) setLifetime(lifetime time.Duration) {
 	}
 }
 
-// getRemainingSeconds returns 0 only for a token that never expires, as Vault does.
+// getRemainingSeconds never returns 0, at which Vault Agent logs in again every second.
 func (t *token) getRemainingSeconds() int64 {
 	expiryTime := t.expiryTime.Load()
 	if expiryTime == nil {
-		return 0
+		return int64(fileTokenLease / time.Second)
 	}
 	return max(1, int64(time.Until(*expiryTime).Round(time.Second)/time.Second))
 }

@@ -29,7 +29,8 @@ const (
 // workload is one SPIFFE ID whose private key the agent holds. A token or a TLS handshake convinces
 // only the agent; the replicas need that key's signatures.
 type workload struct {
-	files credentialFiles
+	files  credentialFiles
+	budget *workloadBudget
 	// session follows the newest certificate, and serves the token in the workload's token file.
 	session   *client.Session
 	fileToken *token
@@ -70,7 +71,7 @@ func (s *workloadSet) loadInitial() error {
 }
 
 func (s *workloadSet) reloadOwnWorkload() error {
-	return s.reloadWorkload(ownWorkloadName, credentialFiles{s.clientConfig.CredentialFile, s.clientConfig.CredentialFile})
+	return s.reloadWorkload(ownWorkloadName, credentialFiles{certificateName: s.clientConfig.CredentialFile, keyName: s.clientConfig.CredentialFile})
 }
 
 // reloadAll keeps a workload's previous credential while its files are invalid or unreadable.
@@ -123,7 +124,7 @@ func (s *workloadSet) reloadWorkload(name string, files credentialFiles) error {
 		err = w.addCertificate(certificate)
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", files.certificatePath, err)
+		return fmt.Errorf("%s: %w", files.getCertificatePath(), err)
 	}
 	w.removeOldCertificates()
 	return s.writeTokenFile(name, w)
@@ -134,12 +135,12 @@ func (s *workloadSet) addWorkload(name string, files credentialFiles, certificat
 	if s.byName[name] == nil && name != ownWorkloadName && len(s.byName) >= maxWorkloadCount {
 		return nil, fmt.Errorf("the agent already serves the limit of %d workloads", maxWorkloadCount)
 	}
-	w := &workload{files: files, certificates: []*heldCertificate{certificate}}
+	w := &workload{files: files, budget: newWorkloadBudget(), certificates: []*heldCertificate{certificate}}
 	sessionConfig := s.buildSessionConfig(certificate)
 	sessionConfig.IsRenewalDisabled = files.isExternal()
 	sessionConfig.OnRenew = func(renewed client.Credential) error {
 		w.renewedLeaf.Store(&renewed.Chain[0])
-		return renewed.Save(files.certificatePath)
+		return files.saveCredential(renewed)
 	}
 	var err error
 	if w.session, err = s.agent.host.NewSession(sessionConfig); err != nil {
@@ -193,8 +194,8 @@ func (s *workloadSet) writeTokenFile(name string, w *workload) error {
 	if path == "" || w.fileToken != nil && w.fileToken.isValid(time.Now()) {
 		return nil
 	}
-	fileToken := &token{workload: w, session: w.session}
-	if err := config.WriteFile(path, []byte(tokens.addToken(fileToken, 0)), config.PrivateFileMode); err != nil {
+	fileToken := &token{workload: w, session: w.session, isRenewable: true}
+	if err := config.WriteFile(path, []byte(tokens.addToken(fileToken, fileTokenLease)), config.PrivateFileMode); err != nil {
 		tokens.revokeToken(fileToken)
 		return fmt.Errorf("write token file: %w", err)
 	}

@@ -18,7 +18,8 @@ func newAgentCommand() *cobra.Command {
 		Use:   "agent",
 		Short: "Serve Vault's KV version 2 HTTP API to this host's workloads",
 		Long: `Serve Vault's KV version 2 HTTP API on loopback or a Unix socket, until SIGINT or SIGTERM.
-The mount is a company, and a path is NAMESPACE/NAME. Every answer is verified against a quorum.
+Each company is a mount, in which a path is NAMESPACE/NAME. With --mount secret=org1/secret, the Vault
+path secret/a is the key org1/secret/a. Every answer is verified against a quorum.
 
 --token-file receives a fresh token for the identity of --config. To serve many workloads, give each a
 subdirectory of --credentials-dir with credential.pem (which the agent renews), or with svid.pem and
@@ -36,6 +37,7 @@ logs in with its certificate if the agent has --tls-cert.`,
 	flags.StringVar(&agentConfig.TokenPath, "token-file", "", "write a token for the configuration's identity to `FILE`")
 	flags.StringVar(&agentConfig.CredentialsDirectory, "credentials-dir", "", "serve each workload that has a subdirectory of `DIR`")
 	flags.StringVar(&agentConfig.TokenDirectory, "token-dir", "", "write a token for each of those workloads to `DIR`")
+	flags.StringArrayVar(&agentConfig.Mounts, "mount", nil, "add a mount, as `PATH=COMPANY[/NAMESPACE[/PREFIX]]`; may be repeated")
 	flags.StringVar(&agentConfig.TLSCertificatePath, "tls-cert", "", "serve HTTPS with the certificate in `FILE`")
 	flags.StringVar(&agentConfig.TLSKeyPath, "tls-key", "", "`FILE` with the private key of --tls-cert")
 	flags.DurationVar(&agentConfig.SettleTimeout, "settle-timeout", agent.DefaultSettleTimeout, "how long a write that was sent waits for its outcome")

@@ -2,11 +2,17 @@ package compatibility
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -76,7 +82,21 @@ func (f *fixture) testCLI(t *testing.T) {
 func (f *fixture) testVaultAgentWithToken(t *testing.T) {
 	tokenPath := filepath.Join(t.TempDir(), "token")
 	require.NoError(t, os.WriteFile(tokenPath, []byte(f.Token), 0o600))
-	f.requireTemplateUpdates(t, f.URL, "org1/default/template/token", "", fmt.Sprintf(`method "token_file" { config = { token_file_path = %q } }`, tokenPath))
+	target, err := url.Parse(f.URL)
+	require.NoError(t, err)
+	var lookupCount atomic.Int64
+	forwarder := httputil.NewSingleHostReverseProxy(target)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/auth/token/lookup-self" {
+			lookupCount.Add(1)
+		}
+		forwarder.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(proxy.Close)
+	f.requireTemplateUpdates(t, proxy.URL, "org1/default/template/token", "", fmt.Sprintf(`method "token_file" { config = { token_file_path = %q } }`, tokenPath))
+	initialCount := lookupCount.Load()
+	require.Positive(t, initialCount)
+	require.Never(t, func() bool { return lookupCount.Load() > initialCount }, 3*time.Second, 100*time.Millisecond, "Vault Agent logged in again")
 }
 
 func (f *fixture) testVaultAgentWithCertificate(t *testing.T) {
