@@ -230,7 +230,7 @@ func (c *call) commitPatch(patch []byte, expectedVersion *int64) (tombstone clie
 			return client.Secret{}, 0, err
 		}
 		// A soft delete keeps the version number, so it needs a condition of its own.
-		result, err := c.session.Commit(c.ctx, client.NewValueCondition(c.key, true), put.WithExpectedVersion(secret.Version))
+		result, err := c.session.Commit(c.ctx, client.NewValueCondition(c.key, true), put.WithExpectedVersion(secret.Version).WithExpiry(secret.ExplicitExpiry))
 		switch {
 		case err == nil:
 			return client.Secret{}, result.Versions[1], nil

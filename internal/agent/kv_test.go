@@ -151,6 +151,19 @@ func (f *fixture) testExpiry(t *testing.T) {
 	require.NotEmpty(t, f.Require(t, 200, "PUT", dataPath+"expiry", smallWrite).GetString(t, "data.deletion_time"))
 	waitForStatus(t, f.Caller, 404, dataPath+"expiry")
 	f.requireTombstone(t, "expiry")
+
+	// An undelete after the setting is cleared cancels a pending deletion.
+	f.Require(t, 204, "PUT", metadataPath+"expiry", `{"delete_version_after":"1h"}`)
+	f.Require(t, 200, "PUT", dataPath+"expiry", smallWrite)
+	f.Require(t, 204, "PUT", metadataPath+"expiry", `{"delete_version_after":0}`)
+	f.Require(t, 204, "PUT", "org1/undelete/default/expiry", `{"versions":[2]}`)
+	require.Empty(t, f.Require(t, 200, "GET", dataPath+"expiry", "").GetString(t, "data.metadata.deletion_time"))
+
+	// A patch republishes the value, so it keeps an explicit expiry.
+	expiryTime := time.Now().Add(time.Hour).UTC()
+	_, err := f.session.Commit(endtoend.NewContext(t), client.NewPut(nativePrefix+"expiry", []byte("{}")).WithExpiry(expiryTime))
+	require.NoError(t, err)
+	require.Equal(t, expiryTime.Format(time.RFC3339Nano), f.Require(t, 200, "PATCH", dataPath+"expiry", smallWrite).GetString(t, "data.deletion_time"))
 }
 
 func (f *fixture) testPatch(t *testing.T) {

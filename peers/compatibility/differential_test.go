@@ -77,6 +77,7 @@ var scriptedRequests = []request{
 	`PUT delete s {}`, `PUT delete s {"versions":"1,2"}`, `POST undelete s {"versions":["1"]}`, `PUT destroy s {"versions":3}`, `GET metadata s`,
 	`PUT metadata s {"delete_version_after":"7d"}`, `PUT data s {"data":{}}`, `GET data s`, `GET metadata s`,
 	`PATCH metadata s {"delete_version_after":"0s","custom_metadata":null}`, `GET metadata s`,
+	`PUT undelete s {"versions":[5]}`, `GET data s`, `GET metadata s`,
 	`PUT data s/x%252Fy {"data":{}}`, `PUT data s/rate%205%251 {"data":{}}`, `PUT data s/q%3Fa%23b {"data":{}}`,
 	`PUT data s {"data":{},"options":{"cas":""}}`, `PUT data s {"data":{},"options":{"cas":null}}`, `PATCH data s {"data":{},"options":{"cas":null}}`,
 	`PUT metadata s {"max_versions":7,"cas_required":true}`, `PUT metadata s {"max_versions":null,"cas_required":""}`, `GET metadata s`,
@@ -107,7 +108,8 @@ func generateRequest(random *rand.Rand) request {
 		return request("DELETE metadata " + name)
 	default:
 		return request(fmt.Sprintf("%s metadata %s %s", pickOne("PUT", "PATCH"), name, pickOne(
-			`{"max_versions":2}`, `{"max_versions":0}`, `{"cas_required":true}`, `{"cas_required":false}`, `{"custom_metadata":{"a":"1"}}`, `{"custom_metadata":{"b":"2"}}`)))
+			`{"max_versions":2}`, `{"max_versions":0}`, `{"cas_required":true}`, `{"cas_required":false}`, `{"custom_metadata":{"a":"1"}}`, `{"custom_metadata":{"b":"2"}}`,
+			`{"delete_version_after":"1h"}`, `{"delete_version_after":0}`)))
 	}
 }
 
