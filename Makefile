@@ -7,7 +7,7 @@ MODULE_DIRECTORIES := $(dir $(wildcard go.mod */go.mod))
 SOURCE_MODULE_DIRECTORIES := $(filter-out tools/,$(MODULE_DIRECTORIES))
 GENERATORS := $(addprefix $(TOOL_DIRECTORY)/,buf protoc-gen-go protoc-gen-go-vtproto)
 
-.PHONY: build release check-install test fixtures fuzz mutation-test independent-check test-peers build-peers bench bench-capacity bench-vault lint generate check-generated check-modules
+.PHONY: build release check-install test fixtures fuzz mutation-test independent-check test-peers build-peers bench bench-capacity bench-vault bench-overload bench-isolation bench-fleet bench-rewrite bench-saturation lint generate check-generated check-modules
 
 build:
 	go build -o bin/ ./cmd/...
@@ -70,6 +70,19 @@ bench-vault: BENCH_TARGETS ?= agent,vault
 bench-vault: BENCH_FLAGS ?= --closed-loop 128
 bench-vault: build-peers $(PEER_DIRECTORY)/vault/bin/vault
 	PATH="$(PEER_DIRECTORY)/vault/bin:$$PATH" $(BENCH)
+
+# Each runs the cases of workloads/suites/NAME.json that match BENCH_CASES, and fails if a verdict does.
+BENCH_SUITE = suite workloads/suites/$(@:bench-%=%).json --cases '$(BENCH_CASES)' $(BENCH_SUITE_FLAGS)
+BENCH_SUITE_RUN = -- --heptad-binary bin/heptad --replica-cores $(BENCH_CORES) --read-back-sample 10000 $(BENCH_FLAGS)
+
+bench-overload: BENCH_CORES = 1
+bench-overload bench-isolation bench-fleet bench-rewrite: build
+	bin/heptad-harness $(BENCH_SUITE) $(BENCH_SUITE_RUN)
+
+bench-saturation: BENCH_CASES ?= ^(mixed|writes)$$
+bench-saturation: BENCH_TARGETS ?= heptad,etcd
+bench-saturation: build-peers
+	bin/heptad-harness-peers $(BENCH_SUITE) --targets $(BENCH_TARGETS) $(BENCH_SUITE_RUN)
 
 build-peers: build
 	go -C peers build -o ../bin/ ./cmd/...

@@ -6,6 +6,8 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/harness/checker"
 	"github.com/rivenmoor/heptad/internal/harness/command"
+	"github.com/rivenmoor/heptad/internal/harness/fault"
+	"github.com/rivenmoor/heptad/internal/harness/flood"
 	"github.com/rivenmoor/heptad/internal/harness/heptadtarget"
 )
 
@@ -24,6 +26,7 @@ func newRootCommand() *cobra.Command {
 	run.Flags().StringVar(&launcher.ClusterDirectory, "cluster", "", "on separate machines: a copy of the provisioned `directory`")
 	root.AddCommand(command.NewProvisionCommand(heptadtarget.Provision), newServeCommand(), command.NewMergeCommand(), command.NewChartCommand())
 	root.AddCommand(run, command.NewCheckCommand(checker.Check), newSimulateCommand(), command.NewReplicaCommand(), command.NewProxyCommand())
+	root.AddCommand(command.NewSuiteCommand(), flood.Task.NewCommand(), fault.ThrottleTask.NewCommand())
 	return root
 }
 

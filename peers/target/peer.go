@@ -44,6 +44,9 @@ func checkMix(environment runner.Environment, hasTransactions bool) error {
 
 // newPeer removes the workload's rotations and revocations, since a peer has no signing keys.
 func newPeer(environment runner.Environment, clusterDirectory string, hasTransactions bool) (peer, error) {
+	if environment.Workload.RewriteWorkerCount > 0 {
+		return peer{}, errors.New("this target does not support rewrite_worker_count")
+	}
 	if err := checkMix(environment, hasTransactions); err != nil {
 		return peer{}, err
 	}

@@ -70,6 +70,8 @@ var actions = map[workload.Action]action{
 
 	workload.Byzantine:       newModeAction(byzantineReplica, ByzantineCluster.SetReplicaMode),
 	workload.ByzantineClient: newModeAction(byzantineClient, ByzantineCluster.SetClientMode),
+	workload.ClientFlood:     newChildAction(Flooder.StartFlood),
+	workload.Throttle:        newChildAction(startThrottle),
 	workload.RollingRestart:  {apply: restartGracefully},
 	workload.KillIssuer:      {apply: killIssuer, undo: startIssuer, condition: issuerStopped},
 }

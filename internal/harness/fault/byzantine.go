@@ -16,7 +16,7 @@ type ByzantineCluster interface {
 	StartIssuer(replica int) error
 }
 
-var errNoByzantineSupport = errors.New("the system under test does not support this action")
+var errUnsupportedAction = errors.New("the system under test does not support this action")
 
 type modeSetter func(cluster ByzantineCluster, ctx context.Context, replica int, mode string) (int, map[string]int, error)
 
@@ -25,7 +25,7 @@ func newModeAction(state condition, setMode modeSetter) action {
 	switchMode := func(ctx context.Context, injector *Injector, replica int, cause *Record, mode string) (int, error) {
 		cluster, isSupported := injector.cluster.(ByzantineCluster)
 		if !isSupported {
-			return 0, errNoByzantineSupport
+			return 0, errUnsupportedAction
 		}
 		previous := injector.causes[replica][state]
 		injector.causes[replica][state] = cause
@@ -49,7 +49,7 @@ func newModeAction(state condition, setMode modeSetter) action {
 func killIssuer(_ context.Context, injector *Injector, replica int) (int, error) {
 	cluster, isSupported := injector.cluster.(ByzantineCluster)
 	if !isSupported {
-		return 0, errNoByzantineSupport
+		return 0, errUnsupportedAction
 	}
 	if injector.causes[replica][issuerStopped] != nil {
 		return 0, nil

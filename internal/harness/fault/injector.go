@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/harness/child"
 	"github.com/rivenmoor/heptad/internal/harness/progress"
 	"github.com/rivenmoor/heptad/internal/harness/workload"
 )
@@ -53,6 +54,8 @@ type Injector struct {
 	current *Record
 	// networkFaults is indexed by the ID under which the proxy knows a fault. An ended fault is nil.
 	networkFaults []*Record
+	// children holds the processes of each active flood or throttle.
+	children map[*Record][]child.Stop
 
 	// localReplica, if not nil, is the only replica that the injector acts on.
 	localReplica *int
@@ -75,7 +78,7 @@ func CheckSupport(definition *workload.Workload) error {
 func NewInjector(definition *workload.Workload, cluster Cluster, log *progress.Log) *Injector {
 	return &Injector{
 		definition: definition, cluster: cluster, log: log, random: rand.New(rand.NewPCG(definition.Seed, 0)),
-		causes: make([][conditionCount]*Record, definition.ReplicaCount),
+		causes: make([][conditionCount]*Record, definition.ReplicaCount), children: map[*Record][]child.Stop{},
 	}
 }
 
@@ -113,6 +116,11 @@ func (i *Injector) Run(ctx context.Context, start time.Time) []Record {
 	ctx, cancel := context.WithDeadline(ctx, start.Add(i.definition.GetDuration()+clusterTimeout))
 	defer cancel()
 	defer i.asynchronousSteps.Wait()
+	defer func() {
+		for record := range i.children {
+			i.recordError(record, i.stopChildren(record))
+		}
+	}()
 	for _, next := range i.buildEvents() {
 		select {
 		case <-ctx.Done():

@@ -99,5 +99,5 @@ func TestInjectorAppliesAndUndoesFaults(t *testing.T) {
 }
 
 func TestCheckSupportRejectsActionOutsideTable(t *testing.T) {
-	require.ErrorContains(t, CheckSupport(buildWorkload(t, `[{"at": "1s", "action": "flood"}]`)), "flood")
+	require.ErrorContains(t, CheckSupport(buildWorkload(t, `[{"at": "1s", "action": "absent"}]`)), "absent")
 }

@@ -73,6 +73,9 @@ type Generator struct {
 	// lastWriteSequence is the highest block of an answered write.
 	lastWriteSequence atomic.Uint64
 
+	firstRewriteOperation int
+	rewrite               Rewrite
+
 	spinTimes    []time.Duration
 	keysByName   [][]uint32 // Nil unless the workload has lists.
 	watchers     watcherSet
@@ -89,7 +92,7 @@ func New(definition *workload.Workload, dataset *Dataset, target Target, machine
 		isWritten: make([]bool, definition.KeyCount),
 		watchers:  watcherSet{random: rand.New(rand.NewPCG(definition.Seed, ^uint64(machine))), byKey: map[uint32]*keyChanges{}},
 	}
-	if slices.ContainsFunc(definition.Phases, func(phase workload.Phase) bool { return phase.Mix.CAS > 0 }) {
+	if definition.RewriteWorkerCount > 0 || slices.ContainsFunc(definition.Phases, func(phase workload.Phase) bool { return phase.Mix.CAS > 0 }) {
 		created.latestVersions = make([]atomic.Uint64, definition.KeyCount)
 	}
 	return created

@@ -29,6 +29,11 @@ var errOverloaded = errors.New("not sent: the generator has too many outstanding
 // have returned, and records the measurements in requests. It returns when all have ended.
 func (g *Generator) RunSchedule(ctx context.Context, log *progress.Log, requests []Request, start time.Time) error {
 	defer g.finishObservations()
+	var rewriter sync.WaitGroup
+	defer rewriter.Wait()
+	if g.definition.RewriteWorkerCount > 0 {
+		rewriter.Go(func() { g.rewrite = g.rewriteKeys(ctx, start) })
+	}
 	settingsErrors := make(chan error, 1)
 	go func() { settingsErrors <- g.applyPhaseSettings(ctx, log, start) }()
 	err := g.sendSegments(ctx, log, slices.Values([]*Segment{{Requests: requests, Operations: g.operations}}), start)

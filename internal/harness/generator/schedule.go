@@ -123,6 +123,9 @@ func (g *Generator) BuildSchedule() []Request {
 		requests = append(requests, g.scheduleRequest(request, kind, keys))
 		return true
 	})
+	if g.definition.RewriteWorkerCount > 0 {
+		g.scheduleRewrite()
+	}
 	return requests
 }
 

@@ -42,6 +42,7 @@ func (s *system) runSetupTasks(ctx context.Context, title string, taskCount, wor
 }
 
 func (s *system) Prepare(ctx context.Context, namespaces []string) error {
+	s.namespaces = namespaces
 	if err := s.createNamespaces(ctx, namespaces); err != nil {
 		return err
 	}

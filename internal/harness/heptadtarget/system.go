@@ -44,6 +44,7 @@ type system struct {
 	cluster            *devcluster.Cluster
 	proxy              *proxy.Process // Nil unless a fault needs it.
 	operators          []*client.Session
+	namespaces         []string
 	hosts              []*client.Client
 	sessions           []*client.Session
 	companyErrorCounts []atomic.Uint64

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/harness/generator"
+	"github.com/rivenmoor/heptad/internal/harness/monitor"
 )
 
 const (
@@ -13,7 +14,7 @@ const (
 	maxWriteP99Ms = 25
 )
 
-// Capacity is the result of a capacity search.
+// Capacity is the result of a capacity search, or of a workload's saturation, which has no steps.
 type Capacity struct {
 	// Best is the step with the highest rate within limits, or nil if every step exceeded them.
 	Best  *CapacityStep  `json:"best"`
@@ -22,18 +23,23 @@ type Capacity struct {
 	// SaturationOutstandingCount the number of outstanding requests that gave it.
 	SaturationRate             float64 `json:"saturation_rate"`
 	SaturationOutstandingCount int     `json:"saturation_outstanding_count"`
+	SaturationCost             Cost    `json:"saturation_cost_per_operation"`
 }
 
-// AddSaturation takes the requests of one closed loop.
-func (c *Capacity) AddSaturation(outstandingCount int, requests []generator.Request) {
-	answeredCount, duration := 0, time.Microsecond
+// AddSaturation takes the requests of a closed loop that was to last for duration, and the usage in that time.
+func (c *Capacity) AddSaturation(outstandingCount int, requests []generator.Request, duration time.Duration, usage monitor.Interval) {
+	answeredCount, lastAnswerTime := 0, time.Microsecond
 	for _, request := range requests {
 		if request.IsAnswered {
-			answeredCount, duration = answeredCount+1, max(duration, request.EndTime)
+			lastAnswerTime = max(lastAnswerTime, request.EndTime)
+			// A few late answers must not lengthen the interval, which would lower the rate.
+			if request.EndTime <= duration {
+				answeredCount++
+			}
 		}
 	}
-	if rate := float64(answeredCount) / duration.Seconds(); rate > c.SaturationRate {
-		c.SaturationRate, c.SaturationOutstandingCount = rate, outstandingCount
+	if rate := float64(answeredCount) / min(lastAnswerTime, duration).Seconds(); rate > c.SaturationRate {
+		c.SaturationRate, c.SaturationOutstandingCount, c.SaturationCost = rate, outstandingCount, computeCost(usage, duration, answeredCount)
 	}
 }
 
@@ -60,7 +66,10 @@ func (c *Capacity) writeSummary(output io.Writer) {
 		step.Write.writeRow(output, "write")
 	}
 	if c.SaturationRate > 0 {
-		fmt.Fprintf(output, "saturation: %.0f op/s with %d outstanding\n", c.SaturationRate, c.SaturationOutstandingCount)
+		fmt.Fprintf(output, "saturation: %.0f op/s with %d outstanding\n  %v\n", c.SaturationRate, c.SaturationOutstandingCount, c.SaturationCost)
+	}
+	if len(c.Steps) == 0 {
+		return
 	}
 	if c.Best == nil {
 		fmt.Fprintln(output, "capacity: no rate was within limits")

@@ -20,6 +20,9 @@ type Phase struct {
 	Rate       float64 `json:"rate"`
 	Goodput    float64 `json:"goodput"`
 	OnTimeRate float64 `json:"on_time_rate"`
+	// UsefulReadRate and UsefulWriteRate count the answers per second that took at most usefulThreshold.
+	UsefulReadRate  float64 `json:"useful_read_rate"`
+	UsefulWriteRate float64 `json:"useful_write_rate"`
 	// RefusalCount counts the errors that were definite refusals because of load.
 	RefusalCount int `json:"refusal_count"`
 	// ErrorP50Ms and ErrorP99Ms are the times from the intended send to an error or a refusal.
@@ -52,12 +55,17 @@ type phaseTally struct {
 	start, end   time.Duration
 	companies    []Company
 	refusalCount int
+	usefulCounts [2]int
 	errorTimes   *hdrhistogram.Histogram
 	// firstAnswers has each session's earliest answer, or neverAnswered. It is nil without a reconnect.
 	firstAnswers map[uint32]time.Duration
 }
 
-const neverAnswered = time.Duration(1<<63 - 1)
+const (
+	neverAnswered = time.Duration(1<<63 - 1)
+	// usefulThreshold is the latency up to which an answer in an overload counts.
+	usefulThreshold = 500 * time.Millisecond
+)
 
 // newHistogram returns a histogram of microseconds with three significant digits.
 func newHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1, time.Hour.Microseconds(), 3) }
@@ -101,6 +109,9 @@ func (t *phaseTally) addRequest(request *generator.Request) {
 	} else {
 		recordDuration(t.errorTimes, request.EndTime-request.IntendedTime)
 	}
+	if request.IsAnswered && request.EndTime-request.IntendedTime <= usefulThreshold {
+		t.usefulCounts[getClassIndex(request)]++
+	}
 	if request.IsRefused {
 		t.refusalCount++
 	}
@@ -114,6 +125,7 @@ func (t *phaseTally) addRequest(request *generator.Request) {
 
 func (t *phaseTally) buildPhase(classes Classes, lateness latenessIndex, usage monitor.Measurement) Phase {
 	phase := Phase{Name: t.Name, Classes: classes, Companies: t.companies, RefusalCount: t.refusalCount, ErrorP50Ms: getPercentileMs(t.errorTimes, 50), ErrorP99Ms: getPercentileMs(t.errorTimes, 99)}
+	phase.UsefulReadRate, phase.UsefulWriteRate = float64(t.usefulCounts[0])/t.Duration.Seconds(), float64(t.usefulCounts[1])/t.Duration.Seconds()
 	phase.Cost = computeCost(usage.SelectInterval(t.start, t.end), t.Duration.Duration, classes.GetAnsweredCount())
 	for _, company := range t.companies {
 		seconds := t.Duration.Seconds()

@@ -53,6 +53,8 @@ type Report struct {
 	Capacity     *Capacity        `json:"capacity,omitempty"`
 	Resources    []ResourceSample `json:"resources,omitempty"`
 	Flatness     *Flatness        `json:"flatness,omitempty"`
+	Rewrite      *Rewrite         `json:"rewrite,omitempty"`
+	Verdicts     []Verdict        `json:"verdicts,omitempty"`
 
 	lateness latenessIndex
 	// The arguments of AddMeasurements, for SaveTimings.
@@ -234,6 +236,12 @@ func (r *Report) WriteSummary(output io.Writer) {
 		r.CheckedOperationCount, r.Coverage.ReceiptCount, r.Coverage.ReadBackWrittenKeyCount, r.Coverage.ReadBackSampledKeyCount, r.Coverage.KeyCount)
 	if r.Coverage.IsHistoryUnchecked {
 		fmt.Fprintln(output, "the history is not checked yet: pass the histories of all generators to `heptad-harness check`")
+	}
+	if r.Rewrite != nil {
+		fmt.Fprintf(output, "rewrite: %d keys in %.1f s; meanwhile on time: %.4f%%\n", r.Rewrite.SavedKeyCount, r.Rewrite.Seconds, 100*r.Rewrite.OnTimeShare)
+	}
+	for _, verdict := range r.Verdicts {
+		fmt.Fprintln(output, verdict)
 	}
 	WriteViolations(output, r.Violations)
 }

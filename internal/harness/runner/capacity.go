@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/harness/generator"
+	"github.com/rivenmoor/heptad/internal/harness/monitor"
 	"github.com/rivenmoor/heptad/internal/harness/report"
 	"github.com/rivenmoor/heptad/internal/harness/workload"
+	"github.com/rivenmoor/heptad/internal/runtimeconfig"
 )
 
 const (
@@ -35,6 +37,8 @@ func (o *Options) CheckLoadMode() error {
 		return nil
 	case o.ClosedLoopWorkerCount > 0 && o.IsCapacitySearch:
 		return errors.New("--closed-loop and --search-capacity are mutually exclusive")
+	case o.Workload.Saturation != nil || o.Workload.RewriteWorkerCount > 0:
+		return errors.New("--closed-loop and --search-capacity exclude saturation and rewrite_worker_count")
 	case o.Share.IsSet() || len(o.Workload.Faults) > 0 || len(o.Workload.Phases) > 1 || *phase.EndRate != phase.Rate || phase.WatcherCount > 0 || phase.ReconnectFraction > 0:
 		return errors.New("--closed-loop and --search-capacity require one machine and one phase, without faults, end_rate, watcher_count or reconnect_fraction")
 	}
@@ -78,6 +82,9 @@ func SearchCapacity(definition *workload.Workload, measureStep func() (*report.R
 // measureLoad runs the phases once, or once per step of a capacity search. The report describes the
 // last step, and the checks cover all of them.
 func (r *run) measureLoad(ctx context.Context) error {
+	if r.Workload.Saturation != nil {
+		return r.runRelativePhases(ctx)
+	}
 	if !r.IsCapacitySearch {
 		return r.runPhases(ctx)
 	}
@@ -97,28 +104,61 @@ func (r *run) measureLoad(ctx context.Context) error {
 		return err
 	}
 	r.report.Capacity = capacity
-	return r.measureSaturation(ctx, capacity)
+	return r.measureSaturation(ctx, capacity, saturationWorkerCounts)
 }
 
-// measureSaturation finds the throughput regardless of latency, with a closed loop on the same cluster.
-func (r *run) measureSaturation(ctx context.Context, capacity *report.Capacity) error {
-	for index := 0; index < len(saturationWorkerCounts); {
+// runRelativePhases measures the saturation rate, and runs the phases at their multiples of it.
+func (r *run) runRelativePhases(ctx context.Context) error {
+	capacity := &report.Capacity{}
+	r.report.Capacity = capacity
+	if err := r.measureSaturation(ctx, capacity, r.Workload.Saturation.OutstandingCounts); err != nil {
+		return err
+	}
+	r.Log.Printf("saturation: %.0f op/s", capacity.SaturationRate)
+	r.Workload.Phases = r.relativePhases
+	if err := r.Workload.ScaleRates(capacity.SaturationRate); err != nil {
+		return fmt.Errorf("scale the phases to the saturation rate: %w", err)
+	}
+	r.requests = r.generator.BuildSchedule()
+	if err := r.generator.StartWatchers(ctx, r.Log); err != nil {
+		return err
+	}
+	r.reserveHeap()
+	if err := r.waitUntilReady(ctx); err != nil {
+		return err
+	}
+	return r.runPhases(ctx)
+}
+
+// measureSaturation finds the throughput regardless of latency, with closed loops on the same cluster.
+func (r *run) measureSaturation(ctx context.Context, capacity *report.Capacity, workerCounts []int) error {
+	defer runtimeconfig.SuspendCollections()()
+	for index := 0; index < len(workerCounts); {
 		r.Workload.Seed++
-		rate := r.Workload.Phases[0].Rate
-		if err := errors.Join(r.Workload.ScaleRates(max(1, saturationRateMargin*capacity.SaturationRate/rate)), r.waitUntilReady(ctx)); err != nil {
+		phase := &r.Workload.Phases[0]
+		phase.Rate = max(phase.Rate, saturationRateMargin*capacity.SaturationRate)
+		*phase.EndRate = phase.Rate
+		if err := r.waitUntilReady(ctx); err != nil {
 			return err
 		}
 		requests := r.generator.BuildSchedule()
-		r.Log.Printf("keep %d requests outstanding", saturationWorkerCounts[index])
-		sent, err := r.generator.RunClosedLoop(ctx, requests, time.Now(), saturationWorkerCounts[index])
-		capacity.AddSaturation(saturationWorkerCounts[index], sent)
-		// A loop that exhausts its schedule is repeated with a longer one, unless its requests failed.
-		switch isExhausted := errors.Is(err, generator.ErrScheduleExhausted); {
-		case err != nil && !isExhausted:
+		r.Log.Printf("keep %d requests outstanding", workerCounts[index])
+		start, usage := time.Now().Add(startDelay), make(chan monitor.Measurement, 1)
+		go func() { usage <- monitor.MeasureUsage(ctx, start, phase.Duration.Duration, r.system.GetReplicaPIDs) }()
+		sent, err := r.generator.RunClosedLoop(ctx, requests, start, workerCounts[index])
+		isExhausted := errors.Is(err, generator.ErrScheduleExhausted)
+		if err != nil && !isExhausted {
 			return err
-		case !isExhausted || capacity.SaturationRate <= r.Workload.Phases[0].Rate:
-			index++
 		}
+		measured, total := &report.Capacity{}, (<-usage).Total
+		measured.AddSaturation(workerCounts[index], sent, phase.Duration.Duration, total)
+		// A loop that exhausts its schedule is repeated with a longer one, unless its requests failed.
+		if isExhausted && measured.SaturationRate > phase.Rate {
+			phase.Rate = saturationRateMargin * measured.SaturationRate
+			continue
+		}
+		capacity.AddSaturation(workerCounts[index], sent, phase.Duration.Duration, total)
+		index++
 	}
 	return nil
 }

@@ -63,3 +63,33 @@ func (s slowSystem) Write(ctx context.Context, session int, writes []generator.W
 	time.Sleep(100 * time.Millisecond)
 	return s.memorySystem.Write(ctx, session, writes)
 }
+
+func TestPhasesAreScaledToTheSaturationRate(t *testing.T) {
+	definition, err := workload.Parse([]byte(testWorkload))
+	require.NoError(t, err)
+	definition.Faults = nil
+	// The first schedule is too short, so the closed loop must be repeated.
+	definition.Saturation = &workload.Saturation{Duration: workload.Duration{Duration: 450 * time.Millisecond}, EstimatedRate: 500, OutstandingCounts: []int{200}}
+	definition.Phases[0].Rate, *definition.Phases[0].EndRate = 2, 2
+	result, err := Run(t.Context(), Options{Workload: definition, Log: progress.NewLog(io.Discard)}, func(context.Context, Environment) (System, error) {
+		return slowSystem{&memorySystem{keys: map[string]storedKey{}}}, nil
+	})
+	require.NoError(t, err)
+	require.Empty(t, result.Violations)
+	require.LessOrEqual(t, result.Capacity.SaturationRate, 2000.0)
+	require.InEpsilon(t, 2*result.Capacity.SaturationRate, result.Phases[0].Rate, 0.3)
+}
+
+func TestRewriteGivesEveryKeyANewVersion(t *testing.T) {
+	definition, err := workload.Parse([]byte(testWorkload))
+	require.NoError(t, err)
+	definition.Faults, definition.RewriteWorkerCount, definition.Phases[0].Mix = nil, 8, workload.Mix{Get: 1}
+	system := &memorySystem{keys: map[string]storedKey{}}
+	result, err := Run(t.Context(), Options{Workload: definition, Log: progress.NewLog(io.Discard)}, func(context.Context, Environment) (System, error) { return system, nil })
+	require.NoError(t, err)
+	require.Empty(t, result.Violations)
+	require.Equal(t, []int{300, 300}, []int{result.Rewrite.SavedKeyCount, result.Coverage.ReadBackWrittenKeyCount})
+	for key, stored := range system.keys {
+		require.EqualValues(t, 2, stored.version, key)
+	}
+}

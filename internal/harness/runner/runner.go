@@ -63,6 +63,8 @@ type run struct {
 	requests     []generator.Request
 	report       *report.Report
 	soak         *soak // Nil unless the workload is one.
+	// relativePhases holds the phases of a workload with a saturation until that is measured.
+	relativePhases []workload.Phase
 	// initialCounters were read before the first phase.
 	initialCounters report.Counters
 }
@@ -124,6 +126,9 @@ func (r *run) prepareLoad(ctx context.Context) error {
 	if err := r.generator.CheckSupport(); err != nil {
 		return err
 	}
+	if r.Workload.Saturation != nil {
+		r.relativePhases, r.Workload.Phases = r.Workload.Phases, []workload.Phase{r.Workload.BuildSaturationPhase()}
+	}
 	// The page faults overlap with the set-up, so that the second call only clears its garbage.
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -137,7 +142,7 @@ func (r *run) prepareLoad(ctx context.Context) error {
 	background.Go(func() {
 		if r.Workload.IsSoak {
 			r.prepareSoak(ctx)
-		} else {
+		} else if r.Workload.Saturation == nil {
 			r.requests = r.generator.BuildSchedule()
 		}
 	})
@@ -236,6 +241,10 @@ func (r *run) runPhases(ctx context.Context) error {
 		r.report.Counters = finalCounters.Subtract(initialCounters)
 	}
 	r.report.AddFaults(faults)
+	if r.Workload.RewriteWorkerCount > 0 {
+		r.report.AddRewrite(r.generator.GetRewrite())
+	}
+	r.report.AddVerdicts(r.Workload, countersErr == nil)
 	return nil
 }
 

@@ -1,7 +1,5 @@
 package workload
 
-import "slices"
-
 // The actions that concern each target's company instead of its replica.
 const (
 	ByzantineClient Action = "byzantine_client"
@@ -37,6 +35,4 @@ var (
 )
 
 // HasByzantineReplicas reports whether replicas must run as `heptad-harness replica`.
-func (w *Workload) HasByzantineReplicas() bool {
-	return slices.ContainsFunc(w.Faults, func(fault Fault) bool { return fault.Action == Byzantine })
-}
+func (w *Workload) HasByzantineReplicas() bool { return w.hasAction(Byzantine) }

@@ -46,6 +46,9 @@ type Fault struct {
 	Duration *Duration `json:"duration"`
 	// HostCount extends a partition or proxy fault to the first HostCount client hosts.
 	HostCount int `json:"host_count"`
+	// A flood has ClientCount clients, which share WorkloadCount identities.
+	ClientCount   int `json:"client_count"`
+	WorkloadCount int `json:"workload_count"`
 }
 
 // Target selects replicas, either by Role or by Indexes.
@@ -91,12 +94,14 @@ var actionSyntaxes = map[Action]actionSyntax{
 	Proxy:     {requiresTarget: true, allowsDuration: true, modes: ProxyModes},
 
 	ByzantineClient: {requiresTarget: true, allowsDuration: true, modes: ByzantineClientModes},
+	ClientFlood:     {requiresTarget: true, allowsDuration: true, modes: FloodModes},
+	Throttle:        {requiresTarget: true, allowsDuration: true},
 	RollingRestart:  {requiresTarget: true},
 	KillIssuer:      {requiresTarget: true, allowsDuration: true},
 }
 
 func (f *Fault) validate(replicaCount int, runDuration time.Duration) error {
-	if err := f.validateHostCount(); err != nil {
+	if err := getFirstError(f.validateHostCount(), f.validateFloodCounts()); err != nil {
 		return err
 	}
 	syntax, isKnown := actionSyntaxes[f.Action]

@@ -13,12 +13,12 @@ func (f *Fault) isClientAction() bool {
 
 // CheckSeparateMachines returns an error if a fault needs one harness process that controls all replicas.
 func (w *Workload) CheckSeparateMachines() error {
-	if w.IsSoak {
-		return errors.New("is_soak is not supported on separate machines")
+	if w.IsSoak || w.Saturation != nil || w.RewriteWorkerCount > 0 {
+		return errors.New("saturation, rewrite_worker_count or is_soak is not supported on separate machines")
 	}
 	for index, fault := range w.Faults {
 		switch {
-		case fault.Action == Partition || fault.Action == Heal || fault.Action == Proxy:
+		case slices.Contains([]Action{Partition, Heal, Proxy, ClientFlood, Throttle}, fault.Action):
 			return fmt.Errorf("faults[%d]: action %q is not supported on separate machines", index, fault.Action)
 		case !fault.isClientAction() && (fault.Target == nil || fault.Target.Role == RoleBackup || fault.Target.Role == RoleNextPrimary):
 			// No machine knows which backups have an active fault.

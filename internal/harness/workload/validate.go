@@ -3,6 +3,7 @@ package workload
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -67,7 +68,11 @@ func (w *Workload) validate() error {
 			return fmt.Errorf("faults[%d]: %w", index, err)
 		}
 	}
-	return getFirstError(w.validateSoakFields(), checkRange("the expected operation count", w.GetExpectedRequestCount(), 1, maxOperationCount))
+	minOperationCount := 1.0
+	if w.Saturation != nil {
+		minOperationCount = math.SmallestNonzeroFloat64 // The rates are multiples of one that is not yet known.
+	}
+	return getFirstError(w.validateSoakFields(), w.validateExpectations(), checkRange("the expected operation count", w.GetExpectedRequestCount(), minOperationCount, maxOperationCount))
 }
 
 func (w *Workload) validateValueSizes() error {

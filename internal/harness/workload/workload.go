@@ -41,6 +41,11 @@ type Workload struct {
 	Phases           []Phase     `json:"phases"`
 	Faults           []Fault     `json:"faults"`
 
+	Saturation *Saturation `json:"saturation"`
+	// RewriteWorkerCount workers, beside the phases, give every key a new version by compare-and-swap.
+	RewriteWorkerCount int          `json:"rewrite_worker_count"`
+	Expect             Expectations `json:"expect"`
+
 	// IsSoak selects the streaming generator and checker, whose memory does not grow with the history.
 	IsSoak bool `json:"is_soak"`
 	// MaxVersions, unless it is zero, is set on every key.
@@ -82,7 +87,8 @@ type Phase struct {
 	TxnKeyCount       *int          `json:"txn_key_count"`
 	ReconnectFraction float64       `json:"reconnect_fraction"`
 	// IsOverload declares a rate beyond capacity, at which refusals do not make the check incomplete.
-	IsOverload bool `json:"is_overload"`
+	IsOverload bool              `json:"is_overload"`
+	Expect     PhaseExpectations `json:"expect"`
 }
 
 // Mix holds the relative frequency of each operation.

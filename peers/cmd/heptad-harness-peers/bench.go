@@ -6,14 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/rivenmoor/heptad/internal/harness/command"
 	"github.com/rivenmoor/heptad/internal/harness/report"
 	"github.com/rivenmoor/heptad/internal/harness/workload"
 )
@@ -84,21 +83,12 @@ func (f *benchFlags) runBench(command *cobra.Command, arguments []string) error 
 	return nil
 }
 
-// runTarget starts a process per run, because --replica-cores permanently restricts the generator's CPU affinity.
-func (f *benchFlags) runTarget(command *cobra.Command, name string, run int, arguments []string) (*report.Report, error) {
-	executable, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
+func (f *benchFlags) runTarget(parent *cobra.Command, name string, run int, arguments []string) (*report.Report, error) {
 	basePath := filepath.Join(f.outputDirectory, fmt.Sprintf("%s-%d", name, run))
-	reportPath := basePath + ".json"
-	process := exec.CommandContext(command.Context(), executable, slices.Concat([]string{"run"}, arguments, []string{"--target", name, "--report", reportPath, "--chart", basePath + ".svg"})...)
-	process.Stdout, process.Stderr = command.ErrOrStderr(), command.ErrOrStderr()
-	process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
-	if err := process.Run(); err != nil {
+	if err := command.RunInProcess(parent, basePath, slices.Concat(arguments, []string{"--target", name})); err != nil {
 		return nil, err
 	}
-	return report.Load(reportPath)
+	return report.Load(basePath + ".json")
 }
 
 // selectStep returns the best step of a capacity search, or else the whole run with its rate of answers.
@@ -107,7 +97,7 @@ func selectStep(result *report.Report, definition *workload.Workload) report.Cap
 		return *result.Capacity.Best
 	}
 	step := report.CapacityStep{Classes: result.Classes, ReplicaCPUCoresMax: result.ReplicaCPUCoresMax, GeneratorLagP99Ms: result.GeneratorLagP99Ms}
-	if result.Capacity == nil {
+	if result.Capacity == nil || len(result.Capacity.Steps) == 0 {
 		step.Rate = float64(result.GetAnsweredCount()) / definition.GetDuration().Seconds()
 	}
 	return step

@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdmain"
 
 	"github.com/rivenmoor/heptad/internal/harness/command"
+	"github.com/rivenmoor/heptad/internal/harness/fault"
+	"github.com/rivenmoor/heptad/internal/harness/flood"
 	"github.com/rivenmoor/heptad/internal/harness/heptadtarget"
 	"github.com/rivenmoor/heptad/internal/harness/report"
 	"github.com/rivenmoor/heptad/internal/harness/runner"
@@ -81,6 +83,7 @@ func newRootCommand() *cobra.Command {
 			return floor.RunServer(command.Context(), arguments[0], arguments[1], arguments[2])
 		},
 	})
+	root.AddCommand(command.NewSuiteCommand("heptad", "etcd"), flood.Task.NewCommand(), fault.ThrottleTask.NewCommand())
 	return root
 }
 

@@ -1,0 +1,52 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// The actions that overload a cluster.
+const (
+	ClientFlood Action = "flood"
+	Throttle    Action = "throttle"
+)
+
+// The values of Fault.Mode for ClientFlood.
+const (
+	Transactions  = "transactions"
+	LargePuts     = "large_puts"
+	SmallPuts     = "small_puts"
+	Lists         = "lists"
+	LargeReads    = "large_reads"
+	SmallReads    = "small_reads"
+	LeakedClients = "leaked_clients"
+)
+
+// FloodModes lists the modes of ClientFlood.
+var FloodModes = []string{Transactions, LargePuts, SmallPuts, Lists, LargeReads, SmallReads, LeakedClients}
+
+const (
+	maxFloodClientCount   = 16_000
+	maxFloodWorkloadCount = 256
+)
+
+func (f *Fault) validateFloodCounts() error {
+	if f.Action != ClientFlood && (f.ClientCount != 0 || f.WorkloadCount != 0) {
+		return fmt.Errorf("action %q takes no client_count or workload_count", f.Action)
+	}
+	clientCount, workloadCount := f.GetFloodCounts()
+	return getFirstError(
+		checkRange("client_count", clientCount, 1, maxFloodClientCount),
+		checkRange("workload_count", workloadCount, 1, min(clientCount, maxFloodWorkloadCount)),
+	)
+}
+
+// GetFloodCounts returns ClientCount and WorkloadCount, or their defaults.
+func (f *Fault) GetFloodCounts() (clientCount, workloadCount int) {
+	return cmp.Or(f.ClientCount, 1), cmp.Or(f.WorkloadCount, 1)
+}
+
+func (w *Workload) hasAction(action Action) bool {
+	return slices.ContainsFunc(w.Faults, func(fault Fault) bool { return fault.Action == action })
+}
