@@ -129,12 +129,13 @@ func superviseCommand(call *invocation, store importexport.Store, environment *d
 		}
 	}
 	applyUpdate := func(update delivery.Update) {
-		variables, err := environment.Apply(update)
-		if current == nil {
-			if variables, err = buildFirstEnvironment(environment, store, update); err != nil {
-				cancel(err)
-				return
-			}
+		var variables []string
+		var err error
+		if current != nil {
+			variables, err = environment.Apply(update)
+		} else if variables, err = buildFirstEnvironment(environment, store, update); err != nil {
+			cancel(err)
+			return
 		}
 		if err != nil {
 			printWarning(err)
