@@ -3,6 +3,7 @@ package envelope
 import (
 	"crypto/ecdh"
 	"crypto/hpke"
+	"encoding/base64"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -19,7 +20,9 @@ const (
 	wrappingKeyDomain wire.Domain = "wrapping-key"
 
 	wrappingKeyBlockType = "HEPTAD WRAPPING KEY"
-	wrappingSeedSize     = 32
+	// publicKeyHeader is a checksum: any 32 bytes are a valid seed.
+	publicKeyHeader  = "Public-Key"
+	wrappingSeedSize = 32
 )
 
 // ErrInvalidWrappingKey reports a wrapping key that is malformed or not certified for its company.
@@ -27,8 +30,9 @@ var ErrInvalidWrappingKey = errors.New("invalid wrapping key")
 
 // PrivateWrappingKey is the HPKE private key of an issuer, or a company's recovery key.
 type PrivateWrappingKey struct {
-	seed       []byte
-	privateKey hpke.PrivateKey
+	seed        []byte
+	privateKey  hpke.PrivateKey
+	hasChecksum bool
 }
 
 // NewPrivateWrappingKey derives a key from random.
@@ -46,7 +50,22 @@ func DecodePrivateWrappingKey(encoded []byte) (*PrivateWrappingKey, error) {
 	if block == nil || block.Type != wrappingKeyBlockType || len(block.Bytes) != 1+wrappingSeedSize || block.Bytes[0] != formatVersion {
 		return nil, fmt.Errorf("%w: expected a PEM %s block in format version %d", ErrInvalidWrappingKey, wrappingKeyBlockType, formatVersion)
 	}
-	return deriveWrappingKey(block.Bytes[1:])
+	key, err := deriveWrappingKey(block.Bytes[1:])
+	if err != nil {
+		return nil, err
+	}
+	var checksum string
+	if checksum, key.hasChecksum = block.Headers[publicKeyHeader]; key.hasChecksum && checksum != key.encodePublicKey() {
+		return nil, fmt.Errorf("%w: the key is damaged: it does not match its %s header", ErrInvalidWrappingKey, publicKeyHeader)
+	}
+	return key, nil
+}
+
+// HasChecksum reports whether DecodePrivateWrappingKey verified the key. Older files have no checksum.
+func (k *PrivateWrappingKey) HasChecksum() bool { return k.hasChecksum }
+
+func (k *PrivateWrappingKey) encodePublicKey() string {
+	return base64.StdEncoding.EncodeToString(k.GetPublicKey())
 }
 
 func deriveWrappingKey(seed []byte) (*PrivateWrappingKey, error) {
@@ -59,7 +78,8 @@ func deriveWrappingKey(seed []byte) (*PrivateWrappingKey, error) {
 
 // Encode returns the key as PEM.
 func (k *PrivateWrappingKey) Encode() []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: wrappingKeyBlockType, Bytes: append([]byte{formatVersion}, k.seed...)})
+	headers := map[string]string{publicKeyHeader: k.encodePublicKey()}
+	return pem.EncodeToMemory(&pem.Block{Type: wrappingKeyBlockType, Headers: headers, Bytes: append([]byte{formatVersion}, k.seed...)})
 }
 
 // GetPublicKey returns the key to which WrapDataKey encrypts.

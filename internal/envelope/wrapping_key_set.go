@@ -15,6 +15,7 @@ type PrivateWrappingKeys []*PrivateWrappingKey
 // DecodePrivateWrappingKeys decodes one or more concatenated results of PrivateWrappingKey.Encode.
 func DecodePrivateWrappingKeys(encoded []byte) (PrivateWrappingKeys, error) {
 	var keys PrivateWrappingKeys
+	markerCount := bytes.Count(encoded, []byte(wrappingKeyBlockType))
 	for len(keys) == 0 || len(bytes.TrimSpace(encoded)) > 0 {
 		key, err := DecodePrivateWrappingKey(encoded)
 		if err != nil {
@@ -22,6 +23,10 @@ func DecodePrivateWrappingKeys(encoded []byte) (PrivateWrappingKeys, error) {
 		}
 		keys = append(keys, key)
 		_, encoded = pem.Decode(encoded)
+	}
+	// pem.Decode skips a malformed block, and each block names its type twice.
+	if markerCount != 2*len(keys) {
+		return nil, fmt.Errorf("%w: a PEM %s block is damaged", ErrInvalidWrappingKey, wrappingKeyBlockType)
 	}
 	return keys, nil
 }

@@ -133,6 +133,9 @@ func (c *call) unwrapDataKey(ctx context.Context, subject *wire.Subject, id enve
 	recipient := envelope.Recipient{Company: c.settings.Company, Role: pki.RoleIssuer}
 	key, err := c.wrappingKeys.UnwrapAny(id, recipient, result.GetWraps())
 	if err != nil {
+		if err := c.checkWrappingKey(ctx); err != nil {
+			return envelope.DataKey{}, err
+		}
 		c.failureLogLimiter.Do(func() { c.logger.Error("a data key cannot be unwrapped", "error", err) })
 	}
 	return key, err

@@ -56,9 +56,11 @@ type service struct {
 	member                      int
 	rotationInterval, clockSkew time.Duration
 
-	authority     *pki.Authority
-	wrappingKeys  envelope.PrivateWrappingKeys
-	enrollmentKey []byte
+	authority    *pki.Authority
+	wrappingKeys envelope.PrivateWrappingKeys
+	// wrappingKeyErr, unless it is nil, says why wrappingKeys may be the wrong keys.
+	wrappingKeyErr atomic.Pointer[error]
+	enrollmentKey  []byte
 	// longLivedNotAfter is when the CA or the enrollment certificate expires.
 	longLivedNotAfter time.Time
 	certificate       atomic.Pointer[tls.Certificate]
@@ -122,6 +124,7 @@ func Run(ctx context.Context, settings *config.Issuer, logger *slog.Logger) (err
 	var server sync.WaitGroup
 	server.Go(func() { s.serveListener(ctx, listener) })
 	server.Go(func() { pollMembers(ctx, session) })
+	server.Go(func() { s.pollWrappingKey(ctx) })
 	err = s.runMaintenance(ctx, session)
 	cancel()
 	server.Wait()
@@ -157,6 +160,7 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 	if s.wrappingKeys, err = config.LoadFile(settings.WrappingKeyFile, envelope.DecodePrivateWrappingKeys); err != nil {
 		return nil, config.NewFieldError("wrapping_key_file", err)
 	}
+	s.checkWrappingKeyOffline(genesis)
 	if s.logins, err = jwtlogin.NewVerifier(settings.JWTLogins, logger); err != nil {
 		return nil, err
 	}

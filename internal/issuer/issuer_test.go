@@ -42,6 +42,11 @@ func TestTokenEnrollsOneKeyEvenAcrossACrash(t *testing.T) {
 	require.NoError(t, err, "a lost response must not waste the token")
 	_, err = f.caller.Enroll(t.Context(), unusedToken, f.generateSigner())
 	require.NoError(t, err)
+
+	require.NoError(t, f.service.store.purgeSpentTokens(time.Now().Add(2*spentTokenRetention)))
+	require.NoError(t, f.service.store.syncWrites())
+	f.crashAndRestart()
+	require.Zero(t, f.service.store.summary.TokenRecordCount)
 }
 
 func TestTokenIsRefusedOnceItsOperatorIsRevoked(t *testing.T) {
@@ -240,6 +245,9 @@ func TestUnwrapFollowsTheClustersVerdictOnTheCaller(t *testing.T) {
 	}
 	var subject atomic.Pointer[wire.Subject]
 	f.setCluster(func(query *wire.Query) (*wire.QueryResult, error) {
+		if query.GetWrappingKeys() != nil {
+			return buildWrappingKeysResult(f.company.IssuerWrappingKey), nil
+		}
 		subject.Store(query.GetWraps().Subject)
 		return answers[query.GetWraps().Namespace], nil
 	})

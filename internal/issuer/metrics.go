@@ -73,6 +73,9 @@ func (s *service) buildMonitoredProcess() monitoring.Process {
 			if time.Now().After(s.longLivedNotAfter) {
 				return errors.New("the certificate in authority_file or enrollment_certificate_file has expired")
 			}
+			if err := s.wrappingKeyErr.Load(); err != nil {
+				return *err
+			}
 			return nil
 		},
 	}

@@ -2,17 +2,13 @@ package issuer
 
 import (
 	"bytes"
-	"cmp"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -28,71 +24,40 @@ const (
 // Keys of the store.
 const (
 	ownerKey         = "owner"        // Format version, cluster ID and company.
+	inodesKey        = "inodes"       // See encodeInodes.
+	summaryKey       = "summary"      // A big-endian storeSummary.
 	tokenSecretKey   = "token-secret" // The HMAC key of enrollment tokens.
 	positionKey      = "position"     // An encoded wire.WalPosition.
 	spentTokenPrefix = "spent/"       // Followed by a tokenID. The value is the enrolled public key.
 	creatorPrefix    = "creator/"     // Followed by a tokenID. The value is the operator's encoded wire.Subject.
 )
 
+// storeSummary is part of every commit, so that the next start can detect lost records.
+type storeSummary struct{ CommitCount, TokenRecordCount uint64 }
+
 // store is the issuer's durable state. It is safe for concurrent use.
 type store struct {
 	database *pebble.DB
-	// tokenSecret is stored with the spent tokens, so that losing them invalidates every token.
+	seal     *seal
+	// tokenSecret is stored with the spent tokens, so that losing them invalidates every token. No
+	// other issuer has it, so a token is spent in one store only.
 	tokenSecret []byte
 
-	tokenMutex    sync.Mutex
+	// mutex orders the commits, and is not held during a sync.
+	mutex         sync.Mutex
+	summary       storeSummary
 	positionMutex sync.Mutex
 }
 
-// pebbleLogger keeps the default Fatalf, which ends the process after a failed sync.
-type pebbleLogger struct {
-	pebble.Logger
-	logger *slog.Logger
-}
-
-func (pebbleLogger) Infof(string, ...any) {}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error("storage error", "error", fmt.Sprintf(format, arguments...))
-}
-
-func openStore(fileSystem vfs.FS, directory string, clusterID wire.Digest, company string, logger *slog.Logger) (*store, error) {
-	database, err := pebble.Open(directory, &pebble.Options{FS: fileSystem, Logger: pebbleLogger{pebble.DefaultLogger, logger}})
-	if err != nil {
-		return nil, fmt.Errorf("open %s, which only one issuer may use at a time: %w", directory, err)
+func (s *store) close() (err error) {
+	if s.seal != nil {
+		err = s.seal.file.Close()
 	}
-	s := &store{database: database}
-	if err := s.initialize(append(append([]byte{storeFormatVersion}, clusterID[:]...), company...)); err != nil {
-		return nil, errors.Join(fmt.Errorf("open %s: %w", directory, err), database.Close())
-	}
-	return s, nil
-}
-
-func (s *store) initialize(owner []byte) error {
-	storedOwner, err := s.getValue([]byte(ownerKey))
-	if err != nil {
-		return err
-	}
-	if storedOwner == nil {
-		s.tokenSecret = make([]byte, tokenSecretSize)
-		rand.Read(s.tokenSecret)
-		batch := s.database.NewBatch()
-		defer batch.Close()
-		if err := errors.Join(batch.Set([]byte(ownerKey), owner, nil), batch.Set([]byte(tokenSecretKey), s.tokenSecret, nil)); err != nil {
-			return err
-		}
-		return batch.Commit(pebble.Sync)
-	}
-	if !bytes.Equal(storedOwner, owner) {
-		return errors.New("it belongs to another cluster or company, or has another format version")
-	}
-	if s.tokenSecret, err = s.getValue([]byte(tokenSecretKey)); err == nil && len(s.tokenSecret) != tokenSecretSize {
-		return fmt.Errorf("the token secret has %d bytes, expected %d", len(s.tokenSecret), tokenSecretSize)
+	if s.database != nil {
+		err = errors.Join(err, s.database.Close())
 	}
 	return err
 }
-
-func (s *store) close() error { return s.database.Close() }
 
 // getValue returns nil for an absent key.
 func (s *store) getValue(key []byte) ([]byte, error) {
@@ -104,6 +69,40 @@ func (s *store) getValue(key []byte) ([]byte, error) {
 		return nil, err
 	}
 	return bytes.Clone(value), closer.Close()
+}
+
+// commitBatch commits without a sync. fillBatch changes the number of token records by
+// tokenRecordDelta. The caller holds the mutex.
+func (s *store) commitBatch(tokenRecordDelta int64, fillBatch func(*pebble.Batch) error) error {
+	summary := storeSummary{CommitCount: s.summary.CommitCount + 1, TokenRecordCount: s.summary.TokenRecordCount + uint64(tokenRecordDelta)}
+	batch := s.database.NewBatch()
+	defer batch.Close()
+	encoded, err := binary.Append(nil, binary.BigEndian, summary)
+	if err = errors.Join(err, fillBatch(batch), batch.Set([]byte(summaryKey), encoded, nil)); err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	if err == nil {
+		s.summary = summary
+	}
+	return err
+}
+
+// setValue is commitBatch for one key.
+func (s *store) setValue(key, value []byte, tokenRecordDelta int64) error {
+	return s.commitBatch(tokenRecordDelta, func(batch *pebble.Batch) error { return batch.Set(key, value, nil) })
+}
+
+// syncWrites makes all earlier writes durable, and their loss detectable. Concurrent calls share one sync.
+func (s *store) syncWrites() error { return s.syncAndSeal(true) }
+
+func (s *store) syncAndSeal(mustSyncSeal bool) error {
+	s.mutex.Lock()
+	commitCount := s.summary.CommitCount
+	s.mutex.Unlock()
+	if err := s.database.LogData(nil, pebble.Sync); err != nil {
+		return err
+	}
+	return s.seal.raiseCount(commitCount, mustSyncSeal)
 }
 
 // raisePosition returns the higher of the stored position and reported, once that is durable.
@@ -118,17 +117,26 @@ func (s *store) raisePosition(reported *wire.WalPosition) (*wire.WalPosition, er
 	if err := stored.UnmarshalVT(encoded); err != nil {
 		return nil, err
 	}
-	raised := &wire.WalPosition{KeyGeneration: reported.GetKeyGeneration(), RecordIndex: reported.GetRecordIndex()}
-	if cmp.Or(cmp.Compare(raised.KeyGeneration, stored.KeyGeneration), cmp.Compare(raised.RecordIndex, stored.RecordIndex)) <= 0 {
+	if issuerapi.ComparePositions(reported, stored) <= 0 {
 		return stored, nil
 	}
-	return raised, s.database.Set([]byte(positionKey), wire.Encode(raised), pebble.Sync)
+	raised := &wire.WalPosition{KeyGeneration: reported.KeyGeneration, RecordIndex: reported.RecordIndex}
+	s.mutex.Lock()
+	err = s.setValue([]byte(positionKey), wire.Encode(raised), 0)
+	s.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	// The kernel writes the seal back within seconds. A sync would double those of ten reports a second.
+	return raised, s.syncAndSeal(false)
 }
 
-// saveTokenCreator records which operator created a token. The caller calls syncWrites before it
+// saveTokenCreator records which operator created a new token. The caller calls syncWrites before it
 // reveals the token.
 func (s *store) saveTokenCreator(id tokenID, encodedSubject []byte) error {
-	return s.database.Set(append([]byte(creatorPrefix), id[:]...), encodedSubject, pebble.NoSync)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.setValue(append([]byte(creatorPrefix), id[:]...), encodedSubject, 1)
 }
 
 // loadTokenCreator returns nil if the token has no record.
@@ -140,13 +148,13 @@ func (s *store) loadTokenCreator(id tokenID) (encodedSubject []byte, err error) 
 // before it reveals a certificate.
 func (s *store) spendToken(id tokenID, publicKey []byte) error {
 	key := append([]byte(spentTokenPrefix), id[:]...)
-	s.tokenMutex.Lock()
-	defer s.tokenMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	switch enrolledKey, err := s.getValue(key); {
 	case err != nil:
 		return err
 	case enrolledKey == nil:
-		return s.database.Set(key, publicKey, pebble.NoSync)
+		return s.setValue(key, publicKey, 1)
 	case !bytes.Equal(enrolledKey, publicKey):
 		return fmt.Errorf("%w: the enrollment token has already been used", issuerapi.ErrDenied)
 	default:
@@ -154,14 +162,33 @@ func (s *store) spendToken(id tokenID, publicKey []byte) error {
 	}
 }
 
-// syncWrites makes all earlier writes durable. Concurrent calls share one sync.
-func (s *store) syncWrites() error { return s.database.LogData(nil, pebble.Sync) }
+// countTokenRecords reads all records from startKey to before endKey. Nil is unbounded.
+func (s *store) countTokenRecords(startKey, endKey []byte) (count uint64, err error) {
+	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: startKey, UpperBound: endKey})
+	if err != nil {
+		return 0, err
+	}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		if bytes.HasPrefix(iterator.Key(), []byte(creatorPrefix)) || bytes.HasPrefix(iterator.Key(), []byte(spentTokenPrefix)) {
+			count++
+		}
+	}
+	return count, iterator.Close()
+}
 
 // purgeSpentTokens forgets the tokens that expired long before now.
 func (s *store) purgeSpentTokens(now time.Time) error {
-	deleteExpired := func(prefix string) error {
-		end := binary.BigEndian.AppendUint64([]byte(prefix), uint64(max(0, now.Add(-spentTokenRetention).UnixNano())))
-		return s.database.DeleteRange([]byte(prefix), end, pebble.NoSync)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, prefix := range []string{creatorPrefix, spentTokenPrefix} {
+		endKey := binary.BigEndian.AppendUint64([]byte(prefix), uint64(max(0, now.Add(-spentTokenRetention).UnixNano())))
+		count, err := s.countTokenRecords([]byte(prefix), endKey)
+		if err == nil && count > 0 {
+			err = s.commitBatch(-int64(count), func(batch *pebble.Batch) error { return batch.DeleteRange([]byte(prefix), endKey, nil) })
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return errors.Join(deleteExpired(creatorPrefix), deleteExpired(spentTokenPrefix))
+	return nil
 }
