@@ -37,7 +37,7 @@ const (
 	heapBallastBytes = 64 << 20
 )
 
-// Config describes an agent. It needs TokenPath, CredentialsDirectory or both.
+// Config describes an agent. Without TokenPath and CredentialsDirectory, it serves only JWT logins.
 type Config struct {
 	// ClientConfigPath names the trust file, the issuer, and the credential of TokenPath.
 	ClientConfigPath string
@@ -71,6 +71,7 @@ type Agent struct {
 	// bytes is the budget that all workloads share.
 	bytes    *fairQueue
 	keyLocks keyLocks
+	logins   *loginSet
 	health   healthCache
 	// checksHost is false where DNS rebinding cannot occur: under TLS, and on a Unix socket.
 	checksHost bool
@@ -93,6 +94,7 @@ func Listen(agentConfig Config, logger *slog.Logger) (*Agent, error) {
 		return nil, err
 	}
 	a := &Agent{config: agentConfig, logger: logger, tokens: newTokenStore(), bytes: newFairQueue(maxAgentBytes), keyLocks: keyLocks{byKey: map[string]*keyLock{}}}
+	a.logins = newLoginSet(a.tokens)
 	if a.configuredMounts, err = parseMounts(agentConfig.Mounts, trust.GetCompanies()); err != nil {
 		return nil, fmt.Errorf("%w: %w", config.ErrInvalid, err)
 	}
@@ -118,8 +120,6 @@ func Listen(agentConfig Config, logger *slog.Logger) (*Agent, error) {
 
 func (c *Config) validate() error {
 	switch {
-	case c.TokenPath == "" && c.CredentialsDirectory == "":
-		return errors.New("no identity to serve: expected a token file, a credentials directory or both")
 	case c.TokenDirectory != "" && c.CredentialsDirectory == "":
 		return errors.New("a token directory needs a credentials directory")
 	case c.CredentialsDirectory != "" && c.TokenDirectory == "" && c.TLSCertificatePath == "":
@@ -161,6 +161,7 @@ func (a *Agent) Serve(ctx context.Context) error {
 		select {
 		case <-ticker.C:
 			a.workloads.reloadAll()
+			a.logins.removeExpired()
 		case err := <-serveErrors:
 			return errors.Join(err, server.Close(), a.host.Close())
 		case <-ctx.Done():

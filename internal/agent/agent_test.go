@@ -20,6 +20,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/agent/agenttest"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/endtoend"
+	"github.com/rivenmoor/heptad/internal/jwtlogin/jwtlogintest"
 )
 
 const (
@@ -36,27 +37,33 @@ func TestMain(m *testing.M) { endtoend.RunTests(m) }
 // fixture is one cluster, with an agent and a native session for org1's operator.
 type fixture struct {
 	agenttest.Caller
-	cluster *endtoend.Cluster
-	session *client.Session
-	config  agent.Config
+	cluster  *endtoend.Cluster
+	session  *client.Session
+	config   agent.Config
+	provider *jwtlogintest.Provider
 }
 
 func TestAgent(t *testing.T) {
-	cluster := endtoend.StartCluster(t, endtoend.Options{WorkloadCertificateLifetime: workloadCertificateLifetime})
-	f := &fixture{cluster: cluster, session: cluster.OpenSession(0)}
+	provider := jwtlogintest.NewProvider(t)
+	lastingRule := provider.BuildRule("lasting/{lasting}")
+	lastingRule.CertificateLifetime, lastingRule.Audience = &config.Duration{Duration: time.Hour}, "lasting"
+	cluster := endtoend.StartCluster(t, endtoend.Options{
+		WorkloadCertificateLifetime: workloadCertificateLifetime, JWTLogins: []config.JWTLogin{provider.BuildRule("ci/{repository}"), lastingRule},
+	})
+	f := &fixture{cluster: cluster, session: cluster.OpenSession(0), provider: provider}
 	f.config = agent.Config{ClientConfigPath: cluster.Companies[0].ClientConfigPath, Timeout: endtoend.OperationTimeout}
 	f.Caller = agenttest.StartAgent(t, f.config)
 	t.Run("Healthy", func(t *testing.T) {
 		for name, test := range map[string]func(*testing.T){
 			"Command": f.testCommand, "Configuration": f.testConfiguration, "UnixSocket": f.testUnixSocket, "Browsers": f.testBrowsers,
 			"SystemRoutes": f.testSystemRoutes, "Versions": f.testVersions, "CompareAndSwap": f.testCompareAndSwap, "Purge": f.testPurge,
-			"Metadata": f.testMetadata, "Expiry": f.testExpiry, "Patch": f.testPatch, "ConcurrentPatches": f.testConcurrentPatches,
+			"Metadata": f.testMetadata, "Expiry": f.testExpiry, "Patch": f.testPatch,
 			"Values": f.testValues, "InvalidInput": f.testInvalidInput, "Names": f.testNames, "Lists": f.testLists,
 			"PagingDuringWrites": f.testPagingDuringWrites, "Tokens": f.testTokens, "TokenLimit": f.testTokenLimit,
 			"Workloads": f.testWorkloads, "IssuerRenewal": f.testIssuerRenewal, "CertificateLogin": f.testCertificateLogin,
 			"CertificateExpiry": f.testCertificateExpiry, "CertificateReload": f.testCertificateReload, "ClockSkew": f.testClockSkew,
 			"AmbiguousParameters": f.testAmbiguousParameters, "CredentialLinks": f.testCredentialLinks, "Mounts": f.testMounts,
-			"ChunkedBodies": f.testChunkedBodies,
+			"ChunkedBodies": f.testChunkedBodies, "JWTLogin": f.testJWTLogin, "JWTFile": f.testJWTFile,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -64,6 +71,9 @@ func TestAgent(t *testing.T) {
 			})
 		}
 	})
+	// These saturate a small machine, which would expire the short certificates above.
+	t.Run("ConcurrentPatches", f.testConcurrentPatches)
+	t.Run("JWTLoginLimit", f.testJWTLoginLimit)
 	t.Run("LargeReadBacklog", f.testLargeReadBacklog)
 	t.Run("UnknownOutcome", f.testUnknownOutcome)
 	t.Run("NoQuorum", f.testNoQuorum)
@@ -111,7 +121,7 @@ func (f *fixture) testCommand(t *testing.T) {
 	caller.WithToken(f.Token).Require(t, 403, "GET", dataPath+"command", "")
 	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, command.Wait())
-	require.Equal(t, 2, f.cluster.RunCommand(0, "agent", "--listen", "127.0.0.1:0").ExitStatus)
+	require.Equal(t, 2, f.cluster.RunCommand(0, "agent", "--listen", "127.0.0.1:0", "--mount", "secret").ExitStatus)
 }
 
 func (f *fixture) testConfiguration(t *testing.T) {

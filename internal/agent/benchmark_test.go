@@ -14,22 +14,25 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/agent"
 	"github.com/rivenmoor/heptad/internal/agent/agenttest"
+	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/devcluster"
+	"github.com/rivenmoor/heptad/internal/jwtlogin/jwtlogintest"
 	"github.com/rivenmoor/heptad/internal/vaultdata"
 )
 
-func startBenchmarkCluster(b *testing.B) (*client.Session, agenttest.Caller) {
+func startBenchmarkCluster(b *testing.B, loginRules ...config.JWTLogin) (*client.Session, agenttest.Caller) {
 	binary, err := exec.LookPath("heptad")
 	require.NoError(b, err)
 	cluster, err := devcluster.Open(devcluster.Options{Directory: b.TempDir(), Binary: binary})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, cluster.Close()) })
+	require.NoError(b, cluster.Companies[0].EditIssuerConfig(func(issuer *config.Issuer) { issuer.JWTLogins = loginRules }))
 	require.NoError(b, cluster.Start(b.Context()))
 	require.NoError(b, cluster.WaitUntilReady(b.Context()))
 	session, err := client.Open(cluster.Companies[0].ClientConfigPath)
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, session.Close()) })
-	return session, agenttest.StartAgent(b, agent.Config{ClientConfigPath: cluster.Companies[0].ClientConfigPath})
+	return session, agenttest.StartAgent(b, agent.Config{ClientConfigPath: cluster.Companies[0].ClientConfigPath, Mounts: []string{"secret=org1/default"}})
 }
 
 // BenchmarkFeatures times one request at a time on seven replicas, through the Go client and the agent.
@@ -122,6 +125,51 @@ func BenchmarkConcurrentReads(b *testing.B) {
 			}
 		})
 	})
+}
+
+// BenchmarkLoginAndMount times a JWT login, and a read with its token through a configured mount.
+func BenchmarkLoginAndMount(b *testing.B) {
+	provider := jwtlogintest.NewProvider(b)
+	session, caller := startBenchmarkCluster(b, provider.BuildRule("ci"))
+	require.NoError(b, dropResult(session.Grant(b.Context(), "org1/default", client.Grant{Grantee: idPrefix + "ci", Permission: client.PermissionRead})))
+	for _, input := range []struct {
+		name                     string
+		paddingBytes, valueBytes int
+	}{{"small", 0, 100}, {"large", 11 << 10, client.MaxValueBytes}} {
+		body := buildLoginBody(provider.SignToken(map[string]any{"padding": strings.Repeat("x", input.paddingBytes)}))
+		require.NoError(b, dropResult(session.Put(b.Context(), nativePrefix+input.name, bytes.Repeat([]byte("x"), input.valueBytes))))
+		workload := caller.WithToken(caller.Require(b, 200, "PUT", jwtLoginPath, body).GetString(b, "auth.client_token"))
+		b.Run("login/"+input.name, func(b *testing.B) {
+			for b.Loop() {
+				caller.Require(b, 200, "PUT", jwtLoginPath, body)
+			}
+		})
+		b.Run("get/"+input.name, func(b *testing.B) {
+			for b.Loop() {
+				workload.Require(b, 200, "GET", "secret/data/"+input.name, "")
+			}
+		})
+	}
+}
+
+// BenchmarkBacklog times 300 concurrent requests of one workload for one key.
+func BenchmarkBacklog(b *testing.B) {
+	_, caller := startBenchmarkCluster(b)
+	for _, input := range []struct {
+		name       string
+		valueBytes int
+	}{{"small", 100}, {"1MiB", client.MaxValueBytes - 64}} {
+		caller.Require(b, 200, "PUT", dataPath+input.name, `{"data":{"a":"`+strings.Repeat("x", input.valueBytes)+`"}}`)
+		for method, body := range map[string]string{"GET": "", "PATCH": `{"data":{"b":1}}`} {
+			b.Run(method+"/"+input.name, func(b *testing.B) {
+				for b.Loop() {
+					require.NoError(b, sendConcurrently(backlogRequestCount, func(int) (agenttest.Response, error) {
+						return caller.Send(b.Context(), method, dataPath+input.name, body)
+					}))
+				}
+			})
+		}
+	}
 }
 
 func dropResult[T any](_ T, err error) error { return err }

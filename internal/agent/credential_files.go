@@ -113,8 +113,9 @@ func (f credentialFiles) loadCertificate(previous *heldCertificate) (*heldCertif
 	}, nil
 }
 
-func (c *heldCertificate) closeSession() {
-	if c.session != nil {
-		_ = c.session.Close() // Fails only for a session that owns its client.
+// closeSession accepts nil.
+func closeSession(session *client.Session) {
+	if session != nil {
+		_ = session.Close() // Fails only for a session that owns its client.
 	}
 }

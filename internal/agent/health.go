@@ -51,7 +51,7 @@ func (a *Agent) checkHealth() error {
 // probeQuorum makes a verified read. One workload's revocation or quota says nothing about the others,
 // and a quorum had to answer to refuse it.
 func (a *Agent) probeQuorum(ctx context.Context) error {
-	session := a.workloads.selectSession()
+	session := cmp.Or(a.workloads.findAnySession(), a.logins.findAnySession())
 	if session == nil {
 		return a.probeListeners(ctx)
 	}

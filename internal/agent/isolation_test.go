@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -23,29 +24,32 @@ import (
 
 const backlogRequestCount = 300
 
-func (f *fixture) testConcurrentPatches(t *testing.T) {
-	f.Require(t, 200, "PUT", dataPath+"merged", `{"data":{}}`)
-	callers := []agenttest.Caller{f.Caller, agenttest.StartAgent(t, f.config)}
-	readVersion := func() uint64 {
-		metadata, err := f.session.GetMetadata(endtoend.NewContext(t), nativePrefix+"merged")
-		require.NoError(t, err)
-		return metadata.CurrentVersion - metadata.BaseVersion
-	}
+// sendConcurrently requires status 200 for each request.
+func sendConcurrently(requestCount int, sendRequest func(index int) (agenttest.Response, error)) error {
 	var group errgroup.Group
-	for index := range backlogRequestCount {
+	for index := range requestCount {
 		group.Go(func() error {
-			response, err := callers[index%10/9].Send(t.Context(), "PATCH", dataPath+"merged", fmt.Sprintf(`{"data":{"%d":true}}`, index))
-			if err == nil && response.Status != 200 {
-				err = fmt.Errorf("patch %d: status=%d body=%s", index, response.Status, response.Body)
+			response, err := sendRequest(index)
+			if err == nil && response.Status != http.StatusOK {
+				err = fmt.Errorf("request %d: status=%d body=%s", index, response.Status, response.Body)
 			}
 			return err
 		})
 	}
-	require.NoError(t, group.Wait())
-	var members map[string]bool
+	return group.Wait()
+}
+
+func (f *fixture) testConcurrentPatches(t *testing.T) {
+	// With this size, a round of failed compare-and-swaps for each saved patch would outlast any timeout.
+	f.Require(t, 200, "PUT", dataPath+"merged", `{"data":{"padding":"`+strings.Repeat("x", 64<<10)+`"}}`)
+	callers := []agenttest.Caller{f.Caller, agenttest.StartAgent(t, f.config)}
+	require.NoError(t, sendConcurrently(backlogRequestCount, func(index int) (agenttest.Response, error) {
+		return callers[index%10/9].Send(t.Context(), "PATCH", dataPath+"merged", fmt.Sprintf(`{"data":{"%d":true}}`, index))
+	}))
+	var members map[string]any
 	require.NoError(t, json.Unmarshal([]byte(f.readObject(t, "merged")), &members))
-	require.Len(t, members, backlogRequestCount)
-	require.EqualValues(t, backlogRequestCount+1, readVersion())
+	require.Len(t, members, backlogRequestCount+1)
+	require.Equal(t, strconv.Itoa(backlogRequestCount+1), f.Require(t, 200, "GET", metadataPath+"merged", "").GetJSON(t, "data.current_version"))
 }
 
 func measureLiveHeapBytes() int64 {

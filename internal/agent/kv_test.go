@@ -249,7 +249,7 @@ func (f *fixture) testInvalidInput(t *testing.T) {
 		f.Require(t, 400, "PUT", "org1/destroy/default/invalid", body)
 	}
 	f.Require(t, 413, "PUT", dataPath+"invalid", strings.Repeat(" ", 6*client.MaxValueBytes+65<<10))
-	f.WithToken("").Require(t, 413, "PUT", "auth/cert/login", strings.Repeat(" ", 8<<10))
+	f.WithToken("").Require(t, 413, "PUT", "auth/cert/login", strings.Repeat(" ", 2*client.MaxJWTBytes))
 	f.Require(t, 400, "GET", dataPath+"invalid?version=x", "")
 	f.Require(t, 405, "GET", "org1/delete/default/invalid", "")
 	f.Require(t, 404, "GET", "secret/data/invalid", "")

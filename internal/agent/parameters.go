@@ -21,7 +21,7 @@ import (
 const (
 	// maxAuthenticatedBodyBytes fits the largest value with every byte escaped as \u00XX.
 	maxAuthenticatedBodyBytes = 6*client.MaxValueBytes + 64<<10
-	maxAnonymousBodyBytes     = 4 << 10
+	maxAnonymousBodyBytes     = client.MaxJWTBytes + 4<<10
 
 	jsonNull = "null"
 )

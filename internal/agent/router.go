@@ -96,6 +96,9 @@ func (c *call) dispatchRequest() error {
 		return errNotFound
 	}
 	route, maxBodyBytes := publicRoutes[path], maxAnonymousBodyBytes
+	if route == nil && isLoginPath(path) {
+		route = jwtLoginRoute
+	}
 	if route == nil {
 		if c.token = c.agent.tokens.findToken(getBearerToken(request)); c.token == nil {
 			return errInvalidToken

@@ -142,6 +142,19 @@ func (s *tokenStore) revokeWorkloadTokens(w *workload) {
 	delete(s.byWorkload, w)
 }
 
+// hasValidToken searches from the newest token, which is the most likely to be valid.
+func (s *tokenStore) hasValidToken(w *workload) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	now := time.Now()
+	for _, t := range slices.Backward(s.byWorkload[w]) {
+		if t.isValid(now) {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *tokenStore) removeInvalidTokens(w *workload) {
 	now := time.Now()
 	s.byWorkload[w] = slices.DeleteFunc(s.byWorkload[w], func(t *token) bool {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -34,7 +35,7 @@ type workload struct {
 	// session follows the newest certificate, and serves the token in the workload's token file.
 	session   *client.Session
 	fileToken *token
-	// certificates is ordered from oldest to newest, and is never empty.
+	// certificates is ordered from oldest to newest. It is empty only for a workload that logs in with a JWT.
 	certificates []*heldCertificate
 	// renewedLeaf is the last certificate that session obtained by itself.
 	renewedLeaf atomic.Pointer[[]byte]
@@ -71,7 +72,24 @@ func (s *workloadSet) loadInitial() error {
 }
 
 func (s *workloadSet) reloadOwnWorkload() error {
+	if s.clientConfig.JWTFile != "" {
+		return s.logInOwnWorkload()
+	}
 	return s.reloadWorkload(ownWorkloadName, credentialFiles{certificateName: s.clientConfig.CredentialFile, keyName: s.clientConfig.CredentialFile})
+}
+
+// logInOwnWorkload waits for the issuer only at the start. The session then logs in again by itself.
+func (s *workloadSet) logInOwnWorkload() error {
+	if s.byName[ownWorkloadName] == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), s.agent.config.Timeout)
+		defer cancel()
+		session, err := s.agent.host.LogIn(ctx, s.agent.buildLoginConfig(s.clientConfig, client.NewJWTFileReader(s.clientConfig.JWTFile)))
+		if err != nil {
+			return err
+		}
+		s.byName[ownWorkloadName] = &workload{session: session, budget: newWorkloadBudget()}
+	}
+	return s.writeTokenFile(ownWorkloadName, s.byName[ownWorkloadName])
 }
 
 // reloadAll keeps a workload's previous credential while its files are invalid or unreadable.
@@ -166,9 +184,9 @@ func (s *workloadSet) removeWorkload(name string) {
 	}
 	delete(s.byName, name)
 	s.agent.tokens.revokeWorkloadTokens(w)
-	_ = w.session.Close() // Fails only for a session that owns its client.
+	closeSession(w.session)
 	for _, certificate := range w.certificates {
-		certificate.closeSession()
+		closeSession(certificate.session)
 	}
 	if w.fileToken != nil {
 		_ = os.Remove(s.getTokenPath(name)) // The token in it is already invalid.
@@ -215,13 +233,13 @@ func (w *workload) addCertificate(certificate *heldCertificate) error {
 
 func (w *workload) removeOldCertificates() {
 	for len(w.certificates) > maxHeldCertificateCount || len(w.certificates) > 1 && time.Now().After(w.certificates[0].identity.NotAfter) {
-		w.certificates[0].closeSession()
+		closeSession(w.certificates[0].session)
 		w.certificates = slices.Delete(w.certificates, 0, 1)
 	}
 }
 
-// selectSession returns the session of any workload, or nil.
-func (s *workloadSet) selectSession() *client.Session {
+// findAnySession returns the session of any workload, or nil.
+func (s *workloadSet) findAnySession() *client.Session {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, w := range s.byName {
@@ -235,7 +253,7 @@ func (s *workloadSet) prepareLoginToken(leaf []byte, id string) (*token, error) 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for name, w := range s.byName {
-		if w.session.GetID() != id {
+		if w.session.GetID() != id || w.certificates == nil {
 			continue
 		}
 		_ = s.reloadWorkload(name, w.files) // The caller may have seen a renewal first. reloadAll logs errors.

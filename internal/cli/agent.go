@@ -24,7 +24,8 @@ path secret/a is the key org1/secret/a. Every answer is verified against a quoru
 --token-file receives a fresh token for the identity of --config. To serve many workloads, give each a
 subdirectory of --credentials-dir with credential.pem (which the agent renews), or with svid.pem and
 svid_key.pem, or tls.crt and tls.key (which another PKI renews). Each gets a token in --token-dir, or
-logs in with its certificate if the agent has --tls-cert.`,
+logs in with its certificate if the agent has --tls-cert. A workload without any file logs in at
+auth/jwt/login or auth/kubernetes/login, under the jwt_login rules of the issuer.`,
 		Example: `  heptad agent --listen 127.0.0.1:8200 --token-file agent.token
   VAULT_ADDR=http://127.0.0.1:8200 VAULT_TOKEN=$(cat agent.token) vault kv get -mount=org1 default/database-password
   heptad agent --listen unix:/run/heptad/agent.sock --credentials-dir workloads --token-dir tokens`,

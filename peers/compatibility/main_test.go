@@ -17,7 +17,9 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/agent"
 	"github.com/rivenmoor/heptad/internal/agent/agenttest"
+	heptadconfig "github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/endtoend"
+	"github.com/rivenmoor/heptad/internal/jwtlogin/jwtlogintest"
 )
 
 const (
@@ -32,14 +34,16 @@ type fixture struct {
 	agenttest.Caller
 	session    *client.Session
 	configPath string
+	provider   *jwtlogintest.Provider
 	// tlsURL serves the workload, which logs in with its certificate.
 	tlsURL, serverCertificatePath, certificatePath, keyPath string
 }
 
 func TestCompatibility(t *testing.T) {
-	cluster := endtoend.StartCluster(t, endtoend.Options{})
+	provider := jwtlogintest.NewProvider(t)
+	cluster := endtoend.StartCluster(t, endtoend.Options{JWTLogins: []heptadconfig.JWTLogin{provider.BuildRule("ci/{repository}")}})
 	config := agent.Config{ClientConfigPath: cluster.Companies[0].ClientConfigPath, Timeout: endtoend.OperationTimeout}
-	f := &fixture{Caller: agenttest.StartAgent(t, config), session: cluster.OpenSession(0), configPath: config.ClientConfigPath}
+	f := &fixture{Caller: agenttest.StartAgent(t, config), session: cluster.OpenSession(0), configPath: config.ClientConfigPath, provider: provider}
 
 	_, err := f.session.Grant(endtoend.NewContext(t), "org1/default", client.Grant{Grantee: workloadID, Permission: client.PermissionReadWrite})
 	require.NoError(t, err)
@@ -52,6 +56,7 @@ func TestCompatibility(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"CLI": f.testCLI, "VaultAgentWithToken": f.testVaultAgentWithToken, "VaultAgentWithCertificate": f.testVaultAgentWithCertificate,
 		"Go": f.testGoClient, "Node": f.testNodeVault, "Python": f.testHvac, "Differential": f.testDifferential, "Import": f.testVaultImport,
+		"JWTLogin": f.testJWTLogin,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -60,7 +60,7 @@ func (f *fixture) testCLI(t *testing.T) {
 	for _, pattern := range []string{`max_versions\s+5`, `custom_metadata\s+map\[team:pay\]`, `delete_version_after\s+3h0m0s`, `current_version\s+4`} {
 		require.Regexp(t, pattern, metadata)
 	}
-	require.JSONEq(t, `["default/"]`, runVault("kv", "list", "-format=json", "org1"))
+	require.Contains(t, runVault("kv", "list", "-format=json", "org1"), `"default/"`)
 	require.JSONEq(t, `["database"]`, runVault("kv", "list", "-format=json", "org1/default/cli/"))
 	runVault("kv", "metadata", "delete", key)
 	requireFailure("No value found", "kv", "list", "org1/default/cli")
@@ -93,19 +93,19 @@ func (f *fixture) testVaultAgentWithToken(t *testing.T) {
 		forwarder.ServeHTTP(writer, request)
 	}))
 	t.Cleanup(proxy.Close)
-	f.requireTemplateUpdates(t, proxy.URL, "org1/default/template/token", "", fmt.Sprintf(`method "token_file" { config = { token_file_path = %q } }`, tokenPath))
+	f.requireTemplateUpdates(t, proxy.URL, "org1/default/template/token", "org1/default/template/token", "", fmt.Sprintf(`method "token_file" { config = { token_file_path = %q } }`, tokenPath))
 	initialCount := lookupCount.Load()
 	require.Positive(t, initialCount)
 	require.Never(t, func() bool { return lookupCount.Load() > initialCount }, 3*time.Second, 100*time.Millisecond, "Vault Agent logged in again")
 }
 
 func (f *fixture) testVaultAgentWithCertificate(t *testing.T) {
-	f.requireTemplateUpdates(t, f.tlsURL, "org1/default/template/certificate",
+	f.requireTemplateUpdates(t, f.tlsURL, "org1/default/template/certificate", "org1/default/template/certificate",
 		fmt.Sprintf("ca_cert = %q\nclient_cert = %q\nclient_key = %q", f.serverCertificatePath, f.certificatePath, f.keyPath), `method "cert" {}`)
 }
 
-// requireTemplateUpdates requires that Vault Agent renders key, and follows a native write to it.
-func (f *fixture) requireTemplateUpdates(t *testing.T, address, key, tlsSettings, authMethod string) {
+// requireTemplateUpdates requires that Vault Agent renders vaultPath, and follows a native write to its key.
+func (f *fixture) requireTemplateUpdates(t *testing.T, address, vaultPath, key, tlsSettings, authMethod string) {
 	directory := t.TempDir()
 	configPath, outputPath := filepath.Join(directory, "agent.hcl"), filepath.Join(directory, "output")
 	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil, `
@@ -119,7 +119,7 @@ template {
   destination = %q
   contents = "{{ with secret \"%s\" }}{{ .Data.data.value }}@{{ .Data.metadata.version }}{{ end }}"
 }
-`, address, tlsSettings, authMethod, outputPath, key), 0o600))
+`, address, tlsSettings, authMethod, outputPath, vaultPath), 0o600))
 	waitForOutput := func(expected string) {
 		endtoend.WaitUntil(t, func() error {
 			output, err := os.ReadFile(outputPath)

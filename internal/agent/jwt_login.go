@@ -1,0 +1,179 @@
+package agent
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/config"
+)
+
+const (
+	// maxConcurrentLoginCount bounds what callers without a token can make the issuer verify.
+	maxConcurrentLoginCount = 32
+	maxLoginWorkloadCount   = 1024
+	// maxLoginSessionCount bounds a workload's sessions, each of which also takes memory on every replica.
+	maxLoginSessionCount = 4
+)
+
+var jwtLoginRoute = methodTable{http.MethodPut: logInWithJWT}
+
+// isLoginPath accepts any mount path of an auth method, such as auth/jwt, auth/kubernetes or auth/k8s-prod.
+// The issuer's rules decide by the JWT alone.
+func isLoginPath(path string) bool {
+	rest, isAuth := strings.CutPrefix(path, "auth/")
+	return isAuth && strings.HasSuffix(rest, "/login")
+}
+
+// loginWorkload is a SPIFFE ID that exists on this agent only while it has a valid token.
+type loginWorkload struct {
+	workload
+	// sessions is ordered from oldest to newest, and is never empty. None is renewed, so access
+	// beyond a certificate's lifetime needs a current JWT.
+	sessions []*client.Session
+}
+
+// loginSet holds the workloads that have logged in with a JWT.
+type loginSet struct {
+	queue  *fairQueue
+	tokens *tokenStore
+
+	mutex sync.Mutex
+	byID  map[string]*loginWorkload
+}
+
+func newLoginSet(tokens *tokenStore) *loginSet {
+	return &loginSet{queue: newFairQueue(maxConcurrentLoginCount), tokens: tokens, byID: map[string]*loginWorkload{}}
+}
+
+func (a *Agent) buildLoginConfig(clientConfig *config.Client, getJWT func() (string, error)) client.LoginConfig {
+	return client.LoginConfig{
+		Company: clientConfig.Company, IssuerAddress: clientConfig.IssuerAddress.String(), SettleTimeout: a.config.SettleTimeout, GetJWT: getJWT,
+	}
+}
+
+// logInWithJWT has the issuer verify the JWT of every login, also of one that then shares a session.
+func logInWithJWT(c *call) error {
+	var jwt string
+	c.parameters.takeValue("jwt", &jwt, "a string")
+	c.parameters.ignoreNames("role") // The issuer's rules select the workload.
+	if jwt = strings.TrimSpace(jwt); c.parameters.err != nil || jwt == "" {
+		return newBadRequestError("missing jwt: the supported auth methods are jwt, kubernetes, cert and token")
+	}
+	logins := c.agent.logins
+	if err := logins.queue.acquire(c.request.Context(), 1, c.agent.config.Timeout); err != nil {
+		return err
+	}
+	c.restartTimeout()
+	t, secret, err := c.createLoginToken(jwt)
+	logins.queue.release(1, isAnswered(err))
+	if err != nil {
+		return err
+	}
+	return c.sendAuth(t, secret)
+}
+
+func (c *call) createLoginToken(jwt string) (t *token, secret string, err error) {
+	loginConfig := c.agent.buildLoginConfig(c.agent.workloads.clientConfig, func() (string, error) { return jwt, nil })
+	loginConfig.IsRenewalDisabled = true
+	session, err := c.agent.host.LogIn(c.ctx, loginConfig)
+	if err != nil {
+		return nil, "", err
+	}
+	defer func() {
+		if t == nil || t.session != session {
+			closeSession(session)
+		}
+	}()
+	// Many Vault clients log in for each request, so logins share a session that has enough time left.
+	var refused *client.Session
+	for {
+		selected := c.agent.logins.selectSession(session, refused)
+		switch err := selected.CheckAdmission(c.ctx); {
+		case err == nil:
+			if t, secret, err = c.agent.logins.addToken(session, selected, refused); t != nil || err != nil {
+				return t, secret, err
+			}
+		case selected != session && (errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrClosed)):
+			refused = selected // Its CA may be revoked.
+		default:
+			return nil, "", err
+		}
+	}
+}
+
+// findAnySession returns the newest session of any workload, or nil.
+func (s *loginSet) findAnySession() *client.Session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, w := range s.byID {
+		return w.sessions[len(w.sessions)-1]
+	}
+	return nil
+}
+
+// selectSession returns the session that a login should use: its workload's newest, or else its own.
+func (s *loginSet) selectSession(own, refused *client.Session) *client.Session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.byID[own.GetID()].selectSession(own, refused)
+}
+
+// selectSession accepts a nil w.
+func (w *loginWorkload) selectSession(own, refused *client.Session) *client.Session {
+	if w != nil {
+		if newest := w.sessions[len(w.sessions)-1]; newest != refused && time.Until(newest.GetExpiryTime()) > time.Until(own.GetExpiryTime())/2 {
+			return newest
+		}
+	}
+	return own
+}
+
+// addToken returns a token that ends with both sessions' certificates and uses selected. It returns nil
+// if selectSession would now choose another session.
+func (s *loginSet) addToken(own, selected, refused *client.Session) (t *token, secret string, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	w := s.byID[own.GetID()]
+	switch {
+	case w.selectSession(own, refused) != selected:
+		return nil, "", nil
+	case w == nil && len(s.byID) >= maxLoginWorkloadCount:
+		return nil, "", newStatusError(http.StatusTooManyRequests, "the agent already holds tokens of %d logged-in workloads, its limit", maxLoginWorkloadCount)
+	case w == nil:
+		w = &loginWorkload{workload: workload{budget: newWorkloadBudget()}}
+		s.byID[own.GetID()] = w
+	}
+	if selected == own {
+		if w.sessions = append(w.sessions, own); len(w.sessions) > maxLoginSessionCount {
+			w.removeOldestSession()
+		}
+	}
+	t = &token{workload: &w.workload, session: selected, maxExpiryTime: selectEarlierTime(own.GetExpiryTime(), selected.GetExpiryTime()), isRenewable: true}
+	return t, s.tokens.addToken(t, defaultTokenLifetime), nil
+}
+
+func (w *loginWorkload) removeOldestSession() {
+	closeSession(w.sessions[0])
+	w.sessions = slices.Delete(w.sessions, 0, 1)
+}
+
+// removeExpired frees the sessions that have expired, and the workloads that have no valid token.
+func (s *loginSet) removeExpired() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, w := range s.byID {
+		hasToken := s.tokens.hasValidToken(&w.workload)
+		for len(w.sessions) > 0 && (!hasToken || time.Now().After(w.sessions[0].GetExpiryTime())) {
+			w.removeOldestSession()
+		}
+		if len(w.sessions) == 0 {
+			s.tokens.revokeWorkloadTokens(&w.workload)
+			delete(s.byID, id)
+		}
+	}
+}
