@@ -32,4 +32,4 @@ the rest was not separated from the machine's load. Streaming would need less, b
 
 ## Vault's 404
 
-Confirmed: a proxy's 404 for one version made a repeated import delete it. A 404 now counts only if its body or the key's metadata shows a deletion.
+Confirmed: a proxy's 404 for one version was taken for a deletion, with exit status 0. A 404 now counts only if its body or the key's metadata shows a deletion.

@@ -69,9 +69,9 @@ func parseValue(text []byte) (value, rest []byte, err error) {
 	value = []byte{}
 	for previousStart := byte(0); err == nil; {
 		start := rest[:min(len(rest), 1)]
+		isSplitLineEnding := bytes.HasSuffix(value, []byte("\r")) && bytes.HasPrefix(rest, []byte("'\n")) // As EncodeEnv writes it.
 		switch {
-		// EncodeEnv doubles a quote only between CR and LF.
-		case bytes.IndexByte(start, previousStart) == 0 && previousStart != '\\' && !(bytes.HasSuffix(value, []byte("\r")) && bytes.HasPrefix(rest, []byte("'\n"))):
+		case bytes.IndexByte(start, previousStart) == 0 && previousStart != '\\' && !isSplitLineEnding:
 			return nil, nil, errors.New(`a doubled quote, which sh drops and other formats keep; write '\'' or \" for a quote`)
 		case bytes.HasPrefix(rest, []byte(`\'`)):
 			value, rest = append(value, '\''), rest[2:]
