@@ -43,9 +43,6 @@ func (c Credential) Save(path string) error { return config.SaveKeyPair(path, c.
 // EncodePEM returns the content that Save writes. It includes the private key.
 func (c Credential) EncodePEM() ([]byte, error) { return c.getKeyPair().Encode() }
 
-// Format keeps the private key out of logs and errors, whatever the verb.
-func (Credential) Format(state fmt.State, _ rune) { _, _ = fmt.Fprint(state, "Credential(redacted)") }
-
 func (c Credential) getKeyPair() pki.KeyPair {
 	return pki.KeyPair{PrivateKey: c.PrivateKey, Chain: &wire.CertificateChain{Certificates: c.Chain}}
 }

@@ -18,7 +18,7 @@ var layers = []string{
 	"internal/agent", "internal/vaultdata", "internal/issuer", "internal/jwtlogin", "internal/replica", "internal/monitoring", "client", "internal/connpool", "internal/issuerapi", "internal/config",
 	"internal/runtimeconfig", "internal/auditlog", "internal/datadir", "internal/kvstore", "internal/wal", "internal/diskfile", "internal/transport",
 	firstDeterministicLayer, "internal/consensus", "internal/state", "internal/audit", "internal/quorum", "internal/envelope",
-	"internal/operation", "internal/membership", "internal/pki", "internal/signature", "internal/wire",
+	"internal/operation", "internal/membership", "internal/pki", "internal/signature", "internal/wire", "internal/redact",
 }
 
 // firstDeterministicLayer and all later layers do no I/O, so that the simulator can run them.

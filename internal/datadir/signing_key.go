@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/rivenmoor/heptad/internal/diskfile"
+	"github.com/rivenmoor/heptad/internal/redact"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -22,6 +23,7 @@ const (
 
 // SigningKey is the content of a signing key file.
 type SigningKey struct {
+	redact.Marker
 	PrivateKey ed25519.PrivateKey
 	Chain      *wire.CertificateChain
 	// Generation is the member's key generation once the key is installed; 0 for genesis keys.

@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/rivenmoor/heptad/internal/redact"
 )
 
 const (
@@ -30,7 +32,10 @@ var ErrInvalidCiphertext = errors.New("value cannot be decrypted")
 type DataKey [DataKeySize]byte
 
 // Format keeps the key out of logs and errors, whatever the verb.
-func (DataKey) Format(state fmt.State, _ rune) { _, _ = io.WriteString(state, "DataKey(redacted)") }
+func (DataKey) Format(state fmt.State, _ rune) { redact.WritePlaceholder(state, "DataKey") }
+
+// MarshalText keeps the key out of log/slog and encoding/json.
+func (DataKey) MarshalText() ([]byte, error) { return redact.MarshalPlaceholder("DataKey") }
 
 // NewDataKey reads a data key from random.
 func NewDataKey(random io.Reader) (DataKey, error) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/redact"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -30,6 +31,7 @@ var ErrInvalidWrappingKey = errors.New("invalid wrapping key")
 
 // PrivateWrappingKey is the HPKE private key of an issuer, or a company's recovery key.
 type PrivateWrappingKey struct {
+	redact.Marker
 	seed        []byte
 	privateKey  hpke.PrivateKey
 	hasChecksum bool

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/redact"
 )
 
 const (
@@ -37,6 +38,7 @@ var (
 
 // VaultSource reads the keys under one path of a KV version 2 mount. It sends only GET requests.
 type VaultSource struct {
+	redact.Marker
 	Transport http.RoundTripper
 	Address   *url.URL
 	Token     string

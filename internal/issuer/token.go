@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/issuerapi"
+	"github.com/rivenmoor/heptad/internal/redact"
 )
 
 const (
@@ -24,6 +25,7 @@ type tokenID [tokenIDSize]byte
 // tokenCodec creates and checks enrollment tokens. A token's secret part is the base64url form of
 // HMAC || tokenID || workload name.
 type tokenCodec struct {
+	redact.Marker
 	prefix string
 	secret []byte
 }

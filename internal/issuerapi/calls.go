@@ -10,12 +10,14 @@ import (
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/redact"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // Enrollment is a one-time token and the key to certify with it.
 type Enrollment struct {
+	redact.Marker
 	Token  string
 	Signer signature.Signer
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spiffe/go-spiffe/v2/spiffeid"
 
+	"github.com/rivenmoor/heptad/internal/redact"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -44,6 +45,7 @@ func NewValidity(now time.Time, lifetime, clockSkew time.Duration) Validity {
 // Authority is a company's root or its issuer's CA. It is immutable, and its output depends only on
 // its input.
 type Authority struct {
+	redact.Marker
 	Certificate *x509.Certificate
 	trustDomain spiffeid.TrustDomain
 	privateKey  ed25519.PrivateKey

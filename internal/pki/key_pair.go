@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/rivenmoor/heptad/internal/redact"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -23,6 +24,7 @@ var ErrInvalidKeyPair = errors.New("invalid key pair")
 // KeyPair is a private key and its certificate chain. They are stored in one PEM file, so that one
 // rename replaces both.
 type KeyPair struct {
+	redact.Marker
 	PrivateKey crypto.Signer
 	Chain      *wire.CertificateChain
 }

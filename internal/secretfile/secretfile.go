@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/rivenmoor/heptad/internal/redact"
 )
 
 // Format is the syntax of a file.
@@ -22,6 +24,7 @@ const (
 
 // Entry is one secret. Its name is relative to a prefix.
 type Entry struct {
+	redact.Marker
 	Name  string
 	Value []byte
 	// LineNumber is where a parsed entry starts, counted from 1.

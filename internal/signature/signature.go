@@ -15,6 +15,8 @@ import (
 	"io"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/rivenmoor/heptad/internal/redact"
 )
 
 const (
@@ -91,7 +93,11 @@ type ed25519Signer voi.PrivateKey
 func (s ed25519Signer) GetPublicKey() []byte       { return s[voi.SeedSize:] }
 func (s ed25519Signer) Sign(message []byte) []byte { return voi.Sign(voi.PrivateKey(s), message) }
 
+func (ed25519Signer) Format(state fmt.State, _ rune) { redact.WritePlaceholder(state, "Signer") }
+func (ed25519Signer) MarshalText() ([]byte, error)   { return redact.MarshalPlaceholder("Signer") }
+
 type p256Signer struct {
+	redact.Marker
 	privateKey *ecdsa.PrivateKey
 	publicKey  []byte
 }

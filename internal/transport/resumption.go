@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/redact"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -20,6 +21,7 @@ const resumptionDomain wire.Domain = "session-resumption-1"
 // (R1). A token is an HMAC followed by an encoded ResumedSession. It grants no more than keeping the
 // earlier connection open would have.
 type ResumptionKey struct {
+	redact.Marker
 	clusterID wire.Digest
 	secret    []byte
 }
