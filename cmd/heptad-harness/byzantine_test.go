@@ -169,3 +169,12 @@ func TestTwoIssuersAreDownLongerThanACertificateLasts(t *testing.T) {
 	})
 	requireNoClientError(t, result, "org1", "org5")
 }
+
+// The same outage in every company has no effect if each has a second issuer.
+func TestSecondIssuerServesReplicaAndNewProcesses(t *testing.T) {
+	result := runGuardCase(t, buildProduct(t), guardCase{
+		duration: "6s", rotationInterval: "2s", settings: `"issuer_count": 2, "new_process_period": 20,`,
+		faults: `{"at": "100ms", "action": "kill_issuer", "target": "all"}`,
+	})
+	requireNoClientError(t, result)
+}

@@ -46,7 +46,7 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a whole cluster on this machine",
-		Long: `Run one replica process and one issuer process for each of the companies org1, org2, ... on
+		Long: `Run one replica process and --issuers issuers for each of the companies org1, org2, ... on
 loopback, until SIGINT or SIGTERM. A process that dies is not restarted.
 
 Run again on the same directory, it resumes the same cluster. The directory holds every company's
@@ -58,15 +58,19 @@ root key, so use this for development only.`,
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", ".heptad", "`DIR` for all keys, configuration and data")
 	flags.IntVar(&options.ReplicaCount, "replicas", devcluster.DefaultReplicaCount, "number of companies")
+	flags.IntVar(&options.IssuerCount, "issuers", 1, fmt.Sprintf("issuers per company, at most %d; can be raised for an existing cluster", devcluster.MaxIssuerCount))
 	flags.IntVar(&options.BasePort, "base-port", 0, "first `PORT` of 10 per company (default: a free range)")
 	flags.DurationVar(&options.RotationInterval, "rotation-interval", devcluster.DefaultRotationInterval, "how often each replica replaces its keys")
 	command.RunE = func(*cobra.Command, []string) error {
-		if options.ReplicaCount <= 0 || options.RotationInterval <= 0 {
-			return newUsageError("--replicas and --rotation-interval must be positive")
+		if options.ReplicaCount <= 0 || options.IssuerCount <= 0 || options.RotationInterval <= 0 {
+			return newUsageError("--replicas, --issuers and --rotation-interval must be positive")
 		}
 		// Zero selects the value with which an existing cluster was created.
 		if !flags.Changed("replicas") {
 			options.ReplicaCount = 0
+		}
+		if !flags.Changed("issuers") {
+			options.IssuerCount = 0
 		}
 		if !flags.Changed("rotation-interval") {
 			options.RotationInterval = 0
@@ -103,7 +107,7 @@ func runDevCluster(command *cobra.Command, options devcluster.Options) (err erro
 	if cluster.IsResumed {
 		verb = "Resuming"
 	}
-	fmt.Fprintf(command.OutOrStdout(), "%s %d replicas and %d issuers in %s, from port %d\n", verb, companyCount, companyCount, cluster.Directory, cluster.BasePort)
+	fmt.Fprintf(command.OutOrStdout(), "%s %d replicas and %d issuers in %s, from port %d\n", verb, companyCount, companyCount*len(cluster.Companies[0].Issuers), cluster.Directory, cluster.BasePort)
 	receipt, err := startDevCluster(command.Context(), cluster)
 	if command.Context().Err() != nil {
 		return nil

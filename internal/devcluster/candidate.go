@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/provisioning"
 )
 
 // AddCompany creates the directory of the next company, on free ports, and appends it to Companies.
@@ -15,7 +14,7 @@ func (c *Cluster) AddCompany() (*Company, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := provisioning.CreateCompany(company.Directory, company.buildOptions(c.Genesis.Message.Parameters), time.Now()); err != nil {
+	if err := company.createDirectory(c.Genesis.Message.Parameters, time.Now()); err != nil {
 		return nil, err
 	}
 	c.settings.AddedBasePorts = append(c.settings.AddedBasePorts, basePort)
@@ -30,7 +29,7 @@ func (c *Cluster) appendCompany(basePort int) (company *Company, reservedPort in
 	}
 	c.ports.listeners = append(c.ports.listeners, reservation.listeners...)
 	index := len(c.Companies)
-	company = newCompany(c.Directory, loopbackHost, reservation.basePort-index*PortsPerCompany, index, c.options)
+	company = newCompany(c.Directory, loopbackHost, reservation.basePort-index*PortsPerCompany, index, c.settings.getIssuerCount(), c.options)
 	c.Companies = append(c.Companies, company)
 	return company, reservation.basePort, nil
 }

@@ -42,6 +42,8 @@ type Options struct {
 	ReplicaCount     int
 	BasePort         int
 	RotationInterval time.Duration
+	// IssuerCount is the number of issuers per company, by default the stored one or 1. It can be raised.
+	IssuerCount int
 	// EditParameters, if set, may change the genesis parameters of a new cluster.
 	EditParameters func(*wire.Parameters)
 
@@ -118,6 +120,9 @@ func (c *Cluster) load(options Options) error {
 			return err
 		}
 	}
+	if err := c.addIssuers(); err != nil {
+		return err
+	}
 	c.Genesis, err = config.LoadSignedGenesis(filepath.Join(c.Companies[0].Directory, provisioning.GenesisFile))
 	return err
 }
@@ -125,7 +130,7 @@ func (c *Cluster) load(options Options) error {
 func (c *Cluster) addCompanies(settings manifest, options Options) {
 	c.BasePort, c.RotationInterval, c.IsResumed = settings.BasePort, settings.RotationInterval.Duration, settings.IsProvisioned
 	for index := range settings.ReplicaCount {
-		c.Companies = append(c.Companies, newCompany(c.Directory, settings.getHost(index), c.BasePort, index, options))
+		c.Companies = append(c.Companies, newCompany(c.Directory, settings.getHost(index), c.BasePort, index, settings.getIssuerCount(), options))
 	}
 }
 
@@ -134,7 +139,7 @@ func (c *Cluster) addCompanies(settings manifest, options Options) {
 func (c *Cluster) Start(ctx context.Context) error {
 	var issuers, replicas []*Process
 	for _, company := range c.Companies {
-		issuers, replicas = append(issuers, company.Issuer), append(replicas, company.Replica)
+		issuers, replicas = append(issuers, company.Issuers...), append(replicas, company.Replica)
 	}
 	if err := startProcesses(ctx, issuers); err != nil {
 		return err
@@ -162,7 +167,9 @@ func (c *Cluster) Stop() {
 	for _, company := range c.Companies {
 		stops.Go(func() {
 			company.Replica.Stop()
-			company.Issuer.Stop()
+			for _, issuer := range company.Issuers {
+				issuer.Stop()
+			}
 		})
 	}
 	stops.Wait()
@@ -176,7 +183,7 @@ func (c *Cluster) Close() (err error) {
 			return // After Attach, the files may belong to other processes.
 		}
 		for _, company := range c.Companies {
-			for _, process := range []*Process{company.Replica, company.Issuer} {
+			for _, process := range company.GetProcesses() {
 				if removeErr := os.Remove(process.PIDPath); !errors.Is(removeErr, fs.ErrNotExist) {
 					err = errors.Join(err, removeErr)
 				}

@@ -3,6 +3,8 @@ package devcluster
 import (
 	"net"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/provisioning"
@@ -21,10 +23,14 @@ type Company struct {
 
 	ClientAddress, PeerAddress, IssuerAddress, MetricsAddress, IssuerMetricsAddress string
 
+	// Issuer and IssuerAddress are the first of these.
+	Issuers         []*Process
+	IssuerAddresses config.AddressList
+
 	Replica, Issuer *Process
 }
 
-func newCompany(clusterDirectory, host string, basePort, index int, options Options) *Company {
+func newCompany(clusterDirectory, host string, basePort, index, issuerCount int, options Options) *Company {
 	name := formatCompanyName(index)
 	directory := filepath.Join(clusterDirectory, name)
 	company := &Company{
@@ -42,26 +48,35 @@ func newCompany(clusterDirectory, host string, basePort, index int, options Opti
 
 		IssuerMetricsAddress: formatAddress(host, basePort, index, issuerMetricsPortOffset),
 	}
-	newProcess := func(subcommand, configFile, dataDirectory, listenAddress string) *Process {
-		configPath := filepath.Join(directory, configFile)
+	newProcess := func(subcommand, baseName, listenAddress string) *Process {
+		configPath := filepath.Join(directory, baseName+".toml")
 		return &Process{
-			Name:          name + "/" + subcommand,
+			Name:          name + "/" + baseName,
 			Command:       []string{options.Binary, subcommand, "--config", configPath},
 			ConfigPath:    configPath,
-			DataDirectory: filepath.Join(directory, dataDirectory),
-			LogPath:       filepath.Join(directory, subcommand+".log"),
-			PIDPath:       filepath.Join(directory, subcommand+".pid"),
+			DataDirectory: filepath.Join(directory, baseName),
+			LogPath:       filepath.Join(directory, baseName+".log"),
+			PIDPath:       filepath.Join(directory, baseName+".pid"),
 			listenAddress: listenAddress,
 			onExit:        options.OnExit,
 		}
 	}
-	company.Replica = newProcess("replica", provisioning.ReplicaConfigFile, provisioning.ReplicaDataDirectory, company.ClientAddress)
-	company.Issuer = newProcess("issuer", provisioning.IssuerConfigFile, provisioning.IssuerDataDirectory, company.IssuerAddress)
+	company.Replica = newProcess("replica", "replica", company.ClientAddress)
+	for issuerIndex := range issuerCount {
+		listenOffset, metricsOffset := getIssuerPortOffsets(issuerIndex)
+		issuer := newProcess("issuer", formatIssuerName(issuerIndex), formatAddress(host, basePort, index, listenOffset))
+		issuer.metricsAddress = formatAddress(host, basePort, index, metricsOffset)
+		company.Issuers, company.IssuerAddresses = append(company.Issuers, issuer), append(company.IssuerAddresses, issuer.listenAddress)
+	}
+	company.Issuer = company.Issuers[0]
 	return company
 }
 
-func (c *Company) buildOptions(parameters *wire.Parameters) provisioning.CompanyOptions {
-	return provisioning.CompanyOptions{
+// GetProcesses returns the issuers, and then the replica.
+func (c *Company) GetProcesses() []*Process { return append(slices.Clone(c.Issuers), c.Replica) }
+
+func (c *Company) createDirectory(parameters *wire.Parameters, now time.Time) error {
+	options := provisioning.CompanyOptions{
 		Name:          c.Name,
 		TrustDomain:   c.TrustDomain,
 		ClientAddress: c.ClientAddress,
@@ -72,6 +87,10 @@ func (c *Company) buildOptions(parameters *wire.Parameters) provisioning.Company
 		ReplicaMonitoring: buildMonitoring(c.MetricsAddress),
 		IssuerMonitoring:  buildMonitoring(c.IssuerMetricsAddress),
 	}
+	if err := provisioning.CreateCompany(c.Directory, options, now); err != nil {
+		return err
+	}
+	return c.configureIssuers(1)
 }
 
 // buildMonitoring serves profiles beside the metrics, or else on the same port of loopback.
@@ -89,25 +108,30 @@ func buildMonitoring(metricsAddress string) config.Monitoring {
 
 // EditReplicaConfig changes the replica's configuration file, for its next start.
 func (c *Company) EditReplicaConfig(edit func(*config.Replica)) error {
-	return editConfig(c.Replica.ConfigPath, &config.Replica{}, edit)
+	return copyConfig(c.Replica.ConfigPath, c.Replica.ConfigPath, &config.Replica{}, edit)
 }
 
-// EditIssuerConfig changes the issuer's configuration file, for its next start.
+// EditIssuerConfig changes each issuer's configuration file, for its next start.
 func (c *Company) EditIssuerConfig(edit func(*config.Issuer)) error {
-	return editConfig(c.Issuer.ConfigPath, config.NewIssuer(), edit)
+	for _, issuer := range c.Issuers {
+		if err := copyConfig(issuer.ConfigPath, issuer.ConfigPath, config.NewIssuer(), edit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // EditClientConfig changes the operator's configuration file.
 func (c *Company) EditClientConfig(edit func(*config.Client)) error {
-	return editConfig(c.ClientConfigPath, &config.Client{}, edit)
+	return copyConfig(c.ClientConfigPath, c.ClientConfigPath, &config.Client{}, edit)
 }
 
-// editConfig does not resolve paths, so that the directory can still be moved.
-func editConfig[T any](path string, document *T, edit func(*T)) error {
-	_, err := config.LoadFile(path, func(content []byte) (*T, error) { return document, config.DecodeTOML(content, document) })
+// copyConfig does not resolve paths, so that the directory can still be moved.
+func copyConfig[T any](sourcePath, outputPath string, document *T, edit func(*T)) error {
+	_, err := config.LoadFile(sourcePath, func(content []byte) (*T, error) { return document, config.DecodeTOML(content, document) })
 	if err != nil {
 		return err
 	}
 	edit(document)
-	return config.Save(path, document)
+	return config.Save(outputPath, document)
 }

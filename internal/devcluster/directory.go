@@ -28,6 +28,8 @@ type manifest struct {
 	ReplicaCount     int             `toml:"replica_count"`
 	BasePort         int             `toml:"base_port"`
 	RotationInterval config.Duration `toml:"rotation_interval"`
+	// IssuerCount is per company. Zero means 1.
+	IssuerCount int `toml:"issuer_count,omitempty"`
 	// Hosts holds each company's host, or is empty if all are on loopback.
 	Hosts []string `toml:"hosts,omitempty"`
 	// AddedBasePorts holds the first port of each company from AddCompany.
@@ -71,6 +73,7 @@ func loadManifest(directory string, options Options) (manifest, error) {
 		return manifest{}, err
 	}
 	if stored.IsProvisioned {
+		stored.IssuerCount = max(stored.IssuerCount, options.IssuerCount)
 		return stored, stored.checkOptions(directory, options)
 	}
 	for index := range stored.ReplicaCount {
@@ -81,6 +84,7 @@ func loadManifest(directory string, options Options) (manifest, error) {
 	return manifest{
 		ReplicaCount:     cmp.Or(options.ReplicaCount, DefaultReplicaCount),
 		BasePort:         options.BasePort,
+		IssuerCount:      options.IssuerCount,
 		RotationInterval: config.Duration{Duration: cmp.Or(options.RotationInterval, DefaultRotationInterval)},
 	}, nil
 }
@@ -88,6 +92,7 @@ func loadManifest(directory string, options Options) (manifest, error) {
 func (m manifest) checkOptions(directory string, options Options) error {
 	return errors.Join(
 		checkSetting("replica count", options.ReplicaCount, m.ReplicaCount, directory),
+		checkSetting("issuer count", options.IssuerCount, m.getIssuerCount(), directory),
 		checkSetting("base port", options.BasePort, m.BasePort, directory),
 		checkSetting("rotation interval", options.RotationInterval, m.RotationInterval.Duration, directory),
 	)
@@ -111,6 +116,9 @@ func checkReplicaCount(count int) error {
 func (m manifest) validate() error {
 	if err := checkReplicaCount(m.ReplicaCount); err != nil {
 		return err
+	}
+	if m.IssuerCount < 0 || m.IssuerCount > MaxIssuerCount {
+		return fmt.Errorf("%w: issuer count is %d, expected 1 to %d", ErrInvalidOptions, m.IssuerCount, MaxIssuerCount)
 	}
 	if len(m.Hosts) != 0 && len(m.Hosts) != m.ReplicaCount {
 		return fmt.Errorf("%w: %d hosts, expected %d, one per replica", ErrInvalidOptions, len(m.Hosts), m.ReplicaCount)
@@ -147,7 +155,7 @@ func (c *Cluster) provisionCompanies(settings manifest, editParameters func(*wir
 	for _, company := range c.Companies {
 		descriptionPaths = append(descriptionPaths, filepath.Join(company.Directory, provisioning.DescriptionFile))
 		creations.Go(func() error {
-			return provisioning.CreateCompany(company.Directory, company.buildOptions(parameters), now)
+			return company.createDirectory(parameters, now)
 		})
 	}
 	if err := creations.Wait(); err != nil {

@@ -18,7 +18,7 @@ const (
 	peerPortOffset
 	issuerPortOffset
 	metricsPortOffset
-	issuerMetricsPortOffset
+	issuerMetricsPortOffset // Further issuers follow, with two ports each.
 	// A Cluster listens on this port while it is open, which keeps every other Cluster, in any
 	// process, out of the range even while the company's processes are down.
 	reservationPortOffset = PortsPerCompany - 1
@@ -75,7 +75,7 @@ func reserveRange(basePort, companyCount int) (*portReservation, error) {
 	reservation := &portReservation{basePort: basePort}
 	for index := range companyCount {
 		// The reservation comes first, so that a probe never occupies a port of another Cluster.
-		for _, offset := range []int{reservationPortOffset, clientPortOffset, peerPortOffset, issuerPortOffset, metricsPortOffset, issuerMetricsPortOffset} {
+		for offset := reservationPortOffset; offset >= 0; offset-- {
 			listener, err := net.Listen("tcp", formatAddress(loopbackHost, basePort, index, offset))
 			if err != nil {
 				reservation.release()

@@ -47,8 +47,8 @@ type Process struct {
 
 	ConfigPath, DataDirectory, LogPath, PIDPath string
 
-	listenAddress string
-	onExit        func(*Process, error)
+	listenAddress, metricsAddress string
+	onExit                        func(*Process, error)
 
 	mutex sync.Mutex
 	run   *processRun // The latest; nil before the first Start.

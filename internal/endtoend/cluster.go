@@ -36,6 +36,8 @@ type Options struct {
 	AuditLogBytes int64
 	// WorkloadCertificateLifetime is by default the issuer's default.
 	WorkloadCertificateLifetime time.Duration
+	// IssuerCount is per company, by default 1. KillIssuers and StartIssuers apply to the first.
+	IssuerCount int
 	// JWTLogins are the login rules of every issuer.
 	JWTLogins []config.JWTLogin
 }
@@ -59,6 +61,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 		Directory:        t.TempDir(),
 		Binary:           binary,
 		ReplicaCount:     ReplicaCount,
+		IssuerCount:      options.IssuerCount,
 		RotationInterval: options.RotationInterval,
 		EditParameters: func(parameters *wire.Parameters) {
 			if options.HasShortLog {
@@ -108,7 +111,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 func (c *Cluster) inspectLogs() {
 	logs := map[string][]byte{}
 	for _, company := range c.Companies {
-		for _, process := range []*devcluster.Process{company.Replica, company.Issuer} {
+		for _, process := range company.GetProcesses() {
 			content, _ := os.ReadFile(process.LogPath) // Absent if the process was never started.
 			logs[strings.ReplaceAll(process.Name, "/", "-")+".log"] = content
 			if _, report, hasRace := strings.Cut(string(content), "WARNING: DATA RACE"); hasRace {

@@ -34,6 +34,9 @@ func isKeyFault(fault workload.Fault) bool {
 
 // checkMix returns an error for an operation whose answer the target's history check cannot order.
 func checkMix(environment runner.Environment, hasTransactions bool) error {
+	if environment.Workload.IssuerCount > 0 || environment.Workload.NewProcessPeriod > 0 {
+		return errors.New("this target does not support issuer_count or new_process_period")
+	}
 	for index, phase := range environment.Workload.Phases {
 		if mix := phase.Mix; mix.CAS > 0 || mix.Delete > 0 || mix.List > 0 || (mix.Txn > 0 && !hasTransactions) || phase.WatcherCount > 0 || phase.ReconnectFraction > 0 {
 			return fmt.Errorf("phases[%d]: this target supports only get and put, and txn on etcd, without watcher_count or reconnect_fraction", index)

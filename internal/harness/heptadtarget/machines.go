@@ -20,7 +20,7 @@ import (
 func (s *system) buildClusterOptions(directory, binary string) devcluster.Options {
 	return devcluster.Options{
 		Directory: directory, Binary: binary, OnExit: s.recordExit, EditParameters: s.editParameters,
-		ReplicaCount: s.Workload.ReplicaCount, RotationInterval: s.Workload.RotationInterval.Duration,
+		ReplicaCount: s.Workload.ReplicaCount, IssuerCount: s.Workload.IssuerCount, RotationInterval: s.Workload.RotationInterval.Duration,
 	}
 }
 
@@ -35,6 +35,9 @@ func Provision(definition *workload.Workload, directory string, hosts []string, 
 func (l *Launcher) attachCluster(ctx context.Context, environment runner.Environment) (runner.System, error) {
 	if l.ClusterDirectory == "" || !environment.Share.IsSet() {
 		return nil, errors.New("--cluster and --machine-count require each other")
+	}
+	if environment.Workload.NewProcessPeriod > 0 {
+		return nil, errors.New("new_process_period requires one machine")
 	}
 	attached := &system{Environment: environment, hasDirectReads: l.HasDirectReads, handshakeCounts: map[incarnation]uint64{}}
 	var err error
@@ -79,7 +82,7 @@ func Serve(ctx context.Context, options ServeOptions) (*report.Report, error) {
 		return nil, err
 	}
 	local.operators = append(local.operators, operator)
-	for _, process := range []*devcluster.Process{company.Issuer, company.Replica} {
+	for _, process := range company.GetProcesses() {
 		// A fault of the data disk must not affect the record of that fault.
 		process.LogPath = filepath.Join(options.Directory, company.Name+"-"+filepath.Base(process.LogPath))
 		process.PIDPath = filepath.Join(options.Directory, company.Name+"-"+filepath.Base(process.PIDPath))

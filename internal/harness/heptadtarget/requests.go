@@ -17,7 +17,7 @@ import (
 const savedWriteChunkLength = 1024
 
 func (s *system) Get(ctx context.Context, session int, key string) (generator.Answer, error) {
-	secret, err := s.sessions[session].Get(ctx, key)
+	secret, err := s.getSecret(ctx, session, key)
 	switch {
 	case err == nil:
 		return generator.Answer{

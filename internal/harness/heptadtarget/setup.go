@@ -93,7 +93,7 @@ func (s *system) enrollSessions(ctx context.Context, companyIndex, start, end in
 	if err != nil {
 		return err
 	}
-	issuer := issuerapi.NewCaller(issuerapi.Config{Address: company.IssuerAddress, ClusterID: genesis.ClusterID, Members: genesis.Epoch.MemberList, Company: company.Name})
+	issuer := issuerapi.NewCaller(issuerapi.Config{Address: company.IssuerAddresses.String(), ClusterID: genesis.ClusterID, Members: genesis.Epoch.MemberList, Company: company.Name})
 	defer issuer.Close()
 	var names []string
 	for session := start; session < end; session++ {
@@ -116,7 +116,7 @@ func (s *system) enrollSessions(ctx context.Context, companyIndex, start, end in
 		host := s.hosts[findBlock(start+index, len(s.sessions), len(s.hosts))]
 		s.sessions[start+index], err = host.NewSession(client.SessionConfig{
 			Credential:    client.Credential{PrivateKey: keys[index], Chain: certified.Chain.GetCertificates()},
-			IssuerAddress: company.IssuerAddress,
+			IssuerAddress: company.IssuerAddresses.String(),
 		})
 		if err != nil {
 			return err

@@ -48,6 +48,7 @@ type system struct {
 	hosts              []*client.Client
 	sessions           []*client.Session
 	companyErrorCounts []atomic.Uint64
+	newProcesses       newProcesses
 	// auditor reads epoch records, which the public client does not expose.
 	auditPool     *connpool.Pool
 	auditor       *connpool.Session
@@ -103,6 +104,9 @@ func (s *system) startCluster(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := s.configureLogins(); err != nil {
+		return err
+	}
 	if err := s.attachProxy(); err != nil {
 		return err
 	}
@@ -154,6 +158,9 @@ func (s *system) GetDataDirectory(replica int) string { return s.getReplica(repl
 func (s *system) Close() []error {
 	if s.stopStatusLog != nil {
 		s.stopStatusLog()
+	}
+	if count := s.newProcesses.startedCount.Load(); count > 0 {
+		s.Log.Printf("%d gets came from new processes", count)
 	}
 	var errs []error
 	for _, host := range s.hosts {

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/rivenmoor/heptad/internal/devcluster"
 )
 
 const (
@@ -46,6 +48,8 @@ func (w *Workload) validate() error {
 	}
 	if err := getFirstError(
 		checkRange("replica_count", w.ReplicaCount, minReplicaCount, maxReplicaCount),
+		checkRange("issuer_count", w.IssuerCount, 0, devcluster.MaxIssuerCount),
+		checkRange("new_process_period", w.NewProcessPeriod, 0, maxOperationCount),
 		checkRange("session_count", w.SessionCount, 1, maxSessionCount),
 		checkRange("host_count", *w.HostCount, 1, w.SessionCount),
 		checkRange("namespace_count", *w.NamespaceCount, 1, maxKeyCount),

@@ -41,6 +41,11 @@ type Workload struct {
 	Phases           []Phase     `json:"phases"`
 	Faults           []Fault     `json:"faults"`
 
+	// IssuerCount is per company; zero means 1.
+	IssuerCount int `json:"issuer_count"`
+	// NewProcessPeriod, unless it is zero, makes one get in this many come from a new client that logs in first.
+	NewProcessPeriod int `json:"new_process_period"`
+
 	Saturation *Saturation `json:"saturation"`
 	// RewriteWorkerCount workers, beside the phases, give every key a new version by compare-and-swap.
 	RewriteWorkerCount int          `json:"rewrite_worker_count"`
