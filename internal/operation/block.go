@@ -44,6 +44,14 @@ func (b *Block) HasMembershipCommands() bool {
 	return len(b.Requests) > 0 && b.Requests[0].IsMembershipCommand()
 }
 
+// GetWriteCount counts the writes of all requests.
+func (b *Block) GetWriteCount() (count int) {
+	for _, request := range b.Requests {
+		count += len(request.Writes)
+	}
+	return count
+}
+
 // IsFull reports whether the primary could not have added another request.
 func (b *Block) IsFull() bool {
 	return len(b.Encoded) >= wire.FullBlockBytes || len(b.Requests) >= wire.MaxBlockRequestCount

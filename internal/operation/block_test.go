@@ -128,7 +128,7 @@ func TestEveryResultOfEveryTreeSizeHasAProof(t *testing.T) {
 			require.NoError(t, err, "count=%d index=%d", count, index)
 			require.EqualValues(t, index, result.Index)
 			// The library's own hasher shows that the tree is RFC 6962's.
-			leaf := rfc6962.DefaultHasher.HashLeaf(slices.Concat(results.RequestDigests[index][:], results.Results[index]))
+			leaf := rfc6962.DefaultHasher.HashLeaf(slices.Concat(results.WriteDigests[index][:], results.Results[index]))
 			path := results.BuildProof(index).MerklePath
 			require.NoError(t, merkleproof.VerifyInclusion(rfc6962.DefaultHasher, uint64(index), uint64(count), leaf, path, results.Executed.ResultRoot))
 		}
@@ -201,7 +201,7 @@ func FuzzVerifyResultProof(f *testing.F) {
 		}
 		if _, err := operation.VerifyResultProof(&proof); err == nil && proof.Executed.EqualVT(results.Executed) {
 			require.Equal(t, results.Results[proof.Index], proof.Result)
-			require.Equal(t, results.RequestDigests[proof.Index][:], proof.RequestDigest)
+			require.Equal(t, results.WriteDigests[proof.Index][:], proof.RequestDigest)
 		}
 	})
 }

@@ -4,9 +4,9 @@ package operation
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/signature"
@@ -29,13 +29,34 @@ var ErrInvalidRequest = errors.New("invalid request")
 
 var errWrongSignature = fmt.Errorf("%w: wrong signature", ErrInvalidRequest)
 
-// Request is an immutable request with a valid signature. Nothing is known about its signer.
-type Request struct {
-	Body    *wire.RequestBody
-	Encoded []byte
-	// Digest covers the body and the signature, so it differs between attempts.
+// Write is what executes and gets a result.
+type Write struct {
+	Body *wire.RequestBody
+	// Digest differs between attempts.
 	Digest wire.Digest
 }
+
+// Request is an immutable write or frame of writes with valid signatures. Nothing is known about its signers.
+type Request struct {
+	// Body is that of the first write.
+	Body    *wire.RequestBody
+	Writes  []Write
+	Encoded []byte
+	// Digest covers the writes and the signature. Except in a frame, it is the digest of the write.
+	Digest wire.Digest
+}
+
+func newSingleRequest(body *wire.RequestBody, encoded []byte, digest wire.Digest) *Request {
+	parts := &struct { // One allocation for both.
+		Request
+		writes [1]Write
+	}{writes: [1]Write{{Body: body, Digest: digest}}}
+	parts.Request = Request{Body: body, Writes: parts.writes[:], Encoded: encoded, Digest: digest}
+	return &parts.Request
+}
+
+// IsFrame reports whether a host signed the request for its sessions.
+func (r *Request) IsFrame() bool { return len(r.Writes) > 1 }
 
 // IsMembershipCommand reports whether the request needs a membership block (M1).
 func (r *Request) IsMembershipCommand() bool { return len(r.Body.MembershipCommand) > 0 }
@@ -48,7 +69,7 @@ func SignRequest(clusterID wire.Digest, signer signature.Signer, body *wire.Requ
 	message := &wire.Request{Body: wire.Encode(body)}
 	bodyDigest := wire.ComputeDigest(requestBodyDomain, message.Body)
 	message.Signature = signer.Sign(wire.BuildSignedBytes(requestDomain, clusterID, bodyDigest[:]))
-	return &Request{Body: body, Encoded: wire.Encode(message), Digest: wire.ComputeDigest(requestDomain, bodyDigest[:], message.Signature)}
+	return newSingleRequest(body, wire.Encode(message), wire.ComputeDigest(requestDomain, bodyDigest[:], message.Signature))
 }
 
 // DecodeRequest decodes a request and verifies its signature. The result aliases encoded.
@@ -82,44 +103,59 @@ func DecodeRequests(encoded [][]byte, clusterID wire.Digest, verifier *signature
 type verifyFunc func(entries []signature.Entry) []int
 
 func decodeRequests(encoded [][]byte, clusterID wire.Digest, findInvalid verifyFunc) []DecodedRequest {
-	requests, entries := make([]DecodedRequest, len(encoded)), make([]signature.Entry, len(encoded))
+	requests, entries := make([]DecodedRequest, len(encoded)), make([]signature.Entry, 0, len(encoded))
+	entryEnds := make([]int, len(encoded))
 	for index := range encoded {
-		requests[index].Request, requests[index].Err = parseRequest(encoded[index], clusterID, &entries[index])
+		request, extended, err := parseRequest(encoded[index], clusterID, entries)
+		if err != nil {
+			requests[index].Err = fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+		} else {
+			requests[index].Request, entries = request, extended
+		}
+		entryEnds[index] = len(entries)
 	}
-	for _, index := range findInvalid(entries) {
-		requests[index] = DecodedRequest{Err: cmp.Or(requests[index].Err, errWrongSignature)}
+	for _, entryIndex := range findInvalid(entries) {
+		index, _ := slices.BinarySearch(entryEnds, entryIndex+1)
+		requests[index] = DecodedRequest{Err: errWrongSignature}
 	}
 	return requests
 }
 
-// parseRequest leaves the verification of the signature, which it stores in entry, to the caller.
-func parseRequest(encoded []byte, clusterID wire.Digest, entry *signature.Entry) (*Request, error) {
+// parseRequest leaves the verification of the signatures, which it appends to entries, to the caller.
+func parseRequest(encoded []byte, clusterID wire.Digest, entries []signature.Entry) (*Request, []signature.Entry, error) {
 	if len(encoded) > wire.MaxRequestBytes {
-		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrInvalidRequest, len(encoded), wire.MaxRequestBytes)
+		return nil, nil, fmt.Errorf("%d bytes, limit %d", len(encoded), wire.MaxRequestBytes)
 	}
 	var message wire.Request
 	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+		return nil, nil, err
+	}
+	canonical := wire.Request{Body: message.Body, Signature: message.Signature}
+	if len(message.Writes) > 0 {
+		canonical.Writes, canonical.HostKey = message.Writes, message.HostKey
 	}
 	// Without this check a relay could pad a request and keep its digest.
-	if canonical := (wire.Request{Body: message.Body, Signature: message.Signature}); canonical.SizeVT() != len(encoded) {
-		return nil, fmt.Errorf("%w: bytes outside the body and signature", ErrInvalidRequest)
+	if canonical.SizeVT() != len(encoded) {
+		return nil, nil, errors.New("bytes outside the writes and the signature")
+	}
+	if len(message.Writes) > 0 {
+		return parseFrame(encoded, &message, clusterID, entries)
 	}
 	body := &wire.RequestBody{}
 	if err := wire.DecodeVersioned(message.Body, body); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+		return nil, nil, err
 	}
 	switch {
 	case !bytes.Equal(body.ClusterId, clusterID[:]):
-		return nil, fmt.Errorf("%w: it is for another cluster", ErrInvalidRequest)
+		return nil, nil, errors.New("it is for another cluster")
 	case len(body.SessionId) != SessionIDSize:
-		return nil, fmt.Errorf("%w: session_id has %d bytes, expected %d", ErrInvalidRequest, len(body.SessionId), SessionIDSize)
+		return nil, nil, fmt.Errorf("session_id has %d bytes, expected %d", len(body.SessionId), SessionIDSize)
 	case (len(body.Transaction) == 0) == (len(body.MembershipCommand) == 0):
-		return nil, fmt.Errorf("%w: expected exactly one of transaction and membership_command", ErrInvalidRequest)
+		return nil, nil, errors.New("expected exactly one of transaction and membership_command")
 	}
 	bodyDigest := wire.ComputeDigest(requestBodyDomain, message.Body)
-	*entry = signature.Entry{PublicKey: body.SignerKey, Message: wire.BuildSignedBytes(requestDomain, clusterID, bodyDigest[:]), Signature: message.Signature}
-	return &Request{Body: body, Encoded: encoded, Digest: wire.ComputeDigest(requestDomain, bodyDigest[:], message.Signature)}, nil
+	entries = append(entries, signature.Entry{PublicKey: body.SignerKey, Message: wire.BuildSignedBytes(requestDomain, clusterID, bodyDigest[:]), Signature: message.Signature})
+	return newSingleRequest(body, encoded, wire.ComputeDigest(requestDomain, bodyDigest[:], message.Signature)), entries, nil
 }
 
 // BuildStandbyProofBytes returns what a standby key signs to prove possession in the INSTALL-KEYS

@@ -19,7 +19,7 @@ var (
 
 // buildWriteReplies returns each member's reply for a request at index 1 of a block.
 func (f fixture) buildWriteReplies(epoch *membership.Epoch, sequence uint64, attempt wire.Digest, result *wire.Result) []quorum.WriteReply {
-	block := operation.NewBlock(operation.BlockHeader{Epoch: epoch.Number, Sequence: sequence}, []*operation.Request{{}, {Digest: attempt}})
+	block := operation.NewBlock(operation.BlockHeader{Epoch: epoch.Number, Sequence: sequence}, []*operation.Request{{Writes: []operation.Write{{}, {Digest: attempt}}}})
 	results := operation.NewBlockResults(epoch.Digest, block, [][]byte{nil, wire.Encode(result)})
 	replies := make([]quorum.WriteReply, len(f.Companies))
 	for member, company := range f.Companies {

@@ -46,7 +46,7 @@ func (c *resultCache) add(block *node.SignedBlock) {
 		c.evictOldestBlock()
 	}
 	c.blocks = append(c.blocks, block)
-	for index, digest := range block.Results.RequestDigests {
+	for index, digest := range block.Results.WriteDigests {
 		if _, isPresent := c.requests[digest]; !isPresent {
 			c.requests[digest] = executedRequest{block: block, index: index}
 		}
@@ -57,7 +57,7 @@ func (c *resultCache) evictOldestBlock() {
 	block := c.blocks[0]
 	c.blocks[0], c.blocks = nil, c.blocks[1:]
 	c.byteCount -= estimateBlockBytes(block)
-	for _, digest := range block.Results.RequestDigests {
+	for _, digest := range block.Results.WriteDigests {
 		if c.requests[digest].block == block {
 			delete(c.requests, digest)
 		}

@@ -152,7 +152,7 @@ func (t *writeTracker) queueOutcomes(outcomes writeOutcomes, clients flushSet) {
 		t.mutex.Lock()
 		t.recent.add(block)
 		t.mutex.Unlock()
-		for index, digest := range block.Results.RequestDigests {
+		for index, digest := range block.Results.WriteDigests {
 			for _, waiter := range t.takeWaiters(digest) {
 				if err := t.queueReply(waiter, executedRequest{block: block, index: index}, now); err != nil {
 					waiter.client.queueRefusal(waiter.requestID, err)

@@ -28,29 +28,51 @@ var (
 	ErrRevoked        = errors.New("certificate or identity is revoked")
 )
 
-// AdmitRequest returns the member index of the signer's company if the request may be queued (W1).
+// WriteError is the reason for which one write of a request is not admitted.
+type WriteError struct {
+	Index int
+	error
+}
+
+func (e WriteError) Unwrap() error { return e.error }
+
+// AdmitRequest returns the member index of the signers' company if the request may be queued (W1). A
+// frame is queued whole, so each of its writes must be admitted, and all must be of one company.
 func (m *Machine) AdmitRequest(request *operation.Request, now time.Time) (company int, err error) {
-	body := request.Body
+	return readLatest(m, func(state *stateView) (int, error) {
+		for index, write := range request.Writes {
+			member, err := m.admitWrite(state, write.Body, now)
+			if err == nil && index > 0 && member != company {
+				err = fmt.Errorf("%w: member=%d in a frame of member=%d", operation.ErrInvalidRequest, member, company)
+			}
+			if err != nil {
+				return 0, WriteError{Index: index, error: err}
+			}
+			company = member
+		}
+		return company, nil
+	})
+}
+
+func (m *Machine) admitWrite(state *stateView, body *wire.RequestBody, now time.Time) (company int, err error) {
 	if isDeadlineTooFar(body, now.UnixNano(), m.genesis.Message.Parameters.MaxClockSkewNs) {
 		return 0, fmt.Errorf("%w: deadline_ns=%d now_ns=%d limit=%s", ErrDeadlineTooFar, body.DeadlineNs, now.UnixNano(), operation.MaxDeadlineDistance)
 	}
-	return readLatest(m, func(state *stateView) (int, error) {
-		stored, _ := state.loadSigner(state.latest.signers, body.SignerKey)
-		signer, err := state.admitSigner(state.latest.chains, body, stored, now)
-		if err != nil {
-			return 0, err
-		}
-		isPastDeadline := body.DeadlineNs < now.UnixNano()
-		switch {
-		case !isPastDeadline && !signer.isUsedSigningKey:
-		case state.findOutcome(state.latest.outcomes, signer.computeOutcomeID(body), nil) != nil: // A new attempt fetches the outcome (W4).
-		case isPastDeadline:
-			return 0, fmt.Errorf("%w: deadline_ns=%d now_ns=%d", ErrPastDeadline, body.DeadlineNs, now.UnixNano())
-		default:
-			return 0, fmt.Errorf("%w: the signing key was already in the log", ErrNotAdmitted)
-		}
-		return signer.Member, nil
-	})
+	stored, _ := state.loadSigner(state.latest.signers, body.SignerKey)
+	signer, err := state.admitSigner(state.latest.chains, body, stored, now)
+	if err != nil {
+		return 0, err
+	}
+	isPastDeadline := body.DeadlineNs < now.UnixNano()
+	switch {
+	case !isPastDeadline && !signer.isUsedSigningKey:
+	case state.findOutcome(state.latest.outcomes, signer.computeOutcomeID(body), nil) != nil: // A new attempt fetches the outcome (W4).
+	case isPastDeadline:
+		return 0, fmt.Errorf("%w: deadline_ns=%d now_ns=%d", ErrPastDeadline, body.DeadlineNs, now.UnixNano())
+	default:
+		return 0, fmt.Errorf("%w: the signing key was already in the log", ErrNotAdmitted)
+	}
+	return signer.Member, nil
 }
 
 // CheckBinding returns ErrKeyRetired or ErrRevoked if the binding has lapsed (K3, M10). It accepts a

@@ -77,7 +77,7 @@ func TestOutcomesSurviveIndexRebuildsAndRestarts(t *testing.T) {
 			body.SignerKey, body.SignerChain = f.owner.Identity.PublicKey, nil
 			body.DeadlineNs = f.now.Add(time.Duration(round%3) * 2 * time.Minute).UnixNano()
 			body.Transaction = wire.Encode(&wire.Transaction{Operations: []*wire.Operation{buildDelete(testKey)}})
-			block[index] = &operation.Request{Body: body}
+			block[index] = &operation.Request{Body: body, Writes: []operation.Write{{Body: body}}}
 		}
 		results := f.executeBlock(slices.Concat(block, block[:1], block[requestCount-1:])...)
 		require.Equal(t, []*wire.Result{results[0], results[requestCount-1]}, results[requestCount:])

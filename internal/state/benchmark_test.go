@@ -120,7 +120,7 @@ func (f *benchmarkFixture) buildRequest(signer pkitest.Key, operations ...*wire.
 	body := f.buildBody(signer)
 	body.FormatVersion, body.ClusterId, body.SignerKey = wire.FormatVersion, f.Genesis.ClusterID[:], signer.Identity.PublicKey
 	body.Transaction = wire.Encode(&wire.Transaction{Operations: operations})
-	return &operation.Request{Body: body, Encoded: wire.Encode(&wire.Request{Body: wire.Encode(body), Signature: f.value[:64]})}
+	return &operation.Request{Body: body, Writes: []operation.Write{{Body: body}}, Encoded: wire.Encode(&wire.Request{Body: wire.Encode(body), Signature: f.value[:64]})}
 }
 
 // measureStep times run, and labels it for pprof's -tagfocus.

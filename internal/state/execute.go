@@ -31,7 +31,7 @@ var ErrUnexpectedBlock = errors.New("block does not follow the last executed blo
 // Execution is the outcome of one block.
 type Execution struct {
 	Head Head
-	// Results holds one encoded wire.Result per request.
+	// Results holds one encoded wire.Result per write.
 	Results [][]byte
 	// Checkpoint is nil unless the block is a checkpoint.
 	Checkpoint *mvcc.PendingCheckpoint
@@ -141,13 +141,16 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	e.hasOriginalRules = block.HasOriginalRules
 	e.derivedState, e.digests = parent.derivedState, growDigestCache(parent.digests, m.database, block.Sequence)
 
-	e.resultBytes.nextBytes, e.auditBytes.nextBytes = len(block.Requests)*typicalResultBytes, len(block.Requests)*typicalAuditEntryBytes
+	writeCount := block.GetWriteCount()
+	e.resultBytes.nextBytes, e.auditBytes.nextBytes = writeCount*typicalResultBytes, writeCount*typicalAuditEntryBytes
 
 	e.fireTimers()
-	results := make([][]byte, len(block.Requests))
-	for index, request := range block.Requests {
-		e.requestIndex = uint32(index)
-		results[index] = e.executeRequest(request.Body)
+	results := make([][]byte, 0, writeCount)
+	for _, request := range block.Requests {
+		for _, write := range request.Writes {
+			e.requestIndex = uint32(len(results))
+			results = append(results, e.executeRequest(write.Body))
+		}
 	}
 	e.saveChanges()
 	e.saveAccounts()

@@ -26,6 +26,10 @@ const (
 	MaxValueBytes = 1 << 20
 	// MaxRequestBytes bounds an encoded Request.
 	MaxRequestBytes = 2 << 20
+	// MaxFrameLength bounds the reads or the writes of one frame.
+	MaxFrameLength = 256
+	// MaxWriteFrameBytes bounds an encoded Request with several writes.
+	MaxWriteFrameBytes = 256 << 10
 
 	MaxChainLength      = 4
 	MaxCertificateBytes = 4 << 10

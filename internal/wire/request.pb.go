@@ -21,11 +21,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Request is a signed write (W1).
+// Request is the unit of ordering: one write that its signer signed, or a frame of writes that their
+// host signed (W1).
 type Request struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Body          []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"` // Encoded RequestBody.
-	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Body          []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`                      // Encoded RequestBody. Empty in a frame.
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`            // In a frame, it covers the count and the Merkle root of the writes.
+	Writes        [][]byte               `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`                  // Each is an encoded RequestBody without format_version and cluster_id.
+	HostKey       []byte                 `protobuf:"bytes,4,opt,name=host_key,json=hostKey,proto3" json:"host_key,omitempty"` // Ed25519.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +77,105 @@ func (x *Request) GetSignature() []byte {
 	return nil
 }
 
+func (x *Request) GetWrites() [][]byte {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *Request) GetHostKey() []byte {
+	if x != nil {
+		return x.HostKey
+	}
+	return nil
+}
+
+// FramedWrite proves that a frame held one write.
+type FramedWrite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Write         []byte                 `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
+	HostKey       []byte                 `protobuf:"bytes,2,opt,name=host_key,json=hostKey,proto3" json:"host_key,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	Index         uint32                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	WriteCount    uint32                 `protobuf:"varint,5,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	MerklePath    [][]byte               `protobuf:"bytes,6,rep,name=merkle_path,json=merklePath,proto3" json:"merkle_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FramedWrite) Reset() {
+	*x = FramedWrite{}
+	mi := &file_heptad_v1_request_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FramedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FramedWrite) ProtoMessage() {}
+
+func (x *FramedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_request_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FramedWrite.ProtoReflect.Descriptor instead.
+func (*FramedWrite) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_request_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FramedWrite) GetWrite() []byte {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
+func (x *FramedWrite) GetHostKey() []byte {
+	if x != nil {
+		return x.HostKey
+	}
+	return nil
+}
+
+func (x *FramedWrite) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *FramedWrite) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *FramedWrite) GetWriteCount() uint32 {
+	if x != nil {
+		return x.WriteCount
+	}
+	return 0
+}
+
+func (x *FramedWrite) GetMerklePath() [][]byte {
+	if x != nil {
+		return x.MerklePath
+	}
+	return nil
+}
+
 type RequestBody struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -87,13 +189,16 @@ type RequestBody struct {
 	// Exactly one of these is set.
 	Transaction       []byte `protobuf:"bytes,9,opt,name=transaction,proto3" json:"transaction,omitempty"`                                       // Encoded Transaction.
 	MembershipCommand []byte `protobuf:"bytes,10,opt,name=membership_command,json=membershipCommand,proto3" json:"membership_command,omitempty"` // Encoded MembershipCommand.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In a frame: signer_key's signature on the host key and on the expiry of its certificate.
+	Delegation           []byte `protobuf:"bytes,11,opt,name=delegation,proto3" json:"delegation,omitempty"`
+	DelegationNotAfterNs int64  `protobuf:"varint,12,opt,name=delegation_not_after_ns,json=delegationNotAfterNs,proto3" json:"delegation_not_after_ns,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RequestBody) Reset() {
 	*x = RequestBody{}
-	mi := &file_heptad_v1_request_proto_msgTypes[1]
+	mi := &file_heptad_v1_request_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -105,7 +210,7 @@ func (x *RequestBody) String() string {
 func (*RequestBody) ProtoMessage() {}
 
 func (x *RequestBody) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_request_proto_msgTypes[1]
+	mi := &file_heptad_v1_request_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -118,7 +223,7 @@ func (x *RequestBody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBody.ProtoReflect.Descriptor instead.
 func (*RequestBody) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_request_proto_rawDescGZIP(), []int{1}
+	return file_heptad_v1_request_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RequestBody) GetFormatVersion() uint32 {
@@ -191,6 +296,20 @@ func (x *RequestBody) GetMembershipCommand() []byte {
 	return nil
 }
 
+func (x *RequestBody) GetDelegation() []byte {
+	if x != nil {
+		return x.Delegation
+	}
+	return nil
+}
+
+func (x *RequestBody) GetDelegationNotAfterNs() int64 {
+	if x != nil {
+		return x.DelegationNotAfterNs
+	}
+	return 0
+}
+
 // Result is the outcome of one request in one block.
 type Result struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -207,7 +326,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_heptad_v1_request_proto_msgTypes[2]
+	mi := &file_heptad_v1_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +338,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_request_proto_msgTypes[2]
+	mi := &file_heptad_v1_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +351,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_request_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Result) GetCode() Code {
@@ -291,7 +410,7 @@ type Executed struct {
 
 func (x *Executed) Reset() {
 	*x = Executed{}
-	mi := &file_heptad_v1_request_proto_msgTypes[3]
+	mi := &file_heptad_v1_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +422,7 @@ func (x *Executed) String() string {
 func (*Executed) ProtoMessage() {}
 
 func (x *Executed) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_request_proto_msgTypes[3]
+	mi := &file_heptad_v1_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +435,7 @@ func (x *Executed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Executed.ProtoReflect.Descriptor instead.
 func (*Executed) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_request_proto_rawDescGZIP(), []int{3}
+	return file_heptad_v1_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Executed) GetEpochDigest() []byte {
@@ -368,7 +487,7 @@ type ResultProof struct {
 
 func (x *ResultProof) Reset() {
 	*x = ResultProof{}
-	mi := &file_heptad_v1_request_proto_msgTypes[4]
+	mi := &file_heptad_v1_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +499,7 @@ func (x *ResultProof) String() string {
 func (*ResultProof) ProtoMessage() {}
 
 func (x *ResultProof) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_request_proto_msgTypes[4]
+	mi := &file_heptad_v1_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +512,7 @@ func (x *ResultProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultProof.ProtoReflect.Descriptor instead.
 func (*ResultProof) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_request_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ResultProof) GetRequestDigest() []byte {
@@ -431,6 +550,75 @@ func (x *ResultProof) GetExecuted() *Executed {
 	return nil
 }
 
+// RangeProof ties the results of a request's writes, which are adjacent, to an Executed statement.
+type RangeProof struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Executed       *Executed              `protobuf:"bytes,1,opt,name=executed,proto3" json:"executed,omitempty"`
+	FirstIndex     uint32                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	Results        [][]byte               `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`                                     // Encoded Result messages.
+	MerkleBoundary [][]byte               `protobuf:"bytes,4,rep,name=merkle_boundary,json=merkleBoundary,proto3" json:"merkle_boundary,omitempty"` // The siblings of the range, from the leaves up, left before right.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RangeProof) Reset() {
+	*x = RangeProof{}
+	mi := &file_heptad_v1_request_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeProof) ProtoMessage() {}
+
+func (x *RangeProof) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_request_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeProof.ProtoReflect.Descriptor instead.
+func (*RangeProof) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_request_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RangeProof) GetExecuted() *Executed {
+	if x != nil {
+		return x.Executed
+	}
+	return nil
+}
+
+func (x *RangeProof) GetFirstIndex() uint32 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *RangeProof) GetResults() [][]byte {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *RangeProof) GetMerkleBoundary() [][]byte {
+	if x != nil {
+		return x.MerkleBoundary
+	}
+	return nil
+}
+
 // Receipt proves that a quorum executed a request (W3).
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -444,7 +632,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_heptad_v1_request_proto_msgTypes[5]
+	mi := &file_heptad_v1_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +644,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_request_proto_msgTypes[5]
+	mi := &file_heptad_v1_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +657,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_request_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Receipt) GetFormatVersion() uint32 {
@@ -504,10 +692,21 @@ var File_heptad_v1_request_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x17heptad/v1/request.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\";\n" +
+	"\x17heptad/v1/request.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\"n\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x84\x03\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x16\n" +
+	"\x06writes\x18\x03 \x03(\fR\x06writes\x12\x19\n" +
+	"\bhost_key\x18\x04 \x01(\fR\ahostKey\"\xb4\x01\n" +
+	"\vFramedWrite\x12\x14\n" +
+	"\x05write\x18\x01 \x01(\fR\x05write\x12\x19\n" +
+	"\bhost_key\x18\x02 \x01(\fR\ahostKey\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\rR\x05index\x12\x1f\n" +
+	"\vwrite_count\x18\x05 \x01(\rR\n" +
+	"writeCount\x12\x1f\n" +
+	"\vmerkle_path\x18\x06 \x03(\fR\n" +
+	"merklePath\"\xdb\x03\n" +
 	"\vRequestBody\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -523,7 +722,11 @@ const file_heptad_v1_request_proto_rawDesc = "" +
 	"\aattempt\x18\b \x01(\rR\aattempt\x12 \n" +
 	"\vtransaction\x18\t \x01(\fR\vtransaction\x12-\n" +
 	"\x12membership_command\x18\n" +
-	" \x01(\fR\x11membershipCommand\"\xf2\x01\n" +
+	" \x01(\fR\x11membershipCommand\x12\x1e\n" +
+	"\n" +
+	"delegation\x18\v \x01(\fR\n" +
+	"delegation\x125\n" +
+	"\x17delegation_not_after_ns\x18\f \x01(\x03R\x14delegationNotAfterNs\"\xf2\x01\n" +
 	"\x06Result\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x12\x1f\n" +
 	"\vis_recorded\x18\x02 \x01(\bR\n" +
@@ -547,7 +750,14 @@ const file_heptad_v1_request_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x1f\n" +
 	"\vmerkle_path\x18\x04 \x03(\fR\n" +
 	"merklePath\x12/\n" +
-	"\bexecuted\x18\x05 \x01(\v2\x13.heptad.v1.ExecutedR\bexecuted\"\xb0\x01\n" +
+	"\bexecuted\x18\x05 \x01(\v2\x13.heptad.v1.ExecutedR\bexecuted\"\xa1\x01\n" +
+	"\n" +
+	"RangeProof\x12/\n" +
+	"\bexecuted\x18\x01 \x01(\v2\x13.heptad.v1.ExecutedR\bexecuted\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\rR\n" +
+	"firstIndex\x12\x18\n" +
+	"\aresults\x18\x03 \x03(\fR\aresults\x12'\n" +
+	"\x0fmerkle_boundary\x18\x04 \x03(\fR\x0emerkleBoundary\"\xb0\x01\n" +
 	"\aReceipt\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x05proof\x18\x02 \x01(\v2\x16.heptad.v1.ResultProofR\x05proof\x12\x14\n" +
@@ -568,31 +778,34 @@ func file_heptad_v1_request_proto_rawDescGZIP() []byte {
 	return file_heptad_v1_request_proto_rawDescData
 }
 
-var file_heptad_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_heptad_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_heptad_v1_request_proto_goTypes = []any{
 	(*Request)(nil),          // 0: heptad.v1.Request
-	(*RequestBody)(nil),      // 1: heptad.v1.RequestBody
-	(*Result)(nil),           // 2: heptad.v1.Result
-	(*Executed)(nil),         // 3: heptad.v1.Executed
-	(*ResultProof)(nil),      // 4: heptad.v1.ResultProof
-	(*Receipt)(nil),          // 5: heptad.v1.Receipt
-	(*CertificateChain)(nil), // 6: heptad.v1.CertificateChain
-	(Code)(0),                // 7: heptad.v1.Code
-	(*OperationResult)(nil),  // 8: heptad.v1.OperationResult
-	(*MemberSignature)(nil),  // 9: heptad.v1.MemberSignature
+	(*FramedWrite)(nil),      // 1: heptad.v1.FramedWrite
+	(*RequestBody)(nil),      // 2: heptad.v1.RequestBody
+	(*Result)(nil),           // 3: heptad.v1.Result
+	(*Executed)(nil),         // 4: heptad.v1.Executed
+	(*ResultProof)(nil),      // 5: heptad.v1.ResultProof
+	(*RangeProof)(nil),       // 6: heptad.v1.RangeProof
+	(*Receipt)(nil),          // 7: heptad.v1.Receipt
+	(*CertificateChain)(nil), // 8: heptad.v1.CertificateChain
+	(Code)(0),                // 9: heptad.v1.Code
+	(*OperationResult)(nil),  // 10: heptad.v1.OperationResult
+	(*MemberSignature)(nil),  // 11: heptad.v1.MemberSignature
 }
 var file_heptad_v1_request_proto_depIdxs = []int32{
-	6, // 0: heptad.v1.RequestBody.signer_chain:type_name -> heptad.v1.CertificateChain
-	7, // 1: heptad.v1.Result.code:type_name -> heptad.v1.Code
-	8, // 2: heptad.v1.Result.operations:type_name -> heptad.v1.OperationResult
-	3, // 3: heptad.v1.ResultProof.executed:type_name -> heptad.v1.Executed
-	4, // 4: heptad.v1.Receipt.proof:type_name -> heptad.v1.ResultProof
-	9, // 5: heptad.v1.Receipt.signatures:type_name -> heptad.v1.MemberSignature
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8,  // 0: heptad.v1.RequestBody.signer_chain:type_name -> heptad.v1.CertificateChain
+	9,  // 1: heptad.v1.Result.code:type_name -> heptad.v1.Code
+	10, // 2: heptad.v1.Result.operations:type_name -> heptad.v1.OperationResult
+	4,  // 3: heptad.v1.ResultProof.executed:type_name -> heptad.v1.Executed
+	4,  // 4: heptad.v1.RangeProof.executed:type_name -> heptad.v1.Executed
+	5,  // 5: heptad.v1.Receipt.proof:type_name -> heptad.v1.ResultProof
+	11, // 6: heptad.v1.Receipt.signatures:type_name -> heptad.v1.MemberSignature
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_request_proto_init() }
@@ -608,7 +821,7 @@ func file_heptad_v1_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_request_proto_rawDesc), len(file_heptad_v1_request_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -140,9 +140,13 @@ func (n *wrappedNode) forgeSignedBlock(original *node.SignedBlock) *node.SignedB
 	executed := original.Results.Executed
 	block := &operation.Block{BlockHeader: operation.BlockHeader{Sequence: executed.Sequence}, Digest: wire.Digest(executed.BlockDigest)}
 	var results [][]byte
-	for index, digest := range original.Results.RequestDigests {
-		block.Requests = append(block.Requests, &operation.Request{Digest: digest})
-		results = append(results, wire.Encode(&wire.Result{Code: wire.Code_CODE_DENIED, IsRecorded: true, Sequence: executed.Sequence, Index: uint32(index)}))
+	for _, source := range original.Results.Requests {
+		request := &operation.Request{Digest: source.Digest}
+		for _, digest := range original.Results.WriteDigests[source.FirstIndex:][:source.WriteCount] {
+			request.Writes = append(request.Writes, operation.Write{Digest: digest})
+			results = append(results, wire.Encode(&wire.Result{Code: wire.Code_CODE_DENIED, IsRecorded: true, Sequence: executed.Sequence, Index: uint32(len(results))}))
+		}
+		block.Requests = append(block.Requests, request)
 	}
 	forged := &node.SignedBlock{Epoch: original.Epoch, Results: operation.NewBlockResults(original.Epoch.Digest, block, results)}
 	if key := n.GetServingState().ActiveKey; key != nil {

@@ -16,7 +16,7 @@ import (
 // buildSavedWrite returns a write whose receipt members 0 to 2 signed with their keys in epoch.
 func buildSavedWrite(cluster *pkitest.Cluster, epoch *membership.Epoch, sequence, version uint64) SavedWrite {
 	result := &wire.Result{Code: wire.Code_CODE_OK, IsRecorded: true, Sequence: sequence, Operations: []*wire.OperationResult{{Version: version}}}
-	block := &operation.Block{BlockHeader: operation.BlockHeader{Sequence: sequence}, Requests: []*operation.Request{{}}}
+	block := &operation.Block{BlockHeader: operation.BlockHeader{Sequence: sequence}, Requests: []*operation.Request{{Writes: make([]operation.Write, 1)}}}
 	results := operation.NewBlockResults(epoch.Digest, block, [][]byte{wire.Encode(result)})
 	receipt := &wire.Receipt{FormatVersion: wire.FormatVersion, Proof: results.BuildProof(0), Epoch: epoch.Encoded}
 	for member, company := range cluster.Companies[:3] {

@@ -63,7 +63,7 @@ func (p *process) serveWrite(write *Write, request *operation.Request) {
 }
 
 func (p *process) replyToWrites(block *node.SignedBlock) {
-	for index, digest := range block.Results.RequestDigests {
+	for index, digest := range block.Results.WriteDigests {
 		p.signedResults[digest] = signedResult{block, index}
 		if write := p.waitingWrites[digest]; write != nil {
 			delete(p.waitingWrites, digest)
