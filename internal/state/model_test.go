@@ -76,8 +76,8 @@ func (m keyModel) applyOperation(name string, entry *wire.Operation, nowNs int64
 		changeSelected(kind.Delete, func(version *modelVersion) { version.isDeleted = true })
 	case *wire.Operation_Undelete:
 		changeSelected(kind.Undelete, func(version *modelVersion) {
-			if !version.hasValue(nowNs) {
-				version.isDeleted, version.expiresAtNs = false, 0
+			if version.isDeleted = false; version.expiresAtNs <= nowNs {
+				version.expiresAtNs = 0
 			}
 		})
 	case *wire.Operation_Destroy:
