@@ -24,6 +24,8 @@ type ClusterStatus struct {
 	Epoch    uint64 `json:"epoch"`
 	View     uint64 `json:"view"`
 	Sequence uint64 `json:"sequence"`
+	// LogTimeOffset is the time of the block at Sequence minus this machine's clock. Values expire by log time.
+	LogTimeOffset time.Duration `json:"log_time_offset_ns"`
 	// Primary is empty if no member answered.
 	Primary string `json:"primary"`
 	// HasQuorum reports that at least QuorumSize members are serving.
@@ -74,11 +76,12 @@ func (s *Session) GetStatus(ctx context.Context) (ClusterStatus, error) {
 	members := s.client.trust.getMembers()
 	status := ClusterStatus{QuorumSize: members.GetQuorumSize(), VoterCount: members.GetVoterCount(), MemberListVersion: members.Version}
 	var reports []*wire.StatusReport
+	var answerTime time.Time
 	servingCount := 0
 	for index, answer := range answers {
 		status.Members = append(status.Members, convertMemberStatus(members.Members[index].Name, answer))
 		if answer.Report != nil && members.IsVoter(index) {
-			reports = append(reports, answer.Report)
+			reports, answerTime = append(reports, answer.Report), answer.ArrivalTime
 		}
 		if answer.Report.GetIsServing() && members.IsVoter(index) {
 			servingCount++
@@ -97,6 +100,8 @@ func (s *Session) GetStatus(ctx context.Context) (ClusterStatus, error) {
 	status.Epoch = selectValue((*wire.StatusReport).GetEpoch)
 	status.View = selectValue((*wire.StatusReport).GetView)
 	status.Sequence = selectValue((*wire.StatusReport).GetExecutedSequence)
+	logTimeNs := selectValue(func(report *wire.StatusReport) uint64 { return uint64(report.LogTimeNs) })
+	status.LogTimeOffset = time.Unix(0, int64(logTimeNs)).Sub(answerTime)
 	status.Primary = members.Members[members.GetPrimary(status.View)].Name
 	status.HasQuorum = servingCount >= status.QuorumSize
 	for index := range status.Members {

@@ -42,8 +42,8 @@ A proof of equivocation is shown only after its signatures are verified.`,
 
 func formatStatus(status client.ClusterStatus) string {
 	var text, notes strings.Builder
-	fmt.Fprintf(&text, "Epoch %d, view %d, primary %s, sequence %d, quorum %d of %d\n\n",
-		status.Epoch, status.View, status.Primary, status.Sequence, status.QuorumSize, status.VoterCount)
+	fmt.Fprintf(&text, "Epoch %d, view %d, primary %s, sequence %d, quorum %d of %d\nLog time is %+.1f s from this machine's clock\n\n",
+		status.Epoch, status.View, status.Primary, status.Sequence, status.QuorumSize, status.VoterCount, status.LogTimeOffset.Seconds())
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "COMPANY\tADDRESS\tSTATE\tEPOCH\tVIEW\tLAG\tACTIVE KEY\tGENERATION\tCERTIFICATE\tCLOCK SKEW\tISSUER\tPROTOCOL\tRESPONSE TIME")
 	for _, member := range status.Members {

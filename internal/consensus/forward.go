@@ -52,7 +52,7 @@ func (c *Core) forwardRequests() {
 	}
 	c.monitor.oldestForwardTime = time.Time{}
 	c.monitor.forwardScanTime = c.Clock.Schedule(forwardScanInterval)
-	c.queue.removeExpired(c.Clock.Now)
+	c.queue.removeExpired(c.Clock)
 	if c.signer == nil || c.isPrimary() || !c.voting.hasTip {
 		return
 	}

@@ -215,3 +215,15 @@ func TestM2ReplicaVotesOnlyForBarrierUntilQuorumHasExecutedIt(t *testing.T) {
 	f.sendStatus(started, 2)
 	require.True(t, f.core.CanStartNextEpoch())
 }
+
+func TestO8TimeGoesBackwardOnlyIfLocalClockIsFarBehindParent(t *testing.T) {
+	for step, isVoteExpected := range map[time.Duration]bool{-20 * time.Second: false, -time.Minute: true} {
+		f := newFixtureWithTip(t)
+		f.clock.SetWallOffset(step)
+		header := f.buildBlock(f.parent).BlockHeader
+		header.Time = f.parent.Time - int64(45*time.Second)
+		block := operation.NewBlock(header, nil)
+		f.sendProposal(0, block)
+		require.Equal(t, isVoteExpected, f.hasVoted(preparePhase, 0, block), "step=%s", step)
+	}
+}

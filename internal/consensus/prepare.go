@@ -180,7 +180,7 @@ func (c *Core) getLastBlockTime(window []*operation.Block) int64 {
 	return window[len(window)-1].Time
 }
 
-// isValidChild applies O2 and O3 to a proposed block.
+// isValidChild applies O2, O3 and O8 to a proposed block.
 func (c *Core) isValidChild(block *operation.Block, parentTime int64) bool {
 	if block.Parent != c.voting.anchor.Digest {
 		c.rejectProposal("O2", fmt.Errorf("block %d is not a child of the last prepared block", block.Sequence))
@@ -192,17 +192,17 @@ func (c *Core) isValidChild(block *operation.Block, parentTime int64) bool {
 		c.rejectProposal("O3", fmt.Errorf("block %d has rules_revision=0, expected %d", block.Sequence, wire.BlockRulesRevision))
 		return false
 	}
-	if block.Time < parentTime {
-		c.rejectProposal("O3", fmt.Errorf("block %d has an earlier time than its parent", block.Sequence))
+	if block.Time < parentTime && !c.isFarAhead(parentTime, block.Time) {
+		c.rejectProposal("O8", fmt.Errorf("block %d has an earlier time than its parent", block.Sequence))
 		return false
 	}
-	skew := time.Unix(0, block.Time).Sub(c.Clock.Now)
 	isVouched := c.round.prepares.getCount(tallyKey{view: c.voting.view, block: getBlockReference(block)}) > c.epoch.GetFaultCount()
-	if skew.Abs() > c.MaxClockSkew && (block.Time != parentTime || skew < 0) && !isVouched {
+	if !isVouched && !c.isBlockTimePlausible(block.Time, parentTime) {
 		// The local clock may be the wrong one, so this alone raises no suspicion.
 		if !c.round.hasRejectedProposal {
 			c.round.hasRejectedProposal = true
-			c.Outbox.Reject(c.getPrimary(), "O3", fmt.Errorf("the time of block %d is %s from the local clock, limit %s", block.Sequence, skew, c.MaxClockSkew))
+			skew := time.Unix(0, block.Time).Sub(c.Clock.GetWallTime())
+			c.Outbox.Reject(c.getPrimary(), "O8", fmt.Errorf("the time of block %d is %s from the local clock, limit %s", block.Sequence, skew, c.MaxClockSkew))
 		}
 		return false
 	}

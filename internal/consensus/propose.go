@@ -21,7 +21,9 @@ func (c *Core) proposeBlock() {
 		Epoch:    c.epoch.Number,
 		Sequence: c.voting.anchor.Sequence + 1,
 		Parent:   c.voting.anchor.Digest,
-		Time:     max(c.Clock.Now.UnixNano(), c.getLastBlockTime(window)),
+		Time:     c.chooseBlockTime(c.getLastBlockTime(window)),
+
+		FollowsClockStep: c.Clock.hasRecentlyStepped(),
 	}
 	block := operation.NewBlock(header, c.queue.takeBatch(c.Clock.Now))
 	c.storeBlock(block)

@@ -277,11 +277,11 @@ func (q *requestQueue) removeCommitted(block *operation.Block) {
 
 // removeExpired removes the requests at the front of each source whose deadline has passed.
 // Forwarded ones stay, because the sender's clock decides when it stops timing them.
-func (q *requestQueue) removeExpired(now time.Time) {
+func (q *requestQueue) removeExpired(clock *Clock) {
 	for _, source := range q.sources {
 		for !source.isForwarded && source.waiting.Len() > 0 {
 			entry := source.waiting.Front().Value.(*queueEntry)
-			if entry.request.Body.DeadlineNs >= now.UnixNano() || now.Sub(entry.arrivalTime) < minQueueTime {
+			if entry.request.Body.DeadlineNs >= clock.GetWallTime().UnixNano() || clock.Now.Sub(entry.arrivalTime) < minQueueTime {
 				break
 			}
 			q.remove(entry)

@@ -67,6 +67,14 @@ type KeysCreated struct {
 	Active, Standby SigningKey
 }
 
+// ClockStepped reports that the wall clock is now Offset ahead of the times that the caller passes to
+// the node. Those never step.
+type ClockStepped struct {
+	Offset time.Duration
+}
+
+func (e ClockStepped) applyTo(n *Node) { n.clock.SetWallOffset(e.Offset) }
+
 // ShutdownStarted makes the replica ask its peers for another primary if it is the current one.
 type ShutdownStarted struct{}
 

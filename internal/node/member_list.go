@@ -52,7 +52,7 @@ func (n *Node) handleListStatement(member int, statement listStatement) {
 			statements[index] = quorum.MemberListStatement{Members: other.listStatement.next, NotAfter: other.binding.NotAfter}
 		}
 	}
-	if chosen := quorum.ChooseMemberList(n.members, statements, n.clock.Now); chosen != n.members {
+	if chosen := quorum.ChooseMemberList(n.members, statements, n.clock.GetWallTime()); chosen != n.members {
 		n.core.SetTrustedMembers(chosen)
 		clear(n.catchUp.confirmations) // They were counted under the previous list.
 		n.adoptMembers()

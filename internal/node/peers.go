@@ -123,7 +123,7 @@ func (n *Node) expireBindings() {
 }
 
 func (n *Node) expireBinding(member int) {
-	if binding := n.peers[member].binding; binding != nil && n.clock.Now.After(binding.NotAfter) {
+	if binding := n.peers[member].binding; binding != nil && n.clock.GetWallTime().After(binding.NotAfter) {
 		n.unbindPeer(member, fmt.Errorf("the binding expired at %s", binding.NotAfter.Format(time.RFC3339)), false)
 	}
 }

@@ -72,11 +72,11 @@ func (n *Node) isKeyOld(key *SigningKey) bool {
 	return n.execution.head.Time >= key.NotAfter.UnixNano()-n.genesis.Message.Parameters.RotationIntervalNs
 }
 
-// isInstallable reports whether a pending key's certificate is valid now or soon. One from an issuer
+// isInstallable reports whether a key's certificate is valid now or soon. One from an issuer
 // whose clock was ahead is not, and waiting for it would outlast the current keys.
 func (n *Node) isInstallable(key *SigningKey) bool {
 	parameters, logTime := n.genesis.Message.Parameters, n.execution.head.Time
-	latestTime := max(logTime, n.clock.Now.UnixNano()) + 2*parameters.RotationIntervalNs + 2*parameters.MaxClockSkewNs + int64(time.Second)
+	latestTime := max(logTime, n.clock.GetWallTime().UnixNano()) + 2*parameters.RotationIntervalNs + 2*parameters.MaxClockSkewNs + int64(time.Second)
 	return logTime < key.NotAfter.UnixNano() && key.NotAfter.UnixNano() <= latestTime
 }
 
@@ -88,7 +88,7 @@ func (n *Node) needsNewKeys() bool {
 		return false
 	}
 	activeKey := n.serving.Load().ActiveKey
-	isDue := activeKey == nil || len(own.StandbyKey) == 0 || n.keys.isRotationRequested || n.isKeyOld(activeKey)
+	isDue := activeKey == nil || len(own.StandbyKey) == 0 || n.keys.isRotationRequested || n.isKeyOld(activeKey) || !n.isInstallable(activeKey)
 	return isDue && n.getConfirmedSequence() <= n.execution.head.Sequence+maxRotationLag
 }
 
@@ -128,7 +128,7 @@ func (n *Node) submitInstallKeys(generation uint64) {
 		SignerChain:       active.Chain,
 		SessionId:         publicKey[:operation.SessionIDSize],
 		RequestNumber:     n.execution.head.Sequence + 1,
-		DeadlineNs:        n.clock.Now.Add(installDeadline).UnixNano(),
+		DeadlineNs:        n.clock.GetWallTime().Add(installDeadline).UnixNano(),
 		MembershipCommand: wire.Encode(command),
 	})
 	n.keys.submitTime, n.keys.submitSequence = n.clock.Now, n.execution.head.Sequence

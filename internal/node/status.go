@@ -81,7 +81,7 @@ func (n *Node) sendStatuses() {
 			IsLeaving:         reporter.isLeaving,
 			DiskLatencyNs:     int64(reporter.diskLatency),
 			SendTimeNs:        int64(n.getUptime()),
-			WallTimeNs:        n.clock.Now.UnixNano(),
+			WallTimeNs:        n.clock.GetWallTime().UnixNano(),
 		}
 		received, _ := n.core.GetPeerStatus(member)
 		if received != nil {
@@ -184,7 +184,7 @@ func (n *Node) GetStatus(now time.Time) Status {
 	}
 	for member := range n.peers {
 		received, roundTrip := n.core.GetPeerStatus(member)
-		status.Peers[member] = PeerStatus{IsBound: n.peers[member].binding != nil, Status: received, StatusTime: n.peers[member].statusArrivalTime, RoundTrip: roundTrip}
+		status.Peers[member] = PeerStatus{IsBound: n.peers[member].binding != nil, Status: received, StatusTime: n.clock.ConvertToWallTime(n.peers[member].statusArrivalTime), RoundTrip: roundTrip}
 	}
 	return status
 }

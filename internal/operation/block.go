@@ -23,6 +23,8 @@ type BlockHeader struct {
 	// HasOriginalRules marks a block of rules revision 0. Its outcomes may have been confirmed, so it
 	// executes under the rules that held when it was proposed.
 	HasOriginalRules bool
+	// FollowsClockStep reports that the primary's wall clock has recently stepped (O8).
+	FollowsClockStep bool
 }
 
 // IsExecutableIn reports whether the block may be committed and executed in epoch. Replicas with the
@@ -66,6 +68,8 @@ func NewBlock(header BlockHeader, requests []*Request) *Block {
 		ParentDigest:  header.Parent[:],
 		TimeNs:        header.Time,
 		Requests:      make([][]byte, len(requests)),
+
+		FollowsClockStep: header.FollowsClockStep,
 	}
 	if !header.HasOriginalRules {
 		message.RulesRevision = wire.BlockRulesRevision
@@ -108,10 +112,13 @@ func decodeBlock(encoded []byte, clusterID wire.Digest, findInvalid verifyFunc) 
 		return nil, fmt.Errorf("%w: %d requests, limit %d", ErrInvalidBlock, len(message.Requests), wire.MaxBlockRequestCount)
 	}
 	block := &Block{
-		BlockHeader: BlockHeader{Epoch: message.Epoch, Sequence: message.Sequence, Parent: parent, Time: message.TimeNs, HasOriginalRules: message.RulesRevision == 0},
-		Requests:    make([]*Request, len(message.Requests)),
-		Encoded:     encoded,
-		Digest:      wire.ComputeDigest(blockDomain, encoded),
+		BlockHeader: BlockHeader{
+			Epoch: message.Epoch, Sequence: message.Sequence, Parent: parent, Time: message.TimeNs,
+			HasOriginalRules: message.RulesRevision == 0, FollowsClockStep: message.FollowsClockStep,
+		},
+		Requests: make([]*Request, len(message.Requests)),
+		Encoded:  encoded,
+		Digest:   wire.ComputeDigest(blockDomain, encoded),
 	}
 	for index, decoded := range decodeRequests(message.Requests, clusterID, findInvalid) {
 		if block.Requests[index] = decoded.Request; decoded.Err != nil {

@@ -54,6 +54,14 @@ func (r *replica) checkReadiness(ctx context.Context) error {
 	case lag > wire.MaxHealthyLag:
 		return fmt.Errorf("the replica lags by %d blocks, expected at most %d", lag, wire.MaxHealthyLag)
 	}
+	return r.checkLogTime(status, now)
+}
+
+// checkLogTime fails while log time is so far ahead of the local clock that writes are past their deadline.
+func (r *replica) checkLogTime(status node.Status, now time.Time) error {
+	if lead, limit := status.LogTime.Sub(now), time.Duration(r.genesis.Message.Parameters.MaxClockSkewNs); lead > limit {
+		return fmt.Errorf("log time is %s ahead of its clock, expected at most %s (O8)", lead.Round(time.Second), limit)
+	}
 	return nil
 }
 
@@ -90,6 +98,10 @@ func (r *replica) addHealth(report *wire.StatusReport, status node.Status, now t
 	}
 	report.IsIssuerReachable, report.IsLeaving, report.IsDiskFull = r.isIssuerReachable.Load(), r.isLeaving.Load(), r.isDiskFull(now)
 	report.IsFetchingSnapshot, report.EquivocationProofs = status.IsFetchingSnapshot, r.proofs.listProofs()
+	report.LogTimeNs = status.LogTime.UnixNano()
+	if err := r.checkLogTime(status, now); err != nil {
+		report.Alarms = append(report.Alarms, err.Error())
+	}
 	if report.IsDiskFull {
 		report.Alarms = append(report.Alarms, "its disk is full (C6)")
 	}

@@ -15,14 +15,16 @@ func (r *replica) runNodeLoop(ctx context.Context) error {
 	defer timer.Stop()
 	var batch []node.Event
 	var deadline time.Time
+	clock := steadyClock{origin: time.Now()}
 	for {
 		batch = r.inbox.takeBatch(batch[:0])
-		now := time.Now()
+		now := clock.getTime()
+		batch = clock.appendStep(batch, now, time.Now())
 		for _, event := range batch {
 			r.node.HandleEvent(now, event)
 		}
 		clear(batch)
-		effects := r.node.TakeEffects(time.Now())
+		effects := r.node.TakeEffects(clock.getTime())
 		if effects.Failure != nil {
 			r.monitor.recordNotices(effects.Notices)
 			return fmt.Errorf("the replica cannot continue safely: %w", effects.Failure)
@@ -37,7 +39,7 @@ func (r *replica) runNodeLoop(ctx context.Context) error {
 		case <-timer.C:
 			deadline = time.Time{}
 		case response := <-r.statusRequests:
-			response <- r.node.GetStatus(time.Now())
+			response <- r.node.GetStatus(clock.getTime())
 		case <-ctx.Done():
 			return nil
 		}

@@ -136,7 +136,6 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	}
 	record := parent.record.CloneVT()
 	record.Sequence, record.BlockEpoch, record.BlockDigest = block.Sequence, parent.head.Epoch.Number, bytes.Clone(block.Digest[:])
-	record.TimeNs = max(record.TimeNs, block.Time)
 	e := m.newExecutor(parent.head.Epoch, parent.chains, parent.cache, record)
 	e.hasOriginalRules = block.HasOriginalRules
 	e.derivedState, e.digests = parent.derivedState, growDigestCache(parent.digests, m.database, block.Sequence)
@@ -144,6 +143,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	writeCount := block.GetWriteCount()
 	e.resultBytes.nextBytes, e.auditBytes.nextBytes = writeCount*typicalResultBytes, writeCount*typicalAuditEntryBytes
 
+	e.advanceLogTime(block.BlockHeader)
 	e.fireTimers()
 	results := make([][]byte, 0, writeCount)
 	for _, request := range block.Requests {
@@ -212,7 +212,7 @@ func (e *executor) executeRequest(body *wire.RequestBody) []byte {
 	switch {
 	case signer.isUsedSigningKey:
 		return encodeUnrecorded(wire.Code_CODE_NOT_ADMITTED)
-	case body.DeadlineNs < e.head.TimeNs:
+	case e.isPastDeadline(body.DeadlineNs):
 		return encodeUnrecorded(wire.Code_CODE_PAST_DEADLINE)
 	// An admitting replica allows one skew, and its clock may be another ahead of log time.
 	case isDeadlineTooFar(body, e.head.TimeNs, 2*e.parameters.MaxClockSkewNs):

@@ -60,13 +60,13 @@ func (e *executor) scheduleBlockTimer(timeNs int64, kind byte, keysToDelete [][]
 // from passing over the store's own tombstones of earlier timers.
 func (e *executor) fireTimers() {
 	cursor := e.head.TimerCursor
-	if len(cursor) == 0 || getTimerTime(cursor) > e.head.TimeNs {
+	if len(cursor) == 0 || getTimerTime(cursor) > e.getTimerClock() {
 		return
 	}
 	workCount := 0
 	e.head.TimerCursor = nil
 	e.scanRange(cursor, []byte{tableTimer + 1}, func(key, value []byte) bool {
-		if workCount >= maxTimerWorkPerBlock || getTimerTime(key) > e.head.TimeNs {
+		if workCount >= maxTimerWorkPerBlock || getTimerTime(key) > e.getTimerClock() {
 			e.head.TimerCursor = bytes.Clone(key)
 			return false
 		}
@@ -89,6 +89,7 @@ func (e *executor) fireTimer(timerKey []byte, timer *wire.TimerRecord) {
 		e.head.ChangeLogHorizon = max(e.head.ChangeLogHorizon, binary.BigEndian.Uint64(subject)) // A restore raises it too.
 	case timerOutcomes:
 		e.removedOutcomeKeys = append(e.removedOutcomeKeys, timer.Keys...)
+		e.recordOutcomeRemoval(getTimerTime(timerKey))
 	case timerExpiry:
 		e.expireVersion(string(subject[numberSize:]), binary.BigEndian.Uint64(subject))
 	case timerSigner:

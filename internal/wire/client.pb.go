@@ -1182,6 +1182,7 @@ type StatusReport struct {
 	IsFetchingSnapshot    bool                 `protobuf:"varint,54,opt,name=is_fetching_snapshot,json=isFetchingSnapshot,proto3" json:"is_fetching_snapshot,omitempty"`
 	IsDiskFull            bool                 `protobuf:"varint,55,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	EquivocationProofs    []*EquivocationProof `protobuf:"bytes,56,rep,name=equivocation_proofs,json=equivocationProofs,proto3" json:"equivocation_proofs,omitempty"` // At most one per member.
+	LogTimeNs             int64                `protobuf:"varint,57,opt,name=log_time_ns,json=logTimeNs,proto3" json:"log_time_ns,omitempty"`                         // Of the last executed block.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -1368,6 +1369,13 @@ func (x *StatusReport) GetEquivocationProofs() []*EquivocationProof {
 		return x.EquivocationProofs
 	}
 	return nil
+}
+
+func (x *StatusReport) GetLogTimeNs() int64 {
+	if x != nil {
+		return x.LogTimeNs
+	}
+	return 0
 }
 
 // MemberReport is what the reporting replica knows about one member.
@@ -1584,7 +1592,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"S\n" +
 	"\aRefusal\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.heptad.v1.RefusalReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xb4\a\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xd4\a\n" +
 	"\fStatusReport\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04view\x18\x03 \x01(\x04R\x04view\x12-\n" +
@@ -1612,7 +1620,8 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x14is_fetching_snapshot\x186 \x01(\bR\x12isFetchingSnapshot\x12 \n" +
 	"\fis_disk_full\x187 \x01(\bR\n" +
 	"isDiskFull\x12M\n" +
-	"\x13equivocation_proofs\x188 \x03(\v2\x1c.heptad.v1.EquivocationProofR\x12equivocationProofs\"\xce\x01\n" +
+	"\x13equivocation_proofs\x188 \x03(\v2\x1c.heptad.v1.EquivocationProofR\x12equivocationProofs\x12\x1e\n" +
+	"\vlog_time_ns\x189 \x01(\x03R\tlogTimeNs\"\xce\x01\n" +
 	"\fMemberReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04keys\x18\x02 \x01(\v2\x15.heptad.v1.MemberKeysR\x04keys\x12!\n" +

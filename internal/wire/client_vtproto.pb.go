@@ -504,6 +504,7 @@ func (m *StatusReport) CloneVT() *StatusReport {
 	r.IsLeaving = m.IsLeaving
 	r.IsFetchingSnapshot = m.IsFetchingSnapshot
 	r.IsDiskFull = m.IsDiskFull
+	r.LogTimeNs = m.LogTimeNs
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberReport, len(rhs))
 		for k, v := range rhs {
@@ -1513,6 +1514,9 @@ func (this *StatusReport) EqualVT(that *StatusReport) bool {
 				return false
 			}
 		}
+	}
+	if this.LogTimeNs != that.LogTimeNs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2612,6 +2616,13 @@ func (m *StatusReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogTimeNs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.EquivocationProofs) > 0 {
 		for iNdEx := len(m.EquivocationProofs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.EquivocationProofs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3490,6 +3501,9 @@ func (m *StatusReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LogTimeNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogTimeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6327,6 +6341,25 @@ func (m *StatusReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeNs", wireType)
+			}
+			m.LogTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9410,6 +9443,25 @@ func (m *StatusReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeNs", wireType)
+			}
+			m.LogTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -85,8 +85,10 @@ type Block struct {
 	// Selects the rules that execute the block, so that a log replays to the same results in every
 	// later build. Zero in blocks of format version 1, otherwise wire.BlockRulesRevision.
 	RulesRevision uint32 `protobuf:"varint,7,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The primary's wall clock has recently stepped, so a leap of time_ns may be an error (O8).
+	FollowsClockStep bool `protobuf:"varint,8,opt,name=follows_clock_step,json=followsClockStep,proto3" json:"follows_clock_step,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Block) Reset() {
@@ -166,6 +168,13 @@ func (x *Block) GetRulesRevision() uint32 {
 		return x.RulesRevision
 	}
 	return 0
+}
+
+func (x *Block) GetFollowsClockStep() bool {
+	if x != nil {
+		return x.FollowsClockStep
+	}
+	return false
 }
 
 // Ballot is what a vote signs. For PHASE_VIEW_CHANGE, sequence, digest and lock_view describe the
@@ -1737,7 +1746,7 @@ var File_heptad_v1_peer_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14heptad/v1/peer.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\"\xe1\x01\n" +
+	"\x14heptad/v1/peer.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\"\x8f\x02\n" +
 	"\x05Block\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1745,7 +1754,8 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\rparent_digest\x18\x04 \x01(\fR\fparentDigest\x12\x17\n" +
 	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\x12\x1a\n" +
 	"\brequests\x18\x06 \x03(\fR\brequests\x12%\n" +
-	"\x0erules_revision\x18\a \x01(\rR\rrulesRevision\"\xab\x01\n" +
+	"\x0erules_revision\x18\a \x01(\rR\rrulesRevision\x12,\n" +
+	"\x12follows_clock_step\x18\b \x01(\bR\x10followsClockStep\"\xab\x01\n" +
 	"\x06Ballot\x12&\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x10.heptad.v1.PhaseR\x05phase\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +

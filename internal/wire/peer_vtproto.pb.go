@@ -29,6 +29,7 @@ func (m *Block) CloneVT() *Block {
 	r.Sequence = m.Sequence
 	r.TimeNs = m.TimeNs
 	r.RulesRevision = m.RulesRevision
+	r.FollowsClockStep = m.FollowsClockStep
 	if rhs := m.ParentDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -735,6 +736,9 @@ func (this *Block) EqualVT(that *Block) bool {
 		}
 	}
 	if this.RulesRevision != that.RulesRevision {
+		return false
+	}
+	if this.FollowsClockStep != that.FollowsClockStep {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1857,6 +1861,16 @@ func (m *Block) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowsClockStep {
+		i--
+		if m.FollowsClockStep {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.RulesRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesRevision))
@@ -3431,6 +3445,9 @@ func (m *Block) SizeVT() (n int) {
 	if m.RulesRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RulesRevision))
 	}
+	if m.FollowsClockStep {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4294,6 +4311,26 @@ func (m *Block) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsClockStep", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsClockStep = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7936,6 +7973,26 @@ func (m *Block) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsClockStep", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsClockStep = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

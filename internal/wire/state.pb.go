@@ -37,8 +37,12 @@ type HeadRecord struct {
 	ChangeLogHorizon      uint64                 `protobuf:"varint,11,opt,name=change_log_horizon,json=changeLogHorizon,proto3" json:"change_log_horizon,omitempty"`       // The last block whose changes were removed.
 	OutcomeRecordCount    uint64                 `protobuf:"varint,12,opt,name=outcome_record_count,json=outcomeRecordCount,proto3" json:"outcome_record_count,omitempty"` // The number of the next record of outcomes.
 	ProtocolVersion       uint32                 `protobuf:"varint,30,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`            // Of the next block; 0 means 1.
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Timers run timer_lag_ns behind time_ns until time_ns reaches timer_lag_end_ns (O8).
+	TimerLagNs        int64 `protobuf:"varint,31,opt,name=timer_lag_ns,json=timerLagNs,proto3" json:"timer_lag_ns,omitempty"`
+	TimerLagEndNs     int64 `protobuf:"varint,32,opt,name=timer_lag_end_ns,json=timerLagEndNs,proto3" json:"timer_lag_end_ns,omitempty"`
+	RemovedDeadlineNs int64 `protobuf:"varint,33,opt,name=removed_deadline_ns,json=removedDeadlineNs,proto3" json:"removed_deadline_ns,omitempty"` // No removed outcome had a later deadline. 0 under the original rules.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HeadRecord) Reset() {
@@ -158,6 +162,27 @@ func (x *HeadRecord) GetOutcomeRecordCount() uint64 {
 func (x *HeadRecord) GetProtocolVersion() uint32 {
 	if x != nil {
 		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *HeadRecord) GetTimerLagNs() int64 {
+	if x != nil {
+		return x.TimerLagNs
+	}
+	return 0
+}
+
+func (x *HeadRecord) GetTimerLagEndNs() int64 {
+	if x != nil {
+		return x.TimerLagEndNs
+	}
+	return 0
+}
+
+func (x *HeadRecord) GetRemovedDeadlineNs() int64 {
+	if x != nil {
+		return x.RemovedDeadlineNs
 	}
 	return 0
 }
@@ -1291,7 +1316,7 @@ var File_heptad_v1_state_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\"\x86\x04\n" +
+	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\"\x81\x05\n" +
 	"\n" +
 	"HeadRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1310,7 +1335,11 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	" \x01(\fR\vtimerCursor\x12,\n" +
 	"\x12change_log_horizon\x18\v \x01(\x04R\x10changeLogHorizon\x120\n" +
 	"\x14outcome_record_count\x18\f \x01(\x04R\x12outcomeRecordCount\x12)\n" +
-	"\x10protocol_version\x18\x1e \x01(\rR\x0fprotocolVersion\"\x92\x05\n" +
+	"\x10protocol_version\x18\x1e \x01(\rR\x0fprotocolVersion\x12 \n" +
+	"\ftimer_lag_ns\x18\x1f \x01(\x03R\n" +
+	"timerLagNs\x12'\n" +
+	"\x10timer_lag_end_ns\x18  \x01(\x03R\rtimerLagEndNs\x12.\n" +
+	"\x13removed_deadline_ns\x18! \x01(\x03R\x11removedDeadlineNs\"\x92\x05\n" +
 	"\tKeyRecord\x122\n" +
 	"\acurrent\x18\x01 \x01(\v2\x18.heptad.v1.VersionRecordR\acurrent\x12'\n" +
 	"\x0fchange_sequence\x18\x02 \x01(\x04R\x0echangeSequence\x12!\n" +

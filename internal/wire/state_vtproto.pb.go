@@ -35,6 +35,9 @@ func (m *HeadRecord) CloneVT() *HeadRecord {
 	r.ChangeLogHorizon = m.ChangeLogHorizon
 	r.OutcomeRecordCount = m.OutcomeRecordCount
 	r.ProtocolVersion = m.ProtocolVersion
+	r.TimerLagNs = m.TimerLagNs
+	r.TimerLagEndNs = m.TimerLagEndNs
+	r.RemovedDeadlineNs = m.RemovedDeadlineNs
 	if rhs := m.ClusterId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -509,6 +512,15 @@ func (this *HeadRecord) EqualVT(that *HeadRecord) bool {
 		return false
 	}
 	if this.ProtocolVersion != that.ProtocolVersion {
+		return false
+	}
+	if this.TimerLagNs != that.TimerLagNs {
+		return false
+	}
+	if this.TimerLagEndNs != that.TimerLagEndNs {
+		return false
+	}
+	if this.RemovedDeadlineNs != that.RemovedDeadlineNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1141,6 +1153,27 @@ func (m *HeadRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemovedDeadlineNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovedDeadlineNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.TimerLagEndNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimerLagEndNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.TimerLagNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimerLagNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.ProtocolVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
@@ -2301,6 +2334,15 @@ func (m *HeadRecord) SizeVT() (n int) {
 	if m.ProtocolVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
 	}
+	if m.TimerLagNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimerLagNs))
+	}
+	if m.TimerLagEndNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimerLagEndNs))
+	}
+	if m.RemovedDeadlineNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovedDeadlineNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3040,6 +3082,63 @@ func (m *HeadRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimerLagNs", wireType)
+			}
+			m.TimerLagNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimerLagNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimerLagEndNs", wireType)
+			}
+			m.TimerLagEndNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimerLagEndNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedDeadlineNs", wireType)
+			}
+			m.RemovedDeadlineNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovedDeadlineNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5963,6 +6062,63 @@ func (m *HeadRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimerLagNs", wireType)
+			}
+			m.TimerLagNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimerLagNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimerLagEndNs", wireType)
+			}
+			m.TimerLagEndNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimerLagEndNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedDeadlineNs", wireType)
+			}
+			m.RemovedDeadlineNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovedDeadlineNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

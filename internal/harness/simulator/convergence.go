@@ -100,7 +100,7 @@ func (s *Simulation) isServing(target *machine, sequence uint64) bool {
 	if running == nil || running.findBoundKey() == nil || target.company.isSuspensionPending {
 		return false
 	}
-	status := running.node.GetStatus(running.readClock())
+	status := running.getStatus()
 	return !status.IsRecovering && status.ExecutedSequence >= sequence
 }
 
@@ -109,7 +109,7 @@ func (s *Simulation) describeCluster() string {
 	for _, target := range s.machines {
 		state := "stopped"
 		if running := target.process; running != nil {
-			status := running.node.GetStatus(running.readClock())
+			status := running.getStatus()
 			state = fmt.Sprintf("epoch=%d view=%d committed=%d executed=%d is_recovering=%t is_serving=%t",
 				status.Epoch.Number, status.View, status.CommittedSequence, status.ExecutedSequence, status.IsRecovering, running.findBoundKey() != nil)
 		}

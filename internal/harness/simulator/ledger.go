@@ -266,7 +266,7 @@ func (s *Simulation) checkExecutionIsDurable(sender *process, sequence uint64) {
 
 // checkServingState requires a restarted replica to answer from no earlier state than it has exposed (O5).
 func (s *Simulation) checkServingState(p *process) {
-	if status := p.node.GetStatus(p.readClock()); p.node.GetServingState().ActiveKey != nil && status.ExecutedSequence < p.disk.exposedSequence {
+	if status := p.getStatus(); p.node.GetServingState().ActiveKey != nil && status.ExecutedSequence < p.disk.exposedSequence {
 		s.failf(RuleUnsyncedVote, "%s answers at sequence=%d, but has exposed sequence=%d", p.name, status.ExecutedSequence, p.disk.exposedSequence)
 	}
 }

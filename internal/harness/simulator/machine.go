@@ -23,6 +23,8 @@ type company struct {
 	operator *client
 	clock    clock
 	votes    *voteHistory
+	// wallStep is the sum of the steps of its wall clock.
+	wallStep time.Duration
 
 	issuerPosition node.Position
 	isIssuerDown   bool
@@ -67,7 +69,7 @@ type machine struct {
 }
 
 func (s *Simulation) readCompanyClock(owner *company) time.Time {
-	return s.GetTime().Add(owner.clock.getOffset(s.now))
+	return s.GetTime().Add(owner.clock.getOffset(s.now) + owner.wallStep)
 }
 
 // issueSigningKey certifies a key and makes it available to the adversary once it is retired.

@@ -23,8 +23,9 @@ const (
 type process struct {
 	*machine
 	server
-	simulation *Simulation
-	node       *node.Node
+	simulation    *Simulation
+	node          *node.Node
+	startWallStep time.Duration
 
 	inbound     []*connection // By member.
 	binding     *membership.Binding
@@ -48,11 +49,12 @@ type process struct {
 
 func (s *Simulation) openProcess(target *machine) {
 	p := &process{
-		machine:    target,
-		simulation: s,
-		server:     server{signedResults: map[wire.Digest]signedResult{}, waitingWrites: map[wire.Digest]*Write{}},
-		inbound:    make([]*connection, len(s.companies)),
-		durable:    durableState{blocks: map[wire.Digest]bool{}},
+		machine:       target,
+		simulation:    s,
+		startWallStep: target.company.wallStep,
+		server:        server{signedResults: map[wire.Digest]signedResult{}, waitingWrites: map[wire.Digest]*Write{}},
+		inbound:       make([]*connection, len(s.companies)),
+		durable:       durableState{blocks: map[wire.Digest]bool{}},
 	}
 	config := node.Config{
 		Genesis:        s.genesis,
@@ -81,7 +83,15 @@ func (s *Simulation) openProcess(target *machine) {
 
 func (p *process) isRunning() bool { return p.process == p }
 
+// readClock returns the wall time.
 func (p *process) readClock() time.Time { return p.simulation.readCompanyClock(p.company) }
+
+// readSteadyClock returns the node's time, which omits the wall clock's steps since the process started.
+func (p *process) readSteadyClock() time.Time {
+	return p.readClock().Add(p.startWallStep - p.company.wallStep)
+}
+
+func (p *process) getStatus() node.Status { return p.node.GetStatus(p.readSteadyClock()) }
 
 // runWhenScheduled runs task now, after a pause has ended, or never if the process has ended.
 func (p *process) runWhenScheduled(task func()) {
@@ -108,7 +118,7 @@ func (p *process) resume() {
 
 func (p *process) handleEvent(event node.Event) {
 	p.runWhenScheduled(func() {
-		p.node.HandleEvent(p.readClock(), event)
+		p.node.HandleEvent(p.readSteadyClock(), event)
 		p.scheduleFlush()
 	})
 }
@@ -133,7 +143,7 @@ func (p *process) handleFailure(err error) {
 }
 
 func (p *process) flushEffects() {
-	s, now := p.simulation, p.readClock()
+	s, now := p.simulation, p.readSteadyClock()
 	p.isFlushScheduled = false
 	effects := p.node.TakeEffects(now)
 	for _, notice := range effects.Notices {
@@ -317,7 +327,7 @@ func (p *process) contactIssuer() {
 	if p.twin == nil && owner.issuerPosition.IsBefore(p.position) {
 		owner.issuerPosition = p.position
 	}
-	isDue := p.binding.NotAfter.Sub(p.readClock()) < s.options.RotationInterval
+	isDue := p.binding.NotAfter.Sub(p.readClock()) < s.options.RotationInterval || !isBindingValid(p.binding, p.readClock())
 	if (isDue || p.mustRebind) && s.now-p.bindingTime >= minRebindInterval {
 		p.renewBinding()
 	}

@@ -123,6 +123,18 @@ func (s *Simulation) SetDiskLatency(member int, latency time.Duration) {
 	s.companies[member].machine.diskLatency = latency
 }
 
+// StepClocks steps the wall clock of every replica and issuer.
+func (s *Simulation) StepClocks(step time.Duration) {
+	for _, owner := range s.companies {
+		owner.wallStep += step
+	}
+	for _, target := range s.machines {
+		if running := target.process; running != nil {
+			running.handleEvent(node.ClockStepped{Offset: target.company.wallStep - running.startWallStep})
+		}
+	}
+}
+
 // CrashPoint cuts a replica's power when it appends a chosen WAL record.
 type CrashPoint struct {
 	Member int
@@ -168,7 +180,7 @@ func (s *Simulation) GetStatus(member int) node.Status {
 	if running == nil {
 		return node.Status{}
 	}
-	return running.node.GetStatus(running.readClock())
+	return running.getStatus()
 }
 
 // GetPrimary returns the primary of the highest view that a correct replica has entered.

@@ -65,8 +65,7 @@ func (s *scheduler) runNextTask(limit time.Duration) bool {
 	return true
 }
 
-// clock is one machine's offset from simulated time. It slews instead of stepping: a time.Time
-// without a monotonic reading cannot step its wall time alone.
+// clock is one machine's offset from simulated time. It slews, and so affects timeouts too.
 type clock struct {
 	startOffset, targetOffset time.Duration
 	slewStartTime             time.Duration

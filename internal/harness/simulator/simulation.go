@@ -169,12 +169,12 @@ func (s *Simulation) recordNotice(reporter *process, notice node.Notice) {
 	s.notices = append(s.notices, Notice{Notice: notice, Reporter: reporter.member, Time: s.now})
 	switch notice.Kind {
 	case node.NoticeViewEntered:
-		if view := reporter.node.GetStatus(reporter.readClock()).View; !s.enteredViews[view] {
+		if view := reporter.getStatus().View; !s.enteredViews[view] {
 			s.enteredViews[view] = true
 			s.triggerFault(s.companies[notice.Member].machine)
 		}
 	case node.NoticeEpochStarted:
-		if epoch := reporter.node.GetStatus(reporter.readClock()).Epoch.Number; epoch > s.startedEpoch {
+		if epoch := reporter.getStatus().Epoch.Number; epoch > s.startedEpoch {
 			s.startedEpoch = epoch
 			s.triggerFault(reporter.machine)
 		}

@@ -1,0 +1,28 @@
+package consensus
+
+import "time"
+
+func (c *Core) isFarAhead(timeNs, referenceNs int64) bool {
+	return time.Unix(0, timeNs).Sub(time.Unix(0, referenceNs)) > c.MaxClockSkew
+}
+
+// chooseBlockTime keeps log time from going backward, unless it is further ahead than correct clocks
+// differ. Every write would then be past its deadline until the clocks had caught up (O8).
+func (c *Core) chooseBlockTime(parentTime int64) int64 {
+	now := c.Clock.GetWallTime().UnixNano()
+	if c.isFarAhead(parentTime, now) {
+		return now
+	}
+	return max(now, parentTime)
+}
+
+// isBlockTimePlausible reports whether a primary whose clock is within the allowed skew of the local one
+// may have chosen blockTime. Log time goes backward only if the local clock confirms that it was wrong.
+func (c *Core) isBlockTimePlausible(blockTime, parentTime int64) bool {
+	now := c.Clock.GetWallTime().UnixNano()
+	latestTime := now
+	if blockTime == parentTime {
+		latestTime += int64(c.MaxClockSkew)
+	}
+	return !c.isFarAhead(now, blockTime) && !c.isFarAhead(blockTime, latestTime) && (blockTime >= parentTime || c.isFarAhead(parentTime, now))
+}

@@ -1,0 +1,70 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// stepClock executes the first block after a step of the primary's wall clock.
+func (f *fixture) stepClock(step time.Duration) {
+	f.now = f.now.Add(step)
+	header := f.buildBlock().BlockHeader
+	header.FollowsClockStep = true
+	executeAndPersist(f, f.machine, operation.NewBlock(header, nil))
+}
+
+func (f *fixture) putExpiringValue(lifetime time.Duration) {
+	put := buildPut(testKey, "value")
+	put.GetPut().ExpiresAtNs = f.now.Add(lifetime).UnixNano()
+	f.applyOperations(put)
+}
+
+func TestCorrectedClockStepLeavesNoValueExpiredAndNoWriteRefused(t *testing.T) {
+	f := newFixture(t)
+	f.putExpiringValue(time.Minute)
+	farRequest := f.signVariant(f.owner, f.signTransaction(f.owner, buildPut(testPrefix+"b", "value")), func(body *wire.RequestBody) {
+		body.DeadlineNs = f.now.Add(operation.MaxDeadlineDistance).UnixNano()
+	})
+	f.requireResult(wire.Code_CODE_OK, farRequest)
+	f.stepClock(time.Hour)
+	f.advanceTime(10 * time.Second)
+	f.requireRead(wire.Code_CODE_NOT_FOUND, f.owner, buildGet(testKey, 0))
+	f.requireResult(wire.Code_CODE_OK, f.signCommand(f.owner, buildRequestCheckpoint()))
+
+	f.stepClock(-time.Hour)
+	require.Equal(t, f.now.UnixNano(), f.machine.GetHead().Time)
+	f.applyOperations(buildPut(testPrefix+"c", "value"))
+	f.requireRead(wire.Code_CODE_OK, f.owner, buildGet(testKey, 0))
+	f.advanceTime(time.Minute)
+	f.requireRead(wire.Code_CODE_NOT_FOUND, f.owner, buildGet(testKey, 0))
+	f.requireResult(wire.Code_CODE_OK, f.signCommand(f.owner, buildRequestCheckpoint()))
+}
+
+func TestClockStepBecomesPermanentAfterProbation(t *testing.T) {
+	f := newFixture(t)
+	f.putExpiringValue(time.Hour)
+	f.stepClock(2 * time.Hour)
+	require.NotEmpty(t, f.machine.latest.Load().record.TimerLagNs)
+	f.advanceTime(ClockStepProbation)
+	f.stepClock(-2 * time.Hour)
+	f.requireRead(wire.Code_CODE_NOT_FOUND, f.owner, buildGet(testKey, 0))
+}
+
+func TestRequestDoesNotExecuteAgainAfterLogTimeWentBackward(t *testing.T) {
+	f := newFixture(t)
+	request := f.signTransaction(f.owner, buildPut(testKey, "value"))
+	f.requireResult(wire.Code_CODE_OK, request)
+	f.advanceTime(time.Hour) // As after a restart with a wrong clock: the outcome is removed.
+	f.stepClock(-time.Hour + time.Second)
+	require.Equal(t, wire.Code_CODE_PAST_DEADLINE, f.executeBlock(request)[0].Code, "P3 violated: a replayed request executed again")
+	f.applyOperations(buildPut(testKey, "value"))
+}
+
+func buildRequestCheckpoint() *wire.MembershipCommand {
+	return &wire.MembershipCommand{Kind: &wire.MembershipCommand_RequestCheckpoint{RequestCheckpoint: true}}
+}
