@@ -100,10 +100,9 @@ func (c *Core) traceChain(last Reference) ([]*operation.Block, chainStatus) {
 	return chain, chainHeld
 }
 
-func countBytes(blocks []*operation.Block) int {
-	byteCount := 0
+func sumCosts(blocks []*operation.Block) (cost int) {
 	for _, block := range blocks {
-		byteCount += len(block.Encoded)
+		cost += block.GetCost()
 	}
-	return byteCount
+	return cost
 }

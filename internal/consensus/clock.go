@@ -7,6 +7,9 @@ type Clock struct {
 	// Now never steps, so every timeout uses it.
 	Now      time.Time
 	deadline time.Time
+	// takenDeadline is the latest result of TakeDeadline. runningTime was last advanced at runningEnd.
+	takenDeadline, runningEnd time.Time
+	runningTime               time.Duration
 	// wallOffset is the sum of the wall clock's steps, the latest of which was at stepTime.
 	wallOffset time.Duration
 	stepTime   time.Time
@@ -49,6 +52,20 @@ func (c *Clock) Schedule(delay time.Duration) time.Time {
 // TakeDeadline returns the earliest future time passed to IsDue since the previous call.
 func (c *Clock) TakeDeadline() time.Time {
 	deadline := c.deadline
-	c.deadline = time.Time{}
+	c.deadline, c.takenDeadline = time.Time{}, deadline
 	return deadline
+}
+
+// getRunningTime omits the time by which this replica has missed its own deadlines. The messages of that
+// time are still unread, and whatever stopped it may have stopped its peers too.
+func (c *Clock) getRunningTime() time.Duration {
+	end := c.Now
+	if limit := c.takenDeadline.Add(forwardDelay); !c.takenDeadline.IsZero() && end.After(limit) {
+		end = limit
+	}
+	if !c.runningEnd.IsZero() {
+		c.runningTime += max(0, end.Sub(c.runningEnd))
+	}
+	c.runningEnd = c.Now
+	return c.runningTime
 }

@@ -9,6 +9,12 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// backlog holds the blocks that are committed but not executed, oldest first.
+type backlog struct {
+	blocks []*operation.Block
+	cost   int
+}
+
 // lockBlocks signs COMMIT for each block that a quorum has directly prepared in this view (O4).
 func (c *Core) lockBlocks() {
 	if c.signer == nil {
@@ -68,7 +74,7 @@ func (c *Core) CanCommit() bool {
 }
 
 func (c *Core) isBacklogFull() bool {
-	return c.backlogBytes >= backlogBytes || c.head.Sequence-c.executedSequence >= backlogBlockCount
+	return c.backlog.cost >= backlogCost
 }
 
 // VerifyFetchedDecision checks that fetched blocks form a chain in the current epoch whose last
@@ -120,7 +126,7 @@ func (c *Core) commitDecision(decision Decision) {
 	for _, block := range decision.Blocks {
 		c.queue.removeCommitted(block)
 	}
-	c.backlogBytes += countBytes(decision.Blocks)
+	c.backlog.blocks, c.backlog.cost = append(c.backlog.blocks, decision.Blocks...), c.backlog.cost+sumCosts(decision.Blocks)
 	c.setHead(Head{Reference: getBlockReference(last), Time: last.Time, Commit: decision.Commit, hasMembershipCommands: last.HasMembershipCommands()})
 	c.HandleDecision(decision)
 	c.saveDecision(decision.Commit, last)
@@ -153,13 +159,14 @@ func (c *Core) setHead(head Head) {
 	c.blocks.removeWhere(func(block storedBlock) bool { return block.Sequence <= head.Sequence })
 	maps.DeleteFunc(c.round.proposals, func(sequence uint64, _ *proposal) bool { return sequence < head.Sequence })
 	c.round.prepares.dropQuorumsBelow(head.Sequence)
-	c.monitor.recordProgress(c.Clock.Now, c.queue.getWriteCost())
+	c.monitor.progressStart, c.monitor.hasProgress = c.measureElapsed(), true
+	c.finishCommitSample()
 }
 
 // HandleExecution takes the next executed block. isBarrier reports that it ended the epoch.
 func (c *Core) HandleExecution(block *operation.Block, isBarrier bool) {
 	c.executedSequence = block.Sequence
-	c.backlogBytes -= len(block.Encoded)
+	c.backlog.blocks[0], c.backlog.blocks, c.backlog.cost = nil, c.backlog.blocks[1:], c.backlog.cost-block.GetCost()
 	c.hasEnded = isBarrier
 }
 

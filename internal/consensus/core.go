@@ -73,7 +73,7 @@ type Core struct {
 
 	head             Head
 	executedSequence uint64
-	backlogBytes     int
+	backlog          backlog
 
 	blocks  blockStore
 	fetches []*fetch
@@ -87,10 +87,7 @@ type Core struct {
 	peers   []peer
 	// statuses holds the direct statements that count toward thresholds, by member.
 	statuses []*wire.Status
-	// latency is the q-th smallest sum of round trip and disk latency, and diskLatency the q-th smallest of
-	// the latter alone.
-	latency, diskLatency time.Duration
-	ownDiskLatency       time.Duration
+	timeout  timeoutState
 	// verificationTime is the longest among the proposals prepared since TakeVerificationTime.
 	verificationTime time.Duration
 
@@ -159,6 +156,7 @@ func (c *Core) HandleMessage(member int, message Message) {
 
 // Advance takes every step that the input so far allows.
 func (c *Core) Advance() {
+	c.measureElapsed()
 	c.commitBlocks()
 	c.monitorPrimary()
 	c.synchronizeView()
@@ -176,14 +174,13 @@ func (c *Core) Advance() {
 	}
 	c.forwardRequests()
 	c.sendFetches()
+	c.monitor.isBusy = c.isClusterBusy()
 }
 
 // SetSigner starts voting with the member's active key of the current epoch, or stops it if
 // signer is nil.
 func (c *Core) SetSigner(signer signature.Signer) {
-	if c.signer == nil {
-		c.monitor.progressTime = c.Clock.Now
-	}
+	c.measureElapsed()
 	c.signer = signer
 }
 

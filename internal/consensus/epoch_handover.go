@@ -22,6 +22,7 @@ func (c *Core) StartEpoch(epoch *membership.Epoch) {
 	c.adoptMembers()
 	c.commits = c.newTally()
 	c.queue.requeueAll(false)
+	c.timeout.sampledSequence = 0
 	// The proof may have been forged with a key that this barrier retired, so its effect must end.
 	if c.monitor.hasEquivocated {
 		c.monitor.hasEquivocated, c.monitor.causeTime = false, c.Clock.Now
@@ -63,7 +64,7 @@ func (c *Core) PauseCommits() { c.isPaused = true }
 // block's epoch, and isBarrier reports that the block ended it.
 func (c *Core) InstallSnapshot(head Head, blockEpoch *membership.Epoch, isBarrier bool) {
 	// The snapshot may hold any of the queued requests.
-	c.queue = newRequestQueue()
+	c.queue, c.monitor.forwarded = newRequestQueue(), nil
 	c.queue.addSources(len(c.peers))
 	c.setHead(head)
 	if blockEpoch.Number > c.epoch.Number {
@@ -82,7 +83,7 @@ func (c *Core) deferFutureMessage(member int, message Message) bool {
 	sender := &c.peers[member]
 	sender.futureMessages = append(sender.futureMessages, message)
 	sender.futureBytes += message.SizeVT()
-	for len(sender.futureMessages) > futureMessageCount || sender.futureBytes > futureMessageBytes {
+	for len(sender.futureMessages) > holdBlockCount || sender.futureBytes > windowCost {
 		sender.futureBytes -= sender.futureMessages[0].SizeVT()
 		sender.futureMessages[0] = Message{}
 		sender.futureMessages = sender.futureMessages[1:]

@@ -1,33 +1,37 @@
 package consensus
 
 import (
-	"time"
+	"slices"
 
+	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// A backup forwards only the oldest requests of each queue, so forwarding adds little to an
-// overloaded primary's work, and the primary can serve all of it promptly.
 const (
 	// MaxForwardRequestCount is the most requests that one Forward message holds.
 	MaxForwardRequestCount = 16
-	forwardBytes           = 256 << 10
+	// A backup forwards no further request while maxForwardedCost is unproposed. So forwarding adds
+	// little to an overloaded primary's work, and the primary can serve all of it promptly.
+	maxForwardedCost = operation.FullBlockCost / 2
 )
 
-// EnqueueRequest queues an admitted request of a company's client. It returns false if that
-// company's queue is full.
-func (c *Core) EnqueueRequest(company int, request *operation.Request) bool {
+// EnqueueRequest queues an admitted request. It returns false if the signer's share of its company's
+// queue is full.
+func (c *Core) EnqueueRequest(signer *membership.Identity, request *operation.Request) bool {
 	kind := companyWrites
 	if request.IsMembershipCommand() {
 		kind = companyCommands
+	} else if signer.Role == pki.RoleOperator && request.IsRevocation() {
+		kind = companyRevocations
 	}
-	return company < len(c.peers) && c.queue.admit(kind, company, request, c.Clock.Now)
+	return signer.Member < len(c.peers) && c.queue.admit(c.queue.getSource(kind, signer.Member), signer.ID, request, c.Clock.Now, c.measureElapsed())
 }
 
 // EnqueueReplicaCommand queues a member's own INSTALL-KEYS, which its operators cannot crowd out.
 func (c *Core) EnqueueReplicaCommand(member int, request *operation.Request) {
-	c.queue.admit(replicaCommands, member, request, c.Clock.Now)
+	c.queue.admit(c.queue.getSource(replicaCommands, member), "", request, c.Clock.Now, c.measureElapsed())
 }
 
 // handleForward queues forwarded requests without an admission check: the backup times them, so
@@ -37,65 +41,50 @@ func (c *Core) handleForward(member int, committedSequence uint64, requests []*o
 		return
 	}
 	for _, request := range requests {
-		c.queue.addForwarded(member, request, committedSequence, c.Clock.Now)
+		c.queue.addForwarded(member, request, committedSequence)
 	}
 }
 
-// forwardRequests passes old requests to the primary and times them (V5).
+// forwardRequests passes the requests that stay unproposed to the primary, and times them (V5).
 func (c *Core) forwardRequests() {
-	if !c.queue.hasWaitingRequests() {
-		c.monitor.oldestForwardTime = time.Time{}
+	monitor := &c.monitor
+	monitor.forwarded = slices.DeleteFunc(monitor.forwarded, func(entry *queueEntry) bool { return !entry.isWaiting() || entry.sendTime.IsZero() })
+	if len(c.queue.entries) == 0 || !c.Clock.IsDue(monitor.scanTime) {
 		return
 	}
-	if !c.Clock.IsDue(c.monitor.forwardScanTime) {
-		return
-	}
-	c.monitor.oldestForwardTime = time.Time{}
-	c.monitor.forwardScanTime = c.Clock.Schedule(forwardScanInterval)
+	monitor.scanTime = c.Clock.Schedule(forwardDelay / 4)
 	c.queue.removeExpired(c.Clock)
 	if c.signer == nil || c.isPrimary() || !c.voting.hasTip {
 		return
 	}
-	var oldest *queueEntry
-	forwardedBytes := 0
-	for _, source := range c.queue.sources {
-		first, byteCount := c.forwardFromSource(source)
-		forwardedBytes += byteCount
-		if first != nil && (oldest == nil || first.forwardTime.Before(oldest.forwardTime)) {
-			oldest = first
+	var due []*queueEntry
+	cost, resendInterval := 0, c.GetResendInterval()
+	for _, entry := range monitor.forwarded {
+		// The monitor's clock is slow during an overload, when a resend would only add to it.
+		if cost += entry.cost; c.Clock.Now.Sub(entry.sendTime) >= resendInterval && monitor.elapsed-entry.waitStart >= forwardDelay {
+			due = append(due, entry)
 		}
 	}
-	if oldest != nil {
-		c.monitor.oldestForwardTime = oldest.forwardTime
-		c.checkCensorship(oldest, forwardedBytes)
+	// The sources take turns to be first, or a flood would keep the others' requests from being timed.
+	for offset, first := 0, monitor.nextSource; offset < len(c.queue.sources) && cost < maxForwardedCost; offset++ {
+		index := (first + offset) % len(c.queue.sources)
+		for _, slot := range c.queue.sources[index].slots {
+			entry := slot.entry
+			if cost >= maxForwardedCost || entry.sendTime.IsZero() && monitor.elapsed-entry.waitStart < forwardDelay {
+				break
+			}
+			if entry.sendTime.IsZero() {
+				entry.forwardStart, monitor.nextSource, cost = monitor.elapsed, index+1, cost+entry.cost
+				monitor.forwarded, due = append(monitor.forwarded, entry), append(due, entry)
+			}
+		}
 	}
-}
-
-// forwardFromSource returns the source's first forwarded entry, or nil, and the size of all of them.
-func (c *Core) forwardFromSource(source *queueSource) (first *queueEntry, byteCount int) {
-	now := c.Clock.Now
-	var requests [][]byte
-	element := source.waiting.Front()
-	for index := 0; element != nil && index < MaxForwardRequestCount && byteCount < forwardBytes; index, element = index+1, element.Next() {
-		entry := element.Value.(*queueEntry)
-		if now.Sub(entry.arrivalTime) < max(minForwardDelay, forwardLatencies*c.latency) {
-			break
+	for entries := range slices.Chunk(due, MaxForwardRequestCount) {
+		forward := &wire.Forward{CommittedSequence: c.executedSequence}
+		for _, entry := range entries {
+			entry.sendTime, entry.waitStart = c.Clock.Now, monitor.elapsed
+			forward.Requests = append(forward.Requests, entry.request.Encoded)
 		}
-		if entry.forwardTime.IsZero() {
-			entry.forwardTime, entry.forwardBlockCount = now, c.monitor.blockCount
-		}
-		if now.Sub(entry.lastSendTime) >= c.GetResendInterval() {
-			entry.lastSendTime = now
-			requests = append(requests, entry.request.Encoded)
-		}
-		if first == nil {
-			first = entry
-		}
-		byteCount += entry.getCost()
-	}
-	if len(requests) > 0 {
-		forward := &wire.Forward{Requests: requests, CommittedSequence: c.executedSequence}
 		c.Outbox.Send(c.getPrimary(), &wire.PeerMessage{Body: &wire.PeerMessage_Forward{Forward: forward}})
 	}
-	return first, byteCount
 }

@@ -162,7 +162,7 @@ func TestTimerCommitAndCatchUpInEveryOrder(t *testing.T) {
 		block := f.buildBlock(f.parent, f.buildRequest(1))
 		steps := map[string]func(){
 			"timeout": func() {
-				f.advanceClock(400 * time.Millisecond)
+				f.advanceClock(time.Second)
 				f.requireNotice(consensus.NoticePrimarySuspected, "V4", "timeout")
 				f.enterView(2)
 			},

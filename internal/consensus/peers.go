@@ -16,8 +16,8 @@ type peer struct {
 	futureBytes    int
 
 	isDisconnected bool
-	// statusTime is when the latest status arrived, or zero if none has on this binding.
-	statusTime time.Time
+	// messageTime is the running time at which the latest status or vote arrived.
+	messageTime time.Duration
 	// roundTrips holds the latest samples; their median ignores a single pause.
 	roundTrips []time.Duration
 	// highestVote is unverified. Only its signer ever receives it (C3).
@@ -50,7 +50,7 @@ func (c *Core) HandleStatus(member int, status *wire.Status, roundTrip time.Dura
 	if previous := sender.status; previous != nil && status.CommittedSequence > previous.CommittedSequence {
 		sender.resendTime = c.Clock.Now
 	}
-	sender.status, sender.statusTime = status, c.Clock.Now
+	sender.status, sender.messageTime = status, c.Clock.getRunningTime()
 	if roundTrip > 0 {
 		sender.roundTrips = append(sender.roundTrips[max(0, len(sender.roundTrips)+1-roundTripSampleCount):], roundTrip)
 	}
@@ -108,12 +108,6 @@ func (c *Core) FindKthHighest(k int, ownValue uint64, getValue func(*wire.Status
 // HasTip reports whether the replica needs no NEW-VIEW for its epoch and view.
 func (c *Core) HasTip() bool { return c.voting.hasTip }
 
-// SetDiskLatency sets how long this replica currently takes to sync or execute a block.
-func (c *Core) SetDiskLatency(latency time.Duration) {
-	c.ownDiskLatency = latency
-	c.updateLatency()
-}
-
 // TakeVerificationTime returns the longest verification among the proposals that the replica has
 // prepared since the previous call (V4). Other messages do not count, because a Byzantine member could
 // send costly ones to raise the timeout without ordering anything.
@@ -131,30 +125,6 @@ func (p *peer) getRoundTrip() time.Duration {
 	samples := append(buffer[:0], p.roundTrips...)
 	slices.Sort(samples)
 	return samples[(len(samples)-1)/2]
-}
-
-// updateLatency takes the q-th smallest latency, which f members can neither raise nor lower (V4).
-func (c *Core) updateLatency() {
-	var buffers [2][wire.MaxMemberCount]time.Duration
-	ownLatency := min(c.ownDiskLatency, maxBaseTimeout)
-	latencies, diskLatencies := append(buffers[0][:0], ownLatency), append(buffers[1][:0], ownLatency)
-	for member, status := range c.statuses {
-		if status != nil {
-			diskLatency := min(max(time.Duration(status.DiskLatencyNs), 0), maxBaseTimeout)
-			latencies, diskLatencies = append(latencies, min(c.peers[member].getRoundTrip(), maxBaseTimeout)+diskLatency), append(diskLatencies, diskLatency)
-		}
-	}
-	c.latency, c.diskLatency = 0, 0
-	if quorumSize := c.members.GetQuorumSize(); len(latencies) >= quorumSize {
-		slices.Sort(latencies)
-		slices.Sort(diskLatencies)
-		c.latency, c.diskLatency = latencies[quorumSize-1], diskLatencies[quorumSize-1]
-	}
-}
-
-// GetResendInterval returns how long to wait for a peer's answer before asking again.
-func (c *Core) GetResendInterval() time.Duration {
-	return max(minResendInterval, resendLatencies*c.latency)
 }
 
 // rememberVote returns the message for a vote, and keeps it for resending.

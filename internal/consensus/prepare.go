@@ -30,6 +30,7 @@ func (c *Core) checkDirectVote(member int, vote *wire.Vote, phase wire.Phase) bo
 		}
 		return false
 	}
+	c.peers[member].messageTime = c.Clock.getRunningTime()
 	if highest := &c.peers[member].highestVote; *highest == nil || compareSigningOrder(vote.Ballot, (*highest).Ballot) > 0 {
 		*highest = vote
 	}
@@ -117,7 +118,7 @@ func (c *Core) prepareBlocks() {
 	if !c.voting.hasPreparedAnchor {
 		c.broadcastVote(c.prepareAnchor(window), nil)
 	}
-	for c.hasRoomForChild(window) {
+	for c.hasRoomForChild(window) && c.backlog.cost+sumCosts(window) < windowCost {
 		proposal := c.round.proposals[c.voting.anchor.Sequence+1]
 		if proposal == nil {
 			return
@@ -130,7 +131,7 @@ func (c *Core) prepareBlocks() {
 		if !c.isValidChild(block, c.getLastBlockTime(window)) {
 			return
 		}
-		c.observeProposal(block, proposal.arrivalTime, len(window) == 0)
+		c.observeProposal(block)
 		c.verificationTime = max(c.verificationTime, proposal.verificationTime)
 		window = append(window, block)
 		c.voting.anchor = getBlockReference(block)
@@ -165,7 +166,7 @@ func (c *Core) hasRoomForChild(window []*operation.Block) bool {
 	if len(window) == 0 {
 		return c.isEpochOpen()
 	}
-	return len(window) < windowBlockCount && countBytes(window) < windowBytes && !window[len(window)-1].HasMembershipCommands()
+	return len(window) < windowBlockCount && !window[len(window)-1].HasMembershipCommands()
 }
 
 // isEpochOpen reports whether the head is known not to be a barrier.
@@ -180,7 +181,7 @@ func (c *Core) getLastBlockTime(window []*operation.Block) int64 {
 	return window[len(window)-1].Time
 }
 
-// isValidChild applies O2, O3 and O8 to a proposed block.
+// isValidChild checks the parent (O2), rules (O3), cost (O1) and time (O8) of a proposed block.
 func (c *Core) isValidChild(block *operation.Block, parentTime int64) bool {
 	if block.Parent != c.voting.anchor.Digest {
 		c.rejectProposal("O2", fmt.Errorf("block %d is not a child of the last prepared block", block.Sequence))
@@ -192,13 +193,20 @@ func (c *Core) isValidChild(block *operation.Block, parentTime int64) bool {
 		c.rejectProposal("O3", fmt.Errorf("block %d has rules_revision=0, expected %d", block.Sequence, wire.BlockRulesRevision))
 		return false
 	}
+	if block.IsOverfull() {
+		c.rejectProposal("O1", fmt.Errorf("block %d has requests after their cost reached %d", block.Sequence, operation.FullBlockCost))
+		return false
+	}
 	if block.Time < parentTime && !c.isFarAhead(parentTime, block.Time) {
 		c.rejectProposal("O8", fmt.Errorf("block %d has an earlier time than its parent", block.Sequence))
 		return false
 	}
 	isVouched := c.round.prepares.getCount(tallyKey{view: c.voting.view, block: getBlockReference(block)}) > c.epoch.GetFaultCount()
 	if !isVouched && !c.isBlockTimePlausible(block.Time, parentTime) {
-		// The local clock may be the wrong one, so this alone raises no suspicion.
+		// The local clock may be the wrong one, so the others first get the time to prepare the block.
+		if c.Clock.IsDue(c.round.proposals[block.Sequence].arrivalTime.Add(c.GetBaseTimeout())) {
+			c.suspectPrimary("O8", "it proposed a block whose time is not accepted")
+		}
 		if !c.round.hasRejectedProposal {
 			c.round.hasRejectedProposal = true
 			skew := time.Unix(0, block.Time).Sub(c.Clock.GetWallTime())
@@ -224,6 +232,9 @@ func (c *Core) prepareAnchor(blocks []*operation.Block) *wire.Vote {
 	c.saveAnchor(blocks)
 	vote := c.signBallot(c.buildBallot(wire.Phase_PHASE_PREPARE, c.voting.view, c.voting.anchor))
 	c.round.prepares.add(vote)
+	if len(blocks) > 0 {
+		c.startCommitSample(c.voting.anchor.Sequence)
+	}
 	return vote
 }
 

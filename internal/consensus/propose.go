@@ -14,7 +14,7 @@ func (c *Core) proposeBlock() {
 		return
 	}
 	window, canExtend := c.getWindow()
-	if !canExtend || !c.voting.hasPreparedAnchor || !c.hasRoomForChild(window) || !c.isProposalDue(len(window)) {
+	if !canExtend || !c.voting.hasPreparedAnchor || !c.hasRoomForChild(window) || !c.isProposalDue(len(window)) || c.isPipelineFull(window) {
 		return
 	}
 	header := operation.BlockHeader{
@@ -41,16 +41,14 @@ func (c *Core) proposeBlock() {
 	c.Outbox.runAfterRecord(reservingIndex, func() { c.Outbox.Broadcast(message) })
 }
 
-// isProposalDue delays no request while requests arrive one at a time and execution keeps up.
+// isProposalDue delays no request while requests arrive one at a time.
 // Otherwise blocks are spaced, because each costs as much as several writes.
 func (c *Core) isProposalDue(windowLength int) bool {
 	switch {
 	case !c.queue.hasWaitingRequests():
-		return c.Clock.IsDue(c.round.lastProposalTime.Add(heartbeatInterval))
+		return windowLength == 0 && c.Clock.IsDue(c.round.lastProposalTime.Add(heartbeatInterval))
 	case c.queue.hasFullBatch():
 		return true
-	case c.head.Sequence-c.executedSequence >= batchingBacklogBlockCount:
-		return c.Clock.IsDue(c.round.lastProposalTime.Add(max(backlogProposalInterval, c.getPipelineInterval())))
 	case windowLength == 0 && c.round.lastRequestCount <= 1:
 		return true
 	default:
@@ -58,8 +56,21 @@ func (c *Core) isProposalDue(windowLength int) bool {
 	}
 }
 
+// isPipelineFull keeps a flood in the fair queue, where other requests overtake it, instead of in blocks,
+// where they cannot. A block that a quorum of others has executed delays no receipt, so it does not count.
+func (c *Core) isPipelineFull(window []*operation.Block) bool {
+	roundTrip := c.timeout.statedLatency - c.timeout.diskLatency
+	room := min(pipelineCost+int(roundTrip.Milliseconds())*pipelineCostPerMillisecond, windowCost) - sumCosts(window)
+	if c.backlog.cost < room {
+		return false
+	}
+	executedByOthers := c.FindKthHighest(c.members.GetQuorumSize(), 0, (*wire.Status).GetExecutedSequence)
+	executedCount := min(max(executedByOthers, c.executedSequence), c.head.Sequence) - c.executedSequence
+	return sumCosts(c.backlog.blocks[executedCount:]) >= room
+}
+
 // getPipelineInterval gives busy replicas fewer, larger blocks, and lets the window span a commit on a
 // slow network.
 func (c *Core) getPipelineInterval() time.Duration {
-	return max(minPipelineInterval, min(c.diskLatency/2, backlogProposalInterval), 4*c.latency/windowBlockCount)
+	return max(minPipelineInterval, min(c.timeout.diskLatency/2, forwardDelay), 4*c.timeout.statedLatency/windowBlockCount)
 }

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"container/list"
 	"maps"
 	"slices"
 	"time"
@@ -18,6 +17,8 @@ type sourceKind int
 
 const (
 	companyWrites sourceKind = iota
+	// companyRevocations holds an operator's writes that only withdraw access, so that no flood precedes them.
+	companyRevocations
 	forwardedWrites
 	companyCommands
 	replicaCommands
@@ -26,11 +27,8 @@ const (
 )
 
 const (
-	// minRequestCost makes a source's share of a block's request count fair too.
-	minRequestCost = wire.FullBlockBytes / wire.MaxBlockRequestCount
-	// A company may queue writeQueueCost of writes: 8,192 small ones.
-	writeQueueCost   = 8 << 20
-	commandQueueCost = 256 << 10
+	writeQueueCost   = 32 << 20
+	commandQueueCost = 512 << 10
 	// MaxCommandBytes bounds a request with a membership command.
 	MaxCommandBytes = 40 << 10
 
@@ -49,11 +47,13 @@ const (
 	committedDigestCount = 1 << 16
 )
 
-// requestQueue holds the requests that are not committed yet, bounded per source and served in
-// equal shares of bytes (V5).
+// requestQueue holds the requests that are not committed yet. It serves its sources in equal shares of
+// cost, and each source serves its identities in the same way (V5).
 type requestQueue struct {
 	entries map[wire.Digest]*queueEntry
 	sources []*queueSource
+	// cost covers every entry, proposed or not.
+	cost int
 	// writes and commands are served in separate blocks (M1).
 	writes, commands sourceGroup
 	wasCommandBatch  bool
@@ -63,39 +63,25 @@ type requestQueue struct {
 	committed, previousCommitted map[wire.Digest]uint64
 }
 
-type sourceGroup struct {
-	sources     []*queueSource
-	waitingCost int
-	// virtualTime is the served cost of the source that was served last.
-	virtualTime int
-}
-
-type queueSource struct {
-	group       *sourceGroup
-	isForwarded bool
-	capacity    int
-	limiter     *rate.Limiter
-	// cost covers every uncommitted entry that is charged to this source.
-	cost       int
-	servedCost int
-	waiting    list.List
-}
-
 type queueEntry struct {
 	request *operation.Request
-	// owner is charged for the entry. waitingIn lists it until it is proposed.
-	owner, waitingIn *queueSource
-	element          *list.Element
+	cost    int
+	// owner and identity are charged for the entry. owner is nil if the entry was only forwarded.
+	owner    *queueSource
+	identity string
+	// slots lists where the entry waits: with its owner, and with each backup that forwarded it, so that
+	// none of them can delay it for the others. It is empty once the entry is proposed.
+	slots []*queueSlot
 
 	arrivalIndex uint64
 	arrivalTime  time.Time
-	// forwardTime is when the entry was first forwarded in this view, and forwardBlockCount is the
-	// primaryMonitor's block count at that time.
-	forwardTime, lastSendTime time.Time
-	forwardBlockCount         uint64
+	// waitStart and forwardStart are readings of primaryMonitor.elapsed.
+	waitStart, forwardStart time.Duration
+	// sendTime is zero unless the entry was forwarded in this view.
+	sendTime time.Time
 }
 
-func (e *queueEntry) getCost() int { return max(len(e.request.Encoded), minRequestCost) }
+func (e *queueEntry) isWaiting() bool { return len(e.slots) > 0 }
 
 func newRequestQueue() *requestQueue {
 	return &requestQueue{entries: map[wire.Digest]*queueEntry{}, committed: map[wire.Digest]uint64{}}
@@ -104,27 +90,15 @@ func newRequestQueue() *requestQueue {
 // addSources extends the queue to memberCount members.
 func (q *requestQueue) addSources(memberCount int) {
 	for len(q.sources) < memberCount*int(sourceKindCount) {
-		kind := sourceKind(len(q.sources)) % sourceKindCount
-		source := &queueSource{group: &q.commands, isForwarded: kind == forwardedWrites || kind == forwardedCommands}
-		switch kind {
-		case companyWrites, forwardedWrites:
-			source.group = &q.writes
+		source := &queueSource{group: &q.commands, capacity: commandQueueCost, flows: map[string]flow{}}
+		switch sourceKind(len(q.sources)) % sourceKindCount {
+		case companyWrites, companyRevocations, forwardedWrites:
+			source.group, source.capacity = &q.writes, writeQueueCost
 		case companyCommands, replicaCommands:
 			source.limiter = rate.NewLimiter(commandsPerSecond, commandBurst)
 		}
 		source.group.sources = append(source.group.sources, source)
 		q.sources = append(q.sources, source)
-	}
-	// A forwarded source holds all that a correct backup forwards, and a window of proposed requests.
-	capacities := [sourceKindCount]int{
-		companyWrites:     writeQueueCost,
-		forwardedWrites:   memberCount*(forwardBytes+wire.MaxRequestBytes) + windowBytes,
-		companyCommands:   commandQueueCost,
-		replicaCommands:   commandQueueCost,
-		forwardedCommands: 2 * memberCount * commandQueueCost,
-	}
-	for index, source := range q.sources {
-		source.capacity = capacities[sourceKind(index)%sourceKindCount]
 	}
 }
 
@@ -137,60 +111,52 @@ func (q *requestQueue) getCommittedSequence(digest wire.Digest) uint64 {
 	return cmp.Or(q.committed[digest], q.previousCommitted[digest])
 }
 
-func (q *requestQueue) admit(kind sourceKind, member int, request *operation.Request, now time.Time) bool {
+// admit reports whether the queue holds the request now, or has recently seen its commit.
+func (q *requestQueue) admit(source *queueSource, identity string, request *operation.Request, now time.Time, elapsed time.Duration) bool {
 	if q.entries[request.Digest] != nil || q.getCommittedSequence(request.Digest) != 0 {
 		return true
 	}
-	return q.add(q.getSource(kind, member), request, now)
+	entry := &queueEntry{request: request, cost: request.ComputeCost(), owner: source, identity: identity, arrivalTime: now, waitStart: elapsed}
+	if !source.reserveRoom(entry, now) {
+		return false
+	}
+	q.add(entry)
+	source.startWaiting(entry)
+	return true
 }
 
 // addForwarded skips a request only if the sender has yet to see its commit. If the sender has
 // passed that commit and still times the request, it is ordered again, as a no-op (W2).
-func (q *requestQueue) addForwarded(member int, request *operation.Request, senderSequence uint64, now time.Time) {
+func (q *requestQueue) addForwarded(member int, request *operation.Request, senderSequence uint64) {
 	source := q.getSource(forwardedWrites, member)
 	if request.IsMembershipCommand() {
 		source = q.getSource(forwardedCommands, member)
 	}
-	entry := q.entries[request.Digest]
-	switch {
+	if source.waitingCost >= maxForwardedCost {
+		return
+	}
+	switch entry := q.entries[request.Digest]; {
 	case entry == nil && q.getCommittedSequence(request.Digest) <= senderSequence:
-		q.add(source, request, now)
-	case entry != nil && entry.waitingIn != nil && !entry.waitingIn.isForwarded && source.waiting.Len() < len(q.sources)*MaxForwardRequestCount:
-		entry.stopWaiting()
-		entry.startWaiting(source)
+		entry = &queueEntry{request: request, cost: request.ComputeCost()}
+		q.add(entry)
+		source.startWaiting(entry)
+	case entry != nil && entry.isWaiting() && !slices.ContainsFunc(entry.slots, func(slot *queueSlot) bool { return slot.source == source }):
+		source.startWaiting(entry)
 	}
 }
 
-func (q *requestQueue) add(source *queueSource, request *operation.Request, now time.Time) bool {
+func (q *requestQueue) add(entry *queueEntry) {
 	q.arrivalCount++
-	entry := &queueEntry{request: request, owner: source, arrivalIndex: q.arrivalCount, arrivalTime: now}
-	if source.cost+entry.getCost() > source.capacity || source.limiter != nil && !source.limiter.AllowN(now, 1) {
-		return false
-	}
-	source.cost += entry.getCost()
-	q.entries[request.Digest] = entry
-	entry.startWaiting(source)
-	return true
-}
-
-func (e *queueEntry) startWaiting(source *queueSource) {
-	// An idle source saves no credit.
-	source.servedCost = max(source.servedCost, source.group.virtualTime)
-	source.group.waitingCost += e.getCost()
-	e.waitingIn, e.element = source, source.waiting.PushBack(e)
-}
-
-func (e *queueEntry) stopWaiting() {
-	if e.waitingIn != nil {
-		e.waitingIn.group.waitingCost -= e.getCost()
-		e.waitingIn.waiting.Remove(e.element)
-		e.waitingIn, e.element = nil, nil
-	}
+	entry.arrivalIndex, q.entries[entry.request.Digest] = q.arrivalCount, entry
+	q.cost += entry.cost
 }
 
 func (q *requestQueue) remove(entry *queueEntry) {
 	entry.stopWaiting()
-	entry.owner.cost -= entry.getCost()
+	if entry.owner != nil {
+		entry.owner.releaseRoom(entry)
+	}
+	q.cost -= entry.cost
 	delete(q.entries, entry.request.Digest)
 }
 
@@ -198,16 +164,7 @@ func (q *requestQueue) hasWaitingRequests() bool {
 	return q.writes.waitingCost > 0 || q.commands.waitingCost > 0
 }
 
-func (q *requestQueue) hasFullBatch() bool { return q.writes.waitingCost >= wire.FullBlockBytes }
-
-// getWriteCost counts the uncommitted writes, proposed or not.
-func (q *requestQueue) getWriteCost() int {
-	cost := 0
-	for _, source := range q.writes.sources {
-		cost += source.cost
-	}
-	return cost
-}
+func (q *requestQueue) hasFullBatch() bool { return q.writes.waitingCost >= operation.FullBlockCost }
 
 // takeBatch returns the requests of the next block. Commands go first, but while writes wait, never
 // twice in a row or within commandBatchInterval.
@@ -219,26 +176,11 @@ func (q *requestQueue) takeBatch(now time.Time) []*operation.Request {
 		group, q.commandBatchTime = &q.commands, now
 	}
 	var requests []*operation.Request
-	for byteCount := 0; group.waitingCost > 0 && byteCount < wire.FullBlockBytes && len(requests) < wire.MaxBlockRequestCount; {
+	for cost := 0; group.waitingCost > 0 && cost < operation.FullBlockCost; {
 		entry := group.takeNext()
-		requests = append(requests, entry.request)
-		byteCount += len(entry.request.Encoded)
+		requests, cost = append(requests, entry.request), cost+entry.cost
 	}
 	return requests
-}
-
-func (g *sourceGroup) takeNext() *queueEntry {
-	var next *queueSource
-	for _, source := range g.sources {
-		if source.waiting.Len() > 0 && (next == nil || source.servedCost < next.servedCost) {
-			next = source
-		}
-	}
-	entry := next.waiting.Front().Value.(*queueEntry)
-	entry.stopWaiting()
-	g.virtualTime = next.servedCost
-	next.servedCost += entry.getCost()
-	return entry
 }
 
 func (q *requestQueue) markProposed(block *operation.Block) {
@@ -247,20 +189,6 @@ func (q *requestQueue) markProposed(block *operation.Block) {
 			entry.stopWaiting()
 		}
 	}
-}
-
-// findFirstForwardTime returns the earliest time at which a request of block was forwarded, or the
-// zero time, and whether any request of block is queued here.
-func (q *requestQueue) findFirstForwardTime(block *operation.Block) (first time.Time, hasKnownRequest bool) {
-	for _, request := range block.Requests {
-		if entry := q.entries[request.Digest]; entry != nil {
-			hasKnownRequest = true
-			if !entry.forwardTime.IsZero() && (first.IsZero() || entry.forwardTime.Before(first)) {
-				first = entry.forwardTime
-			}
-		}
-	}
-	return first, hasKnownRequest
 }
 
 func (q *requestQueue) removeCommitted(block *operation.Block) {
@@ -275,13 +203,13 @@ func (q *requestQueue) removeCommitted(block *operation.Block) {
 	}
 }
 
-// removeExpired removes the requests at the front of each source whose deadline has passed.
-// Forwarded ones stay, because the sender's clock decides when it stops timing them.
+// removeExpired removes the requests at the front of each source whose deadline has passed. It keeps
+// those that a backup forwarded, because the sender's clock decides when it stops timing them.
 func (q *requestQueue) removeExpired(clock *Clock) {
 	for _, source := range q.sources {
-		for !source.isForwarded && source.waiting.Len() > 0 {
-			entry := source.waiting.Front().Value.(*queueEntry)
-			if entry.request.Body.DeadlineNs >= clock.GetWallTime().UnixNano() || clock.Now.Sub(entry.arrivalTime) < minQueueTime {
+		for len(source.slots) > 0 {
+			entry := source.slots[0].entry
+			if entry.owner == nil || len(entry.slots) > 1 || clock.Now.Sub(entry.arrivalTime) < minQueueTime || entry.request.Body.DeadlineNs >= clock.GetWallTime().UnixNano() {
 				break
 			}
 			q.remove(entry)
@@ -289,21 +217,25 @@ func (q *requestQueue) removeExpired(clock *Clock) {
 	}
 }
 
-// requeueAll makes every request wait again, in order of arrival, because a new epoch or view voids
-// the uncommitted proposals. A new view also restarts the timers and drops what was forwarded.
+// requeueAll makes the proposed requests wait again, in order of arrival, because a new epoch or view
+// voids the uncommitted proposals. A new view also drops what was forwarded to the previous primary.
 func (q *requestQueue) requeueAll(isNewView bool) {
 	entries := slices.SortedFunc(maps.Values(q.entries), func(first, second *queueEntry) int {
 		return cmp.Compare(first.arrivalIndex, second.arrivalIndex)
 	})
 	for _, entry := range entries {
-		if isNewView && entry.owner.isForwarded {
-			q.remove(entry)
+		if entry.isWaiting() && !isNewView {
 			continue
 		}
-		if isNewView {
-			entry.forwardTime, entry.lastSendTime = time.Time{}, time.Time{}
+		if entry.sendTime = (time.Time{}); entry.owner == nil {
+			q.remove(entry)
+		} else {
+			entry.stopWaiting()
 		}
-		entry.stopWaiting()
-		entry.startWaiting(entry.owner)
+	}
+	for _, entry := range entries {
+		if entry.owner != nil && !entry.isWaiting() {
+			entry.owner.startWaiting(entry)
+		}
 	}
 }

@@ -1,21 +1,105 @@
 package consensus_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-func TestV5WriteFloodFillsOnlyItsCompanysQueue(t *testing.T) {
-	const queueBytes, transactionBytes = 8 << 20, 256 << 10
-	f := newFixtureWithTip(t)
-	acceptedCount := 0
-	for range 2 * queueBytes / transactionBytes {
-		if f.core.EnqueueRequest(0, f.buildRequest(transactionBytes)) {
-			acceptedCount++
+func buildWorkload(company int, name string) *membership.Identity {
+	identity := &membership.Identity{Member: company}
+	identity.ID, identity.Role = name, pki.RoleWorkload
+	return identity
+}
+
+func (f *fixture) buildTransaction(entry *wire.Operation, operationCount int) *operation.Request {
+	return f.signRequest(&wire.RequestBody{Transaction: wire.Encode(&wire.Transaction{Operations: slices.Repeat([]*wire.Operation{entry}, operationCount)})})
+}
+
+func (f *fixture) buildPuts(putCount int) *operation.Request {
+	return f.buildTransaction(&wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{}}}, putCount)
+}
+
+// fillQueue queues transactions of 512 puts until one is refused, and returns the cost of the others.
+func (f *fixture) fillQueue(signer *membership.Identity) (cost int) {
+	for request := f.buildPuts(512); f.core.EnqueueRequest(signer, request); request = f.buildPuts(512) {
+		cost += request.ComputeCost()
+	}
+	return cost
+}
+
+// becomePrimary starts the view whose primary is the member under test, and returns what it proposes.
+func (f *fixture) becomePrimary() (blocks []*operation.Block) {
+	f.enterView(self)
+	for _, member := range quorumMembers {
+		f.sendViewChange(member, self, nil)
+	}
+	for range 100 {
+		f.advance()
+	}
+	for _, envelope := range f.outbox.Messages {
+		if proposal := envelope.Message.GetProposal(); proposal != nil && envelope.Member == 0 {
+			block, err := operation.DecodeCommittedBlock(proposal.Block, f.epoch.ClusterID)
+			require.NoError(f.t, err)
+			blocks = append(blocks, block)
 		}
 	}
-	// A request is slightly larger than its transaction, so the last one does not fit.
-	require.Equal(t, queueBytes/transactionBytes-1, acceptedCount)
-	require.True(t, f.core.EnqueueRequest(1, f.buildRequest(transactionBytes)))
+	return blocks
+}
+
+func TestV5FloodLeavesRoomForOtherIdentitiesAndCompanies(t *testing.T) {
+	const queueCost = 32 << 20
+	f := newFixtureWithTip(t)
+	require.InEpsilon(t, queueCost/2, f.fillQueue(buildWorkload(0, "first")), 0.02)
+	require.InEpsilon(t, queueCost/4, f.fillQueue(buildWorkload(0, "second")), 0.05)
+	require.InEpsilon(t, queueCost/2, f.fillQueue(buildWorkload(1, "other")), 0.02)
+}
+
+func TestV5SmallWritesAndRevocationsOvertakeFlood(t *testing.T) {
+	f := newFixture(t)
+	operator := f.Companies[0].Operator.Identity
+	f.fillQueue(buildWorkload(0, "flood"))
+	f.fillQueue(operator)
+	overtaking := map[*membership.Identity]*operation.Request{
+		buildWorkload(0, "neighbour"): f.buildPuts(1),
+		buildWorkload(1, "other"):     f.buildPuts(1),
+		operator:                      f.buildTransaction(&wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{}}}, 1),
+	}
+	for signer, request := range overtaking {
+		require.True(t, f.core.EnqueueRequest(signer, request))
+	}
+	blocks := f.becomePrimary()
+	require.Len(t, blocks, 4, "the primary keeps the rest of the flood in its queue")
+	for signer, request := range overtaking {
+		isProposed := slices.ContainsFunc(slices.Concat(blocks[0].Requests, blocks[1].Requests), func(other *operation.Request) bool { return other.Digest == request.Digest })
+		require.True(t, isProposed, signer.ID)
+	}
+}
+
+func TestO1BackupRefusesBlockAboveCostLimit(t *testing.T) {
+	f := newFixtureWithTip(t)
+	block := f.buildBlock(f.parent, f.buildPuts(wire.MaxOperationCount), f.buildPuts(1))
+	f.sendProposal(0, block)
+	require.False(t, f.hasVoted(preparePhase, 0, block))
+	require.EqualValues(t, 1, f.core.GetRequestedView())
+}
+
+func TestO1BackupPreparesBoundedCostAheadOfExecution(t *testing.T) {
+	const windowCost = 8 << 20
+	f := newFixtureWithTip(t)
+	f.isExecutionHeld = true
+	preparedCost, block := 0, f.parent
+	for range 20 {
+		block = f.buildBlock(block, f.buildPuts(wire.MaxOperationCount))
+		if f.commitBlock(block); f.hasVoted(preparePhase, 0, block) {
+			preparedCost += block.GetCost()
+		}
+	}
+	require.InDelta(t, windowCost, preparedCost, float64(block.GetCost()))
 }

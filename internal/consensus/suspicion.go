@@ -10,63 +10,98 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// lateBlockCount is how many more late blocks than timely ones make a primary suspect.
-const lateBlockCount = 3
+// These durations are on the monitor's clock, on which the timeout is always minTimeout. A request that the
+// primary ignores is forwarded, becomes late and raises a suspicion within one timeout (V5).
+const (
+	forwardDelay = minTimeout / 5
+	lateDelay    = minTimeout * 2 / 5
+	maxLateTime  = minTimeout - forwardDelay - lateDelay
+	// lateTimeDecay is how many times more slowly late time is forgotten than it accrues.
+	lateTimeDecay = 8
+	// silenceTimeouts covers the transfer of a full block on a slow link.
+	silenceTimeouts = 4
+
+	minSuspicionPeriod = time.Second
+)
 
 // primaryMonitor decides whether to suspect the current view's primary (V4, V5). Its timers span
 // epochs.
 type primaryMonitor struct {
-	// progressTime is the later of the last commit and the start of the view.
-	progressTime time.Time
-	hasProgress  bool
-	// remainingCost is that of the writes that the last commit left in the queue.
-	remainingCost int
+	// elapsed is the monitor's clock: the time for which the primary answers. It was last advanced at
+	// runningTime, a reading of Clock.getRunningTime.
+	elapsed, runningTime time.Duration
+	// progressStart is when the view began, the last block was committed, or the empty window got a block.
+	progressStart time.Duration
+	hasProgress   bool
 	// fullBlockTime is when this replica last prepared a full block in this view.
 	fullBlockTime time.Time
-	// timeoutDoubles counts the consecutive views that committed nothing.
-	timeoutDoubles int
+	// isBusy is the result of Core.isClusterBusy at the last step.
+	isBusy bool
+
+	// forwarded holds the unproposed requests that this replica has forwarded, oldest first. lateTime grows
+	// while one of them is late.
+	forwarded  []*queueEntry
+	lateTime   time.Duration
+	nextSource int
+	scanTime   time.Time
 
 	// A suspicion ends unless its cause persists. Otherwise unrelated suspicions of single members
 	// would add up over time and depose a correct primary.
 	causeTime      time.Time
 	hasEquivocated bool
-
-	// blockCount counts the proposals that this replica prepared; spareRoomTime is when it last
-	// prepared one with room for another write.
-	blockCount      uint64
-	spareRoomTime   time.Time
-	wasCommandBlock bool
-	// lateScore rises with each late block and falls with each timely one.
-	lateScore     int
-	lateStartTime time.Time
-
-	// oldestForwardTime is zero if the last scan found no forwarded request waiting.
-	forwardScanTime, oldestForwardTime time.Time
 }
 
-func (m *primaryMonitor) recordProgress(now time.Time, remainingCost int) {
-	m.progressTime, m.hasProgress, m.timeoutDoubles, m.remainingCost = now, true, 0, remainingCost
-}
-
-func (m *primaryMonitor) startView(now time.Time) {
-	timeoutDoubles := 0
-	if !m.hasProgress {
-		timeoutDoubles = min(m.timeoutDoubles+1, maxTimeoutDoubles)
+func (c *Core) restartMonitor() {
+	elapsed := c.measureElapsed()
+	// A view that was skipped at once, as for a closed connection, says nothing about the timeout.
+	if !c.monitor.hasProgress && elapsed-c.monitor.progressStart >= minTimeout/2 && c.GetTimeout() < maxTimeout {
+		c.timeout.failedViewCount++
 	}
-	*m = primaryMonitor{progressTime: now, timeoutDoubles: timeoutDoubles}
+	c.monitor = primaryMonitor{elapsed: elapsed, runningTime: c.monitor.runningTime, progressStart: elapsed}
+	c.timeout.sampledSequence = 0
+}
+
+// measureElapsed advances the monitor's clock. It is slower in proportion to the timeout, so it follows
+// the latency of the peers, and n+1 times slower still while the cluster is busy, since a request then
+// waits for a turn among n companies. It stands only while this replica itself cannot follow, so every
+// bound on the primary is one in time.
+func (c *Core) measureElapsed() time.Duration {
+	monitor, runningTime := &c.monitor, c.Clock.getRunningTime()
+	step := runningTime - monitor.runningTime
+	if step <= 0 {
+		return monitor.elapsed
+	}
+	step = time.Duration(float64(step) * float64(minTimeout) / float64(c.GetTimeout()))
+	switch {
+	case c.signer == nil || c.isPaused || c.isBacklogFull():
+		step = 0
+	case monitor.isBusy:
+		step /= time.Duration(c.members.GetVoterCount() + 1)
+	}
+	monitor.elapsed, monitor.runningTime = monitor.elapsed+step, runningTime
+	lateStep := time.Duration(0)
+	if len(monitor.forwarded) > 0 {
+		lateStep = min(step, max(0, monitor.elapsed-monitor.forwarded[0].forwardStart-lateDelay))
+	}
+	monitor.lateTime = min(max(0, monitor.lateTime+lateStep-(step-lateStep)/lateTimeDecay), maxLateTime)
+	return monitor.elapsed
+}
+
+// isClusterBusy reports that a correct primary may be waiting too: for the transfer or execution of full
+// blocks, for the outcome of membership commands, or for a slow quorum.
+func (c *Core) isClusterBusy() bool {
+	hasFullBlocks := max(c.queue.cost, c.backlog.cost) >= operation.FullBlockCost || c.Clock.Now.Sub(c.monitor.fullBlockTime) < c.GetBaseTimeout()
+	return hasFullBlocks || !c.isEpochOpen() || c.isAwaitingCommit() && c.monitor.elapsed-c.monitor.progressStart > forwardDelay
+}
+
+// isAwaitingCommit reports that this replica has prepared a block of this view above its head.
+func (c *Core) isAwaitingCommit() bool {
+	return c.voting.hasPreparedAnchor && c.voting.anchor.Sequence > c.head.Sequence
 }
 
 func (c *Core) isSuspecting() bool {
 	return c.monitor.hasEquivocated || !c.Clock.IsDue(c.monitor.causeTime.Add(max(minSuspicionPeriod, 2*c.GetTimeout())))
 }
-
-// GetBaseTimeout returns how long a correct member may take for a few exchanges and syncs.
-func (c *Core) GetBaseTimeout() time.Duration {
-	return min(max(minTimeout, timeoutLatencies*c.latency), maxBaseTimeout)
-}
-
-// GetTimeout returns how long the primary may take to commit a block.
-func (c *Core) GetTimeout() time.Duration { return c.GetBaseTimeout() << c.monitor.timeoutDoubles }
 
 func (c *Core) suspectPrimary(rule, reason string) {
 	if !c.isSuspecting() {
@@ -75,25 +110,20 @@ func (c *Core) suspectPrimary(rule, reason string) {
 	c.monitor.causeTime = c.Clock.Now
 }
 
-// monitorPrimary applies V4.
+// monitorPrimary raises a suspicion if the primary cannot work, commits nothing (V4) or keeps requests waiting (V5).
 func (c *Core) monitorPrimary() {
 	if c.signer == nil || c.isPrimary() {
 		return
 	}
-	if !c.hasEnded && !c.CanCommit() {
-		c.monitor.progressTime = c.Clock.Now // This replica is the one that does not keep up.
+	primary, monitor := &c.peers[c.getPrimary()], &c.monitor
+	// A member that failed together with the previous primary gets no timeout of its own.
+	maxStall, maxSilence := minTimeout, c.GetBaseTimeout()
+	if c.voting.hasTip {
+		maxSilence = silenceTimeouts * c.GetTimeout()
+		if !c.isAwaitingCommit() {
+			maxStall += heartbeatInterval
+		}
 	}
-	timeout := c.GetTimeout()
-	switch {
-	case len(c.queue.entries) == 0:
-		timeout += heartbeatInterval
-	// No latency sample covers the transfer of a block that has not arrived yet.
-	case c.queue.getWriteCost() >= wire.FullBlockBytes:
-		timeout += c.GetBaseTimeout()
-	default:
-		timeout += c.GetBaseTimeout() * time.Duration(min(c.monitor.remainingCost, wire.FullBlockBytes)) / wire.FullBlockBytes
-	}
-	primary := &c.peers[c.getPrimary()]
 	switch {
 	case primary.isDisconnected:
 		c.suspectPrimary("V4", "its connection closed")
@@ -103,70 +133,22 @@ func (c *Core) monitorPrimary() {
 		c.suspectPrimary("V4", "it is recovering")
 	case primary.status.GetIsLeaving() && slices.ContainsFunc(c.statuses, func(status *wire.Status) bool { return status != nil && !status.IsLeaving }):
 		c.suspectPrimary("V4", "it is about to stop")
-	// A member that failed together with the previous primary gets no timeout of its own.
-	case !c.voting.hasTip && primary.status != nil && c.Clock.IsDue(primary.statusTime.Add(c.GetTimeout())):
-		c.suspectPrimary("V4", "it has sent no status within the timeout")
-	// The window bounds the full blocks without a commit, so a slow primary still has to commit one
-	// for each restart of the timer.
-	case c.Clock.IsDue(c.monitor.progressTime.Add(timeout)) && c.Clock.IsDue(c.monitor.fullBlockTime.Add(timeout)):
+	case primary.status != nil && c.Clock.getRunningTime()-primary.messageTime >= maxSilence:
+		c.suspectPrimary("V4", "it has sent nothing within the timeout")
+	case monitor.lateTime == maxLateTime:
+		c.suspectPrimary("V5", "it keeps forwarded requests waiting")
+	case monitor.elapsed-monitor.progressStart >= maxStall:
 		c.suspectPrimary("V4", "no block was committed within the timeout")
 	}
 }
 
-// observeProposal measures how long the requests of a valid proposal waited (V5). It judges by when
-// the proposal arrived, because a loaded backup may prepare it much later.
-func (c *Core) observeProposal(block *operation.Block, arrivalTime time.Time, isWindowEmpty bool) {
-	monitor, now := &c.monitor, arrivalTime
-	monitor.blockCount++
+// observeProposal takes a valid proposal that this replica is about to prepare.
+func (c *Core) observeProposal(block *operation.Block) {
+	if !c.isAwaitingCommit() {
+		c.monitor.progressStart = c.monitor.elapsed
+	}
 	if block.IsFull() {
-		monitor.fullBlockTime = c.Clock.Now
-	}
-	// A correct primary proposes two blocks of commands in a row only if no write waits.
-	hasSpareRoom := !block.IsFull() && (!block.HasMembershipCommands() || monitor.wasCommandBlock)
-	monitor.wasCommandBlock = block.HasMembershipCommands()
-
-	// waitTime is how long the primary was idle, or how long a request in a block with room waited.
-	var waitTime time.Duration
-	if isWindowEmpty && !monitor.oldestForwardTime.IsZero() {
-		waitTime = min(now.Sub(monitor.progressTime), now.Sub(monitor.oldestForwardTime))
-	}
-	forwardTime, hasKnownRequest := c.queue.findFirstForwardTime(block)
-	if hasSpareRoom {
-		monitor.spareRoomTime = now
-		if !forwardTime.IsZero() {
-			waitTime = max(waitTime, now.Sub(forwardTime))
-		}
-	}
-	switch {
-	case waitTime > max(minLateThreshold, lateLatencies*c.latency):
-		if monitor.lateScore == 0 {
-			monitor.lateStartTime = now
-		}
-		monitor.lateScore = min(monitor.lateScore+1, 2*lateBlockCount)
-		if monitor.lateScore >= lateBlockCount && now.Sub(monitor.lateStartTime) > c.GetTimeout() {
-			c.suspectPrimary("V5", "it keeps proposing late")
-		}
-	case hasKnownRequest:
-		monitor.lateScore = max(0, monitor.lateScore-1)
-	}
-}
-
-// checkCensorship suspects a primary that had the time and the room to propose a forwarded request.
-// forwardedBytes is the size of all requests that this replica has forwarded and not seen proposed.
-func (c *Core) checkCensorship(entry *queueEntry, forwardedBytes int) {
-	timeout := c.GetTimeout()
-	if c.Clock.Now.Sub(entry.forwardTime) <= timeout {
-		return
-	}
-	// The primary divides full blocks evenly among 2n queues, one of which holds what this replica
-	// forwarded, and every second block may hold membership commands. Each queue may overshoot its
-	// share by one request, and a window of blocks may predate the forwarding.
-	fairBlockCount := windowBlockCount + 4*len(c.peers)*(1+(forwardedBytes+wire.MaxRequestBytes)/wire.FullBlockBytes)
-	switch {
-	case c.monitor.spareRoomTime.After(entry.forwardTime.Add(timeout)):
-		c.suspectPrimary("V5", "it omits a forwarded request from blocks with room")
-	case c.monitor.blockCount-entry.forwardBlockCount > uint64(fairBlockCount):
-		c.suspectPrimary("V5", "forwarded requests get less than their share of full blocks")
+		c.monitor.fullBlockTime = c.Clock.Now
 	}
 }
 

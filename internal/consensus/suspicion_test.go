@@ -36,7 +36,7 @@ func TestCopyOfCommittedRequestArmsNoTimer(t *testing.T) {
 	f.isExecutionHeld = true
 	f.commitBlock(f.buildBlock(f.parent, request))
 	require.Less(t, f.core.GetExecutedSequence(), f.core.GetHead().Sequence)
-	require.True(t, f.core.EnqueueRequest(0, request))
+	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, request))
 	f.isExecutionHeld = false
 	f.runPrimary(2*time.Second, 100*time.Millisecond, buildNoRequests)
 	require.Zero(t, f.core.GetQueuedRequestCount())
@@ -44,36 +44,33 @@ func TestCopyOfCommittedRequestArmsNoTimer(t *testing.T) {
 	require.Empty(t, f.listNotices(consensus.NoticePrimarySuspected))
 
 	// The same schedule does raise a suspicion for a request that is not committed.
-	require.True(t, f.core.EnqueueRequest(0, f.buildRequest(1)))
+	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, f.buildRequest(1)))
 	f.runPrimary(2*time.Second, 100*time.Millisecond, buildNoRequests)
-	f.requireNotice(consensus.NoticePrimarySuspected, "V5", "omits a forwarded request")
+	f.requireNotice(consensus.NoticePrimarySuspected, "V5", "keeps forwarded requests waiting")
 }
 
 func TestV5StuffedBlocksRaiseSuspicion(t *testing.T) {
 	f := newFixtureWithTip(t)
-	stuffing := make([]*operation.Request, wire.MaxBlockRequestCount)
-	for index := range stuffing {
-		stuffing[index] = f.buildRequest(1)
-	}
-	require.True(t, f.core.EnqueueRequest(2, f.buildRequest(1)))
-	f.runPrimary(2*time.Second, 5*time.Millisecond, func() []*operation.Request { return stuffing })
+	stuffing := []*operation.Request{f.buildRequest(operation.FullBlockCost)}
+	require.True(t, f.core.EnqueueRequest(f.Companies[2].Operator.Identity, f.buildRequest(1)))
+	f.runPrimary(time.Second, 20*time.Millisecond, func() []*operation.Request { return stuffing })
 	require.True(t, f.hasForwarded() && f.committed[0].IsFull())
-	f.requireNotice(consensus.NoticePrimarySuspected, "V5", "less than their share")
+	f.requireNotice(consensus.NoticePrimarySuspected, "V5", "keeps forwarded requests waiting")
 }
 
 func TestV5LateProposalsRaiseSuspicion(t *testing.T) {
-	for delay, isSuspicionExpected := range map[time.Duration]bool{40 * time.Millisecond: false, 150 * time.Millisecond: true} {
+	for delay, isSuspicionExpected := range map[time.Duration]bool{50 * time.Millisecond: false, 80 * time.Millisecond: true, 150 * time.Millisecond: true} {
 		f := newFixtureWithTip(t)
 		var waiting []*operation.Request
 		f.runPrimary(2*time.Second, delay, func() []*operation.Request {
 			proposed := waiting
 			waiting = []*operation.Request{f.buildRequest(1)}
-			require.True(t, f.core.EnqueueRequest(0, waiting[0]))
+			require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, waiting[0]))
 			return proposed
 		})
 		require.True(t, f.hasForwarded())
 		if isSuspicionExpected {
-			f.requireNotice(consensus.NoticePrimarySuspected, "V5", "proposing late")
+			f.requireNotice(consensus.NoticePrimarySuspected, "V5", "keeps forwarded requests waiting")
 		} else {
 			require.Empty(t, f.listNotices(consensus.NoticePrimarySuspected))
 		}
@@ -94,7 +91,7 @@ func TestV5SparseBlocksWithoutRoomRaiseSuspicion(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixtureWithTip(t)
-			require.True(t, f.core.EnqueueRequest(2, f.buildRequest(1)))
+			require.True(t, f.core.EnqueueRequest(f.Companies[2].Operator.Identity, f.buildRequest(1)))
 			f.runPrimary(time.Second, 190*time.Millisecond, func() []*operation.Request {
 				return []*operation.Request{builders[len(f.committed)%len(builders)](f)}
 			})
@@ -103,30 +100,40 @@ func TestV5SparseBlocksWithoutRoomRaiseSuspicion(t *testing.T) {
 	}
 }
 
-func TestV4FullBlocksRestartTimerOnlyWithinWindow(t *testing.T) {
-	const interval = 250 * time.Millisecond
-	for requestBytes, expectedBlockCount := range map[int]int{1: 1, wire.FullBlockBytes: 8} {
+// measureSuspicionDelay returns how long the replica takes to suspect a primary that does nothing.
+func (f *fixture) measureSuspicionDelay() time.Duration {
+	startTime := f.clock.Now
+	for f.core.GetRequestedView() == f.core.GetView() && f.clock.Now.Sub(startTime) < time.Minute {
+		f.advanceClock(5 * time.Millisecond)
+	}
+	return f.clock.Now.Sub(startTime)
+}
+
+func TestV4ProposalsWithoutCommitDoNotRestartTimer(t *testing.T) {
+	f := newFixtureWithTip(t)
+	for block := f.parent; f.core.GetRequestedView() == 0; f.advanceClock(100 * time.Millisecond) {
+		require.LessOrEqual(t, block.Sequence-f.parent.Sequence, uint64(8))
+		block = f.buildBlock(block, f.buildRequest(operation.FullBlockCost))
+		f.sendProposal(0, block)
+	}
+	f.requireNotice(consensus.NoticePrimarySuspected, "V4", "no block was committed")
+}
+
+func TestV5IgnoredRequestRaisesSuspicionAfterOneTimeoutOrEightUnderLoad(t *testing.T) {
+	for requestBytes, expectedDelay := range map[int]time.Duration{1: 100 * time.Millisecond, operation.FullBlockCost: 800 * time.Millisecond} {
 		f := newFixtureWithTip(t)
-		parent, preparedCount := f.parent, 0
-		for f.advanceClock(interval); f.core.GetRequestedView() == 0; f.advanceClock(interval) {
-			require.LessOrEqual(t, preparedCount, expectedBlockCount)
-			parent = f.buildBlock(parent, f.buildRequest(requestBytes))
-			if f.sendProposal(0, parent); f.hasVoted(preparePhase, 0, parent) {
-				preparedCount++
-			}
-		}
-		require.Equal(t, expectedBlockCount, preparedCount)
-		f.requireNotice(consensus.NoticePrimarySuspected, "V4", "no block was committed")
+		require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, f.buildRequest(requestBytes)))
+		f.advance()
+		require.InDelta(t, expectedDelay, f.measureSuspicionDelay(), float64(10*time.Millisecond))
 	}
 }
 
-func TestV4QueuedFullBlockAddsOneBaseTimeout(t *testing.T) {
-	f := newFixtureWithTip(t)
-	require.True(t, f.core.EnqueueRequest(0, f.buildRequest(wire.FullBlockBytes)))
-	f.advanceClock(2*f.core.GetBaseTimeout() - 10*time.Millisecond)
-	require.Empty(t, f.listNotices(consensus.NoticePrimarySuspected))
-	f.advanceClock(10 * time.Millisecond)
-	f.requireNotice(consensus.NoticePrimarySuspected, "V4", "no block was committed")
+func TestV4TimeoutGrowsOnlyAfterMoreThanFViewsHaveFailed(t *testing.T) {
+	f := newFixture(t)
+	for view, expectedDelay := range []time.Duration{100, 100, 100, 400, 400} {
+		require.Equal(t, expectedDelay*time.Millisecond, f.measureSuspicionDelay(), "view=%d", view)
+		f.enterView(uint64(view + 1))
+	}
 }
 
 func TestV4OnlyPreparedProposalsCountAsVerificationTime(t *testing.T) {

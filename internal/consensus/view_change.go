@@ -29,7 +29,7 @@ func (c *Core) synchronizeView() {
 		if view <= c.voting.view {
 			return
 		}
-		c.monitor.startView(c.Clock.Now)
+		c.restartMonitor()
 		c.queue.requeueAll(true)
 		c.startRound(view)
 		c.Outbox.Notify(NoticeViewEntered, c.getPrimary(), "V1", fmt.Sprintf("view=%d", view))

@@ -94,7 +94,7 @@ func (n *Node) advanceCatchUp() {
 }
 
 func (n *Node) getFetchTimeout(failureCount int) time.Duration {
-	return n.core.GetBaseTimeout() << min(failureCount, maxTimeoutDoubles)
+	return 2 * n.core.GetBaseTimeout() << min(failureCount, maxTimeoutDoubles)
 }
 
 func (n *Node) countMembers(isMatch func(*wire.Status) bool) int {

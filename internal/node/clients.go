@@ -73,14 +73,16 @@ func (n *Node) AdmitRequests(encoded [][]byte, now time.Time) []Admission {
 	for index, decoded := range n.decodeRequests(encoded) {
 		admission := &admissions[index]
 		if admission.Request, admission.Err = decoded.Request, decoded.Err; decoded.Err == nil {
-			admission.company, admission.Err = n.machine.AdmitRequest(decoded.Request, now)
+			if _, admission.Err = n.machine.AdmitRequest(decoded.Request, now); admission.Err == nil {
+				admission.signer, admission.Err = n.machine.GetFirstSigner(decoded.Request, now)
+			}
 		}
 	}
 	return admissions
 }
 
 func (e RequestReceived) applyTo(n *Node) {
-	if n.serving.Load().ActiveKey == nil || !n.core.EnqueueRequest(e.company, e.Request) {
+	if n.serving.Load().ActiveKey == nil || !n.core.EnqueueRequest(e.signer, e.Request) {
 		n.effects.RefusedRequests = append(n.effects.RefusedRequests, e.Request)
 	}
 }

@@ -54,7 +54,7 @@ func (e *MessageReceived) SetVerificationTime(duration time.Duration) {
 // RequestReceived delivers an admitted client request. Node.AdmitRequests constructs it.
 type RequestReceived struct {
 	Request *operation.Request
-	company int
+	signer  *membership.Identity
 }
 
 // RecordsSynced reports that every WAL record up to and including Index is durable.

@@ -39,6 +39,8 @@ type Block struct {
 	Requests []*Request
 	Encoded  []byte
 	Digest   wire.Digest
+
+	requestCost, lastRequestCost int
 }
 
 // HasMembershipCommands reports whether executing the block can end its epoch.
@@ -52,11 +54,6 @@ func (b *Block) GetWriteCount() (count int) {
 		count += len(request.Writes)
 	}
 	return count
-}
-
-// IsFull reports whether the primary could not have added another request.
-func (b *Block) IsFull() bool {
-	return len(b.Encoded) >= wire.FullBlockBytes || len(b.Requests) >= wire.MaxBlockRequestCount
 }
 
 // NewBlock encodes a block.
@@ -78,7 +75,7 @@ func NewBlock(header BlockHeader, requests []*Request) *Block {
 		message.Requests[index] = request.Encoded
 	}
 	encoded := wire.Encode(message)
-	return &Block{BlockHeader: header, Requests: requests, Encoded: encoded, Digest: wire.ComputeDigest(blockDomain, encoded)}
+	return (&Block{BlockHeader: header, Requests: requests, Encoded: encoded, Digest: wire.ComputeDigest(blockDomain, encoded)}).addCosts()
 }
 
 // DecodeBlock decodes a block and verifies its request signatures. The result aliases encoded.
@@ -128,5 +125,5 @@ func decodeBlock(encoded []byte, clusterID wire.Digest, findInvalid verifyFunc) 
 			return nil, fmt.Errorf("%w: it mixes membership commands with other requests", ErrInvalidBlock)
 		}
 	}
-	return block, nil
+	return block.addCosts(), nil
 }

@@ -1,0 +1,121 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// sourceGroup and queueSource are the two levels of start-time fair queueing (Goyal, Vin and Cheng, 1996).
+// Virtual time counts cost. Whoever was idle starts at the current virtual time, and so is served next.
+type sourceGroup struct {
+	sources []*queueSource
+	// waitingCost counts an entry once for each of its slots.
+	waitingCost int
+	virtualTime int
+}
+
+type queueSource struct {
+	group *sourceGroup
+	// startTime is the group's virtual time at which the source's next entry is due.
+	startTime int
+
+	// slots is ordered by start time, then by arrival.
+	slots       []*queueSlot
+	waitingCost int
+	virtualTime int
+
+	// ownedCost and flows cover the uncommitted entries that the source owns, the latter by identity.
+	ownedCost int
+	flows     map[string]flow
+	capacity  int
+	limiter   *rate.Limiter
+}
+
+type flow struct {
+	ownedCost int
+	// finishTime is the source's virtual time at which the identity's waiting entries end.
+	finishTime int
+}
+
+type queueSlot struct {
+	entry     *queueEntry
+	source    *queueSource
+	startTime int
+}
+
+// reserveRoom lets an identity take no more than the room that stays free, so one flood fills half of the
+// source, and k floods leave a (k+1)-th.
+func (s *queueSource) reserveRoom(entry *queueEntry, now time.Time) bool {
+	owner := s.flows[entry.identity]
+	if owner.ownedCost+entry.cost > s.capacity-s.ownedCost || s.limiter != nil && !s.limiter.AllowN(now, 1) {
+		return false
+	}
+	owner.ownedCost += entry.cost
+	s.flows[entry.identity], s.ownedCost = owner, s.ownedCost+entry.cost
+	return true
+}
+
+func (s *queueSource) releaseRoom(entry *queueEntry) {
+	owner := s.flows[entry.identity]
+	owner.ownedCost -= entry.cost
+	s.flows[entry.identity], s.ownedCost = owner, s.ownedCost-entry.cost
+	if owner.ownedCost == 0 {
+		delete(s.flows, entry.identity)
+	}
+}
+
+func (s *queueSource) findSlot(slot *queueSlot) int {
+	index, _ := slices.BinarySearchFunc(s.slots, slot, func(first, second *queueSlot) int {
+		return cmp.Or(cmp.Compare(first.startTime, second.startTime), cmp.Compare(first.entry.arrivalIndex, second.entry.arrivalIndex))
+	})
+	return index
+}
+
+func (s *queueSource) startWaiting(entry *queueEntry) {
+	slot := &queueSlot{entry: entry, source: s, startTime: s.virtualTime}
+	if entry.owner == s {
+		owner := s.flows[entry.identity]
+		slot.startTime = max(slot.startTime, owner.finishTime)
+		owner.finishTime = slot.startTime + entry.cost
+		s.flows[entry.identity] = owner
+	} else {
+		s.virtualTime++ // A backup times what it forwarded first, so that must be served first.
+	}
+	s.slots, entry.slots = slices.Insert(s.slots, s.findSlot(slot), slot), append(entry.slots, slot)
+	s.startTime = max(s.startTime, s.group.virtualTime)
+	s.waitingCost += entry.cost
+	s.group.waitingCost += entry.cost
+}
+
+// stopWaiting also advances the sources' virtual time, so a backup keeps the order that the primary serves.
+func (e *queueEntry) stopWaiting() {
+	for _, slot := range e.slots {
+		source := slot.source
+		if index := source.findSlot(slot); index == 0 {
+			source.slots[0], source.slots = nil, source.slots[1:]
+			source.virtualTime = max(source.virtualTime, slot.startTime)
+		} else {
+			source.slots = slices.Delete(source.slots, index, index+1)
+		}
+		source.waitingCost -= e.cost
+		source.group.waitingCost -= e.cost
+	}
+	e.slots = nil
+}
+
+func (g *sourceGroup) takeNext() *queueEntry {
+	var next *queueSource
+	for _, source := range g.sources {
+		if len(source.slots) > 0 && (next == nil || source.startTime < next.startTime) {
+			next = source
+		}
+	}
+	entry := next.slots[0].entry
+	entry.stopWaiting()
+	g.virtualTime = next.startTime
+	next.startTime += entry.cost
+	return entry
+}

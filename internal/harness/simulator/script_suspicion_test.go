@@ -1,0 +1,191 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/node"
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/signature"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// buildLocalOptions returns seven members on a local network.
+func buildLocalOptions(liars ...int) Options {
+	options := DefaultOptions(7)
+	options.Liars, options.CheckpointIntervalBlocks = liars, 1024
+	options.NetworkLatency, options.DiskLatency = 250*time.Microsecond, 500*time.Microsecond
+	return options
+}
+
+// buildUnadmittedRequest returns a request under a key without a certificate, which changes nothing.
+func buildUnadmittedRequest(s *Simulation, byteCount int) *operation.Request {
+	s.valueCount++
+	body := &wire.RequestBody{SessionId: make([]byte, operation.SessionIDSize), RequestNumber: s.valueCount, Transaction: make([]byte, byteCount)}
+	request := operation.SignRequest(s.genesis.ClusterID, signature.NewEd25519Signer(s.companies[0].GenerateKey()), body)
+	s.model.writes[request.Digest] = &Write{name: "unadmitted", deadline: s.GetTime()}
+	return request
+}
+
+// measureLongestWrite starts a write every 5 ms for duration, and returns the longest latency.
+func measureLongestWrite(t *testing.T, s *Simulation, duration time.Duration) (longest time.Duration) {
+	activeCount := 0
+	for range duration / (5 * time.Millisecond) {
+		startTime := s.now
+		activeCount++
+		s.Put(0).onDone = func() { longest, activeCount = max(longest, s.now-startTime), activeCount-1 }
+		require.NoError(t, s.RunFor(5*time.Millisecond))
+	}
+	waitUntil(t, s, func() bool { return activeCount == 0 })
+	return longest
+}
+
+// keepWritesActive replaces each of activeCount writes when it ends, until totalCount have started.
+func keepWritesActive(s *Simulation, activeCount, totalCount int) (doneCount *int) {
+	doneCount = new(0)
+	var startWrite func()
+	startWrite = func() {
+		if totalCount--; totalCount >= 0 {
+			s.Put(0).onDone = func() { *doneCount++; startWrite() }
+		}
+	}
+	for range activeCount {
+		startWrite()
+	}
+	return doneCount
+}
+
+func TestFailedPrimaryStallsWritesBriefly(t *testing.T) {
+	for name, fail := range map[string]func(s *Simulation){
+		"pause":      func(s *Simulation) { s.Pause(0) },
+		"power_loss": func(s *Simulation) { s.Crash(0) },
+		"delay": func(s *Simulation) {
+			s.AddFilter(func(packet Packet) bool {
+				isDelayed := packet.From == 0 && isMessageKind(packet, "proposal")
+				if isDelayed {
+					s.scheduleAfter(150*time.Millisecond, func() { s.Inject(packet) })
+				}
+				return !isDelayed
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startClusterWithOptions(t, buildLocalOptions())
+			s.scheduleAfter(50*time.Millisecond, func() { fail(s) })
+			require.Less(t, measureLongestWrite(t, s, 300*time.Millisecond), 150*time.Millisecond)
+			require.Equal(t, 1, s.GetPrimary())
+		})
+	}
+}
+
+func TestPauseOfAllReplicasDeposesNobody(t *testing.T) {
+	s := startClusterWithOptions(t, buildLocalOptions())
+	s.scheduleAfter(50*time.Millisecond, func() {
+		// The primary stops first and resumes last.
+		s.scheduleAfter(time.Second+30*time.Millisecond, s.Pause(0))
+		s.scheduleAfter(10*time.Millisecond, func() {
+			for member := 1; member < 7; member++ {
+				s.scheduleAfter(time.Second, s.Pause(member))
+			}
+		})
+	})
+	measureLongestWrite(t, s, 100*time.Millisecond)
+	require.Empty(t, s.GetNotices(node.NoticePrimarySuspected))
+}
+
+func TestShortPausesOfPrimaryAreForgotten(t *testing.T) {
+	s := startCluster(t, 4)
+	for range 3 {
+		s.scheduleAfter(85*time.Millisecond, s.Pause(0))
+		requireSavedPut(t, s, 0)
+		require.NoError(t, s.RunFor(time.Second))
+	}
+	require.Empty(t, s.GetNotices(node.NoticePrimarySuspected))
+}
+
+// The primary commits blocks without a break, none of which has room for the correct client's write.
+func TestPrimaryThatCensorsBehindFullBlocksIsDeposedWithinSecond(t *testing.T) {
+	options := DefaultOptions(4)
+	options.Liars = []int{0}
+	s := startClusterWithOptions(t, options)
+	dropMessages(s, func(packet Packet) bool { return packet.From == 0 && !isMessageKind(packet, "status") })
+	require.NoError(t, s.RunFor(20*time.Millisecond))
+	block, padding := s.GetCommittedBlock(s.GetCommittedSequence()), buildUnadmittedRequest(s, operation.FullBlockCost)
+	firstSequence, write := block.Sequence, s.Put(0)
+	for range time.Second / (50 * time.Millisecond) {
+		block = operation.NewBlock(operation.BlockHeader{Sequence: block.Sequence + 1, Parent: block.Digest, Time: s.GetTime().UnixNano()}, []*operation.Request{padding})
+		for backup := 1; backup < 4 && !write.IsDone; backup++ {
+			s.Inject(Packet{From: 0, To: backup, Message: wrapProposal(s.SignBallot(0, buildBallot(wire.Phase_PHASE_PREPARE, 0, block)), block)})
+		}
+		require.NoError(t, s.RunFor(50*time.Millisecond))
+	}
+	require.True(t, s.GetCommittedBlock(firstSequence+5).IsFull())
+	require.NotNil(t, write.Result)
+	requireDeposedUnderV5(t, s)
+}
+
+// The liar fills its own queue at the primary, and is the first to forward a correct client's write.
+func TestByzantineForwardsDoNotDeposeCorrectPrimary(t *testing.T) {
+	const liar = 6
+	options := buildLocalOptions(liar)
+	options.LaneLatencies[node.ExecutionLane] = 5 * time.Millisecond
+	s := startClusterWithOptions(t, options)
+	forward := func(request *operation.Request) {
+		s.Inject(Packet{From: liar, To: 0, Message: &wire.PeerMessage{Body: &wire.PeerMessage_Forward{Forward: &wire.Forward{Requests: [][]byte{request.Encoded}}}}})
+	}
+	for range 2 {
+		for range 20 {
+			forward(buildUnadmittedRequest(s, wire.FullBlockBytes))
+		}
+		require.NoError(t, s.RunFor(12*time.Millisecond))
+	}
+	write := s.Put(0)
+	forward(write.Request)
+	require.NoError(t, s.RunUntil(100*time.Millisecond, func() bool { return write.IsDone }))
+	require.NoError(t, s.RunFor(300*time.Millisecond))
+	require.Empty(t, s.GetNotices(node.NoticePrimarySuspected))
+}
+
+// Two liars state that they are fast, and never vote. So every quorum needs two members with slow disks.
+func TestLiarsCannotLowerTimeout(t *testing.T) {
+	for _, diskLatency := range []time.Duration{100 * time.Millisecond, 1500 * time.Millisecond} {
+		t.Run(fmt.Sprint(diskLatency), func(t *testing.T) {
+			s := startClusterWithOptions(t, buildLocalOptions(5, 6))
+			dropMessages(s, func(packet Packet) bool { return packet.From >= 5 && !isMessageKind(packet, "status") })
+			s.SetDiskLatency(3, diskLatency)
+			s.SetDiskLatency(4, diskLatency)
+			doneCount := keepWritesActive(s, 1, 5)
+			require.NoError(t, s.RunUntil(time.Minute, func() bool { return *doneCount == 1 }))
+			view := s.GetStatus(0).View
+			require.NoError(t, s.RunUntil(time.Minute, func() bool { return *doneCount == 5 }))
+			require.Equal(t, view, s.GetStatus(0).View)
+		})
+	}
+}
+
+func TestPrimaryWithExecutionBacklogKeepsProposingInBulkLoad(t *testing.T) {
+	options := DefaultOptions(4)
+	options.ValuePaddingBytes = 260 << 10
+	s := startClusterWithOptions(t, options)
+	primary := s.companies[0].machine.process
+	// A job that never ends blocks the primary's execution.
+	primary.laneJobs[node.ExecutionLane] = append(primary.laneJobs[node.ExecutionLane], node.Job{})
+	doneCount := keepWritesActive(s, 8, 64)
+	waitUntil(t, s, func() bool { return *doneCount == 64 })
+	require.Empty(t, s.GetNotices(node.NoticePrimarySuspected))
+}
+
+func TestPrimaryPausedInBulkLoadIsReplaced(t *testing.T) {
+	options := DefaultOptions(4)
+	options.ValuePaddingBytes = 260 << 10
+	s := startClusterWithOptions(t, options)
+	doneCount := keepWritesActive(s, 16, 32)
+	waitUntil(t, s, func() bool { return *doneCount > 0 })
+	s.Pause(0)
+	require.NoError(t, s.RunUntil(time.Second, func() bool { return *doneCount == 32 }))
+	require.True(t, slices.ContainsFunc(s.GetNotices(node.NoticePrimarySuspected), func(notice Notice) bool { return notice.Member == 0 }))
+}
