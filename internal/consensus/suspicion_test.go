@@ -100,10 +100,11 @@ func TestV5SparseBlocksWithoutRoomRaiseSuspicion(t *testing.T) {
 	}
 }
 
-// measureSuspicionDelay returns how long the replica takes to suspect a primary that does nothing.
+// measureSuspicionDelay returns how long the replica takes to suspect a primary that sends only statuses.
 func (f *fixture) measureSuspicionDelay() time.Duration {
 	startTime := f.clock.Now
 	for f.core.GetRequestedView() == f.core.GetView() && f.clock.Now.Sub(startTime) < time.Minute {
+		f.sendStatus(&wire.Status{Epoch: f.epoch.Number}, f.epoch.GetPrimary(f.core.GetView()))
 		f.advanceClock(5 * time.Millisecond)
 	}
 	return f.clock.Now.Sub(startTime)
