@@ -7,6 +7,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/operation"
@@ -91,8 +94,14 @@ type WatchOptions struct {
 
 // Watcher delivers every change to a key or under a prefix once, in log order.
 type Watcher struct {
-	watch       *connpool.Watch
+	session     *Session
 	keyOrPrefix string
+	// watch is replaced when a new login resumes it.
+	watch       atomic.Pointer[connpool.Watch]
+	isClosed    atomic.Bool
+	resumeMutex sync.Mutex
+	// expiryTime is that of the session's certificate when watch started.
+	expiryTime time.Time
 }
 
 // Watch follows a key, or a prefix if keyOrPrefix ends with a slash, until Close. ctx bounds only the
@@ -101,14 +110,57 @@ func (s *Session) Watch(ctx context.Context, keyOrPrefix string, options WatchOp
 	if _, err := operation.ParseKeyOrPrefix(keyOrPrefix); err != nil {
 		return nil, newInvalidError(err)
 	}
-	if err := s.renewer.logInIfExpired(ctx); err != nil {
+	w := &Watcher{session: s, keyOrPrefix: keyOrPrefix}
+	if err := w.startWatch(ctx, options.From); err != nil {
 		return nil, err
 	}
-	watch, err := s.replicas.Watch(ctx, keyOrPrefix, connpool.Cursor(options.From))
-	if err != nil {
-		return nil, convertWatchError(err, keyOrPrefix)
+	return w, nil
+}
+
+func (w *Watcher) startWatch(ctx context.Context, from Cursor) error {
+	if err := w.session.renewer.logInIfExpired(ctx); err != nil {
+		return err
 	}
-	return &Watcher{watch: watch, keyOrPrefix: keyOrPrefix}, nil
+	expiryTime := w.session.GetExpiryTime()
+	watch, err := w.session.replicas.Watch(ctx, w.keyOrPrefix, connpool.Cursor(from))
+	if err != nil {
+		return convertWatchError(err, w.keyOrPrefix)
+	}
+	w.expiryTime = expiryTime
+	if w.watch.Store(watch); w.isClosed.Load() {
+		watch.Close()
+	}
+	return nil
+}
+
+func (w *Watcher) receivePages(ctx context.Context) ([]*wire.ChangePage, error) {
+	for {
+		watch := w.watch.Load()
+		pages, err := watch.Next(ctx)
+		if err == nil {
+			return pages, nil
+		}
+		if err := w.resumeWatch(ctx, watch, convertWatchError(err, w.keyOrPrefix)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// resumeWatch replaces a watch that the expiry of a login may have ended, and otherwise returns cause.
+func (w *Watcher) resumeWatch(ctx context.Context, ended *connpool.Watch, cause error) error {
+	if !errors.Is(cause, ErrDenied) || w.session.renewer.getJWT == nil {
+		return cause
+	}
+	w.resumeMutex.Lock()
+	defer w.resumeMutex.Unlock()
+	switch {
+	case w.watch.Load() != ended: // A concurrent Next has replaced it.
+		return nil
+	case time.Until(w.expiryTime) >= expiryMargin:
+		return cause
+	default:
+		return w.startWatch(ctx, Cursor(ended.GetCursor()))
+	}
 }
 
 // Next waits for one or more changes, which a quorum has confirmed. While no quorum answers it returns
@@ -118,9 +170,9 @@ func (w *Watcher) Next(ctx context.Context) ([]Change, error) { return w.AppendN
 
 // AppendNext is Next for a caller that reuses a slice. After an error it returns changes as they were.
 func (w *Watcher) AppendNext(ctx context.Context, changes []Change) ([]Change, error) {
-	pages, err := w.watch.Next(ctx)
+	pages, err := w.receivePages(ctx)
 	if err != nil {
-		return changes, convertWatchError(err, w.keyOrPrefix)
+		return changes, err
 	}
 	changeCount := 0
 	for _, page := range pages {
@@ -140,10 +192,13 @@ func (w *Watcher) AppendNext(ctx context.Context, changes []Change) ([]Change, e
 
 // GetCursor returns the position after all changes that Next has returned. It also advances while
 // nothing changes.
-func (w *Watcher) GetCursor() Cursor { return Cursor(w.watch.GetCursor()) }
+func (w *Watcher) GetCursor() Cursor { return Cursor(w.watch.Load().GetCursor()) }
 
 // Close ends the watch. It may be repeated.
-func (w *Watcher) Close() { w.watch.Close() }
+func (w *Watcher) Close() {
+	w.isClosed.Store(true)
+	w.watch.Load().Close()
+}
 
 func convertWatchError(err error, keyOrPrefix string) error {
 	var ended connpool.CodeError
