@@ -4,6 +4,7 @@ package restore_test
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -153,6 +154,7 @@ func TestRestoreAfterFiveDisksAreDestroyed(t *testing.T) {
 	_, err := session.Get(endtoend.NewContext(t), versionedKey)
 	require.ErrorIs(t, err, client.ErrHistoryChanged)
 	d.requireRefusal(fmt.Sprintf("restored to sequence %d", info.Sequence), 0, "kv", "get", versionedKey, "--config", admitted)
+	followers.waitForAgentHealth(http.StatusServiceUnavailable)
 	d.distributeTrust(admitted, revokedOnDisk, revokedByHand)
 	require.Equal(t, "second", d.RequireCommand(0, "kv", "get", versionedKey, "--config", admitted))
 	followers.waitForRestore("second")

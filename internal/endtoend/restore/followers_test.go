@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/agent/agenttest"
 	"github.com/rivenmoor/heptad/internal/endtoend"
 )
 
@@ -78,7 +79,19 @@ func (f *followers) waitForValue(value string) {
 	})
 }
 
+func (f *followers) waitForAgentHealth(expectedStatus int) {
+	caller := agenttest.Caller{URL: "http://" + f.agentAddress, Transport: &http.Transport{DisableKeepAlives: true}}
+	endtoend.WaitUntil(f.t, func() error {
+		response, err := caller.Send(f.t.Context(), http.MethodGet, "sys/health", "")
+		if err == nil && response.Status != expectedStatus {
+			err = fmt.Errorf("sys/health has status=%d, expected %d", response.Status, expectedStatus)
+		}
+		return err
+	})
+}
+
 func (f *followers) waitForRestore(value string) {
+	f.waitForAgentHealth(http.StatusOK)
 	f.waitForValue(value)
 	f.waitForMatch("watch.log", "The cluster was restored.*\nWatching")
 }
