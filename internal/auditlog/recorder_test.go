@@ -22,7 +22,7 @@ import (
 var testReader = &membership.Identity{Identity: pki.Identity{ID: "spiffe://org1.example/billing"}}
 
 func newTestRecorder(fileSystem vfs.FS) *Recorder {
-	return NewRecorder(Options{FileSystem: fileSystem, Directory: "/audit", GetCompanies: func() []string { return []string{"org1", "org2"} }})
+	return NewRecorder(Options{FileSystem: fileSystem, Directory: "/audit", SpoolDirectory: "/spool", GetCompanies: func() []string { return []string{"org1", "org2"} }})
 }
 
 func buildGet(key string) *wire.Query {
@@ -49,41 +49,6 @@ func listReads(t testing.TB, recorder *Recorder) (reads []string, byteCount int)
 			byteCount += len(frame)
 		}
 	}
-}
-
-func TestSyncedChangesSurvivePowerLoss(t *testing.T) {
-	disk := vfs.NewCrashableMem()
-	recorder := newTestRecorder(disk)
-	defer recorder.Start()()
-	// The second batch spans several frames, the first of which it shares with the first batch.
-	var digest wire.Digest
-	index := uint64(0)
-	for _, entryCount := range []int{10, 2000, 10} {
-		run := &wire.AuditRun{FirstIndex: index + 1, PreviousDigest: append([]byte(nil), digest[:]...)}
-		for range entryCount {
-			entry := fmt.Appendf(nil, "%0500d", index)
-			run.Entries, index, digest = append(run.Entries, entry), index+1, audit.ComputeNextDigest(digest, entry)
-		}
-		recorder.RecordChanges([]audit.Batch{{Company: "org1", Run: run}})
-	}
-	recorder.SyncChanges(t.Context())
-
-	restarted := newTestRecorder(disk.CrashClone(vfs.CrashCloneCfg{}))
-	defer restarted.Start()()
-	page, err := restarted.Fetch(t.Context(), "org1", &wire.AuditFetch{FirstIndex: 1, LastIndex: index})
-	require.NoError(t, err)
-	require.Greater(t, len(page.Frames), 3)
-	anchor := &wire.AuditAnchor{Index: index, Digest: digest[:]}
-	for frameIndex := len(page.Frames) - 1; frameIndex >= 0; frameIndex-- {
-		content, err := audit.DecompressFrame(page.Frames[frameIndex])
-		require.NoError(t, err)
-		run := &wire.AuditRun{}
-		require.NoError(t, run.UnmarshalVT(content))
-		_, isValid := audit.VerifyRun(run, anchor)
-		require.True(t, isValid)
-		anchor = &wire.AuditAnchor{Index: run.FirstIndex - 1, Digest: run.PreviousDigest}
-	}
-	require.Zero(t, anchor.Index)
 }
 
 func TestFailedWriteLeavesGapMarker(t *testing.T) {
@@ -122,7 +87,6 @@ func TestFullBuffersDropReadsWithoutAllocation(t *testing.T) {
 	require.Equal(t, "gap  10", reads[1])
 }
 
-// BenchmarkRecordRead reads 2M keys as 40,000 workloads, both chosen uniformly.
 // BenchmarkRecordRead has seven companies, and keys of 32 to 80 mostly random bytes with a Zipf distribution.
 func BenchmarkRecordRead(b *testing.B) {
 	const batchCount, companyCount = 1 << 15, 7
@@ -130,7 +94,7 @@ func BenchmarkRecordRead(b *testing.B) {
 	for member := range companyCount {
 		companies = append(companies, fmt.Sprintf("org%d", member+1))
 	}
-	recorder, answer := NewRecorder(Options{FileSystem: vfs.NewMem(), Directory: "/audit", GetCompanies: func() []string { return companies }}), &wire.ReadAnswer{}
+	recorder, answer := NewRecorder(Options{FileSystem: vfs.NewMem(), Directory: "/audit", SpoolDirectory: "/spool", GetCompanies: func() []string { return companies }}), &wire.ReadAnswer{}
 	defer recorder.Start()()
 	readers, queries := make([]*membership.Identity, batchCount), make([]*wire.Query, batchCount)
 	for index := range batchCount {

@@ -34,13 +34,15 @@ type Segment struct {
 	byteCount        int64
 }
 
-type auditStream struct {
+type segmentStream struct {
 	company   string
 	segments  []Segment // By serial number.
 	byteCount int64
 	// file is the last segment while this process appends to it.
 	file       vfs.File
 	isUnsynced bool
+	// lastKey is the LastKey of the last frame that this process has appended.
+	lastKey uint64
 }
 
 // Segments is a directory of segment files within a byte budget. One goroutine calls Append, Sync
@@ -53,10 +55,12 @@ type Segments struct {
 	byteCount  int64
 	lastSerial uint64
 	hasNewFile bool
+	// closeError is the failure of a file that was closed since the last Sync.
+	closeError error
 
 	// mutex guards changes to streams and their segments, and is never held during I/O.
 	mutex   sync.Mutex
-	streams map[string]*auditStream
+	streams map[string]*segmentStream
 }
 
 // OpenSegments creates the directory at path if it is missing.
@@ -69,7 +73,7 @@ func OpenSegments(fileSystem vfs.FS, path string, maxBytes int64) (*Segments, er
 		return nil, err
 	}
 	slices.Sort(names)
-	s := &Segments{fileSystem: fileSystem, path: path, maxBytes: maxBytes, streams: map[string]*auditStream{}}
+	s := &Segments{fileSystem: fileSystem, path: path, maxBytes: maxBytes, streams: map[string]*segmentStream{}}
 	for _, name := range names {
 		var segment Segment
 		var company string
@@ -90,10 +94,10 @@ func (s *Segments) buildPath(company string, segment Segment) string {
 	return s.fileSystem.PathJoin(s.path, fmt.Sprintf(auditNameFormat, segment.Serial, segment.FirstKey, company))
 }
 
-func (s *Segments) addSegment(company string, segment Segment) *auditStream {
+func (s *Segments) addSegment(company string, segment Segment) *segmentStream {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	stream := cmp.Or(s.streams[company], &auditStream{company: company})
+	stream := cmp.Or(s.streams[company], &segmentStream{company: company})
 	stream.segments, s.streams[company] = append(stream.segments, segment), stream
 	stream.byteCount += segment.byteCount
 	s.byteCount, s.lastSerial = s.byteCount+segment.byteCount, segment.Serial
@@ -122,13 +126,14 @@ func (s *Segments) Append(company string, frame Frame) error {
 	segment.byteCount += int64(length)
 	s.mutex.Unlock()
 	stream.byteCount, s.byteCount, stream.isUnsynced = stream.byteCount+int64(length), s.byteCount+int64(length), true
+	stream.lastKey = frame.LastKey
 	if err != nil || segment.byteCount >= min(maxAuditSegmentBytes, s.maxBytes/minAuditSegmentCount) {
-		return errors.Join(err, stream.closeFile())
+		s.closeError = errors.Join(s.closeError, stream.closeFile())
 	}
-	return nil
+	return err
 }
 
-func (s *Segments) openStream(company string, firstKey uint64) (*auditStream, error) {
+func (s *Segments) openStream(company string, firstKey uint64) (*segmentStream, error) {
 	if stream := s.streams[company]; stream != nil && stream.file != nil {
 		return stream, nil
 	}
@@ -138,34 +143,38 @@ func (s *Segments) openStream(company string, firstKey uint64) (*auditStream, er
 		return nil, err
 	}
 	stream := s.addSegment(company, segment)
-	stream.file, s.hasNewFile = file, true
+	stream.file, stream.lastKey, s.hasNewFile = file, 0, true
 	return stream, nil
 }
 
 // deleteOldestSegment takes from the company with the most bytes, so that no company can displace the
 // history of one that uses less.
 func (s *Segments) deleteOldestSegment() error {
-	largest := &auditStream{}
+	largest := &segmentStream{}
 	for _, stream := range s.streams {
 		if stream.byteCount > largest.byteCount {
 			largest = stream
 		}
 	}
-	oldest := largest.segments[0]
-	if len(largest.segments) == 1 {
-		_ = largest.closeFile() // The file is deleted next.
+	return s.deleteFirstSegment(largest)
+}
+
+func (s *Segments) deleteFirstSegment(stream *segmentStream) error {
+	oldest := stream.segments[0]
+	if len(stream.segments) == 1 {
+		_ = stream.closeFile() // The file is deleted next.
 	}
-	if err := diskfile.RemoveIfPresent(s.fileSystem, s.buildPath(largest.company, oldest)); err != nil {
+	if err := diskfile.RemoveIfPresent(s.fileSystem, s.buildPath(stream.company, oldest)); err != nil {
 		return err
 	}
 	s.mutex.Lock()
-	largest.segments = largest.segments[1:]
+	stream.segments = stream.segments[1:]
 	s.mutex.Unlock()
-	largest.byteCount, s.byteCount = largest.byteCount-oldest.byteCount, s.byteCount-oldest.byteCount
+	stream.byteCount, s.byteCount = stream.byteCount-oldest.byteCount, s.byteCount-oldest.byteCount
 	return nil
 }
 
-func (s *auditStream) syncFile() error {
+func (s *segmentStream) syncFile() error {
 	if !s.isUnsynced {
 		return nil
 	}
@@ -173,7 +182,7 @@ func (s *auditStream) syncFile() error {
 	return s.file.SyncData()
 }
 
-func (s *auditStream) closeFile() error {
+func (s *segmentStream) closeFile() error {
 	if s.file == nil {
 		return nil
 	}
@@ -182,26 +191,46 @@ func (s *auditStream) closeFile() error {
 	return err
 }
 
-// Sync makes all appended frames durable.
+// Sync makes the appended frames durable. After an error, any frame since the previous Sync may be lost.
 func (s *Segments) Sync() (err error) {
+	err, s.closeError = s.closeError, nil
 	for _, stream := range s.streams {
 		if syncErr := stream.syncFile(); syncErr != nil {
 			err = errors.Join(err, syncErr, stream.closeFile()) // Later frames would follow a damaged one.
 		}
 	}
 	if s.hasNewFile {
-		s.hasNewFile, err = false, errors.Join(err, diskfile.SyncDirectory(s.fileSystem, s.path))
+		err = errors.Join(err, diskfile.SyncDirectory(s.fileSystem, s.path))
+		s.hasNewFile = err != nil
 	}
 	return err
 }
 
-// Close syncs and closes the open segments.
+// Close syncs and closes the open segments. A later Append starts a new one.
 func (s *Segments) Close() error {
 	err := s.Sync()
 	for _, stream := range s.streams {
 		err = errors.Join(err, stream.closeFile())
 	}
 	return err
+}
+
+// getLastKey returns the last key of the company's open segment, or 0 if that is missing or empty.
+func (s *Segments) getLastKey(company string) uint64 {
+	if stream := s.streams[company]; stream != nil && stream.file != nil {
+		return stream.lastKey
+	}
+	return 0
+}
+
+// findOldestStream returns the stream with the lowest serial number, or nil if there is no segment.
+func (s *Segments) findOldestStream() (oldest *segmentStream) {
+	for _, stream := range s.streams {
+		if len(stream.segments) > 0 && (oldest == nil || stream.segments[0].Serial < oldest.segments[0].Serial) {
+			oldest = stream
+		}
+	}
+	return oldest
 }
 
 // ListSegments returns a company's segments, oldest first.

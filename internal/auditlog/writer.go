@@ -36,6 +36,8 @@ type writer struct {
 	name           string
 	open           func() (*Segments, error)
 	maxQueuedBytes int64
+	// flush, if not nil, supplies the frames instead of queueFrame. It runs at each barrier.
+	flush func(segments *Segments, shouldSync bool) error
 
 	tasks       chan writeTask
 	queuedBytes atomic.Int64
@@ -94,6 +96,13 @@ func (w *writer) takeGaps() (gaps map[string]uint64) {
 	return gaps
 }
 
+// requestFlush queues a barrier without waiting for it, unless one is queued already.
+func (w *writer) requestFlush() {
+	if len(w.tasks) == 0 {
+		w.tasks <- writeTask{done: make(chan error, 1)}
+	}
+}
+
 // waitForQueue returns once the queued frames are written, or at once if the disk is known to be stuck.
 func (w *writer) waitForQueue(ctx context.Context, shouldSync bool) error {
 	if w.isStuck() {
@@ -148,6 +157,8 @@ func (w *writer) runTask(task *writeTask) (err error) {
 	switch {
 	case task.done == nil:
 		return segments.Append(task.company, task.frame)
+	case w.flush != nil:
+		return w.flush(segments, task.shouldSync)
 	case task.shouldSync:
 		return segments.Sync()
 	default:
@@ -156,13 +167,13 @@ func (w *writer) runTask(task *writeTask) (err error) {
 }
 
 func (w *writer) finishTask(task *writeTask, err error) {
-	if err != nil || task.done == nil {
+	if err != nil || task.done == nil || w.flush != nil {
 		w.mutex.Lock()
 		w.lastError = err
 		w.mutex.Unlock()
 	}
 	switch {
-	case task.done != nil && err != nil:
+	case task.done != nil && err != nil && (task.shouldSync || w.segments.Load() == nil): // A fetch can use a full disk.
 		task.done <- ErrUnavailable
 	case task.done != nil:
 		task.done <- nil

@@ -23,13 +23,14 @@ import (
 // All data is under one subdirectory, so that one rename moves it aside even if the data directory
 // is a mount point.
 const (
-	lockFileName         = "LOCK"
-	currentDirectoryName = "current"
-	ownerFileName        = "OWNER"
-	keyDirectoryName     = "keys"
-	walDirectoryName     = "wal"
-	stateDirectoryName   = "state"
-	corruptionFileName   = "CORRUPT"
+	lockFileName            = "LOCK"
+	currentDirectoryName    = "current"
+	ownerFileName           = "OWNER"
+	keyDirectoryName        = "keys"
+	walDirectoryName        = "wal"
+	stateDirectoryName      = "state"
+	auditSpoolDirectoryName = "audit-spool"
+	corruptionFileName      = "CORRUPT"
 
 	ownerMagic = "HEPTADOW"
 )
@@ -143,6 +144,9 @@ func (d *Directory) OpenWAL() (*wal.WAL, []*wire.Record, error) {
 func (d *Directory) OpenStore(logger *slog.Logger) (*kvstore.Store, error) {
 	return kvstore.Open(d.fileSystem, d.joinPath(stateDirectoryName), kvstore.Options{Logger: logger, CorruptionMarkerPath: d.joinPath(corruptionFileName)})
 }
+
+// GetAuditSpoolPath returns the value for auditlog.Options.SpoolDirectory.
+func (d *Directory) GetAuditSpoolPath() string { return d.joinPath(auditSpoolDirectoryName) }
 
 // Close unlocks the directory. Its WAL and Store must be closed first.
 func (d *Directory) Close() error { return d.lock.Close() }

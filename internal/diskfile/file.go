@@ -157,5 +157,8 @@ func CreateDirectory(fileSystem vfs.FS, path string) error {
 	if err := fileSystem.MkdirAll(path, directoryMode); err != nil {
 		return ClassifyWriteError(err)
 	}
-	return SyncDirectory(fileSystem, parent)
+	if err := SyncDirectory(fileSystem, parent); err != nil {
+		return errors.Join(err, fileSystem.Remove(path)) // The next call would take it for durable.
+	}
+	return nil
 }

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	valueFileMagic = "HEPTADVA"
+	valueFileMagic       = "HEPTADVA"
+	valueFileHeaderBytes = diskfile.EnvelopeHeaderBytes + diskfile.ChecksumBytes
 
 	defaultValueFileBytes = 64 << 20
 	// maxInlineValueBytes is the longest value that the index holds itself.
@@ -63,6 +64,8 @@ type valueFile struct {
 	length int64
 	// liveBytes counts the values of the newest index, and stagedBytes those of staged ranges.
 	liveBytes, stagedBytes int64
+	// isExpired makes the sweep move the values however many are live.
+	isExpired bool
 }
 
 // readSpan reads into buffer's spare capacity if the span fits. It ignores the checksum.
@@ -118,7 +121,7 @@ func (l *valueLog) openFile(number uint64, liveBytes, endOffset int64) error {
 	if l.files[number].length = info.Size(); info.Size() < endOffset {
 		return fmt.Errorf("%w: the file has %d bytes, expected at least %d", diskfile.ErrCorrupt, info.Size(), endOffset)
 	}
-	header := make([]byte, diskfile.EnvelopeHeaderBytes+diskfile.ChecksumBytes)
+	header := make([]byte, valueFileHeaderBytes)
 	if _, err := file.ReadAt(header, 0); err != nil {
 		return err
 	}
@@ -194,7 +197,21 @@ func (l *valueLog) isAppending(number uint64) bool {
 // each restart leaves, counts as one of the target length.
 func (l *valueLog) isSparse(number uint64) bool {
 	file := l.files[number]
-	return !l.isAppending(number) && 2*(file.liveBytes+file.stagedBytes) < max(file.length, l.targetFileBytes)
+	return file.isExpired || !l.isAppending(number) && 2*(file.liveBytes+file.stagedBytes) < max(file.length, l.targetFileBytes)
+}
+
+// expireFilesWithDeadBytes also completes the newest file if that is one of them.
+func (l *valueLog) expireFilesWithDeadBytes() error {
+	if err := l.syncValues(); err != nil {
+		return err
+	}
+	for number, file := range l.files {
+		file.isExpired = file.liveBytes+file.stagedBytes < file.length-valueFileHeaderBytes
+		if file.isExpired && l.isAppending(number) {
+			l.appender = nil
+		}
+	}
+	return nil
 }
 
 // removeUnusedFiles removes the files that neither a staged range nor a readable index refers to.

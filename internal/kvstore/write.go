@@ -23,38 +23,41 @@ func (s *Store) ApplyWrites(writes []mvcc.Write) error {
 	if !slices.IsSortedFunc(writes, compareKeys) {
 		writes = slices.SortedFunc(slices.Values(writes), compareKeys)
 	}
+	return s.runWrite(func() error { return s.commitWrites(writes) })
+}
+
+// commitWrites takes writes in key order, and advances the sweep even without any.
+func (s *Store) commitWrites(writes []mvcc.Write) error {
 	byteCount := 0
 	for _, write := range writes {
 		byteCount += len(write.Key) + len(write.Value)
 	}
-	return s.runWrite(func() error {
-		s.files.pacer.startCommit(byteCount)
-		defer s.files.pacer.finishCommit()
-		oldLiveBytes := s.values.sumLiveBytes()
-		changes := changeList{changes: make([]keyindex.Change, 0, len(writes))}
-		var builder keyindex.Builder
-		for _, write := range writes {
-			reference, err := changes.addWrite(&s.values, write)
-			if err != nil {
-				return err
-			}
-			builder.Add(write.Key, reference)
-		}
-		peakLiveBytes := s.values.sumLiveBytes()
-		index := changes.applyTo(&s.values, s.current.index)
-		addedBytes, freedBytes := peakLiveBytes-oldLiveBytes, peakLiveBytes-s.values.sumLiveBytes()
-
-		// A cycle ends before the changes outgrow the index, which bounds the time to open, and before
-		// the added and freed values outgrow the live ones, which bounds the disk use.
-		sweepBytes := max(minSweepBytes, index.GetByteCount()/maxSweepStepCount, builder.GetByteCount(),
-			int(float64(index.GetByteCount())*float64(addedBytes+freedBytes)/float64(max(1, peakLiveBytes))))
-		file := indexFile{indexHeader: s.getLastHeader().getSuccessor(), changes: builder.Finish()}
-		index, err := s.sweepRange(index, &file, sweepBytes, max(minRelocationBytes, addedBytes+freedBytes))
+	s.files.pacer.startCommit(byteCount)
+	defer s.files.pacer.finishCommit()
+	oldLiveBytes := s.values.sumLiveBytes()
+	changes := changeList{changes: make([]keyindex.Change, 0, len(writes))}
+	var builder keyindex.Builder
+	for _, write := range writes {
+		reference, err := changes.addWrite(&s.values, write)
 		if err != nil {
 			return err
 		}
-		return s.commitIndex(index, file)
-	})
+		builder.Add(write.Key, reference)
+	}
+	peakLiveBytes := s.values.sumLiveBytes()
+	index := changes.applyTo(&s.values, s.current.index)
+	addedBytes, freedBytes := peakLiveBytes-oldLiveBytes, peakLiveBytes-s.values.sumLiveBytes()
+
+	// A cycle ends before the changes outgrow the index, which bounds the time to open, and before
+	// the added and freed values outgrow the live ones, which bounds the disk use.
+	sweepBytes := max(minSweepBytes, index.GetByteCount()/maxSweepStepCount, builder.GetByteCount(),
+		int(float64(index.GetByteCount())*float64(addedBytes+freedBytes)/float64(max(1, peakLiveBytes))))
+	file := indexFile{indexHeader: s.getLastHeader().getSuccessor(), changes: builder.Finish()}
+	index, err := s.sweepRange(index, &file, sweepBytes, max(minRelocationBytes, addedBytes+freedBytes))
+	if err != nil {
+		return err
+	}
+	return s.commitIndex(index, file)
 }
 
 func (s *Store) getLastHeader() indexHeader { return s.indexHeaders[len(s.indexHeaders)-1] }

@@ -7,11 +7,15 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// maxSegmentAge lets truncation remove purged data from the WAL of an idle cluster.
+const maxSegmentAge = 2 * time.Minute
+
 // walTracker knows which WAL segment holds which blocks, and how long syncs take.
 type walTracker struct {
 	segments []segment
 	// segmentBytes is the size of the last segment.
-	segmentBytes int
+	segmentBytes     int
+	segmentStartTime time.Time
 	// unsynced lists the requested syncs that have not completed, oldest first.
 	unsynced []recordBatch
 	// requestedIndex is the last record of the latest requested sync.
@@ -50,7 +54,7 @@ func (n *Node) takeRecords() []*wire.Record {
 	if len(records) == 0 {
 		return nil
 	}
-	if n.wal.segmentBytes >= n.limits.SegmentBytes {
+	if n.wal.segmentBytes >= n.limits.SegmentBytes || n.clock.Now.Sub(n.wal.segmentStartTime) >= maxSegmentAge {
 		n.startSegment()
 		drainOutbox()
 	}
@@ -70,6 +74,7 @@ func (n *Node) requestSync() bool {
 
 // startSegment opens a segment with everything but blocks that earlier segments hold.
 func (n *Node) startSegment() {
+	n.wal.segmentStartTime = n.clock.Now
 	n.outbox.Append(&wire.Record{StartsSegment: true, Body: n.buildReplicaState()}, 0)
 	n.core.RepeatDurableState()
 }

@@ -22,10 +22,11 @@ const (
 	auditFetchCost = 256
 )
 
-func (r *replica) newAuditRecorder(settings *config.Replica, fileSystem vfs.FS) *auditlog.Recorder {
+func (r *replica) newAuditRecorder(settings *config.Replica, fileSystem vfs.FS, spoolDirectory string) *auditlog.Recorder {
 	return auditlog.NewRecorder(auditlog.Options{
 		FileSystem:     fileSystem,
 		Directory:      settings.GetAuditDirectory(),
+		SpoolDirectory: spoolDirectory,
 		ChangeLogBytes: settings.AuditChangeLogBytes,
 		ReadLogBytes:   settings.AuditReadLogBytes,
 		GetCompanies: func() (companies []string) {
@@ -88,8 +89,7 @@ func (c *clientConn) handleAuditFetch(ctx context.Context, requestID uint64, req
 // addAuditStatus adds the audit logs' alarms and counters to a report.
 func (r *replica) addAuditStatus(report *wire.StatusReport) {
 	report.Alarms = append(report.Alarms, r.audit.ListAlarms()...)
-	if changeCount, readCount := r.audit.GetLostCounts(); changeCount+readCount > 0 {
-		counters := []*wire.Counter{{Name: "audit.lost_changes", Value: changeCount}, {Name: "audit.lost_reads", Value: readCount}}
-		report.Counters = append(counters, report.Counters...)
+	if readCount := r.audit.GetLostReadCount(); readCount > 0 {
+		report.Counters = append([]*wire.Counter{{Name: "audit.lost_reads", Value: readCount}}, report.Counters...)
 	}
 }

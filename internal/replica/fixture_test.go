@@ -163,7 +163,7 @@ func startFixture(t testing.TB, fileLimit int) *fixture {
 	f.setServingState(f.cluster.Genesis.Epoch, f.cluster.Companies[0].ActiveKey)
 	f.replica = newReplica(f.cluster.Genesis, f.cluster.Genesis.Epoch.MemberList, 0, nil, slog.New(slog.DiscardHandler))
 	f.node, f.walWriter = f.script, newWALWriter(nil, f.replica)
-	f.audit = f.newAuditRecorder(&config.Replica{}, vfs.NewMem())
+	f.audit = f.newAuditRecorder(&config.Replica{}, vfs.NewMem(), "spool")
 	f.storeNewCredentials()
 	resumptionKey, keyErr := transport.DeriveResumptionKey(f.genesis.ClusterID, f.cluster.Companies[0].GenerateKey())
 	require.NoError(t, keyErr)

@@ -146,7 +146,7 @@ func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger,
 	}
 	defer func() { err = errors.Join(err, disk.close()) }()
 	defer r.node.Close()
-	r.audit = r.newAuditRecorder(settings, dependencies.FileSystem)
+	r.audit = r.newAuditRecorder(settings, dependencies.FileSystem, disk.directory.GetAuditSpoolPath())
 	defer r.audit.Start()()
 	r.followMembers()
 	credentials := r.obtainCredentials(ctx)
@@ -190,6 +190,7 @@ func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, 
 	for _, lane := range r.lanes {
 		workers.Go(func() { r.runLane(ctx, lane) })
 	}
+	workers.Go(func() { disk.store.RunErasure(ctx) })
 	workers.Go(func() { r.reportPositions(ctx) })
 	workers.Go(func() { r.persistMembers(ctx, settings.TrustFile) })
 	workers.Go(func() { r.renewCredentials(ctx) })

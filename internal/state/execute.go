@@ -20,6 +20,8 @@ const (
 	// A block that writes more than maxWriteAmplification times its size brings the next checkpoint
 	// forward, because memory holds every write until then.
 	maxWriteAmplification = 4
+	// maxCheckpointInterval, in log time, lets purged data leave the disks of an idle cluster.
+	maxCheckpointInterval = 2 * time.Minute
 
 	typicalResultBytes     = 24
 	typicalAuditEntryBytes = 160
@@ -157,7 +159,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	auditBatches := e.saveAuditChains()
 	e.saveOutcomes()
 	epoch := e.buildNextEpoch(block.Digest)
-	isCheckpoint := e.countTowardCheckpoint(len(block.Encoded))
+	isCheckpoint := e.countTowardCheckpoint(len(block.Encoded), parent.head.Time)
 	e.saveRecord(buildHeadKey(), record)
 	if isCheckpoint {
 		e.setError(m.pruneChangeIndex(e.changeIndex))
@@ -185,10 +187,13 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	return execution, nil
 }
 
-func (e *executor) countTowardCheckpoint(blockBytes int) (isCheckpoint bool) {
+func (e *executor) countTowardCheckpoint(blockBytes int, parentTimeNs int64) (isCheckpoint bool) {
 	e.head.BlocksSinceCheckpoint++
 	e.head.BytesSinceCheckpoint += uint64(max(blockBytes, e.writes.batch.GetByteCount()/maxWriteAmplification))
 	isDue := e.head.BlocksSinceCheckpoint >= e.parameters.CheckpointIntervalBlocks || e.head.BytesSinceCheckpoint >= e.parameters.CheckpointIntervalBytes
+	if !e.hasOriginalRules && parentTimeNs != 0 && e.head.TimeNs/int64(maxCheckpointInterval) != parentTimeNs/int64(maxCheckpointInterval) {
+		isDue = true
+	}
 	if !isDue && len(e.checkpointRequesters) == 0 {
 		return false
 	}

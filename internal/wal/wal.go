@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,6 +21,8 @@ const (
 	// maxSpareCount bounds the truncated segment files that are kept for reuse. Overwriting allocated
 	// blocks changes no metadata, which makes fdatasync cheap.
 	maxSpareCount = 4
+	// maxReusedFileAge bounds the life of old records in the part of a reused file that is not overwritten.
+	maxReusedFileAge = 10 * time.Minute
 	// A frame below smallFrameBytes that extends its file is followed by zeros that preallocate it,
 	// for the same reason. Larger frames amortize the metadata write, and zeros would halve their
 	// bandwidth.
@@ -37,6 +40,8 @@ type WAL struct {
 	// firstIndexes names the segments, oldest first.
 	firstIndexes []uint64
 	sparePaths   []string
+	// creationTimes has, by current path, the files that this process has created.
+	creationTimes map[string]time.Time
 	// active is the last segment, or nil in an empty WAL.
 	active    *segmentWriter
 	lastIndex uint64
@@ -56,7 +61,7 @@ type segmentWriter struct {
 // Open returns the WAL in the existing directory at path and its records, oldest first, all of which are durable. It drops a torn
 // final write, and returns ErrCorrupt for damage to anything that was synced (C4).
 func Open(fileSystem vfs.FS, path string) (*WAL, []*wire.Record, error) {
-	w := &WAL{fileSystem: fileSystem, path: path, preallocationBytes: defaultPreallocationBytes}
+	w := &WAL{fileSystem: fileSystem, path: path, preallocationBytes: defaultPreallocationBytes, creationTimes: map[string]time.Time{}}
 	if err := w.listFiles(); err != nil {
 		return nil, nil, err
 	}
@@ -182,6 +187,7 @@ func (w *WAL) startSegment(records []*wire.Record) error {
 	path := w.getSegmentPath(records[0].Index)
 	if len(w.sparePaths) == 0 {
 		w.sparePaths = append(w.sparePaths, path+diskfile.TemporarySuffix)
+		w.creationTimes[w.sparePaths[0]] = time.Now()
 	}
 	segment, err := openSegmentWriter(w.fileSystem, w.sparePaths[0])
 	if err != nil {
@@ -189,7 +195,7 @@ func (w *WAL) startSegment(records []*wire.Record) error {
 	}
 	_, _ = rand.Read(segment.salt[:]) // crypto/rand.Read never fails.
 	if err = w.writeRecords(segment, diskfile.EncodeEnvelope(segmentMagic, diskfile.FormatVersion, segment.salt[:]), records); err == nil {
-		err = diskfile.RenameDurably(w.fileSystem, w.sparePaths[0], path)
+		err = w.renameFile(w.sparePaths[0], path)
 	}
 	if err != nil {
 		return errors.Join(err, segment.file.Close())
@@ -200,6 +206,15 @@ func (w *WAL) startSegment(records []*wire.Record) error {
 		return nil
 	}
 	return diskfile.ClassifyFatalError(previous.file.Close())
+}
+
+func (w *WAL) renameFile(oldPath, newPath string) error {
+	err := diskfile.RenameDurably(w.fileSystem, oldPath, newPath)
+	if err == nil {
+		w.creationTimes[newPath] = w.creationTimes[oldPath]
+		delete(w.creationTimes, oldPath)
+	}
+	return err
 }
 
 func openSegmentWriter(fileSystem vfs.FS, path string) (*segmentWriter, error) {
@@ -258,13 +273,14 @@ func (w *WAL) Truncate(index uint64) error {
 }
 
 func (w *WAL) removeSegment(path string) error {
-	if len(w.sparePaths) < maxSpareCount && !w.isRetryExpected {
-		err := diskfile.RenameDurably(w.fileSystem, path, path+diskfile.TemporarySuffix)
+	if len(w.sparePaths) < maxSpareCount && !w.isRetryExpected && time.Since(w.creationTimes[path]) < maxReusedFileAge {
+		err := w.renameFile(path, path+diskfile.TemporarySuffix)
 		if !errors.Is(err, diskfile.ErrDiskFull) {
 			w.sparePaths = append(w.sparePaths, path+diskfile.TemporarySuffix)
 			return err
 		}
 	}
+	delete(w.creationTimes, path)
 	if err := w.fileSystem.Remove(path); err != nil {
 		return diskfile.ClassifyFatalError(err)
 	}

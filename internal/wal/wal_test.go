@@ -7,6 +7,8 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -229,6 +231,25 @@ func TestWALRejectsIndexGapsAndBoundsItsFiles(t *testing.T) {
 	require.ErrorIs(t, wal.Append(nil), diskfile.ErrClosed)
 	_, records := openWAL(t, fileSystem)
 	requireRecords(t, buildRecords(46, 50, 10), records)
+}
+
+func TestTruncatedRecordsLeaveReusedFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem, secret := createDirectory(t, vfs.NewMem()), []byte("purged-secret")
+		wal, _ := openWAL(t, fileSystem)
+		appendSegment := func(block []byte) {
+			require.NoError(t, wal.Append([]*wire.Record{{Index: wal.lastIndex + 1, StartsSegment: true, Body: &wire.Record_Block{Block: block}}}))
+		}
+		for range 2 * maxSpareCount {
+			appendSegment(append(make([]byte, 1<<10), secret...))
+		}
+		for range 12 { // The node of an idle cluster starts a short segment every two minutes.
+			time.Sleep(2 * time.Minute)
+			appendSegment(nil)
+			require.NoError(t, wal.Truncate(wal.lastIndex-1))
+		}
+		require.Empty(t, disktest.FindFilesContaining(t, fileSystem, testPath, secret))
+	})
 }
 
 func FuzzDecodeSegment(f *testing.F) {

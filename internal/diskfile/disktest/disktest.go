@@ -2,7 +2,9 @@
 package disktest
 
 import (
+	"bytes"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -111,6 +113,15 @@ func MustReadFile(t testing.TB, fileSystem vfs.FS, path string) []byte {
 	data, err := diskfile.ReadFile(fileSystem, path)
 	require.NoError(t, err)
 	return data
+}
+
+// FindFilesContaining returns the names of the files in the directory at path that contain content.
+func FindFilesContaining(t testing.TB, fileSystem vfs.FS, path string, content []byte) []string {
+	names, err := fileSystem.List(path)
+	require.NoError(t, err)
+	return slices.DeleteFunc(names, func(name string) bool {
+		return !bytes.Contains(MustReadFile(t, fileSystem, fileSystem.PathJoin(path, name)), content)
+	})
 }
 
 // FlipBit inverts one bit of the byte at offset in the file at path.

@@ -1,0 +1,59 @@
+package kvstore
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/diskfile/disktest"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+)
+
+func TestDeletedValuesLeaveFilesOfIdleStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, secret := vfs.NewCrashableMem(), []byte("deleted-secret")
+		directory := openDirectory(t, disk)
+		store, err := directory.openStore()
+		require.NoError(t, err)
+		store.values.targetFileBytes = 1 << 20
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go store.RunErasure(ctx)
+
+		// The deleted values are in the index, in a file that stays nearly all live, and in the newest file.
+		const keyCount = 20_000
+		writes := make([]mvcc.Write, keyCount)
+		for index := range writes {
+			writes[index] = mvcc.Write{Key: buildModelKey(index), Value: bytes.Repeat([]byte{byte(index)}, 200)}
+		}
+		var deletions []mvcc.Write
+		for index, repeatCount := range map[int]int{1: 1, 2: 20, 9999: 20} {
+			writes[index].Value = bytes.Repeat(secret, repeatCount)
+			deletions = append(deletions, mvcc.Write{Key: writes[index].Key})
+		}
+		require.NoError(t, store.ApplyWrites(writes))
+		time.Sleep(erasurePassInterval + 2*erasureStepInterval) // A pass has just started.
+		require.NoError(t, store.ApplyWrites(deletions))
+		require.GreaterOrEqual(t, len(disktest.FindFilesContaining(t, disk, directory.path, secret)), 3)
+
+		time.Sleep(40 * time.Minute)
+		require.NoError(t, store.Close())
+		require.Empty(t, disktest.FindFilesContaining(t, disk, directory.path, secret))
+		store, err = openDirectory(t, disk.CrashClone(vfs.CrashCloneCfg{})).openStore()
+		require.NoError(t, err)
+		snapshot, err := store.OpenSnapshot()
+		require.NoError(t, err)
+		records := readAllRecords(t, snapshot)
+		require.Len(t, records, keyCount-len(deletions))
+		for _, write := range writes {
+			if !bytes.Contains(write.Value, secret) {
+				require.Equal(t, write.Value, records[string(write.Key)])
+			}
+		}
+	})
+}
