@@ -7,13 +7,17 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"runtime/metrics"
 	"runtime/pprof"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
+	"github.com/rivenmoor/heptad/internal/auditlog"
 	"github.com/rivenmoor/heptad/internal/datadir"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
@@ -22,15 +26,19 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-var benchmarkKeyCount = flag.Int("keys", 300_000, "the number of keys in BenchmarkMachine")
+var (
+	benchmarkKeyCount     = flag.Int("keys", 300_000, "the number of keys in BenchmarkMachine")
+	benchmarkValueBytes   = flag.Int("value-bytes", 0, "the length of its values; 0 selects the sizes of workloads/rivenmoor.json")
+	benchmarkVersionCount = flag.Int("versions", 1, "the number of versions that each key has at the start")
+)
 
 const (
 	benchmarkNamespaceCount = 70
 	benchmarkSessionCount   = 10_000
-	benchmarkRequestCount   = 30
+	benchmarkRequestCount   = 300
 	benchmarkQueryCount     = 1 << 18
 	// benchmarkBlockInterval is long so that outcomes and changes expire during the benchmark.
-	benchmarkBlockInterval = 400 * time.Millisecond
+	benchmarkBlockInterval = 100 * time.Millisecond
 )
 
 // benchmarkFixture has the namespaces, grants, value sizes and key popularity of workloads/rivenmoor.json.
@@ -40,7 +48,8 @@ type benchmarkFixture struct {
 	sessions   []pkitest.Key
 	namespaces []string
 	value      []byte
-	// durations holds the time spent in each step. It is nil during the setup.
+	recorder   *auditlog.Recorder
+	// durations holds the CPU time of each step. It is nil during the setup.
 	durations map[string]time.Duration
 }
 
@@ -53,6 +62,8 @@ func newBenchmarkFixture(b *testing.B) *benchmarkFixture {
 		fixture: newEmptyFixture(b, pkitest.NewCluster(pkitest.Options{MemberCount: 7}), store),
 		random:  rand.New(rand.NewPCG(1, 1)), value: make([]byte, 8<<10),
 	}
+	f.recorder = auditlog.NewRecorder(auditlog.Options{FileSystem: vfs.Default, Directory: b.TempDir(), SpoolDirectory: directory.GetAuditSpoolPath(), GetCompanies: func() []string { return nil }})
+	b.Cleanup(f.recorder.Start())
 	b.Cleanup(func() {
 		f.machine.GetDatabase().Close()
 		require.NoError(b, store.Close())
@@ -67,7 +78,8 @@ func newBenchmarkFixture(b *testing.B) *benchmarkFixture {
 	}
 	// The first request of each session also records its signer.
 	putCount := *benchmarkKeyCount/benchmarkSessionCount + 1
-	for index := range f.sessions {
+	for number := range len(f.sessions) * *benchmarkVersionCount {
+		index := number % len(f.sessions)
 		puts := make([]*wire.Operation, putCount)
 		for offset := range puts {
 			puts[offset] = f.buildRandomPut(index*putCount + offset)
@@ -75,7 +87,6 @@ func newBenchmarkFixture(b *testing.B) *benchmarkFixture {
 		f.executeRequests(f.buildRequest(f.sessions[index], puts...))
 		f.sessions[index].Chain = nil
 	}
-	f.executePuts(int(changeLogRetention/benchmarkBlockInterval+100) * benchmarkRequestCount)
 	return f
 }
 
@@ -105,6 +116,8 @@ func (f *benchmarkFixture) buildRandomPut(keyIndex int) *wire.Operation {
 	const envelopeBytes = 48
 	valueBytes := 4096
 	switch percentile := f.random.IntN(100); {
+	case *benchmarkValueBytes > 0:
+		valueBytes = *benchmarkValueBytes
 	case percentile < 30:
 		valueBytes = 64
 	case percentile < 65:
@@ -123,17 +136,26 @@ func (f *benchmarkFixture) buildRequest(signer pkitest.Key, operations ...*wire.
 	return &operation.Request{Body: body, Writes: []operation.Write{{Body: body}}, Encoded: wire.Encode(&wire.Request{Body: wire.Encode(body), Signature: f.value[:64]})}
 }
 
-// measureStep times run, and labels it for pprof's -tagfocus.
+// measureStep measures the CPU time of run, which excludes waits for the disk and background collections,
+// and labels it for pprof's -tagfocus.
 func (f *benchmarkFixture) measureStep(step string, run func()) {
 	if f.durations == nil {
 		run()
 		return
 	}
 	pprof.Do(context.Background(), pprof.Labels("step", step), func(context.Context) {
-		start := time.Now()
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		start := f.readClock(unix.CLOCK_THREAD_CPUTIME_ID)
 		run()
-		f.durations[step] += time.Since(start)
+		f.durations[step] += f.readClock(unix.CLOCK_THREAD_CPUTIME_ID) - start
 	})
+}
+
+func (f *benchmarkFixture) readClock(clockID int32) time.Duration {
+	var now unix.Timespec
+	require.NoError(f, unix.ClockGettime(clockID, &now))
+	return time.Duration(now.Nano())
 }
 
 // executeRequests takes one block through the steps that it takes in a replica.
@@ -161,7 +183,9 @@ func (f *benchmarkFixture) executeRequests(requests ...*operation.Request) {
 	var result wire.Result
 	require.NoError(f, result.UnmarshalVT(execution.Results[0]))
 	require.Equal(f, wire.Code_CODE_OK, result.Code)
+	f.recorder.RecordChanges(execution.AuditBatches)
 	if execution.Checkpoint != nil {
+		require.NoError(f, f.recorder.SyncChanges(context.Background()))
 		var snapshot *mvcc.Snapshot
 		f.measureStep("persist", func() { snapshot, err = execution.Checkpoint.Persist() })
 		require.NoError(f, err)
@@ -169,22 +193,38 @@ func (f *benchmarkFixture) executeRequests(requests ...*operation.Request) {
 	}
 }
 
-func (f *benchmarkFixture) executePuts(putCount int) {
+func (f *benchmarkFixture) executePuts(putCount int, drawKeyIndex func() int) {
 	requests := make([]*operation.Request, benchmarkRequestCount)
 	for range putCount/benchmarkRequestCount + 1 {
 		f.now = f.now.Add(benchmarkBlockInterval)
 		for index := range requests {
-			requests[index] = f.buildRequest(f.sessions[f.random.IntN(len(f.sessions))], f.buildRandomPut(f.drawKeyIndex()))
+			requests[index] = f.buildRequest(f.sessions[f.random.IntN(len(f.sessions))], f.buildRandomPut(drawKeyIndex()))
 		}
 		f.executeRequests(requests...)
 	}
 }
 
-func (f *benchmarkFixture) benchmarkPuts(b *testing.B) {
+// readProcessCosts returns the bytes that this process has written and the CPU time of its collections.
+func readProcessCosts(b *testing.B) (writtenBytes, collectionNs float64) {
+	process, err := procfs.Self()
+	require.NoError(b, err)
+	counters, err := process.IO()
+	require.NoError(b, err)
+	samples := []metrics.Sample{{Name: "/cpu/classes/gc/total:cpu-seconds"}, {Name: "/cpu/classes/gc/mark/idle:cpu-seconds"}}
+	metrics.Read(samples)
+	return float64(counters.WChar), 1e9 * (samples[0].Value.Float64() - samples[1].Value.Float64())
+}
+
+// benchmarkPuts counts the allocations and collections of building the requests too, and no WAL.
+func (f *benchmarkFixture) benchmarkPuts(b *testing.B, drawKeyIndex func() int) {
 	clear(f.durations)
-	b.ReportAllocs() // They include those that build the requests.
-	f.executePuts(b.N)
+	b.ReportAllocs()
+	initialBytes, initialCollectionNs := readProcessCosts(b)
+	f.executePuts(b.N, drawKeyIndex)
+	writtenBytes, collectionNs := readProcessCosts(b)
 	b.ReportMetric(0, "ns/op")
+	b.ReportMetric((writtenBytes-initialBytes)/float64(b.N), "disk-B/put")
+	b.ReportMetric((collectionNs-initialCollectionNs)/float64(b.N), "gc-ns/put")
 	for step, duration := range f.durations {
 		b.ReportMetric(float64(duration)/float64(b.N), step+"-ns/put")
 	}
@@ -215,7 +255,8 @@ func (f *benchmarkFixture) benchmarkReads(b *testing.B, name string, queryCount 
 func BenchmarkMachine(b *testing.B) {
 	f := newBenchmarkFixture(b)
 	f.durations = map[string]time.Duration{}
-	b.Run("Put", f.benchmarkPuts)
+	b.Run("Put", func(b *testing.B) { f.benchmarkPuts(b, f.drawKeyIndex) })
+	b.Run("PutUniform", func(b *testing.B) { f.benchmarkPuts(b, func() int { return f.random.IntN(*benchmarkKeyCount) }) })
 	buildRandomGet := func() *wire.Query { return buildGet(f.buildKeyName(f.drawKeyIndex()), 0) }
 	f.benchmarkReads(b, "Get", benchmarkQueryCount, buildRandomGet)
 	f.benchmarkReads(b, "GetUniform", benchmarkQueryCount, func() *wire.Query { return buildGet(f.buildKeyName(f.random.IntN(*benchmarkKeyCount)), 0) })
