@@ -22,6 +22,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/runtimeconfig"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -253,6 +254,7 @@ func (f *benchmarkFixture) benchmarkReads(b *testing.B, name string, queryCount 
 
 // BenchmarkMachine needs a count that spans several checkpoints, such as -benchtime 200000x.
 func BenchmarkMachine(b *testing.B) {
+	runtimeconfig.Replica.Apply()
 	f := newBenchmarkFixture(b)
 	f.durations = map[string]time.Duration{}
 	b.Run("Put", func(b *testing.B) { f.benchmarkPuts(b, f.drawKeyIndex) })
