@@ -6,13 +6,18 @@ package keyindex
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"sort"
 
 	"github.com/cockroachdb/crlib/crbytes"
 )
 
-const maxChildCount = 64
+const (
+	maxChildCount = 64
+	abbreviationBytes = 8
+	extensionBytes = 24
+)
 
 // Tree is one version of the map. The zero value is empty. It is safe for concurrent use.
 type Tree struct {
@@ -38,21 +43,36 @@ type node struct {
 	// bytes of each, so that a search rarely touches a child other than its result.
 	prefixLength  int
 	abbreviations []uint64
+	// extensions holds the bytes that follow each abbreviation, unless the children are leaves. The keys of
+	// such a node span several namespaces, so eight bytes rarely distinguish them.
+	extensions [][extensionBytes]byte
 	children      []child
 	byteCount     int
 }
 
 func abbreviateKey(suffix []byte) uint64 {
-	var padded [8]byte
+	if len(suffix) >= abbreviationBytes {
+		return binary.BigEndian.Uint64(suffix)
+	}
+	var padded [abbreviationBytes]byte
 	copy(padded[:], suffix)
 	return binary.BigEndian.Uint64(padded[:])
 }
 
+func extendAbbreviation(suffix []byte) (extension [extensionBytes]byte) {
+	copy(extension[:], suffix[min(abbreviationBytes, len(suffix)):])
+	return extension
+}
+
 func newNode(children []child, prefixLength int, abbreviations []uint64) *node {
 	n := &node{firstKey: bytes.Clone(children[0].getFirstKey()), prefixLength: prefixLength, abbreviations: abbreviations, children: children}
-	for _, entry := range children {
+	if children[0].node != nil {
+		n.extensions = make([][extensionBytes]byte, len(children))
+	}
+	for index, entry := range children {
 		if n.byteCount += len(entry.leaf); entry.node != nil {
 			n.byteCount += entry.node.byteCount
+			n.extensions[index] = extendAbbreviation(entry.node.firstKey[prefixLength:])
 		}
 	}
 	return n
@@ -103,13 +123,35 @@ func (n *node) findChild(key []byte) int {
 	} else if order > 0 {
 		return len(n.children) - 1
 	}
-	abbreviation := abbreviateKey(key[n.prefixLength:])
-	return sort.Search(len(n.children)-1, func(index int) bool {
-		if next := n.abbreviations[index+1]; next != abbreviation {
-			return next > abbreviation
+	abbreviation, extension := abbreviateKey(key[n.prefixLength:]), extendAbbreviation(key[n.prefixLength:])
+	low, high := 1, len(n.children)
+	for low < high {
+		middle := (low + high) / 2
+		order := cmp.Compare(n.abbreviations[middle], abbreviation)
+		if order == 0 && n.extensions != nil {
+			order = bytes.Compare(n.extensions[middle][:], extension[:])
 		}
-		return bytes.Compare(n.children[index+1].getFirstKey(), key) > 0
-	})
+		if order == 0 {
+			order = bytes.Compare(n.children[middle].getFirstKey(), key)
+		}
+		if order > 0 {
+			high = middle
+		} else {
+			low = middle + 1
+		}
+	}
+	return low - 1
+}
+
+// countChangesOfChild returns how many of the leading changes precede the child after index. Most leaves
+// have one or two, so the search starts at the front.
+func (n *node) countChangesOfChild(index int, changes []Change) int {
+	end := 1
+	for end < len(changes) && n.findChild(changes[end].Key) <= index {
+		end *= 2
+	}
+	start, end := end/2, min(end, len(changes))
+	return start + sort.Search(end-start, func(offset int) bool { return n.findChild(changes[start+offset].Key) > index })
 }
 
 // GetByteCount returns the total length of the leaves.

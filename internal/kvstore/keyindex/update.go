@@ -3,7 +3,6 @@ package keyindex
 import (
 	"bytes"
 	"slices"
-	"sort"
 
 	"github.com/cockroachdb/crlib/crbytes"
 )
@@ -45,7 +44,7 @@ func (u *treeUpdate) appendUpdatedNode(output []child, n *node, changes []Change
 			children, abbreviations = append(children, n.children[nextIndex:index]...), append(abbreviations, n.abbreviations[nextIndex:index]...)
 			nextIndex = index
 		}
-		count := sort.Search(len(changes), func(index int) bool { return n.findChild(changes[index].Key) > nextIndex })
+		count := n.countChangesOfChild(nextIndex, changes)
 		if entry := n.children[nextIndex]; entry.node != nil {
 			children = u.appendUpdatedNode(children, entry.node, changes[:count])
 		} else if u.mergeLeaf(entry.leaf, changes[:count]); len(u.builder.pending) >= minLeafBytes || nextIndex == len(n.children)-1 {
