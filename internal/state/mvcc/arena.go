@@ -6,6 +6,7 @@ import (
 )
 
 const (
+	cacheLineBytes     = 64
 	offsetBits         = 18
 	positionBits       = 35
 	minArenaBlockBytes = 1 << 10
@@ -45,6 +46,9 @@ func (e entry) getKey() []byte {
 	end := e.getKeyEnd()
 	return e[entryHeaderBytes:end:end]
 }
+
+// touchKey loads the cache lines of the header and of a typical key.
+func (e entry) touchKey() byte { return e[0] + e[min(cacheLineBytes, len(e)-1)] }
 
 // getValue returns nil for a deletion.
 func (e entry) getValue() []byte {

@@ -13,7 +13,7 @@ const defaultTargetChunkBytes = 1 << 20
 // These estimates of CPU time only determine when a checkpoint pauses.
 const (
 	pauseIntervalNs = 250_000
-	compareKeysNs   = 20
+	sortKeyNs       = 80
 	copyKeyNs       = 200
 	readRecordNs    = 2000
 	hashRecordNs    = 1000 // And one nanosecond per byte.
@@ -146,11 +146,7 @@ func (b *checkpointBuilder) sortChanges() []Write {
 		b.splitBudget += 2 * int64(computeRecordBytes(key, value))
 		b.addWork(copyKeyNs)
 	})
-	slices.SortFunc(changes, func(first, second Write) int {
-		b.addWork(compareKeysNs)
-		return bytes.Compare(first.Key, second.Key)
-	})
-	return changes
+	return sortWrites(changes, b.addWork)
 }
 
 // updateChunk appends the chunks that succeed entry, whose range ends at end, after changes.

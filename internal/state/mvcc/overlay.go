@@ -5,6 +5,8 @@ import (
 	"hash/maphash"
 	"math"
 	"math/bits"
+	"runtime"
+	"slices"
 	"sync/atomic"
 )
 
@@ -143,10 +145,20 @@ func (o *overlay) takeLimit() position {
 
 // visitChanges visits the newest change to each key of a frozen overlay, in no particular order.
 func (o *overlay) visitChanges(visit func(key, value []byte)) {
-	slots := *o.slots.Load()
-	for index := range slots {
-		if at := getNewestPosition(slots[index].Load()); at != 0 {
-			change := o.getEntry(at)
+	const groupSlotCount = 64
+	var group [groupSlotCount]entry
+	for slots := range slices.Chunk(*o.slots.Load(), groupSlotCount) {
+		changes, byteSum := group[:0], byte(0)
+		for index := range slots {
+			if at := getNewestPosition(slots[index].Load()); at != 0 {
+				changes = append(changes, o.getEntry(at))
+			}
+		}
+		for _, change := range changes { // Without other work between the loads, their cache misses overlap.
+			byteSum += change.touchKey()
+		}
+		runtime.KeepAlive(byteSum)
+		for _, change := range changes {
 			visit(change.getKey(), change.getValue())
 		}
 	}
