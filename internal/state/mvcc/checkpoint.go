@@ -71,10 +71,12 @@ func (p *PendingCheckpoint) Persist() (*Snapshot, error) {
 		return nil, err
 	}
 	durable := newBase(storeSnapshot, table)
+	durable.lastChanges.Store(p.changes)
 	snapshot := newSnapshot(durable)
 	d.mutex.Lock()
 	d.current.overlays, d.current.base = slices.Clone(d.current.overlays[:len(d.current.overlays)-1]), durable
 	d.mutex.Unlock()
+	previous.lastChanges.Store(nil)
 	previous.release()
 	p.changes = nil
 	return snapshot, nil
@@ -163,7 +165,7 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 	sum, byteCount, firstWrite := *entry.sum, entry.byteCount+addedByteCount, len(b.writes)
 	for _, change := range changes {
 		key := change.Key[1:]
-		oldValue, err := b.previous.snapshot.AppendValue(b.oldValueBuffer, change.Key)
+		oldValue, err := b.previous.appendValue(b.oldValueBuffer, hashKey(key), key)
 		if err != nil {
 			return err
 		}

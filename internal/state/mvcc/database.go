@@ -90,6 +90,7 @@ func (d *Database) resetToBase(durable *base) {
 	d.mutex.Unlock()
 	releaseEntries(history)
 	if previous != nil {
+		previous.lastChanges.Store(nil)
 		previous.release()
 	}
 }

@@ -172,6 +172,8 @@ func TestCheckpointTouchesOnlyChangesAndMergesChunks(t *testing.T) {
 	store.readCount.Store(0)
 	store.beforeWrite = func(writes []Write) { require.Len(t, writes, 3, "manifest, lattice sum and record") }
 	commitCheckpoint(t, database, buildWrites(500, 1, "b"))
+	require.Zero(t, store.readCount.Load(), "the last checkpoint's changes supply the old value")
+	commitCheckpoint(t, database, buildWrites(501, 1, "b"))
 	require.EqualValues(t, 1, store.readCount.Load())
 
 	store.beforeWrite = nil

@@ -15,14 +15,27 @@ type base struct {
 	snapshot       StoreSnapshot
 	table          *chunkTable
 	referenceCount atomic.Int64
+	// lastChanges is the overlay from which the checkpoint was built, until the next checkpoint is durable.
+	// Busy keys are read from it, because a read of the store costs a search and a system call.
+	lastChanges atomic.Pointer[overlay]
 }
 
 func newBase(snapshot StoreSnapshot, table *chunkTable) *base {
 	return (&base{snapshot: snapshot, table: table}).retain()
 }
 
-// AppendValue also keeps the store's form of key in buffer.
-func (b *base) AppendValue(buffer, key []byte) ([]byte, error) {
+func (b *base) findLastChange(keyHash uint64, key []byte) (value []byte, isChanged bool) {
+	if changes := b.lastChanges.Load(); changes != nil {
+		return changes.findChange(keyHash, key, unlimited)
+	}
+	return nil, false
+}
+
+// appendValue is Reader.AppendValue. It also keeps the store's form of key in buffer.
+func (b *base) appendValue(buffer []byte, keyHash uint64, key []byte) ([]byte, error) {
+	if value, isChanged := b.findLastChange(keyHash, key); isChanged {
+		return value, nil
+	}
 	extended := append(append(slices.Grow(buffer, 1+len(key)), dataPrefix), key...)
 	return b.snapshot.AppendValue(extended, extended[len(buffer):])
 }
@@ -74,7 +87,7 @@ func (v version) AppendValue(buffer, key []byte) ([]byte, error) {
 			return value, nil
 		}
 	}
-	return v.base.AppendValue(buffer, key)
+	return v.base.appendValue(buffer, keyHash, key)
 }
 
 // Scan implements Reader.
