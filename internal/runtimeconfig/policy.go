@@ -17,8 +17,7 @@ type Policy struct {
 	// hugePageBytes is how much of the heap is backed by transparent huge pages. Where those are opt-in,
 	// the Go runtime does not ask for them, and a virtual machine spends much of its time on page walks.
 	hugePageBytes uint64
-	// maxHeadroomBytes, if not zero, bounds the heap's growth between collections, and lets a busy process
-	// grow beyond gcPercent up to that bound or a sixteenth of its memory.
+	// maxHeadroomBytes, if not zero, bounds the heap's growth between collections.
 	maxHeadroomBytes uint64
 	// extraProcessorCount is added to GOMAXPROCS, at most doubling it. The runtime polls the network only on
 	// an idle processor, so a read otherwise waits whenever all run signatures, execution or a sync. The
@@ -34,7 +33,7 @@ var (
 	// BulkCommand suits a live heap that grows with the input, which ShortCommand would multiply by nine.
 	BulkCommand = Policy{gcPercent: 50}
 	// Replica suits a live heap that is bounded by caches. At the default, a tenth of the CPU goes to marking.
-	Replica = Policy{gcPercent: 200, hugePageBytes: 3 << 30, maxHeadroomBytes: 1536 << 20, extraProcessorCount: 3}
+	Replica = Policy{gcPercent: 200, hugePageBytes: 3 << 30, maxHeadroomBytes: 1 << 30, extraProcessorCount: 3}
 	// Tool is the default of the harness's commands.
 	Tool = Policy{gcPercent: 400}
 	// Generator makes collections rare. All hosts share the process, so each collection delays them all.
@@ -47,12 +46,8 @@ func (p Policy) Apply() {
 	if coreCount := runtime.NumCPU(); p.extraProcessorCount > 0 && runtime.GOMAXPROCS(0) == coreCount && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(coreCount + min(coreCount, p.extraProcessorCount))
 	}
-	var address uintptr
-	var memoryBytes uint64
 	if p.hugePageBytes > 0 {
-		memoryBytes = getMemoryBytes()
-		p.hugePageBytes = min(p.hugePageBytes, memoryBytes/4)
-		address = reserveHugePages(p.hugePageBytes)
+		allocateHugePages(min(p.hugePageBytes, getMemoryBytes()/4)) // This takes address space only.
 		// Otherwise the runtime would release that range in the background, as the heap grows into it.
 		debug.FreeOSMemory()
 	}
@@ -61,7 +56,7 @@ func (p Policy) Apply() {
 	case p.maxHeadroomBytes == 0:
 		debug.SetGCPercent(p.gcPercent)
 	default:
-		(&headroom{basePercent: p.gcPercent, maxBytes: p.maxHeadroomBytes, maxSpareBytes: memoryBytes / 16}).follow(address, p.hugePageBytes)
+		callAfterEachCollection(func() { debug.SetGCPercent(p.computePercent(getLiveBytes())) })
 	}
 }
 
