@@ -113,6 +113,7 @@ func (l *valueLog) openFile(number uint64, liveBytes, endOffset int64) error {
 	} else if err != nil {
 		return err
 	}
+	disableAccessTime(file)
 	l.files[number] = &valueFile{file: file, liveBytes: liveBytes}
 	info, err := file.Stat()
 	if err != nil {
@@ -154,6 +155,7 @@ func (l *valueLog) startFile() error {
 		return err
 	}
 	vfs.RandomReadsOption.Apply(appender.file)
+	disableAccessTime(appender.file)
 	l.lastNumber++
 	l.appender, l.files[l.lastNumber] = appender, &valueFile{file: appender.file}
 	appender.appendBytes(diskfile.EncodeEnvelope(valueFileMagic, diskfile.FormatVersion, nil))
