@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/heptad/internal/diskfile"
+	"github.com/rivenmoor/heptad/internal/kvstore/keyindex"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 
 const (
@@ -144,6 +146,18 @@ func (l *valueLog) appendValue(output, value []byte) ([]byte, error) {
 	location := valueLocation{checksum: diskfile.ComputeChecksum(value), fileNumber: l.lastNumber, offset: uint64(l.appender.getLength()), length: uint64(len(value))}
 	l.appender.appendBytes(value)
 	return location.appendReference(output), l.appender.err
+}
+
+// findOrigin returns where a file that is worth keeping already has the value of write.
+func (l *valueLog) findOrigin(index keyindex.Tree, write mvcc.Write) (location valueLocation, isStored bool) {
+	if write.Origin == nil {
+		return valueLocation{}, false
+	}
+	if location, isStored = decodeLocation(index.Get(write.Origin.Key)); !isStored || l.isSparse(location.fileNumber) {
+		return valueLocation{}, false
+	}
+	location.checksum, location.offset, location.length = diskfile.ComputeChecksum(write.Value), location.offset+uint64(write.Origin.Offset), uint64(len(write.Value))
+	return location, true
 }
 
 func (l *valueLog) startFile() error {

@@ -30,7 +30,9 @@ func (s *Store) ApplyWrites(writes []mvcc.Write) error {
 func (s *Store) commitWrites(writes []mvcc.Write) error {
 	byteCount := 0
 	for _, write := range writes {
-		byteCount += len(write.Key) + len(write.Value)
+		if byteCount += len(write.Key); write.Origin == nil {
+			byteCount += len(write.Value)
+		}
 	}
 	s.files.pacer.startCommit(byteCount)
 	defer s.files.pacer.finishCommit()
@@ -38,7 +40,7 @@ func (s *Store) commitWrites(writes []mvcc.Write) error {
 	changes := changeList{changes: make([]keyindex.Change, 0, len(writes))}
 	var builder keyindex.Builder
 	for _, write := range writes {
-		reference, err := changes.addWrite(&s.values, write)
+		reference, err := changes.addWrite(&s.values, s.current.index, write)
 		if err != nil {
 			return err
 		}
@@ -76,7 +78,7 @@ func (s *Store) sweepRange(index keyindex.Tree, file *indexFile, sweepBytes int,
 		}
 		if location, isInFile := decodeLocation(reference); isInFile && s.values.isSparse(location.fileNumber) {
 			if value, err = s.values.files[location.fileNumber].readValue(value[:0], location); err == nil {
-				reference, err = relocations.addWrite(&s.values, mvcc.Write{Key: bytes.Clone(key), Value: value})
+				reference, err = relocations.addWrite(&s.values, index, mvcc.Write{Key: bytes.Clone(key), Value: value})
 			}
 			relocationBytes -= int64(location.length)
 		}
@@ -94,10 +96,12 @@ type changeList struct {
 	references []byte
 }
 
-// addWrite appends the value to values and retains the key. The reference is empty for a deletion.
-func (c *changeList) addWrite(values *valueLog, write mvcc.Write) (reference []byte, err error) {
+// addWrite appends the value to values, unless index has its origin, and retains the key. The reference is empty for a deletion.
+func (c *changeList) addWrite(values *valueLog, index keyindex.Tree, write mvcc.Write) (reference []byte, err error) {
 	if offset := len(c.references); write.Value != nil {
-		if c.references, err = values.appendValue(c.references, write.Value); err != nil {
+		if location, isStored := values.findOrigin(index, write); isStored {
+			c.references = location.appendReference(c.references)
+		} else if c.references, err = values.appendValue(c.references, write.Value); err != nil {
 			return nil, err
 		}
 		reference = c.references[offset:]

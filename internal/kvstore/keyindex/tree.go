@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	maxChildCount = 64
+	maxChildCount     = 64
 	abbreviationBytes = 8
-	extensionBytes = 24
+	extensionBytes    = 24
 )
 
 // Tree is one version of the map. The zero value is empty. It is safe for concurrent use.
@@ -46,8 +46,8 @@ type node struct {
 	// extensions holds the bytes that follow each abbreviation, unless the children are leaves. The keys of
 	// such a node span several namespaces, so eight bytes rarely distinguish them.
 	extensions [][extensionBytes]byte
-	children      []child
-	byteCount     int
+	children   []child
+	byteCount  int
 }
 
 func abbreviateKey(suffix []byte) uint64 {

@@ -19,7 +19,11 @@ const (
 	hashRecordNs    = 1000 // And one nanosecond per byte.
 )
 
-const oldValueBufferBytes = 16 << 10
+const (
+	oldValueBufferBytes = 16 << 10
+	// minMovedBytes is the length from which writing a value again costs more CPU time than finding its origin.
+	minMovedBytes = 256
+)
 
 // PendingCheckpoint is a version that is frozen but not yet durable.
 type PendingCheckpoint struct {
@@ -55,7 +59,7 @@ func (p *PendingCheckpoint) Persist() (*Snapshot, error) {
 		return nil, fmt.Errorf("checkpoint is not the oldest pending one: sequence=%d", p.Sequence)
 	}
 
-	builder := checkpointBuilder{previous: previous, changes: p.changes, targetChunkBytes: d.targetChunkBytes, pause: p.pause}
+	builder := checkpointBuilder{previous: previous, changes: p.changes, targetChunkBytes: d.targetChunkBytes, pause: p.pause, findMove: d.FindMove, origins: map[*byte]*Origin{}}
 	if err := builder.applyChanges(); err != nil {
 		return nil, fmt.Errorf("digest checkpoint %d: %w", p.Sequence, err)
 	}
@@ -99,6 +103,10 @@ type checkpointBuilder struct {
 	// pause is called whenever workNs reaches pauseIntervalNs.
 	pause  func()
 	workNs int
+
+	findMove MoveFinder
+	// origins holds the moved values, by the address of their first byte in changes.
+	origins map[*byte]*Origin
 
 	chunks []*chunk
 	// writes holds the changes that have an effect, in key order.
@@ -174,7 +182,11 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 		if (oldValue == nil) == (change.Value == nil) && bytes.Equal(oldValue, change.Value) {
 			continue
 		}
+		if len(change.Value) >= minMovedBytes {
+			change.Origin = b.origins[&change.Value[0]]
+		}
 		b.writes = append(b.writes, change)
+		b.recordMove(change.Key, oldValue)
 		if oldValue != nil && !isSplitCertain {
 			sum.removeRecord(key, oldValue)
 			b.addWork(hashRecordNs + len(oldValue))
@@ -194,6 +206,20 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 	b.appendChunk(&chunk{start: entry.start, byteCount: byteCount, sum: &sum, digest: sum.computeDigest()})
 	b.addWork(latticeBytes)
 	return nil
+}
+
+// recordMove takes a replaced record under its Store key.
+func (b *checkpointBuilder) recordMove(storeKey, oldValue []byte) {
+	if b.findMove == nil || len(oldValue) < minMovedBytes {
+		return
+	}
+	targetKey, start, end := b.findMove(storeKey[1:], oldValue)
+	if targetKey == nil || end-start < minMovedBytes {
+		return
+	}
+	if value, _ := b.changes.findChange(hashKey(targetKey), targetKey, unlimited); bytes.Equal(value, oldValue[start:end]) {
+		b.origins[&value[0]] = &Origin{Key: storeKey, Offset: start}
+	}
 }
 
 // splitChunk hashes the byteCount bytes of records in [start, end) into chunks of similar size. A

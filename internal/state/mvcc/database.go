@@ -28,6 +28,9 @@ var (
 // Database is a versioned key-value space. Begin, Batch, Freeze and Restore.Finish belong to one
 // writer goroutine; everything else is safe for concurrent use.
 type Database struct {
+	// FindMove may be set before the first checkpoint. Its target keys must follow their origins.
+	FindMove MoveFinder
+
 	store            Store
 	targetChunkBytes uint64
 

@@ -39,11 +39,11 @@ func requireRange(t require.TestingT, expected model, reader Reader, start, end 
 	var expectedRecords, actualRecords []Write
 	for _, key := range slices.Sorted(maps.Keys(expected)) {
 		if key >= string(start) && isBelowEnd(key, end) && len(expectedRecords) < limit {
-			expectedRecords = append(expectedRecords, Write{[]byte(key), expected[key]})
+			expectedRecords = append(expectedRecords, Write{Key: []byte(key), Value: expected[key]})
 		}
 	}
 	require.NoError(t, reader.Scan(start, end, func(key, value []byte) bool {
-		actualRecords = append(actualRecords, Write{key, value})
+		actualRecords = append(actualRecords, Write{Key: key, Value: value})
 		return len(actualRecords) < limit
 	}))
 	require.Equal(t, expectedRecords, actualRecords)

@@ -30,7 +30,20 @@ type Reader interface {
 // Write sets Key to Value, or deletes Key if Value is nil. Both slices are immutable.
 type Write struct {
 	Key, Value []byte
+	// Origin, if not nil, lets the store keep the bytes that it already has.
+	Origin *Origin
 }
+
+// Origin states that a value is the bytes from Offset on of the stored value of Key. The same call of
+// ApplyWrites replaces or deletes Key, and no other write has it as its origin.
+type Origin struct {
+	Key    []byte
+	Offset int
+}
+
+// MoveFinder takes a record that is being replaced. It returns the key, or nil, under which
+// value[start:end] may live on. The answer is verified and affects only the bytes written.
+type MoveFinder func(key, value []byte) (targetKey []byte, start, end int)
 
 // Range is the complete content of the key range [Start, End).
 type Range struct {
