@@ -58,7 +58,7 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 	if previous == nil {
 		record.OldestVersion = number
 	} else {
-		e.saveVersion(key, previous)
+		e.retireVersion(key, previous)
 		recordVersionGap(record, result.Version, number)
 	}
 	retainedCount := uint64(record.MaxVersions)
@@ -76,7 +76,10 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 
 func (e *executor) removeOldestVersion(key *mutableKey) {
 	number := key.record.OldestVersion
-	if version := e.loadVersion(key.name, key.record, number); version != nil {
+	if length := takeOldestVersionLength(key.record); length > 0 {
+		e.addUsage(key.parsed.Company, -computeRecordBytes(key.name)-length, 0)
+		e.writes.deleteKey(e.scratch.buildNumberedKey(tableVersion, key.name, number))
+	} else if version := e.loadVersion(key.name, key.record, number); version != nil {
 		e.eraseCiphertext(key, version)
 		e.addUsage(key.parsed.Company, -computeRecordBytes(key.name), 0)
 		if version != key.record.Current {

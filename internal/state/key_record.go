@@ -107,6 +107,8 @@ type mutableKey struct {
 	record          *wire.KeyRecord
 	isStored        bool
 	initialPresence presence
+	// versionLengths is the memory of record.VersionLengths, which otherwise aliases the stored record.
+	versionLengths [maxVersionLengthCount * versionLengthBytes]byte
 }
 
 // openKey resets the scratch memory, and thus invalidates the key that was opened before.
@@ -161,6 +163,7 @@ func (e *executor) saveKey(key *mutableKey) {
 // saveVersion stores a version that is not current; saveKey stores the current one.
 func (e *executor) saveVersion(key *mutableKey, version *wire.VersionRecord) {
 	if version != key.record.Current {
+		key.record.VersionLengths = nil
 		e.saveRecord(e.scratch.buildNumberedKey(tableVersion, key.name, version.Metadata.Version), version)
 	}
 }

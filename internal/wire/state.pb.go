@@ -205,8 +205,11 @@ type KeyRecord struct {
 	IsTombstone            bool                   `protobuf:"varint,13,opt,name=is_tombstone,json=isTombstone,proto3" json:"is_tombstone,omitempty"`
 	PreviousChangeSequence uint64                 `protobuf:"varint,14,opt,name=previous_change_sequence,json=previousChangeSequence,proto3" json:"previous_change_sequence,omitempty"` // The last earlier block that changed the key.
 	Gaps                   []*VersionGap          `protobuf:"bytes,15,rep,name=gaps,proto3" json:"gaps,omitempty"`                                                                      // Between retained versions, oldest first.
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Two bytes, big-endian, for each of the newest earlier versions, oldest first: the length of its ciphertext,
+	// or 0 if its record must be read before it is removed.
+	VersionLengths []byte `protobuf:"bytes,16,opt,name=version_lengths,json=versionLengths,proto3" json:"version_lengths,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeyRecord) Reset() {
@@ -340,6 +343,13 @@ func (x *KeyRecord) GetPreviousChangeSequence() uint64 {
 func (x *KeyRecord) GetGaps() []*VersionGap {
 	if x != nil {
 		return x.Gaps
+	}
+	return nil
+}
+
+func (x *KeyRecord) GetVersionLengths() []byte {
+	if x != nil {
+		return x.VersionLengths
 	}
 	return nil
 }
@@ -1339,7 +1349,7 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\ftimer_lag_ns\x18\x1f \x01(\x03R\n" +
 	"timerLagNs\x12'\n" +
 	"\x10timer_lag_end_ns\x18  \x01(\x03R\rtimerLagEndNs\x12.\n" +
-	"\x13removed_deadline_ns\x18! \x01(\x03R\x11removedDeadlineNs\"\x92\x05\n" +
+	"\x13removed_deadline_ns\x18! \x01(\x03R\x11removedDeadlineNs\"\xbb\x05\n" +
 	"\tKeyRecord\x122\n" +
 	"\acurrent\x18\x01 \x01(\v2\x18.heptad.v1.VersionRecordR\acurrent\x12'\n" +
 	"\x0fchange_sequence\x18\x02 \x01(\x04R\x0echangeSequence\x12!\n" +
@@ -1356,7 +1366,8 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x0fcustom_metadata\x18\f \x03(\v2\x18.heptad.v1.MetadataEntryR\x0ecustomMetadata\x12!\n" +
 	"\fis_tombstone\x18\r \x01(\bR\visTombstone\x128\n" +
 	"\x18previous_change_sequence\x18\x0e \x01(\x04R\x16previousChangeSequence\x12)\n" +
-	"\x04gaps\x18\x0f \x03(\v2\x15.heptad.v1.VersionGapR\x04gaps\"Z\n" +
+	"\x04gaps\x18\x0f \x03(\v2\x15.heptad.v1.VersionGapR\x04gaps\x12'\n" +
+	"\x0fversion_lengths\x18\x10 \x01(\fR\x0eversionLengths\"Z\n" +
 	"\n" +
 	"VersionGap\x12)\n" +
 	"\x10previous_version\x18\x01 \x01(\x04R\x0fpreviousVersion\x12!\n" +

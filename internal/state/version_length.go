@@ -1,0 +1,39 @@
+package state
+
+import (
+	"encoding/binary"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// A key's record lists the ciphertext lengths of its earlier versions, so that a put prunes the oldest without
+// reading it, which would usually cost a read of the store. These constants are part of the replicated rules.
+const (
+	versionLengthBytes    = 2
+	maxVersionLengthCount = 16
+)
+
+// retireVersion stores the version that a put has replaced.
+func (e *executor) retireVersion(key *mutableKey, version *wire.VersionRecord) {
+	lengths := key.record.VersionLengths
+	e.saveVersion(key, version)
+	if e.hasOriginalRules {
+		return
+	}
+	length := len(version.Ciphertext) // 0 for a blob.
+	if version.Metadata.DeletionTimeNs != 0 {
+		length = 0 // It may have a timer.
+	}
+	lengths = append(key.versionLengths[:0], lengths[max(0, len(lengths)+versionLengthBytes-len(key.versionLengths)):]...)
+	key.record.VersionLengths = binary.BigEndian.AppendUint16(lengths, uint16(length))
+}
+
+// takeOldestVersionLength precedes the removal of the oldest version. It returns 0 if that must be read.
+func takeOldestVersionLength(record *wire.KeyRecord) int {
+	lengths := record.VersionLengths
+	if len(lengths) == 0 || uint64(len(lengths)/versionLengthBytes) != countVersions(record)-1 {
+		return 0
+	}
+	record.VersionLengths = lengths[versionLengthBytes:]
+	return int(binary.BigEndian.Uint16(lengths))
+}
