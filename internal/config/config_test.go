@@ -149,3 +149,24 @@ func FuzzParseTrust(f *testing.F) {
 		require.Equal(t, trust.Members.Digest, reparsed.Members.Digest)
 	})
 }
+
+func TestIssuerAddressIsStringOrList(t *testing.T) {
+	loadAddresses := func(value string) (AddressList, error) {
+		path := filepath.Join(t.TempDir(), "client.toml")
+		require.NoError(t, WriteFile(path, []byte("trust_file = 'trust.toml'\njwt_file = 'token'\nissuer_address = "+value), PublicFileMode))
+		client, err := LoadClient(path)
+		if err != nil {
+			return nil, err
+		}
+		return client.IssuerAddress, nil
+	}
+	for value, expected := range map[string]AddressList{`"a:1"`: {"a:1"}, `["a:1", "[::1]:2"]`: {"a:1", "[::1]:2"}, `"a:1, b:2"`: {"a:1", "b:2"}} {
+		addresses, err := loadAddresses(value)
+		require.NoError(t, err)
+		require.Equal(t, expected, addresses)
+	}
+	for _, value := range []string{`[]`, `""`, `["a:1", "a:1"]`, `["a:1", "b"]`, `[1]`, `7402`} {
+		_, err := loadAddresses(value)
+		require.ErrorContains(t, err, "issuer_address", value)
+	}
+}

@@ -143,3 +143,25 @@ func TestStartReportsTheLogOfAFailedProcess(t *testing.T) {
 	require.NoError(t, cluster.Companies[2].EditReplicaConfig(func(settings *config.Replica) { settings.IssuerAddress = nil }))
 	require.ErrorContains(t, cluster.Start(t.Context()), "issuer_address: is required")
 }
+
+func TestIssuerCountCanBeRaisedForExistingCluster(t *testing.T) {
+	directory := t.TempDir()
+	for _, step := range []struct{ requestedCount, expectedCount int }{{0, 1}, {3, 3}, {0, 3}} {
+		cluster, err := Open(Options{Directory: directory, ReplicaCount: 4, IssuerCount: step.requestedCount})
+		require.NoError(t, err)
+		company := cluster.Companies[3]
+		replica, err := config.LoadReplica(company.Replica.ConfigPath)
+		require.NoError(t, err)
+		require.Len(t, replica.IssuerAddress, step.expectedCount)
+		for index, process := range company.Issuers {
+			issuer, err := config.LoadIssuer(process.ConfigPath)
+			require.NoError(t, err)
+			require.Equal(t, []string{replica.IssuerAddress[index], process.DataDirectory}, []string{issuer.ListenAddress, issuer.DataDirectory})
+		}
+		require.NoError(t, cluster.Close())
+	}
+	for _, count := range []int{2, MaxIssuerCount + 1} {
+		_, err := Open(Options{Directory: directory, IssuerCount: count})
+		require.ErrorIs(t, err, ErrInvalidOptions)
+	}
+}

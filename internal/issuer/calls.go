@@ -89,7 +89,7 @@ func (c *call) dispatch(ctx context.Context, frame []byte) ([]*wire.IssuerResult
 // authenticateCaller requires an identity of this company with one of roles. It does not know about
 // revocations.
 func (c *call) authenticateCaller(roles ...pki.Role) error {
-	identity, err := c.verifyOwnChain(c.request.CallerChain, c.now, roles...)
+	identity, err := c.verifyCallerChain(roles)
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w: %w", issuerapi.ErrDenied, err)

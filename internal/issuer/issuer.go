@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -68,6 +69,8 @@ type service struct {
 	store  *store
 	tokens tokenCodec
 	logins *jwtlogin.Verifier
+	// recentLogins is keyed by the digest of the encoded chain.
+	recentLogins *lru.Cache[wire.Digest, *membership.Identity]
 	// hasPositionReport is set by the replica's first report to this process.
 	hasPositionReport atomic.Bool
 
@@ -161,6 +164,9 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 		return nil, config.NewFieldError("wrapping_key_file", err)
 	}
 	s.checkWrappingKeyOffline(genesis)
+	if s.recentLogins, err = lru.New[wire.Digest, *membership.Identity](maxRecentLoginCount); err != nil {
+		return nil, err
+	}
 	if s.logins, err = jwtlogin.NewVerifier(settings.JWTLogins, logger); err != nil {
 		return nil, err
 	}

@@ -2,16 +2,29 @@ package issuer
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/jwtlogin"
+	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// logInWorkload stores nothing, so any issuer with the same rules can serve a login.
+// maxRecentLoginCount covers the time from a login to the workload's first unwrap.
+const maxRecentLoginCount = maxConnectionCount
+
+// verifyCallerChain skips the signatures of a chain that this process has just issued.
+func (c *call) verifyCallerChain(roles []pki.Role) (*membership.Identity, error) {
+	if identity, isRecent := c.recentLogins.Get(sha256.Sum256(wire.Encode(c.request.CallerChain))); isRecent {
+		return identity, errors.Join(identity.CheckRole(roles...), identity.CheckValidity(c.now))
+	}
+	return c.verifyOwnChain(c.request.CallerChain, c.now, roles...)
+}
+
+// logInWorkload writes nothing to disk, so any issuer with the same rules can serve a login.
 func (c *call) logInWorkload(ctx context.Context, message *wire.LoginCall) ([]*wire.IssuerResult, error) {
 	if err := issuerapi.CheckJWTSize(len(message.GetJwt())); err != nil {
 		return nil, err
@@ -35,10 +48,12 @@ func (c *call) logInWorkload(ctx context.Context, message *wire.LoginCall) ([]*w
 	if err != nil {
 		return nil, err
 	}
-	identity := parsed.GetUnverifiedIdentity()
-	if err := c.checkAdmission(ctx, buildSubjectOf(&identity)); err != nil {
+	identity := &membership.Identity{Identity: parsed.GetUnverifiedIdentity(), Member: c.member}
+	identity.Fingerprints = append(identity.Fingerprints, c.members.GetRootFingerprint(c.member))
+	if err := c.checkAdmission(ctx, buildSubjectOf(&identity.Identity)); err != nil {
 		return nil, err
 	}
+	c.recentLogins.Add(sha256.Sum256(wire.Encode(chain)), identity)
 	c.isAuthenticated = true
 	c.logger.Info("workload logged in", "workload", login.WorkloadName, "jwt_issuer", login.Rule.Issuer, "jwt_subject", login.Subject)
 	return []*wire.IssuerResult{{Kind: &wire.IssuerResult_Chain{Chain: chain}}}, nil

@@ -25,6 +25,10 @@ func TestLoginYieldsShortCertificateThatCannotBeRenewed(t *testing.T) {
 	_, err = f.caller.Renew(t.Context(), certified.Credential, f.generateSigner())
 	require.ErrorIs(t, err, issuerapi.ErrDenied)
 	require.ErrorContains(t, err, "log in again")
+	_, err = f.caller.CreateTokens(t.Context(), certified.Credential, []string{"web"}, time.Hour)
+	require.ErrorContains(t, err, pki.ErrWrongRole.Error())
+	laterCall := &call{service: f.service, request: &wire.IssuerRequest{CallerChain: certified.Chain}, now: time.Now().Add(2 * time.Hour)}
+	require.ErrorIs(t, laterCall.authenticateCaller(pki.RoleWorkload), pki.ErrExpired)
 
 	_, err = f.caller.LogIn(t.Context(), token, mismatchedSigner{Signer: f.generateSigner(), publicKey: certified.Identity.PublicKey})
 	require.ErrorIs(t, err, issuerapi.ErrInvalid)
