@@ -94,6 +94,9 @@ func (s *Session) CreateEnrollmentToken(ctx context.Context, workloadName string
 	if err := pki.CheckName(pki.RoleWorkload, workloadName); err != nil {
 		return "", newInvalidError(err)
 	}
+	if _, err := s.RegisterWorkloads(ctx, s.buildWorkloadID(workloadName)); err != nil {
+		return "", err
+	}
 	tokens, err := callIssuer(ctx, func() ([]string, error) {
 		return s.issuer.CreateTokens(ctx, s.replicas.GetCredential(), []string{workloadName}, lifetime)
 	})

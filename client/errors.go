@@ -33,6 +33,8 @@ var (
 	ErrCASRequired = fmt.Errorf("%w: the key requires an expected version", ErrConflict)
 	// ErrResultTooLarge reports a GetMany whose values exceed 4 MiB.
 	ErrResultTooLarge = fmt.Errorf("%w: the result exceeds %d bytes; read fewer keys at once", ErrInvalid, wire.MaxQueryResultBytes)
+	// ErrTooMuchWork reports a transaction whose execution would delay other writes for too long.
+	ErrTooMuchWork = fmt.Errorf("%w: the transaction exceeds the limit of execution work; split it into smaller ones", ErrInvalid)
 	// ErrOverloaded reports a request that was not sent, because the Client has for some time started
 	// reads or writes faster than they complete.
 	ErrOverloaded = fmt.Errorf("%w: %w", ErrRateLimited, connpool.ErrOverloaded)
@@ -94,8 +96,8 @@ func convertCode(code wire.Code, subject string) error {
 		err = fmt.Errorf("%w: the certificate is revoked", ErrDenied)
 	case wire.Code_CODE_INVALID:
 		err = ErrInvalid
-	case wire.Code_CODE_LIMIT_EXCEEDED:
-		err = fmt.Errorf("%w: a size limit is exceeded", ErrInvalid)
+	case wire.Code_CODE_PRINCIPAL_REVOKED:
+		err = fmt.Errorf("%w: the identity is revoked, which is permanent; use another name", ErrDenied)
 	case wire.Code_CODE_RATE_LIMITED:
 		err = ErrRateLimited
 	case wire.Code_CODE_QUOTA_EXCEEDED:
@@ -103,7 +105,9 @@ func convertCode(code wire.Code, subject string) error {
 	case wire.Code_CODE_DEFERRED:
 		err = ErrDeferred
 	default:
-		err = fmt.Errorf("%w: code=%s", ErrRejected, code)
+		if err = limitErrors[code]; err == nil {
+			err = fmt.Errorf("%w: code=%s", ErrRejected, code)
+		}
 	}
 	return fmt.Errorf("%s: %w", subject, err)
 }

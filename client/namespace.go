@@ -9,21 +9,24 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// Permission is what a grant allows. A company with either permission can decrypt.
+// Permission is what a grant allows. A company with any permission can decrypt.
 type Permission uint8
 
 // Permissions.
 const (
 	PermissionRead Permission = 1 << iota
 	PermissionWrite
+	// PermissionPut allows puts alone. They prune no version, so they destroy nothing.
+	PermissionPut
 	PermissionReadWrite = PermissionRead | PermissionWrite
+	PermissionReadPut   = PermissionRead | PermissionPut
 )
 
-var permissionNames = []string{PermissionRead: "read", PermissionWrite: "write", PermissionReadWrite: "read-write"}
+var permissionNames = []string{PermissionRead: "read", PermissionWrite: "write", PermissionReadWrite: "read-write", PermissionPut: "put", PermissionReadPut: "read-put"}
 
-func (p Permission) isValid() bool { return p >= PermissionRead && p <= PermissionReadWrite }
+func (p Permission) isValid() bool { return p >= PermissionRead && p <= PermissionReadPut }
 
-// String returns "read", "write" or "read-write".
+// String returns "read", "write", "read-write", "put" or "read-put".
 func (p Permission) String() string {
 	if !p.isValid() {
 		return fmt.Sprintf("Permission(%d)", uint8(p))
@@ -56,7 +59,7 @@ type NamespaceInfo struct {
 	Name    string   `json:"name"`
 	Grants  []Grant  `json:"grants"`
 	Blocked []string `json:"blocked"`
-	// AccessVersion grows with every change to who may read.
+	// AccessVersion grows with every change of a grant, a block or a recipient's wrapping key.
 	AccessVersion  uint64 `json:"access_version"`
 	DataKeyVersion uint64 `json:"data_key_version"`
 	// IsDataKeyStale reports that the next write installs a fresh data key.
@@ -84,6 +87,9 @@ func (s *Session) GetNamespace(ctx context.Context, namespace string) (Namespace
 		}
 		if grant.CanWrite {
 			info.Grants[index].Permission |= PermissionWrite
+		}
+		if grant.CanPut {
+			info.Grants[index].Permission |= PermissionPut
 		}
 	}
 	return info, nil
@@ -115,27 +121,12 @@ func (s *Session) Grant(ctx context.Context, namespace string, grants ...Grant) 
 		if err != nil {
 			return WriteResult{}, err
 		}
-		// Wraps in a rejected write would still reach the replicas, and through them the grantee.
-		if owner, _ := operation.ParseNamespace(namespace); owner.Company != s.company || !s.isOperator {
-			return WriteResult{}, fmt.Errorf("%s: %w: only an operator of %s can grant access", namespace, ErrDenied, owner.Company)
-		}
-		wrapper, current := &versionWrapper{session: s, namespace: namespace, getKeys: s.getDataKeys}, record.GetDataKeyStatus().GetVersion()
-		var firstGrants []*wire.SetGrant
+		openings := make([]accessOpening, len(operations))
 		for index, company := range companies {
-			isRecipient := slices.ContainsFunc(record.GetRecipients(), func(recipient *wire.Recipient) bool { return recipient.Company == company })
-			if current == 0 || isRecipient || slices.Index(companies, company) < index {
-				continue
-			}
-			recipient, err := s.readIssuerRecipient(ctx, company)
-			if err != nil {
-				return WriteResult{}, err
-			}
-			wrapper.recipients, firstGrants = append(wrapper.recipients, recipient), append(firstGrants, operations[index].GetSetGrant())
+			set := operations[index].GetSetGrant()
+			openings[index] = accessOpening{company: company, grantees: []string{set.Grant.Principal}, isNewGrant: true, wraps: &set.Wraps}
 		}
-		if len(firstGrants) == 0 {
-			return s.writeOperations(ctx, namespace, operations...)
-		}
-		return wrapper.writeFirstGrants(ctx, operations, firstGrants, current)
+		return s.writeAccessChange(ctx, namespace, record, operations, openings)
 	})
 }
 
@@ -149,21 +140,35 @@ func (s *Session) RevokeGrant(ctx context.Context, namespace, grantee string) (W
 	return s.writeOperations(ctx, fmt.Sprintf("grant of %s to %s", namespace, grantee), &wire.Operation{Kind: &wire.Operation_RemoveGrant{RemoveGrant: remove}})
 }
 
-// BlockIdentity denies a SPIFFE ID or prefix access to a namespace, whatever its grants.
+// BlockIdentity denies a SPIFFE ID or prefix access to a namespace, whatever its grants. Later writes use
+// a data key that a company whose grants are all blocked does not get.
 func (s *Session) BlockIdentity(ctx context.Context, namespace, id string) (WriteResult, error) {
-	return s.setBlock(ctx, &wire.SetBlock{Namespace: namespace, Principal: id, IsBlocked: true})
-}
-
-// UnblockIdentity undoes BlockIdentity.
-func (s *Session) UnblockIdentity(ctx context.Context, namespace, id string) (WriteResult, error) {
-	return s.setBlock(ctx, &wire.SetBlock{Namespace: namespace, Principal: id})
-}
-
-func (s *Session) setBlock(ctx context.Context, block *wire.SetBlock) (WriteResult, error) {
-	if err := s.client.trust.checkNamespaceAndPrincipal(block.Namespace, block.Principal); err != nil {
+	if err := s.client.trust.checkNamespaceAndPrincipal(namespace, id); err != nil {
 		return WriteResult{}, err
 	}
-	return s.writeOperations(ctx, block.Namespace, &wire.Operation{Kind: &wire.Operation_SetBlock{SetBlock: block}})
+	block := &wire.SetBlock{Namespace: namespace, Principal: id, IsBlocked: true}
+	return s.writeOperations(ctx, namespace, &wire.Operation{Kind: &wire.Operation_SetBlock{SetBlock: block}})
+}
+
+// UnblockIdentity undoes BlockIdentity. A company that regains access gets the data keys as with Grant.
+func (s *Session) UnblockIdentity(ctx context.Context, namespace, id string) (WriteResult, error) {
+	company, err := s.client.trust.findPrincipalCompany(id)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	return retryWhileStale(func() (WriteResult, error) {
+		record, err := s.readNamespace(ctx, namespace)
+		if err != nil {
+			return WriteResult{}, err
+		}
+		record.BlockedPrincipals = slices.DeleteFunc(record.BlockedPrincipals, func(blocked string) bool { return blocked == id })
+		unblock := &wire.SetBlock{Namespace: namespace, Principal: id}
+		opening := accessOpening{company: company, wraps: &unblock.Wraps}
+		for _, grant := range record.Grants {
+			opening.grantees = append(opening.grantees, grant.Principal)
+		}
+		return s.writeAccessChange(ctx, namespace, record, []*wire.Operation{{Kind: &wire.Operation_SetBlock{SetBlock: unblock}}}, []accessOpening{opening})
+	})
 }
 
 func (s *Session) readNamespace(ctx context.Context, namespace string) (*wire.Namespace, error) {
@@ -172,19 +177,6 @@ func (s *Session) readNamespace(ctx context.Context, namespace string) (*wire.Na
 	}
 	answer, err := s.read(ctx, namespace, &wire.Query{Kind: &wire.Query_Namespace{Namespace: &wire.NamespaceQuery{Namespace: namespace}}})
 	return answer.Result.GetNamespace(), err
-}
-
-func (s *Session) readIssuerRecipient(ctx context.Context, company string) (*wire.Recipient, error) {
-	answer, err := s.read(ctx, company, &wire.Query{Kind: &wire.Query_WrappingKeys{WrappingKeys: &wire.WrappingKeysQuery{Company: company}}})
-	if err != nil {
-		return nil, err
-	}
-	for _, recipient := range answer.Result.WrappingKeys {
-		if recipient.Company == company && !recipient.IsRecovery {
-			return recipient, nil
-		}
-	}
-	return nil, fmt.Errorf("%w: the issuer of %s has no wrapping key", ErrDataKey, company)
 }
 
 // buildGrantOperations returns one SetGrant without wraps for each grant, and its grantee's company.
@@ -203,7 +195,10 @@ func (t *Trust) buildGrantOperations(namespace string, grants []Grant) (operatio
 		if !grant.Permission.isValid() {
 			return nil, nil, fmt.Errorf("%w: the grant to %s has %s", ErrInvalid, grant.Grantee, grant.Permission)
 		}
-		message := &wire.Grant{Principal: grant.Grantee, CanRead: grant.Permission&PermissionRead != 0, CanWrite: grant.Permission&PermissionWrite != 0}
+		message := &wire.Grant{
+			Principal: grant.Grantee, CanRead: grant.Permission&PermissionRead != 0,
+			CanWrite: grant.Permission&PermissionWrite != 0, CanPut: grant.Permission&PermissionPut != 0,
+		}
 		operations = append(operations, &wire.Operation{Kind: &wire.Operation_SetGrant{SetGrant: &wire.SetGrant{Namespace: namespace, Grant: message}}})
 		companies = append(companies, company)
 	}

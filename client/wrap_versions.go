@@ -81,9 +81,9 @@ func (w *versionWrapper) saveWraps(ctx context.Context, last uint64) error {
 	return nil
 }
 
-// writeFirstGrants commits operations, of which grants holds one for each recipient. Those carry the
+// writeFirstGrants commits operations, in which destinations names a field for each recipient. Those carry the
 // newest versions up to current, and the older ones follow, so no wrap is sent ahead of its grant.
-func (w *versionWrapper) writeFirstGrants(ctx context.Context, operations []*wire.Operation, grants []*wire.SetGrant, current uint64) (WriteResult, error) {
+func (w *versionWrapper) writeFirstGrants(ctx context.Context, operations []*wire.Operation, destinations []*[]*wire.KeyWrap, current uint64) (WriteResult, error) {
 	olderCount := current - min(current, w.getBatchSize())
 	wraps, err := w.wrapVersions(ctx, olderCount+1, current)
 	if err != nil {
@@ -92,8 +92,8 @@ func (w *versionWrapper) writeFirstGrants(ctx context.Context, operations []*wir
 	if count := len(wraps[0]); count == 0 || wraps[0][count-1].DataKeyVersion != current {
 		return WriteResult{}, fmt.Errorf("%s: the current data key, version %d, cannot be unwrapped: %w", w.namespace, current, w.firstSkipErr)
 	}
-	for index, grant := range grants {
-		grant.Wraps = wraps[index]
+	for index, destination := range destinations {
+		*destination = wraps[index]
 	}
 	result, err := w.session.writeOperations(ctx, w.namespace, operations...)
 	if err != nil {

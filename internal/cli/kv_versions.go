@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
 )
+
+// rateLimitDelay is the wait before a page that exceeded the company's rate is repeated.
+const rateLimitDelay = 100 * time.Millisecond
 
 // versionAction describes a command that changes existing versions of a key.
 type versionAction struct {
@@ -77,7 +81,7 @@ func newVersionCommand(command *cobra.Command, action versionAction) *cobra.Comm
 		flags.UintSliceVar(&selected, "versions", nil, "the versions `N,...`")
 	}
 	if action.prefixOptions != nil {
-		flags.BoolVarP(&isRecursive, "recursive", "r", false, fmt.Sprintf("apply to every key under the prefix KEY, in transactions of %d keys", client.MaxTransactionOperations))
+		flags.BoolVarP(&isRecursive, "recursive", "r", false, fmt.Sprintf("apply to every key under the prefix KEY, in transactions of up to %d keys", client.MaxTransactionOperations))
 	}
 	return newSessionCommand(command, func(ctx context.Context, session *client.Session, call *invocation) error {
 		key := call.arguments[0]
@@ -113,22 +117,32 @@ func (a versionAction) applyToPrefix(session *client.Session, call *invocation, 
 		ctx, cancel := context.WithTimeout(call.command.Context(), call.timeout)
 		defer cancel()
 		page, err := session.ListPage(ctx, prefix, options)
-		if options.After = page.NextAfter; err != nil || len(page.Names) == 0 {
+		if err != nil {
 			return err
 		}
 		operations := make([]client.Operation, len(page.Names))
 		for index, key := range page.Names {
 			operations[index] = a.newOperation(key)
 		}
-		if _, err = session.Commit(ctx, operations...); err == nil {
-			keyCount += len(operations)
+		if len(operations) > 0 {
+			_, err = session.Commit(ctx, operations...)
+		}
+		if err == nil {
+			keyCount, options.After = keyCount+len(operations), page.NextAfter
 		}
 		return err
 	}
-	for isFirst := true; isFirst || options.After != ""; isFirst = false {
-		if err := applyToPage(); err != nil && keyCount > 0 {
+	for isDone, progressTime := false, time.Now(); !isDone; {
+		switch err := applyToPage(); {
+		case err == nil:
+			isDone, progressTime = options.After == "", time.Now()
+		case errors.Is(err, client.ErrTooMuchWork) && options.Limit > 1:
+			options.Limit /= 2
+		case errors.Is(err, client.ErrRateLimited) && time.Since(progressTime) < call.timeout:
+			time.Sleep(rateLimitDelay)
+		case keyCount > 0:
 			return addHint(err, "%s %d keys before this error. Run the command again for the rest.", a.pastTense, keyCount)
-		} else if err != nil {
+		default:
 			return err
 		}
 	}
@@ -138,7 +152,7 @@ func (a versionAction) applyToPrefix(session *client.Session, call *invocation, 
 func newRollbackCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:               "rollback KEY --version N",
-		Short:             "Save an earlier version's value as a new version",
+		Short:             "Save an earlier version's value and expiry as a new version",
 		Example:           "  heptad kv rollback org1/default/database-password --version 1",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeFirstKey,

@@ -28,7 +28,7 @@ func newNamespaceCommand() *cobra.Command {
 		newAccessCommand((*client.Session).BlockIdentity, "Blocked", &cobra.Command{
 			Use:     "block COMPANY/NAMESPACE GRANTEE",
 			Short:   "Deny access whatever the grants say",
-			Long:    "Deny access whatever the grants say, for example to one workload of a company that has a grant.",
+			Long:    "Deny access whatever the grants say, for example to one workload of a company that has a grant.\nA company whose grants are all blocked gets no later data key.",
 			Example: "  heptad namespace block org1/payments org2/billing",
 		}),
 		newAccessCommand((*client.Session).UnblockIdentity, "Unblocked", &cobra.Command{
@@ -100,13 +100,14 @@ func newGrantCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "grant COMPANY/NAMESPACE GRANTEE",
 		Short: "Give identities of any company access to a namespace",
-		Long:  "Give access to a namespace. With either permission, the grantee's company can decrypt its values.\n\n" + granteeHelp,
+		Long: "Give access to a namespace. With any permission, the grantee's company can decrypt its values.\n" +
+			"put only adds versions: it cannot delete, destroy, purge, prune or change a key's settings.\n\n" + granteeHelp,
 		Example: `  heptad namespace grant org1/payments org2/billing
   heptad namespace grant org1/payments org3 --permission read-write`,
 		Args: cobra.ExactArgs(2),
 	}
 	var permission client.Permission
-	command.Flags().TextVar(&permission, "permission", client.PermissionRead, "`PERMISSION` to give: read, write or read-write")
+	command.Flags().TextVar(&permission, "permission", client.PermissionRead, "`PERMISSION` to give: read, write, read-write, put or read-put")
 	return newSessionCommand(command, func(ctx context.Context, session *client.Session, call *invocation) error {
 		grantee, err := expandIdentity(session, call.arguments[1])
 		if err != nil {

@@ -23,8 +23,8 @@ const (
 )
 
 func newWorkloadCommand() *cobra.Command {
-	return newGroupCommand("workload", "Enroll and revoke your company's workloads",
-		newTokenCommand(), newEnrollCommand(), newRevokeWorkloadCommand())
+	return newGroupCommand("workload", "Enroll, list and revoke your company's workloads",
+		newTokenCommand(), newEnrollCommand(), newListWorkloadsCommand(), newRevokeWorkloadCommand())
 }
 
 // tokenRecord is the JSON form of an enrollment token, with the other inputs of `workload enroll`.
@@ -163,6 +163,45 @@ func newRevokeWorkloadCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return call.printWrite(result, "Revoked %s", id)
+		if !isUnknownWorkload(ctx, session, id) {
+			return call.printWrite(result, "Revoked %s", id)
+		}
+		// The revocation stands, because a workload with an external certificate may have only read.
+		fmt.Fprintf(call.command.ErrOrStderr(), "The name %s was never seen: it has had no enrollment token and has not written. Check it with `heptad workload list`.\n", id)
+		return call.printWrite(result, "Barred %s, which was never seen, from any future use", id)
+	})
+}
+
+// isUnknownWorkload is false after an error, as when an operator has revoked itself.
+func isUnknownWorkload(ctx context.Context, session *client.Session, id string) bool {
+	_, name, _ := strings.Cut(strings.TrimPrefix(id, spiffePrefix), "/")
+	for workload, err := range session.ListWorkloads(ctx, name) {
+		return err == nil && workload.ID != id
+	}
+	return true
+}
+
+func newListWorkloadsCommand() *cobra.Command {
+	return newSessionCommand(&cobra.Command{
+		Use:   "list [NAME_PREFIX]",
+		Short: "List your company's workloads and operators",
+		Long: `List the identities of your company that have had an enrollment token or have written, with the time
+at which each was first seen. One that got its certificate otherwise and has only read is missing.`,
+		Example: "  heptad workload list\n  heptad workload list ci/",
+		Args:    cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, session *client.Session, call *invocation) error {
+		workloads, lines := []client.Workload{}, []string{fmt.Sprintf("%-8s %-21s %s", "STATE", "FIRST SEEN", "ID")}
+		for workload, err := range session.ListWorkloads(ctx, strings.Join(call.arguments, "")) {
+			if err != nil {
+				return err
+			}
+			state := "active"
+			if workload.IsRevoked {
+				state = "revoked"
+			}
+			workloads = append(workloads, workload)
+			lines = append(lines, fmt.Sprintf("%-8s %-21s %s", state, workload.RegisteredAt.Format(time.RFC3339), workload.ID))
+		}
+		return call.printResult(workloads, "%s", strings.Join(lines, "\n"))
 	})
 }

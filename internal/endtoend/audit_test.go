@@ -138,11 +138,12 @@ func TestAudit(t *testing.T) {
 	workload := cluster.enrollWorkload(operator, "reader")
 	_, err = workload.ListAudit(NewContext(t), client.AuditOptions{}, nil)
 	require.ErrorIs(t, err, client.ErrDenied)
+	require.Equal(t, []string{"register_workload " + workload.GetID()}, listActions(t, cluster.RequireCommand(0, "audit", "--last", "1")))
 
 	t.Log("only the unmodified history verifies")
 	lines := slices.Collect(strings.Lines(history))
-	require.Contains(t, cluster.verifyAudit(history).Stdout, "entries 1 to 9 of 9")
-	require.Contains(t, cluster.verifyAudit(strings.Join(lines[2:5], "")).Stdout, "entries 3 to 5 of 9")
+	require.Contains(t, cluster.verifyAudit(history).Stdout, "entries 1 to 9 of 10")
+	require.Contains(t, cluster.verifyAudit(strings.Join(lines[2:5], "")).Stdout, "entries 3 to 5 of 10")
 	for content, expectedError := range map[string]string{
 		strings.Replace(history, "a&b", "a&c", 1):                           "line 3: invalid audit history",
 		strings.Replace(history, "install_keys", "put", 1):                  "differ from the cluster's",

@@ -18,7 +18,8 @@ const (
 	permissionOwner permission = 0
 	permissionRead  permission = 1
 	permissionWrite permission = 2
-	permissionAny              = permissionRead | permissionWrite
+	permissionPut   permission = 4
+	permissionAny              = permissionRead | permissionWrite | permissionPut
 )
 
 func getPermissions(grant *wire.Grant) (permissions permission) {
@@ -26,7 +27,10 @@ func getPermissions(grant *wire.Grant) (permissions permission) {
 		permissions |= permissionRead
 	}
 	if grant.GetCanWrite() {
-		permissions |= permissionWrite
+		permissions |= permissionWrite | permissionPut
+	}
+	if grant.GetCanPut() {
+		permissions |= permissionPut
 	}
 	return permissions
 }
@@ -156,4 +160,11 @@ func (r *recordReader) authorizeName(identity *membership.Identity, parse namePa
 		return parsed, accessDecision{code: wire.Code_CODE_INVALID}
 	}
 	return parsed, r.authorizeAccess(identity, parsed, required)
+}
+
+// authorizeSigner decides for the signer of the current request.
+func (e *executor) authorizeSigner(parse nameParser, name string, required permission) (operation.Key, accessDecision) {
+	parsed, access := e.authorizeName(e.signer, parse, name, required)
+	e.addDecodingWork(parsed.Namespace, access.namespace)
+	return parsed, access
 }

@@ -84,7 +84,7 @@ func (e *executor) executeApprove(record *wire.MembershipRecord, approve *wire.A
 	result.Version = uint64(len(approvals))
 	if len(approvals) < e.members.GetQuorumSize() {
 		if e.countOwnProposals(record) > wire.MaxProposalsPerCompany {
-			return wire.Code_CODE_LIMIT_EXCEEDED
+			return e.selectLimitCode(wire.Code_CODE_TOO_MANY_PROPOSALS)
 		}
 		return wire.Code_CODE_APPROVAL_PENDING
 	}

@@ -101,7 +101,7 @@ func (e *executor) auditOperations(operations []*wire.Operation, results []*wire
 		}
 		entry := &e.auditEntry
 		*entry = wire.AuditEntry{Version: results[index].Version}
-		principal := describeOperation(step, entry)
+		principal := e.describeOperation(step, entry)
 		owner, principalCompany := audit.GetOwner(entry.Target), ""
 		if e.members.FindMember(owner) < 0 {
 			owner = ""
@@ -115,7 +115,7 @@ func (e *executor) auditOperations(operations []*wire.Operation, results []*wire
 
 // describeOperation sets the action, target and detail of entry, and returns the principal whose
 // access the operation changes, if any.
-func describeOperation(step *wire.Operation, entry *wire.AuditEntry) (principal string) {
+func (e *executor) describeOperation(step *wire.Operation, entry *wire.AuditEntry) (principal string) {
 	describeSelection := func(action string, selection *wire.VersionSelection) {
 		entry.Action, entry.Target = action, selection.Key
 		if len(selection.Versions) > 0 {
@@ -145,6 +145,9 @@ func describeOperation(step *wire.Operation, entry *wire.AuditEntry) (principal 
 		grant := kind.SetGrant.Grant
 		entry.Action, entry.Target, principal = "grant", kind.SetGrant.Namespace, grant.Principal
 		entry.Detail = fmt.Sprintf("principal=%s read=%t write=%t", principal, grant.CanRead, grant.CanWrite)
+		if grant.CanPut && !e.hasOriginalRules {
+			entry.Detail += " put=true"
+		}
 	case *wire.Operation_RemoveGrant:
 		entry.Action, entry.Target, principal = "remove_grant", kind.RemoveGrant.Namespace, kind.RemoveGrant.Principal
 		entry.Detail = "principal=" + principal
@@ -153,6 +156,8 @@ func describeOperation(step *wire.Operation, entry *wire.AuditEntry) (principal 
 		if kind.SetBlock.IsBlocked {
 			entry.Action = "block"
 		}
+	case *wire.Operation_RegisterWorkload:
+		entry.Action, entry.Target = "register_workload", kind.RegisterWorkload.Id
 	case *wire.Operation_Revoke:
 		entry.Action, entry.Target = "revoke_identity", kind.Revoke.GetId()
 		if entry.Target == "" {

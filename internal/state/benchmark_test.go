@@ -55,21 +55,10 @@ type benchmarkFixture struct {
 }
 
 func newBenchmarkFixture(b *testing.B) *benchmarkFixture {
-	directory, err := datadir.OpenDirectory(vfs.Default, b.TempDir(), datadir.Owner{Member: "org1"})
-	require.NoError(b, err)
-	store, err := directory.OpenStore(nil)
-	require.NoError(b, err)
-	f := &benchmarkFixture{
-		fixture: newEmptyFixture(b, pkitest.NewCluster(pkitest.Options{MemberCount: 7}), store),
-		random:  rand.New(rand.NewPCG(1, 1)), value: make([]byte, 8<<10),
-	}
+	machineFixture, directory := newDiskFixture(b)
+	f := &benchmarkFixture{fixture: machineFixture, random: rand.New(rand.NewPCG(1, 1)), value: make([]byte, 8<<10)}
 	f.recorder = auditlog.NewRecorder(auditlog.Options{FileSystem: vfs.Default, Directory: b.TempDir(), SpoolDirectory: directory.GetAuditSpoolPath(), GetCompanies: func() []string { return nil }})
 	b.Cleanup(f.recorder.Start())
-	b.Cleanup(func() {
-		f.machine.GetDatabase().Close()
-		require.NoError(b, store.Close())
-		require.NoError(b, directory.Close())
-	})
 	_, _ = rand.NewChaCha8([32]byte{}).Read(f.value)
 	for index := range benchmarkNamespaceCount {
 		f.createNamespace(index)
@@ -272,4 +261,18 @@ func BenchmarkMachine(b *testing.B) {
 		f.requireWrite(wire.Code_CODE_OK, company.Operator, buildRevokeID(spiffeScheme+company.TrustDomain+"/other"))
 	}
 	f.benchmarkReads(b, "GetAfterRevocation", benchmarkQueryCount, buildRandomGet)
+}
+
+func newDiskFixture(b *testing.B) (*fixture, *datadir.Directory) {
+	directory, err := datadir.OpenDirectory(vfs.Default, b.TempDir(), datadir.Owner{Member: "org1"})
+	require.NoError(b, err)
+	store, err := directory.OpenStore(nil)
+	require.NoError(b, err)
+	f := newEmptyFixture(b, pkitest.NewCluster(pkitest.Options{MemberCount: 7}), store)
+	b.Cleanup(func() {
+		f.machine.GetDatabase().Close()
+		require.NoError(b, store.Close())
+		require.NoError(b, directory.Close())
+	})
+	return f, directory
 }

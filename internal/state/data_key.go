@@ -10,7 +10,7 @@ import (
 )
 
 func (e *executor) executeInstallDataKey(install *wire.InstallDataKey, result *wire.OperationResult) wire.Code {
-	name, access := e.authorizeName(e.signer, operation.ParseNamespace, install.Namespace, permissionWrite)
+	name, access := e.authorizeSigner(operation.ParseNamespace, install.Namespace, permissionPut)
 	if access.code != wire.Code_CODE_OK {
 		return access.code
 	}
@@ -62,8 +62,12 @@ func (e *executor) takePublicationToken() bool {
 	}
 	isAllowed := false
 	e.updateSignerCompany(func(record *wire.CompanyRecord) {
-		record.PublicationRefillTimeNs = max(record.PublicationRefillTimeNs, e.head.TimeNs) + int64(publicationInterval)
-		isAllowed = record.PublicationRefillTimeNs <= e.head.TimeNs+int64(publicationBurstCount*publicationInterval)
+		latestNs := e.head.TimeNs + int64(publicationBurstCount*publicationInterval)
+		if record.PublicationRefillTimeNs < e.head.TimeNs || record.PublicationRefillTimeNs > latestNs { // Log time can move back.
+			record.PublicationRefillTimeNs = e.head.TimeNs
+		}
+		record.PublicationRefillTimeNs += int64(publicationInterval)
+		isAllowed = record.PublicationRefillTimeNs <= latestNs
 	})
 	return isAllowed
 }
@@ -101,13 +105,16 @@ func coversRecipients(wraps []*wire.KeyWrap, version uint64, owner string, compa
 		!slices.ContainsFunc(companies, func(company string) bool { return !hasWrap(company, false) })
 }
 
-// saveGrantWraps stores the wraps that come with a company's first grant (S3).
-func (e *executor) saveGrantWraps(set *wire.SetGrant, company string, currentVersion uint64) wire.Code {
-	if !areWrapSizesValid(set.Wraps) {
+// saveRecipientWraps stores the wraps that come with the change that makes company a recipient (S3).
+func (e *executor) saveRecipientWraps(namespace string, wraps []*wire.KeyWrap, company string, currentVersion uint64) wire.Code {
+	if !areWrapSizesValid(wraps) {
 		return wire.Code_CODE_INVALID
 	}
+	if len(wraps) > wire.MaxPageCount && !e.hasOriginalRules {
+		return wire.Code_CODE_LIMIT_EXCEEDED
+	}
 	var lastVersion uint64
-	for _, wrap := range set.Wraps {
+	for _, wrap := range wraps {
 		if wrap.DataKeyVersion <= lastVersion || wrap.Company != company || wrap.IsRecovery {
 			return wire.Code_CODE_INVALID
 		}
@@ -116,8 +123,8 @@ func (e *executor) saveGrantWraps(set *wire.SetGrant, company string, currentVer
 	if lastVersion != currentVersion {
 		return wire.Code_CODE_STALE_DATA_KEY
 	}
-	for _, wrap := range set.Wraps {
-		e.saveOriginalWrap(set.Namespace, wrap)
+	for _, wrap := range wraps {
+		e.saveOriginalWrap(namespace, wrap)
 	}
 	return wire.Code_CODE_OK
 }

@@ -76,9 +76,9 @@ type executor struct {
 	resultBytes, auditBytes sharedBuffer
 
 	// These describe the current request.
-	signer               *membership.Identity
-	requestIndex         uint32
-	selectedVersionCount int
+	signer       *membership.Identity
+	requestIndex uint32
+	transactionState
 }
 
 // executionMemory is the part of an executor whose memory the next block reuses.
@@ -146,7 +146,9 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	e.resultBytes.nextBytes, e.auditBytes.nextBytes = writeCount*typicalResultBytes, writeCount*typicalAuditEntryBytes
 
 	e.advanceLogTime(block.BlockHeader)
+	e.upgradeRecords()
 	e.fireTimers()
+	e.removeDiscardedVersions(time.Duration(record.TimeNs - parent.record.TimeNs))
 	results := make([][]byte, 0, writeCount)
 	for _, request := range block.Requests {
 		for _, write := range request.Writes {
@@ -226,6 +228,7 @@ func (e *executor) executeRequest(body *wire.RequestBody) []byte {
 	e.signer = signer.Identity
 	if signer.shouldBeSaved {
 		e.saveSigner(signer.Identity)
+		e.registerIdentity(signer.Identity)
 	}
 	var result *wire.Result
 	if len(body.MembershipCommand) > 0 {
@@ -258,5 +261,6 @@ func (e *executor) saveRecord(key []byte, record wire.Encodable) { e.writes.setR
 func (e *executor) saveAccessRecord(key []byte, record wire.Encodable) {
 	e.saveRecord(key, record)
 	e.writes.workCount += accessRecordWork
+	e.decodedNamespaces = nil
 	e.cache = &accessCache{firstSequence: e.head.Sequence}
 }

@@ -49,3 +49,42 @@ func TestUndeleteRestartsPendingDefaultExpiry(t *testing.T) {
 	f.advanceTime(time.Hour)
 	require.Zero(t, f.readAsOwner(buildGet(testKey, 0)).Value.Version.DeletionTimeNs)
 }
+
+func TestExpiredTemporaryKeyIsPurgedAndFreesItsQuota(t *testing.T) {
+	f := newFixture(t)
+	initial := f.readQuota()
+	f.applyOperations(f.buildExpiringPut(testKey, time.Hour), f.buildExpiringPut(testKey, time.Minute))
+	f.advanceTime(time.Hour + expiredKeyRetention - 1)
+	require.Len(t, f.readAsOwner(buildMetadataQuery(testKey)).Metadata.Versions, 2)
+	f.advanceTime(1)
+	f.requireRead(wire.Code_CODE_NOT_FOUND, f.owner, buildMetadataQuery(testKey))
+	require.True(t, initial.EqualVT(f.readQuota()), "expected %v, got %v", initial, f.readQuota())
+	f.advanceTime(tombstoneRetention)
+	require.Zero(t, f.countRecords(tableKey))
+	require.EqualValues(t, 3, f.applyOperations(buildPut(testKey, "x")).Operations[0].Version)
+}
+
+func TestKeyThatIsMeantToLastIsNeverPurged(t *testing.T) {
+	for name, writeKey := range map[string]func(f *fixture){
+		"earlier put without an expiry": func(f *fixture) { f.applyOperations(buildPut(testKey, "x"), f.buildExpiringPut(testKey, 0)) },
+		"later put without an expiry":   func(f *fixture) { f.applyOperations(f.buildExpiringPut(testKey, 0), buildPut(testKey, "x")) },
+		"earlier settings":              func(f *fixture) { f.applyOperations(buildSetLifetime(testKey, 1), f.buildExpiringPut(testKey, 0)) },
+		"later settings":                func(f *fixture) { f.applyOperations(f.buildExpiringPut(testKey, 0), buildSetLifetime(testKey, 0)) },
+		"undelete after the expiry":     func(f *fixture) { f.applyOperations(f.buildExpiringPut(testKey, 0), buildUndelete(testKey)) },
+		"created again after a purge": func(f *fixture) {
+			f.applyOperations(f.buildExpiringPut(testKey, 0), buildPurge(testKey), buildPut(testKey, "x"))
+		},
+		"put under the original rules": func(f *fixture) {
+			f.hasOriginalRules = true
+			f.applyOperations(f.buildExpiringPut(testKey, 0))
+			f.hasOriginalRules = false
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			writeKey(f)
+			f.advanceTime(2 * expiredKeyRetention)
+			f.readAsOwner(buildMetadataQuery(testKey))
+		})
+	}
+}

@@ -205,6 +205,7 @@ func (f *fixture) readDataKeyStatus() *wire.DataKeyStatus {
 // buildGrant grants access to testNamespace, with the wraps that company needs for a first grant.
 func (f *fixture) buildGrant(company, principal string, permissions permission) *wire.Operation {
 	grant := &wire.SetGrant{Namespace: testNamespace, Grant: &wire.Grant{Principal: principal, CanRead: permissions&permissionRead != 0, CanWrite: permissions&permissionWrite != 0}}
+	grant.Grant.CanPut = permissions&permissionPut != 0
 	for index := range f.readDataKeyStatus().Version {
 		grant.Wraps = append(grant.Wraps, &wire.KeyWrap{DataKeyVersion: index + 1, Company: company, Ciphertext: []byte("wrap")})
 	}

@@ -120,7 +120,7 @@ func TestM9InvalidChangesFailAtTheirFirstApproval(t *testing.T) {
 	for index := range uint32(wire.MaxProposalsPerCompany) {
 		f.requireApproval(wire.Code_CODE_APPROVAL_PENDING, f.owner, buildProtocolChange(2+index))
 	}
-	f.requireApproval(wire.Code_CODE_LIMIT_EXCEEDED, f.owner, buildProtocolChange(99))
+	f.requireApproval(wire.Code_CODE_TOO_MANY_PROPOSALS, f.owner, buildProtocolChange(99))
 	require.Zero(t, f.machine.GetHead().Epoch.Number)
 }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -18,7 +19,7 @@ const (
 )
 
 func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.Code {
-	key, access := e.openAuthorizedKey(put.Key, permissionWrite)
+	key, access := e.openAuthorizedKey(put.Key, permissionPut)
 	if key == nil {
 		return access.code
 	}
@@ -36,6 +37,7 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 	case put.ExpectedVersion != nil && *put.ExpectedVersion != result.Version:
 		return wire.Code_CODE_CONFLICT
 	}
+	e.postponePurge(key, put.ExpiresAtNs)
 	e.createKeyIfAbsent(key)
 	number := max(result.Version, record.BaseVersion, e.versionFloor) + 1
 	version := e.scratch.allocateVersion()
@@ -61,12 +63,8 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 		e.retireVersion(key, previous)
 		recordVersionGap(record, result.Version, number)
 	}
-	retainedCount := uint64(record.MaxVersions)
-	if retainedCount == 0 {
-		retainedCount = wire.DefaultMaxVersions
-	}
-	for countVersions(record) > retainedCount {
-		e.removeOldestVersion(key)
+	if code := e.pruneVersions(key); code != wire.Code_CODE_OK {
+		return code
 	}
 	e.saveKey(key)
 	e.addChange(key, wire.ChangeKind_CHANGE_KIND_PUT, number)
@@ -74,19 +72,18 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 	return wire.Code_CODE_OK
 }
 
-func (e *executor) removeOldestVersion(key *mutableKey) {
-	number := key.record.OldestVersion
-	if length := takeOldestVersionLength(key.record); length > 0 {
-		e.addUsage(key.parsed.Company, -computeRecordBytes(key.name)-length, 0)
-		e.writes.deleteKey(e.scratch.buildNumberedKey(tableVersion, key.name, number))
-	} else if version := e.loadVersion(key.name, key.record, number); version != nil {
-		e.eraseCiphertext(key, version)
-		e.addUsage(key.parsed.Company, -computeRecordBytes(key.name), 0)
-		if version != key.record.Current {
-			e.writes.deleteKey(e.scratch.buildNumberedKey(tableVersion, key.name, number))
-		}
+// pruneVersions follows a put. A writer that may only put prunes nothing, because a few puts would
+// otherwise destroy every earlier version.
+func (e *executor) pruneVersions(key *mutableKey) wire.Code {
+	versionCount, retainedCount := countVersions(key.record), uint64(cmp.Or(key.record.MaxVersions, wire.DefaultMaxVersions))
+	switch {
+	case versionCount <= retainedCount:
+	case e.authorizeAccess(e.signer, key.parsed, permissionWrite).code == wire.Code_CODE_OK:
+		e.removeOldestVersions(key, versionCount-retainedCount)
+	case versionCount > wire.MaxVersionCount:
+		return wire.Code_CODE_TOO_MANY_RETAINED_VERSIONS
 	}
-	advanceOldestVersion(key.record)
+	return wire.Code_CODE_OK
 }
 
 func (e *executor) eraseCiphertext(key *mutableKey, version *wire.VersionRecord) {
@@ -108,7 +105,7 @@ func (e *executor) changeVersions(selection *wire.VersionSelection, kind wire.Ch
 	}
 	numbers := selection.Versions
 	if e.selectedVersionCount += len(numbers); e.selectedVersionCount > wire.MaxSelectedVersionCount {
-		return wire.Code_CODE_LIMIT_EXCEEDED
+		return e.selectLimitCode(wire.Code_CODE_TOO_MANY_SELECTED_VERSIONS)
 	}
 	if slices.Contains(numbers, 0) {
 		return wire.Code_CODE_INVALID
@@ -154,6 +151,7 @@ func (e *executor) undeleteVersion(key *mutableKey, version *wire.VersionRecord)
 	expiresAtNs := version.SuspendedExpiryNs
 	if expiresAtNs <= e.head.TimeNs {
 		expiresAtNs = 0
+		e.setPurgeTime(key, 0)
 	}
 	version.Metadata.IsDeleted, version.SuspendedExpiryNs = false, 0
 	e.scheduleExpiry(key, version, expiresAtNs)
@@ -174,13 +172,19 @@ func (e *executor) executePurge(purge *wire.Purge, result *wire.OperationResult)
 	if key == nil {
 		return access.code
 	}
-	if result.IsUnchanged = key.record.IsTombstone; result.IsUnchanged {
-		return wire.Code_CODE_OK
+	if result.IsUnchanged = key.record.IsTombstone; !result.IsUnchanged {
+		e.purgeKey(key)
 	}
+	return wire.Code_CODE_OK
+}
+
+func (e *executor) purgeKey(key *mutableKey) {
 	current := getCurrentVersion(key.record)
-	for current != 0 && key.record.OldestVersion <= current {
-		e.removeOldestVersion(key)
+	if current != 0 {
+		e.removeOldestVersions(key, countVersions(key.record)-1)
+		e.removeVersion(key, key.record.Current)
 	}
+	e.setPurgeTime(key, 0)
 	e.addUsage(key.parsed.Company, -computeRecordBytes(key.name)-computeMetadataBytes(key.record), -1)
 	key.record = &wire.KeyRecord{
 		IsTombstone: true, BaseVersion: max(current, key.record.BaseVersion),
@@ -189,7 +193,6 @@ func (e *executor) executePurge(purge *wire.Purge, result *wire.OperationResult)
 	e.saveKey(key)
 	e.scheduleTimer(buildTimerKey(e.head.TimeNs+int64(tombstoneRetention), timerTombstone, []byte(key.name)), nil)
 	e.addChange(key, wire.ChangeKind_CHANGE_KIND_PURGE, current)
-	return wire.Code_CODE_OK
 }
 
 func (e *executor) executeCondition(condition *wire.Condition, result *wire.OperationResult) wire.Code {
@@ -217,10 +220,14 @@ func (e *executor) executeUpdateMetadata(update *wire.UpdateMetadata, result *wi
 		return wire.Code_CODE_LIMIT_EXCEEDED
 	}
 	record, previousBytes := key.record, computeMetadataBytes(key.record)
-	if code := updateCustomMetadata(record, update); code != wire.Code_CODE_OK {
+	if code := e.updateCustomMetadata(record, update); code != wire.Code_CODE_OK {
 		return code
 	}
 	e.addUsage(key.parsed.Company, computeMetadataBytes(record)-previousBytes, 0)
+	if !e.hasOriginalRules && max(previousBytes, computeMetadataBytes(record)) > maxFreeMetadataBytes {
+		record.PresenceSequence = e.head.Sequence // Where a page of a list ends depends on this size.
+	}
+	e.setPurgeTime(key, 0)
 	e.createKeyIfAbsent(key)
 	if update.MaxVersions != nil {
 		record.MaxVersions = *update.MaxVersions
@@ -237,7 +244,7 @@ func (e *executor) executeUpdateMetadata(update *wire.UpdateMetadata, result *wi
 	return wire.Code_CODE_OK
 }
 
-func updateCustomMetadata(record *wire.KeyRecord, update *wire.UpdateMetadata) wire.Code {
+func (e *executor) updateCustomMetadata(record *wire.KeyRecord, update *wire.UpdateMetadata) wire.Code {
 	if max(len(update.RemoveCustomMetadata), len(update.SetCustomMetadata)) > wire.MaxMetadataEntryCount {
 		return wire.Code_CODE_LIMIT_EXCEEDED
 	}
@@ -258,7 +265,7 @@ func updateCustomMetadata(record *wire.KeyRecord, update *wire.UpdateMetadata) w
 		entries[index].Value = entry.Value
 	}
 	if len(entries) > wire.MaxMetadataEntryCount {
-		return wire.Code_CODE_LIMIT_EXCEEDED
+		return e.selectLimitCode(wire.Code_CODE_TOO_MANY_METADATA_ENTRIES)
 	}
 	record.CustomMetadata = entries
 	return wire.Code_CODE_OK

@@ -76,6 +76,11 @@ func (r *recordReader) loadVersion(name string, record *wire.KeyRecord, number u
 	if number < record.OldestVersion || number > current || isInVersionGap(record, number) {
 		return nil
 	}
+	return r.loadEarlierVersion(name, number)
+}
+
+// loadEarlierVersion requires a version that is stored and not current.
+func (r *recordReader) loadEarlierVersion(name string, number uint64) *wire.VersionRecord {
 	key, version := r.scratch.buildNumberedKey(tableVersion, name, number), r.scratch.allocateVersion()
 	if value := r.getScratchBytes(key); value == nil {
 		r.reportMissingRecord(key)
@@ -127,7 +132,7 @@ func (e *executor) openKey(name string, parsed operation.Key) *mutableKey {
 }
 
 func (e *executor) openAuthorizedKey(name string, required permission) (*mutableKey, accessDecision) {
-	parsed, access := e.authorizeName(e.signer, operation.ParseKey, name, required)
+	parsed, access := e.authorizeSigner(operation.ParseKey, name, required)
 	if access.code != wire.Code_CODE_OK {
 		return nil, access
 	}

@@ -12,6 +12,7 @@ import (
 const (
 	tableAudit      = 'A' // company, and optionally an index: AuditAnchor
 	tableUsage      = 'U' // company: UsageRecord
+	tableWorkload   = 'W' // SPIFFE ID: WorkloadRecord
 	tableBlob       = 'b' // key, version: a ciphertext above maxInlineBytes
 	tableChange     = 'c' // sequence, part: a packed record with a ChangeRecord per namespace
 	tableDataKey    = 'd' // namespace, version: DataKey
@@ -30,6 +31,7 @@ const (
 	tableTimer      = 't' // time, kind, subject: TimerRecord
 	tableVersion    = 'v' // key, version: VersionRecord of a version that is not current
 	tableWraps      = 'w' // namespace, version, is_recovery, company: WrapsRecord
+	tableDiscard    = 'x' // key, last version: DiscardRecord
 	tableCompany    = 'y' // company: CompanyRecord
 )
 

@@ -2,14 +2,13 @@ package state
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func (e *executor) executeCreateNamespace(create *wire.CreateNamespace, result *wire.OperationResult) wire.Code {
-	name, access := e.authorizeName(e.signer, operation.ParseNamespace, create.Namespace, permissionOwner)
+	name, access := e.authorizeSigner(operation.ParseNamespace, create.Namespace, permissionOwner)
 	switch access.code {
 	case wire.Code_CODE_OK:
 		return wire.Code_CODE_CONFLICT
@@ -40,59 +39,82 @@ func (e *executor) saveNamespace(name string, record *wire.NamespaceRecord) {
 
 // saveAccessChange saves a change to who may use a namespace (S4).
 func (e *executor) saveAccessChange(name string, record *wire.NamespaceRecord, isWithdrawal bool, result *wire.OperationResult) {
+	e.recordAccessChange(record, isWithdrawal, result)
+	e.saveNamespace(name, record)
+}
+
+func (e *executor) recordAccessChange(record *wire.NamespaceRecord, isWithdrawal bool, result *wire.OperationResult) {
 	if isWithdrawal {
 		record.WithdrawalSequence = e.head.Sequence
 		record.DataKeyStatus.IsStale = true
 	}
 	record.AccessVersion++
 	result.Version = record.AccessVersion
-	e.saveNamespace(name, record)
 }
 
-// openPrincipalChange returns a private copy of a namespace that the signer administers, and the
+// namespaceChange is a private copy of a namespace's record. Consecutive changes of its grants and blocks
+// share it, because copying and saving a large record costs a hundred times more than one of them.
+type namespaceChange struct {
+	name                 string
+	record               *wire.NamespaceRecord
+	initialAccessVersion uint64
+}
+
+func isPrincipalChange(entry *wire.Operation) bool {
+	return entry.GetSetGrant() != nil || entry.GetRemoveGrant() != nil || entry.GetSetBlock() != nil
+}
+
+func (e *executor) saveChangedNamespace() {
+	if change := e.changedNamespace; change != nil && change.record.AccessVersion != change.initialAccessVersion {
+		e.saveNamespace(change.name, change.record)
+	}
+	e.changedNamespace = nil
+}
+
+// openPrincipalChange returns the private copy of a namespace that the signer administers, and the
 // member of the principal.
 func (e *executor) openPrincipalChange(namespace, principal string) (record *wire.NamespaceRecord, member int, code wire.Code) {
-	_, access := e.authorizeName(e.signer, operation.ParseNamespace, namespace, permissionOwner)
+	if e.changedNamespace != nil && e.changedNamespace.name != namespace {
+		e.saveChangedNamespace()
+	}
+	_, access := e.authorizeSigner(operation.ParseNamespace, namespace, permissionOwner)
 	if access.code != wire.Code_CODE_OK {
 		return nil, 0, access.code
 	}
 	if member = e.findPrincipalMember(principal); member < 0 {
 		return nil, 0, wire.Code_CODE_INVALID
 	}
-	e.addPrincipalWork(access.namespace)
-	return access.namespace.CloneVT(), member, wire.Code_CODE_OK
+	if e.changedNamespace == nil {
+		e.addPrincipalWork(access.namespace)
+		e.changedNamespace = &namespaceChange{name: namespace, record: access.namespace.CloneVT(), initialAccessVersion: access.namespace.AccessVersion}
+	}
+	return e.changedNamespace.record, member, wire.Code_CODE_OK
 }
 
 func (e *executor) executeSetGrant(set *wire.SetGrant, result *wire.OperationResult) wire.Code {
-	principal, permissions := set.Grant.GetPrincipal(), getPermissions(set.Grant)
+	principal := set.Grant.GetPrincipal()
+	grant := &wire.Grant{Principal: principal, CanRead: set.Grant.GetCanRead(), CanWrite: set.Grant.GetCanWrite()}
+	grant.CanPut = set.Grant.GetCanPut() && !grant.CanWrite && !e.hasOriginalRules
 	record, member, code := e.openPrincipalChange(set.Namespace, principal)
-	if code != wire.Code_CODE_OK {
+	switch {
+	case code != wire.Code_CODE_OK:
 		return code
-	}
-	if permissions == 0 || !e.members.IsVoter(member) {
+	case getPermissions(grant) == 0 || !e.members.IsVoter(member):
 		return wire.Code_CODE_INVALID
+	case !e.hasOriginalRules && e.findPrincipalRevocation(principal) != 0:
+		return wire.Code_CODE_PRINCIPAL_REVOKED
 	}
 	index, isFound := findGrant(record, principal)
 	if !isFound {
 		if len(record.Grants) >= wire.MaxPrincipalCount {
-			return wire.Code_CODE_LIMIT_EXCEEDED
+			return e.selectLimitCode(wire.Code_CODE_TOO_MANY_PRINCIPALS)
 		}
 		record.Grants = slices.Insert(record.Grants, index, &wire.GrantRecord{})
 	}
-	company := e.getCompanyName(member)
-	if companyIndex, isRecipient := slices.BinarySearch(record.RecipientCompanies, company); !isRecipient {
-		if code := e.saveGrantWraps(set, company, record.DataKeyStatus.Version); code != wire.Code_CODE_OK {
-			return code
-		}
-		record.RecipientCompanies = slices.Insert(record.RecipientCompanies, companyIndex, company)
-	}
-	isWithdrawal := getPermissions(record.Grants[index].Grant)&^permissions != 0
-	record.Grants[index] = &wire.GrantRecord{
-		Grant:    &wire.Grant{Principal: principal, CanRead: set.Grant.CanRead, CanWrite: set.Grant.CanWrite},
-		Sequence: e.head.Sequence,
-	}
-	e.saveAccessChange(set.Namespace, record, isWithdrawal, result)
-	return wire.Code_CODE_OK
+	isWithdrawal := getPermissions(record.Grants[index].Grant)&^getPermissions(grant) != 0
+	record.Grants[index] = &wire.GrantRecord{Grant: grant, Sequence: e.head.Sequence}
+	e.recordAccessChange(record, isWithdrawal, result)
+	return e.updateRecipient(set.Namespace, record, member, set.Wraps)
 }
 
 func (e *executor) executeRemoveGrant(remove *wire.RemoveGrant, result *wire.OperationResult) wire.Code {
@@ -105,19 +127,12 @@ func (e *executor) executeRemoveGrant(remove *wire.RemoveGrant, result *wire.Ope
 		return wire.Code_CODE_NOT_FOUND
 	}
 	record.Grants = slices.Delete(record.Grants, index, index+1)
-	domainPrefix := spiffeScheme + e.members.Members[member].TrustDomain + "/"
-	hasOtherGrant := slices.ContainsFunc(record.Grants, func(other *wire.GrantRecord) bool {
-		return strings.HasPrefix(other.Grant.GetPrincipal(), domainPrefix)
-	})
-	if !hasOtherGrant && member != e.signer.Member {
-		record.RecipientCompanies = slices.DeleteFunc(record.RecipientCompanies, func(company string) bool { return company == e.getCompanyName(member) })
-	}
-	e.saveAccessChange(remove.Namespace, record, true, result)
-	return wire.Code_CODE_OK
+	e.recordAccessChange(record, true, result)
+	return e.updateRecipient(remove.Namespace, record, member, nil)
 }
 
 func (e *executor) executeSetBlock(set *wire.SetBlock, result *wire.OperationResult) wire.Code {
-	record, _, code := e.openPrincipalChange(set.Namespace, set.Principal)
+	record, member, code := e.openPrincipalChange(set.Namespace, set.Principal)
 	if code != wire.Code_CODE_OK {
 		return code
 	}
@@ -130,10 +145,10 @@ func (e *executor) executeSetBlock(set *wire.SetBlock, result *wire.OperationRes
 		record.BlockedPrincipals = slices.Delete(record.BlockedPrincipals, index, index+1)
 		record.UnblockSequence = e.head.Sequence
 	case len(record.BlockedPrincipals) >= wire.MaxPrincipalCount:
-		return wire.Code_CODE_LIMIT_EXCEEDED
+		return e.selectLimitCode(wire.Code_CODE_TOO_MANY_PRINCIPALS)
 	default:
 		record.BlockedPrincipals = slices.Insert(record.BlockedPrincipals, index, set.Principal)
 	}
-	e.saveAccessChange(set.Namespace, record, set.IsBlocked, result)
-	return wire.Code_CODE_OK
+	e.recordAccessChange(record, set.IsBlocked, result)
+	return e.updateRecipient(set.Namespace, record, member, set.Wraps)
 }

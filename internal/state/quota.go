@@ -30,12 +30,22 @@ const (
 	// A unit of work is about a microsecond of execution. Blocks are shared by bytes (V5), so the work
 	// that is proportional to a request's size is free, and only the excess is limited.
 	recordBytesPerWork      = 512
-	principalBytesPerWork   = 256 * recordWeight
+	principalBytesPerWork   = 128 * recordWeight
 	accessRecordWork        = 32
 	freeWorkPerOperation    = 8
 	requestBytesPerFreeWork = 16
-	maxTransactionWork      = 1_000_000
 	workBurstDuration       = time.Second
+
+	comparedPrincipalsPerWork = 64
+	// Decoding a namespace with fewer grants and blocks costs no more than the operation that needs it.
+	minDecodedPrincipalCount = 16
+
+	// maxTransactionWork includes the free work, because every other write waits for all of it.
+	maxTransactionWork = 30_000
+
+	// These apply instead in a block with the original rules.
+	maxOriginalExcessWork         = 1_000_000
+	originalPrincipalBytesPerWork = 256 * recordWeight
 )
 
 // companyAccount is a company's usage record while a block executes.
@@ -100,7 +110,27 @@ func (e *executor) addNamespaceUsage(name string, record *wire.NamespaceRecord) 
 
 // addPrincipalWork accounts for copying or encoding a namespace's record.
 func (e *executor) addPrincipalWork(record *wire.NamespaceRecord) {
-	e.writes.workCount += int64(computePrincipalBytes(record) / principalBytesPerWork)
+	e.writes.workCount += e.computePrincipalWork(record)
+}
+
+func (e *executor) computePrincipalWork(record *wire.NamespaceRecord) int64 {
+	if e.hasOriginalRules {
+		return int64(computePrincipalBytes(record) / originalPrincipalBytesPerWork)
+	}
+	return int64(computePrincipalBytes(record) / principalBytesPerWork)
+}
+
+// addDecodingWork accounts for the first use of a namespace since the access cache was emptied. Whether a
+// replica really decodes the record depends on its cache, so this counts toward maxTransactionWork alone.
+func (e *executor) addDecodingWork(name string, record *wire.NamespaceRecord) {
+	if len(record.GetGrants())+len(record.GetBlockedPrincipals()) < minDecodedPrincipalCount || e.decodedNamespaces[name] {
+		return
+	}
+	if e.decodedNamespaces == nil {
+		e.decodedNamespaces = map[string]bool{}
+	}
+	e.decodedNamespaces[name] = true
+	e.decodingWork += e.computePrincipalWork(record)
 }
 
 func computeRecordBytes(name string) int { return recordWeight * (recordOverheadBytes + len(name)) }
@@ -126,7 +156,7 @@ func computeMetadataBytes(record *wire.KeyRecord) (byteCount int) {
 // on the cache, which differs between replicas.
 func computeRecordWork(key, value []byte) int64 {
 	switch key[0] {
-	case tableKey, tableVersion, tableBlob, tableWraps, tableDataKey, tableTimer, tablePurge:
+	case tableKey, tableVersion, tableBlob, tableWraps, tableDataKey, tableTimer, tablePurge, tableDiscard, tableWorkload:
 		return 1 + int64(len(key)+len(value))/recordBytesPerWork
 	default:
 		return 0
@@ -139,8 +169,8 @@ type transactionMeter struct {
 	operations   []*wire.Operation
 	record       *wire.UsageRecord
 	refillTimeNs *int64
-	// freeWorkEnd is the executor's work count at which the transaction's free work is used up.
-	freeWorkEnd int64
+	// These are the executor's work counts at the transaction's start, and where its free work is used up.
+	initialWork, freeWorkEnd int64
 }
 
 // startMeter reports whether the signer's company has work left. Workloads have their own token
@@ -151,7 +181,8 @@ func (e *executor) startMeter(requestBytes int, operations []*wire.Operation) (m
 	if e.signer.Role == pki.RoleWorkload {
 		meter.refillTimeNs = &meter.record.WorkloadRefillTimeNs
 	}
-	meter.freeWorkEnd = e.writes.workCount + int64(freeWorkPerOperation*len(operations)+requestBytes/requestBytesPerFreeWork)
+	meter.initialWork = e.writes.workCount
+	meter.freeWorkEnd = meter.initialWork + int64(freeWorkPerOperation*len(operations)+requestBytes/requestBytesPerFreeWork)
 	for _, account := range e.accounts {
 		account.initialByteCount, account.initialKeyCount = account.record.ByteCount, account.record.KeyCount
 	}
@@ -163,8 +194,10 @@ func (m *transactionMeter) getExcessWork() int64 { return m.executor.writes.work
 // checkLimits follows each operation. Bytes and keys are checked after the last one, so a transaction
 // may free what it adds.
 func (m *transactionMeter) checkLimits(operationIndex int) wire.Code {
-	if m.getExcessWork() > maxTransactionWork {
+	if e := m.executor; e.hasOriginalRules && m.getExcessWork() > maxOriginalExcessWork {
 		return wire.Code_CODE_LIMIT_EXCEEDED
+	} else if !e.hasOriginalRules && e.writes.workCount-m.initialWork+e.decodingWork > maxTransactionWork {
+		return wire.Code_CODE_TOO_MUCH_WORK
 	}
 	if operationIndex == len(m.operations)-1 && slices.ContainsFunc(m.executor.accounts, (*companyAccount).hasGrownAboveQuota) &&
 		slices.ContainsFunc(m.operations, isLimitedByQuota) {

@@ -50,28 +50,32 @@ func TestGrantChangesOnLargeNamespaceAreRateLimited(t *testing.T) {
 	for index := range wire.MaxPrincipalCount - 1 {
 		grants = append(grants, f.buildGrant("org1", fmt.Sprintf("spiffe://org1.example/workload-%d", index), permissionRead))
 	}
-	f.applyOperations(grants...)
+	f.applyOperations(grants[:len(grants)/2]...)
+	f.applyOperations(grants[len(grants)/2:]...)
 	f.advanceTime(time.Minute)
 
+	// A condition between two grants makes each of them save the whole record.
+	var separatedGrants []*wire.Operation
+	for _, grant := range grants {
+		separatedGrants = append(separatedGrants, grant, wrapCondition(&wire.Condition{Key: testKey}))
+	}
 	var requests []*operation.Request
 	for range 16 {
-		requests = append(requests, f.signTransaction(f.owner, grants[:128]...))
+		requests = append(requests, f.signTransaction(f.owner, separatedGrants[:24]...))
 	}
 	requests = append(requests, f.signTransaction(workload, buildPut(testNamespace+"/key", "value")),
 		f.signTransaction(f.Companies[1].Operator, buildCreateNamespace("org2/other")))
 	results := f.executeBlock(requests...)
 	require.Equal(t, wire.Code_CODE_OK, results[0].Code)
-	for _, result := range results[3:16] {
+	for _, result := range results[14:16] {
 		require.Equal(t, wire.Code_CODE_RATE_LIMITED, result.Code)
 	}
 	require.Equal(t, wire.Code_CODE_OK, results[16].Code, "workloads have their own token bucket")
 	require.Equal(t, wire.Code_CODE_OK, results[17].Code, "other companies are unaffected")
 
 	f.advanceTime(time.Minute)
-	for index := range grants {
-		grants[index] = buildSetBlock(fmt.Sprintf("spiffe://org1.example/%0100d", index), true)
-	}
-	f.requireWrite(wire.Code_CODE_LIMIT_EXCEEDED, f.owner, grants...)
+	f.requireWrite(wire.Code_CODE_TOO_MUCH_WORK, f.owner, separatedGrants[:256]...)
+	f.requireWrite(wire.Code_CODE_TOO_MANY_PRINCIPALS, f.owner, f.buildGrant("org1", "spiffe://org1.example/further", permissionRead))
 	f.advanceTime(time.Minute)
 	f.applyOperations(grants[0])
 }

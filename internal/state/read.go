@@ -176,6 +176,8 @@ func (q *queryEvaluator) evaluateQuery(query *wire.Query) *wire.QueryResult {
 		return q.readWrappingKeys(kind.WrappingKeys)
 	case *wire.Query_Quota:
 		return q.readQuota()
+	case *wire.Query_WorkloadList:
+		return q.listWorkloads(kind.WorkloadList)
 	case *wire.Query_Audit:
 		return q.readAuditAnchor(kind.Audit)
 	default:

@@ -68,8 +68,18 @@ func (q *queryEvaluator) buildRecipient(company string, isRecovery bool) *wire.R
 }
 
 func (q *queryEvaluator) readWrappingKeys(query *wire.WrappingKeysQuery) *wire.QueryResult {
-	if q.members.FindMember(query.GetCompany()) < 0 {
+	member := q.members.FindMember(query.GetCompany())
+	if member < 0 {
 		return &wire.QueryResult{Code: wire.Code_CODE_NOT_FOUND}
+	}
+	if len(query.Grantees) > wire.MaxOperationCount || len(query.Grantees) > 0 && !q.members.IsVoter(member) {
+		return &wire.QueryResult{Code: wire.Code_CODE_INVALID}
+	}
+	for _, grantee := range query.Grantees {
+		if sequence := q.findPrincipalRevocation(grantee); sequence != 0 {
+			q.observeChange(sequence)
+			return &wire.QueryResult{Code: wire.Code_CODE_PRINCIPAL_REVOKED}
+		}
 	}
 	return &wire.QueryResult{Code: wire.Code_CODE_OK, WrappingKeys: []*wire.Recipient{q.buildRecipient(query.Company, false), q.buildRecipient(query.Company, true)}}
 }

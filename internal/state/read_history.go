@@ -26,7 +26,7 @@ func (m *Machine) answerAtPoint(reader *membership.Identity, query *wire.Query, 
 	head, result := state.loadHead(), &wire.QueryResult{Code: wire.Code_CODE_CURSOR_TOO_OLD}
 	if query.Point.Sequence > head.Sequence {
 		result.Code = wire.Code_CODE_INVALID
-	} else if query.Point.TimeNs >= head.TimeNs-int64(pointLifetime) {
+	} else if time.Duration(head.TimeNs-query.Point.TimeNs).Abs() <= pointLifetime {
 		answer, err := m.answerInState(reader, query, query.Point.Sequence, &state.recordReader, includesResult)
 		if state.err == nil && !errors.Is(err, errAccessEnded) {
 			return answer, err

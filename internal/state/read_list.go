@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/rivenmoor/heptad/internal/operation"
@@ -10,7 +11,13 @@ import (
 // One page scans at most this much, however few of the records it shows.
 const (
 	maxScannedRecordCount = 4 * wire.MaxPageCount
-	maxScannedBytes       = 8 << 20
+	maxScannedBytes       = 1 << 20
+	// A list counts a listed key's custom metadata toward maxScannedBytes only above this size.
+	maxFreeMetadataBytes = 256
+	// A list passes over a key that it does not show in a fraction of the time, so such a key counts by
+	// its size alone, divided by skippedBytesDivisor, plus skippedKeyBytes.
+	skippedBytesDivisor = 8
+	skippedKeyBytes     = 24
 )
 
 type scanBudget struct{ recordCount, byteCount int }
@@ -18,6 +25,10 @@ type scanBudget struct{ recordCount, byteCount int }
 // chargeRecord counts one record and reports whether the budget is used up.
 func (b *scanBudget) chargeRecord(byteCount int) (isExhausted bool) {
 	b.recordCount++
+	return b.chargeBytes(byteCount)
+}
+
+func (b *scanBudget) chargeBytes(byteCount int) (isExhausted bool) {
 	b.byteCount += byteCount
 	return b.recordCount >= maxScannedRecordCount || b.byteCount >= maxScannedBytes
 }
@@ -45,7 +56,7 @@ func buildListStart(table byte, prefix, after string) (start []byte, isValid boo
 }
 
 // listKeys depends only on which keys are present, so a put to a listed key changes neither its
-// result nor its last change. For that reason its budget does not count the bytes of records.
+// result nor its last change. For that reason its budget does not count listed keys' values.
 func (q *queryEvaluator) listKeys(query *wire.ListQuery) *wire.QueryResult {
 	name, access := q.authorizeReader(operation.ParsePrefix, query.GetPrefix(), permissionRead)
 	if access.code != wire.Code_CODE_OK {
@@ -62,16 +73,18 @@ func (q *queryEvaluator) listKeys(query *wire.ListQuery) *wire.QueryResult {
 	for start != nil {
 		var nextStart []byte
 		q.scanRange(start, end, func(key, value []byte) bool {
-			entry := string(key[1:])
-			if q.isListed(key, value, query.IncludeDeleted) {
+			isListed, byteCount := q.inspectKey(key, value, query.IncludeDeleted)
+			var entry string
+			if isListed {
+				entry = string(key[1:])
 				if slash := strings.IndexByte(entry[len(query.Prefix):], '/'); slash >= 0 && !query.IsRecursive {
 					entry = entry[:len(query.Prefix)+slash+1]
 					nextStart = buildPrefixEnd(buildKey(tableKey, entry))
 				}
 				page.Names = append(page.Names, entry)
 			}
-			if budget.chargeRecord(0) || len(page.Names) == limit {
-				page.NextAfter, nextStart = entry, nil
+			if budget.chargeBytes(byteCount) || len(page.Names) == limit {
+				page.NextAfter, nextStart = cmp.Or(entry, string(key[1:])), nil
 			}
 			return page.NextAfter == "" && nextStart == nil
 		})
@@ -80,14 +93,21 @@ func (q *queryEvaluator) listKeys(query *wire.ListQuery) *wire.QueryResult {
 	return &wire.QueryResult{Code: wire.Code_CODE_OK, List: page}
 }
 
-func (q *queryEvaluator) isListed(key, value []byte, includeDeleted bool) bool {
+// inspectKey also returns the bytes that the key takes from the list's scanBudget.
+func (q *queryEvaluator) inspectKey(key, value []byte, includeDeleted bool) (isListed bool, byteCount int) {
 	q.scratch.reset()
 	record := q.scratch.allocateKeyRecord()
 	q.decodeKeyRecord(key, value, record)
 	q.observeChange(record.PresenceSequence)
 	q.applyExpiry(record.Current)
-	presence := getPresence(record)
-	return presence == presenceWithValue || includeDeleted && presence == presenceWithoutValue
+	if metadataBytes := computeMetadataBytes(record); metadataBytes > maxFreeMetadataBytes {
+		byteCount = metadataBytes
+	}
+	if presence := getPresence(record); presence == presenceWithValue || includeDeleted && presence == presenceWithoutValue {
+		return true, byteCount
+	}
+	q.observeChange(record.ChangeSequence)
+	return false, byteCount + skippedKeyBytes + (len(key)+len(value))/skippedBytesDivisor
 }
 
 func (q *queryEvaluator) listNamespaces(query *wire.NamespaceListQuery) *wire.QueryResult {

@@ -22,6 +22,15 @@ const (
 	// maxTimerWorkPerBlock counts timers and the records that they list. It exceeds the records of
 	// a full block, so that a backlog shrinks under any load.
 	maxTimerWorkPerBlock = 4 * wire.MaxBlockRequestCount
+	// maxBackgroundWork bounds the work of one block's timers, and separately of its discarded versions.
+	maxBackgroundWork = 12_000
+
+	// Until the next checkpoint a list passes over each removed key, outside its scanBudget. So removals
+	// bring that checkpoint forward.
+	checkpointBytesPerRemovedKey = 1 << 10
+
+	// expiredKeyRetention is how long a key whose puts all had an explicit expiry can still be undeleted.
+	expiredKeyRetention = 24 * time.Hour
 )
 
 // Kinds of timer, each with its subject.
@@ -29,6 +38,7 @@ const (
 	timerChangeLog = 'c' // sequence number
 	timerExpiry    = 'e' // version, key
 	timerOutcomes  = 'o' // sequence number
+	timerPurge     = 'p' // key
 	timerSigner    = 's' // public key
 	timerTombstone = 't' // key
 )
@@ -44,8 +54,13 @@ func getTimerTime(key []byte) int64 { return int64(binary.BigEndian.Uint64(key[1
 
 func (e *executor) scheduleTimer(key []byte, keysToDelete [][]byte) {
 	e.saveRecord(key, &wire.TimerRecord{Keys: keysToDelete})
-	if len(e.head.TimerCursor) == 0 || bytes.Compare(key, e.head.TimerCursor) < 0 {
-		e.head.TimerCursor = key
+	lowerCursor(&e.head.TimerCursor, key)
+}
+
+// lowerCursor retains key. An empty cursor is above every key.
+func lowerCursor(cursor *[]byte, key []byte) {
+	if len(*cursor) == 0 || bytes.Compare(key, *cursor) < 0 {
+		*cursor = key
 	}
 }
 
@@ -63,11 +78,11 @@ func (e *executor) fireTimers() {
 	if len(cursor) == 0 || getTimerTime(cursor) > e.getTimerClock() {
 		return
 	}
-	workCount := 0
+	workCount, workEnd := 0, e.writes.workCount+maxBackgroundWork
 	e.head.TimerCursor = nil
 	e.scanRange(cursor, []byte{tableTimer + 1}, func(key, value []byte) bool {
-		if workCount >= maxTimerWorkPerBlock || getTimerTime(key) > e.getTimerClock() {
-			e.head.TimerCursor = bytes.Clone(key)
+		if workCount >= maxTimerWorkPerBlock || e.writes.workCount >= workEnd && !e.hasOriginalRules || getTimerTime(key) > e.getTimerClock() {
+			lowerCursor(&e.head.TimerCursor, bytes.Clone(key))
 			return false
 		}
 		var timer wire.TimerRecord
@@ -78,7 +93,7 @@ func (e *executor) fireTimers() {
 	})
 }
 
-// fireTimer must not schedule or cancel another timer: the scan that calls it would not see that.
+// fireTimer must not cancel a timer that would still have an effect: the scan that calls it would not see that.
 func (e *executor) fireTimer(timerKey []byte, timer *wire.TimerRecord) {
 	e.writes.deleteKey(timerKey)
 	for _, key := range timer.Keys {
@@ -92,6 +107,8 @@ func (e *executor) fireTimer(timerKey []byte, timer *wire.TimerRecord) {
 		e.recordOutcomeRemoval(getTimerTime(timerKey))
 	case timerExpiry:
 		e.expireVersion(string(subject[numberSize:]), binary.BigEndian.Uint64(subject))
+	case timerPurge:
+		e.purgeKey(e.openTimerKey(string(subject)))
 	case timerSigner:
 		e.removeSigner(subject)
 	case timerTombstone:
@@ -135,6 +152,27 @@ func (e *executor) cancelExpiry(key *mutableKey, version *wire.VersionRecord) {
 	}
 }
 
+// postponePurge precedes a put. A key that was created to expire would otherwise keep its share of the quota
+// for good. Any sign that the key is meant to last, such as a put without an expiry, cancels the purge.
+func (e *executor) postponePurge(key *mutableKey, expiresAtNs int64) {
+	isTemporary := key.record.IsTombstone || key.record.PurgeTimeNs != 0
+	if !isTemporary || expiresAtNs == 0 || expiresAtNs > math.MaxInt64-int64(expiredKeyRetention) || e.hasOriginalRules {
+		e.setPurgeTime(key, 0)
+		return
+	}
+	e.setPurgeTime(key, max(key.record.PurgeTimeNs, max(expiresAtNs, e.head.TimeNs)+int64(expiredKeyRetention)))
+}
+
+// setPurgeTime cancels the purge if timeNs is 0.
+func (e *executor) setPurgeTime(key *mutableKey, timeNs int64) {
+	if previous := key.record.PurgeTimeNs; previous != 0 {
+		e.writes.deleteKey(buildTimerKey(previous, timerPurge, []byte(key.name)))
+	}
+	if key.record.PurgeTimeNs = timeNs; timeNs != 0 {
+		e.scheduleTimer(buildTimerKey(timeNs, timerPurge, []byte(key.name)), nil)
+	}
+}
+
 func (e *executor) openTimerKey(name string) *mutableKey {
 	parsed, _ := operation.ParseKey(name) // The operation that set the timer validated name.
 	return e.openKey(name, parsed)
@@ -158,6 +196,9 @@ func (e *executor) removeTombstone(name string) {
 		return
 	}
 	e.writes.deleteKey(buildKey(tableKey, name))
+	if !e.hasOriginalRules {
+		e.head.BytesSinceCheckpoint += checkpointBytesPerRemovedKey
+	}
 	namespace, bucketKey := key.parsed.Namespace, buildPurgeBucketKey(key.parsed)
 	if record := e.loadNamespace(namespace); record != nil && !record.HasPurgeRecords {
 		record = record.CloneVT()

@@ -4,6 +4,24 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// transactionState is the part of an executor that each transaction starts empty.
+type transactionState struct {
+	selectedVersionCount, removedVersionCount int
+	// changedNamespace has changes of grants and blocks that are not saved yet.
+	changedNamespace *namespaceChange
+	// decodedNamespaces and decodingWork account for the large namespace records that may be decoded.
+	decodedNamespaces map[string]bool
+	decodingWork      int64
+}
+
+// selectLimitCode returns code, which names a limit, unless the block's rules predate it.
+func (e *executor) selectLimitCode(code wire.Code) wire.Code {
+	if e.hasOriginalRules {
+		return wire.Code_CODE_LIMIT_EXCEEDED
+	}
+	return code
+}
+
 // executeTransaction returns a result that is valid until the next call.
 func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 	var transaction wire.Transaction
@@ -19,7 +37,7 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 	}
 	defer meter.chargeWork()
 	cache, changeCount, hasAdmissionChanged := e.cache, len(e.changes), e.hasAdmissionChanged
-	e.selectedVersionCount = 0
+	e.transactionState = transactionState{}
 	savepoint := e.writes.batch.GetSavepoint()
 	for len(e.operationResults) < len(transaction.Operations) {
 		e.operationResults = append(e.operationResults, &wire.OperationResult{})
@@ -29,6 +47,9 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 		*results[index] = wire.OperationResult{}
 		code := e.executeOperation(entry, results[index])
 		if code == wire.Code_CODE_OK {
+			if e.hasOriginalRules || index == len(results)-1 || !isPrincipalChange(transaction.Operations[index+1]) {
+				e.saveChangedNamespace()
+			}
 			code = meter.checkLimits(index)
 		}
 		if code != wire.Code_CODE_OK {
@@ -79,6 +100,8 @@ func (e *executor) executeOperation(entry *wire.Operation, result *wire.Operatio
 		return e.executeRevoke(kind.Revoke)
 	case *wire.Operation_PublishWrappingKeys:
 		return e.executePublishWrappingKeys(kind.PublishWrappingKeys)
+	case *wire.Operation_RegisterWorkload:
+		return e.executeRegisterWorkload(kind.RegisterWorkload, result)
 	default:
 		return wire.Code_CODE_INVALID
 	}

@@ -44,6 +44,14 @@ const (
 	Code_CODE_LIMIT_EXCEEDED      Code = 15 // A record or a query result would exceed a limit in limits.go.
 	Code_CODE_CURSOR_TOO_OLD      Code = 16 // The change log no longer covers the cursor (R6).
 	Code_CODE_QUOTA_EXCEEDED      Code = 40 // The transaction would add bytes or keys above the owner's quota.
+	Code_CODE_PRINCIPAL_REVOKED   Code = 41 // The grantee or the workload to register is revoked.
+	// Each names a limit that a client cannot check by itself.
+	Code_CODE_TOO_MUCH_WORK              Code = 42
+	Code_CODE_TOO_MANY_PRINCIPALS        Code = 43
+	Code_CODE_TOO_MANY_SELECTED_VERSIONS Code = 44
+	Code_CODE_TOO_MANY_RETAINED_VERSIONS Code = 45
+	Code_CODE_TOO_MANY_METADATA_ENTRIES  Code = 46
+	Code_CODE_TOO_MANY_PROPOSALS         Code = 47
 )
 
 // Enum value maps for Code.
@@ -67,26 +75,40 @@ var (
 		15: "CODE_LIMIT_EXCEEDED",
 		16: "CODE_CURSOR_TOO_OLD",
 		40: "CODE_QUOTA_EXCEEDED",
+		41: "CODE_PRINCIPAL_REVOKED",
+		42: "CODE_TOO_MUCH_WORK",
+		43: "CODE_TOO_MANY_PRINCIPALS",
+		44: "CODE_TOO_MANY_SELECTED_VERSIONS",
+		45: "CODE_TOO_MANY_RETAINED_VERSIONS",
+		46: "CODE_TOO_MANY_METADATA_ENTRIES",
+		47: "CODE_TOO_MANY_PROPOSALS",
 	}
 	Code_value = map[string]int32{
-		"CODE_UNSPECIFIED":           0,
-		"CODE_OK":                    1,
-		"CODE_NOT_FOUND":             2,
-		"CODE_CONFLICT":              3,
-		"CODE_DENIED":                4,
-		"CODE_INVALID":               5,
-		"CODE_NOT_ADMITTED":          6,
-		"CODE_PAST_DEADLINE":         7,
-		"CODE_REQUEST_NUMBER_REUSED": 8,
-		"CODE_STALE_DATA_KEY":        9,
-		"CODE_DEFERRED":              10,
-		"CODE_RATE_LIMITED":          11,
-		"CODE_NAMESPACE_NOT_FOUND":   12,
-		"CODE_APPROVAL_PENDING":      13,
-		"CODE_CAS_REQUIRED":          14,
-		"CODE_LIMIT_EXCEEDED":        15,
-		"CODE_CURSOR_TOO_OLD":        16,
-		"CODE_QUOTA_EXCEEDED":        40,
+		"CODE_UNSPECIFIED":                0,
+		"CODE_OK":                         1,
+		"CODE_NOT_FOUND":                  2,
+		"CODE_CONFLICT":                   3,
+		"CODE_DENIED":                     4,
+		"CODE_INVALID":                    5,
+		"CODE_NOT_ADMITTED":               6,
+		"CODE_PAST_DEADLINE":              7,
+		"CODE_REQUEST_NUMBER_REUSED":      8,
+		"CODE_STALE_DATA_KEY":             9,
+		"CODE_DEFERRED":                   10,
+		"CODE_RATE_LIMITED":               11,
+		"CODE_NAMESPACE_NOT_FOUND":        12,
+		"CODE_APPROVAL_PENDING":           13,
+		"CODE_CAS_REQUIRED":               14,
+		"CODE_LIMIT_EXCEEDED":             15,
+		"CODE_CURSOR_TOO_OLD":             16,
+		"CODE_QUOTA_EXCEEDED":             40,
+		"CODE_PRINCIPAL_REVOKED":          41,
+		"CODE_TOO_MUCH_WORK":              42,
+		"CODE_TOO_MANY_PRINCIPALS":        43,
+		"CODE_TOO_MANY_SELECTED_VERSIONS": 44,
+		"CODE_TOO_MANY_RETAINED_VERSIONS": 45,
+		"CODE_TOO_MANY_METADATA_ENTRIES":  46,
+		"CODE_TOO_MANY_PROPOSALS":         47,
 	}
 )
 
@@ -182,6 +204,7 @@ type Operation struct {
 	//	*Operation_RepairWraps
 	//	*Operation_Revoke
 	//	*Operation_PublishWrappingKeys
+	//	*Operation_RegisterWorkload
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -359,12 +382,22 @@ func (x *Operation) GetPublishWrappingKeys() *PublishWrappingKeys {
 	return nil
 }
 
+func (x *Operation) GetRegisterWorkload() *RegisterWorkload {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_RegisterWorkload); ok {
+			return x.RegisterWorkload
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
 
 type Operation_Put struct {
-	// These need write access to the key's namespace; a Condition needs read or write access.
+	// These need write access to the key's namespace. Put access suffices for a Put and an
+	// InstallDataKey, and any access for a Condition.
 	// The owner's operators have all access without a grant.
 	Put *Put `protobuf:"bytes,1,opt,name=put,proto3,oneof"`
 }
@@ -427,6 +460,10 @@ type Operation_PublishWrappingKeys struct {
 	PublishWrappingKeys *PublishWrappingKeys `protobuf:"bytes,15,opt,name=publish_wrapping_keys,json=publishWrappingKeys,proto3,oneof"`
 }
 
+type Operation_RegisterWorkload struct {
+	RegisterWorkload *RegisterWorkload `protobuf:"bytes,16,opt,name=register_workload,json=registerWorkload,proto3,oneof"`
+}
+
 func (*Operation_Put) isOperation_Kind() {}
 
 func (*Operation_Delete) isOperation_Kind() {}
@@ -456,6 +493,8 @@ func (*Operation_RepairWraps) isOperation_Kind() {}
 func (*Operation_Revoke) isOperation_Kind() {}
 
 func (*Operation_PublishWrappingKeys) isOperation_Kind() {}
+
+func (*Operation_RegisterWorkload) isOperation_Kind() {}
 
 // Put adds a version. Version numbers start at 1 and are never reused, even after a purge.
 type Put struct {
@@ -905,6 +944,7 @@ type Grant struct {
 	Principal     string `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
 	CanRead       bool   `protobuf:"varint,2,opt,name=can_read,json=canRead,proto3" json:"can_read,omitempty"`
 	CanWrite      bool   `protobuf:"varint,3,opt,name=can_write,json=canWrite,proto3" json:"can_write,omitempty"`
+	CanPut        bool   `protobuf:"varint,4,opt,name=can_put,json=canPut,proto3" json:"can_put,omitempty"` // Only puts, which then prune no version. can_write includes it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,13 +1000,20 @@ func (x *Grant) GetCanWrite() bool {
 	return false
 }
 
+func (x *Grant) GetCanPut() bool {
+	if x != nil {
+		return x.CanPut
+	}
+	return false
+}
+
 // SetGrant adds or replaces the grant to one principal and increments the access version.
 // Withdrawing a permission marks the data key stale.
 type SetGrant struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Grant     *Grant                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
-	// If the principal's company is not yet a recipient: wraps to its issuer for ascending data key
+	// If the principal's company becomes a recipient: wraps to its issuer for ascending data key
 	// versions that end with the current one, or CODE_STALE_DATA_KEY. Otherwise ignored.
 	Wraps         []*KeyWrap `protobuf:"bytes,3,rep,name=wraps,proto3" json:"wraps,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1085,6 +1132,7 @@ type SetBlock struct {
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Principal     string                 `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"` // As in Grant.
 	IsBlocked     bool                   `protobuf:"varint,3,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
+	Wraps         []*KeyWrap             `protobuf:"bytes,4,rep,name=wraps,proto3" json:"wraps,omitempty"` // As in SetGrant.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,6 +1186,13 @@ func (x *SetBlock) GetIsBlocked() bool {
 		return x.IsBlocked
 	}
 	return false
+}
+
+func (x *SetBlock) GetWraps() []*KeyWrap {
+	if x != nil {
+		return x.Wraps
+	}
+	return nil
 }
 
 // KeyWrap is one data key version, encrypted to one recipient (S3).
@@ -1488,6 +1543,52 @@ func (x *PublishWrappingKeys) GetRecoveryKey() *WrappingKey {
 	return nil
 }
 
+// RegisterWorkload adds an identity of the signer's company to its workload list, as that identity's
+// first write does.
+type RegisterWorkload struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterWorkload) Reset() {
+	*x = RegisterWorkload{}
+	mi := &file_heptad_v1_operation_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterWorkload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterWorkload) ProtoMessage() {}
+
+func (x *RegisterWorkload) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_operation_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterWorkload.ProtoReflect.Descriptor instead.
+func (*RegisterWorkload) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RegisterWorkload) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 // OperationResult is the outcome of one operation. A successful transaction has one per operation.
 // CODE_CONFLICT on a key has a single one, with the key's current version.
 type OperationResult struct {
@@ -1502,7 +1603,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[18]
+	mi := &file_heptad_v1_operation_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1615,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[18]
+	mi := &file_heptad_v1_operation_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1628,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{18}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OperationResult) GetVersion() uint64 {
@@ -1564,7 +1665,7 @@ type MembershipCommand struct {
 
 func (x *MembershipCommand) Reset() {
 	*x = MembershipCommand{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[19]
+	mi := &file_heptad_v1_operation_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1677,7 @@ func (x *MembershipCommand) String() string {
 func (*MembershipCommand) ProtoMessage() {}
 
 func (x *MembershipCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[19]
+	mi := &file_heptad_v1_operation_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1690,7 @@ func (x *MembershipCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipCommand.ProtoReflect.Descriptor instead.
 func (*MembershipCommand) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{19}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MembershipCommand) GetKind() isMembershipCommand_Kind {
@@ -1721,7 +1822,7 @@ type InstallKeys struct {
 
 func (x *InstallKeys) Reset() {
 	*x = InstallKeys{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[20]
+	mi := &file_heptad_v1_operation_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1834,7 @@ func (x *InstallKeys) String() string {
 func (*InstallKeys) ProtoMessage() {}
 
 func (x *InstallKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[20]
+	mi := &file_heptad_v1_operation_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1847,7 @@ func (x *InstallKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallKeys.ProtoReflect.Descriptor instead.
 func (*InstallKeys) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{20}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *InstallKeys) GetGeneration() uint64 {
@@ -1782,7 +1883,7 @@ type RevokeKey struct {
 
 func (x *RevokeKey) Reset() {
 	*x = RevokeKey{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[21]
+	mi := &file_heptad_v1_operation_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1895,7 @@ func (x *RevokeKey) String() string {
 func (*RevokeKey) ProtoMessage() {}
 
 func (x *RevokeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[21]
+	mi := &file_heptad_v1_operation_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1908,7 @@ func (x *RevokeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKey.ProtoReflect.Descriptor instead.
 func (*RevokeKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{21}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokeKey) GetMember() uint32 {
@@ -1838,7 +1939,7 @@ type Suspend struct {
 
 func (x *Suspend) Reset() {
 	*x = Suspend{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[22]
+	mi := &file_heptad_v1_operation_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1951,7 @@ func (x *Suspend) String() string {
 func (*Suspend) ProtoMessage() {}
 
 func (x *Suspend) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[22]
+	mi := &file_heptad_v1_operation_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1964,7 @@ func (x *Suspend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspend.ProtoReflect.Descriptor instead.
 func (*Suspend) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{22}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Suspend) GetMember() uint32 {
@@ -1896,7 +1997,7 @@ type RequestRotation struct {
 
 func (x *RequestRotation) Reset() {
 	*x = RequestRotation{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[23]
+	mi := &file_heptad_v1_operation_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2009,7 @@ func (x *RequestRotation) String() string {
 func (*RequestRotation) ProtoMessage() {}
 
 func (x *RequestRotation) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[23]
+	mi := &file_heptad_v1_operation_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2022,7 @@ func (x *RequestRotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRotation.ProtoReflect.Descriptor instead.
 func (*RequestRotation) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{23}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{24}
 }
 
 var File_heptad_v1_operation_proto protoreflect.FileDescriptor
@@ -1932,7 +2033,7 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\vTransaction\x124\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x14.heptad.v1.OperationR\n" +
-	"operations\"\xfd\x06\n" +
+	"operations\"\xc9\a\n" +
 	"\tOperation\x12\"\n" +
 	"\x03put\x18\x01 \x01(\v2\x0e.heptad.v1.PutH\x00R\x03put\x125\n" +
 	"\x06delete\x18\x02 \x01(\v2\x1b.heptad.v1.VersionSelectionH\x00R\x06delete\x129\n" +
@@ -1949,7 +2050,8 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\tset_block\x18\f \x01(\v2\x13.heptad.v1.SetBlockH\x00R\bsetBlock\x12;\n" +
 	"\frepair_wraps\x18\r \x01(\v2\x16.heptad.v1.RepairWrapsH\x00R\vrepairWraps\x12+\n" +
 	"\x06revoke\x18\x0e \x01(\v2\x11.heptad.v1.RevokeH\x00R\x06revoke\x12T\n" +
-	"\x15publish_wrapping_keys\x18\x0f \x01(\v2\x1e.heptad.v1.PublishWrappingKeysH\x00R\x13publishWrappingKeysB\x06\n" +
+	"\x15publish_wrapping_keys\x18\x0f \x01(\v2\x1e.heptad.v1.PublishWrappingKeysH\x00R\x13publishWrappingKeys\x12J\n" +
+	"\x11register_workload\x18\x10 \x01(\v2\x1b.heptad.v1.RegisterWorkloadH\x00R\x10registerWorkloadB\x06\n" +
 	"\x04kind\"\xf5\x01\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
@@ -1988,23 +2090,25 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\n" +
 	"_has_value\"/\n" +
 	"\x0fCreateNamespace\x12\x1c\n" +
-	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"]\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"v\n" +
 	"\x05Grant\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x19\n" +
 	"\bcan_read\x18\x02 \x01(\bR\acanRead\x12\x1b\n" +
-	"\tcan_write\x18\x03 \x01(\bR\bcanWrite\"z\n" +
+	"\tcan_write\x18\x03 \x01(\bR\bcanWrite\x12\x17\n" +
+	"\acan_put\x18\x04 \x01(\bR\x06canPut\"z\n" +
 	"\bSetGrant\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12&\n" +
 	"\x05grant\x18\x02 \x01(\v2\x10.heptad.v1.GrantR\x05grant\x12(\n" +
 	"\x05wraps\x18\x03 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\"I\n" +
 	"\vRemoveGrant\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1c\n" +
-	"\tprincipal\x18\x02 \x01(\tR\tprincipal\"e\n" +
+	"\tprincipal\x18\x02 \x01(\tR\tprincipal\"\x8f\x01\n" +
 	"\bSetBlock\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x1d\n" +
 	"\n" +
-	"is_blocked\x18\x03 \x01(\bR\tisBlocked\"\xa6\x01\n" +
+	"is_blocked\x18\x03 \x01(\bR\tisBlocked\x12(\n" +
+	"\x05wraps\x18\x04 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\"\xa6\x01\n" +
 	"\aKeyWrap\x12(\n" +
 	"\x10data_key_version\x18\x01 \x01(\x04R\x0edataKeyVersion\x12\x18\n" +
 	"\acompany\x18\x02 \x01(\tR\acompany\x12\x1f\n" +
@@ -2032,7 +2136,9 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x13PublishWrappingKeys\x125\n" +
 	"\n" +
 	"issuer_key\x18\x01 \x01(\v2\x16.heptad.v1.WrappingKeyR\tissuerKey\x129\n" +
-	"\frecovery_key\x18\x02 \x01(\v2\x16.heptad.v1.WrappingKeyR\vrecoveryKey\"N\n" +
+	"\frecovery_key\x18\x02 \x01(\v2\x16.heptad.v1.WrappingKeyR\vrecoveryKey\"\"\n" +
+	"\x10RegisterWorkload\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"N\n" +
 	"\x0fOperationResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fis_unchanged\x18\x02 \x01(\bR\visUnchanged\"\xa3\x03\n" +
@@ -2061,7 +2167,7 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x17\n" +
 	"\ais_lift\x18\x02 \x01(\bR\x06isLift\x12)\n" +
 	"\x10decision_counter\x18\x03 \x01(\x04R\x0fdecisionCounter\"\x11\n" +
-	"\x0fRequestRotation*\xa0\x03\n" +
+	"\x0fRequestRotation*\xfd\x04\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aCODE_OK\x10\x01\x12\x12\n" +
@@ -2081,7 +2187,14 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x11CODE_CAS_REQUIRED\x10\x0e\x12\x17\n" +
 	"\x13CODE_LIMIT_EXCEEDED\x10\x0f\x12\x17\n" +
 	"\x13CODE_CURSOR_TOO_OLD\x10\x10\x12\x17\n" +
-	"\x13CODE_QUOTA_EXCEEDED\x10(B+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
+	"\x13CODE_QUOTA_EXCEEDED\x10(\x12\x1a\n" +
+	"\x16CODE_PRINCIPAL_REVOKED\x10)\x12\x16\n" +
+	"\x12CODE_TOO_MUCH_WORK\x10*\x12\x1c\n" +
+	"\x18CODE_TOO_MANY_PRINCIPALS\x10+\x12#\n" +
+	"\x1fCODE_TOO_MANY_SELECTED_VERSIONS\x10,\x12#\n" +
+	"\x1fCODE_TOO_MANY_RETAINED_VERSIONS\x10-\x12\"\n" +
+	"\x1eCODE_TOO_MANY_METADATA_ENTRIES\x10.\x12\x1b\n" +
+	"\x17CODE_TOO_MANY_PROPOSALS\x10/B+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
 	file_heptad_v1_operation_proto_rawDescOnce sync.Once
@@ -2096,7 +2209,7 @@ func file_heptad_v1_operation_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_operation_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_operation_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_heptad_v1_operation_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_heptad_v1_operation_proto_goTypes = []any{
 	(Code)(0),                   // 0: heptad.v1.Code
 	(*Transaction)(nil),         // 1: heptad.v1.Transaction
@@ -2117,16 +2230,17 @@ var file_heptad_v1_operation_proto_goTypes = []any{
 	(*RepairWraps)(nil),         // 16: heptad.v1.RepairWraps
 	(*Revoke)(nil),              // 17: heptad.v1.Revoke
 	(*PublishWrappingKeys)(nil), // 18: heptad.v1.PublishWrappingKeys
-	(*OperationResult)(nil),     // 19: heptad.v1.OperationResult
-	(*MembershipCommand)(nil),   // 20: heptad.v1.MembershipCommand
-	(*InstallKeys)(nil),         // 21: heptad.v1.InstallKeys
-	(*RevokeKey)(nil),           // 22: heptad.v1.RevokeKey
-	(*Suspend)(nil),             // 23: heptad.v1.Suspend
-	(*RequestRotation)(nil),     // 24: heptad.v1.RequestRotation
-	(*WrappingKey)(nil),         // 25: heptad.v1.WrappingKey
-	(*Approve)(nil),             // 26: heptad.v1.Approve
-	(*PendingApproval)(nil),     // 27: heptad.v1.PendingApproval
-	(*CertificateChain)(nil),    // 28: heptad.v1.CertificateChain
+	(*RegisterWorkload)(nil),    // 19: heptad.v1.RegisterWorkload
+	(*OperationResult)(nil),     // 20: heptad.v1.OperationResult
+	(*MembershipCommand)(nil),   // 21: heptad.v1.MembershipCommand
+	(*InstallKeys)(nil),         // 22: heptad.v1.InstallKeys
+	(*RevokeKey)(nil),           // 23: heptad.v1.RevokeKey
+	(*Suspend)(nil),             // 24: heptad.v1.Suspend
+	(*RequestRotation)(nil),     // 25: heptad.v1.RequestRotation
+	(*WrappingKey)(nil),         // 26: heptad.v1.WrappingKey
+	(*Approve)(nil),             // 27: heptad.v1.Approve
+	(*PendingApproval)(nil),     // 28: heptad.v1.PendingApproval
+	(*CertificateChain)(nil),    // 29: heptad.v1.CertificateChain
 }
 var file_heptad_v1_operation_proto_depIdxs = []int32{
 	2,  // 0: heptad.v1.Transaction.operations:type_name -> heptad.v1.Operation
@@ -2145,25 +2259,27 @@ var file_heptad_v1_operation_proto_depIdxs = []int32{
 	16, // 13: heptad.v1.Operation.repair_wraps:type_name -> heptad.v1.RepairWraps
 	17, // 14: heptad.v1.Operation.revoke:type_name -> heptad.v1.Revoke
 	18, // 15: heptad.v1.Operation.publish_wrapping_keys:type_name -> heptad.v1.PublishWrappingKeys
-	6,  // 16: heptad.v1.UpdateMetadata.set_custom_metadata:type_name -> heptad.v1.MetadataEntry
-	10, // 17: heptad.v1.SetGrant.grant:type_name -> heptad.v1.Grant
-	14, // 18: heptad.v1.SetGrant.wraps:type_name -> heptad.v1.KeyWrap
-	14, // 19: heptad.v1.InstallDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	14, // 20: heptad.v1.RepairWraps.wraps:type_name -> heptad.v1.KeyWrap
-	25, // 21: heptad.v1.PublishWrappingKeys.issuer_key:type_name -> heptad.v1.WrappingKey
-	25, // 22: heptad.v1.PublishWrappingKeys.recovery_key:type_name -> heptad.v1.WrappingKey
-	21, // 23: heptad.v1.MembershipCommand.install_keys:type_name -> heptad.v1.InstallKeys
-	22, // 24: heptad.v1.MembershipCommand.revoke_key:type_name -> heptad.v1.RevokeKey
-	23, // 25: heptad.v1.MembershipCommand.suspend:type_name -> heptad.v1.Suspend
-	24, // 26: heptad.v1.MembershipCommand.request_rotation:type_name -> heptad.v1.RequestRotation
-	26, // 27: heptad.v1.MembershipCommand.approve:type_name -> heptad.v1.Approve
-	27, // 28: heptad.v1.MembershipCommand.withdraw:type_name -> heptad.v1.PendingApproval
-	28, // 29: heptad.v1.InstallKeys.standby_chain:type_name -> heptad.v1.CertificateChain
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	19, // 16: heptad.v1.Operation.register_workload:type_name -> heptad.v1.RegisterWorkload
+	6,  // 17: heptad.v1.UpdateMetadata.set_custom_metadata:type_name -> heptad.v1.MetadataEntry
+	10, // 18: heptad.v1.SetGrant.grant:type_name -> heptad.v1.Grant
+	14, // 19: heptad.v1.SetGrant.wraps:type_name -> heptad.v1.KeyWrap
+	14, // 20: heptad.v1.SetBlock.wraps:type_name -> heptad.v1.KeyWrap
+	14, // 21: heptad.v1.InstallDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	14, // 22: heptad.v1.RepairWraps.wraps:type_name -> heptad.v1.KeyWrap
+	26, // 23: heptad.v1.PublishWrappingKeys.issuer_key:type_name -> heptad.v1.WrappingKey
+	26, // 24: heptad.v1.PublishWrappingKeys.recovery_key:type_name -> heptad.v1.WrappingKey
+	22, // 25: heptad.v1.MembershipCommand.install_keys:type_name -> heptad.v1.InstallKeys
+	23, // 26: heptad.v1.MembershipCommand.revoke_key:type_name -> heptad.v1.RevokeKey
+	24, // 27: heptad.v1.MembershipCommand.suspend:type_name -> heptad.v1.Suspend
+	25, // 28: heptad.v1.MembershipCommand.request_rotation:type_name -> heptad.v1.RequestRotation
+	27, // 29: heptad.v1.MembershipCommand.approve:type_name -> heptad.v1.Approve
+	28, // 30: heptad.v1.MembershipCommand.withdraw:type_name -> heptad.v1.PendingApproval
+	29, // 31: heptad.v1.InstallKeys.standby_chain:type_name -> heptad.v1.CertificateChain
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_operation_proto_init() }
@@ -2189,6 +2305,7 @@ func file_heptad_v1_operation_proto_init() {
 		(*Operation_RepairWraps)(nil),
 		(*Operation_Revoke)(nil),
 		(*Operation_PublishWrappingKeys)(nil),
+		(*Operation_RegisterWorkload)(nil),
 	}
 	file_heptad_v1_operation_proto_msgTypes[2].OneofWrappers = []any{}
 	file_heptad_v1_operation_proto_msgTypes[6].OneofWrappers = []any{}
@@ -2197,7 +2314,7 @@ func file_heptad_v1_operation_proto_init() {
 		(*Revoke_Fingerprint)(nil),
 		(*Revoke_Id)(nil),
 	}
-	file_heptad_v1_operation_proto_msgTypes[19].OneofWrappers = []any{
+	file_heptad_v1_operation_proto_msgTypes[20].OneofWrappers = []any{
 		(*MembershipCommand_InstallKeys)(nil),
 		(*MembershipCommand_RevokeKey)(nil),
 		(*MembershipCommand_Suspend)(nil),
@@ -2212,7 +2329,7 @@ func file_heptad_v1_operation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_operation_proto_rawDesc), len(file_heptad_v1_operation_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

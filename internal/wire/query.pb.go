@@ -107,6 +107,7 @@ type Query struct {
 	//	*Query_WrappingKeys
 	//	*Query_Quota
 	//	*Query_Audit
+	//	*Query_WorkloadList
 	Kind isQuery_Kind `protobuf_oneof:"kind"`
 	// If present, the query is evaluated in the state of that block instead (R9).
 	Point         *LogPoint `protobuf:"bytes,60,opt,name=point,proto3" json:"point,omitempty"`
@@ -295,6 +296,15 @@ func (x *Query) GetAudit() *AuditQuery {
 	return nil
 }
 
+func (x *Query) GetWorkloadList() *WorkloadListQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_WorkloadList); ok {
+			return x.WorkloadList
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetPoint() *LogPoint {
 	if x != nil {
 		return x.Point
@@ -375,6 +385,10 @@ type Query_Audit struct {
 	Audit *AuditQuery `protobuf:"bytes,41,opt,name=audit,proto3,oneof"`
 }
 
+type Query_WorkloadList struct {
+	WorkloadList *WorkloadListQuery `protobuf:"bytes,42,opt,name=workload_list,json=workloadList,proto3,oneof"`
+}
+
 func (*Query_Get) isQuery_Kind() {}
 
 func (*Query_MultiGet) isQuery_Kind() {}
@@ -406,6 +420,8 @@ func (*Query_WrappingKeys) isQuery_Kind() {}
 func (*Query_Quota) isQuery_Kind() {}
 
 func (*Query_Audit) isQuery_Kind() {}
+
+func (*Query_WorkloadList) isQuery_Kind() {}
 
 // LogPoint names a block that q replicas have executed. A query gets CODE_INVALID before that block,
 // and CODE_CURSOR_TOO_OLD once log time is 1.5 s past time_ns or the reader's access has ended.
@@ -481,6 +497,7 @@ type QueryResult struct {
 	WatchResults  [][]byte               `protobuf:"bytes,20,rep,name=watch_results,json=watchResults,proto3" json:"watch_results,omitempty"` // For ReadRequest.watch_reads: an encoded QueryResult each.
 	Quota         *QuotaStatus           `protobuf:"bytes,40,opt,name=quota,proto3" json:"quota,omitempty"`
 	Audit         *AuditAnchor           `protobuf:"bytes,41,opt,name=audit,proto3" json:"audit,omitempty"`
+	Workloads     []*Workload            `protobuf:"bytes,42,rep,name=workloads,proto3" json:"workloads,omitempty"` // With list, of which only next_after is set.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +640,13 @@ func (x *QueryResult) GetQuota() *QuotaStatus {
 func (x *QueryResult) GetAudit() *AuditAnchor {
 	if x != nil {
 		return x.Audit
+	}
+	return nil
+}
+
+func (x *QueryResult) GetWorkloads() []*Workload {
+	if x != nil {
+		return x.Workloads
 	}
 	return nil
 }
@@ -1980,7 +2004,7 @@ type Namespace struct {
 	DataKeyStatus     *DataKeyStatus         `protobuf:"bytes,2,opt,name=data_key_status,json=dataKeyStatus,proto3" json:"data_key_status,omitempty"`
 	Grants            []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"` // Sorted by principal.
 	BlockedPrincipals []string               `protobuf:"bytes,4,rep,name=blocked_principals,json=blockedPrincipals,proto3" json:"blocked_principals,omitempty"`
-	// The issuers of the owner and of every company with a grant, then the owner's recovery key.
+	// The issuers of the owner and of every company with a grant that no block covers, then the owner's recovery key.
 	Recipients    []*Recipient `protobuf:"bytes,5,rep,name=recipients,proto3" json:"recipients,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2621,8 +2645,11 @@ func (x *MemberState) GetIsSuspendedByApproval() bool {
 
 // WrappingKeysQuery reads a company's wrapping keys, as needed before its first grant.
 type WrappingKeysQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Company       string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Company string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
+	// The principals that are about to get access. The query fails as their SetGrant would, because the
+	// wraps in a rejected write still reach the replicas.
+	Grantees      []string `protobuf:"bytes,2,rep,name=grantees,proto3" json:"grantees,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2664,11 +2691,131 @@ func (x *WrappingKeysQuery) GetCompany() string {
 	return ""
 }
 
+func (x *WrappingKeysQuery) GetGrantees() []string {
+	if x != nil {
+		return x.Grantees
+	}
+	return nil
+}
+
+// WorkloadListQuery reads one page of the registered identities of the reader's company. It needs an operator.
+type WorkloadListQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IdPrefix      string                 `protobuf:"bytes,1,opt,name=id_prefix,json=idPrefix,proto3" json:"id_prefix,omitempty"`
+	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkloadListQuery) Reset() {
+	*x = WorkloadListQuery{}
+	mi := &file_heptad_v1_query_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkloadListQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkloadListQuery) ProtoMessage() {}
+
+func (x *WorkloadListQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_query_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkloadListQuery.ProtoReflect.Descriptor instead.
+func (*WorkloadListQuery) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *WorkloadListQuery) GetIdPrefix() string {
+	if x != nil {
+		return x.IdPrefix
+	}
+	return ""
+}
+
+func (x *WorkloadListQuery) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+type Workload struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	RegisteredAtNs int64                  `protobuf:"varint,2,opt,name=registered_at_ns,json=registeredAtNs,proto3" json:"registered_at_ns,omitempty"`
+	IsRevoked      bool                   `protobuf:"varint,3,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Workload) Reset() {
+	*x = Workload{}
+	mi := &file_heptad_v1_query_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Workload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Workload) ProtoMessage() {}
+
+func (x *Workload) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_query_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Workload.ProtoReflect.Descriptor instead.
+func (*Workload) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Workload) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Workload) GetRegisteredAtNs() int64 {
+	if x != nil {
+		return x.RegisteredAtNs
+	}
+	return 0
+}
+
+func (x *Workload) GetIsRevoked() bool {
+	if x != nil {
+		return x.IsRevoked
+	}
+	return false
+}
+
 var File_heptad_v1_query_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\"\xbc\a\n" +
+	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\"\x81\b\n" +
 	"\x05Query\x12'\n" +
 	"\x03get\x18\x01 \x01(\v2\x13.heptad.v1.GetQueryH\x00R\x03get\x127\n" +
 	"\tmulti_get\x18\x02 \x01(\v2\x18.heptad.v1.MultiGetQueryH\x00R\bmultiGet\x126\n" +
@@ -2688,12 +2835,13 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"membership\x12C\n" +
 	"\rwrapping_keys\x18\r \x01(\v2\x1c.heptad.v1.WrappingKeysQueryH\x00R\fwrappingKeys\x12-\n" +
 	"\x05quota\x18( \x01(\v2\x15.heptad.v1.QuotaQueryH\x00R\x05quota\x12-\n" +
-	"\x05audit\x18) \x01(\v2\x15.heptad.v1.AuditQueryH\x00R\x05audit\x12)\n" +
+	"\x05audit\x18) \x01(\v2\x15.heptad.v1.AuditQueryH\x00R\x05audit\x12C\n" +
+	"\rworkload_list\x18* \x01(\v2\x1c.heptad.v1.WorkloadListQueryH\x00R\fworkloadList\x12)\n" +
 	"\x05point\x18< \x01(\v2\x13.heptad.v1.LogPointR\x05pointB\x06\n" +
 	"\x04kind\"?\n" +
 	"\bLogPoint\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
-	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\x87\x06\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\xba\x06\n" +
 	"\vQueryResult\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.heptad.v1.KeyValueR\x05value\x12+\n" +
@@ -2713,7 +2861,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\vcommitments\x18\r \x03(\fR\vcommitments\x12#\n" +
 	"\rwatch_results\x18\x14 \x03(\fR\fwatchResults\x12,\n" +
 	"\x05quota\x18( \x01(\v2\x16.heptad.v1.QuotaStatusR\x05quota\x12,\n" +
-	"\x05audit\x18) \x01(\v2\x16.heptad.v1.AuditAnchorR\x05audit\"\xda\x01\n" +
+	"\x05audit\x18) \x01(\v2\x16.heptad.v1.AuditAnchorR\x05audit\x121\n" +
+	"\tworkloads\x18* \x03(\v2\x13.heptad.v1.WorkloadR\tworkloads\"\xda\x01\n" +
 	"\n" +
 	"ReadAnswer\x12!\n" +
 	"\fepoch_digest\x18\x01 \x01(\fR\vepochDigest\x12+\n" +
@@ -2876,9 +3025,18 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x15is_rotation_requested\x18\x02 \x01(\bR\x13isRotationRequested\x126\n" +
 	"\x17has_deferred_revocation\x18\x03 \x01(\bR\x15hasDeferredRevocation\x121\n" +
 	"\x15is_suspended_by_owner\x18\x04 \x01(\bR\x12isSuspendedByOwner\x127\n" +
-	"\x18is_suspended_by_approval\x18\x05 \x01(\bR\x15isSuspendedByApproval\"-\n" +
+	"\x18is_suspended_by_approval\x18\x05 \x01(\bR\x15isSuspendedByApproval\"I\n" +
 	"\x11WrappingKeysQuery\x12\x18\n" +
-	"\acompany\x18\x01 \x01(\tR\acompany*\xd2\x01\n" +
+	"\acompany\x18\x01 \x01(\tR\acompany\x12\x1a\n" +
+	"\bgrantees\x18\x02 \x03(\tR\bgrantees\"F\n" +
+	"\x11WorkloadListQuery\x12\x1b\n" +
+	"\tid_prefix\x18\x01 \x01(\tR\bidPrefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"c\n" +
+	"\bWorkload\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
+	"\x10registered_at_ns\x18\x02 \x01(\x03R\x0eregisteredAtNs\x12\x1d\n" +
+	"\n" +
+	"is_revoked\x18\x03 \x01(\bR\tisRevoked*\xd2\x01\n" +
 	"\n" +
 	"ChangeKind\x12\x1b\n" +
 	"\x17CHANGE_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
@@ -2903,7 +3061,7 @@ func file_heptad_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_heptad_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_heptad_v1_query_proto_goTypes = []any{
 	(ChangeKind)(0),            // 0: heptad.v1.ChangeKind
 	(*Query)(nil),              // 1: heptad.v1.Query
@@ -2941,17 +3099,19 @@ var file_heptad_v1_query_proto_goTypes = []any{
 	(*MembershipState)(nil),    // 33: heptad.v1.MembershipState
 	(*MemberState)(nil),        // 34: heptad.v1.MemberState
 	(*WrappingKeysQuery)(nil),  // 35: heptad.v1.WrappingKeysQuery
-	(*QuotaQuery)(nil),         // 36: heptad.v1.QuotaQuery
-	(*AuditQuery)(nil),         // 37: heptad.v1.AuditQuery
-	(Code)(0),                  // 38: heptad.v1.Code
-	(*QuotaStatus)(nil),        // 39: heptad.v1.QuotaStatus
-	(*AuditAnchor)(nil),        // 40: heptad.v1.AuditAnchor
-	(*MetadataEntry)(nil),      // 41: heptad.v1.MetadataEntry
-	(*WrappingKey)(nil),        // 42: heptad.v1.WrappingKey
-	(*Grant)(nil),              // 43: heptad.v1.Grant
-	(*KeyWrap)(nil),            // 44: heptad.v1.KeyWrap
-	(*CertificateChain)(nil),   // 45: heptad.v1.CertificateChain
-	(*PendingApproval)(nil),    // 46: heptad.v1.PendingApproval
+	(*WorkloadListQuery)(nil),  // 36: heptad.v1.WorkloadListQuery
+	(*Workload)(nil),           // 37: heptad.v1.Workload
+	(*QuotaQuery)(nil),         // 38: heptad.v1.QuotaQuery
+	(*AuditQuery)(nil),         // 39: heptad.v1.AuditQuery
+	(Code)(0),                  // 40: heptad.v1.Code
+	(*QuotaStatus)(nil),        // 41: heptad.v1.QuotaStatus
+	(*AuditAnchor)(nil),        // 42: heptad.v1.AuditAnchor
+	(*MetadataEntry)(nil),      // 43: heptad.v1.MetadataEntry
+	(*WrappingKey)(nil),        // 44: heptad.v1.WrappingKey
+	(*Grant)(nil),              // 45: heptad.v1.Grant
+	(*KeyWrap)(nil),            // 46: heptad.v1.KeyWrap
+	(*CertificateChain)(nil),   // 47: heptad.v1.CertificateChain
+	(*PendingApproval)(nil),    // 48: heptad.v1.PendingApproval
 }
 var file_heptad_v1_query_proto_depIdxs = []int32{
 	5,  // 0: heptad.v1.Query.get:type_name -> heptad.v1.GetQuery
@@ -2968,49 +3128,51 @@ var file_heptad_v1_query_proto_depIdxs = []int32{
 	29, // 11: heptad.v1.Query.epoch:type_name -> heptad.v1.EpochQuery
 	32, // 12: heptad.v1.Query.membership:type_name -> heptad.v1.MembershipQuery
 	35, // 13: heptad.v1.Query.wrapping_keys:type_name -> heptad.v1.WrappingKeysQuery
-	36, // 14: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
-	37, // 15: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
-	2,  // 16: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
-	38, // 17: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
-	8,  // 18: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
-	8,  // 19: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
-	10, // 20: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
-	13, // 21: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
-	17, // 22: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
-	19, // 23: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	24, // 24: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
-	27, // 25: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
-	30, // 26: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
-	33, // 27: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
-	22, // 28: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
-	39, // 29: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
-	40, // 30: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
-	5,  // 31: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
-	38, // 32: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
-	7,  // 33: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
-	41, // 34: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	41, // 35: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	7,  // 36: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
-	15, // 37: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
-	0,  // 38: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
-	15, // 39: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
-	42, // 40: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
-	19, // 41: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	43, // 42: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
-	22, // 43: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
-	25, // 44: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
-	23, // 45: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
-	44, // 46: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	25, // 47: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
-	31, // 48: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
-	45, // 49: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
-	34, // 50: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
-	46, // 51: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	38, // 14: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
+	39, // 15: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
+	36, // 16: heptad.v1.Query.workload_list:type_name -> heptad.v1.WorkloadListQuery
+	2,  // 17: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
+	40, // 18: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
+	8,  // 19: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
+	8,  // 20: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
+	10, // 21: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
+	13, // 22: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
+	17, // 23: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
+	19, // 24: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	24, // 25: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
+	27, // 26: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
+	30, // 27: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
+	33, // 28: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
+	22, // 29: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
+	41, // 30: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
+	42, // 31: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
+	37, // 32: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
+	5,  // 33: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
+	40, // 34: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
+	7,  // 35: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
+	43, // 36: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	43, // 37: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	7,  // 38: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
+	15, // 39: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
+	0,  // 40: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
+	15, // 41: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
+	44, // 42: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
+	19, // 43: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	45, // 44: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
+	22, // 45: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
+	25, // 46: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
+	23, // 47: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
+	46, // 48: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	25, // 49: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
+	31, // 50: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
+	47, // 51: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
+	34, // 52: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
+	48, // 53: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_query_proto_init() }
@@ -3040,6 +3202,7 @@ func file_heptad_v1_query_proto_init() {
 		(*Query_WrappingKeys)(nil),
 		(*Query_Quota)(nil),
 		(*Query_Audit)(nil),
+		(*Query_WorkloadList)(nil),
 	}
 	file_heptad_v1_query_proto_msgTypes[13].OneofWrappers = []any{}
 	file_heptad_v1_query_proto_msgTypes[28].OneofWrappers = []any{}
@@ -3049,7 +3212,7 @@ func file_heptad_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_query_proto_rawDesc), len(file_heptad_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

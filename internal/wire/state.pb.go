@@ -36,6 +36,8 @@ type HeadRecord struct {
 	TimerCursor           []byte                 `protobuf:"bytes,10,opt,name=timer_cursor,json=timerCursor,proto3" json:"timer_cursor,omitempty"`                         // No timer has a lower key. Empty if there is no timer.
 	ChangeLogHorizon      uint64                 `protobuf:"varint,11,opt,name=change_log_horizon,json=changeLogHorizon,proto3" json:"change_log_horizon,omitempty"`       // The last block whose changes were removed.
 	OutcomeRecordCount    uint64                 `protobuf:"varint,12,opt,name=outcome_record_count,json=outcomeRecordCount,proto3" json:"outcome_record_count,omitempty"` // The number of the next record of outcomes.
+	RulesRevision         uint32                 `protobuf:"varint,13,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`                  // The highest of any executed block.
+	DiscardCursor         []byte                 `protobuf:"bytes,14,opt,name=discard_cursor,json=discardCursor,proto3" json:"discard_cursor,omitempty"`                   // No DiscardRecord has a lower key. Empty if there is none.
 	ProtocolVersion       uint32                 `protobuf:"varint,30,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`            // Of the next block; 0 means 1.
 	// Timers run timer_lag_ns behind time_ns until time_ns reaches timer_lag_end_ns (O8).
 	TimerLagNs        int64 `protobuf:"varint,31,opt,name=timer_lag_ns,json=timerLagNs,proto3" json:"timer_lag_ns,omitempty"`
@@ -159,6 +161,20 @@ func (x *HeadRecord) GetOutcomeRecordCount() uint64 {
 	return 0
 }
 
+func (x *HeadRecord) GetRulesRevision() uint32 {
+	if x != nil {
+		return x.RulesRevision
+	}
+	return 0
+}
+
+func (x *HeadRecord) GetDiscardCursor() []byte {
+	if x != nil {
+		return x.DiscardCursor
+	}
+	return nil
+}
+
 func (x *HeadRecord) GetProtocolVersion() uint32 {
 	if x != nil {
 		return x.ProtocolVersion
@@ -208,6 +224,7 @@ type KeyRecord struct {
 	// Two bytes, big-endian, for each of the newest earlier versions, oldest first: the length of its ciphertext,
 	// or 0 if its record must be read before it is removed.
 	VersionLengths []byte `protobuf:"bytes,16,opt,name=version_lengths,json=versionLengths,proto3" json:"version_lengths,omitempty"`
+	PurgeTimeNs    int64  `protobuf:"varint,17,opt,name=purge_time_ns,json=purgeTimeNs,proto3" json:"purge_time_ns,omitempty"` // Set while the key has no settings and each of its puts had an explicit expiry.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -354,6 +371,118 @@ func (x *KeyRecord) GetVersionLengths() []byte {
 	return nil
 }
 
+func (x *KeyRecord) GetPurgeTimeNs() int64 {
+	if x != nil {
+		return x.PurgeTimeNs
+	}
+	return 0
+}
+
+// DiscardRecord holds consecutive versions that a key no longer retains, until their records are removed.
+type DiscardRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstVersion  uint64                 `protobuf:"varint,1,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	LastVersion   uint64                 `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardRecord) Reset() {
+	*x = DiscardRecord{}
+	mi := &file_heptad_v1_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardRecord) ProtoMessage() {}
+
+func (x *DiscardRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardRecord.ProtoReflect.Descriptor instead.
+func (*DiscardRecord) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DiscardRecord) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
+func (x *DiscardRecord) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+type WorkloadRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	TimeNs        int64                  `protobuf:"varint,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkloadRecord) Reset() {
+	*x = WorkloadRecord{}
+	mi := &file_heptad_v1_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkloadRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkloadRecord) ProtoMessage() {}
+
+func (x *WorkloadRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkloadRecord.ProtoReflect.Descriptor instead.
+func (*WorkloadRecord) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WorkloadRecord) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *WorkloadRecord) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
 // VersionGap is a range of version numbers that a restore skipped. Both bounds are retained versions.
 type VersionGap struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -365,7 +494,7 @@ type VersionGap struct {
 
 func (x *VersionGap) Reset() {
 	*x = VersionGap{}
-	mi := &file_heptad_v1_state_proto_msgTypes[2]
+	mi := &file_heptad_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +506,7 @@ func (x *VersionGap) String() string {
 func (*VersionGap) ProtoMessage() {}
 
 func (x *VersionGap) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[2]
+	mi := &file_heptad_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +519,7 @@ func (x *VersionGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionGap.ProtoReflect.Descriptor instead.
 func (*VersionGap) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VersionGap) GetPreviousVersion() uint64 {
@@ -420,7 +549,7 @@ type VersionRecord struct {
 
 func (x *VersionRecord) Reset() {
 	*x = VersionRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[3]
+	mi := &file_heptad_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +561,7 @@ func (x *VersionRecord) String() string {
 func (*VersionRecord) ProtoMessage() {}
 
 func (x *VersionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[3]
+	mi := &file_heptad_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +574,7 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
 func (*VersionRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VersionRecord) GetMetadata() *VersionMetadata {
@@ -494,7 +623,7 @@ type PurgeRecord struct {
 
 func (x *PurgeRecord) Reset() {
 	*x = PurgeRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[4]
+	mi := &file_heptad_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +635,7 @@ func (x *PurgeRecord) String() string {
 func (*PurgeRecord) ProtoMessage() {}
 
 func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[4]
+	mi := &file_heptad_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +648,7 @@ func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRecord.ProtoReflect.Descriptor instead.
 func (*PurgeRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PurgeRecord) GetSequence() uint64 {
@@ -547,7 +676,7 @@ type ChangeRecord struct {
 
 func (x *ChangeRecord) Reset() {
 	*x = ChangeRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[5]
+	mi := &file_heptad_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +688,7 @@ func (x *ChangeRecord) String() string {
 func (*ChangeRecord) ProtoMessage() {}
 
 func (x *ChangeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[5]
+	mi := &file_heptad_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +701,7 @@ func (x *ChangeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRecord.ProtoReflect.Descriptor instead.
 func (*ChangeRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeRecord) GetChanges() []*Change {
@@ -592,7 +721,7 @@ type GrantRecord struct {
 
 func (x *GrantRecord) Reset() {
 	*x = GrantRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[6]
+	mi := &file_heptad_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +733,7 @@ func (x *GrantRecord) String() string {
 func (*GrantRecord) ProtoMessage() {}
 
 func (x *GrantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[6]
+	mi := &file_heptad_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +746,7 @@ func (x *GrantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRecord.ProtoReflect.Descriptor instead.
 func (*GrantRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GrantRecord) GetGrant() *Grant {
@@ -656,7 +785,7 @@ type NamespaceRecord struct {
 
 func (x *NamespaceRecord) Reset() {
 	*x = NamespaceRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[7]
+	mi := &file_heptad_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +797,7 @@ func (x *NamespaceRecord) String() string {
 func (*NamespaceRecord) ProtoMessage() {}
 
 func (x *NamespaceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[7]
+	mi := &file_heptad_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +810,7 @@ func (x *NamespaceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceRecord.ProtoReflect.Descriptor instead.
 func (*NamespaceRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NamespaceRecord) GetCreatedSequence() uint64 {
@@ -779,7 +908,7 @@ type WrapsRecord struct {
 
 func (x *WrapsRecord) Reset() {
 	*x = WrapsRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[8]
+	mi := &file_heptad_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +920,7 @@ func (x *WrapsRecord) String() string {
 func (*WrapsRecord) ProtoMessage() {}
 
 func (x *WrapsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[8]
+	mi := &file_heptad_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +933,7 @@ func (x *WrapsRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrapsRecord.ProtoReflect.Descriptor instead.
 func (*WrapsRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WrapsRecord) GetWraps() []*KeyWrap {
@@ -835,7 +964,7 @@ type CompanyRecord struct {
 
 func (x *CompanyRecord) Reset() {
 	*x = CompanyRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[9]
+	mi := &file_heptad_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +976,7 @@ func (x *CompanyRecord) String() string {
 func (*CompanyRecord) ProtoMessage() {}
 
 func (x *CompanyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[9]
+	mi := &file_heptad_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +989,7 @@ func (x *CompanyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompanyRecord.ProtoReflect.Descriptor instead.
 func (*CompanyRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CompanyRecord) GetIssuerKey() *WrappingKey {
@@ -914,7 +1043,7 @@ type RevocationRecord struct {
 
 func (x *RevocationRecord) Reset() {
 	*x = RevocationRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[10]
+	mi := &file_heptad_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1055,7 @@ func (x *RevocationRecord) String() string {
 func (*RevocationRecord) ProtoMessage() {}
 
 func (x *RevocationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[10]
+	mi := &file_heptad_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1068,7 @@ func (x *RevocationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationRecord.ProtoReflect.Descriptor instead.
 func (*RevocationRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RevocationRecord) GetSequence() uint64 {
@@ -964,7 +1093,7 @@ type SignerRecord struct {
 
 func (x *SignerRecord) Reset() {
 	*x = SignerRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[11]
+	mi := &file_heptad_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1105,7 @@ func (x *SignerRecord) String() string {
 func (*SignerRecord) ProtoMessage() {}
 
 func (x *SignerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[11]
+	mi := &file_heptad_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1118,7 @@ func (x *SignerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignerRecord.ProtoReflect.Descriptor instead.
 func (*SignerRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SignerRecord) GetId() string {
@@ -1045,7 +1174,7 @@ type ResumedSession struct {
 
 func (x *ResumedSession) Reset() {
 	*x = ResumedSession{}
-	mi := &file_heptad_v1_state_proto_msgTypes[12]
+	mi := &file_heptad_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1186,7 @@ func (x *ResumedSession) String() string {
 func (*ResumedSession) ProtoMessage() {}
 
 func (x *ResumedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[12]
+	mi := &file_heptad_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1199,7 @@ func (x *ResumedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumedSession.ProtoReflect.Descriptor instead.
 func (*ResumedSession) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResumedSession) GetSigner() *SignerRecord {
@@ -1097,7 +1226,7 @@ type TimerRecord struct {
 
 func (x *TimerRecord) Reset() {
 	*x = TimerRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[13]
+	mi := &file_heptad_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1238,7 @@ func (x *TimerRecord) String() string {
 func (*TimerRecord) ProtoMessage() {}
 
 func (x *TimerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[13]
+	mi := &file_heptad_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1251,7 @@ func (x *TimerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerRecord.ProtoReflect.Descriptor instead.
 func (*TimerRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TimerRecord) GetKeys() [][]byte {
@@ -1143,7 +1272,7 @@ type SigningKeyRecord struct {
 
 func (x *SigningKeyRecord) Reset() {
 	*x = SigningKeyRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[14]
+	mi := &file_heptad_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1284,7 @@ func (x *SigningKeyRecord) String() string {
 func (*SigningKeyRecord) ProtoMessage() {}
 
 func (x *SigningKeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[14]
+	mi := &file_heptad_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1297,7 @@ func (x *SigningKeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningKeyRecord.ProtoReflect.Descriptor instead.
 func (*SigningKeyRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SigningKeyRecord) GetCompany() string {
@@ -1199,7 +1328,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[15]
+	mi := &file_heptad_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1340,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[15]
+	mi := &file_heptad_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1353,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MembershipRecord) GetChangeSequence() uint64 {
@@ -1273,7 +1402,7 @@ type ApprovalRecord struct {
 
 func (x *ApprovalRecord) Reset() {
 	*x = ApprovalRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[16]
+	mi := &file_heptad_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1414,7 @@ func (x *ApprovalRecord) String() string {
 func (*ApprovalRecord) ProtoMessage() {}
 
 func (x *ApprovalRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[16]
+	mi := &file_heptad_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1427,7 @@ func (x *ApprovalRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRecord.ProtoReflect.Descriptor instead.
 func (*ApprovalRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ApprovalRecord) GetApproval() *PendingApproval {
@@ -1326,7 +1455,7 @@ var File_heptad_v1_state_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\"\x81\x05\n" +
+	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\"\xcf\x05\n" +
 	"\n" +
 	"HeadRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1344,12 +1473,14 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\ftimer_cursor\x18\n" +
 	" \x01(\fR\vtimerCursor\x12,\n" +
 	"\x12change_log_horizon\x18\v \x01(\x04R\x10changeLogHorizon\x120\n" +
-	"\x14outcome_record_count\x18\f \x01(\x04R\x12outcomeRecordCount\x12)\n" +
+	"\x14outcome_record_count\x18\f \x01(\x04R\x12outcomeRecordCount\x12%\n" +
+	"\x0erules_revision\x18\r \x01(\rR\rrulesRevision\x12%\n" +
+	"\x0ediscard_cursor\x18\x0e \x01(\fR\rdiscardCursor\x12)\n" +
 	"\x10protocol_version\x18\x1e \x01(\rR\x0fprotocolVersion\x12 \n" +
 	"\ftimer_lag_ns\x18\x1f \x01(\x03R\n" +
 	"timerLagNs\x12'\n" +
 	"\x10timer_lag_end_ns\x18  \x01(\x03R\rtimerLagEndNs\x12.\n" +
-	"\x13removed_deadline_ns\x18! \x01(\x03R\x11removedDeadlineNs\"\xbb\x05\n" +
+	"\x13removed_deadline_ns\x18! \x01(\x03R\x11removedDeadlineNs\"\xdf\x05\n" +
 	"\tKeyRecord\x122\n" +
 	"\acurrent\x18\x01 \x01(\v2\x18.heptad.v1.VersionRecordR\acurrent\x12'\n" +
 	"\x0fchange_sequence\x18\x02 \x01(\x04R\x0echangeSequence\x12!\n" +
@@ -1367,7 +1498,14 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\fis_tombstone\x18\r \x01(\bR\visTombstone\x128\n" +
 	"\x18previous_change_sequence\x18\x0e \x01(\x04R\x16previousChangeSequence\x12)\n" +
 	"\x04gaps\x18\x0f \x03(\v2\x15.heptad.v1.VersionGapR\x04gaps\x12'\n" +
-	"\x0fversion_lengths\x18\x10 \x01(\fR\x0eversionLengths\"Z\n" +
+	"\x0fversion_lengths\x18\x10 \x01(\fR\x0eversionLengths\x12\"\n" +
+	"\rpurge_time_ns\x18\x11 \x01(\x03R\vpurgeTimeNs\"W\n" +
+	"\rDiscardRecord\x12#\n" +
+	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12!\n" +
+	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\"E\n" +
+	"\x0eWorkloadRecord\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"Z\n" +
 	"\n" +
 	"VersionGap\x12)\n" +
 	"\x10previous_version\x18\x01 \x01(\x04R\x0fpreviousVersion\x12!\n" +
@@ -1457,56 +1595,58 @@ func file_heptad_v1_state_proto_rawDescGZIP() []byte {
 	return file_heptad_v1_state_proto_rawDescData
 }
 
-var file_heptad_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_heptad_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_heptad_v1_state_proto_goTypes = []any{
 	(*HeadRecord)(nil),       // 0: heptad.v1.HeadRecord
 	(*KeyRecord)(nil),        // 1: heptad.v1.KeyRecord
-	(*VersionGap)(nil),       // 2: heptad.v1.VersionGap
-	(*VersionRecord)(nil),    // 3: heptad.v1.VersionRecord
-	(*PurgeRecord)(nil),      // 4: heptad.v1.PurgeRecord
-	(*ChangeRecord)(nil),     // 5: heptad.v1.ChangeRecord
-	(*GrantRecord)(nil),      // 6: heptad.v1.GrantRecord
-	(*NamespaceRecord)(nil),  // 7: heptad.v1.NamespaceRecord
-	(*WrapsRecord)(nil),      // 8: heptad.v1.WrapsRecord
-	(*CompanyRecord)(nil),    // 9: heptad.v1.CompanyRecord
-	(*RevocationRecord)(nil), // 10: heptad.v1.RevocationRecord
-	(*SignerRecord)(nil),     // 11: heptad.v1.SignerRecord
-	(*ResumedSession)(nil),   // 12: heptad.v1.ResumedSession
-	(*TimerRecord)(nil),      // 13: heptad.v1.TimerRecord
-	(*SigningKeyRecord)(nil), // 14: heptad.v1.SigningKeyRecord
-	(*MembershipRecord)(nil), // 15: heptad.v1.MembershipRecord
-	(*ApprovalRecord)(nil),   // 16: heptad.v1.ApprovalRecord
-	(*MetadataEntry)(nil),    // 17: heptad.v1.MetadataEntry
-	(*VersionMetadata)(nil),  // 18: heptad.v1.VersionMetadata
-	(*Change)(nil),           // 19: heptad.v1.Change
-	(*Grant)(nil),            // 20: heptad.v1.Grant
-	(*DataKeyStatus)(nil),    // 21: heptad.v1.DataKeyStatus
-	(*KeyWrap)(nil),          // 22: heptad.v1.KeyWrap
-	(*WrappingKey)(nil),      // 23: heptad.v1.WrappingKey
-	(*CertificateChain)(nil), // 24: heptad.v1.CertificateChain
-	(*MemberState)(nil),      // 25: heptad.v1.MemberState
-	(*PendingApproval)(nil),  // 26: heptad.v1.PendingApproval
-	(*SignedApproval)(nil),   // 27: heptad.v1.SignedApproval
+	(*DiscardRecord)(nil),    // 2: heptad.v1.DiscardRecord
+	(*WorkloadRecord)(nil),   // 3: heptad.v1.WorkloadRecord
+	(*VersionGap)(nil),       // 4: heptad.v1.VersionGap
+	(*VersionRecord)(nil),    // 5: heptad.v1.VersionRecord
+	(*PurgeRecord)(nil),      // 6: heptad.v1.PurgeRecord
+	(*ChangeRecord)(nil),     // 7: heptad.v1.ChangeRecord
+	(*GrantRecord)(nil),      // 8: heptad.v1.GrantRecord
+	(*NamespaceRecord)(nil),  // 9: heptad.v1.NamespaceRecord
+	(*WrapsRecord)(nil),      // 10: heptad.v1.WrapsRecord
+	(*CompanyRecord)(nil),    // 11: heptad.v1.CompanyRecord
+	(*RevocationRecord)(nil), // 12: heptad.v1.RevocationRecord
+	(*SignerRecord)(nil),     // 13: heptad.v1.SignerRecord
+	(*ResumedSession)(nil),   // 14: heptad.v1.ResumedSession
+	(*TimerRecord)(nil),      // 15: heptad.v1.TimerRecord
+	(*SigningKeyRecord)(nil), // 16: heptad.v1.SigningKeyRecord
+	(*MembershipRecord)(nil), // 17: heptad.v1.MembershipRecord
+	(*ApprovalRecord)(nil),   // 18: heptad.v1.ApprovalRecord
+	(*MetadataEntry)(nil),    // 19: heptad.v1.MetadataEntry
+	(*VersionMetadata)(nil),  // 20: heptad.v1.VersionMetadata
+	(*Change)(nil),           // 21: heptad.v1.Change
+	(*Grant)(nil),            // 22: heptad.v1.Grant
+	(*DataKeyStatus)(nil),    // 23: heptad.v1.DataKeyStatus
+	(*KeyWrap)(nil),          // 24: heptad.v1.KeyWrap
+	(*WrappingKey)(nil),      // 25: heptad.v1.WrappingKey
+	(*CertificateChain)(nil), // 26: heptad.v1.CertificateChain
+	(*MemberState)(nil),      // 27: heptad.v1.MemberState
+	(*PendingApproval)(nil),  // 28: heptad.v1.PendingApproval
+	(*SignedApproval)(nil),   // 29: heptad.v1.SignedApproval
 }
 var file_heptad_v1_state_proto_depIdxs = []int32{
-	3,  // 0: heptad.v1.KeyRecord.current:type_name -> heptad.v1.VersionRecord
-	17, // 1: heptad.v1.KeyRecord.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	2,  // 2: heptad.v1.KeyRecord.gaps:type_name -> heptad.v1.VersionGap
-	18, // 3: heptad.v1.VersionRecord.metadata:type_name -> heptad.v1.VersionMetadata
-	19, // 4: heptad.v1.ChangeRecord.changes:type_name -> heptad.v1.Change
-	20, // 5: heptad.v1.GrantRecord.grant:type_name -> heptad.v1.Grant
-	6,  // 6: heptad.v1.NamespaceRecord.grants:type_name -> heptad.v1.GrantRecord
-	21, // 7: heptad.v1.NamespaceRecord.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	22, // 8: heptad.v1.WrapsRecord.wraps:type_name -> heptad.v1.KeyWrap
-	23, // 9: heptad.v1.CompanyRecord.issuer_key:type_name -> heptad.v1.WrappingKey
-	23, // 10: heptad.v1.CompanyRecord.recovery_key:type_name -> heptad.v1.WrappingKey
-	11, // 11: heptad.v1.ResumedSession.signer:type_name -> heptad.v1.SignerRecord
-	24, // 12: heptad.v1.SigningKeyRecord.chain:type_name -> heptad.v1.CertificateChain
-	25, // 13: heptad.v1.MembershipRecord.members:type_name -> heptad.v1.MemberState
-	16, // 14: heptad.v1.MembershipRecord.approvals:type_name -> heptad.v1.ApprovalRecord
-	26, // 15: heptad.v1.ApprovalRecord.approval:type_name -> heptad.v1.PendingApproval
-	11, // 16: heptad.v1.ApprovalRecord.signer:type_name -> heptad.v1.SignerRecord
-	27, // 17: heptad.v1.ApprovalRecord.signed:type_name -> heptad.v1.SignedApproval
+	5,  // 0: heptad.v1.KeyRecord.current:type_name -> heptad.v1.VersionRecord
+	19, // 1: heptad.v1.KeyRecord.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	4,  // 2: heptad.v1.KeyRecord.gaps:type_name -> heptad.v1.VersionGap
+	20, // 3: heptad.v1.VersionRecord.metadata:type_name -> heptad.v1.VersionMetadata
+	21, // 4: heptad.v1.ChangeRecord.changes:type_name -> heptad.v1.Change
+	22, // 5: heptad.v1.GrantRecord.grant:type_name -> heptad.v1.Grant
+	8,  // 6: heptad.v1.NamespaceRecord.grants:type_name -> heptad.v1.GrantRecord
+	23, // 7: heptad.v1.NamespaceRecord.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	24, // 8: heptad.v1.WrapsRecord.wraps:type_name -> heptad.v1.KeyWrap
+	25, // 9: heptad.v1.CompanyRecord.issuer_key:type_name -> heptad.v1.WrappingKey
+	25, // 10: heptad.v1.CompanyRecord.recovery_key:type_name -> heptad.v1.WrappingKey
+	13, // 11: heptad.v1.ResumedSession.signer:type_name -> heptad.v1.SignerRecord
+	26, // 12: heptad.v1.SigningKeyRecord.chain:type_name -> heptad.v1.CertificateChain
+	27, // 13: heptad.v1.MembershipRecord.members:type_name -> heptad.v1.MemberState
+	18, // 14: heptad.v1.MembershipRecord.approvals:type_name -> heptad.v1.ApprovalRecord
+	28, // 15: heptad.v1.ApprovalRecord.approval:type_name -> heptad.v1.PendingApproval
+	13, // 16: heptad.v1.ApprovalRecord.signer:type_name -> heptad.v1.SignerRecord
+	29, // 17: heptad.v1.ApprovalRecord.signed:type_name -> heptad.v1.SignedApproval
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -1529,7 +1669,7 @@ func file_heptad_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_state_proto_rawDesc), len(file_heptad_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,71 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/rivenmoor/heptad/internal/audit"
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// shouldReceiveKeys reports whether a member owns the namespace, or has a grant that no block covers (S3).
+func (e *executor) shouldReceiveKeys(name string, record *wire.NamespaceRecord, member int) bool {
+	if e.getCompanyName(member) == audit.GetOwner(name) {
+		return true
+	}
+	blocked := record.BlockedPrincipals
+	if e.hasOriginalRules {
+		blocked = nil
+	} else {
+		e.writes.workCount += int64((len(record.Grants) + len(blocked)) / comparedPrincipalsPerWork)
+	}
+	grantees := func(yield func(string) bool) {
+		for _, grant := range record.Grants {
+			if !yield(grant.Grant.GetPrincipal()) {
+				return
+			}
+		}
+	}
+	return e.members.IsVoter(member) && operation.HasUnblockedPrincipal(e.members.Members[member].TrustDomain, grantees, blocked)
+}
+
+// updateRecipient follows every change of a grant or block in the member's trust domain. A company that
+// becomes a recipient needs wraps. One that ceases to be has lost access, so the data key is stale already.
+func (e *executor) updateRecipient(name string, record *wire.NamespaceRecord, member int, wraps []*wire.KeyWrap) wire.Code {
+	company := e.getCompanyName(member)
+	index, isRecipient := slices.BinarySearch(record.RecipientCompanies, company)
+	switch {
+	case isRecipient == e.shouldReceiveKeys(name, record, member):
+		return wire.Code_CODE_OK
+	case isRecipient:
+		record.RecipientCompanies = slices.Delete(record.RecipientCompanies, index, index+1)
+		return wire.Code_CODE_OK
+	default:
+		record.RecipientCompanies = slices.Insert(record.RecipientCompanies, index, company)
+		return e.saveRecipientWraps(name, wraps, company, record.DataKeyStatus.Version)
+	}
+}
+
+// upgradeRecords precedes the first block of the current rules. Under the original ones, a company whose
+// grants were all blocked remained a recipient, and thus holds the current data key.
+func (e *executor) upgradeRecords() {
+	if e.hasOriginalRules || e.head.RulesRevision != 0 {
+		return
+	}
+	e.head.RulesRevision = wire.BlockRulesRevision
+	e.scanRange([]byte{tableNamespace}, []byte{tableNamespace + 1}, func(key, _ []byte) bool {
+		name := string(key[1:])
+		stored := e.loadNamespace(name)
+		if len(stored.GetBlockedPrincipals()) == 0 {
+			return true
+		}
+		record := stored.CloneVT()
+		record.RecipientCompanies = slices.DeleteFunc(record.RecipientCompanies, func(company string) bool {
+			return !e.shouldReceiveKeys(name, stored, e.members.FindMember(company))
+		})
+		if len(record.RecipientCompanies) < len(stored.RecipientCompanies) {
+			e.saveAccessChange(name, record, true, &wire.OperationResult{})
+		}
+		return true
+	})
+}

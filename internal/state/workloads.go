@@ -1,0 +1,70 @@
+package state
+
+import (
+	"strings"
+
+	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// findPrincipalRevocation is findRevocation for a principal. A prefix is never revoked.
+func (r *recordReader) findPrincipalRevocation(principal string) uint64 {
+	if subject, isValid := r.parseSubjectID(principal); isValid {
+		return r.findRevocation(subject)
+	}
+	return 0
+}
+
+func (e *executor) executeRegisterWorkload(register *wire.RegisterWorkload, result *wire.OperationResult) wire.Code {
+	subject, isValid := e.parseSubjectID(register.Id)
+	switch {
+	case !isValid || e.hasOriginalRules:
+		return wire.Code_CODE_INVALID
+	case !canActForCompany(e.signer.Role) || subject.Member != e.signer.Member:
+		return wire.Code_CODE_DENIED
+	case e.findRevocation(subject) != 0:
+		return wire.Code_CODE_PRINCIPAL_REVOKED
+	}
+	result.IsUnchanged = !e.registerIdentity(subject)
+	return wire.Code_CODE_OK
+}
+
+// registerIdentity adds nothing above the company's quota. It does not fail there either, because the
+// list is for operators to read and decides no access.
+func (e *executor) registerIdentity(identity *membership.Identity) (isAdded bool) {
+	if e.hasOriginalRules || !canHoldGrant(identity.Role) {
+		return false
+	}
+	key, company, byteCount := buildKey(tableWorkload, identity.ID), e.getCompanyName(identity.Member), computeRecordBytes(identity.ID)
+	if usage := e.openAccount(company).record; usage.ByteCount+int64(byteCount) > int64(getMaxBytes(usage.Quota)) || e.getBytes(key) != nil {
+		return false
+	}
+	e.saveRecord(key, &wire.WorkloadRecord{Sequence: e.head.Sequence, TimeNs: e.head.TimeNs})
+	e.addUsage(company, byteCount, 0)
+	return true
+}
+
+func (q *queryEvaluator) listWorkloads(query *wire.WorkloadListQuery) *wire.QueryResult {
+	company, prefix := q.getCompanyName(q.reader.Member), query.GetIdPrefix()
+	if q.reader.Role != pki.RoleOperator || !strings.HasPrefix(prefix, spiffeScheme+q.members.Members[q.reader.Member].TrustDomain+"/") {
+		return &wire.QueryResult{Code: wire.Code_CODE_DENIED}
+	}
+	start, isValid := buildListStart(tableWorkload, prefix, query.After)
+	if !isValid {
+		return &wire.QueryResult{Code: wire.Code_CODE_INVALID}
+	}
+	result := &wire.QueryResult{Code: wire.Code_CODE_OK, List: &wire.ListPage{}}
+	q.scanRange(start, buildPrefixEnd(buildKey(tableWorkload, prefix)), func(key, value []byte) bool {
+		id, record := string(key[1:]), &wire.WorkloadRecord{}
+		q.decodeRecord(key, value, record)
+		// Neither a registration nor the revocation of an ID is ever undone, so no earlier result recurs.
+		isRevoked := q.getBytes(buildRevocationKey(company, revokedID, id)) != nil
+		result.Workloads = append(result.Workloads, &wire.Workload{Id: id, RegisteredAtNs: record.TimeNs, IsRevoked: isRevoked})
+		if len(result.Workloads) == wire.MaxPageCount {
+			result.List.NextAfter = id
+		}
+		return result.List.NextAfter == ""
+	})
+	return result
+}
