@@ -33,6 +33,8 @@ type MemberList struct {
 	Digest         wire.Digest
 	roots          []memberRoot
 	voters         []int
+	// hasOriginalRules is set only in the result of WithOriginalRules.
+	hasOriginalRules bool
 }
 
 type memberRoot struct {
@@ -170,6 +172,13 @@ func (l *MemberList) VerifyChain(encoded *wire.CertificateChain, now time.Time, 
 	return l.checkStanding(l.VerifyChainOfAnyStanding(encoded, now, roles...))
 }
 
+// WithOriginalRules returns a copy that verifies chains as a block of rules revision 0 requires.
+func (l *MemberList) WithOriginalRules() *MemberList {
+	list := *l
+	list.hasOriginalRules = true
+	return &list
+}
+
 func (l *MemberList) checkStanding(identity *Identity, err error) (*Identity, error) {
 	if err == nil && !l.IsVoter(identity.Member) && (identity.Role == pki.RoleOperator || identity.Role == pki.RoleWorkload) {
 		return nil, fmt.Errorf("%w: %s is not a voting member", pki.ErrUntrustedChain, l.Members[identity.Member].Name)
@@ -196,7 +205,12 @@ func (l *MemberList) verifyChain(encoded *wire.CertificateChain, issuers []pki.I
 	if issuers != nil {
 		issuer = &issuers[member]
 	}
-	identity, err := chain.Verify(l.roots[member].certificate, issuer, now, roles...)
+	var identity *pki.Identity
+	if l.hasOriginalRules {
+		identity, err = chain.VerifyUnderOriginalRules(l.roots[member].certificate, now, roles...)
+	} else {
+		identity, err = chain.Verify(l.roots[member].certificate, issuer, now, roles...)
+	}
 	if err != nil {
 		return nil, err
 	}

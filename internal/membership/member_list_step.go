@@ -87,6 +87,9 @@ func (l *MemberList) VerifyStep(clusterID wire.Digest, step *wire.MemberListStep
 	if len(step.GetChange()) == 0 {
 		return l.ApplyStep(step)
 	}
+	if len(step.Approvals) > l.GetVoterCount() {
+		return nil, fmt.Errorf("%w: approval_count=%d voter_count=%d", ErrDuplicateMember, len(step.Approvals), l.GetVoterCount())
+	}
 	var approvers []int
 	for _, approval := range step.Approvals {
 		operator, err := l.VerifyApproval(clusterID, step.Change, approval)

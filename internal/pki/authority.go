@@ -60,7 +60,7 @@ func NewRoot(trustDomain string, privateKey ed25519.PrivateKey, validity Validit
 		return nil, fmt.Errorf("%w: trust domain %q must have 1 to %d characters of [a-z0-9._-]", ErrInvalidName, trustDomain, MaxNameBytes)
 	}
 	template := buildAuthorityTemplate("root", domain, privateKey, validity)
-	template.MaxPathLen = 1
+	template.MaxPathLen = wire.MaxChainLength - 1
 	return (&Authority{Certificate: template, privateKey: privateKey}).signAuthority(template, privateKey)
 }
 

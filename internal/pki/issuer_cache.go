@@ -29,7 +29,6 @@ type IssuerCache struct {
 
 type verifiedIssuer struct {
 	certificate, root *x509.Certificate
-	pool              *x509.CertPool // Holds certificate.
 }
 
 func hasOtherExtensions(certificate *x509.Certificate) bool {
@@ -45,14 +44,12 @@ func (c *IssuerCache) addPath(path []*x509.Certificate) {
 	}
 	// A parsed certificate aliases its input, which belongs to the caller.
 	if issuer, err := ParseCertificate(bytes.Clone(path[1].Raw)); err == nil {
-		pool := x509.NewCertPool()
-		pool.AddCert(issuer)
-		c.last.Store(&verifiedIssuer{certificate: issuer, root: path[2], pool: pool})
+		c.last.Store(&verifiedIssuer{certificate: issuer, root: path[2]})
 	}
 }
 
-// findIssuer returns a pool that can replace the root in the verification of certificates, or nil.
-func (c *IssuerCache) findIssuer(certificates []*x509.Certificate, now time.Time) *x509.CertPool {
+// findIssuer returns a CA that can replace the root in the verification of certificates, or nil.
+func (c *IssuerCache) findIssuer(certificates []*x509.Certificate, now time.Time) *x509.Certificate {
 	if c == nil || len(certificates) != 2 {
 		return nil
 	}
@@ -61,7 +58,7 @@ func (c *IssuerCache) findIssuer(certificates []*x509.Certificate, now time.Time
 		bytes.Equal(leaf.RawSubject, issuer.root.RawSubject) { // crypto/x509 could take that for a loop.
 		return nil
 	}
-	return issuer.pool
+	return issuer.certificate
 }
 
 // IsValidAt reports whether now lies in a certificate's validity period.

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"crypto/rsa"
 	"crypto/x509"
 	"encoding/asn1"
 	"errors"
@@ -24,6 +25,9 @@ func ParseCertificate(der []byte) (*x509.Certificate, error) {
 		if (uri.Scheme == "http" || uri.Scheme == "https") && !strings.HasPrefix(uri.Host, "[") && strings.Count(uri.Host, ":") > 1 {
 			return nil, fmt.Errorf("URI host %q has several ports", uri.Host)
 		}
+	}
+	if key, isRSA := certificate.PublicKey.(*rsa.PublicKey); isRSA && key.N.BitLen() < 1024 {
+		certificate.PublicKey = nil // crypto/rsa verifies nothing with it, except under rsa1024min=0.
 	}
 	if certificate.NotBefore.Location() != time.UTC || certificate.NotAfter.Location() != time.UTC {
 		return certificate, reparseValidity(certificate)

@@ -34,12 +34,11 @@ func CheckRenewable(encoded *wire.CertificateChain) error {
 		return err
 	}
 	leaf := chain.certificates[0]
-	signerName := leaf.Issuer
-	isOwnSigner := signerName.CommonName == issuerAuthorityName || chain.identity.Role == RoleOperator && len(chain.certificates) == 1
+	isOwnSigner := isIssuerSubject(leaf.Issuer, chain.TrustDomain) || chain.identity.Role == RoleOperator && len(chain.certificates) == 1
 	switch {
 	case slices.Contains(leaf.Subject.OrganizationalUnit, loginUnitName):
 		return fmt.Errorf("%w: %s must log in again with a JWT", ErrNotRenewable, chain.identity.ID)
-	case !isOwnSigner || !slices.Equal(signerName.Organization, []string{chain.TrustDomain}):
+	case !isOwnSigner:
 		return fmt.Errorf("%w: %s was certified by an external CA", ErrNotRenewable, chain.identity.ID)
 	default:
 		return nil

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -115,51 +116,56 @@ func (c *Chain) GetUnverifiedIdentity() Identity { return c.identity }
 
 // Verify checks that the chain leads to root, is valid at now, and has one of roles. The
 // caller passes only the root of the chain's own trust domain, and a cache that serves no other root.
-// A zero now selects the start of the root's validity.
+// A zero now selects the start of the root's validity. It checks at most one signature per certificate.
 func (c *Chain) Verify(root *x509.Certificate, cache *IssuerCache, now time.Time, roles ...Role) (*Identity, error) {
+	identity := c.identity
+	now, err := identity.checkClaims(root, now, roles)
+	if err != nil {
+		return nil, err
+	}
+	intermediates, err := c.checkStructure(root)
+	if err != nil {
+		return nil, fmt.Errorf("%w: id=%s: %w", ErrUntrustedChain, identity.ID, err)
+	}
+	if issuer := cache.findIssuer(c.certificates, now); issuer != nil {
+		if _, err := c.verifySignatures(issuer, nil, now); err != nil {
+			return nil, err
+		}
+		return &identity, nil
+	}
+	// The first release's roots allow one CA below them, and only q companies together can replace a root.
+	// RFC 5280 applies no constraint of a trust anchor, and MaxChainLength bounds the path.
+	anchor := *root
+	anchor.MaxPathLen = -1
+	path, err := c.verifySignatures(&anchor, intermediates, now)
+	if err != nil {
+		return nil, err
+	}
+	cache.addPath(path)
+	return &identity, nil
+}
+
+// checkClaims checks the role and the validity period, and returns the time to pass to crypto/x509.
+func (i *Identity) checkClaims(root *x509.Certificate, now time.Time, roles []Role) (time.Time, error) {
 	// crypto/x509 would read the wall clock. A verification as of issuance gets here if NotBefore is zero.
 	if now.IsZero() {
 		now = slices.MaxFunc([]time.Time{now.Add(time.Nanosecond), root.NotBefore}, time.Time.Compare)
 	}
-	identity := c.identity
-	if err := identity.CheckRole(roles...); err != nil {
-		return nil, err
-	}
-	if err := identity.CheckValidity(now); err != nil {
-		return nil, err
-	}
-	options := x509.VerifyOptions{CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
-	if options.Roots = cache.findIssuer(c.certificates, now); options.Roots != nil {
-		if _, err := c.certificates[0].Verify(options); err == nil {
-			return &identity, nil
-		}
-	}
-	options.Roots, options.Intermediates = x509.NewCertPool(), x509.NewCertPool()
-	options.Roots.AddCert(root)
-	for _, certificate := range selectDescendants(root, c.certificates[1:]) {
+	return now, cmp.Or(i.CheckRole(roles...), i.CheckValidity(now))
+}
+
+// verifySignatures returns a path from the leaf to anchor.
+func (c *Chain) verifySignatures(anchor *x509.Certificate, intermediates []*x509.Certificate, now time.Time) ([]*x509.Certificate, error) {
+	options := x509.VerifyOptions{CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}, Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool()}
+	options.Roots.AddCert(anchor)
+	for _, certificate := range intermediates {
 		options.Intermediates.AddCert(certificate)
 	}
 	paths, err := c.certificates[0].Verify(options)
 	if err != nil {
-		return nil, fmt.Errorf("%w: id=%s: %w", ErrUntrustedChain, identity.ID, err)
+		return nil, fmt.Errorf("%w: id=%s: %w", ErrUntrustedChain, c.identity.ID, err)
 	}
-	cache.addPath(paths[0])
-	return &identity, nil
-}
-
-// selectDescendants returns the candidates that root has signed, directly or through others of them.
-// No other can be on a valid path. crypto/x509 starts at the leaf, so it would compute with keys that the
-// sender chose, and three large RSA keys take it 200 ms.
-func selectDescendants(root *x509.Certificate, candidates []*x509.Certificate) []*x509.Certificate {
-	selected := []*x509.Certificate{root}
-	for index := 0; index < len(selected); index++ {
-		for _, candidate := range candidates {
-			if !slices.Contains(selected, candidate) && candidate.CheckSignatureFrom(selected[index]) == nil {
-				selected = append(selected, candidate)
-			}
-		}
-	}
-	return selected[1:]
+	return paths[0], nil
 }
 
 // CheckRole returns ErrWrongRole unless the identity has one of roles.

@@ -106,7 +106,7 @@ type admittedSigner struct {
 }
 
 // admitSigner requires as stored the result of loadSigner.
-func (r *recordReader) admitSigner(chains *membership.ChainCache, body *wire.RequestBody, stored *membership.Identity, now time.Time) (admittedSigner, error) {
+func (r *recordReader) admitSigner(chains membership.ChainVerifier, body *wire.RequestBody, stored *membership.Identity, now time.Time) (admittedSigner, error) {
 	if len(body.SignerChain.GetCertificates()) == 0 {
 		if stored == nil || stored.CheckValidity(now) != nil {
 			return admittedSigner{}, ErrUnknownSigner
@@ -123,7 +123,7 @@ func (r *recordReader) admitSigner(chains *membership.ChainCache, body *wire.Req
 	return signer, nil
 }
 
-func (r *recordReader) admitChain(chains *membership.ChainCache, body *wire.RequestBody, stored *membership.Identity, now time.Time) (admittedSigner, error) {
+func (r *recordReader) admitChain(chains membership.ChainVerifier, body *wire.RequestBody, stored *membership.Identity, now time.Time) (admittedSigner, error) {
 	identity, err := chains.VerifyChain(body.SignerChain, now, signerRoles...)
 	if err != nil {
 		return admittedSigner{}, err
@@ -150,6 +150,22 @@ func (r *recordReader) admitChain(chains *membership.ChainCache, body *wire.Requ
 	}
 	isNew := stored == nil || identity.NotAfter.After(stored.NotAfter) || r.checkRevocation(stored) != nil
 	return admittedSigner{Identity: identity, shouldBeSaved: isNew}, nil
+}
+
+// applyBlockRules returns members for the verification of chains in this block.
+func (e *executor) applyBlockRules(members *membership.MemberList) *membership.MemberList {
+	if e.hasOriginalRules {
+		return members.WithOriginalRules()
+	}
+	return members
+}
+
+// getChainVerifier bypasses the cache under the original rules, because it holds verdicts of the current ones.
+func (e *executor) getChainVerifier() membership.ChainVerifier {
+	if e.hasOriginalRules {
+		return e.members.WithOriginalRules()
+	}
+	return e.chains
 }
 
 func (e *executor) saveSigner(identity *membership.Identity) {

@@ -66,10 +66,11 @@ func (e *executor) executeApprove(record *wire.MembershipRecord, approve *wire.A
 	if approve.DecisionCounter != record.DecisionCounter {
 		return wire.Code_CODE_CONFLICT
 	}
-	operator, err := e.members.VerifyApproval(e.epoch.ClusterID, approve.Change, approve.Approval)
+	members := e.applyBlockRules(e.members)
+	operator, err := members.VerifyApproval(e.epoch.ClusterID, approve.Change, approve.Approval)
 	if err == nil && operator.NotBefore.IsZero() {
 		// The original rules verified such a chain by the wall clock, for which log time is the closest substitute.
-		_, err = e.members.VerifyChain(approve.Approval.Chain, e.getTime(), pki.RoleOperator)
+		_, err = members.VerifyChain(approve.Approval.Chain, e.getTime(), pki.RoleOperator)
 	}
 	if err != nil || operator.ID != e.signer.ID {
 		return wire.Code_CODE_INVALID

@@ -11,7 +11,11 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const spiffeScheme = "spiffe://"
+const (
+	spiffeScheme = "spiffe://"
+	// wrappingKeyWork covers two verifications of the costliest chain, and is part of the replicated rules.
+	wrappingKeyWork = 2000
+)
 
 // loadCompany returns a shared record, or nil if there is no such company.
 func (r *recordReader) loadCompany(name string) *wire.CompanyRecord {
@@ -125,6 +129,14 @@ func (e *executor) executePublishWrappingKeys(publish *wire.PublishWrappingKeys)
 	if !canActForCompany(e.signer.Role) || publish.RecoveryKey != nil && e.signer.Role != pki.RoleOperator {
 		return wire.Code_CODE_DENIED
 	}
+	if !e.hasOriginalRules {
+		// A later one would only replace these keys, and a transaction's work is checked against no quota while it runs.
+		if e.hasPublishedKeys {
+			return wire.Code_CODE_LIMIT_EXCEEDED
+		}
+		e.hasPublishedKeys = true
+		e.writes.workCount += 2 * wrappingKeyWork
+	}
 	issuerKey, isIssuerKeyValid := e.admitWrappingKey(publish.IssuerKey, pki.RoleIssuer)
 	recoveryKey, isRecoveryKeyValid := e.admitWrappingKey(publish.RecoveryKey, pki.RoleRecovery)
 	if !isIssuerKeyValid || !isRecoveryKeyValid || issuerKey == nil && recoveryKey == nil {
@@ -148,6 +160,7 @@ func (e *executor) admitWrappingKey(key *wire.WrappingKey, role pki.Role) (admit
 
 // verifyWrappingKey returns key without unknown fields and the identity that certifies it, or nil.
 func (e *executor) verifyWrappingKey(members *membership.MemberList, member int, key *wire.WrappingKey, role pki.Role) (*wire.WrappingKey, *membership.Identity) {
+	members = e.applyBlockRules(members)
 	identity, err := envelope.VerifyWrappingKey(members, member, role, key, e.getTime())
 	if err == nil {
 		// Clients verify the key as of its issuance, and a key that they refuse would block every write.

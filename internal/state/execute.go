@@ -205,7 +205,7 @@ func (e *executor) countTowardCheckpoint(blockBytes int, parentTimeNs int64) (is
 
 // executeRequest follows the order of W2 and returns the encoded result.
 func (e *executor) executeRequest(body *wire.RequestBody) []byte {
-	signer, err := e.admitSigner(e.chains, body, e.loadAndCacheSigner(body.SignerKey), e.getTime())
+	signer, err := e.admitSigner(e.getChainVerifier(), body, e.loadAndCacheSigner(body.SignerKey), e.getTime())
 	if err != nil {
 		return encodeUnrecorded(wire.Code_CODE_NOT_ADMITTED)
 	}

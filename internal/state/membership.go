@@ -63,8 +63,8 @@ func (e *executor) buildNextEpoch(blockDigest wire.Digest) *membership.Epoch {
 // membership record, and changes nothing else until it cannot fail.
 func (e *executor) executeCommand(body *wire.RequestBody) *wire.Result {
 	var command wire.MembershipCommand
-	record := e.loadMembership().CloneVT()
-	if record == nil || command.UnmarshalVTUnsafe(body.MembershipCommand) != nil || command.Kind == nil {
+	shared := e.loadMembership()
+	if shared == nil || command.UnmarshalVTUnsafe(body.MembershipCommand) != nil || command.Kind == nil {
 		return &wire.Result{Code: wire.Code_CODE_INVALID}
 	}
 	requiredRole := pki.RoleOperator
@@ -74,7 +74,11 @@ func (e *executor) executeCommand(body *wire.RequestBody) *wire.Result {
 	if e.signer.Role != requiredRole {
 		return &wire.Result{Code: wire.Code_CODE_DENIED}
 	}
-	result := &wire.Result{Code: wire.Code_CODE_OK}
+	// An installation of keys is exempt, so that no operator can keep a replica from rotating.
+	if requiredRole == pki.RoleOperator && !e.hasOriginalRules && !e.chargeCommand(&command, shared) {
+		return &wire.Result{Code: wire.Code_CODE_RATE_LIMITED}
+	}
+	record, result := shared.CloneVT(), &wire.Result{Code: wire.Code_CODE_OK}
 	switch kind := command.Kind.(type) {
 	case *wire.MembershipCommand_InstallKeys:
 		result.Code = e.executeInstallKeys(record, kind.InstallKeys, body.SignerChain)
@@ -99,6 +103,20 @@ func (e *executor) executeCommand(body *wire.RequestBody) *wire.Result {
 	return result
 }
 
+// chargeCommand reports whether the company's operators have work left, and charges the command's. Every
+// command copies and saves the record, which holds the pending proposals of all companies.
+func (e *executor) chargeCommand(command *wire.MembershipCommand, record *wire.MembershipRecord) bool {
+	meter, isAllowed := e.startMeter(0, nil)
+	if isAllowed {
+		e.writes.workCount += accessRecordWork + int64(2*record.SizeVT()/recordBytesPerWork)
+		if command.GetApprove() != nil { // Its own chain, two wrapping keys, and the roots of the next member list.
+			e.writes.workCount += 3 * wrappingKeyWork
+		}
+		meter.chargeWork()
+	}
+	return isAllowed
+}
+
 // takeEpochToken reports whether the signer's company may end the epoch (M8).
 func (e *executor) takeEpochToken(record *wire.MembershipRecord) bool {
 	interval := min(e.parameters.RotationIntervalNs/epochChangesPerInterval, int64(maxTokenInterval))
@@ -120,7 +138,7 @@ func (e *executor) executeInstallKeys(record *wire.MembershipRecord, install *wi
 	if install.Generation != keys.Generation {
 		return wire.Code_CODE_CONFLICT
 	}
-	standby, err := e.chains.VerifyChain(install.StandbyChain, e.getTime(), signerRoles...)
+	standby, err := e.getChainVerifier().VerifyChain(install.StandbyChain, e.getTime(), signerRoles...)
 	if err != nil || standby.Role != pki.RoleReplicaSigning || standby.Member != member || e.findRevocation(standby) != 0 ||
 		bytes.Equal(standby.PublicKey, activeKey) || e.loadSigningKey(standby.PublicKey) != nil ||
 		!signature.Verify(standby.PublicKey, operation.BuildStandbyProofBytes(e.epoch.ClusterID, activeKey), install.StandbyProof) {

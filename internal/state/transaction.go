@@ -12,6 +12,7 @@ type transactionState struct {
 	// decodedNamespaces and decodingWork account for the large namespace records that may be decoded.
 	decodedNamespaces map[string]bool
 	decodingWork      int64
+	hasPublishedKeys  bool
 }
 
 // selectLimitCode returns code, which names a limit, unless the block's rules predate it.
