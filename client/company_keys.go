@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
@@ -12,19 +13,25 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// RevokeCertificate permanently revokes the key of a certificate of the session's company. For an
-// issuer's CA, that covers everything that it has signed. It needs an operator.
+// RevokeCertificate permanently revokes the key of a certificate of the session's company, and every other key
+// in its series of renewals. For a CA, that covers all that it has signed and their renewals. It needs an operator.
 func (s *Session) RevokeCertificate(ctx context.Context, certificate *x509.Certificate) (WriteResult, error) {
-	if certificate == nil || len(certificate.URIs) != 1 {
-		return WriteResult{}, fmt.Errorf("%w: expected a certificate with one SPIFFE ID", ErrInvalid)
+	if certificate == nil || len(certificate.URIs) != 1 && !certificate.IsCA {
+		return WriteResult{}, fmt.Errorf("%w: expected a CA, or a certificate with one SPIFFE ID", ErrInvalid)
 	}
-	id := certificate.URIs[0]
-	if company, _ := s.client.trust.findCompany(id.Host); company != s.company {
-		return WriteResult{}, fmt.Errorf("%w: the certificate of %s does not belong to %s", ErrDenied, id, s.company)
+	name := certificate.Subject.String()
+	if len(certificate.URIs) == 1 { // An external CA may have none.
+		name = certificate.URIs[0].String()
+		if company, _ := s.client.trust.findCompany(certificate.URIs[0].Host); company != s.company {
+			return WriteResult{}, fmt.Errorf("%w: the certificate of %s does not belong to %s", ErrDenied, name, s.company)
+		}
 	}
-	fingerprint := pki.ComputeFingerprint(certificate)
-	revoke := &wire.Revoke{Target: &wire.Revoke_Fingerprint{Fingerprint: fingerprint[:]}}
-	return s.writeOperations(ctx, "certificate of "+id.String(), &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: revoke}})
+	var operations []*wire.Operation
+	for _, fingerprint := range slices.Compact([]wire.Digest{pki.ComputeFingerprint(certificate), pki.GetFirstKeyFingerprint(certificate)}) {
+		revoke := &wire.Revoke{Target: &wire.Revoke_Fingerprint{Fingerprint: fingerprint[:]}}
+		operations = append(operations, &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: revoke}})
+	}
+	return s.writeOperations(ctx, "certificate of "+name, operations...)
 }
 
 // PublishWrappingKeys makes writers use the wrapping keys in description, the content of the company's

@@ -21,7 +21,7 @@ const maxKeyFileBytes = 1 << 20
 // newCompanyKeyCommands returns the subcommands of `heptad company` that follow the creation of a cluster.
 func newCompanyKeyCommands() []*cobra.Command {
 	return []*cobra.Command{
-		newEnterCommand(), newCreateRootCommand(), newCreateOperatorCommand(), newRevokeCertificateCommand(),
+		newEnterCommand(), newCreateRootCommand(), newCreateOperatorCommand(), newSignWorkloadAuthorityCommand(), newRevokeCertificateCommand(),
 		newReplaceWrappingKeyCommand(), newPublishKeysCommand(), newRewrapCommand(),
 	}
 }
@@ -89,6 +89,26 @@ func newCreateOperatorCommand() *cobra.Command {
 	})
 }
 
+func newSignWorkloadAuthorityCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "sign-workload-ca REQUEST",
+		Short: "Sign an external CA, such as SPIRE's, that certifies only workloads",
+		Long: `Sign a CA's PEM certificate signing request with the root. That CA, and up to two levels of CAs below it,
+can certify any workload of your company, and no operator, issuer or replica. Keys are Ed25519, ECDSA P-256,
+or RSA with 2048 to 4096 bits.`,
+		Example: "  heptad company sign-workload-ca ca.csr --root /mnt/offline/root.pem --output ca.pem",
+		Args:    cobra.ExactArgs(1),
+	}
+	var rootPath, outputPath string
+	addRequiredFlag(command, &rootPath, "root", "`FILE` with the company's root key")
+	addRequiredFlag(command, &outputPath, "output", "certificate `FILE`; must not exist")
+	lifetime := command.Flags().Duration("lifetime", 365*24*time.Hour, "how long the CA is valid")
+	return setOfflineAction(command, func(arguments []string) (string, error) {
+		message := fmt.Sprintf("Created %s. Keep it: `heptad company revoke-certificate` takes it to revoke this CA.", outputPath)
+		return message, provisioning.SignWorkloadAuthority(rootPath, arguments[0], outputPath, time.Now(), *lifetime)
+	})
+}
+
 func newReplaceWrappingKeyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "replace-wrapping-key",
@@ -132,8 +152,9 @@ func newRevokeCertificateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revoke-certificate FILE",
 		Short: "Revoke a certificate of your company, or a former issuer's CA",
-		Long: `Permanently revoke the key of the first certificate in a PEM file. Revoking a CA revokes all that it has
-signed, so first replace the issuer with "heptad company reissue" and restart it and the replica.`,
+		Long: `Permanently revoke the key of the first certificate in a PEM file, and its renewals. Revoking a CA revokes
+all that it has signed, and their renewals. For the issuer's CA, first replace it with "heptad company reissue"
+and restart the issuer and the replica.`,
 		Example: "  heptad company revoke-certificate old-issuer-authority.pem\n  heptad company revoke-certificate billing/credential.pem --ca",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -152,7 +173,11 @@ signed, so first replace the issuer with "heptad company reissue" and restart it
 			if err != nil {
 				return err
 			}
-			return call.printWrite(result, "Revoked the certificate of %s with fingerprint %s", certificate.URIs[0], pki.ComputeFingerprint(certificate))
+			name := certificate.Subject.String()
+			if len(certificate.URIs) == 1 {
+				name = certificate.URIs[0].String()
+			}
+			return call.printWrite(result, "Revoked the certificate of %s with fingerprint %s", name, pki.ComputeFingerprint(certificate))
 		})
 	})
 }

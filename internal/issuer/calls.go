@@ -134,6 +134,10 @@ func (c *call) createTokens(ctx context.Context, message *wire.CreateTokensCall)
 	if err := c.authenticateCaller(pki.RoleOperator); err != nil {
 		return nil, err
 	}
+	// The thief of an earlier CA could otherwise enroll workloads that outlive its revocation.
+	if chain, err := pki.ParseChain(c.request.CallerChain); err != nil || len(c.authority.ListEarlierAuthorities(chain)) > 0 {
+		return nil, fmt.Errorf("%w: %s descends from a replaced CA; create tokens with a credential from `heptad company create-operator`", issuerapi.ErrDenied, c.caller.ID)
+	}
 	if err := checkBatchSize(len(message.GetWorkloadNames())); err != nil {
 		return nil, err
 	}
@@ -227,8 +231,11 @@ func (c *call) renewCertificate(ctx context.Context, request *wire.CertificateRe
 	if c.caller.Role == pki.RoleOperator {
 		lifetime = c.settings.OperatorCertificateLifetime
 	}
-	result, err := c.issueCertificate(c.caller.Role, c.caller.GetName(), request, lifetime.Duration)
-	return []*wire.IssuerResult{result}, err
+	chain, err := c.authority.Renew(c.request.CallerChain, request.PublicKey, pki.NewValidity(c.now, lifetime.Duration, c.clockSkew))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", issuerapi.ErrDenied, err)
+	}
+	return []*wire.IssuerResult{{Kind: &wire.IssuerResult_Chain{Chain: chain}}}, nil
 }
 
 // certifyReplicaKey does not consult the cluster, which may be waiting for this very certificate (K4).

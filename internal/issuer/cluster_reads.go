@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -81,6 +82,10 @@ func (c *call) checkTokenCreator(ctx context.Context, id tokenID) error {
 	creator := &wire.Subject{}
 	if encoded == nil || creator.UnmarshalVT(encoded) != nil {
 		return fmt.Errorf("%w: this issuer has no record of the enrollment token", issuerapi.ErrDenied)
+	}
+	// An operator's fingerprints are those of its key, of its CA unless the root signed it, and of the root.
+	if own := pki.ComputeFingerprint(c.authority.Certificate); len(creator.Fingerprints) > 2 && !bytes.Equal(creator.Fingerprints[1], own[:]) {
+		return fmt.Errorf("%w: the creator of the enrollment token was certified by a replaced CA", issuerapi.ErrDenied)
 	}
 	if err = c.checkAdmission(ctx, creator); err != nil {
 		err = fmt.Errorf("check the creator of the enrollment token: %w", err)

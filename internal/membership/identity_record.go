@@ -40,9 +40,9 @@ func (l *MemberList) DecodeIdentity(record *wire.SignerRecord, publicKey []byte)
 	}}
 }
 
-// ParseFingerprints decodes the fingerprints of one chain and its root.
+// ParseFingerprints decodes the fingerprints of one identity.
 func ParseFingerprints(fields [][]byte) (fingerprints []wire.Digest, isValid bool) {
-	if len(fields) > wire.MaxChainLength+1 || slices.ContainsFunc(fields, func(field []byte) bool { return len(field) != len(wire.Digest{}) }) {
+	if len(fields) > pki.MaxFingerprintCount || slices.ContainsFunc(fields, func(field []byte) bool { return len(field) != len(wire.Digest{}) }) {
 		return nil, false
 	}
 	fingerprints = make([]wire.Digest, len(fields))

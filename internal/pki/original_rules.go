@@ -10,6 +10,7 @@ import (
 // may have been confirmed. It accepts any key, CA and order of certificates, at a cost without a useful bound.
 func (c *Chain) VerifyUnderOriginalRules(root *x509.Certificate, now time.Time, roles ...Role) (*Identity, error) {
 	identity := c.identity
+	identity.Fingerprints = slices.Clip(identity.Fingerprints[:len(c.certificates)]) // A renewal inherited none.
 	now, err := identity.checkClaims(root, now, roles)
 	if err != nil {
 		return nil, err

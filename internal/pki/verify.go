@@ -33,7 +33,8 @@ type Identity struct {
 	PublicKey []byte
 	// NotBefore and NotAfter bound the time in which every certificate of the chain is valid.
 	NotBefore, NotAfter time.Time
-	// Fingerprints identifies each certificate of the chain, leaf first, for revocation (M10).
+	// Fingerprints identifies each certificate of the chain, leaf first, and then what the leaf was renewed
+	// from, for revocation (M10).
 	Fingerprints []wire.Digest
 }
 
@@ -105,6 +106,7 @@ func (c *Chain) parseLeaf() error {
 			c.identity.NotAfter = certificate.NotAfter
 		}
 	}
+	c.identity.Fingerprints = append(c.identity.Fingerprints, c.listInheritedFingerprints()...)
 	return nil
 }
 

@@ -25,6 +25,8 @@ func TestPowersOfCompanies(t *testing.T) {
 		{"two cannot read another's secrets", testMinorityReads},
 		{"q set a quota", testQuotaAndProtocolVersion},
 		{"one replaces its issuer and operators", testIssuerReplacement},
+		{"one admits and revokes an external CA", testExternalAuthority},
+		{"one revokes renewals with their origin", testRenewalsEndWithTheirOrigin},
 		{"one recovers from the loss of its issuer", testRecoveryKey},
 	} {
 		// The helpers of the shared cluster fail the parent test, so the steps are not subtests.
