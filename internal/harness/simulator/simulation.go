@@ -251,5 +251,6 @@ func RunSeed(options Options) Outcome {
 	if s.RunFor(options.FaultDuration) == nil && s.Converge() == nil {
 		s.requireFaultTolerance()
 	}
+	s.checkReplay()
 	return s.GetOutcome()
 }

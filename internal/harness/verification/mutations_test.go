@@ -140,6 +140,16 @@ var mutations = []mutation{
 		},
 	},
 	{
+		name:      "execution_reads_wall_clock",
+		edits:     []edit{{"internal/pki/verify.go", "if now.IsZero() {", "if false {"}},
+		detectors: []detector{{simulatorPackage, "TestLogsReplayOnOtherMachines", "the results at sequence=\\d+ differ"}},
+	},
+	{
+		name:      "execution_reads_time_zone",
+		edits:     []edit{{"internal/pki/parse.go", "return certificate, reparseValidity(certificate)", "return certificate, nil"}},
+		detectors: []detector{{simulatorPackage, "TestLogsReplayOnOtherMachines", "the state digest at sequence=\\d+ differs"}},
+	},
+	{
 		name:      "no_replay_check",
 		edits:     []edit{{"internal/state/execute.go", "e.outcomeRecord); outcome != nil", "e.outcomeRecord); false"}},
 		detectors: []detector{{simulatorPackage, "TestExecutedWriteThatIsOrderedAgainHasNoEffect", "exactly_once at .*P3 violated"}},
