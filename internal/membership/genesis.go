@@ -35,7 +35,7 @@ func NewParameters(rotationInterval time.Duration) *wire.Parameters {
 		// Log time decides expiry, so a primary must not be able to advance it by a whole interval.
 		MaxClockSkewNs:           int64(min(30*time.Second, rotationInterval/2)),
 		CheckpointIntervalBlocks: 8192,
-		CheckpointIntervalBytes:  16 << 20,
+		CheckpointIntervalBytes:  32 << 20,
 	}
 }
 
