@@ -18,7 +18,7 @@ func TestReadDoesNotModifyInode(t *testing.T) {
 		store, err := directory.openStore()
 		require.NoError(t, err)
 		if isNew {
-			require.NoError(t, store.ApplyWrites([]mvcc.Write{{Key: []byte("key"), Value: make([]byte, 100)}}))
+			require.NoError(t, applyWrites(store, []mvcc.Write{{Key: []byte("key"), Value: make([]byte, 100)}}))
 		}
 		path := store.files.getPath(1, valueFileSuffix)
 		require.NoError(t, os.Chtimes(path, time.Unix(1, 0), time.Now()))

@@ -3,6 +3,8 @@ package kvstore
 import (
 	"context"
 	"time"
+
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 
 // These determine the erasure time in docs/storage.md. A step moves up to minRelocationBytes, so a pass
@@ -44,7 +46,7 @@ func (p *erasurePass) runStep(s *Store) error {
 		p.startTime, p.lastOldHeader = time.Now(), new(s.getLastHeader())
 		return s.values.expireFilesWithDeadBytes()
 	case p.lastOldHeader != nil && !s.getLastHeader().supersedes(*p.lastOldHeader):
-		return s.commitWrites(nil)
+		return s.runCommit(mvcc.Commit{Batches: func(func([]mvcc.Write, error) bool) {}})
 	default:
 		p.lastOldHeader = nil
 		return s.removeUnusedValueFiles()

@@ -36,9 +36,9 @@ func TestDeletedValuesLeaveFilesOfIdleStore(t *testing.T) {
 			writes[index].Value = bytes.Repeat(secret, repeatCount)
 			deletions = append(deletions, mvcc.Write{Key: writes[index].Key})
 		}
-		require.NoError(t, store.ApplyWrites(writes))
+		require.NoError(t, applyWrites(store, writes))
 		time.Sleep(erasurePassInterval + 2*erasureStepInterval) // A pass has just started.
-		require.NoError(t, store.ApplyWrites(deletions))
+		require.NoError(t, applyWrites(store, deletions))
 		require.GreaterOrEqual(t, len(disktest.FindFilesContaining(t, disk, directory.path, secret)), 3)
 
 		time.Sleep(40 * time.Minute)

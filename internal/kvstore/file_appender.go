@@ -14,32 +14,37 @@ const (
 	// all submitted writes, so a checkpoint must not submit its megabytes together.
 	writebackBytes = 128 << 10
 
-	minPacedBytesPerSecond = 32 << 20
-	maxPacedDuration       = time.Second
+	// stagingWritebackBytes applies outside a commit, where the replica catches up and has no vote to delay.
+	stagingWritebackBytes = 2 << 20
+
+	pacedBytesPerSecond = 32 << 20
 	// pacedBurstCount absorbs the overshoot of a sleep.
 	pacedBurstCount = 2
 )
 
-// writebackPacer spreads a commit's writes over a quarter of the time since the previous commit
-// started, so that the disk stays idle for most syncs of the WAL. Under a backlog of commits that
-// time shrinks until the pacer no longer delays them.
+// writebackPacer slows a commit's writes, so that the disk stays idle for most syncs of the WAL, unless
+// that would make execution wait.
 type writebackPacer struct {
 	// limiter is nil outside a commit.
-	limiter       *rate.Limiter
-	lastStartTime time.Time
+	limiter  *rate.Limiter
+	isBehind func() bool
 }
 
-func (p *writebackPacer) startCommit(byteCount int) {
-	now := time.Now()
-	duration := min(now.Sub(p.lastStartTime)/4, maxPacedDuration) + 1
-	bytesPerSecond := max(minPacedBytesPerSecond, float64(byteCount)/duration.Seconds())
-	p.limiter, p.lastStartTime = rate.NewLimiter(rate.Limit(bytesPerSecond/writebackBytes), pacedBurstCount), now
+func (p *writebackPacer) startCommit(isBehind func() bool) {
+	p.limiter, p.isBehind = rate.NewLimiter(pacedBytesPerSecond/writebackBytes, pacedBurstCount), isBehind
 }
 
-func (p *writebackPacer) finishCommit() { p.limiter = nil }
+func (p *writebackPacer) finishCommit() { *p = writebackPacer{} }
+
+func (p *writebackPacer) getStepBytes() int {
+	if p.limiter == nil {
+		return stagingWritebackBytes
+	}
+	return writebackBytes
+}
 
 func (p *writebackPacer) waitForTurn() {
-	if p.limiter != nil {
+	if p.limiter != nil && (p.isBehind == nil || !p.isBehind()) {
 		time.Sleep(p.limiter.Reserve().Delay())
 	}
 }
@@ -59,7 +64,7 @@ type fileAppender struct {
 func (a *fileAppender) getLength() int64 { return a.writtenBytes + int64(len(a.buffer)) }
 
 func (a *fileAppender) appendBytes(data []byte) {
-	if a.buffer = append(a.buffer, data...); len(a.buffer) < writebackBytes {
+	if a.buffer = append(a.buffer, data...); len(a.buffer) < a.pacer.getStepBytes() {
 		return
 	}
 	// Whole pages only: a page that is written again may have to wait for its writeback.

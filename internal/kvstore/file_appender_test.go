@@ -8,23 +8,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestPacerSpreadsCommitsAndYieldsToBacklog(t *testing.T) {
+func TestPacerDelaysOnlyCommitsThatAreNotBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var pacer writebackPacer
-		measureCommit := func(byteCount int) time.Duration {
+		measureWrites := func() time.Duration {
 			start := time.Now()
-			pacer.startCommit(byteCount)
-			defer pacer.finishCommit()
-			for range byteCount / writebackBytes {
+			for range pacedBytesPerSecond / writebackBytes {
 				pacer.waitForTurn()
 			}
 			return time.Since(start)
 		}
-		require.InEpsilon(t, time.Second/2, measureCommit(minPacedBytesPerSecond/2), 0.05)
-		require.InEpsilon(t, time.Second/8, measureCommit(minPacedBytesPerSecond/2), 0.05)
-		require.InEpsilon(t, time.Second/32, measureCommit(minPacedBytesPerSecond/2), 0.05)
-		time.Sleep(time.Minute)
-		require.InEpsilon(t, maxPacedDuration, measureCommit(10*minPacedBytesPerSecond), 0.05)
-		require.Zero(t, measureCommit(writebackBytes))
+		isBehind := false
+		pacer.startCommit(func() bool { return isBehind })
+		require.InEpsilon(t, time.Second, measureWrites(), 0.05)
+		isBehind = true
+		require.Zero(t, measureWrites())
+		isBehind = false
+		pacer.finishCommit()
+		require.Zero(t, measureWrites())
 	})
 }

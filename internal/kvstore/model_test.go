@@ -61,7 +61,7 @@ func (m *storeModel) writeRecords(keyCount int) {
 		}
 		writes = append(writes, write)
 	}
-	require.NoError(m.t, m.store.ApplyWrites(writes))
+	require.NoError(m.t, applyWrites(m.store, writes))
 }
 
 // stageRange returns a function that installs the range.
@@ -147,7 +147,7 @@ func TestStoreSurvivesPowerCutAtEveryOperationOfSweepCycles(t *testing.T) {
 	history := []map[string][]byte{{}}
 	images := disktest.CollectCrashImages(func(fileSystem vfs.FS, completeStep func()) {
 		model := newStoreModel(t, fileSystem)
-		for _, keyCount := range []int{700, 300, 300, 100, 100, 300, 100, 100, 100} {
+		for _, keyCount := range []int{700, 300, 300, 100, 100, 300, 100, 100, 100, 300, 300} {
 			model.writeRecords(keyCount)
 			history = append(history, maps.Clone(model.records))
 			completeStep()
@@ -223,7 +223,7 @@ func TestStoreDetectsDamageAtEveryByteAndRefusesNewerFormat(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	model := newStoreModel(t, disk)
 	writes := []mvcc.Write{{Key: []byte("a"), Value: []byte("inline")}, {Key: []byte("b"), Value: make([]byte, 100)}}
-	require.NoError(t, model.store.ApplyWrites(writes))
+	require.NoError(t, applyWrites(model.store, writes))
 	require.NoError(t, model.store.Close())
 	for magic, path := range map[string]string{
 		indexFileMagic: model.store.files.getPath(2, indexFileSuffix),
@@ -249,11 +249,11 @@ func TestStoreDetectsDamageAtEveryByteAndRefusesNewerFormat(t *testing.T) {
 
 func TestSweepMovesNoDamagedValue(t *testing.T) {
 	model := newStoreModel(t, vfs.NewMem())
-	require.NoError(t, model.store.ApplyWrites([]mvcc.Write{{Key: []byte("a"), Value: make([]byte, 100)}}))
+	require.NoError(t, applyWrites(model.store, []mvcc.Write{{Key: []byte("a"), Value: make([]byte, 100)}}))
 	require.NoError(t, model.store.Close())
 	disktest.FlipBit(t, model.directory.fileSystem, model.store.files.getPath(1, valueFileSuffix), 50)
 	model.openStore()
-	require.ErrorIs(t, model.store.ApplyWrites(nil), diskfile.ErrCorrupt)
+	require.ErrorIs(t, applyWrites(model.store, nil), diskfile.ErrCorrupt)
 	require.NoError(t, model.store.Close())
 	_, err := model.directory.openStore()
 	require.ErrorIs(t, err, diskfile.ErrCorrupt)

@@ -100,7 +100,7 @@ func (s *storeBenchmark) writeKeys(b *testing.B, count int, getIndex func(int) i
 			recordBytes += len(write.Key) + len(write.Value)
 		}
 		secondsBefore, start := getProcessStatistics(b).CPUTime(), time.Now()
-		require.NoError(b, s.store.ApplyWrites(writes))
+		require.NoError(b, applyWrites(s.store, writes))
 		longestCommit, cpuSeconds = max(longestCommit, time.Since(start)), cpuSeconds+getProcessStatistics(b).CPUTime()-secondsBefore
 	}
 	b.ReportMetric(cpuSeconds*1e6/float64(count), "cpu-us/write")

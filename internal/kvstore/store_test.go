@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -43,6 +44,19 @@ func (d testDirectory) joinPath(name string) string { return d.fileSystem.PathJo
 
 func (d testDirectory) openStore() (*Store, error) {
 	return Open(d.fileSystem, d.path, Options{CorruptionMarkerPath: d.path + ".corrupt"})
+}
+
+// applyWrites commits writes, which may be in any order, in several batches of which the lowest comes last.
+func applyWrites(store *Store, writes []mvcc.Write) error {
+	writes = slices.SortedFunc(slices.Values(writes), func(first, second mvcc.Write) int { return bytes.Compare(first.Key, second.Key) })
+	batches := slices.Collect(slices.Chunk(writes, len(writes)/4+1))
+	return store.ApplyCommit(mvcc.Commit{Batches: func(yield func([]mvcc.Write, error) bool) {
+		for index := range batches {
+			if !yield(batches[(index+1)%len(batches)], nil) {
+				return
+			}
+		}
+	}})
 }
 
 func openStore(t testing.TB, directory testDirectory) (*Store, *mvcc.Database) {
@@ -166,7 +180,7 @@ func TestStoreFailsAfterAnyFailedSync(t *testing.T) {
 			return
 		}
 		require.ErrorIs(t, err, diskfile.ErrFatal)
-		require.ErrorIs(t, store.ApplyWrites(nil), diskfile.ErrFatal)
+		require.ErrorIs(t, applyWrites(store, nil), diskfile.ErrFatal)
 		require.NoError(t, store.Close())
 		requireRecoveredStore(t, disktest.CrashImage{Disk: disk.CrashClone(vfs.CrashCloneCfg{}), CompletedSteps: completedSteps}, reference)
 	}

@@ -2,7 +2,6 @@ package kvstore
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/rivenmoor/heptad/internal/kvstore/keyindex"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
@@ -17,44 +16,49 @@ const (
 	minRelocationBytes = 4 << 20
 )
 
-// ApplyWrites implements mvcc.Store.
-func (s *Store) ApplyWrites(writes []mvcc.Write) error {
-	compareKeys := func(first, second mvcc.Write) int { return bytes.Compare(first.Key, second.Key) }
-	if !slices.IsSortedFunc(writes, compareKeys) {
-		writes = slices.SortedFunc(slices.Values(writes), compareKeys)
-	}
-	return s.runWrite(func() error { return s.commitWrites(writes) })
+// ApplyCommit implements mvcc.Store.
+func (s *Store) ApplyCommit(commit mvcc.Commit) error {
+	return s.runWrite(func() error { return s.runCommit(commit) })
 }
 
-// commitWrites takes writes in key order, and advances the sweep even without any.
-func (s *Store) commitWrites(writes []mvcc.Write) error {
-	byteCount := 0
-	for _, write := range writes {
-		if byteCount += len(write.Key); write.Origin == nil {
-			byteCount += len(write.Value)
-		}
-	}
-	s.files.pacer.startCommit(byteCount)
+// runCommit advances the sweep even if there is no write.
+func (s *Store) runCommit(commit mvcc.Commit) error {
+	s.files.pacer.startCommit(commit.IsBehind)
 	defer s.files.pacer.finishCommit()
 	oldLiveBytes := s.values.sumLiveBytes()
-	changes := changeList{changes: make([]keyindex.Change, 0, len(writes))}
+	update := newIndexUpdate(&s.values, s.current.index)
+	file := indexFile{indexHeader: s.getLastHeader().getSuccessor()}
 	var builder keyindex.Builder
-	for _, write := range writes {
-		reference, err := changes.addWrite(&s.values, s.current.index, write)
+	var lastKey []byte
+	var laterLeaves []keyindex.Leaf
+	changeBytes := 0
+	for writes, err := range commit.Batches {
 		if err != nil {
 			return err
 		}
-		builder.Add(write.Key, reference)
+		if bytes.Compare(writes[0].Key, lastKey) < 0 {
+			changeBytes, laterLeaves = builder.GetByteCount(), builder.Finish()
+		}
+		for _, write := range writes {
+			reference, err := update.addWrite(write)
+			if err != nil {
+				return err
+			}
+			builder.Add(write.Key, reference)
+		}
+		update.applyChanges()
+		lastKey = writes[len(writes)-1].Key
 	}
-	peakLiveBytes := s.values.sumLiveBytes()
-	index := changes.applyTo(&s.values, s.current.index)
+	changeBytes += builder.GetByteCount()
+	file.changes = append(builder.Finish(), laterLeaves...)
+	peakLiveBytes := s.values.sumLiveBytes() - update.movedBytes
+	index := update.finishUpdate()
 	addedBytes, freedBytes := peakLiveBytes-oldLiveBytes, peakLiveBytes-s.values.sumLiveBytes()
 
 	// A cycle ends before the changes outgrow the index, which bounds the time to open, and before
-	// the added and freed values outgrow the live ones, which bounds the disk use.
-	sweepBytes := max(minSweepBytes, index.GetByteCount()/maxSweepStepCount, builder.GetByteCount(),
-		int(float64(index.GetByteCount())*float64(addedBytes+freedBytes)/float64(max(1, peakLiveBytes))))
-	file := indexFile{indexHeader: s.getLastHeader().getSuccessor(), changes: builder.Finish()}
+	// the freed values outgrow the live ones, which bounds the disk use.
+	sweepBytes := max(minSweepBytes, index.GetByteCount()/maxSweepStepCount, changeBytes,
+		int(float64(index.GetByteCount())*float64(freedBytes)/float64(max(1, peakLiveBytes-freedBytes))))
 	index, err := s.sweepRange(index, &file, sweepBytes, max(minRelocationBytes, addedBytes+freedBytes))
 	if err != nil {
 		return err
@@ -69,7 +73,7 @@ func (s *Store) getLastHeader() indexHeader { return s.indexHeaders[len(s.indexH
 // that refers to the copies. A sparse file is thus empty after one cycle.
 func (s *Store) sweepRange(index keyindex.Tree, file *indexFile, sweepBytes int, relocationBytes int64) (_ keyindex.Tree, err error) {
 	var builder keyindex.Builder
-	var relocations changeList
+	relocations := newIndexUpdate(&s.values, index)
 	var value []byte
 	index.Scan(file.start, nil, func(key, reference []byte) bool {
 		if builder.GetByteCount() >= sweepBytes || relocationBytes <= 0 {
@@ -78,7 +82,7 @@ func (s *Store) sweepRange(index keyindex.Tree, file *indexFile, sweepBytes int,
 		}
 		if location, isInFile := decodeLocation(reference); isInFile && s.values.isSparse(location.fileNumber) {
 			if value, err = s.values.files[location.fileNumber].readValue(value[:0], location); err == nil {
-				reference, err = relocations.addWrite(&s.values, index, mvcc.Write{Key: bytes.Clone(key), Value: value})
+				reference, err = relocations.addWrite(mvcc.Write{Key: bytes.Clone(key), Value: value})
 			}
 			relocationBytes -= int64(location.length)
 		}
@@ -86,31 +90,53 @@ func (s *Store) sweepRange(index keyindex.Tree, file *indexFile, sweepBytes int,
 		return err == nil
 	})
 	file.rangeContent = builder.Finish()
-	return relocations.applyTo(&s.values, index), err
+	return relocations.finishUpdate(), err
 }
 
-// changeList collects changes of the index, and keeps the value log's live bytes in step with them.
-type changeList struct {
-	changes []keyindex.Change
-	// references is the arena of the changes' values.
+// indexUpdate derives an index from oldIndex, and keeps the value log's live bytes in step with it.
+type indexUpdate struct {
+	values          *valueLog
+	oldIndex, index keyindex.Tree
+	// changes are not in index yet, and references is the arena of their values.
+	changes    []keyindex.Change
 	references []byte
+	// freedBytes, by file number, count as live until the end, because later writes may have them as their origin.
+	freedBytes map[uint64]int64
+	movedBytes int64
 }
 
-// addWrite appends the value to values, unless index has its origin, and retains the key. The reference is empty for a deletion.
-func (c *changeList) addWrite(values *valueLog, index keyindex.Tree, write mvcc.Write) (reference []byte, err error) {
-	if offset := len(c.references); write.Value != nil {
-		if location, isStored := values.findOrigin(index, write); isStored {
-			c.references = location.appendReference(c.references)
-		} else if c.references, err = values.appendValue(c.references, write.Value); err != nil {
+func newIndexUpdate(values *valueLog, index keyindex.Tree) *indexUpdate {
+	return &indexUpdate{values: values, oldIndex: index, index: index, freedBytes: map[uint64]int64{}}
+}
+
+// addWrite retains the key. The reference is empty for a deletion, and valid until applyChanges.
+func (u *indexUpdate) addWrite(write mvcc.Write) (reference []byte, err error) {
+	if offset := len(u.references); write.Value != nil {
+		if location, isStored := u.values.findOrigin(u.oldIndex, write); isStored {
+			u.references, u.movedBytes = location.appendReference(u.references), u.movedBytes+int64(location.length)
+		} else if u.references, err = u.values.appendValue(u.references, write.Value); err != nil {
 			return nil, err
 		}
-		reference = c.references[offset:]
-		values.addLiveBytes(reference, 1)
+		reference = u.references[offset:]
+		u.values.addLiveBytes(reference, 1)
 	}
-	c.changes = append(c.changes, keyindex.Change{Key: write.Key, Value: reference})
+	u.changes = append(u.changes, keyindex.Change{Key: write.Key, Value: reference})
 	return reference, nil
 }
 
-func (c *changeList) applyTo(values *valueLog, index keyindex.Tree) keyindex.Tree {
-	return index.Apply(c.changes, func(reference []byte) { values.addLiveBytes(reference, -1) })
+func (u *indexUpdate) applyChanges() {
+	u.index = u.index.Apply(u.changes, func(reference []byte) {
+		if location, isInFile := decodeLocation(reference); isInFile {
+			u.freedBytes[location.fileNumber] += int64(location.length)
+		}
+	})
+	u.changes, u.references = u.changes[:0], u.references[:0]
+}
+
+func (u *indexUpdate) finishUpdate() keyindex.Tree {
+	u.applyChanges()
+	for number, byteCount := range u.freedBytes {
+		u.values.files[number].liveBytes -= byteCount
+	}
+	return u.index
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sort"
 )
 
 // defaultTargetChunkBytes determines the chunk boundaries and thus the state digest, so it is part
@@ -21,6 +22,8 @@ const (
 
 const (
 	oldValueBufferBytes = 16 << 10
+	// A batch of minBatchBytes is still in the CPU cache, with its index entries, when the store receives it.
+	minBatchBytes = 128 << 10
 	// minMovedBytes is the length from which writing a value again costs more CPU time than finding its origin.
 	minMovedBytes = 256
 )
@@ -29,7 +32,7 @@ const (
 type PendingCheckpoint struct {
 	Sequence uint64
 	// Pause, if set, is called by Persist after about every 250 microseconds of work, so that the caller can
-	// leave the core to requests. isBehind reports that a third of the changes for the next checkpoint exist.
+	// leave the core to requests. isBehind reports that a sleep could make execution wait.
 	Pause    func(isBehind bool)
 	database *Database
 	changes  *overlay
@@ -59,12 +62,8 @@ func (p *PendingCheckpoint) Persist() (*Snapshot, error) {
 		return nil, fmt.Errorf("checkpoint is not the oldest pending one: sequence=%d", p.Sequence)
 	}
 
-	builder := checkpointBuilder{previous: previous, changes: p.changes, targetChunkBytes: d.targetChunkBytes, pause: p.pause, findMove: d.FindMove, origins: map[*byte]*Origin{}}
-	if err := builder.applyChanges(); err != nil {
-		return nil, fmt.Errorf("digest checkpoint %d: %w", p.Sequence, err)
-	}
-	table := newChunkTable(p.Sequence, builder.chunks)
-	if err := d.store.ApplyWrites(slices.Concat(table.buildMetadataWrites(previous.table.chunks), builder.writes)); err != nil {
+	builder := &checkpointBuilder{pending: p, previous: previous, origins: map[*byte]*Origin{}}
+	if err := d.store.ApplyCommit(Commit{Batches: builder.yieldBatches, IsBehind: builder.isBehind}); err != nil {
 		return nil, fmt.Errorf("write checkpoint %d: %w", p.Sequence, err)
 	}
 	if err := d.discardObsoleteChunks(p.Sequence); err != nil {
@@ -74,7 +73,7 @@ func (p *PendingCheckpoint) Persist() (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	durable := newBase(storeSnapshot, table)
+	durable := newBase(storeSnapshot, builder.table)
 	durable.lastChanges.Store(p.changes)
 	snapshot := newSnapshot(durable)
 	d.mutex.Lock()
@@ -86,30 +85,20 @@ func (p *PendingCheckpoint) Persist() (*Snapshot, error) {
 	return snapshot, nil
 }
 
-func (p *PendingCheckpoint) pause() {
-	if p.Pause != nil {
-		p.database.mutex.RLock()
-		isBehind := len(p.database.current.overlays) > 2 || p.database.current.limit > p.changes.lastPosition/3
-		p.database.mutex.RUnlock()
-		p.Pause(isBehind)
-	}
-}
-
-// checkpointBuilder derives a checkpoint's chunks and data writes from its predecessor.
+// checkpointBuilder derives a checkpoint's chunks and writes from its predecessor.
 type checkpointBuilder struct {
-	previous         *base
-	changes          *overlay
-	targetChunkBytes uint64
-	// pause is called whenever workNs reaches pauseIntervalNs.
-	pause  func()
-	workNs int
+	pending  *PendingCheckpoint
+	previous *base
+	// workNs is the work since the last pause, and progress the processed fraction of the changes.
+	workNs   int
+	progress float64
 
-	findMove MoveFinder
 	// origins holds the moved values, by the address of their first byte in changes.
 	origins map[*byte]*Origin
 
 	chunks []*chunk
-	// writes holds the changes that have an effect, in key order.
+	table  *chunkTable
+	// writes holds the next batch: the changes that have an effect, in key order.
 	writes         []Write
 	oldValueBuffer []byte
 	// splitBudget is how many more bytes this checkpoint may rehash in splits that could wait. Evenly
@@ -118,38 +107,62 @@ type checkpointBuilder struct {
 }
 
 // getSplitBytes returns the size above which a chunk splits as the budget allows.
-func (b *checkpointBuilder) getSplitBytes() uint64 { return b.targetChunkBytes * 3 / 2 }
+func (b *checkpointBuilder) getSplitBytes() uint64 {
+	return b.pending.database.targetChunkBytes * 3 / 2
+}
 
 // getMaxChunkBytes returns the size above which a chunk splits at once.
-func (b *checkpointBuilder) getMaxChunkBytes() uint64 { return b.targetChunkBytes * 4 }
+func (b *checkpointBuilder) getMaxChunkBytes() uint64 { return b.pending.database.targetChunkBytes * 4 }
+
+// isBehind reports that at this pace the checkpoint would not be computed when half of the changes for the next
+// exist. Execution stops if it is not durable when all of them do.
+func (b *checkpointBuilder) isBehind() bool {
+	d := b.pending.database
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return len(d.current.overlays) > 2 || 2*float64(d.current.limit) > b.progress*float64(b.pending.changes.lastPosition)
+}
 
 func (b *checkpointBuilder) addWork(durationNs int) {
-	if b.workNs += durationNs; b.workNs >= pauseIntervalNs {
+	if b.workNs += durationNs; b.workNs >= pauseIntervalNs && b.pending.Pause != nil {
 		b.workNs = 0
-		b.pause()
+		b.pending.Pause(b.isBehind())
 	}
 }
 
-func (b *checkpointBuilder) applyChanges() error {
+// yieldBatches implements Commit.Batches, and sets b.table.
+func (b *checkpointBuilder) yieldBatches(yield func([]Write, error) bool) {
 	changes := b.sortChanges()
+	totalCount, chunks := len(changes), b.previous.table.chunks
 	b.writes, b.oldValueBuffer = changes[:0], make([]byte, 0, oldValueBufferBytes)
-	for index, entry := range b.previous.table.chunks {
-		end, changeCount := b.previous.table.getEnd(index), 0
-		for changeCount < len(changes) && isBelowEnd(changes[changeCount].Key[1:], end) {
-			changeCount++
+	batchBytes := 0
+	for index, entry := range chunks {
+		end := b.previous.table.getEnd(index)
+		changeCount := sort.Search(len(changes), func(index int) bool { return !isBelowEnd(changes[index].Key[1:], end) })
+		for _, change := range changes[:changeCount] {
+			batchBytes += len(change.Key) + len(change.Value)
 		}
 		if err := b.updateChunk(entry, end, changes[:changeCount]); err != nil {
-			return err
+			yield(nil, err)
+			return
 		}
 		changes = changes[changeCount:]
+		b.progress = 1 - float64(len(changes))/float64(max(1, totalCount))
+		if len(b.writes) > 0 && (batchBytes >= minBatchBytes || index == len(chunks)-1) {
+			if !yield(b.writes, nil) {
+				return
+			}
+			b.writes, batchBytes = b.writes[len(b.writes):], 0
+		}
 	}
-	return nil
+	b.table = newChunkTable(b.pending.Sequence, b.chunks)
+	yield(b.table.buildMetadataWrites(chunks), nil)
 }
 
 // sortChanges copies the keys next to each other, which spares the sort most cache misses.
 func (b *checkpointBuilder) sortChanges() []Write {
-	changes, keys := make([]Write, 0, b.changes.keyCount), make([]byte, 0, b.changes.keyCount+b.changes.keyByteCount)
-	b.changes.visitChanges(func(key, value []byte) {
+	changes, keys := make([]Write, 0, b.pending.changes.keyCount), make([]byte, 0, b.pending.changes.keyCount+b.pending.changes.keyByteCount)
+	b.pending.changes.visitChanges(func(key, value []byte) {
 		start := len(keys)
 		keys = append(append(keys, dataPrefix), key...)
 		changes = append(changes, Write{Key: slices.Clip(keys[start:]), Value: value})
@@ -210,14 +223,14 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 
 // recordMove takes a replaced record under its Store key.
 func (b *checkpointBuilder) recordMove(storeKey, oldValue []byte) {
-	if b.findMove == nil || len(oldValue) < minMovedBytes {
+	if b.pending.database.FindMove == nil || len(oldValue) < minMovedBytes {
 		return
 	}
-	targetKey, start, end := b.findMove(storeKey[1:], oldValue)
+	targetKey, start, end := b.pending.database.FindMove(storeKey[1:], oldValue)
 	if targetKey == nil || end-start < minMovedBytes {
 		return
 	}
-	if value, _ := b.changes.findChange(hashKey(targetKey), targetKey, unlimited); bytes.Equal(value, oldValue[start:end]) {
+	if value, _ := b.pending.changes.findChange(hashKey(targetKey), targetKey, unlimited); bytes.Equal(value, oldValue[start:end]) {
 		b.origins[&value[0]] = &Origin{Key: storeKey, Offset: start}
 	}
 }
@@ -226,7 +239,7 @@ func (b *checkpointBuilder) recordMove(storeKey, oldValue []byte) {
 // resulting chunk exceeds getSplitBytes only if it is a single record. If totalSum, the sum of the records, is
 // not nil, the last chunk's sum follows by subtraction and its records are not read.
 func (b *checkpointBuilder) splitChunk(start, end []byte, writes []Write, byteCount uint64, totalSum *latticeSum) error {
-	pieceBytes := byteCount / (byteCount/b.targetChunkBytes + 1)
+	pieceBytes := byteCount / (byteCount/b.pending.database.targetChunkBytes + 1)
 	piece := &chunk{start: start, sum: new(latticeSum)}
 	finishPiece := func() {
 		piece.digest = piece.sum.computeDigest()
@@ -270,7 +283,7 @@ func (i *writeIterator) advance() { i.writes = i.writes[1:] }
 func (b *checkpointBuilder) appendChunk(entry *chunk) {
 	if len(b.chunks) > 0 {
 		last := b.chunks[len(b.chunks)-1]
-		if byteCount := last.byteCount + entry.byteCount; last.byteCount == 0 || entry.byteCount == 0 || byteCount <= b.targetChunkBytes/2 {
+		if byteCount := last.byteCount + entry.byteCount; last.byteCount == 0 || entry.byteCount == 0 || byteCount <= b.pending.database.targetChunkBytes/2 {
 			sum := *last.sum
 			sum.addSum(entry.sum)
 			b.chunks[len(b.chunks)-1] = &chunk{start: last.start, byteCount: byteCount, sum: &sum, digest: sum.computeDigest()}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -28,11 +29,22 @@ func (s *observedStore) OpenSnapshot() (StoreSnapshot, error) {
 	return &observedSnapshot{StoreSnapshot: snapshot, store: s}, err
 }
 
-func (s *observedStore) ApplyWrites(writes []Write) error {
+func (s *observedStore) ApplyCommit(commit Commit) error {
+	var writes []Write
+	for batch, err := range commit.Batches {
+		if err != nil {
+			return err
+		}
+		writes = append(writes, batch...)
+	}
 	if s.beforeWrite != nil {
 		s.beforeWrite(writes)
 	}
-	return s.MemoryStore.ApplyWrites(writes)
+	return s.MemoryStore.ApplyCommit(buildCommit(writes...))
+}
+
+func buildCommit(writes ...Write) Commit {
+	return Commit{Batches: func(yield func([]Write, error) bool) { yield(writes, nil) }}
 }
 
 type observedSnapshot struct {
@@ -216,7 +228,7 @@ func TestOpenRejectsDamagedMetadata(t *testing.T) {
 		{Write{Key: []byte{manifestPrefix}, Value: wire.Encode(&wire.SnapshotManifest{FormatVersion: 2})}, wire.ErrFormatVersion},
 	} {
 		damaged := store.Clone()
-		require.NoError(t, damaged.ApplyWrites([]Write{test.write}))
+		require.NoError(t, damaged.ApplyCommit(buildCommit(test.write)))
 		_, err := Open(damaged)
 		require.ErrorIs(t, err, test.expected)
 	}
@@ -315,5 +327,33 @@ func BenchmarkOpenAndCheckpointSmallDatabase(b *testing.B) {
 		database, err := Open(NewMemoryStore())
 		require.NoError(b, err)
 		commitCheckpoint(b, database, writes)
+	}
+}
+
+func TestCheckpointKeepsPaceWithExecution(t *testing.T) {
+	const keyCount = 10_000
+	for nextKeyCount, expectedSleepFraction := range map[int]float64{0: 1, keyCount / 4: 0.5, keyCount * 2 / 3: 0} {
+		database := openDatabase(t, NewMemoryStore())
+		database.targetChunkBytes = 64 << 10
+		commitWrites := func(writes []Write) {
+			batch := database.Begin()
+			for _, write := range writes {
+				batch.Set(write.Key, write.Value)
+			}
+			batch.Commit(database.GetSequence()+1, 0)
+		}
+		commitCheckpoint(t, database, buildWrites(0, keyCount, strings.Repeat("a", 2000)))
+		commitWrites(buildWrites(0, keyCount, strings.Repeat("b", 2000)))
+		pending := database.Freeze()
+		commitWrites(buildWrites(0, nextKeyCount, strings.Repeat("c", 2000)))
+		var pauseCount, sleepCount float64
+		pending.Pause = func(isBehind bool) {
+			if pauseCount++; !isBehind {
+				sleepCount++
+			}
+		}
+		_, err := pending.Persist()
+		require.NoError(t, err)
+		require.InDelta(t, expectedSleepFraction, sleepCount/pauseCount, 0.2, "nextKeyCount=%d", nextKeyCount)
 	}
 }

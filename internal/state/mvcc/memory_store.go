@@ -49,8 +49,15 @@ func (s *MemoryStore) OpenSnapshot() (StoreSnapshot, error) {
 	return memorySnapshot{s.records.Copy()}, nil
 }
 
-// ApplyWrites implements Store.
-func (s *MemoryStore) ApplyWrites(writes []Write) error {
+// ApplyCommit implements Store.
+func (s *MemoryStore) ApplyCommit(commit Commit) error {
+	var writes []Write
+	for batch, err := range commit.Batches {
+		if err != nil {
+			return err
+		}
+		writes = append(writes, batch...)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.writeError != nil {

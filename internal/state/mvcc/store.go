@@ -7,6 +7,7 @@ package mvcc
 
 import (
 	"errors"
+	"iter"
 
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -34,8 +35,8 @@ type Write struct {
 	Origin *Origin
 }
 
-// Origin states that a value is the bytes from Offset on of the stored value of Key. The same call of
-// ApplyWrites replaces or deletes Key, and no other write has it as its origin.
+// Origin states that a value is the bytes from Offset on of the stored value of Key. The same Commit
+// replaces or deletes Key, and no other write has it as its origin.
 type Origin struct {
 	Key    []byte
 	Offset int
@@ -44,6 +45,16 @@ type Origin struct {
 // MoveFinder takes a record that is being replaced. It returns the key, or nil, under which
 // value[start:end] may live on. The answer is verified and affects only the bytes written.
 type MoveFinder func(key, value []byte) (targetKey []byte, start, end int)
+
+// Commit is an atomic change of a Store. Its writes arrive in batches, so that the disk works while the
+// later ones are computed.
+type Commit struct {
+	// Batches yields non-empty batches in strictly ascending key order. The last may instead precede all others.
+	// An error abandons the commit.
+	Batches iter.Seq2[[]Write, error]
+	// IsBehind, if not nil, reports that the store should write at full speed.
+	IsBehind func() bool
+}
 
 // Range is the complete content of the key range [Start, End).
 type Range struct {
@@ -61,8 +72,8 @@ type StoreSnapshot interface {
 // Store is a durable ordered key-value space. It is safe for concurrent use.
 type Store interface {
 	OpenSnapshot() (StoreSnapshot, error)
-	// ApplyWrites applies writes, whose keys are distinct, atomically and durably.
-	ApplyWrites(writes []Write) error
+	// ApplyCommit applies the writes atomically and durably. Snapshots stay readable meanwhile.
+	ApplyCommit(commit Commit) error
 	// StageRange stores content under id, outside the key space. Staged ranges need not survive a restart.
 	StageRange(id wire.Digest, content Range) error
 	// DiscardRange deletes a staged range.
