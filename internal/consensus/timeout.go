@@ -16,6 +16,8 @@ type timeoutState struct {
 	// commitLatencies holds the latest times from this replica's PREPARE to the commit. They show how
 	// fast the members that do vote are, whatever the others state. Their minimum ignores a single outage.
 	commitLatencies [2]time.Duration
+	// They are void after expiryTime, or a view that commits nothing would keep the timeout of an outage.
+	expiryTime time.Time
 	// sampledSequence, if not zero, was prepared at sampleTime.
 	sampledSequence uint64
 	sampleTime      time.Time
@@ -56,12 +58,16 @@ func (c *Core) startCommitSample(sequence uint64) {
 func (c *Core) finishCommitSample() {
 	if state := &c.timeout; state.sampledSequence != 0 && state.sampledSequence <= c.head.Sequence {
 		state.sampledSequence, state.commitLatencies = 0, [2]time.Duration{state.commitLatencies[1], c.Clock.Now.Sub(state.sampleTime)}
+		state.expiryTime = c.Clock.Now.Add(3 * slices.Min(state.commitLatencies[:]))
 		state.failedViewCount = max(0, state.failedViewCount-c.members.GetFaultCount()-1)
 	}
 }
 
 // getLatency returns how long a quorum takes for one exchange and one sync. A commit takes two.
 func (c *Core) getLatency() time.Duration {
+	if c.Clock.Now.After(c.timeout.expiryTime) {
+		return c.timeout.statedLatency
+	}
 	return max(c.timeout.statedLatency, slices.Min(c.timeout.commitLatencies[:])/2)
 }
 
