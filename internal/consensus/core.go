@@ -73,6 +73,7 @@ type Core struct {
 
 	head             Head
 	executedSequence uint64
+	nextTimerTime    int64
 	backlog          backlog
 
 	blocks  blockStore

@@ -36,8 +36,13 @@ const (
 	minTimeout       = 100 * time.Millisecond
 	maxTimeout       = 10 * time.Second
 	timeoutLatencies = 8
+	// IdleStatusInterval is the longest time between two statuses of a correct member.
+	IdleStatusInterval = 250 * time.Millisecond
 
-	heartbeatInterval = 100 * time.Millisecond
+	// An idle primary proposes an empty block when a timer is due, at most every minHeartbeatInterval,
+	// and otherwise heartbeatsPerSkew times within the allowed clock skew.
+	minHeartbeatInterval = 100 * time.Millisecond
+	heartbeatsPerSkew    = 30
 	// minPipelineInterval is the least time between two blocks that are not full. Each block costs
 	// every replica two syncs and about 2q signature checks, so an idle window is not filled with
 	// blocks of one request each.

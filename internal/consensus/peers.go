@@ -157,7 +157,7 @@ func (c *Core) resendMissingMessages(member int) {
 	// A member needs votes for its own committed block only if that is a tip which others have yet
 	// to commit. Then heartbeats have stopped too.
 	firstSequence := status.CommittedSequence + 1
-	if stallTime > heartbeatInterval+c.GetResendInterval() {
+	if stallTime > c.getHeartbeatInterval()+c.GetResendInterval() {
 		firstSequence--
 	}
 	for _, vote := range c.round.sentVotes {

@@ -46,7 +46,7 @@ func (c *Core) proposeBlock() {
 func (c *Core) isProposalDue(windowLength int) bool {
 	switch {
 	case !c.queue.hasWaitingRequests():
-		return windowLength == 0 && c.Clock.IsDue(c.round.lastProposalTime.Add(heartbeatInterval))
+		return windowLength == 0 && c.isHeartbeatDue()
 	case c.queue.hasFullBatch():
 		return true
 	case windowLength == 0 && c.round.lastRequestCount <= 1:
@@ -54,6 +54,21 @@ func (c *Core) isProposalDue(windowLength int) bool {
 	default:
 		return c.Clock.IsDue(c.round.lastProposalTime.Add(c.getPipelineInterval()))
 	}
+}
+
+// SetNextTimerTime sets the log time at which the state has work to do, such as the expiry of a value.
+func (c *Core) SetNextTimerTime(timeNs int64) { c.nextTimerTime = timeNs }
+
+// getHeartbeatInterval returns the longest time between two blocks of a correct primary.
+func (c *Core) getHeartbeatInterval() time.Duration {
+	return max(minHeartbeatInterval, c.MaxClockSkew/heartbeatsPerSkew)
+}
+
+// isHeartbeatDue advances log time promptly only where that changes an answer.
+func (c *Core) isHeartbeatDue() bool {
+	lastTime := c.round.lastProposalTime
+	timerDelay := time.Unix(0, c.nextTimerTime).Sub(c.Clock.ConvertToWallTime(lastTime))
+	return c.Clock.IsDue(lastTime.Add(min(max(minHeartbeatInterval, timerDelay), c.getHeartbeatInterval())))
 }
 
 // isPipelineFull keeps a flood in the fair queue, where other requests overtake it, instead of in blocks,

@@ -118,10 +118,13 @@ func (c *Core) monitorPrimary() {
 	primary, monitor := &c.peers[c.getPrimary()], &c.monitor
 	// A member that failed together with the previous primary gets no timeout of its own.
 	maxStall, maxSilence := minTimeout, c.GetBaseTimeout()
+	if len(c.queue.entries) == 0 {
+		maxSilence += IdleStatusInterval
+	}
 	if c.voting.hasTip {
 		maxSilence = silenceTimeouts * c.GetTimeout()
 		if !c.isAwaitingCommit() {
-			maxStall += heartbeatInterval
+			maxStall += c.getHeartbeatInterval()
 		}
 	}
 	switch {

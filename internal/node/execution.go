@@ -79,6 +79,7 @@ func (n *Node) finishBatch(batch []executedBlock) {
 	clear(n.execution.committed[:len(batch)])
 	n.execution.committed = n.execution.committed[len(batch):]
 	n.effects.HasReadStateChanged = true
+	n.core.SetNextTimerTime(n.machine.GetNextTimerTime())
 	for _, executed := range batch {
 		isBarrier := executed.Head.Epoch.Number != executed.Head.BlockEpoch
 		n.execution.head = executed.Head
@@ -89,6 +90,9 @@ func (n *Node) finishBatch(batch []executedBlock) {
 			n.updateVoting()
 		}
 		n.signResults(executed.results)
+		if executed.results != nil {
+			n.reporter.activityTime = n.clock.Now
+		}
 		n.effects.AuditBatches = append(n.effects.AuditBatches, executed.AuditBatches...)
 		if executed.Checkpoint != nil {
 			n.checkpoints.pending = append(n.checkpoints.pending, executed.Checkpoint)

@@ -4,19 +4,23 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/consensus"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
 	statusInterval = 50 * time.Millisecond
+	idleDelay      = time.Second
 	// minStatusSpacing bounds the statuses that peers can cause between periodic ones.
 	minStatusSpacing = 250 * time.Microsecond
 )
 
 // statusReporter decides when to send statuses (O7), and measures the disk latency in them (V4).
 type statusReporter struct {
-	lastSendTime, nextPeriodicTime time.Time
+	lastSendTime, lastPeriodicTime time.Time
+	// activityTime is when the replica last had a request to order or a reason to hear from its peers.
+	activityTime time.Time
 	// isDue reports a change that the peers wait for.
 	isDue             bool
 	isLeaving         bool
@@ -45,11 +49,24 @@ func (n *Node) measureDiskLatency() {
 // getUptime is positive, because zero means "absent" in a status.
 func (n *Node) getUptime() time.Duration { return n.clock.Now.Sub(n.startTime) + 1 }
 
+// chooseStatusInterval saves an idle cluster most of its messages.
+func (n *Node) chooseStatusInterval(requestedView uint64) time.Duration {
+	isSettled := n.core.HasTip() && requestedView == n.core.GetView() && n.serving.Load().ActiveKey != nil && !n.catchUp.isFetching
+	if !isSettled || n.core.GetQueuedRequestCount() > 0 {
+		n.reporter.activityTime = n.clock.Now
+	}
+	if n.clock.Now.Sub(n.reporter.activityTime) < idleDelay {
+		return statusInterval
+	}
+	return consensus.IdleStatusInterval
+}
+
 func (n *Node) sendStatuses() {
 	reporter := &n.reporter
 	requestedView := n.core.GetRequestedView()
-	if n.clock.IsDue(reporter.nextPeriodicTime) {
-		reporter.nextPeriodicTime, reporter.isDue = n.clock.Schedule(statusInterval), true
+	if interval := n.chooseStatusInterval(requestedView); n.clock.IsDue(reporter.lastPeriodicTime.Add(interval)) {
+		reporter.lastPeriodicTime, reporter.isDue = n.clock.Now, true
+		n.clock.Schedule(interval)
 		n.outbox.RequireOldRecords() // Even if no block follows, so that a restart need not wait for a commit (O5).
 		n.measureDiskLatency()
 		n.maintainCheckpoints()

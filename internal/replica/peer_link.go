@@ -20,7 +20,7 @@ import (
 // replaced, and no dial waits for more than its first SYN: after a partition of any length heals, a
 // link is up within peerDialTimeout + maxRedialDelay and two round trips.
 const (
-	peerKeepaliveInterval = 200 * time.Millisecond
+	peerKeepaliveInterval = 500 * time.Millisecond
 	peerIdleTimeout       = 1500 * time.Millisecond
 	peerDialTimeout       = time.Second
 	peerHandshakeTimeout  = 1500 * time.Millisecond

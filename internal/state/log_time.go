@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/operation"
@@ -33,6 +34,14 @@ func (e *executor) advanceLogTime(block operation.BlockHeader) {
 	if head.TimerLagNs == 0 || head.TimeNs >= head.TimerLagEndNs {
 		head.TimerLagNs, head.TimerLagEndNs = 0, 0
 	}
+}
+
+// GetNextTimerTime returns a log time before which no timer fires and no value expires.
+func (m *Machine) GetNextTimerTime() int64 {
+	if cursor := m.latest.Load().record.TimerCursor; len(cursor) > 0 {
+		return getTimerTime(cursor)
+	}
+	return math.MaxInt64
 }
 
 // getTimerClock returns the time up to which timers fire.

@@ -3,6 +3,7 @@ package simulator
 import (
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/node"
@@ -17,7 +18,9 @@ type Options struct {
 	// Trace, if not nil, receives one line per event.
 	Trace io.Writer
 
-	RotationInterval         time.Duration
+	RotationInterval time.Duration
+	// MaxClockSkew also sets the time between the empty blocks of an idle cluster.
+	MaxClockSkew             time.Duration
 	CheckpointIntervalBlocks uint64
 	Limits                   node.Limits
 
@@ -55,6 +58,7 @@ func DefaultOptions(memberCount int) Options {
 	return Options{
 		MemberCount:              memberCount,
 		RotationInterval:         15 * time.Minute,
+		MaxClockSkew:             2 * time.Second,
 		CheckpointIntervalBlocks: 16,
 		Limits:                   limits,
 		NetworkLatency:           time.Millisecond,
@@ -109,6 +113,10 @@ func DrawOptions(seed uint64) Options {
 	options.TriggerProbability = drawElement(r, 0, 0.1, 0.4)
 	if r.drawBool(0.3) {
 		options.SpareCount, options.MemberListInterval = 1+r.IntN(3), drawElement(r, 100*millisecond, 700*millisecond)
+	}
+	// A clock takes too long to slew back from twice the default limit.
+	if !slices.Contains(options.Faults, "clock_skew") && r.drawBool(0.5) {
+		options.MaxClockSkew = 30 * time.Second
 	}
 	return options
 }

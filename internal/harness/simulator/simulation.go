@@ -78,7 +78,7 @@ type Simulation struct {
 func New(options Options) *Simulation {
 	parameters := membership.NewParameters(options.RotationInterval)
 	parameters.CheckpointIntervalBlocks = options.CheckpointIntervalBlocks
-	parameters.MaxClockSkewNs = min(parameters.MaxClockSkewNs, int64(2*time.Second))
+	parameters.MaxClockSkewNs = min(parameters.MaxClockSkewNs, int64(options.MaxClockSkew))
 	cluster := pkitest.NewCluster(pkitest.Options{Seed: options.Seed, MemberCount: options.MemberCount, SpareCount: options.SpareCount, Parameters: parameters})
 	s := &Simulation{
 		options:      options,
