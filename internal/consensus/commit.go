@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -34,16 +35,31 @@ func (c *Core) lockBlocks() {
 	if len(votes) == 0 {
 		return
 	}
-	c.saveLock()
+	c.Outbox.appendLazily(&wire.Record{Body: &wire.Record_Lock{Lock: c.lock}}, 0)
+	if c.lockIndex <= c.Outbox.requiredIndex {
+		c.lockTime = c.Clock.Now
+	}
 	c.lockIndex = c.Outbox.lastIndex
 	for _, vote := range votes {
-		c.broadcastVote(vote, nil)
+		message := c.rememberVote(vote, nil)
 		// A quorum of COMMITs must stand for a quorum of durable locks, this replica's included.
-		c.Outbox.RunAfterSync(func() {
+		c.Outbox.runAfterRecord(c.lockIndex, func() {
+			c.Outbox.Broadcast(message)
 			if vote.Ballot.Epoch == c.epoch.Number {
 				c.commits.add(vote)
 			}
 		})
+	}
+}
+
+var Hold, Spacing = time.Duration(0), 3 * time.Millisecond
+
+func (c *Core) requireLock() {
+	if c.lockIndex <= c.Outbox.requiredIndex {
+		return
+	}
+	if c.queue.writes.waitingCost == 0 || c.lock.GetBallot().GetSequence() <= c.head.Sequence || c.Clock.IsDue(c.lockTime.Add(Hold)) {
+		c.Outbox.requiredIndex = c.lockIndex
 	}
 }
 
