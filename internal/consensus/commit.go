@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"time"
 
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -35,31 +34,16 @@ func (c *Core) lockBlocks() {
 	if len(votes) == 0 {
 		return
 	}
-	c.Outbox.appendLazily(&wire.Record{Body: &wire.Record_Lock{Lock: c.lock}}, 0)
-	if c.lockIndex <= c.Outbox.requiredIndex {
-		c.lockTime = c.Clock.Now
-	}
+	c.saveLock()
 	c.lockIndex = c.Outbox.lastIndex
 	for _, vote := range votes {
-		message := c.rememberVote(vote, nil)
+		c.broadcastVote(vote, nil)
 		// A quorum of COMMITs must stand for a quorum of durable locks, this replica's included.
-		c.Outbox.runAfterRecord(c.lockIndex, func() {
-			c.Outbox.Broadcast(message)
+		c.Outbox.RunAfterSync(func() {
 			if vote.Ballot.Epoch == c.epoch.Number {
 				c.commits.add(vote)
 			}
 		})
-	}
-}
-
-var Hold, Spacing = time.Duration(0), 3 * time.Millisecond
-
-func (c *Core) requireLock() {
-	if c.lockIndex <= c.Outbox.requiredIndex {
-		return
-	}
-	if c.queue.writes.waitingCost == 0 || c.lock.GetBallot().GetSequence() <= c.head.Sequence || c.Clock.IsDue(c.lockTime.Add(Hold)) {
-		c.Outbox.requiredIndex = c.lockIndex
 	}
 }
 

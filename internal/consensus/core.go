@@ -68,7 +68,6 @@ type Core struct {
 	lock   *wire.Certificate
 	// lockIndex is the WAL record that first held lock, or 0 if an earlier process wrote it.
 	lockIndex uint64
-	lockTime  time.Time
 	// restoredLock is the lock from before a restart, lowered to any block that a later view commits.
 	restoredLock lockRank
 
@@ -174,7 +173,6 @@ func (c *Core) Advance() {
 			break
 		}
 	}
-	c.requireLock()
 	c.forwardRequests()
 	c.sendFetches()
 	c.monitor.isBusy = c.isClusterBusy()

@@ -51,8 +51,6 @@ func (c *Core) isProposalDue(windowLength int) bool {
 		return true
 	case windowLength == 0 && c.round.lastRequestCount <= 1:
 		return true
-	case Hold > 0 && windowLength > 0 && c.lock.GetBallot().GetSequence() < c.voting.anchor.Sequence:
-		return c.Clock.IsDue(c.round.lastProposalTime.Add(2 * c.getPipelineInterval()))
 	default:
 		return c.Clock.IsDue(c.round.lastProposalTime.Add(c.getPipelineInterval()))
 	}
@@ -89,5 +87,5 @@ func (c *Core) isPipelineFull(window []*operation.Block) bool {
 // getPipelineInterval gives busy replicas fewer, larger blocks, and lets the window span a commit on a
 // slow network.
 func (c *Core) getPipelineInterval() time.Duration {
-	return max(Spacing, min(c.timeout.diskLatency/2, forwardDelay), 4*c.timeout.statedLatency/windowBlockCount)
+	return max(minPipelineInterval, min(c.timeout.diskLatency/2, forwardDelay), 4*c.timeout.statedLatency/windowBlockCount)
 }
