@@ -162,7 +162,7 @@ func TestTimerCommitAndCatchUpInEveryOrder(t *testing.T) {
 		block := f.buildBlock(f.parent, f.buildRequest(1))
 		steps := map[string]func(){
 			"timeout": func() {
-				f.advanceClock(time.Second)
+				f.advanceClock(1200 * time.Millisecond)
 				f.requireNotice(consensus.NoticePrimarySuspected, "V4", "timeout")
 				f.enterView(2)
 			},
