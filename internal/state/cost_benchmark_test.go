@@ -3,6 +3,7 @@ package state
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -69,6 +70,14 @@ var costScenarios = map[string]func(m *costMeter){
 	"delete-versions": func(m *costMeter) {
 		m.putVersions(1024, 5, inlineValue[:1800])
 		m.timeTransaction(1024, func(index int) *wire.Operation { return buildDelete(buildIndexedKey(index), 1, 2, 3, 4) })
+	},
+	"empty-wraps": func(m *costMeter) {
+		for _, wrapCount := range []int{59_000, 1_000_000} {
+			repair := &wire.RepairWraps{Wraps: slices.Repeat([]*wire.KeyWrap{{}}, wrapCount)}
+			m.timeTransaction(1, func(int) *wire.Operation {
+				return &wire.Operation{Kind: &wire.Operation_RepairWraps{RepairWraps: repair}}
+			})
+		}
 	},
 	"grants": func(m *costMeter) {
 		m.timeTransaction(512, m.buildIndexedGrant)

@@ -82,6 +82,22 @@ func TestRemovalOfManyVersionsIsSpreadOverBlocks(t *testing.T) {
 	}
 }
 
+// A recursive purge sends such transactions, and cannot split them.
+func TestPurgeOfFullPageStaysWithinTransactionLimit(t *testing.T) {
+	const keyCount, versionCount = wire.MaxOperationCount / 2, 4
+	f := newFixture(t)
+	buildLongKey := func(index int) string {
+		return fmt.Sprintf("%s%0*d", testPrefix, wire.MaxKeyBytes-len(testPrefix), index%keyCount)
+	}
+	f.applyInBatches(keyCount*versionCount, 256, func(index int) *wire.Operation {
+		put := f.buildExpiringPut(buildLongKey(index), time.Hour)
+		put.GetPut().Ciphertext = make([]byte, maxInlineBytes)
+		return put
+	})
+	f.applyInBatches(keyCount, keyCount, func(index int) *wire.Operation { return buildPurge(buildLongKey(index)) })
+	require.Empty(t, f.listAllPages(&wire.ListQuery{Prefix: testPrefix, IncludeDeleted: true}))
+}
+
 func TestDiscardedVersionsSpanRestoreGapsBlobsAndTimers(t *testing.T) {
 	f := newFixture(t)
 	initial := f.readQuota()

@@ -25,6 +25,9 @@ func (e *executor) selectLimitCode(code wire.Code) wire.Code {
 
 // executeTransaction returns a result that is valid until the next call.
 func (e *executor) executeTransaction(encoded []byte) *wire.Result {
+	if !e.hasOriginalRules && !wire.IsTransactionCheapToDecode(encoded) {
+		return &wire.Result{Code: wire.Code_CODE_LIMIT_EXCEEDED}
+	}
 	var transaction wire.Transaction
 	if transaction.UnmarshalVTUnsafe(encoded) != nil || len(transaction.Operations) == 0 {
 		return &wire.Result{Code: wire.Code_CODE_INVALID}
