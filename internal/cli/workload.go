@@ -167,7 +167,7 @@ func newRevokeWorkloadCommand() *cobra.Command {
 			return call.printWrite(result, "Revoked %s", id)
 		}
 		// The revocation stands, because a workload with an external certificate may have only read.
-		fmt.Fprintf(call.command.ErrOrStderr(), "The name %s was never seen: it has had no enrollment token and has not written. Check it with `heptad workload list`.\n", id)
+		fmt.Fprintf(call.command.ErrOrStderr(), "The name %s was never seen: it has had no enrollment token, login or write. Check it with `heptad workload list`.\n", id)
 		return call.printWrite(result, "Barred %s, which was never seen, from any future use", id)
 	})
 }
@@ -185,7 +185,7 @@ func newListWorkloadsCommand() *cobra.Command {
 	return newSessionCommand(&cobra.Command{
 		Use:   "list [NAME_PREFIX]",
 		Short: "List your company's workloads and operators",
-		Long: `List the identities of your company that have had an enrollment token or have written, with the time
+		Long: `List the identities of your company that have had an enrollment token, a login or a write, with the time
 at which each was first seen. One that got its certificate otherwise and has only read is missing.`,
 		Example: "  heptad workload list\n  heptad workload list ci/",
 		Args:    cobra.MaximumNArgs(1),

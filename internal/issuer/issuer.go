@@ -71,6 +71,9 @@ type service struct {
 	logins *jwtlogin.Verifier
 	// recentLogins is keyed by the digest of the encoded chain.
 	recentLogins *lru.Cache[wire.Digest, *membership.Identity]
+	// registeredIDs also holds those in queuedRegistrations.
+	registeredIDs       *lru.Cache[string, struct{}]
+	queuedRegistrations chan string
 	// hasPositionReport is set by the replica's first report to this process.
 	hasPositionReport atomic.Bool
 
@@ -128,6 +131,7 @@ func Run(ctx context.Context, settings *config.Issuer, logger *slog.Logger) (err
 	server.Go(func() { s.serveListener(ctx, listener) })
 	server.Go(func() { pollMembers(ctx, session) })
 	server.Go(func() { s.pollWrappingKey(ctx) })
+	server.Go(func() { s.runRegistrations(ctx, session) })
 	err = s.runMaintenance(ctx, session)
 	cancel()
 	server.Wait()
@@ -165,6 +169,10 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 	}
 	s.checkWrappingKeyOffline(genesis)
 	if s.recentLogins, err = lru.New[wire.Digest, *membership.Identity](maxRecentLoginCount); err != nil {
+		return nil, err
+	}
+	s.queuedRegistrations = make(chan string, maxQueuedRegistrationCount)
+	if s.registeredIDs, err = lru.New[string, struct{}](maxRegisteredIDCount); err != nil {
 		return nil, err
 	}
 	if s.logins, err = jwtlogin.NewVerifier(settings.JWTLogins, logger); err != nil {

@@ -54,6 +54,7 @@ func (c *call) logInWorkload(ctx context.Context, message *wire.LoginCall) ([]*w
 		return nil, err
 	}
 	c.recentLogins.Add(sha256.Sum256(wire.Encode(chain)), identity)
+	c.queueRegistration(identity.ID)
 	c.isAuthenticated = true
 	c.logger.Info("workload logged in", "workload", login.WorkloadName, "jwt_issuer", login.Rule.Issuer, "jwt_subject", login.Subject)
 	return []*wire.IssuerResult{{Kind: &wire.IssuerResult_Chain{Chain: chain}}}, nil

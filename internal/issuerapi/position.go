@@ -12,7 +12,7 @@ import (
 )
 
 // positionTimeout bounds the wait for one of several issuers, and so the reports that queue for a silent one.
-const positionTimeout = time.Second
+const positionTimeout = 2 * time.Second
 
 // ComparePositions orders WAL positions by key generation, then by record index.
 func ComparePositions(a, b *wire.WalPosition) int {

@@ -4,6 +4,7 @@ package login
 import (
 	"crypto"
 	"crypto/ed25519"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -71,6 +72,12 @@ func TestCommandLogsInAndExitsWithDeniedForEachRefusal(t *testing.T) {
 	validClaims := buildClaims("sub", "job")
 	validToken := provider.SignToken(validClaims)
 	require.Equal(t, endtoend.CommandResult{Stdout: secretValue}, readSecret("\ufeff"+validToken+"\r\n"))
+	endtoend.WaitUntil(t, func() error {
+		if list := cluster.RequireCommand(0, "workload", "list", "ci/"); !strings.Contains(list, "ci/acme/api") {
+			return fmt.Errorf("the list lacks the login: %s", list)
+		}
+		return nil
+	})
 
 	cluster.RequireCommand(0, "workload", "token", "ci/acme/revoked")
 	cluster.RequireCommand(0, "workload", "revoke", "org1/ci/acme/revoked")
