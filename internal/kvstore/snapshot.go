@@ -61,3 +61,5 @@ func (v *storeVersion) AppendValue(buffer, key []byte) (value []byte, err error)
 	})
 	return value, err
 }
+
+func (v *storeVersion) Prefetch(keys [][]byte) { v.index.Prefetch(keys) }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/audit"
@@ -85,6 +86,7 @@ type executor struct {
 type executionMemory struct {
 	ownScratch scratch
 	openedKey  mutableKey
+	prefetcher mvcc.Prefetcher
 	changeLogMemory
 	// outcomeRecord holds the outcomes that are not saved yet.
 	outcomeRecord                   []byte
@@ -149,13 +151,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	e.upgradeRecords()
 	e.fireTimers()
 	e.removeDiscardedVersions(time.Duration(record.TimeNs - parent.record.TimeNs))
-	results := make([][]byte, 0, writeCount)
-	for _, request := range block.Requests {
-		for _, write := range request.Writes {
-			e.requestIndex = uint32(len(results))
-			results = append(results, e.executeRequest(write.Body))
-		}
-	}
+	results := e.executeWrites(block)
 	e.saveChanges()
 	e.saveAccounts()
 	auditBatches := e.saveAuditChains()
@@ -201,6 +197,28 @@ func (e *executor) countTowardCheckpoint(blockBytes int, parentTimeNs int64) (is
 	}
 	e.head.BlocksSinceCheckpoint, e.head.BytesSinceCheckpoint = 0, 0
 	return true
+}
+
+// executeWrites returns the encoded result of each write of the block.
+func (e *executor) executeWrites(block *operation.Block) [][]byte {
+	bodies := make([]*wire.RequestBody, 0, block.GetWriteCount())
+	for _, request := range block.Requests {
+		for _, write := range request.Writes {
+			bodies = append(bodies, write.Body)
+		}
+	}
+	results := make([][]byte, 0, len(bodies))
+	for group := range slices.Chunk(bodies, mvcc.MaxPrefetchCount) {
+		if len(group) > 1 {
+			e.prefetchKeys(group)
+			e.prefetchOutcomes(group)
+		}
+		for _, body := range group {
+			e.requestIndex = uint32(len(results))
+			results = append(results, e.executeRequest(body))
+		}
+	}
+	return results
 }
 
 // executeRequest follows the order of W2 and returns the encoded result.

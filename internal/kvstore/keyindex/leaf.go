@@ -81,7 +81,6 @@ func (l Leaf) findValue(key []byte) []byte {
 // prefetchBytes overlaps the cache misses of a search, in which each entry's address depends on the
 // previous entry.
 func (l Leaf) prefetchBytes() {
-	const cacheLineBytes = 64
 	var sum byte
 	for offset := 0; offset < len(l); offset += cacheLineBytes {
 		sum += l[offset]

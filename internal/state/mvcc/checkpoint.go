@@ -101,6 +101,7 @@ type checkpointBuilder struct {
 	// writes holds the next batch: the changes that have an effect, in key order.
 	writes         []Write
 	oldValueBuffer []byte
+	prefetcher     Prefetcher
 	// splitBudget is how many more bytes this checkpoint may rehash in splits that could wait. Evenly
 	// spread writes fill all chunks at once, and one checkpoint must not rehash the whole state.
 	splitBudget int64
@@ -184,7 +185,10 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 	}
 	isSplitCertain := addedByteCount > b.getMaxChunkBytes() // The split hashes every record.
 	sum, byteCount, firstWrite := *entry.sum, entry.byteCount+addedByteCount, len(b.writes)
-	for _, change := range changes {
+	for index, change := range changes {
+		if index%MaxPrefetchCount == 0 {
+			b.prefetcher.prefetchChanges(b.previous, changes[index:])
+		}
 		key := change.Key[1:]
 		oldValue, err := b.previous.appendValue(b.oldValueBuffer, hashKey(key), key)
 		if err != nil {

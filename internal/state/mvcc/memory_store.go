@@ -144,3 +144,5 @@ func ascendRange(records *tree, start, end []byte, visit func(key string, value 
 		return isBelowEnd(key, end) && visit(key, value)
 	})
 }
+
+func (memorySnapshot) Prefetch([][]byte) {}

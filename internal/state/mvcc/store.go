@@ -66,6 +66,8 @@ type Range struct {
 // StoreSnapshot is an immutable version of a Store. It is safe for concurrent use.
 type StoreSnapshot interface {
 	Reader
+	// Prefetch makes reads of keys that follow at once faster. It does no I/O and retains nothing.
+	Prefetch(keys [][]byte)
 	Release()
 }
 

@@ -1,0 +1,94 @@
+package mvcc
+
+import "runtime"
+
+// MaxPrefetchCount keys have about as much data as the first level of the CPU cache holds.
+const MaxPrefetchCount = 32
+
+// prefetchEntryBytes covers the header, key and value of a typical record.
+const prefetchEntryBytes = 5 * cacheLineBytes
+
+// Prefetcher loads what lookups will read into the CPU cache. A lookup is a chain of cache misses, but loops
+// over many keys with no other work between the loads let the misses of different keys overlap. The zero value is
+// ready for use by one goroutine.
+type Prefetcher struct {
+	// keys has the Store keys of the lookups that are not resolved yet, and hashes their hashes.
+	keys      [][]byte
+	hashes    []uint64
+	keyMemory []byte
+}
+
+// AddKey queues the key that consists of table and name.
+func (p *Prefetcher) AddKey(table byte, name []byte) {
+	start := len(p.keyMemory)
+	p.keyMemory = append(append(p.keyMemory, dataPrefix, table), name...)
+	p.addStoreKey(p.keyMemory[start:])
+}
+
+func (p *Prefetcher) addStoreKey(key []byte) {
+	p.keys, p.hashes = append(p.keys, key), append(p.hashes, hashKey(key[1:]))
+}
+
+// Prefetch prepares reads of the keys that p has queued, at most MaxPrefetchCount, and empties p.
+func (b *Batch) Prefetch(p *Prefetcher) { p.prefetchKeys(b.version) }
+
+func (p *Prefetcher) prefetchKeys(v version) {
+	for _, changes := range v.overlays {
+		p.prefetchOverlay(changes)
+	}
+	if changes := v.base.lastChanges.Load(); changes != nil {
+		p.prefetchOverlay(changes)
+	}
+	v.base.snapshot.Prefetch(p.keys)
+	p.keys, p.hashes, p.keyMemory = p.keys[:0], p.hashes[:0], p.keyMemory[:0]
+}
+
+// prefetchOverlay removes the keys whose hash the overlay has.
+func (p *Prefetcher) prefetchOverlay(o *overlay) {
+	slots, sum := *o.slots.Load(), uint64(0)
+	for _, keyHash := range p.hashes {
+		sum += slots[getFirstSlot(keyHash, len(slots))].Load()
+	}
+	var group [MaxPrefetchCount]entry
+	entries, missingCount := group[:0], 0
+	for keyIndex, keyHash := range p.hashes {
+		index := getFirstSlot(keyHash, len(slots))
+		content := slots[index].Load()
+		for ; content != 0 && content&hashMask != keyHash; content = slots[index].Load() {
+			index = (index + 1) & (len(slots) - 1)
+		}
+		if content != 0 {
+			entries = append(entries, o.getEntry(position(content&positionMask)))
+		} else {
+			p.keys[missingCount], p.hashes[missingCount] = p.keys[keyIndex], keyHash
+			missingCount++
+		}
+	}
+	p.keys, p.hashes = p.keys[:missingCount], p.hashes[:missingCount]
+	for _, change := range entries {
+		sum += touchBytes(change)
+	}
+	runtime.KeepAlive(sum)
+}
+
+// touchBytes loads the first cache lines of data.
+func touchBytes(data []byte) (sum uint64) {
+	for offset := 0; offset < min(len(data), prefetchEntryBytes); offset += cacheLineBytes {
+		sum += uint64(data[offset])
+	}
+	return sum
+}
+
+// prefetchChanges prepares the comparison of the leading changes with their values in previous.
+func (p *Prefetcher) prefetchChanges(previous *base, changes []Write) {
+	changes = changes[:min(len(changes), MaxPrefetchCount)]
+	var sum uint64
+	for _, change := range changes {
+		sum += touchBytes(change.Key) + touchBytes(change.Value)
+	}
+	runtime.KeepAlive(sum)
+	for _, change := range changes {
+		p.addStoreKey(change.Key)
+	}
+	p.prefetchKeys(version{base: previous})
+}

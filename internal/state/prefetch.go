@@ -1,0 +1,100 @@
+package state
+
+import (
+	"hash/maphash"
+	"runtime"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// prefetchKeys and prefetchOutcomes load what the writes will probably read into the CPU cache, in the manner
+// of mvcc.Prefetcher. They change nothing.
+func (e *executor) prefetchKeys(bodies []*wire.RequestBody) {
+	var sum byte
+	for _, body := range bodies {
+		if len(body.Transaction) > 0 {
+			sum += body.Transaction[0] + body.Transaction[len(body.Transaction)-1]
+		}
+	}
+	runtime.KeepAlive(sum)
+	var group [mvcc.MaxPrefetchCount][]byte
+	names := group[:0]
+	for _, body := range bodies {
+		if name := peekPutKey(body.Transaction); name != nil {
+			names = append(names, name)
+			e.prefetcher.AddKey(tableKey, name)
+		}
+	}
+	e.writes.batch.Prefetch(&e.prefetcher)
+	e.digests.prefetchSlots(names)
+}
+
+func (e *executor) prefetchOutcomes(bodies []*wire.RequestBody) {
+	var signers [mvcc.MaxPrefetchCount]*membership.Identity
+	e.signers.mutex.RLock()
+	for index, body := range bodies {
+		if len(body.SignerKey) == len(signerKey{}) {
+			signers[index] = e.signers.identities[signerKey(body.SignerKey)]
+		}
+	}
+	e.signers.mutex.RUnlock()
+	sum := 0
+	for _, signer := range signers {
+		if signer != nil && signer.ID != "" {
+			sum += int(signer.ID[0]) + signer.NotAfter.Nanosecond() + signer.Member
+		}
+	}
+	runtime.KeepAlive(sum)
+	var group [mvcc.MaxPrefetchCount]outcomeID
+	ids := group[:0]
+	for index, signer := range signers {
+		if signer != nil {
+			ids = append(ids, admittedSigner{Identity: signer}.computeOutcomeID(bodies[index]))
+		}
+	}
+	e.outcomes.prefetchSlots(ids)
+}
+
+// peekPutKey returns the key of an encoded transaction's first operation if that is a put, or else nil.
+func peekPutKey(encoded []byte) []byte {
+	for range 3 { // Transaction.operations, Operation.put and Put.key all have the field number 1.
+		if len(encoded) == 0 || uint64(encoded[0]) != protowire.EncodeTag(1, protowire.BytesType) {
+			return nil
+		}
+		encoded, _ = protowire.ConsumeBytes(encoded[1:])
+	}
+	return encoded[:min(len(encoded), wire.MaxKeyBytes)]
+}
+
+// prefetchSlots belongs to execution, which is the only writer of the field that it reads.
+func (c *digestCache) prefetchSlots(names [][]byte) {
+	var slots [mvcc.MaxPrefetchCount]*digestSlot
+	for index, name := range names {
+		slots[index] = &c.slots[maphash.Bytes(hashSeed, name)&uint64(len(c.slots)-1)]
+	}
+	var sum uint64
+	for _, slot := range slots[:len(names)] {
+		sum += slot.invalidationSequence
+	}
+	runtime.KeepAlive(sum)
+}
+
+// prefetchSlots belongs to execution, which is the only writer of the index.
+func (i *outcomeIndex) prefetchSlots(ids []outcomeID) {
+	var group [mvcc.MaxPrefetchCount]*outcomeSlot
+	slots := group[:0]
+	for _, id := range ids {
+		if shard, tag := i.getShard(id); shard.slots != nil {
+			slots = append(slots, &shard.slots[shard.getFirstIndex(tag)])
+		}
+	}
+	var sum uint32
+	for _, slot := range slots {
+		sum += slot.tag
+	}
+	runtime.KeepAlive(sum)
+}
