@@ -29,6 +29,8 @@ earlier top-down pass, which doubled the checks, is needed only for old blocks.
 Work that is not proportional to a request's size is charged: wrapping keys (one operation per transaction), approvals, and every operator's command,
 which copies a record with up to 112 KiB of pending proposals per company.
 
+The transaction of 165 keys now gets `CODE_INVALID`, and a concurrent put on seven processes took 11 ms. Such a block in an old WAL still costs its 89 s once, at the replay.
+
 ## Authority
 
 A mark on workload CAs would leave every CA that was signed by hand an administrator. So the rule is the reverse: only the root, and a CA directly under it with the

@@ -93,7 +93,7 @@ func newSignWorkloadAuthorityCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "sign-workload-ca REQUEST",
 		Short: "Sign an external CA, such as SPIRE's, that certifies only workloads",
-		Long: `Sign a CA's PEM certificate signing request with the root. That CA, and up to two levels of CAs below it,
+		Long: `Sign a CA's certificate signing request with the root. That CA, and up to two levels of CAs below it,
 can certify any workload of your company, and no operator, issuer or replica. Keys are Ed25519, ECDSA P-256,
 or RSA with 2048 to 4096 bits.`,
 		Example: "  heptad company sign-workload-ca ca.csr --root /mnt/offline/root.pem --output ca.pem",
