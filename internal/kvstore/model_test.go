@@ -72,6 +72,7 @@ func (m *storeModel) stageRange() (installRange func()) {
 		content.Records = append(content.Records, mvcc.Write{Key: buildModelKey(index), Value: m.drawValue()})
 	}
 	require.NoError(m.t, m.store.StageRange(wire.Digest{1}, content))
+	require.NoError(m.t, m.store.runWrite(func() error { return nil })) // The tests inspect the store, so they wait for the range.
 	return func() {
 		require.NoError(m.t, m.store.InstallRanges([]wire.Digest{{1}}))
 		maps.DeleteFunc(m.records, func(key string, _ []byte) bool { return key >= string(content.Start) && key < string(content.End) })

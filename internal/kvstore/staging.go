@@ -34,9 +34,10 @@ func copyRange(index keyindex.Tree, start, end []byte) []keyindex.Leaf {
 	return builder.Finish()
 }
 
-// StageRange implements mvcc.Store.
+// StageRange implements mvcc.Store. It returns before the range is written, so that the caller verifies the
+// next one meanwhile.
 func (s *Store) StageRange(id wire.Digest, content mvcc.Range) error {
-	return s.runWrite(func() (err error) {
+	return s.startWrite(func() (err error) {
 		s.unstageRange(id, 0)
 		var builder keyindex.Builder
 		var reference []byte

@@ -92,6 +92,18 @@ func (s *Store) recordIfCorrupt(err error) error {
 // runWrite makes any error of write final, because write may leave the bookkeeping half updated.
 func (s *Store) runWrite(write func() error) error {
 	s.writeMutex.Lock()
+	return s.runWriteAndUnlock(write)
+}
+
+// startWrite is runWrite in the background. Later writes and Close wait for it, and the writes return its error.
+func (s *Store) startWrite(write func() error) error {
+	s.writeMutex.Lock()
+	err := s.guard.getFailure()
+	go func() { _ = s.runWriteAndUnlock(write) }()
+	return err
+}
+
+func (s *Store) runWriteAndUnlock(write func() error) error {
 	defer s.writeMutex.Unlock()
 	if err := s.guard.getFailure(); err != nil {
 		return err

@@ -31,6 +31,7 @@ func requireEqualContent(t *testing.T, random *rand.Rand, expected map[string][]
 	}
 	for attempt := range 10 {
 		start, end := drawKey(random), []byte(drawKey(random))
+		tree.Prefetch([][]byte{[]byte(start), end, nil})
 		require.Equal(t, expected[start], tree.Get([]byte(start)))
 		if attempt == 0 {
 			start, end = "", nil

@@ -76,7 +76,8 @@ type Store interface {
 	OpenSnapshot() (StoreSnapshot, error)
 	// ApplyCommit applies the writes atomically and durably. Snapshots stay readable meanwhile.
 	ApplyCommit(commit Commit) error
-	// StageRange stores content under id, outside the key space. Staged ranges need not survive a restart.
+	// StageRange stores content under id, outside the key space. Staged ranges need not survive a restart,
+	// and a failure may be reported only by the next write.
 	StageRange(id wire.Digest, content Range) error
 	// DiscardRange deletes a staged range.
 	DiscardRange(id wire.Digest) error

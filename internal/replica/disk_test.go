@@ -1,0 +1,106 @@
+package replica_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/diskfile/disktest"
+	"github.com/rivenmoor/heptad/internal/replica"
+)
+
+// restartReplicas restarts all replicas on disks whose operations first call inject.
+func (c *testCluster) restartReplicas(inject errorfs.InjectorFunc) {
+	for _, running := range c.replicas {
+		require.NoError(c.t, running.stop())
+	}
+	dependencies := replica.NewDependencies()
+	dependencies.FileSystem = errorfs.Wrap(vfs.Default, inject)
+	for member := range memberCount {
+		c.startReplica(member, dependencies)
+	}
+	require.NoError(c.t, c.WaitUntilReady(c.ctx))
+}
+
+// writeUntilCheckpoint returns the keys that it has written when every replica has a checkpoint.
+func (c *testCluster) writeUntilCheckpoint() (keys []string) {
+	for {
+		keys = append(keys, fmt.Sprintf("org1/default/%d", len(keys)))
+		_, err := c.session.Put(c.ctx, keys[len(keys)-1], make([]byte, 1<<20))
+		require.NoError(c.t, err)
+		status, err := c.session.GetStatus(c.ctx)
+		require.NoError(c.t, err)
+		if !slices.ContainsFunc(status.Members, func(member client.MemberStatus) bool { return member.Counters["notice.checkpoint_saved"] == 0 }) {
+			return keys
+		}
+	}
+}
+
+func TestAuditEntriesSurviveFullDisksAndRestart(t *testing.T) {
+	c := startCluster(t, time.Hour)
+	c.restartReplicas(func(operation errorfs.Op) error {
+		if strings.Contains(operation.Path, "/audit/") && disktest.NeedsSpace(operation) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	expectedKeys := c.writeUntilCheckpoint()
+
+	c.restartReplicas(func(errorfs.Op) error { return nil })
+	var keys []string
+	_, err := c.session.ListAudit(c.ctx, client.AuditOptions{FromIndex: 1}, func(entry client.AuditEntry) error {
+		if entry.Action == "put" {
+			keys = append(keys, entry.Target)
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, expectedKeys, keys)
+}
+
+func TestReadsContinueWhileAllDiskWritesBlock(t *testing.T) {
+	c := startCluster(t, time.Hour)
+	c.requireRoundTrip("saved")
+	var isBlocking atomic.Bool
+	var blockedCount atomic.Int32
+	isRepaired := make(chan struct{})
+	repairDisks := sync.OnceFunc(func() { close(isRepaired) })
+	defer repairDisks()
+	c.restartReplicas(func(operation errorfs.Op) error {
+		if isBlocking.Load() && disktest.IsModification(operation) {
+			if strings.HasSuffix(operation.Path, ".wal") || strings.HasSuffix(operation.Path, ".wal.tmp") {
+				blockedCount.Add(1)
+			}
+			<-isRepaired
+		}
+		return nil
+	})
+	c.requireValue("saved")
+
+	isBlocking.Store(true)
+	putError := make(chan error, 1)
+	go func() {
+		_, err := c.session.Put(c.ctx, "org1/default/other", []byte("value"))
+		putError <- err
+	}()
+	for blockedCount.Load() < memberCount {
+		c.requireValue("saved")
+	}
+	// The reads outlast several timeouts of the primary and flushes of the audit logs.
+	for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		c.requireValue("saved")
+	}
+	require.Empty(t, putError)
+	repairDisks()
+	require.NoError(t, <-putError)
+}
