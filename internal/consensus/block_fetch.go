@@ -36,7 +36,7 @@ func (c *Core) isWithinHold(sequence uint64) bool {
 func (c *Core) startFetch(block Reference, source int) *fetch {
 	entry := c.findFetch(block)
 	if entry == nil && c.isWithinHold(block.Sequence) {
-		entry = &fetch{block: block, source: source, startTime: c.Clock.Now.Add(fetchDelay)}
+		entry = &fetch{block: block, source: source, startTime: c.Clock.Now.Add(max(minFetchDelay, c.timeout.diskLatency))}
 		c.fetches = append(c.fetches, entry)
 	}
 	return entry

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// sourceGroup and queueSource are the two levels of start-time fair queueing (Goyal, Vin and Cheng, 1996).
-// Virtual time counts cost. Whoever was idle starts at the current virtual time, and so is served next.
+// sourceGroup and queueSource are the two levels of self-clocked fair queueing. Virtual time counts cost, and
+// the entry that would finish first is served first. So a small request overtakes any number of large ones.
 type sourceGroup struct {
 	sources []*queueSource
 	// waitingCost counts an entry once for each of its slots.
@@ -19,10 +19,10 @@ type sourceGroup struct {
 
 type queueSource struct {
 	group *sourceGroup
-	// startTime is the group's virtual time at which the source's next entry is due.
+	// startTime is the group's virtual time at which the source's next entry starts.
 	startTime int
 
-	// slots is ordered by start time, then by arrival.
+	// slots is ordered by finish time, then by arrival.
 	slots       []*queueSlot
 	waitingCost int
 	virtualTime int
@@ -41,9 +41,9 @@ type flow struct {
 }
 
 type queueSlot struct {
-	entry     *queueEntry
-	source    *queueSource
-	startTime int
+	entry      *queueEntry
+	source     *queueSource
+	finishTime int
 }
 
 // reserveRoom lets an identity take no more than the room that stays free, so one flood fills half of the
@@ -69,23 +69,25 @@ func (s *queueSource) releaseRoom(entry *queueEntry) {
 
 func (s *queueSource) findSlot(slot *queueSlot) int {
 	index, _ := slices.BinarySearchFunc(s.slots, slot, func(first, second *queueSlot) int {
-		return cmp.Or(cmp.Compare(first.startTime, second.startTime), cmp.Compare(first.entry.arrivalIndex, second.entry.arrivalIndex))
+		return cmp.Or(cmp.Compare(first.finishTime, second.finishTime), cmp.Compare(first.entry.arrivalIndex, second.entry.arrivalIndex))
 	})
 	return index
 }
 
 func (s *queueSource) startWaiting(entry *queueEntry) {
-	slot := &queueSlot{entry: entry, source: s, startTime: s.virtualTime}
-	if entry.owner == s {
-		owner := s.flows[entry.identity]
-		slot.startTime = max(slot.startTime, owner.finishTime)
-		owner.finishTime = slot.startTime + entry.cost
-		s.flows[entry.identity] = owner
-	} else {
-		s.virtualTime++ // A backup times what it forwarded first, so that must be served first.
+	if len(s.slots) == 0 {
+		s.startTime = max(s.startTime, s.group.virtualTime) // An idle source saves no credit.
 	}
+	// A backup's forwards have no identity, so they form one flow and keep the order in which it times them.
+	identity := ""
+	if entry.owner == s {
+		identity = entry.identity
+	}
+	owner := s.flows[identity]
+	owner.finishTime = max(s.virtualTime, owner.finishTime) + entry.cost
+	s.flows[identity] = owner
+	slot := &queueSlot{entry: entry, source: s, finishTime: owner.finishTime}
 	s.slots, entry.slots = slices.Insert(s.slots, s.findSlot(slot), slot), append(entry.slots, slot)
-	s.startTime = max(s.startTime, s.group.virtualTime)
 	s.waitingCost += entry.cost
 	s.group.waitingCost += entry.cost
 }
@@ -96,7 +98,7 @@ func (e *queueEntry) stopWaiting() {
 		source := slot.source
 		if index := source.findSlot(slot); index == 0 {
 			source.slots[0], source.slots = nil, source.slots[1:]
-			source.virtualTime = max(source.virtualTime, slot.startTime)
+			source.virtualTime = max(source.virtualTime, slot.finishTime)
 		} else {
 			source.slots = slices.Delete(source.slots, index, index+1)
 		}
@@ -106,16 +108,18 @@ func (e *queueEntry) stopWaiting() {
 	e.slots = nil
 }
 
+func (s *queueSource) getFinishTime() int { return s.startTime + s.slots[0].entry.cost }
+
 func (g *sourceGroup) takeNext() *queueEntry {
 	var next *queueSource
 	for _, source := range g.sources {
-		if len(source.slots) > 0 && (next == nil || source.startTime < next.startTime) {
+		if len(source.slots) > 0 && (next == nil || source.getFinishTime() < next.getFinishTime()) {
 			next = source
 		}
 	}
 	entry := next.slots[0].entry
+	next.startTime = next.getFinishTime()
+	g.virtualTime = max(g.virtualTime, next.startTime)
 	entry.stopWaiting()
-	g.virtualTime = next.startTime
-	next.startTime += entry.cost
 	return entry
 }

@@ -47,6 +47,6 @@ const (
 	// every replica two syncs and about 2q signature checks, so an idle window is not filled with
 	// blocks of one request each.
 	minPipelineInterval = 3 * time.Millisecond
-	// fetchDelay lets a proposal that another member's PREPARE overtook arrive by itself.
-	fetchDelay = 3 * time.Millisecond
+	// minFetchDelay lets a proposal that another member's PREPARE overtook arrive by itself.
+	minFetchDelay = 3 * time.Millisecond
 )

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ type peer struct {
 	messageTime time.Duration
 	// roundTrips holds the latest samples; their median ignores a single pause.
 	roundTrips []time.Duration
+	// minRoundTrip is the least sample of this binding, which no queue has lengthened.
+	minRoundTrip time.Duration
 	// highestVote is unverified. Only its signer ever receives it (C3).
 	highestVote *wire.Vote
 	// resendTime is when the member last made progress or was sent votes again.
@@ -52,6 +55,7 @@ func (c *Core) HandleStatus(member int, status *wire.Status, roundTrip time.Dura
 	}
 	sender.status, sender.messageTime = status, c.Clock.getRunningTime()
 	if roundTrip > 0 {
+		sender.minRoundTrip = min(cmp.Or(sender.minRoundTrip, roundTrip), roundTrip)
 		sender.roundTrips = append(sender.roundTrips[max(0, len(sender.roundTrips)+1-roundTripSampleCount):], roundTrip)
 	}
 	c.countStatus(member)

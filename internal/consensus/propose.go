@@ -74,8 +74,7 @@ func (c *Core) isHeartbeatDue() bool {
 // isPipelineFull keeps a flood in the fair queue, where other requests overtake it, instead of in blocks,
 // where they cannot. A block that a quorum of others has executed delays no receipt, so it does not count.
 func (c *Core) isPipelineFull(window []*operation.Block) bool {
-	roundTrip := c.timeout.statedLatency - c.timeout.diskLatency
-	room := min(pipelineCost+int(roundTrip.Milliseconds())*pipelineCostPerMillisecond, windowCost) - sumCosts(window)
+	room := min(pipelineCost+int(c.timeout.minRoundTrip.Milliseconds())*pipelineCostPerMillisecond, windowCost) - sumCosts(window)
 	if c.backlog.cost < room {
 		return false
 	}

@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -64,6 +65,9 @@ func TestV5FloodLeavesRoomForOtherIdentitiesAndCompanies(t *testing.T) {
 func TestV5SmallWritesAndRevocationsOvertakeFlood(t *testing.T) {
 	f := newFixture(t)
 	operator := f.Companies[0].Operator.Identity
+	for index := range 32 {
+		require.True(t, f.core.EnqueueRequest(buildWorkload(index%2, fmt.Sprint("flood", index)), f.buildPuts(512)))
+	}
 	f.fillQueue(buildWorkload(0, "flood"))
 	f.fillQueue(operator)
 	overtaking := map[*membership.Identity]*operation.Request{
@@ -77,7 +81,7 @@ func TestV5SmallWritesAndRevocationsOvertakeFlood(t *testing.T) {
 	blocks := f.becomePrimary()
 	require.Len(t, blocks, 4, "the primary keeps the rest of the flood in its queue")
 	for signer, request := range overtaking {
-		isProposed := slices.ContainsFunc(slices.Concat(blocks[0].Requests, blocks[1].Requests), func(other *operation.Request) bool { return other.Digest == request.Digest })
+		isProposed := slices.ContainsFunc(blocks[0].Requests[:len(overtaking)], func(other *operation.Request) bool { return other.Digest == request.Digest })
 		require.True(t, isProposed, signer.ID)
 	}
 }

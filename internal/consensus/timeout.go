@@ -9,10 +9,9 @@ import (
 
 // timeoutState holds what the timeout derives from (V4).
 type timeoutState struct {
-	// statedLatency is the q-th smallest sum of round trip and disk latency, and diskLatency the q-th
-	// smallest of the latter alone. f members can move them only among the values of correct members.
-	statedLatency, diskLatency time.Duration
-	ownDiskLatency             time.Duration
+	// These three are a quorum's. statedLatency is the sum of the current round trip and the disk latency.
+	statedLatency, diskLatency, minRoundTrip time.Duration
+	ownDiskLatency                           time.Duration
 	// commitLatencies holds the latest times from this replica's PREPARE to the commit. They show how
 	// fast the members that do vote are, whatever the others state. Their minimum ignores a single outage.
 	commitLatencies [2]time.Duration
@@ -32,21 +31,32 @@ func (c *Core) SetDiskLatency(latency time.Duration) {
 }
 
 func (c *Core) updateLatency() {
-	var buffers [2][wire.MaxMemberCount]time.Duration
-	ownLatency := min(c.timeout.ownDiskLatency, maxTimeout)
-	latencies, diskLatencies := append(buffers[0][:0], ownLatency), append(buffers[1][:0], ownLatency)
+	state := &c.timeout
+	getDiskLatency := func(member int) time.Duration {
+		return min(max(time.Duration(c.statuses[member].DiskLatencyNs), 0), maxTimeout)
+	}
+	state.diskLatency = c.selectQuorumLatency(state.ownDiskLatency, getDiskLatency)
+	state.statedLatency = c.selectQuorumLatency(state.ownDiskLatency, func(member int) time.Duration {
+		return min(c.peers[member].getRoundTrip(), maxTimeout) + getDiskLatency(member)
+	})
+	state.minRoundTrip = c.selectQuorumLatency(0, func(member int) time.Duration { return c.peers[member].minRoundTrip })
+}
+
+// selectQuorumLatency returns the q-th smallest latency, or 0 if fewer members have sent a status. f
+// members can move it only among the values of correct members.
+func (c *Core) selectQuorumLatency(ownLatency time.Duration, getLatency func(member int) time.Duration) time.Duration {
+	var buffer [wire.MaxMemberCount]time.Duration
+	latencies := append(buffer[:0], ownLatency)
 	for member, status := range c.statuses {
 		if status != nil {
-			diskLatency := min(max(time.Duration(status.DiskLatencyNs), 0), maxTimeout)
-			latencies, diskLatencies = append(latencies, min(c.peers[member].getRoundTrip(), maxTimeout)+diskLatency), append(diskLatencies, diskLatency)
+			latencies = append(latencies, getLatency(member))
 		}
 	}
-	c.timeout.statedLatency, c.timeout.diskLatency = 0, 0
-	if quorumSize := c.members.GetQuorumSize(); len(latencies) >= quorumSize {
-		slices.Sort(latencies)
-		slices.Sort(diskLatencies)
-		c.timeout.statedLatency, c.timeout.diskLatency = latencies[quorumSize-1], diskLatencies[quorumSize-1]
+	if len(latencies) < c.members.GetQuorumSize() {
+		return 0
 	}
+	slices.Sort(latencies)
+	return min(latencies[c.members.GetQuorumSize()-1], maxTimeout)
 }
 
 func (c *Core) startCommitSample(sequence uint64) {
