@@ -27,7 +27,7 @@ const (
 	recordOverheadBytes = 64
 	recordWeight        = 4
 
-	// A unit of work is about a microsecond of execution. Blocks are shared by bytes (V5), so the work
+	// A unit of work is about a microsecond of execution. Blocks are shared by cost (V5), so the work
 	// that is proportional to a request's size is free, and only the excess is limited.
 	recordBytesPerWork      = 512
 	principalBytesPerWork   = 128 * recordWeight

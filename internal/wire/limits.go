@@ -34,7 +34,7 @@ const (
 	MaxChainLength      = 4
 	MaxCertificateBytes = 4 << 10
 
-	// A block is full once it reaches FullBlockBytes or MaxBlockRequestCount.
+	// These bound the blocks of any stored log. operation.FullBlockCost is lower, and bounds new ones.
 	FullBlockBytes       = 1 << 20
 	MaxBlockRequestCount = 1024
 	MaxBlockBytes        = FullBlockBytes + MaxRequestBytes + 16<<10

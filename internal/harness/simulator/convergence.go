@@ -11,8 +11,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// getConvergenceTimeout bounds the time to progress (P4): f+2 views at V4's longest timeout, which is
-// 8 times a base of 8 latencies or 200 ms, plus 3 s for connections, catch-up and client retries, plus
+// getConvergenceTimeout bounds the time to progress (P4): f+2 views of 64 latencies or
+// 1.6 s, which V4's timeout reaches after 2(f+1) failed views, plus 3 s for connections, catch-up and client retries, plus
 // the checkpoints that the replica with the longest execution backlog has yet to persist.
 func (s *Simulation) getConvergenceTimeout() time.Duration {
 	latency := 2*s.options.NetworkLatency + 2*max(s.options.DiskLatency, s.options.LaneLatencies[node.ExecutionLane])

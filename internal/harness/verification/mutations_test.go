@@ -103,6 +103,11 @@ var mutations = []mutation{
 		detectors: []detector{{simulatorPackage, "TestVariedProposalsStopNoCorrectReplica", "it has the original rules"}},
 	},
 	{
+		name:      "removed_outcome_forgotten",
+		edits:     []edit{{"internal/state/log_time.go", " || deadlineNs <= e.head.RemovedDeadlineNs", ""}},
+		detectors: []detector{{"internal/state", "TestRequestDoesNotExecuteAgainAfterLogTimeWentBackward", "P3 violated"}},
+	},
+	{
 		name:      "lock_not_synced",
 		edits:     []edit{{"internal/consensus/commit.go", "c.saveLock()", "defer c.saveLock()"}},
 		detectors: []detector{{simulatorPackage, "TestLockSurvivesPowerLossOfAllReplicas", "unsynced_vote at .*O4 violated"}},
