@@ -2,7 +2,7 @@ package auditlog
 
 import (
 	"context"
-	"fmt"
+	"crypto/rand"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -29,7 +29,8 @@ func (c *testChain) recordEntries(recorder *Recorder, entryCounts ...int) {
 	for _, entryCount := range entryCounts {
 		run := &wire.AuditRun{FirstIndex: c.index + 1, PreviousDigest: append([]byte(nil), c.digest[:]...)}
 		for range entryCount {
-			entry := fmt.Appendf(nil, "%0500d", c.index)
+			entry := make([]byte, 500)
+			_, _ = rand.Read(entry) // Frames that do not compress start writebacks.
 			run.Entries, c.index, c.digest = append(run.Entries, entry), c.index+1, audit.ComputeNextDigest(c.digest, entry)
 		}
 		recorder.RecordChanges([]audit.Batch{{Company: "org1", Run: run}})

@@ -41,6 +41,8 @@ type segmentStream struct {
 	// file is the last segment while this process appends to it.
 	file       vfs.File
 	isUnsynced bool
+	// submittedBytes of that file have been handed to the disk.
+	submittedBytes int64
 	// lastKey is the LastKey of the last frame that this process has appended.
 	lastKey uint64
 }
@@ -55,8 +57,8 @@ type Segments struct {
 	byteCount  int64
 	lastSerial uint64
 	hasNewFile bool
-	// closeError is the failure of a file that was closed since the last Sync.
-	closeError error
+	// pendingError is a failed writeback or close since the last Sync.
+	pendingError error
 
 	// mutex guards changes to streams and their segments, and is never held during I/O.
 	mutex   sync.Mutex
@@ -127,8 +129,14 @@ func (s *Segments) Append(company string, frame Frame) error {
 	s.mutex.Unlock()
 	stream.byteCount, s.byteCount, stream.isUnsynced = stream.byteCount+int64(length), s.byteCount+int64(length), true
 	stream.lastKey = frame.LastKey
+	if err == nil && segment.byteCount-stream.submittedBytes >= diskfile.WritebackBytes {
+		stream.submittedBytes = segment.byteCount
+		if _, err = stream.file.SyncTo(segment.byteCount); err != nil {
+			s.pendingError = errors.Join(s.pendingError, err) // The kernel reports a failed writeback only once.
+		}
+	}
 	if err != nil || segment.byteCount >= min(maxAuditSegmentBytes, s.maxBytes/minAuditSegmentCount) {
-		s.closeError = errors.Join(s.closeError, stream.closeFile())
+		s.pendingError = errors.Join(s.pendingError, stream.closeFile())
 	}
 	return err
 }
@@ -143,7 +151,7 @@ func (s *Segments) openStream(company string, firstKey uint64) (*segmentStream, 
 		return nil, err
 	}
 	stream := s.addSegment(company, segment)
-	stream.file, stream.lastKey, s.hasNewFile = file, 0, true
+	stream.file, stream.lastKey, stream.submittedBytes, s.hasNewFile = file, 0, 0, true
 	return stream, nil
 }
 
@@ -193,7 +201,7 @@ func (s *segmentStream) closeFile() error {
 
 // Sync makes the appended frames durable. After an error, any frame since the previous Sync may be lost.
 func (s *Segments) Sync() (err error) {
-	err, s.closeError = s.closeError, nil
+	err, s.pendingError = s.pendingError, nil
 	for _, stream := range s.streams {
 		if syncErr := stream.syncFile(); syncErr != nil {
 			err = errors.Join(err, syncErr, stream.closeFile()) // Later frames would follow a damaged one.

@@ -17,6 +17,10 @@ import (
 // FormatVersion is the version of the directory layout and of every file in it.
 const FormatVersion = 1
 
+// WritebackBytes is how much a background writer hands to the disk at once. A sync of the WAL queues behind all
+// submitted writes, so megabytes must not be submitted together.
+const WritebackBytes = 128 << 10
+
 // File modes, names and envelope field lengths.
 const (
 	directoryMode   = 0o700

@@ -10,10 +10,6 @@ import (
 )
 
 const (
-	// writebackBytes is how much an appender hands to the disk at once. A sync of the WAL queues behind
-	// all submitted writes, so a checkpoint must not submit its megabytes together.
-	writebackBytes = 128 << 10
-
 	// stagingWritebackBytes applies outside a commit, where the replica catches up and has no vote to delay.
 	stagingWritebackBytes = 2 << 20
 
@@ -31,7 +27,7 @@ type writebackPacer struct {
 }
 
 func (p *writebackPacer) startCommit(isBehind func() bool) {
-	p.limiter, p.isBehind = rate.NewLimiter(pacedBytesPerSecond/writebackBytes, pacedBurstCount), isBehind
+	p.limiter, p.isBehind = rate.NewLimiter(pacedBytesPerSecond/diskfile.WritebackBytes, pacedBurstCount), isBehind
 }
 
 func (p *writebackPacer) finishCommit() { *p = writebackPacer{} }
@@ -40,7 +36,7 @@ func (p *writebackPacer) getStepBytes() int {
 	if p.limiter == nil {
 		return stagingWritebackBytes
 	}
-	return writebackBytes
+	return diskfile.WritebackBytes
 }
 
 func (p *writebackPacer) waitForTurn() {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/diskfile"
 )
 
 func TestPacerDelaysOnlyCommitsThatAreNotBehind(t *testing.T) {
@@ -13,7 +15,7 @@ func TestPacerDelaysOnlyCommitsThatAreNotBehind(t *testing.T) {
 		var pacer writebackPacer
 		measureWrites := func() time.Duration {
 			start := time.Now()
-			for range pacedBytesPerSecond / writebackBytes {
+			for range pacedBytesPerSecond / diskfile.WritebackBytes {
 				pacer.waitForTurn()
 			}
 			return time.Since(start)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,6 +50,7 @@ type WAL struct {
 	isRetryExpected bool
 	failure         error
 	buffer          []byte
+	pendingCloses   sync.WaitGroup
 }
 
 type segmentWriter struct {
@@ -281,6 +283,10 @@ func (w *WAL) removeSegment(path string) error {
 		}
 	}
 	delete(w.creationTimes, path)
+	// The kernel frees the pages and blocks at the last close, which takes milliseconds that no append should wait for.
+	if file, err := w.fileSystem.Open(path); err == nil {
+		defer func() { w.pendingCloses.Go(func() { _ = file.Close() }) }()
+	}
 	if err := w.fileSystem.Remove(path); err != nil {
 		return diskfile.ClassifyFatalError(err)
 	}
@@ -289,6 +295,7 @@ func (w *WAL) removeSegment(path string) error {
 
 // Close closes the WAL. Every appended record is already durable.
 func (w *WAL) Close() error {
+	w.pendingCloses.Wait()
 	active := w.active
 	w.active, w.failure = nil, diskfile.ErrClosed
 	if active == nil {
