@@ -13,9 +13,9 @@ import (
 const (
 	// maxDigestKeyBytes makes a slot three cache lines long. Longer keys are not cached.
 	maxDigestKeyBytes = 134
-	// The cache grows with the state, to 24 MiB.
-	digestSlotsPerChunk = 1 << 10
-	maxDigestSlotCount  = 1 << 17
+	// The cache grows with the state, to 96 MiB.
+	digestSlotsPerChunk = 1 << 12
+	maxDigestSlotCount  = 1 << 19
 )
 
 // digestCache holds the result digests of successful gets of current versions, which do not depend on the
