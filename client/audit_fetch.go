@@ -136,7 +136,7 @@ func (i *auditInterval) prependFrames(frames [][]byte) error {
 	for _, frame := range slices.Backward(frames) {
 		content, err := audit.DecompressFrame(frame)
 		run := &wire.AuditRun{}
-		if err := errors.Join(err, run.UnmarshalVTUnsafe(content)); err != nil {
+		if err := errors.Join(err, wire.DecodeBounded(content, run)); err != nil {
 			return err
 		}
 		if len(run.Entries) > 0 && run.FirstIndex+uint64(len(run.Entries)) <= i.cursor.Index && i.cursor.Index+1-i.firstIndex < uint64(len(i.entries)) {
@@ -149,7 +149,7 @@ func (i *auditInterval) prependFrames(frames [][]byte) error {
 		startIndex := max(run.FirstIndex, i.firstIndex)
 		for index := startIndex; index <= i.cursor.Index; index++ {
 			var entry wire.AuditEntry
-			if err := entry.UnmarshalVTUnsafe(run.Entries[index-run.FirstIndex]); err != nil {
+			if err := wire.DecodeBounded(run.Entries[index-run.FirstIndex], &entry); err != nil {
 				return err
 			}
 			i.entries[index-i.firstIndex] = AuditEntry{

@@ -76,7 +76,7 @@ func (r *Receipt) GetInfo() ReceiptInfo {
 		info.Signers = append(info.Signers, ReceiptSigner{Company: epoch.Members[member].Name, PublicKey: hex.EncodeToString(epoch.GetActiveKey(member))})
 	}
 	var transaction wire.Transaction
-	if transaction.UnmarshalVTUnsafe(r.outcome.Request.Body.Transaction) != nil {
+	if wire.DecodeBounded(r.outcome.Request.Body.Transaction, &transaction) != nil {
 		return info // The replicas rejected it as invalid.
 	}
 	for index, step := range transaction.Operations {
@@ -174,7 +174,7 @@ func decodeReceiptFile(content []byte) (*receiptFile, *wire.Receipt, error) {
 	if file.FormatVersion != wire.FormatVersion {
 		return nil, nil, fmt.Errorf("%w: got %d, expected %d", wire.ErrFormatVersion, file.FormatVersion, wire.FormatVersion)
 	}
-	return file, message, message.UnmarshalVT(file.Receipt)
+	return file, message, wire.DecodeBounded(file.Receipt, message)
 }
 
 // CheckReceiptEpoch confirms by verified reads that a receipt's epoch is in the cluster's epoch

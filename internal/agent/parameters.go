@@ -22,6 +22,9 @@ const (
 	// maxAuthenticatedBodyBytes fits the largest value with every byte escaped as \u00XX.
 	maxAuthenticatedBodyBytes = 6*client.MaxValueBytes + 64<<10
 	maxAnonymousBodyBytes     = client.MaxJWTBytes + 4<<10
+	// maxParameterBytes bounds the fields other than "data", which become maps and slices many times their
+	// size. It fits full custom metadata with every byte escaped.
+	maxParameterBytes = 256 << 10
 
 	jsonNull = "null"
 )
@@ -85,11 +88,30 @@ func (c *call) parseBody(maxBytes int) error {
 	if err != nil {
 		return newBadRequestError("failed to read the request body: %v", err)
 	}
+	if body.Len() > maxParameterBytes && countParameterBytes(body.Bytes()) > maxParameterBytes {
+		return newStatusError(http.StatusRequestEntityTooLarge, `the fields other than "data" exceed the limit of %d bytes`, maxParameterBytes)
+	}
 	c.parameters = parameters{ignoredNames: slices.Collect(maps.Keys(c.parameters.fields))}
 	if body.Len() > 0 && json.Unmarshal(body.Bytes(), &c.parameters.fields) != nil {
 		return newBadRequestError("failed to parse JSON input: expected one object in UTF-8, without duplicate names")
 	}
 	return nil
+}
+
+// countParameterBytes stops at the first syntax error, which the caller's decoder reports.
+func countParameterBytes(body []byte) (byteCount int) {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true)) // Finding duplicates allocates.
+	_, err := decoder.ReadToken()
+	for err == nil && byteCount <= maxParameterBytes && decoder.PeekKind() == '"' {
+		name, _ := decoder.ReadValue() // The next read returns the same error.
+		isData := convertToText(name) == "data"
+		byteCount += len(name)
+		var value jsontext.Value
+		if value, err = decoder.ReadValue(); !isData {
+			byteCount += len(value)
+		}
+	}
+	return byteCount
 }
 
 func (p *parameters) takeRawValue(name string) jsontext.Value {

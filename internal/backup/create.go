@@ -42,7 +42,7 @@ func Create(ctx context.Context, session *client.Session, trustPath, path string
 		return checkpoint.ReadPart(partContext, uint32(part))
 	}
 	header := &wire.BackupHeader{Certificate: &wire.CheckpointCertificate{}}
-	if err := header.Certificate.UnmarshalVT(checkpoint.Certificate); err != nil {
+	if err := wire.DecodeBounded(checkpoint.Certificate, header.Certificate); err != nil {
 		return Info{}, err
 	}
 	if header.Manifest, err = readPart(0); err != nil {

@@ -123,7 +123,7 @@ func readHeader(input io.Reader) (header *wire.BackupHeader, headerBytes int, er
 		return nil, 0, errors.New("the header does not match its digest")
 	}
 	header = &wire.BackupHeader{}
-	return header, len(covered) + encoded.Len(), header.UnmarshalVTUnsafe(covered[prefixBytes:])
+	return header, len(covered) + encoded.Len(), wire.DecodeBounded(covered[prefixBytes:], header)
 }
 
 // acceptHeader verifies the certificate, if any, and lays out the chunks.

@@ -58,7 +58,7 @@ func (c *call) dispatch(ctx context.Context, frame []byte) ([]*wire.IssuerResult
 	var message wire.IssuerCall
 	err := wire.DecodeVersioned(frame, c.request)
 	if err == nil {
-		err = message.UnmarshalVT(c.request.Call)
+		err = wire.DecodeBounded(c.request.Call, &message)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)

@@ -114,7 +114,7 @@ func (e *endpoint) exchangeMessages(ctx context.Context, active *connection, bui
 		frame, err = active.ReadFrame()
 	}
 	if err == nil {
-		err = response.UnmarshalVT(frame)
+		err = wire.DecodeBounded(frame, response)
 	}
 	if !stopAbort() {
 		return nil, ctx.Err()

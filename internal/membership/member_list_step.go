@@ -131,8 +131,12 @@ func (e *listEditor) applyStep(step *wire.MemberListStep) error {
 	if len(step.GetChange()) == 0 {
 		return e.promoteCandidate(int(step.GetPromotedMember()))
 	}
+	// Execution applies this limit and no other, and every step that it took must verify.
+	if len(step.Change) > wire.MaxClusterChangeBytes {
+		return fmt.Errorf("the change has %d bytes, limit %d", len(step.Change), wire.MaxClusterChangeBytes)
+	}
 	var change wire.ClusterChange
-	if err := change.UnmarshalVT(step.Change); err != nil {
+	if err := change.UnmarshalVTUnsafe(bytes.Clone(step.Change)); err != nil {
 		return err
 	}
 	switch kind := change.Kind.(type) {

@@ -92,7 +92,7 @@ func (p *RestorePlan) SignApproval(body *wire.RestoreApprovalBody, root signatur
 // VerifyApproval returns the voter whose root signed an encoded wire.RestoreApproval of this plan.
 func (p *RestorePlan) VerifyApproval(encoded []byte) (member int, body *wire.RestoreApprovalBody, err error) {
 	approval, body := &wire.RestoreApproval{}, &wire.RestoreApprovalBody{}
-	if err := errors.Join(wire.DecodeVersioned(encoded, approval), body.UnmarshalVTUnsafe(approval.Body)); err != nil {
+	if err := errors.Join(wire.DecodeVersioned(encoded, approval), wire.DecodeBounded(approval.Body, body)); err != nil {
 		return 0, nil, fmt.Errorf("%w: approval: %w", ErrInvalidRestore, err)
 	}
 	if member = p.Members.FindMember(body.Company); !p.Members.IsVoter(member) {

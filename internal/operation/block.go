@@ -117,7 +117,7 @@ func decodeBlock(encoded []byte, clusterID wire.Digest, findInvalid verifyFunc) 
 		Encoded:  encoded,
 		Digest:   wire.ComputeDigest(blockDomain, encoded),
 	}
-	for index, decoded := range decodeRequests(message.Requests, clusterID, findInvalid) {
+	for index, decoded := range decodeRequests(message.Requests, clusterID, findInvalid, block.HasOriginalRules) {
 		if block.Requests[index] = decoded.Request; decoded.Err != nil {
 			return nil, fmt.Errorf("%w: index=%d: %w", ErrInvalidBlock, index, decoded.Err)
 		}

@@ -22,6 +22,10 @@ const (
 	SessionIDSize = 16
 	// MaxDeadlineDistance is how far ahead a request's deadline may lie (W1).
 	MaxDeadlineDistance = 5 * time.Minute
+
+	// minSignedWriteBytes is less than a key, a signature and a session ID take. Committed blocks are decoded
+	// without verifying signatures, so this is what bounds the number of decoded bodies in a LogResponse.
+	minSignedWriteBytes = 96
 )
 
 // ErrInvalidRequest reports a request that is malformed or whose signature is wrong.
@@ -82,7 +86,7 @@ func DecodeRequest(encoded []byte, clusterID wire.Digest, verifier *signature.Ve
 func PeekSignerChain(encoded []byte) *wire.CertificateChain {
 	var message wire.Request
 	var body wire.RequestBody
-	if message.UnmarshalVTUnsafe(encoded) != nil || body.UnmarshalVTUnsafe(message.Body) != nil {
+	if wire.DecodeBounded(encoded, &message) != nil || decodeBody(message.Body, &body, false) != nil {
 		return nil
 	}
 	return body.SignerChain
@@ -96,17 +100,17 @@ type DecodedRequest struct {
 
 // DecodeRequests is DecodeRequest for each entry of encoded. It verifies the signatures together.
 func DecodeRequests(encoded [][]byte, clusterID wire.Digest, verifier *signature.Verifier) []DecodedRequest {
-	return decodeRequests(encoded, clusterID, verifier.FindInvalid)
+	return decodeRequests(encoded, clusterID, verifier.FindInvalid, false)
 }
 
 // verifyFunc returns the indexes of the invalid entries.
 type verifyFunc func(entries []signature.Entry) []int
 
-func decodeRequests(encoded [][]byte, clusterID wire.Digest, findInvalid verifyFunc) []DecodedRequest {
+func decodeRequests(encoded [][]byte, clusterID wire.Digest, findInvalid verifyFunc, hasOriginalRules bool) []DecodedRequest {
 	requests, entries := make([]DecodedRequest, len(encoded)), make([]signature.Entry, 0, len(encoded))
 	entryEnds := make([]int, len(encoded))
 	for index := range encoded {
-		request, extended, err := parseRequest(encoded[index], clusterID, entries)
+		request, extended, err := parseRequest(encoded[index], clusterID, entries, hasOriginalRules)
 		if err != nil {
 			requests[index].Err = fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 		} else {
@@ -122,12 +126,12 @@ func decodeRequests(encoded [][]byte, clusterID wire.Digest, findInvalid verifyF
 }
 
 // parseRequest leaves the verification of the signatures, which it appends to entries, to the caller.
-func parseRequest(encoded []byte, clusterID wire.Digest, entries []signature.Entry) (*Request, []signature.Entry, error) {
+func parseRequest(encoded []byte, clusterID wire.Digest, entries []signature.Entry, hasOriginalRules bool) (*Request, []signature.Entry, error) {
 	if len(encoded) > wire.MaxRequestBytes {
 		return nil, nil, fmt.Errorf("%d bytes, limit %d", len(encoded), wire.MaxRequestBytes)
 	}
 	var message wire.Request
-	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
+	if err := wire.DecodeBounded(encoded, &message); err != nil {
 		return nil, nil, err
 	}
 	canonical := wire.Request{Body: message.Body, Signature: message.Signature}
@@ -138,11 +142,17 @@ func parseRequest(encoded []byte, clusterID wire.Digest, entries []signature.Ent
 	if canonical.SizeVT() != len(encoded) {
 		return nil, nil, errors.New("bytes outside the writes and the signature")
 	}
+	if writeCount := max(1, len(message.Writes)); len(encoded) < writeCount*minSignedWriteBytes {
+		return nil, nil, fmt.Errorf("%d bytes cannot hold %d signed writes", len(encoded), writeCount)
+	}
 	if len(message.Writes) > 0 {
 		return parseFrame(encoded, &message, clusterID, entries)
 	}
 	body := &wire.RequestBody{}
-	if err := wire.DecodeVersioned(message.Body, body); err != nil {
+	if err := decodeBody(message.Body, body, hasOriginalRules); err != nil {
+		return nil, nil, err
+	}
+	if err := wire.CheckFormatVersion(body); err != nil {
 		return nil, nil, err
 	}
 	switch {
@@ -156,6 +166,16 @@ func parseRequest(encoded []byte, clusterID wire.Digest, entries []signature.Ent
 	bodyDigest := wire.ComputeDigest(requestBodyDomain, message.Body)
 	entries = append(entries, signature.Entry{PublicKey: body.SignerKey, Message: wire.BuildSignedBytes(requestDomain, clusterID, bodyDigest[:]), Signature: message.Signature})
 	return newSingleRequest(body, encoded, wire.ComputeDigest(requestDomain, bodyDigest[:], message.Signature)), entries, nil
+}
+
+// decodeBody shortens an overlong chain, which stays too long to be valid. A body lives as long as its
+// block, and each empty certificate would take twelve times its encoding.
+func decodeBody(encoded []byte, body *wire.RequestBody, hasOriginalRules bool) error {
+	err := wire.DecodeUnderRules(encoded, body, hasOriginalRules)
+	if certificates := body.SignerChain.GetCertificates(); len(certificates) > wire.MaxChainLength {
+		body.SignerChain.Certificates = slices.Clone(certificates[:wire.MaxChainLength+1])
+	}
+	return err
 }
 
 // BuildStandbyProofBytes returns what a standby key signs to prove possession in the INSTALL-KEYS

@@ -134,7 +134,7 @@ func VerifyResultProof(resultProof *wire.ResultProof) (*wire.Result, error) {
 		return nil, fmt.Errorf("%w: the path leads to another result_root", ErrInvalidProof)
 	}
 	result := &wire.Result{}
-	if err := result.UnmarshalVT(resultProof.Result); err != nil {
+	if err := wire.DecodeBounded(resultProof.Result, result); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
 	return result, nil

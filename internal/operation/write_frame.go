@@ -112,7 +112,7 @@ func parseFrame(encoded []byte, message *wire.Request, clusterID wire.Digest, en
 }
 
 func parseFramedWrite(encoded, hostKey []byte, body *wire.RequestBody) (wire.Digest, error) {
-	if err := body.UnmarshalVTUnsafe(encoded); err != nil {
+	if err := decodeBody(encoded, body, false); err != nil {
 		return wire.Digest{}, err
 	}
 	delegation := Delegation{NotAfterNs: body.DelegationNotAfterNs}

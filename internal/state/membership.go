@@ -64,7 +64,7 @@ func (e *executor) buildNextEpoch(blockDigest wire.Digest) *membership.Epoch {
 func (e *executor) executeCommand(body *wire.RequestBody) *wire.Result {
 	var command wire.MembershipCommand
 	shared := e.loadMembership()
-	if shared == nil || command.UnmarshalVTUnsafe(body.MembershipCommand) != nil || command.Kind == nil {
+	if shared == nil || wire.DecodeUnderRules(body.MembershipCommand, &command, e.hasOriginalRules) != nil || command.Kind == nil {
 		return &wire.Result{Code: wire.Code_CODE_INVALID}
 	}
 	requiredRole := pki.RoleOperator

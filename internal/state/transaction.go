@@ -1,6 +1,8 @@
 package state
 
 import (
+	"errors"
+
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -25,15 +27,12 @@ func (e *executor) selectLimitCode(code wire.Code) wire.Code {
 
 // executeTransaction returns a result that is valid until the next call.
 func (e *executor) executeTransaction(encoded []byte) *wire.Result {
-	if !e.hasOriginalRules && !wire.IsTransactionCheapToDecode(encoded) {
-		return &wire.Result{Code: wire.Code_CODE_LIMIT_EXCEEDED}
-	}
 	var transaction wire.Transaction
-	if transaction.UnmarshalVTUnsafe(encoded) != nil || len(transaction.Operations) == 0 {
-		return &wire.Result{Code: wire.Code_CODE_INVALID}
-	}
-	if len(transaction.Operations) > wire.MaxOperationCount {
+	switch err := wire.DecodeUnderRules(encoded, &transaction, e.hasOriginalRules); {
+	case errors.Is(err, wire.ErrDecodedSize), err == nil && len(transaction.Operations) > wire.MaxOperationCount:
 		return &wire.Result{Code: wire.Code_CODE_LIMIT_EXCEEDED}
+	case err != nil, len(transaction.Operations) == 0:
+		return &wire.Result{Code: wire.Code_CODE_INVALID}
 	}
 	meter, isAllowed := e.startMeter(len(encoded), transaction.Operations)
 	if !isAllowed {

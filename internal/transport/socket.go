@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"syscall"
@@ -13,7 +14,14 @@ import (
 // reaches it.
 const maxCiphertextBytes = 2 * writeChunkBytes
 
-var errCiphertextOverflow = errors.New("the other end does not read its TLS records")
+// maxBytesPerKey keeps AES-GCM below the 2^38.5 bytes of RFC 8446, section 5.5, with a margin for the
+// partial blocks of short records. crypto/tls never starts a key update, so the connection ends instead.
+const maxBytesPerKey = 1 << 38
+
+var (
+	errCiphertextOverflow = errors.New("the other end does not read its TLS records")
+	errKeyUsageLimit      = errors.New("the TLS key has reached its usage limit, so the connection must be replaced")
+)
 
 type ciphertextReader interface {
 	readCiphertext(buffer []byte) (int, error)
@@ -28,6 +36,8 @@ type socket struct {
 	mutex       sync.Mutex // The reader also writes records: alerts and key updates.
 	isBuffering bool
 	ciphertext  *pooledBuffer
+	// remainingKeyBytes is how much more ciphertext may be sent.
+	remainingKeyBytes int64
 
 	raw syscall.RawConn // Nil if Conn has no file descriptor.
 	// These closures are kept here so that a call allocates none.
@@ -62,6 +72,9 @@ func (s *socket) Write(records []byte) (int, error) {
 	if len(s.ciphertext.data) > maxCiphertextBytes {
 		return 0, errCiphertextOverflow
 	}
+	if s.remainingKeyBytes -= int64(len(records)); s.remainingKeyBytes < 0 {
+		return 0, errKeyUsageLimit
+	}
 	s.ciphertext.data = append(s.ciphertext.data, records...)
 	return len(records), nil
 }
@@ -69,6 +82,8 @@ func (s *socket) Write(records []byte) (int, error) {
 // startBuffering ends the handshake, during which writes block.
 func (s *socket) startBuffering(carriesBulk bool) {
 	s.isBuffering = true
+	// A primary sends the same bytes on all its links. At random limits they end one at a time, which a quorum hides.
+	s.remainingKeyBytes = maxBytesPerKey - rand.Int64N(maxBytesPerKey/2)
 	conn, hasDescriptor := s.Conn.(syscall.Conn)
 	if !hasDescriptor || !hasNonblockingCalls {
 		return

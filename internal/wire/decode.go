@@ -7,12 +7,14 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// The limit on a decoded form. The densest valid messages hold metadata entries with one-letter names.
+// A decoded form must fit both limits. They decide which transactions execute, so they are replicated rules.
 const (
-	baseDecodedBytes = 256 << 10
-	maxExpansion     = 16
-	// maxDecodedExcessBytes bounds by how much the decoded form of a large message exceeds its length.
-	maxDecodedExcessBytes = 8 << 20
+	// The densest valid messages hold metadata entries with one-letter names.
+	baseDecodedBytes  = 256 << 10
+	maxSmallExpansion = 16
+	// The most elements are in a transaction that replaces the metadata of every key, and in a manifest.
+	largeBaseDecodedBytes = 8 << 20
+	maxLargeExpansion     = 2
 	// maxUncheckedBytes is a length at which no encoding can exceed baseDecodedBytes.
 	maxUncheckedBytes = 1 << 10
 )
@@ -30,15 +32,28 @@ type BoundedMessage interface {
 // computes the size of the decoded form, without allocating, and refuses one above the limit. The message's
 // fields alias encoded, which must not change afterwards. Sub-messages that are already set are reused.
 func DecodeBounded(encoded []byte, message BoundedMessage) error {
+	return decodeWithinLimit(encoded, message, min(baseDecodedBytes+maxSmallExpansion*len(encoded), largeBaseDecodedBytes+maxLargeExpansion*len(encoded)))
+}
+
+// DecodeUnderRules decodes a part of a block. The original rules had no limit on the decoded size, and a
+// block that was committed under them must keep its results.
+func DecodeUnderRules(encoded []byte, message BoundedMessage, hasOriginalRules bool) error {
+	if hasOriginalRules {
+		return message.UnmarshalVTUnsafe(encoded)
+	}
+	return DecodeBounded(encoded, message)
+}
+
+// decodeWithinLimit requires maxDecodedBytes >= baseDecodedBytes.
+func decodeWithinLimit(encoded []byte, message BoundedMessage, maxDecodedBytes int) error {
 	if len(encoded) > maxUncheckedBytes {
 		descriptor := message.ProtoReflect().Descriptor()
-		limit := min(baseDecodedBytes+maxExpansion*len(encoded), maxDecodedExcessBytes+len(encoded))
-		remaining, err := getLayout(descriptor).chargeFields(encoded, limit)
+		remaining, err := getLayout(descriptor).chargeFields(encoded, maxDecodedBytes)
 		if err != nil {
 			return fmt.Errorf("decode %s: %w", descriptor.Name(), err)
 		}
 		if remaining < 0 {
-			return fmt.Errorf("%w: %s of %d bytes needs more than %d", ErrDecodedSize, descriptor.Name(), len(encoded), limit)
+			return fmt.Errorf("%w: %s of %d bytes needs more than %d", ErrDecodedSize, descriptor.Name(), len(encoded), maxDecodedBytes)
 		}
 	}
 	return message.UnmarshalVTUnsafe(encoded)
@@ -49,16 +64,20 @@ var ErrFormatVersion = errors.New("unsupported format version")
 
 // VersionedMessage is a message with a format_version field.
 type VersionedMessage interface {
-	UnmarshalVTUnsafe(encoded []byte) error
+	BoundedMessage
 	GetFormatVersion() uint32
 }
 
-// DecodeVersioned decodes a message and checks its format version. The message's fields alias
-// encoded, which must not change afterwards.
+// DecodeVersioned is DecodeBounded and CheckFormatVersion.
 func DecodeVersioned(encoded []byte, message VersionedMessage) error {
-	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
+	if err := DecodeBounded(encoded, message); err != nil {
 		return err
 	}
+	return CheckFormatVersion(message)
+}
+
+// CheckFormatVersion returns ErrFormatVersion unless this build reads the message's format.
+func CheckFormatVersion(message VersionedMessage) error {
 	if version := message.GetFormatVersion(); version != FormatVersion {
 		return fmt.Errorf("%w: got %d, expected %d", ErrFormatVersion, version, FormatVersion)
 	}

@@ -1,9 +1,11 @@
 package wire
 
 import (
-	"errors"
+	"cmp"
+	"io"
 	"sync"
 
+	"github.com/planetscale/vtprotobuf/protohelpers"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
@@ -19,8 +21,6 @@ const (
 
 // maxNestingDepth bounds recursion. No message type contains itself, and none nests this deep.
 const maxNestingDepth = 16
-
-var errGroupEncoding = errors.New("group encoding is not supported")
 
 // fieldLayout is what one occurrence of a field makes the decoder allocate.
 type fieldLayout struct {
@@ -91,51 +91,58 @@ func computeStructBytes(descriptor protoreflect.MessageDescriptor) int {
 }
 
 // chargeFields subtracts from budget what decoding encoded would allocate, and stops once it is
-// negative. Strings and bytes alias the encoding, so only their headers count.
+// negative. Strings and bytes alias the encoding, so only their headers count. It must find the field
+// boundaries that the generated decoder finds, which accepts more than protowire does.
 func (layout messageLayout) chargeFields(encoded []byte, budget int) (remaining int, err error) {
 	for len(encoded) > 0 && budget >= 0 {
-		number, wireType, tagLength := protowire.ConsumeTag(encoded)
-		if tagLength < 0 {
-			return 0, protowire.ParseError(tagLength)
+		fieldLength, err := protohelpers.Skip(encoded)
+		if err != nil || fieldLength > len(encoded) {
+			return 0, cmp.Or(err, io.ErrUnexpectedEOF)
 		}
-		var content []byte
-		var valueLength int
-		switch wireType {
-		case protowire.BytesType:
-			content, valueLength = protowire.ConsumeBytes(encoded[tagLength:])
-		case protowire.StartGroupType:
-			return 0, errGroupEncoding
-		default:
-			valueLength = protowire.ConsumeFieldValue(number, wireType, encoded[tagLength:])
-		}
-		if valueLength < 0 {
-			return 0, protowire.ParseError(valueLength)
-		}
-		encoded = encoded[tagLength+valueLength:]
-
-		if int(number) >= len(layout) || !layout[number].isKnown {
-			budget -= tagLength + valueLength // The decoder copies unknown fields.
+		tag, value := consumeVarint(encoded[:fieldLength])
+		encoded = encoded[fieldLength:]
+		number := uint32(tag >> 3)
+		if number >= uint32(len(layout)) || !layout[number].isKnown {
+			budget -= fieldLength // The decoder copies unknown fields.
 			continue
 		}
 		field := &layout[number]
 		budget -= field.allocatedBytes
-		if field.isPackable {
-			budget -= countVarints(content) * field.allocatedBytes
-		} else if field.message != nil {
-			if budget, err = field.message.chargeFields(content, budget); err != nil {
-				return 0, err
-			}
+		if protowire.Type(tag&7) != protowire.BytesType {
+			continue
+		}
+		switch _, content := consumeVarint(value); {
+		case field.message != nil:
+			budget, err = field.message.chargeFields(content, budget)
+		case field.isPackable:
+			budget, err = chargePackedNumbers(content, budget)
+		}
+		if err != nil {
+			return 0, err
 		}
 	}
 	return budget, nil
 }
 
-func countVarints(packed []byte) int {
-	count := 0
-	for _, value := range packed {
-		if value < 0x80 {
-			count++
+// consumeVarint requires a complete varint. Like the generated decoder, it ignores bits above the 64th.
+func consumeVarint(encoded []byte) (value uint64, rest []byte) {
+	for index := 0; ; index++ {
+		value |= uint64(encoded[index]&0x7f) << (7 * index)
+		if encoded[index] < 0x80 {
+			return value, encoded[index+1:]
 		}
 	}
-	return count
+}
+
+func chargePackedNumbers(packed []byte, budget int) (remaining int, err error) {
+	// The generated decoder would finish the last number in the next field, and continue from there.
+	if len(packed) > 0 && packed[len(packed)-1] >= 0x80 {
+		return 0, io.ErrUnexpectedEOF
+	}
+	for _, value := range packed {
+		if value < 0x80 {
+			budget -= wordBytes
+		}
+	}
+	return budget, nil
 }

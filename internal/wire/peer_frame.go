@@ -25,35 +25,29 @@ const (
 	logResponseField      = 15
 	snapshotResponseField = 19
 	nextMemberListField   = 30
-
-	logResponseBlocksField = 1
 )
 
 // ErrMalformedPeerMessage reports a frame that is not one PeerMessage within its size limit.
 var ErrMalformedPeerMessage = errors.New("malformed peer message")
 
-// DecodePeerMessage decodes a frame, which the result aliases. It applies a limit per kind of
-// message first, because a decoded message can be a hundred times larger than its encoding.
+// DecodePeerMessage decodes a frame, which the result aliases.
 func DecodePeerMessage(frame []byte) (*PeerMessage, error) {
-	if err := checkPeerFrame(frame); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrMalformedPeerMessage, err)
-	}
 	message := &PeerMessage{}
-	if err := message.UnmarshalVTUnsafe(frame); err != nil {
+	err := checkFrameSize(frame)
+	if err == nil {
+		// Even the longest message has few elements, because its blocks and chunks stay encoded.
+		err = decodeWithinLimit(frame, message, baseDecodedBytes)
+	}
+	if err == nil {
+		err = checkRetainedFrame(message, len(frame))
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformedPeerMessage, err)
-	}
-	// Replicas retain blocks and requests, and with them the frame, but budget only for their size.
-	payloadBytes := len(message.GetProposal().GetBlock())
-	for _, request := range message.GetForward().GetRequests() {
-		payloadBytes += len(request)
-	}
-	if isRetained := message.GetProposal() != nil || message.GetForward() != nil; isRetained && len(frame) > payloadBytes+maxEnvelopeBytes {
-		return nil, fmt.Errorf("%w: %d bytes around a payload of %d, limit %d", ErrMalformedPeerMessage, len(frame)-payloadBytes, payloadBytes, maxEnvelopeBytes)
 	}
 	return message, nil
 }
 
-func checkPeerFrame(frame []byte) error {
+func checkFrameSize(frame []byte) error {
 	field, _, length := protowire.ConsumeField(frame)
 	if length != len(frame) {
 		return errors.New("expected exactly one field")
@@ -70,30 +64,32 @@ func checkPeerFrame(frame []byte) error {
 	if len(frame) > limit {
 		return fmt.Errorf("field %d has %d bytes, limit %d", field, len(frame), limit)
 	}
-	if field != logResponseField {
-		return nil
-	}
-	_, _, tagLength := protowire.ConsumeTag(frame)
-	body, _ := protowire.ConsumeBytes(frame[tagLength:])
-	return checkLogResponse(body)
+	return nil
 }
 
-func checkLogResponse(body []byte) error {
-	blockCount, otherBytes := 0, 0
-	for len(body) > 0 {
-		field, _, length := protowire.ConsumeField(body)
-		if length < 0 {
-			return protowire.ParseError(length)
+// checkRetainedFrame refuses padding. Replicas retain blocks and requests, and with them the frame, but
+// budget only for their size.
+func checkRetainedFrame(message *PeerMessage, frameBytes int) error {
+	var payloads [][]byte
+	limit := maxEnvelopeBytes
+	switch body := message.Body.(type) {
+	case *PeerMessage_Proposal:
+		payloads = [][]byte{body.Proposal.GetBlock()}
+	case *PeerMessage_Forward:
+		payloads = body.Forward.GetRequests()
+	case *PeerMessage_LogResponse:
+		if payloads, limit = body.LogResponse.GetBlocks(), maxControlMessageBytes; len(payloads) > MaxLogResponseBlockCount {
+			return fmt.Errorf("%d blocks, limit %d", len(payloads), MaxLogResponseBlockCount)
 		}
-		if field == logResponseBlocksField {
-			blockCount++
-		} else {
-			otherBytes += length
-		}
-		if blockCount > MaxLogResponseBlockCount || otherBytes > maxControlMessageBytes {
-			return fmt.Errorf("log response exceeds %d blocks or %d other bytes", MaxLogResponseBlockCount, maxControlMessageBytes)
-		}
-		body = body[length:]
+	default:
+		return nil
+	}
+	envelopeBytes := frameBytes
+	for _, payload := range payloads {
+		envelopeBytes -= len(payload)
+	}
+	if envelopeBytes > limit {
+		return fmt.Errorf("%d bytes around a payload of %d, limit %d", envelopeBytes, frameBytes-envelopeBytes, limit)
 	}
 	return nil
 }

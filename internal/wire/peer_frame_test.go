@@ -14,9 +14,10 @@ func encodeField(number protowire.Number, value []byte) []byte {
 	return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), value)
 }
 
-// TestPaddedProposalAndForwardAreRefused covers the frames that a replica retains, because their
+// TestPaddedRetainedFramesAreRefused covers the frames that a replica retains, because their
 // blocks and requests alias them.
-func TestPaddedProposalAndForwardAreRefused(t *testing.T) {
+func TestPaddedRetainedFramesAreRefused(t *testing.T) {
+	const logResponseField, commitField = 15, 2
 	const proposalField, forwardField, voteField, blockField, requestField, unknownField = 4, 10, 1, 2, 1, 99
 	padding, payload := make([]byte, 1<<20), []byte("payload")
 	block, request := encodeField(blockField, payload), encodeField(requestField, payload)
@@ -29,6 +30,8 @@ func TestPaddedProposalAndForwardAreRefused(t *testing.T) {
 		"unknown field in its vote":   encodeField(proposalField, slices.Concat(block, encodeField(voteField, encodeField(unknownField, padding)))),
 		"overwritten block":           encodeField(proposalField, slices.Concat(encodeField(blockField, padding), block)),
 		"unknown field in a forward":  encodeField(forwardField, slices.Concat(request, encodeField(unknownField, padding))),
+		"padded log response":         encodeField(logResponseField, encodeField(commitField, encodeField(unknownField, padding[:100<<10]))),
+		"too many blocks":             encodeField(logResponseField, slices.Repeat(request, wire.MaxLogResponseBlockCount+1)),
 		"overwritten proposal":        slices.Concat(encodeField(proposalField, encodeField(blockField, padding)), encodeField(proposalField, block)),
 	} {
 		_, err := wire.DecodePeerMessage(frame)

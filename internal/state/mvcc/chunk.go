@@ -41,26 +41,31 @@ func decodeChunk(data []byte, expected *chunk, end []byte) ([]Write, *latticeSum
 	if uint64(len(data)) != expected.byteCount {
 		return nil, nil, fmt.Errorf("%w: chunk has %d bytes, expected %d", ErrInvalidSnapshot, len(data), expected.byteCount)
 	}
-	var records []Write
-	sum := new(latticeSum)
+	sum, recordCount := new(latticeSum), 0
 	previousKey := expected.start
-	for len(data) > 0 {
-		key, keyBytes := protowire.ConsumeBytes(data)
-		value, valueBytes := protowire.ConsumeBytes(data[max(keyBytes, 0):])
+	for rest := data; len(rest) > 0; recordCount++ {
+		key, keyBytes := protowire.ConsumeBytes(rest)
+		value, valueBytes := protowire.ConsumeBytes(rest[max(keyBytes, 0):])
 		if keyBytes < 0 || valueBytes < 0 || uint64(keyBytes+valueBytes) != computeRecordBytes(key, value) {
-			return nil, nil, fmt.Errorf("%w: record %d is malformed", ErrInvalidSnapshot, len(records))
+			return nil, nil, fmt.Errorf("%w: record %d is malformed", ErrInvalidSnapshot, recordCount)
 		}
 		// Strict order also excludes duplicates, of which 2^16 would cancel in the lattice sum.
 		order := bytes.Compare(previousKey, key)
-		if order > 0 || (order == 0 && len(records) > 0) || (end != nil && bytes.Compare(key, end) >= 0) {
-			return nil, nil, fmt.Errorf("%w: record %d is out of order or out of range", ErrInvalidSnapshot, len(records))
+		if order > 0 || (order == 0 && recordCount > 0) || (end != nil && bytes.Compare(key, end) >= 0) {
+			return nil, nil, fmt.Errorf("%w: record %d is out of order or out of range", ErrInvalidSnapshot, recordCount)
 		}
 		sum.addRecord(key, value)
-		records = append(records, Write{Key: encodeKey(dataPrefix, key), Value: value})
-		previousKey, data = key, data[keyBytes+valueBytes:]
+		previousKey, rest = key, rest[keyBytes+valueBytes:]
 	}
 	if sum.computeDigest() != expected.digest {
 		return nil, nil, fmt.Errorf("%w: records do not match the chunk digest", ErrInvalidSnapshot)
+	}
+	// A record can take ten times its encoding, so only verified data is decoded.
+	records := make([]Write, recordCount)
+	for index := range records {
+		key, keyBytes := protowire.ConsumeBytes(data)
+		value, valueBytes := protowire.ConsumeBytes(data[keyBytes:])
+		records[index], data = Write{Key: encodeKey(dataPrefix, key), Value: value}, data[keyBytes+valueBytes:]
 	}
 	return records, sum, nil
 }
