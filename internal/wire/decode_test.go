@@ -125,6 +125,7 @@ func TestDensestValidMessagesAreAccepted(t *testing.T) {
 	for name, message := range map[string]interface {
 		BoundedMessage
 		Encodable
+		MarshalVT() ([]byte, error)
 	}{
 		"purges":       buildTransaction(&Operation_Purge{Purge: &Purge{Key: "a/b/c"}}),
 		"set metadata": buildTransaction(&Operation_UpdateMetadata{UpdateMetadata: &UpdateMetadata{Key: "a/b/c", SetCustomMetadata: entries}}),
