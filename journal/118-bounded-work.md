@@ -17,7 +17,7 @@ The longest block or query in ms, on the disk store. The machine had a load aver
 | Revocations, each of which empties the cache of a large namespace | 181 | 16, 21, 29 | Decoding counts toward the limit |
 | 1,024 puts to keys with 32 KiB of metadata | 66 | 7, 10, 22 | Stopped by the limit |
 | 4,096 expiries of such keys | 157 | 5, 7, 10 | Timers count work, not only records |
-| A million empty wraps | 117 | 12, 12, 13 | Fields are counted before decoding |
+| A million empty wraps | 117 | 3, 3, 3 | The decoded size is computed first |
 | List over 200,000 removed tombstones | 81 | 0.5, 0.9, 1.3 | Their removal brings a checkpoint forward |
 | 900 puts of 2 KiB; 4,096 deleted versions | 12; 13 | 10 to 12; 7 to 12 | None. The limit is now 30,000 units in all |
 | List of 1,000 child prefixes; changes that nearly match | 9; 18 | 4 to 15; 6 to 11 | Both columns have the new 1 MiB per page, down from 8 |

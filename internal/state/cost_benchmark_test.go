@@ -72,7 +72,7 @@ var costScenarios = map[string]func(m *costMeter){
 		m.timeTransaction(1024, func(index int) *wire.Operation { return buildDelete(buildIndexedKey(index), 1, 2, 3, 4) })
 	},
 	"empty-wraps": func(m *costMeter) {
-		for _, wrapCount := range []int{59_000, 1_000_000} {
+		for _, wrapCount := range []int{2_000, 59_000, 1_000_000} {
 			repair := &wire.RepairWraps{Wraps: slices.Repeat([]*wire.KeyWrap{{}}, wrapCount)}
 			m.timeTransaction(1, func(int) *wire.Operation {
 				return &wire.Operation{Kind: &wire.Operation_RepairWraps{RepairWraps: repair}}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -65,6 +66,7 @@ func TestRemovalOfManyVersionsIsSpreadOverBlocks(t *testing.T) {
 				operations = append(operations, buildRemoval(buildIndexedKey(index))...)
 			}
 			f.applyOperations(operations...)
+			require.LessOrEqual(t, f.machine.GetNextTimerTime(), f.now.UnixNano(), "an idle primary must keep proposing")
 			lastKey := buildIndexedKey(keyCount - 1)
 			f.requireRead(wire.Code_CODE_NOT_FOUND, f.owner, buildGet(lastKey, versionCount-1))
 			require.True(t, f.applyOperations(buildDelete(lastKey, 1)).Operations[0].IsUnchanged)
@@ -151,4 +153,10 @@ func TestListPassesOverExpiredKeysInFewBoundedPages(t *testing.T) {
 	require.Empty(t, first.Names)
 	require.NotEmpty(t, first.NextAfter)
 	require.Equal(t, &wire.ListPage{}, f.readAsOwner(wrapList(&wire.ListQuery{Prefix: testPrefix, After: first.NextAfter})).List)
+}
+
+func TestTransactionOfEmptyMessagesIsRefusedBeforeDecoding(t *testing.T) {
+	f := newFixture(t)
+	repair := &wire.RepairWraps{Namespace: testNamespace, Wraps: slices.Repeat([]*wire.KeyWrap{{}}, 100_000)}
+	f.requireWrite(wire.Code_CODE_LIMIT_EXCEEDED, f.owner, &wire.Operation{Kind: &wire.Operation_RepairWraps{RepairWraps: repair}})
 }

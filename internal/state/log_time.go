@@ -36,10 +36,14 @@ func (e *executor) advanceLogTime(block operation.BlockHeader) {
 	}
 }
 
-// GetNextTimerTime returns a log time before which no timer fires and no value expires.
+// GetNextTimerTime returns a log time before which no timer fires, no value expires and no discarded version is removed.
 func (m *Machine) GetNextTimerTime() int64 {
-	if cursor := m.latest.Load().record.TimerCursor; len(cursor) > 0 {
-		return getTimerTime(cursor)
+	head := m.latest.Load().record
+	if len(head.DiscardCursor) > 0 {
+		return head.TimeNs
+	}
+	if len(head.TimerCursor) > 0 {
+		return getTimerTime(head.TimerCursor)
 	}
 	return math.MaxInt64
 }
