@@ -28,7 +28,7 @@ The floor falls from 200 to 100 ms, which the stall target of 150 ms requires. S
 
 ## Wrong guesses
 
-- Doubling the timeout without a cap, as PBFT does, left 10 s per view after 10 s of lost NEW-VIEWs. So did quadrupling, at first: the new primary's
+- With the timeout free to grow to 10 s, writes resumed over 3 s after 10 s of lost NEW-VIEWs: the new primary's
   blocks were older than the allowed skew, and backups waited out the timeout for them. They now suspect after one base timeout.
 - Measuring a quorum's PREPAREs instead of commits would cover views that never commit, but liars can send PREPAREs and withhold COMMITs.
 - Commit latencies from a lossy period kept a later view alive for 10 s (seed 5000160). They now expire.

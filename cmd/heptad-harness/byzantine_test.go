@@ -112,7 +112,7 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 		"silent": {
 			// Other relays replace this member by themselves, so only a host that has it as its relay asks more members.
 			hostCount: 28, faults: formatModeFault("byzantine", `"primary"`, "silent"), changesView: true,
-			expectedRules: []string{"suspected.V4", "client.widened_read"},
+			expectedRules: []string{"suspected.V5", "client.widened_read"},
 		},
 		"partial_votes": {faults: formatModeFault("byzantine", `"primary"`, "partial_votes"), expectedDetails: []string{"dropped_votes"}},
 		"forged log": {
@@ -145,7 +145,7 @@ func TestByzantineClientsAffectNoOtherCompany(t *testing.T) {
 	for mode, testCase := range map[string]guardCase{
 		"revocation_spam": {expectedRules: []string{"refused.overloaded", "notice.epoch_started"}, expectedDetails: []string{"code_ok", "refusal_reason_overloaded"}},
 		// Whether a flood of writes also fills its company's queue depends on the machine's speed.
-		// TestV5WriteFloodFillsOnlyItsCompanysQueue asserts that bound.
+		// TestV5FloodLeavesRoomForOtherIdentitiesAndCompanies asserts that bound.
 		"flood":                {expectedDetails: []string{"sent_requests"}},
 		"read_flood":           {expectedRules: []string{"refused.overloaded"}, expectedDetails: []string{"refusal_reason_overloaded"}},
 		"skip_primary":         {expectedDetails: []string{"code_ok"}},
