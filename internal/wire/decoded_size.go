@@ -47,7 +47,7 @@ func buildLayout(descriptor protoreflect.MessageDescriptor, depth int) messageLa
 	if depth > maxNestingDepth {
 		panic("message type " + descriptor.FullName() + " is recursive or nested too deeply")
 	}
-	layout := make(messageLayout, 1)
+	layout := messageLayout{} // Not nil, even without fields.
 	for index := range descriptor.Fields().Len() {
 		field := descriptor.Fields().Get(index)
 		entry := fieldLayout{isKnown: true, isPackable: field.IsPacked()}
