@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -43,13 +44,15 @@ func TestOpenRenewsCertificateAndSavesIt(t *testing.T) {
 	configPath := filepath.Join(directory, "client.toml")
 	require.NoError(t, config.Save(configPath, &file))
 	aged := convertKey(c.Companies[0].IssueFor(pki.RoleOperator, "admin", time.Now().Add(-50*time.Minute), time.Hour))
-	require.NoError(t, aged.Save(file.CredentialFile))
+	linkTarget := filepath.Join(directory, "target.pem")
+	require.NoError(t, aged.Save(linkTarget))
+	require.NoError(t, os.Symlink(linkTarget, file.CredentialFile))
 
 	session, err := client.Open(configPath)
 	require.NoError(t, err)
 	c.requirePut(session, "before")
 	require.Eventually(t, func() bool {
-		saved, err := client.LoadCredential(file.CredentialFile)
+		saved, err := client.LoadCredential(linkTarget)
 		return err == nil && string(saved.Chain[0]) != string(aged.Chain[0])
 	}, testTimeout, 10*time.Millisecond)
 	c.requirePut(session, "after")
