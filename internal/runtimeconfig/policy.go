@@ -3,6 +3,7 @@
 package runtimeconfig
 
 import (
+	"cmp"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -23,6 +24,9 @@ type Policy struct {
 	// an idle processor, so a read otherwise waits whenever all run signatures, execution or a sync. The
 	// kernel instead preempts those for the thread that wakes (journal/77-read-latency.md).
 	extraProcessorCount int
+	// maxProcessorCount, if not zero, bounds GOMAXPROCS. A thread that runs out of work searches every processor,
+	// and a collection takes all idle ones (journal/124-runtime-settings.md).
+	maxProcessorCount int
 }
 
 // The policies.
@@ -33,18 +37,25 @@ var (
 	// BulkCommand suits a live heap that grows with the input, which ShortCommand would multiply by nine.
 	BulkCommand = Policy{gcPercent: 50}
 	// Replica suits a live heap that is bounded by caches. At the default, a tenth of the CPU goes to marking.
-	Replica = Policy{gcPercent: 200, hugePageBytes: 3 << 30, maxHeadroomBytes: 1 << 30, extraProcessorCount: 3}
+	Replica = Policy{gcPercent: 200, hugePageBytes: 3 << 30, maxHeadroomBytes: 1 << 30, extraProcessorCount: 3, maxProcessorCount: 8}
 	// Tool is the default of the harness's commands.
 	Tool = Policy{gcPercent: 400}
 	// Generator makes collections rare. All hosts share the process, so each collection delays them all.
 	Generator = Policy{gcPercent: 400, hugePageBytes: 32 << 30}
 )
 
+func (p Policy) computeProcessorCount(coreCount, defaultCount int) int {
+	count := defaultCount
+	if defaultCount == coreCount { // A lower default comes from a CPU quota, which more threads would exhaust early.
+		count += min(coreCount, p.extraProcessorCount)
+	}
+	return min(count, cmp.Or(p.maxProcessorCount, count))
+}
+
 // Apply configures this process.
 func (p Policy) Apply() {
-	// A lower setting comes from a CPU quota, which more threads would exhaust early.
-	if coreCount := runtime.NumCPU(); p.extraProcessorCount > 0 && runtime.GOMAXPROCS(0) == coreCount && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(coreCount + min(coreCount, p.extraProcessorCount))
+	if count := p.computeProcessorCount(runtime.NumCPU(), runtime.GOMAXPROCS(0)); count != runtime.GOMAXPROCS(0) && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(count)
 	}
 	if p.hugePageBytes > 0 {
 		allocateHugePages(min(p.hugePageBytes, getMemoryBytes()/4)) // This takes address space only.

@@ -21,3 +21,9 @@ func TestPolicyAppliesBeforeSubcommandUnlessGOGCIsSet(t *testing.T) {
 		require.Equal(t, expectedPercent, debug.SetGCPercent(100))
 	}
 }
+
+func TestReplicaProcessorCount(t *testing.T) {
+	for _, test := range []struct{ coreCount, defaultCount, expectedCount int }{{1, 1, 2}, {3, 3, 6}, {32, 32, 8}, {32, 2, 2}, {32, 16, 8}} {
+		require.Equal(t, test.expectedCount, Replica.computeProcessorCount(test.coreCount, test.defaultCount), "%+v", test)
+	}
+}
