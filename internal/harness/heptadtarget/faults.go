@@ -70,6 +70,11 @@ func (s *system) GetPrimary(ctx context.Context) (int, error) {
 	if err != nil || !status.HasQuorum {
 		status, err = s.readStatus(ctx)
 	}
+	// In an overload, a status request can time out on every replica.
+	for err != nil && ctx.Err() == nil {
+		time.Sleep(pollInterval)
+		status, err = s.readStatus(ctx)
+	}
 	return slices.Index(s.GetCompanies(), status.Primary), err
 }
 
