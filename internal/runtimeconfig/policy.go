@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 )
@@ -52,12 +53,15 @@ func (p Policy) computeProcessorCount(coreCount, defaultCount int) int {
 	return min(count, cmp.Or(p.maxProcessorCount, count))
 }
 
+// hasHugePages prevents a second allocation, which would reuse the range of the first and clear all of it.
+var hasHugePages atomic.Bool
+
 // Apply configures this process.
 func (p Policy) Apply() {
 	if count := p.computeProcessorCount(runtime.NumCPU(), runtime.GOMAXPROCS(0)); count != runtime.GOMAXPROCS(0) && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(count)
 	}
-	if p.hugePageBytes > 0 {
+	if p.hugePageBytes > 0 && !hasHugePages.Swap(true) {
 		allocateHugePages(min(p.hugePageBytes, getMemoryBytes()/4)) // This takes address space only.
 		// Otherwise the runtime would release that range in the background, as the heap grows into it.
 		debug.FreeOSMemory()
