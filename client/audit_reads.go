@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/audit"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -82,7 +83,7 @@ func (s *Session) ListAuditReads(ctx context.Context, options AuditReadOptions, 
 			}
 		}
 		if ctx.Err() != nil {
-			return failures, fmt.Errorf("%w: %w", ErrNoQuorum, context.Cause(ctx))
+			return failures, fmt.Errorf("%w: %w", ErrNoQuorum, connpool.DescribeContextEnd(ctx))
 		}
 		if options.OnPage != nil {
 			options.OnPage()

@@ -141,3 +141,23 @@ func (c *Client) GetTrust() *Trust { return c.trust }
 
 // GetStatistics returns the client's counters.
 func (c *Client) GetStatistics() Statistics { return Statistics(c.pool.GetStatistics()) }
+
+// MemberCounters counts what a Client has seen of one member. A correct replica can be late, but is never
+// outvoted or forged, however far it lags and whatever a relay does to its answers.
+type MemberCounters struct {
+	Name string
+	// OutvotedCount is the number of its answers that a quorum's answers for the same state contradict.
+	OutvotedCount uint64
+	// ForgedCount is the number of replies on its own connection with a wrong digest, proof or signature.
+	ForgedCount uint64
+	// LateCount is the number of frames that it left unanswered beyond their timeout.
+	LateCount uint64
+}
+
+// GetMemberCounters returns one entry per member, in the order of the member list.
+func (c *Client) GetMemberCounters() (counters []MemberCounters) {
+	for _, member := range c.pool.GetMemberCounters() {
+		counters = append(counters, MemberCounters(member))
+	}
+	return counters
+}

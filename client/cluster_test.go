@@ -12,14 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/issuer"
-	"github.com/rivenmoor/heptad/internal/membership"
-	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
-	"github.com/rivenmoor/heptad/internal/state"
-	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -30,26 +27,16 @@ const (
 	expiryTimeout = 300 * time.Millisecond
 )
 
-type executedRequest struct {
-	epoch   *membership.Epoch
-	results *operation.BlockResults
-}
-
-// testCluster is seven scripted replicas on one real state machine, and real issuers on demand.
-// Consensus is a mutex: the first replica to receive a request executes it in a block of its own.
+// testCluster is seven scripted replicas on loopback, and real issuers on demand.
 type testCluster struct {
-	*pkitest.Cluster
+	*replicatest.Cluster
 	t               testing.TB
 	ctx             context.Context
 	trust           *client.Trust
 	trustFile       string
-	machine         *state.Machine
-	replicas        []*scriptedReplica
 	issuerAddresses map[int]string
+	conns           sync.Map
 	goroutines      sync.WaitGroup
-
-	mutex    sync.Mutex
-	executed map[string]executedRequest
 }
 
 func listenOnLoopback(t testing.TB) net.Listener {
@@ -59,20 +46,18 @@ func listenOnLoopback(t testing.TB) net.Listener {
 }
 
 func startCluster(t testing.TB) *testCluster {
-	c := &testCluster{t: t, executed: map[string]executedRequest{}, issuerAddresses: map[int]string{}}
+	c := &testCluster{t: t, issuerAddresses: map[int]string{}}
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeout(context.Background(), testTimeout)
-	c.Cluster = pkitest.NewCluster(pkitest.Options{MemberCount: 7, Time: time.Now(), EditMember: func(_ int, member *wire.Member) {
-		replica := &scriptedReplica{cluster: c, listener: listenOnLoopback(t)}
-		c.replicas, member.ClientAddress = append(c.replicas, replica), replica.listener.Addr().String()
-	}})
+	var listeners []net.Listener
 	var err error
-	c.machine, err = state.Open(mvcc.NewMemoryStore(), c.Genesis)
+	c.Cluster, err = replicatest.NewCluster(time.Now, func(index int, member *wire.Member) {
+		listeners = append(listeners, listenOnLoopback(t))
+		member.ClientAddress = listeners[index].Addr().String()
+	})
 	require.NoError(t, err)
-	for index, replica := range c.replicas {
-		replica.company = c.Companies[index]
-		replica.channelKey = replica.company.Issue(pki.RoleReplicaChannel, "", time.Now())
-		c.goroutines.Go(func() { replica.acceptConnections(c.ctx) })
+	for index, replica := range c.Replicas {
+		c.goroutines.Go(func() { c.serveReplica(replica, listeners[index]) })
 	}
 	c.trustFile = filepath.Join(t.TempDir(), "trust.toml")
 	require.NoError(t, config.SaveTrust(c.trustFile, &config.Trust{ClusterID: c.Genesis.ClusterID, Members: c.Genesis.Epoch.MemberList}))
@@ -80,36 +65,12 @@ func startCluster(t testing.TB) *testCluster {
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		cancel()
-		for _, replica := range c.replicas {
-			_ = replica.listener.Close()
+		for _, listener := range listeners {
+			_ = listener.Close()
 		}
 		c.goroutines.Wait()
 	})
 	return c
-}
-
-func (c *testCluster) executeRequest(encoded []byte) (executedRequest, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if executed, isExecuted := c.executed[string(encoded)]; isExecuted {
-		return executed, nil
-	}
-	request, err := operation.DecodeRequest(encoded, c.Genesis.ClusterID, nil)
-	if err != nil {
-		return executedRequest{}, err
-	}
-	if _, err := c.machine.AdmitRequest(request, time.Now()); err != nil {
-		return executedRequest{}, err
-	}
-	head := c.machine.GetHead()
-	header := operation.BlockHeader{Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: time.Now().UnixNano()}
-	block := operation.NewBlock(header, []*operation.Request{request})
-	execution, err := c.machine.Execute(block)
-	if err != nil {
-		return executedRequest{}, err
-	}
-	c.executed[string(encoded)] = executedRequest{epoch: head.Epoch, results: operation.NewBlockResults(head.Epoch.Digest, block, execution.Results)}
-	return c.executed[string(encoded)], nil
 }
 
 // getIssuerAddress starts the company's issuer at the first call.
@@ -163,12 +124,6 @@ func (c *testCluster) openOperator(member int) *client.Session {
 
 func (c *testCluster) openWorkload(member int) *client.Session {
 	return c.openSession(member, convertKey(c.Companies[member].Issue(pki.RoleWorkload, "billing", time.Now())))
-}
-
-func (c *testCluster) setScript(edit script, members ...int) {
-	for _, member := range members {
-		c.replicas[member].setScript(edit)
-	}
 }
 
 func (c *testCluster) newExpiringContext() context.Context {

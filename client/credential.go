@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
@@ -125,7 +126,7 @@ func callIssuer[T any](ctx context.Context, call func() (T, error)) (T, error) {
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():
-			return result, fmt.Errorf("%w: %w", context.Cause(ctx), err)
+			return result, fmt.Errorf("%w: %w", connpool.DescribeContextEnd(ctx), err)
 		}
 	}
 }

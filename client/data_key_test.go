@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
@@ -33,17 +34,12 @@ func TestWrongKeyFromOneIssuerDoesNotEnterSharedCache(t *testing.T) {
 	wrap, err := envelope.WrapDataKey(id, wrongKey, envelope.Recipient{Company: "org2", Role: pki.RoleIssuer}, c.Companies[1].IssuerWrappingKey.GetPublicKey())
 	require.NoError(t, err)
 	commitment := envelope.ComputeCommitment(id, wrongKey)
-	replaceKey := editResult(func(_ *wire.ReadRequest, result *wire.QueryResult) {
+	c.SetScript(replicatest.EditResults(func(read *wire.Read, result *wire.QueryResult) bool {
 		result.Code, result.Wraps = wire.Code_CODE_OK, &wire.WrappedDataKey{
 			DataKey: &wire.DataKey{Version: 1, Commitment: commitment[:]}, Wraps: []*wire.KeyWrap{{DataKeyVersion: 1, Company: "org2", Ciphertext: wrap}},
 		}
-	})
-	c.setScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
-		if request.GetRead().GetQuery().GetWraps().GetSubject().GetId() == grantee.GetID() {
-			return replaceKey(request, reply)
-		}
-		return reply
-	}, 0, 1, 2, 3, 4, 5, 6)
+		return read.Query.GetWraps().GetSubject().GetId() == grantee.GetID()
+	}), allMembers...)
 
 	_, err = grantee.Get(c.ctx, testKey)
 	require.ErrorIs(t, err, client.ErrDataKey)
@@ -59,19 +55,20 @@ func TestGranteeThatKeepsRevokingCannotStarveWriters(t *testing.T) {
 
 	// A revocation follows every answer about the data key, so each attempt meets a stale key.
 	var revocationCount atomic.Uint64
-	c.setScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
-		if read := request.GetRead(); read.GetIncludesResult() && (read.Query.GetDataKeyStatus() != nil || read.Query.GetNamespace() != nil) {
+	isDataKeyQuery := func(query *wire.Query) bool { return query.GetDataKeyStatus() != nil || query.GetNamespace() != nil }
+	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		if request.GetRead().GetIncludesResults() && replicatest.HasQuery(request, isDataKeyQuery) {
 			number := revocationCount.Add(1)
 			revoke := &wire.Revoke{Target: &wire.Revoke_Id{Id: fmt.Sprint("spiffe://org2.example/unrelated-", number)}}
-			_, err := c.executeRequest(operation.SignRequest(c.Genesis.ClusterID, grantee.Signer, &wire.RequestBody{
+			err := c.ExecuteBlock(0, operation.SignRequest(c.Genesis.ClusterID, grantee.Signer, &wire.RequestBody{
 				SignerChain: grantee.Chain, SessionId: make([]byte, operation.SessionIDSize), RequestNumber: number, DeadlineNs: time.Now().Add(time.Minute).UnixNano(),
 				Transaction: wire.Encode(&wire.Transaction{Operations: []*wire.Operation{{Kind: &wire.Operation_Revoke{Revoke: revoke}}}}),
-			}).Encoded)
+			}))
 			assert.NoError(t, err)
 		}
 		return reply
-	}, 0, 1, 2, 3, 4, 5, 6)
-	initialSequence := c.machine.GetHead().Sequence
+	}, allMembers...)
+	initialCount := owner.GetClient().GetStatistics().WriteCount
 	var writers sync.WaitGroup
 	for range writerCount {
 		writers.Go(func() {
@@ -80,8 +77,7 @@ func TestGranteeThatKeepsRevokingCannotStarveWriters(t *testing.T) {
 		})
 	}
 	writers.Wait()
-	blockCount := c.machine.GetHead().Sequence - initialSequence
-	require.LessOrEqual(t, int(blockCount)-int(revocationCount.Load()), writerCount*maxAttemptCount)
+	require.LessOrEqual(t, owner.GetClient().GetStatistics().WriteCount-initialCount, uint64(writerCount*maxAttemptCount))
 	c.requireValue(owner, "later")
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/operation"
@@ -37,7 +38,7 @@ var (
 	ErrTooMuchWork = fmt.Errorf("%w: the transaction exceeds the limit of execution work; split it into smaller ones", ErrInvalid)
 	// ErrOverloaded reports a request that was not sent, because the Client has for some time started
 	// reads or writes faster than they complete.
-	ErrOverloaded = fmt.Errorf("%w: %w", ErrRateLimited, connpool.ErrOverloaded)
+	ErrOverloaded = fmt.Errorf("%w: %w", ErrRateLimited, clientcore.ErrOverloaded)
 	// ErrCursorTooOld reports that the change log no longer reaches back to a watch's cursor.
 	ErrCursorTooOld = fmt.Errorf("%w: the cursor is older than the change log; start a new watch and read the keys again", ErrRejected)
 )
@@ -52,14 +53,14 @@ var (
 	ErrNoQuorum = connpool.ErrNoQuorum
 	// ErrHistoryChanged accompanies ErrNoQuorum when a quorum states that the cluster was restored.
 	// The client needs the new trust file, and must discard what it has read.
-	ErrHistoryChanged = connpool.ErrHistoryChanged
+	ErrHistoryChanged = clientcore.ErrHistoryChanged
 	// ErrDeferred reports that the revocation of a member's last key was recorded, and takes effect
 	// only when that member installs new keys. Suspend the member to exclude it now.
 	ErrDeferred = errors.New("revocation deferred: it is the member's last key")
 	// ErrDataKey reports that the issuer gave no usable data key, or that a value does not decrypt.
 	ErrDataKey = errors.New("data key unavailable")
 	// ErrClosed reports a closed Client or Session.
-	ErrClosed = connpool.ErrClosed
+	ErrClosed = clientcore.ErrClosed
 	// ErrInvalidReceipt reports a receipt that does not prove its result.
 	ErrInvalidReceipt = operation.ErrInvalidReceipt
 )
@@ -115,11 +116,11 @@ func convertCode(code wire.Code, subject string) error {
 // convertReadError returns the error for a read that got no verified answer.
 func convertReadError(err error, subject string) error {
 	switch {
-	case errors.Is(err, connpool.ErrOverloaded):
+	case errors.Is(err, clientcore.ErrOverloaded):
 		return ErrOverloaded // Unwrapped, because a refusal must be cheap.
-	case errors.Is(err, connpool.ErrRateLimited):
+	case errors.Is(err, clientcore.ErrRateLimited):
 		err = fmt.Errorf("%w: %w", ErrRateLimited, err)
-	case errors.Is(err, connpool.ErrNotAdmitted):
+	case errors.Is(err, clientcore.ErrNotAdmitted):
 		err = fmt.Errorf("%w: %w", ErrDenied, err)
 	}
 	return fmt.Errorf("%s: %w", subject, err)

@@ -15,20 +15,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-var allMembers = []int{0, 1, 2, 3, 4, 5, 6}
+var allMembers = replicatest.AllMembers
 
-var faultScripts = map[string]script{"silent": dropReplies, "refusing": refuseRequests, "forging": forgeReplies, "malformed": omitReplyBodies}
+var faultScripts = map[string]replicatest.Script{
+	"silent": replicatest.DropReplies, "refusing": replicatest.RefuseRequests, "forging": replicatest.ForgeReplies, "malformed": replicatest.OmitReplyBodies,
+}
 
 func TestTwoFaultyReplicasCauseNoError(t *testing.T) {
 	for name, fault := range faultScripts {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
 			session := c.openOperator(0)
-			c.setScript(fault, 0, 4)
+			c.SetScript(fault, 0, 4)
 			for index := range 20 {
 				value := fmt.Sprint(index)
 				for _, signer := range c.requirePut(session, value).Receipt.GetInfo().Signers {
@@ -46,14 +48,14 @@ func TestP4ThreeFaultyReplicasYieldNoAnswerUntilTheyRecover(t *testing.T) {
 			c := startCluster(t)
 			session := c.openOperator(0)
 			c.requirePut(session, "value")
-			c.setScript(fault, 1, 2, 3)
+			c.SetScript(fault, 1, 2, 3)
 			_, err := session.Get(c.newExpiringContext(), testKey)
 			require.ErrorIs(t, err, client.ErrNoQuorum)
 			require.ErrorIs(t, err, context.DeadlineExceeded)
 			_, err = session.Put(c.newExpiringContext(), testKey, []byte("never sent"))
 			require.ErrorIs(t, err, client.ErrNoQuorum)
 
-			time.AfterFunc(expiryTimeout, func() { c.setScript(nil, 1) })
+			time.AfterFunc(expiryTimeout, func() { c.SetScript(nil, 1) })
 			c.requireValue(session, "value")
 		})
 	}
@@ -64,11 +66,11 @@ func TestW5UnansweredWriteHasUnknownOutcome(t *testing.T) {
 	session := c.openOperator(0)
 	c.requirePut(session, "old")
 	ctx, cancel := context.WithCancel(c.ctx)
-	// The first write may still be on its way to the replicas outside its quorum.
-	isSecondWrite := func(body *wire.RequestBody) bool { return body.RequestNumber > 1 }
-	c.setScript(c.editWrites(isSecondWrite, func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+	// The first write may still be on its way to the replicas outside its quorum. Only it carries the chain.
+	isSecondWrite := func(body *wire.RequestBody) bool { return body.SignerChain == nil }
+	c.SetScript(c.EditWrites(isSecondWrite, func(*wire.ClientMessage, *wire.ReplicaMessage) *wire.ReplicaMessage {
 		cancel()
-		return dropWriteReplies(request, reply)
+		return nil
 	}), 0, 1, 2)
 	_, err := session.Put(ctx, testKey, []byte("new"))
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
@@ -77,20 +79,10 @@ func TestW5UnansweredWriteHasUnknownOutcome(t *testing.T) {
 	c.requireValue(session, "new")
 }
 
-// editWrites applies edit to the replies to writes for which isSelected holds.
-func (c *testCluster) editWrites(isSelected func(*wire.RequestBody) bool, edit script) script {
-	return func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
-		if decoded, err := operation.DecodeRequest(request.GetWrite(), c.Genesis.ClusterID, nil); err == nil && isSelected(decoded.Body) {
-			return edit(request, reply)
-		}
-		return reply
-	}
-}
-
 func TestW4NewAttemptReturnsRecordedOutcome(t *testing.T) {
 	c := startCluster(t)
 	session := c.openOperator(0)
-	c.setScript(c.editWrites(func(body *wire.RequestBody) bool { return body.Attempt == 0 }, dropReplies), 0, 1, 2)
+	c.SetScript(c.EditWrites(func(body *wire.RequestBody) bool { return body.Attempt == 0 }, replicatest.DropReplies), 0, 1, 2)
 	result := c.requirePut(session, "once")
 	info := result.Receipt.GetInfo()
 	require.Equal(t, result.Sequence, info.RecordedSequence)
@@ -103,9 +95,9 @@ func TestW1ChainIsSentOnlyWhileLogLacksIt(t *testing.T) {
 	session := c.openOperator(0)
 	c.requirePut(session, "with chain")
 	var refusalCount atomic.Int32
-	c.setScript(c.editWrites(func(body *wire.RequestBody) bool { return body.SignerChain == nil }, func(request *wire.ClientMessage, _ *wire.ReplicaMessage) *wire.ReplicaMessage {
+	c.SetScript(c.EditWrites(func(body *wire.RequestBody) bool { return body.SignerChain == nil }, func(request *wire.ClientMessage, _ *wire.ReplicaMessage) *wire.ReplicaMessage {
 		refusalCount.Add(1)
-		return buildRefusal(request.RequestId, wire.RefusalReason_REFUSAL_REASON_UNKNOWN_SIGNER)
+		return replicatest.BuildRefusal(request.RequestId, wire.RefusalReason_REFUSAL_REASON_UNKNOWN_SIGNER)
 	}), allMembers...)
 	require.Equal(t, uint64(2), c.requirePut(session, "chain sent again").Version)
 	require.Positive(t, refusalCount.Load())
@@ -116,9 +108,7 @@ func TestSessionSurvivesLostConnections(t *testing.T) {
 	session := c.openOperator(0)
 	for index := range 3 {
 		c.requirePut(session, fmt.Sprint(index))
-		for _, replica := range c.replicas {
-			replica.closeConnections()
-		}
+		c.closeConnections()
 		c.requireValue(session, fmt.Sprint(index))
 	}
 }
@@ -146,10 +136,10 @@ func TestR3BindingMustUseMembersActiveKey(t *testing.T) {
 	session := c.openOperator(0)
 	c.requirePut(session, "value")
 	c.requireWritten(session.RevokeMemberKey(c.ctx, "org1"))
-	c.replicas[0].bindingKey.Store(&c.Companies[0].ActiveKey)
-	c.replicas[1].bindingKey.Store(&c.Companies[1].StandbyKey)
+	c.Replicas[0].BindingKey.Store(&c.Companies[0].ActiveKey)
+	c.Replicas[1].BindingKey.Store(&c.Companies[1].StandbyKey)
 	c.requireValue(session, "value")
-	c.replicas[2].bindingKey.Store(&c.Companies[3].ActiveKey)
+	c.Replicas[2].BindingKey.Store(&c.Companies[3].ActiveKey)
 	_, err := session.Get(c.newExpiringContext(), testKey)
 	require.ErrorIs(t, err, client.ErrNoQuorum)
 }
@@ -157,8 +147,8 @@ func TestR3BindingMustUseMembersActiveKey(t *testing.T) {
 func TestK4AnnouncedBindingCountsBesidePreviousOne(t *testing.T) {
 	c := startCluster(t)
 	session := c.openOperator(0)
-	for member, replica := range c.replicas {
-		replica.nextKey.Store(&c.Companies[member].StandbyKey)
+	for member, replica := range c.Replicas {
+		replica.NextKey.Store(&c.Companies[member].StandbyKey)
 	}
 	c.requirePut(session, "value")
 	for _, company := range []string{"org1", "org2", "org3"} {
@@ -174,16 +164,16 @@ func TestR5KeyThatChangesBetweenRepliesIsRead(t *testing.T) {
 	reader, writer := c.openOperator(0), c.openOperator(0)
 	saved := c.requirePut(writer, "value")
 	// No two replicas agree on their latest state, but all agree as of one sequence number.
-	for member, replica := range c.replicas {
-		replica.setScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
-			if read := request.GetRead(); read.GetQuery().GetGet() != nil && read.AsOfSequence == nil {
-				reply.GetReadAnswer().LastChange += uint64(member)
-				reply.GetReadAnswer().ExecutedSequence = saved.Sequence + uint64(member)
-			}
-			return reply
-		})
-	}
-	for range c.replicas {
+	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		if replicatest.HasQuery(request, func(query *wire.Query) bool { return query.GetGet() != nil }) {
+			answer := reply.GetReadReply().Answers[0]
+			answer.Sequence = max(request.GetRead().MinSequence, saved.Sequence+uint64(answer.Member))
+			digest := answer.GetStatement(0).GetResultDigest()
+			*answer.GetStatement(0) = wire.NewStatement(answer.Sequence, digest[:])
+		}
+		return reply
+	}, allMembers...)
+	for range c.Replicas {
 		c.requireWritten(writer.Put(c.ctx, "org1/default/other", nil))
 	}
 	c.requireValue(reader, "value")
@@ -196,9 +186,11 @@ func TestValueDoesNotRetainPaddedReply(t *testing.T) {
 	session := c.openOperator(0)
 	c.requirePut(session, "value")
 	padding := make([]byte, paddingBytes)
-	c.setScript(func(_ *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
-		if len(reply.GetReadAnswer().GetResult()) > 0 {
-			reply.RelayedAnswers = padding
+	c.SetScript(func(_ *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		for _, answer := range reply.GetReadReply().GetAnswers() {
+			if len(answer.Results) > 0 {
+				answer.Mac = padding // The client ignores it on the member's own connection.
+			}
 		}
 		return reply
 	}, allMembers...)
@@ -222,8 +214,8 @@ func TestStatusWorksWithoutQuorum(t *testing.T) {
 	c := startCluster(t)
 	session := c.openOperator(0)
 	require.NoError(t, session.Prefetch(c.ctx))
-	c.setScript(refuseRequests, 4, 5, 6)
-	c.setScript(func(_ *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+	c.SetScript(replicatest.RefuseRequests, 4, 5, 6)
+	c.SetScript(func(_ *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
 		if report := reply.GetStatusReport(); report != nil {
 			report.View, report.Members, report.Alarms = 99, nil, []string{"\x1b[2J"}
 		}
@@ -252,7 +244,7 @@ func TestSuspensionNeedsApprovals(t *testing.T) {
 func TestCloseEndsWaitingRequests(t *testing.T) {
 	c := startCluster(t)
 	session := c.openOperator(0)
-	c.setScript(dropReplies, allMembers...)
+	c.SetScript(replicatest.DropReplies, allMembers...)
 	time.AfterFunc(expiryTimeout, func() { _ = session.GetClient().Close() })
 	_, err := session.Get(c.ctx, testKey)
 	require.ErrorIs(t, err, client.ErrClosed)
@@ -265,7 +257,7 @@ func BenchmarkGet(b *testing.B) {
 			c := startCluster(b)
 			session := c.openOperator(0)
 			c.requirePut(session, string(make([]byte, 512)))
-			c.setScript(faultScripts[name], 0, 4)
+			c.SetScript(faultScripts[name], 0, 4)
 			var latencies []time.Duration
 			for b.Loop() {
 				startTime := time.Now()
@@ -286,26 +278,23 @@ func TestWritesBeyondCapacityAreRefusedWithoutEffect(t *testing.T) {
 	c := startCluster(t)
 	session := c.openOperator(0)
 	c.requirePut(session, "first")
-	c.setScript(c.editWrites(func(*wire.RequestBody) bool { return true }, func(_ *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
-		time.Sleep(time.Millisecond)
+	c.SetScript(c.EditWrites(func(*wire.RequestBody) bool { return true }, func(_ *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		time.Sleep(100 * time.Millisecond)
 		return reply
 	}), allMembers...)
 	var savedCount, refusedCount atomic.Uint64
 	var writers sync.WaitGroup
-	for range 600 {
+	// The writes start at a fixed rate, because a fixed number of callers is only slowed.
+	for ; refusedCount.Load() == 0 && !t.Failed(); time.Sleep(time.Millisecond) {
 		writers.Go(func() {
-			for refusedCount.Load() == 0 {
-				if _, err := session.Put(c.ctx, testKey, []byte("value")); errors.Is(err, client.ErrOverloaded) {
-					refusedCount.Add(1)
-				} else if assert.NoError(t, err) {
-					savedCount.Add(1)
-				} else {
-					return
-				}
+			if _, err := session.Put(c.ctx, testKey, make([]byte, 16<<10)); errors.Is(err, client.ErrOverloaded) {
+				refusedCount.Add(1)
+			} else if assert.NoError(t, err) {
+				savedCount.Add(1)
 			}
 		})
 	}
+	c.SetScript(nil, allMembers...)
 	writers.Wait()
-	require.Positive(t, refusedCount.Load())
-	require.Equal(t, 1+savedCount.Load(), c.requireValue(session, "value").Version)
+	require.Equal(t, 2+savedCount.Load(), c.requirePut(session, "last").Version)
 }

@@ -9,24 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-// editResult returns a script that alters the results of reads, with a matching digest.
-func editResult(edit func(request *wire.ReadRequest, result *wire.QueryResult)) script {
-	return func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
-		if answer := reply.GetReadAnswer(); answer != nil {
-			result := &wire.QueryResult{}
-			_ = result.UnmarshalVT(answer.Result) // A reply without the result yields an empty one.
-			edit(request.GetRead(), result)
-			encoded := wire.Encode(result)
-			digest := operation.ComputeResultDigest(encoded)
-			answer.Result, answer.ResultDigest = encoded, digest[:]
-		}
-		return reply
-	}
-}
 
 func (c *testCluster) putKeys(session *client.Session, keyCount int) (keys []string) {
 	var operations []client.Operation
@@ -59,23 +44,24 @@ func TestLiarsCanNeitherAddNorHideNames(t *testing.T) {
 	session := c.openOperator(0)
 	keys := c.putKeys(session, 3)
 	for _, forged := range [][]string{keys[1:], append(slices.Clone(keys), "org1/default/forged")} {
-		forge := editResult(func(_ *wire.ReadRequest, result *wire.QueryResult) {
+		forge := replicatest.EditResults(func(_ *wire.Read, result *wire.QueryResult) bool {
 			result.Code, result.List = wire.Code_CODE_OK, &wire.ListPage{Names: forged}
+			return true
 		})
-		c.setScript(forge, 0, 1)
+		c.SetScript(forge, 0, 1)
 		for range 7 {
 			page, err := c.openOperator(0).ListPage(c.ctx, "org1/default", client.ListOptions{})
 			require.NoError(t, err)
 			require.Equal(t, keys, page.Names)
 		}
-		c.setScript(forge, 2, 3)
+		c.SetScript(forge, 2, 3)
 		var errs []error
 		for _, err := range session.List(c.ctx, "org1/default", client.ListOptions{PageTimeout: expiryTimeout}) {
 			errs = append(errs, err)
 		}
 		require.Len(t, errs, 1)
 		require.ErrorIs(t, errs[0], client.ErrNoQuorum)
-		c.setScript(nil, 2, 3)
+		c.SetScript(nil, 2, 3)
 	}
 }
 

@@ -77,7 +77,8 @@ func (c *Client) LogIn(ctx context.Context, loginConfig LoginConfig) (*Session, 
 func logInWithJWT(ctx context.Context, issuer *issuerapi.Caller, getJWT func() (string, error), signer signature.Signer) (issuerapi.Certified, error) {
 	jwt, err := getJWT()
 	if err != nil {
-		return issuerapi.Certified{}, fmt.Errorf("%w: read the JWT: %w", ErrInvalid, err)
+		// It is only quoted, because getJWT may have failed with an outcome of this package, such as ErrNotFound.
+		return issuerapi.Certified{}, fmt.Errorf("%w: read the JWT: %s", ErrInvalid, err.Error())
 	}
 	return issuer.LogIn(ctx, jwt, signer)
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
-	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -55,28 +54,36 @@ type ReceiptSigner struct {
 // receiptFile has no readable summary, which a reader could mistake for verified content.
 type receiptFile struct {
 	FormatVersion uint32 `json:"format_version"`
-	Receipt       []byte `json:"receipt"`     // An encoded wire.Receipt.
-	Request       []byte `json:"request"`     // An encoded wire.Request.
-	MemberList    []byte `json:"member_list"` // The encoded wire.MemberList of the receipt's epoch.
+	Receipt       []byte `json:"receipt"` // An encoded wire.Receipt.
+	// Request is an encoded wire.Request, unless the write shared a frame and FramedWrite holds it.
+	Request     []byte `json:"request,omitempty"`
+	FramedWrite []byte `json:"framed_write,omitempty"` // An encoded wire.FramedWrite.
+	MemberList  []byte `json:"member_list"`            // The encoded wire.MemberList of the receipt's epoch.
 	// SignerChains holds the DER certificates behind each signature, in the receipt's order.
 	SignerChains [][][]byte `json:"signer_chains"`
 }
 
 // GetInfo describes the receipt.
 func (r *Receipt) GetInfo() ReceiptInfo {
-	proof, epoch, result := r.outcome.Receipt.Proof, r.outcome.Epoch, r.outcome.Result
+	return describeReceipt(r.buildMessage(), r.outcome.Epoch, r.outcome.Result, r.outcome.Request.Writes[r.outcome.Index].Body)
+}
+
+func (r *Receipt) buildMessage() *wire.Receipt { return r.outcome.BuildReceipt(r.outcome.Index) }
+
+func describeReceipt(receipt *wire.Receipt, epoch *membership.Epoch, result *wire.Result, write *wire.RequestBody) ReceiptInfo {
+	proof := receipt.Proof
 	info := ReceiptInfo{
 		Epoch: epoch.Number, EpochDigest: epoch.Digest.String(),
 		Sequence: proof.Executed.Sequence, Index: proof.Index, RecordedSequence: result.Sequence, RecordedIndex: result.Index,
 		BlockDigest: hex.EncodeToString(proof.Executed.BlockDigest), RequestDigest: hex.EncodeToString(proof.RequestDigest),
 		Outcome: strings.ToLower(strings.TrimPrefix(result.Code.String(), "CODE_")),
 	}
-	for _, signed := range r.outcome.Receipt.Signatures {
+	for _, signed := range receipt.Signatures {
 		member := int(signed.Member)
 		info.Signers = append(info.Signers, ReceiptSigner{Company: epoch.Members[member].Name, PublicKey: hex.EncodeToString(epoch.GetActiveKey(member))})
 	}
 	var transaction wire.Transaction
-	if wire.DecodeBounded(r.outcome.Request.Body.Transaction, &transaction) != nil {
+	if wire.DecodeBounded(write.Transaction, &transaction) != nil {
 		return info // The replicas rejected it as invalid.
 	}
 	for index, step := range transaction.Operations {
@@ -92,7 +99,7 @@ func (r *Receipt) GetInfo() ReceiptInfo {
 
 // Verify checks the receipt's proof and signatures again, without any cache.
 func (r *Receipt) Verify(trust *Trust) error {
-	_, _, err := trust.verifyReceipt(r.outcome.Receipt, r.outcome.Epoch.MemberList.Encoded)
+	_, _, err := trust.verifyReceipt(r.buildMessage(), r.outcome.Epoch.MemberList.Encoded)
 	return err
 }
 
@@ -107,7 +114,7 @@ func (t *Trust) verifyReceipt(receipt *wire.Receipt, memberList []byte) (*wire.R
 
 // MarshalBinary returns the signed part of the receipt as a protobuf message. Use
 // Session.MarshalReceipt for a file that verifies by itself.
-func (r *Receipt) MarshalBinary() ([]byte, error) { return r.outcome.Receipt.MarshalVT() }
+func (r *Receipt) MarshalBinary() ([]byte, error) { return r.buildMessage().MarshalVT() }
 
 // MarshalReceipt returns a receipt file for VerifyReceiptFile. It reads the signers' certificates
 // from the cluster. The file holds key names and ciphertext, but no plaintext.
@@ -123,8 +130,13 @@ func (s *Session) MarshalReceipt(ctx context.Context, receipt *Receipt) ([]byte,
 	if record.Digest != outcome.Epoch.Digest || len(record.certificates) != record.GetMemberCount() {
 		return nil, fmt.Errorf("%w: epoch %d is not in this cluster's epoch chain", ErrInvalidReceipt, outcome.Epoch.Number)
 	}
-	file := receiptFile{FormatVersion: wire.FormatVersion, Receipt: wire.Encode(outcome.Receipt), Request: outcome.Request.Encoded, MemberList: outcome.Epoch.MemberList.Encoded}
-	for _, signed := range outcome.Receipt.Signatures {
+	file := receiptFile{FormatVersion: wire.FormatVersion, Receipt: wire.Encode(receipt.buildMessage()), MemberList: outcome.Epoch.MemberList.Encoded}
+	if outcome.Request.IsFrame() {
+		file.FramedWrite = wire.Encode(outcome.Request.BuildFramedWrite(outcome.Index))
+	} else {
+		file.Request = outcome.Request.Encoded
+	}
+	for _, signed := range outcome.Signatures {
 		file.SignerChains = append(file.SignerChains, record.certificates[signed.Member].GetActiveChain().GetCertificates())
 	}
 	content, err := json.MarshalIndent(file, "", "  ")
@@ -150,17 +162,35 @@ func VerifyReceiptFile(trust *Trust, content []byte) (ReceiptInfo, error) {
 	if err := operation.VerifyReceiptSigners(message, epoch, chains); err != nil {
 		return ReceiptInfo{}, err
 	}
-	request, err := operation.DecodeRequest(file.Request, trust.clusterID, nil)
+	write, err := file.verifyWrite(trust.clusterID)
 	switch {
 	case err != nil:
 		return ReceiptInfo{}, fmt.Errorf("%w: %w", ErrInvalidReceipt, err)
-	case !bytes.Equal(request.Digest[:], message.Proof.RequestDigest):
+	case !bytes.Equal(write.Digest[:], message.Proof.RequestDigest):
 		return ReceiptInfo{}, fmt.Errorf("%w: the signatures cover another request", ErrInvalidReceipt)
 	case !result.IsRecorded:
 		return ReceiptInfo{}, fmt.Errorf("%w: code=%s is not a recorded outcome", ErrInvalidReceipt, result.Code)
 	}
-	receipt := Receipt{outcome: connpool.WriteOutcome{WriteOutcome: &quorum.WriteOutcome{Receipt: message, Epoch: epoch, Result: result}, Request: request}}
-	return receipt.GetInfo(), nil
+	return describeReceipt(message, epoch, result, write.Body), nil
+}
+
+// verifyWrite checks the signatures by which the write's signer authorized it.
+func (f *receiptFile) verifyWrite(clusterID wire.Digest) (operation.Write, error) {
+	if len(f.Request) == 0 {
+		var framed wire.FramedWrite
+		if err := wire.DecodeBounded(f.FramedWrite, &framed); err != nil {
+			return operation.Write{}, err
+		}
+		return operation.VerifyFramedWrite(&framed, clusterID)
+	}
+	request, err := operation.DecodeRequest(f.Request, clusterID, nil)
+	if err != nil {
+		return operation.Write{}, err
+	}
+	if request.IsFrame() || len(f.FramedWrite) > 0 {
+		return operation.Write{}, errors.New("expected exactly one write")
+	}
+	return request.Writes[0], nil
 }
 
 func decodeReceiptFile(content []byte) (*receiptFile, *wire.Receipt, error) {

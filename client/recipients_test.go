@@ -8,17 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // countSentWraps returns the number of wraps to company in all requests that reached execution.
 func (c *testCluster) countSentWraps(company string) (wrapCount int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for encoded := range c.executed {
-		request, err := operation.DecodeRequest([]byte(encoded), c.Genesis.ClusterID, nil)
-		require.NoError(c.t, err)
+	for _, request := range c.ListExecutedRequests() {
+		require.False(c.t, request.IsFrame())
 		var transaction wire.Transaction
 		require.NoError(c.t, transaction.UnmarshalVT(request.Body.Transaction))
 		for _, step := range transaction.Operations {

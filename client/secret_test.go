@@ -110,11 +110,9 @@ func TestInvalidInputIsRejectedWithoutIO(t *testing.T) {
 func TestS2RequestsHoldNoPlaintext(t *testing.T) {
 	c := startCluster(t)
 	c.requirePut(c.openOperator(0), "plaintext marker")
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	require.NotEmpty(t, c.executed)
-	for request := range c.executed {
-		require.False(t, bytes.Contains([]byte(request), []byte("plaintext marker")))
+	require.NotEmpty(t, c.ListExecutedRequests())
+	for _, request := range c.ListExecutedRequests() {
+		require.False(t, bytes.Contains(request.Encoded, []byte("plaintext marker")))
 	}
 }
 

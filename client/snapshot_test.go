@@ -12,35 +12,27 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-// advanceLogTime executes an empty block.
-func (c *testCluster) advanceLogTime(duration time.Duration) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	head := c.machine.GetHead()
-	header := operation.BlockHeader{Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: head.Time + int64(duration)}
-	_, err := c.machine.Execute(operation.NewBlock(header, nil))
-	assert.NoError(c.t, err)
-}
 
 // runBetweenReads calls action once for each distinct query that isSelected, before the client has its answer.
 func (c *testCluster) runBetweenReads(isSelected func(query *wire.Query) bool, action func()) {
 	var mutex sync.Mutex
 	isSeen := map[string]bool{}
-	c.setScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
-		if query := request.GetRead().GetQuery(); isSelected(query) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			if name := string(wire.Encode(query)); !isSeen[name] {
-				isSeen[name] = true
-				action()
+	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		for _, read := range replicatest.DecodeReads(request.GetRead()) {
+			if isSelected(read.Query) {
+				mutex.Lock()
+				if name := string(wire.Encode(read.Query)); !isSeen[name] {
+					isSeen[name] = true
+					action()
+				}
+				mutex.Unlock()
 			}
 		}
 		return reply
-	}, 0, 1, 2, 3, 4, 5, 6)
+	}, allMembers...)
 }
 
 func TestSnapshotSeesOnePointWhileKeysAreRenamed(t *testing.T) {
@@ -62,7 +54,7 @@ func TestSnapshotSeesOnePointWhileKeysAreRenamed(t *testing.T) {
 					client.NewPurge(fmt.Sprint("org1/default/name-", number-1)), client.NewPut(fmt.Sprint("org1/default/name-", number), value))
 				assert.NoError(t, err)
 				if numbers[result.Sequence] = number; number > 1 && number <= 1+slowReadCount {
-					c.advanceLogTime(3 * time.Second)
+					assert.NoError(t, c.ExecuteBlock(3*time.Second))
 					numbers[result.Sequence+1] = number
 				}
 			}

@@ -41,19 +41,15 @@ type WriteResult struct {
 }
 
 // Commit applies operations atomically and in order. They may span namespaces.
-func (s *Session) Commit(ctx context.Context, operations ...Operation) (result WriteResult, err error) {
+func (s *Session) Commit(ctx context.Context, operations ...Operation) (WriteResult, error) {
 	namespaces, err := validateOperations(operations)
 	if err != nil {
 		return WriteResult{}, err
 	}
-	isAdmitted := s.replicas.LimitWrite(func() bool {
-		result, err = s.commitOperations(ctx, operations, namespaces)
-		return result.Receipt != nil
-	})
-	if !isAdmitted {
+	if s.replicas.CheckWriteLoad() != nil {
 		return WriteResult{}, ErrOverloaded
 	}
-	return result, err
+	return s.commitOperations(ctx, operations, namespaces)
 }
 
 func (s *Session) commitOperations(ctx context.Context, operations []Operation, namespaces []string) (WriteResult, error) {
@@ -63,7 +59,7 @@ func (s *Session) commitOperations(ctx context.Context, operations []Operation, 
 		if err != nil {
 			return WriteResult{}, err
 		}
-		result, recorded, err := s.submitRequest(ctx, connpool.Payload{Transaction: wire.Encode(&transaction.message)})
+		result, recorded, err := s.submitRequest(ctx, connpool.Payload{Transaction: wire.Encode(&transaction.message), IsData: true})
 		if err != nil {
 			return WriteResult{}, fmt.Errorf("%s: %w", operations[0].key, err)
 		}
@@ -193,7 +189,7 @@ func (s *Session) submitRequest(ctx context.Context, payload connpool.Payload) (
 		return WriteResult{}, nil, err
 	}
 	recorded := outcome.Result
-	result := WriteResult{Sequence: recorded.Sequence, Index: recorded.Index, Versions: getVersions(recorded), Receipt: &Receipt{outcome: *outcome}}
+	result := WriteResult{Sequence: recorded.Sequence, Index: recorded.Index, Versions: getVersions(recorded), Receipt: &Receipt{outcome: outcome}}
 	if len(result.Versions) > 0 {
 		result.Version = result.Versions[0]
 	}

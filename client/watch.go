@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -204,7 +205,7 @@ func convertWatchError(err error, keyOrPrefix string) error {
 	var ended connpool.CodeError
 	switch {
 	case errors.As(err, &ended) && ended.Code == wire.Code_CODE_NOT_ADMITTED:
-		err = connpool.ErrNotAdmitted
+		err = clientcore.ErrNotAdmitted
 	case errors.As(err, &ended):
 		return convertCode(ended.Code, keyOrPrefix)
 	case errors.Is(err, connpool.ErrFutureCursor), errors.Is(err, connpool.ErrTooManyWatches):

@@ -7,16 +7,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-func answerWatchReads(result *wire.QueryResult) script {
-	return editResult(func(request *wire.ReadRequest, combined *wire.QueryResult) {
-		if request.GetQuery() == nil {
+func answerWatchReads(result *wire.QueryResult) replicatest.Script {
+	return replicatest.EditResults(func(read *wire.Read, combined *wire.QueryResult) bool {
+		if read.Query == nil {
 			combined.Code, combined.WatchResults = wire.Code_CODE_OK, [][]byte{wire.Encode(result)}
 		} else {
 			combined.Code, combined.Changes = wire.Code_CODE_OK, &wire.ChangePage{Next: &wire.ChangeCursor{Sequence: 2}}
 		}
+		return true
 	})
 }
 
@@ -24,7 +26,7 @@ func TestR6CursorThatIsTooOldEndsWatch(t *testing.T) {
 	c := startCluster(t)
 	session := c.openOperator(0)
 	c.requirePut(session, "value")
-	c.setScript(answerWatchReads(&wire.QueryResult{Code: wire.Code_CODE_CURSOR_TOO_OLD}), allMembers...)
+	c.SetScript(answerWatchReads(&wire.QueryResult{Code: wire.Code_CODE_CURSOR_TOO_OLD}), allMembers...)
 	watcher, err := session.Watch(c.ctx, testKey, client.WatchOptions{From: client.Cursor{Sequence: 1}})
 	require.NoError(t, err)
 	for range 2 {
@@ -43,8 +45,8 @@ func TestR6PeriodicReadDeliversWithoutHints(t *testing.T) {
 	c.requirePut(session, "value")
 	page := &wire.ChangePage{}
 	page.AppendChange(wire.PagedChange{Kind: wire.ChangeKind_CHANGE_KIND_PUT, Version: 1, Sequence: 1})
-	c.setScript(answerWatchReads(&wire.QueryResult{Code: wire.Code_CODE_OK, Changes: page}), allMembers...)
-	c.setScript(answerWatchReads(&wire.QueryResult{Code: wire.Code_CODE_OK}), 0, 1) // These hide the change.
+	c.SetScript(answerWatchReads(&wire.QueryResult{Code: wire.Code_CODE_OK, Changes: page}), allMembers...)
+	c.SetScript(answerWatchReads(&wire.QueryResult{Code: wire.Code_CODE_OK}), 0, 1) // These hide the change.
 	changes, err := watcher.Next(c.ctx)
 	require.NoError(t, err)
 	require.Equal(t, []client.Change{{Key: testKey, Kind: client.ChangePut, Version: 1, Sequence: 1, Cursor: client.Cursor{Sequence: 1, Offset: 1}}}, changes)
@@ -60,11 +62,13 @@ func TestR6RateLimitedPeriodicReadDoesNotEndWatch(t *testing.T) {
 	session := c.openOperator(0)
 	watcher, err := session.Watch(c.ctx, testKey, client.WatchOptions{})
 	require.NoError(t, err)
-	c.setScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
-		if request.GetRead().GetQuery().GetChanges() == nil {
-			return reply
+	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		for position, read := range replicatest.DecodeReads(request.GetRead()) {
+			if read.Query.GetChanges() != nil {
+				*reply.GetReadReply().Answers[0].GetStatement(position) = wire.NewRefusedStatement(wire.RefusalReason_REFUSAL_REASON_RATE_LIMITED)
+			}
 		}
-		return buildRefusal(request.RequestId, wire.RefusalReason_REFUSAL_REASON_RATE_LIMITED)
+		return reply
 	}, allMembers...)
 	_, err = watcher.Next(c.ctx)
 	require.ErrorIs(t, err, client.ErrNoQuorum)
@@ -74,7 +78,7 @@ func TestR6RateLimitedPeriodicReadDoesNotEndWatch(t *testing.T) {
 	c.requirePut(session, "value")
 	page := &wire.ChangePage{}
 	page.AppendChange(wire.PagedChange{Kind: wire.ChangeKind_CHANGE_KIND_PUT, Version: 1, Sequence: 1})
-	c.setScript(answerWatchReads(&wire.QueryResult{Code: wire.Code_CODE_OK, Changes: page}), allMembers...)
+	c.SetScript(answerWatchReads(&wire.QueryResult{Code: wire.Code_CODE_OK, Changes: page}), allMembers...)
 	changes, err := watcher.Next(c.ctx)
 	require.NoError(t, err)
 	require.Len(t, changes, 1)

@@ -30,7 +30,7 @@ func (c *testCluster) installInvalidDataKey(owner *client.Session) {
 
 // putUnderNewDataKey uses a revocation to make the current data key stale.
 func (c *testCluster) putUnderNewDataKey(owner *client.Session, key string) {
-	c.requireWritten(owner.RevokeWorkload(c.ctx, fmt.Sprintf("spiffe://org1.example/unused-%d", c.machine.GetHead().Sequence)))
+	c.requireWritten(owner.RevokeWorkload(c.ctx, fmt.Sprintf("spiffe://org1.example/unused-%d", c.Machine.GetHead().Sequence)))
 	c.requireWritten(owner.Put(c.ctx, key, []byte("value")))
 }
 

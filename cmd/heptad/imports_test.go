@@ -17,12 +17,12 @@ var layers = []string{
 	"cmd", "internal/endtoend", "internal/harness", "internal/cli", "internal/backup", "internal/delivery", "internal/importexport", "internal/secretfile", "internal/devcluster", "internal/provisioning",
 	"internal/agent", "internal/vaultdata", "internal/issuer", "internal/jwtlogin", "internal/replica", "internal/monitoring", "client", "internal/connpool", "internal/issuerapi", "internal/config",
 	"internal/runtimeconfig", "internal/auditlog", "internal/datadir", "internal/kvstore", "internal/wal", "internal/diskfile", "internal/transport",
-	firstDeterministicLayer, "internal/consensus", "internal/state", "internal/audit", "internal/quorum", "internal/envelope",
+	firstDeterministicLayer, "internal/relay", "internal/clientcore", "internal/channel", "internal/fairqueue", "internal/node", "internal/consensus", "internal/state", "internal/audit", "internal/quorum", "internal/envelope",
 	"internal/operation", "internal/membership", "internal/pki", "internal/signature", "internal/wire", "internal/redact",
 }
 
 // firstDeterministicLayer and all later layers do no I/O, so that the simulator can run them.
-const firstDeterministicLayer = "internal/node"
+const firstDeterministicLayer = "internal/frontend"
 
 func isWithin(path, parent string) bool { return path == parent || strings.HasPrefix(path, parent+"/") }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/channel"
 	"github.com/rivenmoor/heptad/internal/datadir"
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/importexport"
@@ -22,7 +23,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/secretfile"
 	"github.com/rivenmoor/heptad/internal/signature"
-	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -37,7 +37,7 @@ func buildSecretHolders(t *testing.T, secret []byte) []any {
 	require.NoError(t, err)
 	wrappingKey, err := envelope.NewPrivateWrappingKey(bytes.NewReader(secret))
 	require.NoError(t, err)
-	resumptionKey, err := transport.DeriveResumptionKey(wire.Digest{}, privateKey)
+	resumptionKey, err := channel.DeriveResumptionKey(wire.Digest{}, privateKey)
 	require.NoError(t, err)
 	return []any{
 		client.Credential{PrivateKey: privateKey}, client.Credential{PrivateKey: p256Key},

@@ -2,7 +2,6 @@ package connpool
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -16,18 +15,15 @@ import (
 // signatureRepeatInterval is how soon a member is asked again, in case the epoch has changed.
 const signatureRepeatInterval = 200 * time.Millisecond
 
-// ErrHistoryChanged reports that q replicas refused the session because their cluster ID is new.
-var ErrHistoryChanged = errors.New("history changed: the cluster was restored and has a new cluster ID")
-
 // FetchBackupPart asks one member about the checkpoint that the session's company requested at
 // sequence: for a part, or for its signature if part is nil. The reply is not verified.
 func (s *Session) FetchBackupPart(ctx context.Context, member int, sequence uint64, part *uint32) (*wire.BackupPart, error) {
-	request := &wire.BackupFetch{Session: s.number, Sequence: sequence, Part: part}
+	request := &wire.BackupFetch{Session: s.core.GetNumber(), Sequence: sequence, Part: part}
 	received, err := s.askMember(ctx, member, &wire.ClientMessage{Body: &wire.ClientMessage_BackupFetch{BackupFetch: request}})
-	if err == nil && received.backup == nil {
+	if err == nil && received.GetBackupPart() == nil {
 		return nil, quorum.ErrMalformedReply
 	}
-	return received.backup, err
+	return received.GetBackupPart(), err
 }
 
 type checkpointStatement struct {
@@ -69,7 +65,7 @@ func (s *Session) CertifyCheckpoint(ctx context.Context, sequence uint64) (*wire
 				return certificate, nil
 			}
 		case <-ctx.Done():
-			err := fmt.Errorf("%w: fewer than %d members signed the checkpoint at sequence %d: %w", ErrNoQuorum, members.GetQuorumSize(), sequence, context.Cause(ctx))
+			err := fmt.Errorf("%w: fewer than %d members signed the checkpoint at sequence %d: %w", ErrNoQuorum, members.GetQuorumSize(), sequence, DescribeContextEnd(ctx))
 			for _, statement := range statements {
 				if statement.err != nil {
 					err = fmt.Errorf("%w; %s: %w", err, members.Members[statement.member].Name, statement.err)

@@ -1,38 +1,31 @@
-// Package connpool runs the rules of package quorum over one host's connections to the replicas.
-// It handles verified reads and saved writes of encoded operations, and knows nothing of encryption.
+// Package connpool gives a clientcore.Host its sockets, timer and goroutines. It handles verified reads and
+// saved writes of encoded operations, and knows nothing of encryption.
 //
-// An idle Pool without watches has one goroutine per connection and no timer. A request runs on its caller's
-// goroutine, which sends directly and normally wakes once, when q replies have arrived.
+// An idle Pool without watches has one goroutine per connection and no timer. Whichever goroutine causes an
+// event carries out its effects, so a lone request is sent by its caller, which wakes once.
 package connpool
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/membership"
-	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/signature"
-	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// signatureCacheCapacity covers the blocks for which one host has concurrent writes.
-const signatureCacheCapacity = 64
-
-// Errors of reads and writes.
+// Errors of reads and writes, besides those of package clientcore.
 var (
 	ErrNoQuorum       = errors.New("no quorum of replicas answered")
 	ErrOutcomeUnknown = errors.New("the outcome of the write is unknown")
-	// ErrNotAdmitted reports that q replicas refused the session's certificate.
-	ErrNotAdmitted = errors.New("the certificate is expired, revoked or untrusted")
-	// ErrOverloaded reports a request that was not sent, because the host starts such requests faster than they complete.
-	ErrOverloaded = errors.New("the cluster or this host is overloaded")
-	ErrClosed     = errors.New("the client or session is closed")
+
+	errReconnect = errors.New("the client has closed its connections")
 )
 
 // Config describes a cluster.
@@ -44,56 +37,29 @@ type Config struct {
 	OnMembersChange func(*membership.MemberList) error
 	// Addresses overrides the member list's client addresses, by company name.
 	Addresses map[string]string
-	// HasDirectReads sends each read to q replicas instead of through one of them (R8).
+	// HasDirectReads is clientcore.Config.HasDirectReads.
 	HasDirectReads bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
 
-// Statistics converts to client.Statistics, which documents the fields.
-type Statistics struct {
-	HandshakeCount                                                                               uint64
-	ReadCount                                                                                    uint64
-	WidenedReadCount                                                                             uint64
-	SecondRoundCount                                                                             uint64
-	WriteCount                                                                                   uint64
-	ResendCount                                                                                  uint64
-	MalformedReplyCount, WrongEpochReplyCount, InactiveKeyReplyCount, InvalidSignatureReplyCount uint64
-	OutvotedReadReplyCount, OutvotedWriteReplyCount                                              uint64
-	UnconfirmedReadCount                                                                         uint64
-	UntrustedServerCount, InvalidBindingCount                                                    uint64
-	ForgedRelayedAnswerCount                                                                     uint64
-}
-
-type counters struct {
-	handshakes, reads, widenedReads, secondRounds, writes, resends atomic.Uint64
-	rejectionCounters
-}
-
 // Pool is one host's connections, one per member. It is safe for concurrent use.
 type Pool struct {
-	config   Config
-	links    []*link // For every possible member index.
-	members  memberFollower
-	verifier *signature.Verifier
-	hostKey  *transport.HostKey
-	counters counters
-	watches  watchSet
+	config  Config
+	members atomic.Pointer[membership.MemberList]
+	watches watchSet
 
-	lifetime   context.Context // Ends at Close.
+	lifetime   context.Context // Ends at Close, under mutex.
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	// saveMutex orders the calls of OnMembersChange.
+	saveMutex sync.Mutex
 
-	connected         atomic.Uint64           // A quorum.MemberSet.
-	routes            atomic.Pointer[[]route] // By member.
-	lastTicketNumber  atomic.Uint64
-	lastSessionNumber atomic.Uint32
-	lastEpoch         atomic.Pointer[membership.Epoch] // Lets all connections share one decoded record.
-
-	selectorMutex sync.Mutex
-	selector      *quorum.Selector
-
-	readLimit, writeLimit concurrencyLimit
+	mutex sync.Mutex
+	host  *clientcore.Host
+	timer *time.Timer
+	// timerDeadline is zero unless the timer runs.
+	timerDeadline time.Time
 }
 
 // NewPool returns a Pool that connects at its first use.
@@ -101,121 +67,117 @@ func NewPool(config Config) *Pool {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	pool := &Pool{
-		config:   config,
-		hostKey:  transport.NewHostKey(config.ClusterID),
-		verifier: signature.NewVerifier(signatureCacheCapacity),
-		selector: quorum.NewSelector(config.Members, rand.IntN(config.Members.GetMemberCount())),
+	hostConfig := clientcore.Config{
+		ClusterID: config.ClusterID, Members: config.Members, HostKey: signature.NewEd25519Signer(signature.GenerateKey(rand.Reader)), HasDirectReads: config.HasDirectReads,
 	}
+	rand.Read(hostConfig.Seed[:])
+	pool := &Pool{config: config, host: clientcore.NewHost(hostConfig)}
 	pool.watches.initialize(pool)
 	pool.lifetime, pool.cancel = context.WithCancel(context.Background())
-	pool.routes.Store(new([]route))
-	pool.members.current.Store(config.Members)
-	for index := range wire.MaxMemberCount {
-		pool.links = append(pool.links, &link{pool: pool, member: index, pending: map[uint64]pendingRequest{}})
-	}
+	pool.members.Store(config.Members)
+	pool.timer = time.AfterFunc(time.Hour, func() {
+		now := pool.lockHost()
+		pool.timerDeadline = time.Time{}
+		pool.unlockHost(now)
+	})
+	pool.timer.Stop()
 	return pool
 }
 
-// Close ends all connections. Requests in progress fail with ErrClosed.
+// lockHost returns the time for the calls that follow.
+func (p *Pool) lockHost() time.Time {
+	p.mutex.Lock()
+	return time.Now()
+}
+
+var effectsPool = sync.Pool{New: func() any { return &clientcore.Effects{} }}
+
+// unlockHost carries out the effects of the calls since lockHost, the slow ones without the mutex.
+func (p *Pool) unlockHost(now time.Time) {
+	effects := effectsPool.Get().(*clientcore.Effects)
+	defer effectsPool.Put(effects)
+	p.host.TakeEffects(now, effects)
+	// A timer that is too early costs one call, and moving it after every event would cost more.
+	if deadline := effects.Deadline; deadline.IsZero() && !p.timerDeadline.IsZero() {
+		p.timerDeadline = time.Time{}
+		p.timer.Stop()
+	} else if !deadline.IsZero() && (p.timerDeadline.IsZero() || deadline.Before(p.timerDeadline)) {
+		p.timerDeadline = deadline
+		p.timer.Reset(deadline.Sub(now))
+	}
+	for _, dial := range effects.Dials {
+		if p.lifetime.Err() == nil {
+			p.goroutines.Go(func() { p.runConnection(dial) })
+		}
+	}
+	if effects.AdoptedMembers != nil {
+		p.members.Store(effects.AdoptedMembers)
+	}
+	p.mutex.Unlock()
+
+	for _, sender := range effects.Unflushed {
+		sender.Flush()
+	}
+	for _, completed := range effects.Completed {
+		completed.Owner.(*waiter).completions <- completed
+	}
+	for _, hints := range effects.Hints {
+		p.watches.handleHints(hints.Member, hints.Hints)
+	}
+	if effects.AdoptedMembers != nil {
+		p.saveMembers()
+	}
+}
+
+func (p *Pool) saveMembers() {
+	p.saveMutex.Lock()
+	defer p.saveMutex.Unlock()
+	members := p.GetMembers()
+	p.config.Logger.Info("member list changed", "version", members.Version, "voter_count", members.GetVoterCount())
+	if save := p.config.OnMembersChange; save != nil {
+		if err := save(members); err != nil {
+			p.config.Logger.Warn("cannot save the member list", "version", members.Version, "error", err)
+		}
+	}
+}
+
+// Close ends all connections. Requests in progress fail with clientcore.ErrClosed.
 func (p *Pool) Close() {
+	now := p.lockHost()
 	p.cancel()
-	p.CloseConnections()
-	p.watches.endWatches(p.watches.getWatches(), ErrClosed)
+	p.host.Close(now)
+	p.unlockHost(now)
+	p.watches.endWatches(p.watches.getWatches(), clientcore.ErrClosed)
 	p.goroutines.Wait()
 }
 
 // CloseConnections ends the current connections. Requests and watches continue on new ones.
 func (p *Pool) CloseConnections() {
-	for _, link := range p.links {
-		link.close()
-	}
+	now := p.lockHost()
+	p.host.CloseConnections(now, errReconnect)
+	p.unlockHost(now)
 }
+
+// GetMembers returns the latest member list that the pool has adopted.
+func (p *Pool) GetMembers() *membership.MemberList { return p.members.Load() }
 
 // GetStatistics returns the pool's counters.
-func (p *Pool) GetStatistics() Statistics {
-	return Statistics{
-		HandshakeCount:   p.counters.handshakes.Load(),
-		ReadCount:        p.counters.reads.Load(),
-		WidenedReadCount: p.counters.widenedReads.Load(),
-		SecondRoundCount: p.counters.secondRounds.Load(),
-		WriteCount:       p.counters.writes.Load(),
-		ResendCount:      p.counters.resends.Load(),
-
-		MalformedReplyCount:        p.counters.malformed.Load(),
-		WrongEpochReplyCount:       p.counters.wrongEpoch.Load(),
-		InactiveKeyReplyCount:      p.counters.inactiveKey.Load(),
-		InvalidSignatureReplyCount: p.counters.invalidSignature.Load(),
-		OutvotedReadReplyCount:     p.counters.outvotedReads.Load(),
-		ForgedRelayedAnswerCount:   p.counters.forgedRelayedAnswers.Load(),
-		OutvotedWriteReplyCount:    p.counters.outvotedWrites.Load(),
-		UnconfirmedReadCount:       p.counters.unconfirmedReads.Load(),
-		UntrustedServerCount:       p.counters.untrustedServers.Load(),
-		InvalidBindingCount:        p.counters.invalidBindings.Load(),
-	}
+func (p *Pool) GetStatistics() clientcore.Statistics {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.host.GetStatistics()
 }
 
-// selectMembers also redials the members that are disconnected, which no read would otherwise ask.
-// A session that a quorum does not know yet reads directly, which opens it.
-func (p *Pool) selectMembers(session *Session, now time.Time, canRelay bool, buffer []int) quorum.Selection {
-	connected, members := quorum.MemberSet(p.connected.Load()), p.GetMembers()
-	for _, member := range members.GetVoters() {
-		if !connected.Has(member) {
-			p.links[member].reconnect(session, now)
-		}
-	}
-	relays := connected & session.getOpenMembers()
-	canRelay = canRelay && !p.config.HasDirectReads && relays.GetCount() >= members.GetQuorumSize()
-	p.selectorMutex.Lock()
-	defer p.selectorMutex.Unlock()
-	selection := p.selector.SelectMembers(now, connected, buffer)
-	if canRelay {
-		p.selector.ChooseRelay(now, relays, &selection)
-	}
-	return selection
-}
-
-func (p *Pool) recordOutcome(now time.Time, duration time.Duration, required, matching quorum.MemberSet) {
-	p.selectorMutex.Lock()
-	p.selector.RecordOutcome(now, required, matching)
-	roundTrip := p.selector.GetMinRoundTrip()
-	p.selectorMutex.Unlock()
-	p.readLimit.recordRead(now, duration, roundTrip)
-}
-
-func (p *Pool) recordConnection(member int, roundTrip time.Duration) {
-	p.selectorMutex.Lock()
-	defer p.selectorMutex.Unlock()
-	p.selector.RecordConnection(member, roundTrip)
-}
-
-func (p *Pool) takeHedge() bool {
-	p.selectorMutex.Lock()
-	defer p.selectorMutex.Unlock()
-	return p.selector.TakeHedge()
-}
-
-func (p *Pool) recordRelayRound(now time.Time, relay int, duration time.Duration, hasFailed bool) {
-	p.selectorMutex.Lock()
-	defer p.selectorMutex.Unlock()
-	p.selector.RecordRelayRound(now, relay, duration, hasFailed)
-}
-
-func (p *Pool) recordRoundTrip(member int, sample time.Duration) {
-	p.selectorMutex.Lock()
-	defer p.selectorMutex.Unlock()
-	p.selector.RecordRoundTrip(member, sample)
+// GetMemberCounters returns one entry per member.
+func (p *Pool) GetMemberCounters() []clientcore.MemberCounters {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.host.GetMemberCounters()
 }
 
 // DecodeEpoch decodes an epoch record of this cluster and member list.
 func (p *Pool) DecodeEpoch(encoded []byte) (*membership.Epoch, error) {
-	members := p.GetMembers()
-	if last := p.lastEpoch.Load(); last != nil && last.MemberList == members && string(last.Encoded) == string(encoded) {
-		return last, nil
-	}
-	epoch, err := membership.DecodeEpoch(encoded, p.config.ClusterID, members)
-	if err == nil {
-		p.lastEpoch.Store(epoch)
-	}
-	return epoch, err
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.host.DecodeEpoch(encoded)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -52,11 +53,7 @@ type Watch struct {
 
 // Watch starts to follow keyOrPrefix at from, or after every saved write if from is zero.
 func (s *Session) Watch(ctx context.Context, keyOrPrefix string, from Cursor) (*Watch, error) {
-	if !s.pool.readLimit.acquireSlot() {
-		return nil, ErrOverloaded
-	}
-	sequence, err := s.readWatchStart(ctx, keyOrPrefix)
-	s.pool.readLimit.releaseSlot()
+	sequence, err := s.readWatchStart(ctx, keyOrPrefix, false)
 	if err != nil {
 		return nil, err
 	}
@@ -73,16 +70,16 @@ func (s *Session) Watch(ctx context.Context, keyOrPrefix string, from Cursor) (*
 	if err := s.pool.watches.addWatch(watch); err != nil {
 		return nil, err
 	}
-	for _, link := range s.pool.links {
-		link.subscribe(watch)
-	}
+	now := s.pool.lockHost()
+	defer s.pool.unlockHost(now)
+	s.pool.host.Subscribe(now, s.core, watch.id, keyOrPrefix)
 	return watch, nil
 }
 
-// readWatchStart returns a block that q replicas have executed and that no saved write follows. Like
-// the other reads for watches, it is not subject to readLimit.
-func (s *Session) readWatchStart(ctx context.Context, keyOrPrefix string) (sequence uint64, err error) {
-	answer, err := s.read(ctx, &wire.Query{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: keyOrPrefix, IsStart: true}}}, nil)
+// readWatchStart returns a block that q replicas have executed and that no saved write follows.
+func (s *Session) readWatchStart(ctx context.Context, keyOrPrefix string, isExempt bool) (sequence uint64, err error) {
+	query := &wire.Query{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: keyOrPrefix, IsStart: true}}}
+	answer, err := s.runRead(ctx, &clientcore.Read{Message: wire.Read{Query: query}}, isExempt)
 	if err != nil {
 		return 0, err
 	}
@@ -102,7 +99,7 @@ func (w *Watch) Next(ctx context.Context) ([]*wire.ChangePage, error) {
 		select {
 		case <-w.wakeup:
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			return nil, DescribeContextEnd(ctx)
 		}
 	}
 }
@@ -144,4 +141,4 @@ func (w *Watch) GetCursor() Cursor {
 }
 
 // Close ends the watch with ErrClosed. It may be repeated.
-func (w *Watch) Close() { w.session.pool.watches.endWatch(w, ErrClosed) }
+func (w *Watch) Close() { w.session.pool.watches.endWatch(w, clientcore.ErrClosed) }

@@ -1,6 +1,7 @@
 package connpool
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -36,13 +38,10 @@ func (s *watchSet) run() {
 		}
 		now := time.Now()
 		delay := pollTime.Sub(now)
-		if s.redialReplicas(now) {
-			delay = min(delay, watchRedialInterval)
-		}
 		switch {
 		case !now.Before(pollTime):
 			pollTime = now.Add(watchPollInterval)
-			s.pollWatches(now)
+			s.pollWatches()
 			continue
 		case hasDueWatches && (hasBacklog || pacer.GetDelay(now) <= 0):
 			if !hasBacklog {
@@ -62,35 +61,14 @@ func (s *watchSet) run() {
 	}
 }
 
-// redialReplicas reports whether any replica is disconnected.
-func (s *watchSet) redialReplicas(now time.Time) bool {
-	connected := quorum.MemberSet(s.pool.connected.Load())
-	voters := s.pool.GetMembers().GetVoters()
-	if !slices.ContainsFunc(voters, func(member int) bool { return !connected.Has(member) }) {
-		return false
-	}
-	sessions := s.getSessions()
-	for _, member := range voters {
-		if len(sessions) > 0 && !connected.Has(member) {
-			s.pool.links[member].reconnect(sessions[0], now)
-		}
-	}
-	return true
-}
-
 // pollWatches makes every watch read through the latest block, whatever hints were lost or withheld.
 // That also keeps the cursors of idle watches within the change log.
-func (s *watchSet) pollWatches(now time.Time) {
-	if sessions := s.getSessions(); len(sessions) > 0 {
-		for _, member := range s.pool.GetMembers().GetVoters() {
-			s.pool.links[member].maintainSubscriptions(sessions, now)
-		}
-	}
+func (s *watchSet) pollWatches() {
 	ctx, cancel := context.WithTimeout(s.pool.lifetime, watchReadTimeout)
 	defer cancel()
 	for _, candidate := range s.getWatches() {
-		sequence, err := candidate.session.readWatchStart(ctx, candidate.keyOrPrefix)
-		if errors.Is(err, ErrRateLimited) { // That is temporary, so it must not end the watch.
+		sequence, err := candidate.session.readWatchStart(ctx, candidate.keyOrPrefix, true)
+		if errors.Is(err, clientcore.ErrRateLimited) { // That is temporary, so it must not end the watch.
 			err = fmt.Errorf("%w: %w", ErrNoQuorum, err)
 		}
 		if errors.Is(err, ErrNoQuorum) {
@@ -140,7 +118,7 @@ func (s *watchSet) readDueWatches() (hasBacklog bool) {
 			s.reportOutage(err)
 			break
 		}
-		if err != nil && !errors.Is(err, ErrClosed) { // A session that closes ends only its own watches.
+		if err != nil && !errors.Is(err, clientcore.ErrClosed) { // A session that closes ends only its own watches.
 			s.endWatches(batch, err)
 		}
 	}
@@ -154,17 +132,17 @@ func (s *watchSet) readDueWatches() (hasBacklog bool) {
 }
 
 func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64) (isTruncated bool, err error) {
-	batch := &watchBatch{throughSequence: throughSequence, sessions: make([]*Session, len(watches)), reads: make([]*wire.WatchRead, len(watches))}
+	batch := &clientcore.Read{Message: wire.Read{ThroughSequence: throughSequence, WatchReads: make([]*wire.WatchRead, len(watches))}, WatchSessions: make([]*clientcore.Session, len(watches))}
 	reads, cursors := make([]wire.WatchRead, len(watches)), make([]wire.ChangeCursor, len(watches))
 	for index, watch := range watches { // Only this goroutine changes readCursor.
 		read, from := &reads[index], &cursors[index]
 		from.Sequence, from.Offset = watch.readCursor.Sequence, watch.readCursor.Offset
-		read.Session, read.KeyOrPrefix, read.From = watch.session.number, watch.keyOrPrefix, from
-		batch.sessions[index], batch.reads[index] = watch.session, read
+		read.Session, read.KeyOrPrefix, read.From = watch.session.core.GetNumber(), watch.keyOrPrefix, from
+		batch.WatchSessions[index], batch.Message.WatchReads[index] = watch.session.core, read
 	}
 	ctx, cancel := context.WithTimeout(s.pool.lifetime, watchReadTimeout)
 	defer cancel()
-	answer, err := watches[0].session.read(ctx, nil, batch)
+	answer, err := watches[0].session.runRead(ctx, batch, true)
 	if err != nil {
 		return false, err
 	}
@@ -172,7 +150,7 @@ func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64) (isTrunca
 	isTruncated = len(results) < len(watches)
 	for index, encoded := range results[:min(len(results), len(watches))] {
 		var result wire.QueryResult
-		switch err := result.UnmarshalVT(encoded); {
+		switch err := wire.DecodeBounded(bytes.Clone(encoded), &result); {
 		case err != nil:
 			return false, fmt.Errorf("decode the changes on which a quorum agrees: %w", err)
 		case result.Code != wire.Code_CODE_OK:
@@ -202,11 +180,4 @@ func (s *watchSet) applyPage(watch *Watch, page *wire.ChangePage, throughSequenc
 		watch.pages, watch.changeCount = append(watch.pages, page), watch.changeCount+changeCount
 		signalWakeup(watch.wakeup)
 	}
-}
-
-// watchBatch replaces the query of a read. sessions holds the session of each of reads.
-type watchBatch struct {
-	reads           []*wire.WatchRead
-	sessions        []*Session
-	throughSequence uint64
 }

@@ -18,14 +18,11 @@ const (
 	// plus watchReadTimeout.
 	watchPollInterval = 5 * time.Second
 	watchReadTimeout  = 5 * time.Second
-	// watchRedialInterval applies while a replica is disconnected.
-	watchRedialInterval = 200 * time.Millisecond
 	// maxBufferedChangeCount suspends the reads of a watch whose consumer is slow.
 	maxBufferedChangeCount = wire.MaxPageCount
 )
 
-// watchSet reads for all watches of a Pool, on one goroutine that runs while there are any. Its mutex
-// follows a link's.
+// watchSet reads for all watches of a Pool, on one goroutine that runs while there are any.
 type watchSet struct {
 	pool   *Pool
 	wakeup chan struct{}
@@ -82,9 +79,9 @@ func (s *watchSet) endWatch(watch *Watch, cause error) {
 	if isActive {
 		signalWakeup(watch.wakeup)
 		signalWakeup(s.wakeup)
-		for _, link := range s.pool.links {
-			link.unsubscribe(watch)
-		}
+		now := s.pool.lockHost()
+		s.pool.host.Unsubscribe(watch.session.core, watch.id)
+		s.pool.unlockHost(now)
 	}
 }
 
@@ -104,12 +101,6 @@ func (s *watchSet) getSessionWatches(session *Session) []*Watch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.Collect(maps.Values(s.bySession[session]))
-}
-
-func (s *watchSet) getSessions() []*Session {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Collect(maps.Keys(s.bySession))
 }
 
 // scheduleRead requires s.mutex.
@@ -132,5 +123,12 @@ func (s *watchSet) handleHints(member int, hints *wire.Hints) {
 				s.scheduleRead(watch)
 			}
 		}
+	}
+}
+
+func signalWakeup(wakeup chan<- struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
 	}
 }

@@ -48,8 +48,12 @@ func (n *Node) Read(reader *membership.Identity, query *wire.Query, sequence uin
 	}{resultDigest: answer.ResultDigest}
 	reply.EpochDigest, reply.ExecutedSequence, reply.LastChange = answer.Epoch.Digest[:], answer.ExecutedSequence, answer.LastChange
 	reply.ResultDigest, reply.Result, reply.Rejections = reply.resultDigest[:], answer.Result, answer.Rejections
+	reply.EvaluatedBytes, reply.IsReaderRevoked = uint32(answer.EvaluatedBytes), answer.IsReaderRevoked
 	return &reply.ReadAnswer, nil
 }
+
+// GetExecutedSequence returns the highest sequence number that Read accepts. It is safe for concurrent use.
+func (n *Node) GetExecutedSequence() uint64 { return n.machine.GetExecutedSequence() }
 
 // VerifyChain verifies a session's certificate chain. It is safe for concurrent use.
 func (n *Node) VerifyChain(chain *wire.CertificateChain, now time.Time, roles ...pki.Role) (*membership.Identity, error) {
@@ -73,9 +77,7 @@ func (n *Node) AdmitRequests(encoded [][]byte, now time.Time) []Admission {
 	for index, decoded := range n.decodeRequests(encoded) {
 		admission := &admissions[index]
 		if admission.Request, admission.Err = decoded.Request, decoded.Err; decoded.Err == nil {
-			if _, admission.Err = n.machine.AdmitRequest(decoded.Request, now); admission.Err == nil {
-				admission.signer, admission.Err = n.machine.GetFirstSigner(decoded.Request, now)
-			}
+			admission.signer, admission.Err = n.machine.AdmitRequest(decoded.Request, now)
 		}
 	}
 	return admissions

@@ -1,23 +1,44 @@
 package quorum
 
-// GetOutvotedMembers returns the members whose well-formed replies all differ from the accepted
-// answer (R3). They are behind, ahead or Byzantine. It requires a decided read.
-func (r *Read) GetOutvotedMembers() MemberSet {
-	var outvoted MemberSet
-	for member := 0; r.hasMismatch && member < len(r.members); member++ {
-		if r.members[member].latest != (readStatement{}) && !r.outcome.Members.Has(member) {
-			outvoted.Add(member)
+import "bytes"
+
+// FindDifferingMembers returns the members that have answered a decided read, and not with the accepted
+// answer. They are behind, ahead or Byzantine.
+func (t *ReadTally) FindDifferingMembers(index int) (differing MemberSet) {
+	if read := t.reads[index]; read.state == ReadDecided {
+		for member, other := range t.getCells(index) {
+			if other.answerNumber != 0 && t.getStatement(other).GetRefusal() == 0 && !t.isMatch(read.accepted, other) {
+				differing.Add(member)
+			}
 		}
 	}
-	return outvoted
+	return differing
 }
 
-// GetLargestMatchCount returns the size of the largest set of members whose replies match (R3).
-func (r *Read) GetLargestMatchCount() int {
-	largest := 0
-	for member := range r.members {
-		if statement := r.members[member].latest; statement != (readStatement{}) {
-			largest = max(largest, r.findMatchingMembers(statement).GetCount())
+// IsProvenFalse reports that a differing member is Byzantine, provided that all members took the read for
+// the same identity's. f+1 members gave the accepted answer as of a state no later than the member's, and
+// f+1 as of one no earlier. So correct members did, and the answer holds for every state between (R4).
+func (t *ReadTally) IsProvenFalse(index, member int) bool {
+	cells, accepted := t.getCells(index), t.reads[index].accepted
+	accused := t.getAnswer(cells[member])
+	earlierCount, laterCount := 0, 0
+	for other := range t.findMatchingMembers(index, accepted).All() {
+		sequence := t.getAnswer(cells[other]).Sequence
+		if sequence <= accused.Sequence {
+			earlierCount++
+		}
+		if sequence >= accused.Sequence {
+			laterCount++
+		}
+	}
+	return min(earlierCount, laterCount) > t.memberList.GetFaultCount() && bytes.Equal(accused.EpochDigest, t.getAnswer(accepted).EpochDigest)
+}
+
+// GetLargestMatchCount returns the size of the largest set of members whose answers to a read match (R3).
+func (t *ReadTally) GetLargestMatchCount(index int) (largest int) {
+	for _, own := range t.getCells(index) {
+		if own.answerNumber != 0 && t.getStatement(own).GetRefusal() == 0 {
+			largest = max(largest, t.findMatchingMembers(index, own).GetCount())
 		}
 	}
 	return largest
@@ -25,12 +46,11 @@ func (r *Read) GetLargestMatchCount() int {
 
 // GetOutvotedMembers returns the members that stated other results than the receipt's for its
 // block (W3). They are Byzantine. It requires an outcome.
-func (w *Write) GetOutvotedMembers() MemberSet {
-	var outvoted MemberSet
-	accepted := w.outcome.Receipt.Proof.Executed
+func (w *Write) GetOutvotedMembers() (outvoted MemberSet) {
+	accepted := w.outcome.Executed
 	for _, statement := range w.statements {
-		if executed := statement.Proof.Executed; executed.Sequence == accepted.Sequence && string(executed.ResultRoot) != string(accepted.ResultRoot) {
-			outvoted.Add(statement.Member)
+		if executed := statement.results.Executed; executed.Sequence == accepted.Sequence && !bytes.Equal(executed.ResultRoot, accepted.ResultRoot) {
+			outvoted.Add(statement.member)
 		}
 	}
 	return outvoted

@@ -2,378 +2,229 @@ package quorum
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/rivenmoor/heptad/internal/membership"
-	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// maxNarrowLead is how many blocks S may be ahead of the next member in a narrow second round.
-const maxNarrowLead = 8
+// ReadState is how far one read of a frame has come.
+type ReadState uint8
 
-// maxNarrowLag is how many blocks behind S a member may be if a narrow second round depends on it.
-const maxNarrowLag = 64
-
-// ReadRequest tells the caller to send the query to one member. The caller answers each request
-// at most once, with HandleReply or HandleFailure.
-type ReadRequest struct {
-	Member int
-	// IsHistorical asks for the result as of Sequence (R5) instead of the latest result.
-	IsHistorical bool
-	Sequence     uint64
-	// IncludesResult asks for the result as well as its digest.
-	IncludesResult bool
-}
-
-// ReadReply is a member's answer to a ReadRequest.
-type ReadReply struct {
-	Request ReadRequest
-	// BoundKey is the signing key of the channel's unexpired binding (K3).
-	BoundKey []byte
-	// Epoch is the record that Answer names, or nil if the member has not sent it.
-	Epoch  *membership.Epoch
-	Answer *wire.ReadAnswer
-}
+const (
+	// ReadOpen lacks a quorum or its result.
+	ReadOpen ReadState = iota
+	// ReadDecided has q matching statements and the result (R3).
+	ReadDecided
+	// ReadSkipped did not fit the answer with the results, and belongs in another frame.
+	ReadSkipped
+	// ReadRefused was refused by q members, or by so many for its rate that no quorum is left.
+	ReadRefused
+)
 
 // ReadOutcome is an accepted answer.
 type ReadOutcome struct {
 	// Result is an encoded wire.QueryResult.
-	Result     []byte
-	LastChange uint64
-	Epoch      *membership.Epoch
-	// Members are those whose replies match.
-	Members MemberSet
+	Result      []byte
+	LastChange  uint64
+	EpochDigest []byte
 }
 
-// readStatement holds the fields in which replies must match (R3). The zero value is no statement.
-type readStatement struct {
-	epochDigest, resultDigest wire.Digest
-	lastChange                uint64
+type talliedAnswer struct {
+	*wire.FrameAnswer
+	results [][]byte // Nil unless the answer has them.
 }
 
-type readMember struct {
-	// The last statement of each kind. Both kinds count toward one quorum: either is at least as
-	// recent as every write that was saved before the read began and that the member had executed.
-	latest, historical readStatement
-	executedSequence   uint64 // As reported with latest.
-	result             []byte
-	resultDigest       wire.Digest
+// cell locates one member's statement on one read. The zero value is no statement.
+type cell struct{ answerNumber, position uint16 }
+
+type talliedRead struct {
+	state    ReadState
+	accepted cell // For a decided read, a matching statement that has the result.
 }
 
-// Read decides one query. All its replies must follow the start of the caller's read.
-type Read struct {
+// ReadTally applies R3 to each read of a frame. The caller passes in only answers to that frame that are
+// direct, and a client also checks their epochs, bindings and results, with CheckAnswer.
+type ReadTally struct {
 	memberList *membership.MemberList
-	members    []readMember
-	order      []int
-	requests   []ReadRequest
-	outcome    ReadOutcome
-
-	requested           MemberSet // Asked for the latest result at least once.
-	outstanding         MemberSet // The reply to such a request is due.
-	failed              MemberSet
-	reported            MemberSet // Their executed sequence numbers determine S.
-	sequence            uint64    // The current S.
-	historicalRequested MemberSet // Asked for the result as of sequence.
-	firstStatement      readStatement
-	hasSecondRound      bool
-	hasMismatch         bool
-	narrowOutstanding   MemberSet // Their replies to the narrow second round are due.
-	isWidened           bool      // The narrow second round has failed.
+	reads      []talliedRead
+	// cells holds, for each read in turn, one entry per member.
+	cells     []cell
+	answers   []talliedAnswer
+	answered  MemberSet
+	openCount int
 }
 
-// Start resets r and begins a read. order lists every voter once, most preferred first, and the
-// first initialCount of them, at least q, are asked at once. The first is asked for the result.
-func (r *Read) Start(memberList *membership.MemberList, order []int, initialCount int) {
-	members := slices.Grow(r.members[:0], memberList.GetMemberCount())[:memberList.GetMemberCount()]
-	clear(members)
-	*r = Read{memberList: memberList, members: members, order: append(r.order[:0], order...), requests: r.requests[:0]}
-	for index, member := range order[:initialCount] {
-		r.requestLatest(member, index == 0)
+// Start resets the tally for a frame of readCount reads.
+func (t *ReadTally) Start(memberList *membership.MemberList, readCount int) {
+	clear(t.answers)
+	*t = ReadTally{
+		memberList: memberList, openCount: readCount, answers: t.answers[:0],
+		reads: resizeAndClear(t.reads, readCount), cells: resizeAndClear(t.cells, readCount*memberList.GetMemberCount()),
 	}
 }
 
-// TakeRequests appends the requests that are to be sent to buffer, and forgets them.
-func (r *Read) TakeRequests(buffer []ReadRequest) []ReadRequest {
-	buffer = append(buffer, r.requests...)
-	r.requests = r.requests[:0]
-	return buffer
+func resizeAndClear[T any](elements []T, length int) []T {
+	elements = slices.Grow(elements[:0], length)[:length]
+	clear(elements)
+	return elements
 }
 
-// GetOutcome returns the accepted answer, if there is one.
-func (r *Read) GetOutcome() (outcome ReadOutcome, isDecided bool) {
-	return r.outcome, r.outcome.Epoch != nil
-}
-
-// HasSecondRound reports whether a result has been requested as of some S.
-func (r *Read) HasSecondRound() bool { return r.hasSecondRound }
-
-// HandleReply counts a reply. If it returns an error, it has treated the reply as a failure. The
-// read retains reply.Answer.Result.
-func (r *Read) HandleReply(reply ReadReply) error {
-	if r.outcome.Epoch != nil {
-		return nil
-	}
-	member := reply.Request.Member
-	statement, err := r.checkReply(reply)
+// AddAnswer counts and retains an answer of answer.Member. For the reads that are still open, it replaces
+// that member's earlier statements: each is as of a state that is recent enough (R5), and a member counts once.
+func (t *ReadTally) AddAnswer(answer *wire.FrameAnswer) error {
+	tallied, err := t.parseAnswer(answer)
 	if err != nil {
-		r.HandleFailure(reply.Request)
-		return fmt.Errorf("member=%d: %w", member, err)
+		return fmt.Errorf("%w: member=%d: %w", ErrMalformedReply, answer.GetMember(), err)
 	}
-	state := &r.members[member]
-	// A reply that was held for a higher S can arrive last. It must not displace the one for the current S.
-	if reply.Request.IsHistorical && reply.Request.Sequence != r.sequence {
-		return nil
-	}
-	if reply.Request.IncludesResult {
-		state.result, state.resultDigest = reply.Answer.Result, statement.resultDigest
-	}
-	if reply.Request.IsHistorical {
-		state.historical = statement
-	} else {
-		state.latest, state.executedSequence = statement, reply.Answer.ExecutedSequence
-		r.outstanding.Remove(member)
-		r.reported.Add(member)
-	}
-	if r.firstStatement == (readStatement{}) {
-		r.firstStatement = statement
-	}
-	matching := r.findMatchingMembers(statement)
-	hasQuorum := matching.GetCount() >= r.memberList.GetQuorumSize()
-	if hasQuorum {
-		if result, isHeld := r.findResult(statement.resultDigest); isHeld {
-			r.outcome = ReadOutcome{Result: result, LastChange: statement.lastChange, Epoch: reply.Epoch, Members: matching}
-			return nil
+	member := int(answer.Member)
+	t.answers = append(t.answers, tallied)
+	t.answered.Add(member)
+	for position := range answer.GetStatementCount() {
+		index := wire.GetSelectedIndex(answer.Selection, position)
+		own, isOpen := &t.getCells(index)[member], t.reads[index].state == ReadOpen
+		if isOpen || own.answerNumber == 0 {
+			*own = cell{answerNumber: uint16(len(t.answers)), position: uint16(position)}
+		}
+		if !isOpen {
+			continue
+		}
+		if t.reads[index] = t.settleRead(index, *own); t.reads[index].state != ReadOpen {
+			t.openCount--
 		}
 	}
-	// A quorum without the result needs a second round, like a mismatch.
-	r.hasMismatch = r.hasMismatch || hasQuorum || statement != r.firstStatement
-	if reply.Request.IsHistorical {
-		r.narrowOutstanding.Remove(member)
-	}
-	r.resolveMismatch()
 	return nil
 }
 
-// resolveMismatch first tries a narrow second round, and asks every member only if that fails. A busy
-// key differs between correct members more often the busier they are, so this path must stay cheap.
-func (r *Read) resolveMismatch() {
-	if !r.hasMismatch {
-		return
+func (t *ReadTally) parseAnswer(answer *wire.FrameAnswer) (talliedAnswer, error) {
+	count, err := wire.CountSelected(answer.GetSelection(), len(t.reads))
+	switch {
+	case err != nil:
+		return talliedAnswer{}, err
+	case answer == nil || answer.Member >= wire.MaxMemberCount || !t.memberList.IsVoter(int(answer.Member)):
+		return talliedAnswer{}, fmt.Errorf("expected a voter of member list version %d", t.memberList.Version)
+	case len(answer.Statements) != count*wire.StatementSize || len(answer.EpochDigest) != len(wire.Digest{}):
+		return talliedAnswer{}, fmt.Errorf("%d bytes of statements for %d reads, and an epoch_digest of %d", len(answer.Statements), count, len(answer.EpochDigest))
+	case answer.GetStatement(0).GetRefusal() == wire.RefusalReason_REFUSAL_REASON_SKIPPED:
+		return talliedAnswer{}, fmt.Errorf("it skips the first of %d reads", count)
+	case len(t.answers) >= wire.MaxFrameUseCount*t.memberList.GetMemberCount():
+		return talliedAnswer{}, fmt.Errorf("the frame already has %d answers", len(t.answers))
+	case len(answer.Results) == 0:
+		return talliedAnswer{FrameAnswer: answer}, nil
 	}
-	if !r.isWidened && r.outstanding != 0 && r.findCurrentMembers().GetCount() < r.memberList.GetQuorumSize() {
-		return
+	results, err := wire.SplitPacked(make([][]byte, 0, count), answer.Results)
+	if err == nil && len(results) != count {
+		err = fmt.Errorf("%d results for %d reads", len(results), count)
 	}
-	if !r.isWidened && r.historicalRequested == 0 {
-		r.requestNarrowRound()
-	}
-	if !r.isWidened && r.narrowOutstanding != 0 {
-		return
-	}
-	r.widen()
-	r.requestRemainingMembers()
-	r.requestHistoricalResults()
+	return talliedAnswer{FrameAnswer: answer, results: results}, err
 }
 
-// findCurrentMembers returns the members that have reported, except those that are far behind S.
-func (r *Read) findCurrentMembers() MemberSet {
-	current := r.reported
-	sequence, _ := r.computeReadSequence()
-	for member := range r.reported.All() {
-		if executed := r.members[member].executedSequence; executed < sequence && sequence-executed > maxNarrowLag {
-			current.Remove(member)
-		}
-	}
-	return current
+func (t *ReadTally) getCells(index int) []cell {
+	memberCount := t.memberList.GetMemberCount()
+	return t.cells[index*memberCount:][:memberCount]
 }
 
-func (r *Read) widen() {
-	if !r.isWidened {
-		r.isWidened, r.historicalRequested = true, 0
-	}
+func (t *ReadTally) getAnswer(c cell) *talliedAnswer { return &t.answers[c.answerNumber-1] }
+
+func (t *ReadTally) getStatement(c cell) *wire.Statement {
+	return t.getAnswer(c).GetStatement(int(c.position))
 }
 
-// requestNarrowRound asks, as of S, only the members that differ from the one that reported S, and one
-// of them for the result unless it is held. It asks nobody if the replies suggest a lie: two statements
-// for S itself, or an S far above every other member, for which they would have to wait. Nor does it wait
-// for a member that is far behind.
-func (r *Read) requestNarrowRound() {
-	sequence, isKnown := r.computeReadSequence()
-	if !isKnown {
-		return
+func (t *ReadTally) isMatch(first, second cell) bool {
+	return first.answerNumber != 0 && second.answerNumber != 0 && *t.getStatement(first) == *t.getStatement(second) &&
+		bytes.Equal(t.getAnswer(first).EpochDigest, t.getAnswer(second).EpochDigest)
+}
+
+// settleRead takes the statement that has just arrived.
+func (t *ReadTally) settleRead(index int, latest cell) talliedRead {
+	quorumSize, reason := t.memberList.GetQuorumSize(), t.getStatement(latest).GetRefusal()
+	switch {
+	case reason == wire.RefusalReason_REFUSAL_REASON_SKIPPED && t.getAnswer(latest).results != nil:
+		return talliedRead{state: ReadSkipped}
+	case reason != 0 && (t.IsRateLimited(index) || t.findRefusals(index, func(wire.RefusalReason) bool { return true }).GetCount() >= quorumSize):
+		return talliedRead{state: ReadRefused}
+	case reason != 0 || t.answered.GetCount() < quorumSize:
+		return talliedRead{}
 	}
-	var target readStatement
-	nearCount := 0
-	for member := range r.members {
-		state := &r.members[member]
-		if !r.reported.Has(member) || state.executedSequence > sequence || sequence-state.executedSequence > maxNarrowLead {
-			continue
-		}
-		nearCount++
-		if state.executedSequence == sequence {
-			if target != (readStatement{}) && target != state.latest {
-				return
+	var withResult cell
+	matchCount := 0
+	for _, other := range t.getCells(index) {
+		if t.isMatch(latest, other) {
+			if matchCount++; t.getAnswer(other).results != nil {
+				withResult = other
 			}
-			target = state.latest
 		}
 	}
-	if nearCount < 2 {
-		return
+	if matchCount < quorumSize || withResult.answerNumber == 0 {
+		return talliedRead{}
 	}
-	agreeing := r.findMatchingMembers(target)
-	usable := r.findCurrentMembers() | agreeing
-	if usable.GetCount() < r.memberList.GetQuorumSize() {
-		return
-	}
-	asked := usable &^ agreeing
-	if agreeing.GetCount() >= r.memberList.GetQuorumSize() { // Only the result is missing.
-		candidates := cmp.Or(agreeing&r.findCurrentMembers(), agreeing)
-		asked = 1 << r.order[slices.IndexFunc(r.order, candidates.Has)]
-	}
-	r.sequence = sequence
-	_, hasResult := r.findResult(target.resultDigest)
-	for _, member := range r.order {
-		if asked.Has(member) {
-			r.historicalRequested.Add(member)
-			r.hasSecondRound = true
-			r.requests = append(r.requests, ReadRequest{Member: member, IsHistorical: true, Sequence: sequence, IncludesResult: !hasResult})
-			hasResult = true
-		}
-	}
-	r.narrowOutstanding = r.historicalRequested
+	return talliedRead{state: ReadDecided, accepted: withResult}
 }
 
-// HandleFailure records that a request was refused or cannot be delivered, and asks another member.
-func (r *Read) HandleFailure(request ReadRequest) {
-	if r.outcome.Epoch != nil {
-		return
-	}
-	r.failed.Add(request.Member)
-	if request.IsHistorical {
-		if !r.isWidened {
-			r.widen()
-			r.resolveMismatch()
-		}
-		return
-	}
-	r.outstanding.Remove(request.Member)
-	for _, member := range r.order {
-		if !r.requested.Has(member) {
-			r.requestLatest(member, request.IncludesResult)
-			return
-		}
-	}
-}
-
-// HandleTimeout asks the remaining members (R2). When none remain it asks those that failed again,
-// and after a mismatch it starts again with a new S (R5). The caller calls it at growing intervals.
-func (r *Read) HandleTimeout() {
-	if r.outcome.Epoch != nil {
-		return
-	}
-	r.widen()
-	if r.requested.GetCount() < len(r.order) {
-		r.requestRemainingMembers()
-		return
-	}
-	if r.hasMismatch {
-		r.reported, r.historicalRequested = 0, 0
-	}
-	for _, member := range r.order {
-		if !r.outstanding.Has(member) && (r.hasMismatch || r.failed.Has(member)) {
-			r.requestLatest(member, true)
-		}
-	}
-	r.failed = 0
-}
-
-func (r *Read) checkReply(reply ReadReply) (readStatement, error) {
-	answer := reply.Answer
-	if err := checkEpoch(r.memberList, reply.Epoch, answer.GetEpochDigest()); err != nil {
-		return readStatement{}, err
-	}
-	if activeKey := reply.Epoch.GetActiveKey(reply.Request.Member); activeKey == nil || !bytes.Equal(activeKey, reply.BoundKey) {
-		return readStatement{}, fmt.Errorf("%w: epoch=%d", ErrInactiveKey, reply.Epoch.Number)
-	}
-	resultDigest, err := wire.ParseDigest(answer.ResultDigest)
-	if err != nil {
-		return readStatement{}, fmt.Errorf("%w: result: %w", ErrMalformedReply, err)
-	}
-	if reply.Request.IncludesResult && operation.ComputeResultDigest(answer.Result) != resultDigest {
-		return readStatement{}, fmt.Errorf("%w: the result does not match result_digest", ErrMalformedReply)
-	}
-	return readStatement{epochDigest: reply.Epoch.Digest, resultDigest: resultDigest, lastChange: answer.LastChange}, nil
-}
-
-func (r *Read) findMatchingMembers(statement readStatement) MemberSet {
-	var matching MemberSet
-	for member := range r.members {
-		if state := &r.members[member]; state.latest == statement || state.historical == statement {
+func (t *ReadTally) findMatchingMembers(index int, statement cell) (matching MemberSet) {
+	for member, other := range t.getCells(index) {
+		if t.isMatch(statement, other) {
 			matching.Add(member)
 		}
 	}
 	return matching
 }
 
-func (r *Read) findResult(resultDigest wire.Digest) (result []byte, isHeld bool) {
-	for member := range r.members {
-		if state := &r.members[member]; state.resultDigest == resultDigest {
-			return state.result, true
+func (t *ReadTally) findRefusals(index int, isCounted func(wire.RefusalReason) bool) (refusing MemberSet) {
+	for member := range t.getCells(index) {
+		if reason := t.GetRefusal(index, member); reason != 0 && isCounted(reason) {
+			refusing.Add(member)
 		}
 	}
-	return nil, false
+	return refusing
 }
 
-func (r *Read) requestLatest(member int, includesResult bool) {
-	r.requested.Add(member)
-	r.outstanding.Add(member)
-	r.requests = append(r.requests, ReadRequest{Member: member, IncludesResult: includesResult})
+// GetRefusal returns zero unless the member's latest statement refuses the read.
+func (t *ReadTally) GetRefusal(index, member int) wire.RefusalReason {
+	if own := t.getCells(index)[member]; own.answerNumber != 0 {
+		return t.getStatement(own).GetRefusal()
+	}
+	return 0
 }
 
-func (r *Read) requestRemainingMembers() {
-	for _, member := range r.order {
-		if !r.requested.Has(member) {
-			r.requestLatest(member, true)
-		}
-	}
+// IsRateLimited reports that no quorum is left for the read, and that a correct member is among those
+// that refused it for its company's rate.
+func (t *ReadTally) IsRateLimited(index int) bool {
+	refusing := t.findRefusals(index, func(reason wire.RefusalReason) bool { return reason == wire.RefusalReason_REFUSAL_REASON_RATE_LIMITED })
+	return refusing.GetCount() > t.memberList.GetVoterCount()-t.memberList.GetQuorumSize()
 }
 
-func (r *Read) requestHistoricalResults() {
-	sequence, isKnown := r.computeReadSequence()
-	if !isKnown {
-		return
-	}
-	if sequence != r.sequence {
-		r.sequence, r.historicalRequested = sequence, 0
-	}
-	for _, member := range r.order {
-		state := &r.members[member]
-		isAnswered := state.executedSequence == sequence && state.resultDigest == state.latest.resultDigest
-		if r.reported.Has(member) && !r.historicalRequested.Has(member) && !isAnswered {
-			r.historicalRequested.Add(member)
-			r.hasSecondRound = true
-			r.requests = append(r.requests, ReadRequest{Member: member, IsHistorical: true, Sequence: sequence, IncludesResult: true})
-		}
-	}
+// GetState returns the state of the read at index.
+func (t *ReadTally) GetState(index int) ReadState { return t.reads[index].state }
+
+// GetOpenCount returns the number of reads in the state ReadOpen.
+func (t *ReadTally) GetOpenCount() int { return t.openCount }
+
+// GetAnsweredMembers returns the members that have an answer.
+func (t *ReadTally) GetAnsweredMembers() MemberSet { return t.answered }
+
+// HasSecondRound reports whether any member has answered twice.
+func (t *ReadTally) HasSecondRound() bool { return len(t.answers) > t.answered.GetCount() }
+
+// GetOutcome requires a decided read.
+func (t *ReadTally) GetOutcome(index int) ReadOutcome {
+	accepted := t.reads[index].accepted
+	answer := t.getAnswer(accepted)
+	return ReadOutcome{Result: answer.results[accepted.position], LastChange: t.getStatement(accepted).GetLastChange(), EpochDigest: answer.EpochDigest}
 }
 
-// computeReadSequence returns S, the q-th smallest executed sequence number (R5). The reports must
-// name one epoch: a member can invent an epoch record, and only a quorum shows that it is real.
-func (r *Read) computeReadSequence() (sequence uint64, isKnown bool) {
-	var buffer [wire.MaxMemberCount]uint64
-	for candidate := range r.members {
-		sequences := buffer[:0]
-		for member := range r.members {
-			if r.reported.Has(member) && r.members[member].latest.epochDigest == r.members[candidate].latest.epochDigest {
-				sequences = append(sequences, r.members[member].executedSequence)
+// ListCountedAnswers returns, in order of arrival, the answers of which later ones have not replaced
+// every statement. Another tally that adds them settles the same reads.
+func (t *ReadTally) ListCountedAnswers() []*wire.FrameAnswer {
+	counted := make([]*wire.FrameAnswer, 0, len(t.answers))
+	for answerIndex, answer := range t.answers {
+		for position := range answer.GetStatementCount() {
+			if own := t.getCells(wire.GetSelectedIndex(answer.Selection, position))[answer.Member]; int(own.answerNumber) == answerIndex+1 {
+				counted = append(counted, answer.FrameAnswer)
+				break
 			}
 		}
-		if quorumSize := r.memberList.GetQuorumSize(); len(sequences) >= quorumSize {
-			slices.Sort(sequences)
-			return sequences[quorumSize-1], true
-		}
 	}
-	return 0, false
+	return counted
 }

@@ -15,142 +15,98 @@ import (
 // more than one statement only if the request was ordered more than once.
 const maxStatementsPerMember = 4
 
-// WriteReply is a member's statement that it executed a request (W3).
-type WriteReply struct {
-	// Member holds the other end of the bound channel on which the reply arrived.
-	Member int
-	// Epoch is the record that Proof names, or nil if the member has not sent it.
-	Epoch     *membership.Epoch
-	Proof     *wire.ResultProof
-	Signature []byte
+// WriteOutcome holds a quorum's signatures on the results of a request's writes. It is immutable.
+type WriteOutcome struct {
+	*operation.RequestResults
+	Epoch      *membership.Epoch
+	Signatures []*wire.MemberSignature
 }
 
-// WriteOutcome is a receipt and the result that it proves.
-type WriteOutcome struct {
-	Receipt *wire.Receipt
-	Epoch   *membership.Epoch
-	// Result is definite only if Result.IsRecorded (W5).
-	Result *wire.Result
+// BuildReceipt returns the receipt of the write at writeIndex.
+func (o *WriteOutcome) BuildReceipt(writeIndex int) *wire.Receipt {
+	return &wire.Receipt{FormatVersion: wire.FormatVersion, Epoch: o.Epoch.Encoded, Signatures: o.Signatures, Proof: o.BuildProof(writeIndex)}
 }
 
 type writeStatement struct {
-	WriteReply
+	member     int
+	results    *operation.RequestResults
+	signature  []byte
 	isVerified bool
 }
 
-// Write collects the receipt for one request, over all its attempts (W4). Refusals play no part in
-// it, so f members cannot fail a request (W5).
+// Write collects the receipt for one request (W3). Refusals play no part in it, so f members cannot
+// fail a request (W5).
 type Write struct {
 	clusterID  wire.Digest
 	memberList *membership.MemberList
 	verifier   *signature.Verifier
-	attempts   []wire.Digest
+	request    *operation.Request
 	statements []writeStatement
 	outcome    *WriteOutcome
-	// lastProof is the latest valid proof, and provenResult its result. Correct members repeat it.
-	lastProof    *wire.ResultProof
-	provenResult *wire.Result
+	// lastProof is the latest valid proof, and provenResults its results. Correct members repeat it.
+	lastProof     *wire.RangeProof
+	provenResults *operation.RequestResults
 }
 
-// NewWrite returns a Write with no attempt. verifier may be nil.
-func NewWrite(clusterID wire.Digest, memberList *membership.MemberList, verifier *signature.Verifier) *Write {
-	return &Write{clusterID: clusterID, memberList: memberList, verifier: verifier, statements: make([]writeStatement, 0, memberList.GetMemberCount())}
+// NewWrite returns a Write without replies. verifier may be nil.
+func NewWrite(clusterID wire.Digest, memberList *membership.MemberList, verifier *signature.Verifier, request *operation.Request) *Write {
+	return &Write{clusterID: clusterID, memberList: memberList, verifier: verifier, request: request, statements: make([]writeStatement, 0, memberList.GetMemberCount())}
 }
 
-// AddAttempt accepts replies for the request with this digest, besides those for earlier attempts.
-// It discards an outcome that is not recorded, together with the attempt that led to it.
-func (w *Write) AddAttempt(requestDigest wire.Digest) {
-	if w.outcome != nil && !w.outcome.Result.IsRecorded {
-		discarded := wire.Digest(w.outcome.Receipt.Proof.RequestDigest)
-		w.attempts = slices.DeleteFunc(w.attempts, func(attempt wire.Digest) bool { return attempt == discarded })
-		w.outcome = nil
-	}
-	w.attempts = append(w.attempts, requestDigest)
-}
-
-// GetOutcome returns the outcome, or nil until there is a receipt.
+// GetOutcome returns the outcome, or nil until there is a receipt. A result in it is definite only if
+// it is recorded (W5).
 func (w *Write) GetOutcome() *WriteOutcome { return w.outcome }
 
-// GetRepliedMembers returns the members that have stated that they executed this attempt.
-func (w *Write) GetRepliedMembers(requestDigest wire.Digest) MemberSet {
-	var members MemberSet
-	for _, statement := range w.statements {
-		if bytes.Equal(statement.Proof.RequestDigest, requestDigest[:]) {
-			members.Add(statement.Member)
-		}
-	}
-	return members
-}
-
-// HandleReply counts a reply and retains it. Signatures are verified only once q replies match, so
-// an error may concern an earlier reply, which no longer counts.
-func (w *Write) HandleReply(reply WriteReply) error {
+// HandleReply counts and retains a reply that arrived on member's bound channel. epoch is the record that
+// it names, or nil. Signatures are verified only once q replies match, so an error may concern an earlier
+// reply, which no longer counts. The member that it concerns is returned with it.
+func (w *Write) HandleReply(member int, epoch *membership.Epoch, reply *wire.WriteReply) (rejectedMember int, err error) {
 	if w.outcome != nil {
-		return nil
+		return member, nil
 	}
-	if err := w.checkReply(reply); err != nil {
-		return fmt.Errorf("member=%d: %w", reply.Member, err)
+	if err := w.checkReply(member, epoch, reply.GetProof()); err != nil {
+		return member, fmt.Errorf("member=%d: %w", member, err)
 	}
-	w.addStatement(reply)
+	results := w.provenResults
+	w.addStatement(writeStatement{member: member, results: results, signature: reply.Signature})
 	matchCount := 0
 	for _, statement := range w.statements {
-		if isSameExecution(statement.Proof, reply.Proof) {
+		if isSameExecution(statement.results, results) {
 			matchCount++
 		}
 	}
 	if matchCount < w.memberList.GetQuorumSize() {
-		return nil
+		return member, nil
 	}
-	signatures, err := w.verifySignatures(reply)
-	if err != nil {
-		return err
-	}
-	// Copy only verified fields: the last reply may carry others, such as unknown protobuf fields.
-	proof, executed := reply.Proof, reply.Proof.Executed
-	w.outcome = &WriteOutcome{Epoch: reply.Epoch, Result: w.provenResult, Receipt: &wire.Receipt{
-		FormatVersion: wire.FormatVersion,
-		Epoch:         reply.Epoch.Encoded,
-		Signatures:    signatures,
-		Proof: &wire.ResultProof{
-			RequestDigest: proof.RequestDigest, Result: proof.Result, Index: proof.Index, MerklePath: proof.MerklePath,
-			Executed: &wire.Executed{
-				EpochDigest: executed.EpochDigest, Sequence: executed.Sequence, BlockDigest: executed.BlockDigest,
-				ResultRoot: executed.ResultRoot, ResultCount: executed.ResultCount,
-			},
-		},
-	}}
-	return nil
+	return w.verifySignatures(epoch, results)
 }
 
-func (w *Write) checkReply(reply WriteReply) error {
-	if w.lastProof == nil || !w.lastProof.EqualVT(reply.Proof) {
-		result, err := operation.VerifyResultProof(reply.Proof)
+func (w *Write) checkReply(member int, epoch *membership.Epoch, proof *wire.RangeProof) error {
+	if w.lastProof == nil || !w.lastProof.EqualVT(proof) {
+		results, err := operation.VerifyRangeProof(w.request, proof)
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrMalformedReply, err)
 		}
-		w.lastProof, w.provenResult = reply.Proof, result
+		w.lastProof, w.provenResults = proof, results
 	}
-	if !slices.Contains(w.attempts, wire.Digest(reply.Proof.RequestDigest)) {
-		return fmt.Errorf("%w: request_digest=%x is no attempt of this write", ErrMalformedReply, reply.Proof.RequestDigest)
-	}
-	if err := checkEpoch(w.memberList, reply.Epoch, reply.Proof.Executed.EpochDigest); err != nil {
+	if err := checkEpoch(w.memberList, epoch, proof.Executed.EpochDigest); err != nil {
 		return err
 	}
-	if !w.memberList.IsVoter(reply.Member) {
+	if !w.memberList.IsVoter(member) {
 		return fmt.Errorf("%w: the member does not vote", ErrInactiveKey)
 	}
 	return nil
 }
 
 // addStatement keeps one statement per member and execution, so that no member counts twice.
-func (w *Write) addStatement(reply WriteReply) {
+func (w *Write) addStatement(added writeStatement) {
 	oldestIndex, statementCount := -1, 0
 	for index, statement := range w.statements {
-		if statement.Member != reply.Member {
+		if statement.member != added.member {
 			continue
 		}
-		if isSameExecution(statement.Proof, reply.Proof) {
-			w.statements[index] = writeStatement{WriteReply: reply}
+		if isSameExecution(statement.results, added.results) {
+			w.statements[index] = added
 			return
 		}
 		if statementCount++; oldestIndex < 0 {
@@ -160,37 +116,36 @@ func (w *Write) addStatement(reply WriteReply) {
 	if statementCount == maxStatementsPerMember {
 		w.statements = slices.Delete(w.statements, oldestIndex, oldestIndex+1)
 	}
-	w.statements = append(w.statements, writeStatement{WriteReply: reply})
+	w.statements = append(w.statements, added)
 }
 
-// verifySignatures returns the signatures of the statements that match reply, or deletes the first
+// verifySignatures sets the outcome from the statements that match results, or deletes the first
 // statement whose signature is invalid.
-func (w *Write) verifySignatures(reply WriteReply) ([]*wire.MemberSignature, error) {
-	message := operation.BuildExecutedBytes(w.clusterID, reply.Proof.Executed)
+func (w *Write) verifySignatures(epoch *membership.Epoch, results *operation.RequestResults) (rejectedMember int, err error) {
+	message := operation.BuildExecutedBytes(w.clusterID, results.Executed)
 	signatures := make([]*wire.MemberSignature, 0, w.memberList.GetQuorumSize())
 	for index := range w.statements {
 		statement := &w.statements[index]
-		if !isSameExecution(statement.Proof, reply.Proof) {
+		if !isSameExecution(statement.results, results) {
 			continue
 		}
-		signed := membership.SignedMessage{Member: uint32(statement.Member), Message: message, Signature: statement.Signature}
+		signed := membership.SignedMessage{Member: uint32(statement.member), Message: message, Signature: statement.signature}
 		if !statement.isVerified {
-			if err := reply.Epoch.VerifySignature(w.verifier, signed); err != nil {
+			if err := epoch.VerifySignature(w.verifier, signed); err != nil {
 				w.statements = slices.Delete(w.statements, index, index+1)
-				return nil, err
+				return int(signed.Member), err
 			}
 			statement.isVerified = true
 		}
 		signatures = append(signatures, &wire.MemberSignature{Member: signed.Member, Signature: signed.Signature})
 	}
-	return signatures, nil
+	w.outcome = &WriteOutcome{RequestResults: results, Epoch: epoch, Signatures: signatures}
+	return 0, nil
 }
 
-// isSameExecution compares two verified proofs. The root and the index determine the result.
-func isSameExecution(a, b *wire.ResultProof) bool {
-	return a.Index == b.Index && bytes.Equal(a.RequestDigest, b.RequestDigest) &&
-		a.Executed.Sequence == b.Executed.Sequence && a.Executed.ResultCount == b.Executed.ResultCount &&
-		bytes.Equal(a.Executed.EpochDigest, b.Executed.EpochDigest) &&
-		bytes.Equal(a.Executed.BlockDigest, b.Executed.BlockDigest) &&
-		bytes.Equal(a.Executed.ResultRoot, b.Executed.ResultRoot)
+// isSameExecution compares two verified proofs. The root and the index determine the results.
+func isSameExecution(first, second *operation.RequestResults) bool {
+	a, b := first.Executed, second.Executed
+	return first.FirstIndex == second.FirstIndex && a.Sequence == b.Sequence && a.ResultCount == b.ResultCount &&
+		bytes.Equal(a.EpochDigest, b.EpochDigest) && bytes.Equal(a.BlockDigest, b.BlockDigest) && bytes.Equal(a.ResultRoot, b.ResultRoot)
 }

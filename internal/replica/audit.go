@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -10,9 +9,8 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/auditlog"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/frontend"
 	"github.com/rivenmoor/heptad/internal/membership"
-	"github.com/rivenmoor/heptad/internal/node"
-	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -38,50 +36,43 @@ func (r *replica) newAuditRecorder(settings *config.Replica, fileSystem vfs.FS, 
 	})
 }
 
-// readLocally evaluates a query for the replica's own use.
-func (r *replica) readLocally(reader *membership.Identity, query *wire.Query) (*wire.QueryResult, error) {
-	answer, err := r.node.Read(reader, query, mvcc.Latest, true)
-	if errors.Is(err, node.ErrReadHeld) {
-		return nil, fmt.Errorf("%w: it is between epochs", errOverloaded)
+// authorizeOperator returns the session's identity if it may read the audit anchor, as only an operator
+// that is not revoked may.
+func (c *clientConn) authorizeOperator(session uint32) (*membership.Identity, error) {
+	reader := c.GetIdentity(session, time.Now())
+	if reader == nil {
+		return nil, frontend.ErrNoSession
 	}
-	if err != nil {
-		return nil, err
+	result, err := c.replica.frontend.ReadLocally(reader, &wire.Query{Kind: &wire.Query_Audit{Audit: &wire.AuditQuery{}}})
+	if err == nil && result.Code != wire.Code_CODE_OK {
+		err = fmt.Errorf("%w: only an admitted operator may read audit logs and backups", frontend.ErrSessionNotAdmitted)
 	}
-	result := &wire.QueryResult{}
-	return result, result.UnmarshalVTUnsafe(answer.Result)
+	return reader, err
 }
 
 // handleAuditFetch reads on another goroutine, so that a stuck disk blocks no other request.
-func (c *clientConn) handleAuditFetch(ctx context.Context, requestID uint64, request *wire.AuditFetch) error {
-	reader, server := c.sessions[request.GetSession()], c.server
-	if request == nil || reader == nil || time.Now().After(reader.NotAfter) {
-		return errNoSession
-	}
-	if err := server.rates.takeTokens(reader, auditFetchCost); err != nil {
-		return err
-	}
-	result, err := server.readLocally(reader, &wire.Query{Kind: &wire.Query_Audit{Audit: &wire.AuditQuery{}}})
+func (c *clientConn) handleAuditFetch(requestID uint64, request *wire.AuditFetch) error {
+	server := c.replica
+	reader, err := c.authorizeOperator(request.GetSession())
 	if err != nil {
 		return err
 	}
-	if result.Code != wire.Code_CODE_OK {
-		return fmt.Errorf("%w: only an admitted operator may read audit logs", errSessionNotAdmitted)
+	if err := server.frontend.ChargeRequest(reader, auditFetchCost, time.Now()); err != nil {
+		return err
 	}
 	fetchCount := &server.auditFetchCounts[reader.Member]
 	if fetchCount.Add(1) > maxAuditFetchesPerCompany {
 		fetchCount.Add(-1)
-		return fmt.Errorf("%w: too many audit fetches", errOverloaded)
+		return fmt.Errorf("%w: too many audit fetches", frontend.ErrOverloaded)
 	}
 	company, request := server.node.GetServingState().Members.Members[reader.Member].Name, request.CloneVT()
 	go func() {
-		page, err := server.audit.Fetch(ctx, company, request)
+		page, err := server.audit.Fetch(c.ctx, company, request)
 		fetchCount.Add(-1)
-		if err != nil {
-			c.queueRefusal(requestID, err)
-		} else {
-			c.queueMessage(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_AuditPage{AuditPage: page}})
+		if errors.Is(err, auditlog.ErrUnavailable) {
+			err = fmt.Errorf("%w: %w", frontend.ErrUnavailable, err)
 		}
-		c.conn.Flush()
+		c.sendReply(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_AuditPage{AuditPage: page}}, err)
 	}()
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/frontend"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -13,37 +14,16 @@ import (
 // backupSignatureCost is in requests of the company's rate.
 const backupSignatureCost = 16
 
-var errHistoryChanged = errors.New("history changed")
-
-// explainInvalidSession tells a client with the trust file of the previous or first cluster what happened.
-func (c *clientConn) explainInvalidSession(message *wire.OpenSession, cause error) error {
-	genesis := c.server.genesis
-	if genesis.Restore == nil {
-		return cause
-	}
-	plan := genesis.Restore.Plan
-	for _, clusterID := range []wire.Digest{plan.PreviousID, plan.OriginID} {
-		if _, err := c.conn.VerifySession(clusterID, c.server.members.Load(), nil, message, time.Now()); err == nil {
-			return fmt.Errorf("%w: restored to sequence %d as cluster %s", errHistoryChanged, plan.Sequence, genesis.ClusterID)
-		}
-	}
-	return cause
-}
-
 // handleBackupFetch signs a checkpoint for any admitted operator whose company requested it, and
 // gives its content only to the own company's.
 func (c *clientConn) handleBackupFetch(requestID uint64, request *wire.BackupFetch) error {
-	reader, server := c.sessions[request.GetSession()], c.server
-	if request == nil || reader == nil || time.Now().After(reader.NotAfter) {
-		return errNoSession
-	}
-	// Only an operator that is not revoked may read the audit anchor.
-	result, err := server.readLocally(reader, &wire.Query{Kind: &wire.Query_Audit{Audit: &wire.AuditQuery{}}})
+	server := c.replica
+	reader, err := c.authorizeOperator(request.GetSession())
 	if err != nil {
 		return err
 	}
-	if result.Code != wire.Code_CODE_OK || request.Part != nil && reader.Member != server.self {
-		return fmt.Errorf("%w: a backup needs an admitted operator, and its content one of this replica's company", errSessionNotAdmitted)
+	if request.Part != nil && reader.Member != server.self {
+		return fmt.Errorf("%w: the content of a backup is for the operators of this replica's company", frontend.ErrSessionNotAdmitted)
 	}
 	serving := server.node.GetServingState()
 	digest, err := serving.RequestedCheckpoints.GetDigest(reader.Member, request.Sequence)
@@ -57,13 +37,13 @@ func (c *clientConn) handleBackupFetch(requestID uint64, request *wire.BackupFet
 		}
 		return c.startBackupRead(requestID, snapshot, int(*request.Part))
 	}
-	if err := errors.Join(server.rates.takeTokens(reader, backupSignatureCost), checkServingKeys(serving, server.credentials.Load(), time.Now())); err != nil {
+	if err := errors.Join(server.frontend.ChargeRequest(reader, backupSignatureCost, time.Now()), server.frontend.CheckServing(serving, time.Now())); err != nil {
 		return err
 	}
-	c.queueBackupPart(requestID, &wire.BackupPart{
+	c.sendBackupPart(requestID, &wire.BackupPart{
 		Epoch: serving.Epoch.Encoded, StateDigest: digest[:], Chain: serving.ActiveKey.Chain,
 		Signature: serving.ActiveKey.Signer.Sign(operation.BuildCheckpointBytes(serving.Epoch, request.Sequence, digest)),
-	})
+	}, nil)
 	return nil
 }
 
@@ -71,12 +51,12 @@ func (c *clientConn) handleBackupFetch(requestID uint64, request *wire.BackupFet
 func (c *clientConn) startBackupRead(requestID uint64, snapshot *mvcc.Snapshot, part int) error {
 	if chunkCount := snapshot.GetChunkCount(); part < 0 || part > chunkCount {
 		snapshot.Release()
-		return fmt.Errorf("%w: part=%d chunk_count=%d", errInvalidMessage, part, chunkCount)
+		return fmt.Errorf("%w: part=%d chunk_count=%d", frontend.ErrInvalidMessage, part, chunkCount)
 	}
-	if c.server.backupReadCount.Add(1) > wire.MaxBackupReadCount {
-		c.server.backupReadCount.Add(-1)
+	if c.replica.backupReadCount.Add(1) > wire.MaxBackupReadCount {
+		c.replica.backupReadCount.Add(-1)
 		snapshot.Release()
-		return fmt.Errorf("%w: too many reads of a backup", errOverloaded)
+		return fmt.Errorf("%w: too many reads of a backup", frontend.ErrOverloaded)
 	}
 	go func() {
 		data, err := snapshot.ReadManifest(), error(nil)
@@ -84,17 +64,12 @@ func (c *clientConn) startBackupRead(requestID uint64, snapshot *mvcc.Snapshot, 
 			data, err = snapshot.ReadChunk(part - 1)
 		}
 		snapshot.Release()
-		c.server.backupReadCount.Add(-1)
-		if err != nil {
-			c.queueRefusal(requestID, err)
-		} else {
-			c.queueBackupPart(requestID, &wire.BackupPart{Data: data})
-		}
-		c.conn.Flush()
+		c.replica.backupReadCount.Add(-1)
+		c.sendBackupPart(requestID, &wire.BackupPart{Data: data}, err)
 	}()
 	return nil
 }
 
-func (c *clientConn) queueBackupPart(requestID uint64, part *wire.BackupPart) {
-	c.queueMessage(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_BackupPart{BackupPart: part}})
+func (c *clientConn) sendBackupPart(requestID uint64, part *wire.BackupPart, cause error) {
+	c.sendReply(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_BackupPart{BackupPart: part}}, cause)
 }

@@ -31,23 +31,24 @@ func TestBindingAndEpochPrecedeAnswersAndFollowRotation(t *testing.T) {
 	f := startFixture(t, testFileLimit)
 	company, epoch := f.cluster.Companies[0], f.genesis.Epoch
 	client := f.dialWithSession(1)
-	client.sendRead(1, 1, nil)
-	client.sendRead(2, 1, nil)
+	client.sendRead(1, 1, 0)
+	client.sendRead(2, 1, 0)
 	first := client.requireBinding()
 	require.Equal(t, company.ActiveKey.Identity.PublicKey, first.Signing.PublicKey)
 	require.Equal(t, epoch.Encoded, client.receiveMessage().GetEpoch())
-	require.Equal(t, f.cluster.Companies[1].Operator.Identity.ID, string(client.requireAnswer(1).Result))
+	require.Equal(t, f.cluster.Companies[1].Operator.Identity.ID, string(client.requireAnswer(1)))
 	client.requireAnswer(2)
 
 	f.storeNewCredentials()
-	client.sendRead(3, 1, nil)
+	client.sendRead(3, 1, 0)
 	require.NotEqual(t, first.Channel.PublicKey, client.requireBinding().Channel.PublicKey)
 	client.requireAnswer(3)
 
 	next, err := epoch.BuildNext(9, wire.Digest{9}, epoch.MemberList, epoch.Keys)
 	require.NoError(t, err)
+	f.script.executedSequence.Store(next.ParentSequence)
 	f.setServingState(next, company.StandbyKey)
-	client.sendRead(4, 1, nil)
+	client.sendRead(4, 1, 0)
 	require.Equal(t, company.StandbyKey.Identity.PublicKey, client.requireBinding().Signing.PublicKey)
 	require.Equal(t, next.Encoded, client.receiveMessage().GetEpoch())
 	client.requireAnswer(4)
@@ -58,7 +59,7 @@ func TestAnnouncedKeyNeedsNoBindingAtRotation(t *testing.T) {
 	f := startFixture(t, testFileLimit)
 	company, epoch := f.cluster.Companies[0], f.genesis.Epoch
 	client := f.dialWithSession(1)
-	client.sendRead(1, 1, nil)
+	client.sendRead(1, 1, 0)
 	client.requireBinding()
 	require.Equal(t, epoch.Encoded, client.receiveMessage().GetEpoch())
 	client.requireAnswer(1)
@@ -73,22 +74,22 @@ func TestAnnouncedKeyNeedsNoBindingAtRotation(t *testing.T) {
 	require.Equal(t, company.StandbyKey.Identity.PublicKey, announced.Signing.PublicKey)
 	for requestID, state := range []*node.ServingState{serving, rotated} {
 		f.script.serving.Store(state)
-		client.sendRead(uint64(2+requestID), 1, nil)
-		require.NotNil(t, client.receiveMessage().GetReadAnswer())
+		client.sendRead(uint64(2+requestID), 1, 0)
+		require.NotNil(t, client.receiveMessage().GetReadReply())
 	}
 }
 
 func TestRequestsNeedSession(t *testing.T) {
 	f := startFixture(t, testFileLimit)
 	client := f.dialClient()
-	client.sendRead(1, 1, nil)
+	client.sendRead(1, 1, 0)
 	client.sendWrite(2, f.signRequest(1).Encoded)
 	client.sendMessage(&wire.ClientMessage{RequestId: 3, Body: &wire.ClientMessage_Status{Status: true}})
 	for requestID := range uint64(3) {
 		client.requireRefusal(requestID+1, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED)
 	}
 
-	replayed := f.dialClient().conn.SignSession(f.genesis.ClusterID, 1, f.cluster.Companies[1].Operator.Credential)
+	replayed := f.dialClient().signSession(1, f.cluster.Companies[1].Operator)
 	client.sendMessage(&wire.ClientMessage{RequestId: 4, Body: &wire.ClientMessage_OpenSession{OpenSession: replayed}})
 	client.requireRefusal(4, wire.RefusalReason_REFUSAL_REASON_INVALID)
 }
@@ -99,8 +100,8 @@ func TestSessionEndsWhenClosedReplacedOrExpired(t *testing.T) {
 	client, company := f.dialBoundClient(), f.cluster.Companies[2]
 	shortLived := company.IssueFor(pki.RoleWorkload, "job", time.Now(), 2*time.Second)
 	client.openSession(2, shortLived)
-	client.sendRead(2, 2, nil)
-	require.Equal(t, shortLived.Identity.ID, string(client.requireAnswer(2).Result))
+	client.sendRead(2, 2, 0)
+	require.Equal(t, shortLived.Identity.ID, string(client.requireAnswer(2)))
 
 	client.openSession(3, company.Operator)
 	client.sendMessage(&wire.ClientMessage{Body: &wire.ClientMessage_CloseSession{CloseSession: 3}})
@@ -108,21 +109,21 @@ func TestSessionEndsWhenClosedReplacedOrExpired(t *testing.T) {
 	client.requireRefusal(0, wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED)
 	time.Sleep(time.Until(shortLived.Identity.NotAfter) + time.Millisecond)
 	for session := range uint32(3) {
-		client.sendRead(7, session+1, nil)
-		client.requireRefusal(7, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED)
+		client.sendRead(7, session+1, 0)
+		client.requireStatement(7, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED)
 	}
 	client.conn.Close()
-	require.Eventually(t, func() bool { return f.monitor.sessionCount.Load() == 0 }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return f.frontend.Counters.SessionCount.Load() == 0 }, testTimeout, pollInterval)
 }
 
 func TestReplicaWithoutValidKeyRefusesReadsAndReportsStatus(t *testing.T) {
 	f := startFixture(t, testFileLimit)
 	client := f.dialWithSession(1)
 	f.setServingState(f.genesis.Epoch, f.cluster.Companies[0].Issue(pki.RoleReplicaSigning, "", time.Now().Add(-time.Hour)))
-	client.sendRead(1, 1, nil)
+	client.sendRead(1, 1, 0)
 	client.requireRefusal(1, wire.RefusalReason_REFUSAL_REASON_NOT_SERVING)
 	f.script.serving.Store(&node.ServingState{Epoch: f.genesis.Epoch, Members: f.genesis.Epoch.MemberList})
-	client.sendRead(2, 1, nil)
+	client.sendRead(2, 1, 0)
 	client.requireRefusal(2, wire.RefusalReason_REFUSAL_REASON_NOT_SERVING)
 
 	client.sendMessage(&wire.ClientMessage{Body: &wire.ClientMessage_Status{Status: true}})
@@ -137,49 +138,14 @@ func TestHeldReadIsAnsweredOrTimesOut(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, testFileLimit)
 	client := f.dialBoundClient()
-	client.sendRead(2, 1, new(uint64(1000)))
-	client.sendRead(3, 1, new(uint64(5)))
-	client.sendRead(4, 1, nil)
+	client.sendRead(2, 1, 100)
+	client.sendRead(3, 1, 5)
+	client.sendRead(4, 1, 0)
 	client.requireAnswer(4)
 	f.script.executedSequence.Store(5)
 	f.emitEffects(node.Effects{HasReadStateChanged: true})
 	client.requireAnswer(3)
 	client.requireRefusal(2, wire.RefusalReason_REFUSAL_REASON_TIMEOUT)
-}
-
-func TestHeldReadsAreBoundedPerConnection(t *testing.T) {
-	f := startFixture(t, testFileLimit)
-	flooder, other := f.dialBoundClient(), f.dialBoundClient()
-	padding := append([]byte{0xfa, 0x01, 0x80, 0x80, 0x10}, make([]byte, 1<<18)...) // An unknown field of 256 KiB.
-	for requestID := range uint64(maxHeldReadBytesPerConnection >> 18) {
-		flooder.sendMessage(transport.Encoded(append(wire.Encode(buildRead(requestID, 1, new(uint64(1000)))), padding...)))
-	}
-	flooder.requireRefusal(maxHeldReadBytesPerConnection>>18-1, wire.RefusalReason_REFUSAL_REASON_OVERLOADED)
-	other.sendRead(2, 1, new(uint64(5)))
-	other.requirePong()
-	f.script.executedSequence.Store(5)
-	f.emitEffects(node.Effects{HasReadStateChanged: true})
-	other.requireAnswer(2)
-}
-
-func TestUnreadHeldAnswersDelayNobodyElse(t *testing.T) {
-	const readCount = 64
-	f := startFixture(t, testFileLimit)
-	slow, other := f.dialBoundClient(), f.dialBoundClient()
-	f.script.resultBytes.Store(1 << 20)
-	for requestID := range uint64(readCount) {
-		slow.sendRead(requestID, 1, new(uint64(5)))
-	}
-	slow.requirePong()
-	other.sendRead(2, 1, new(uint64(5)))
-	other.requirePong()
-	f.script.executedSequence.Store(5)
-	f.emitEffects(node.Effects{HasReadStateChanged: true})
-	other.requireAnswer(2)
-	for range readCount {
-		require.NotNil(t, slow.receiveMessage().GetReadAnswer())
-	}
-	require.Eventually(t, func() bool { return f.readState.listenerCount.Load() == 0 }, testTimeout, pollInterval)
 }
 
 func (f *fixture) signRequest(number uint64) *operation.Request {
@@ -201,9 +167,8 @@ func (c *testClient) requireWriteReply(requestID uint64, request *operation.Requ
 	c.t.Helper()
 	message := c.receiveMessage()
 	require.Equal(c.t, requestID, message.RequestId)
-	_, err := operation.VerifyResultProof(message.GetWriteReply().GetProof())
+	_, err := operation.VerifyRangeProof(request, message.GetWriteReply().GetProof())
 	require.NoError(c.t, err, message)
-	require.Equal(c.t, request.Digest[:], message.GetWriteReply().Proof.RequestDigest)
 	require.Equal(c.t, "signature", string(message.GetWriteReply().Signature))
 }
 
@@ -243,25 +208,6 @@ func TestRefusedWriteCanBeSentAgain(t *testing.T) {
 	client.requireRefusal(2, wire.RefusalReason_REFUSAL_REASON_OVERLOADED)
 	client.sendWrite(3, request.Encoded)
 	waitForEvents[node.RequestReceived](t, f.script, 2)
-
-	require.Empty(t, f.writes.takeExpiredWaiters(time.Now()))
-	require.Len(t, f.writes.takeExpiredWaiters(time.Now().Add(writeWaitTimeout)), 1)
-	require.Empty(t, f.writes.takeWaiters(request.Digest))
-}
-
-func TestResultCacheKeepsFirstExecutionAndEvictsOldest(t *testing.T) {
-	f := startFixture(t, testFileLimit)
-	repeated, other := f.signRequest(1), f.signRequest(2)
-	first := buildSignedBlock(f.genesis.Epoch, 1, repeated)
-	cache := newResultCache(2 * estimateBlockBytes(first))
-	cache.add(first)
-	cache.add(buildSignedBlock(f.genesis.Epoch, 2, repeated))
-	result, _ := cache.find(repeated.Digest)
-	require.Same(t, first, result.block)
-	cache.add(buildSignedBlock(f.genesis.Epoch, 3, other))
-	require.Len(t, cache.blocks, 2)
-	require.Len(t, cache.requests, 1)
-	require.Contains(t, cache.requests, other.Digest)
 }
 
 func requireClosedByReplica(t *testing.T, conn *transport.Conn) {
@@ -279,9 +225,9 @@ func TestBadInputHarmsNoOtherClient(t *testing.T) {
 	for _, frame := range [][]byte{
 		{0xff, 0xff, 0xff},
 		{0x08, 0x00},
-		wire.Encode(&wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: &wire.OpenSession{Signature: make([]byte, maxStructuredBytes)}}}),
+		wire.Encode(&wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: &wire.OpenSession{Session: 2, Chain: f.cluster.Companies[1].Operator.Chain, Signature: make([]byte, 1<<20)}}}),
 		wire.Encode(&wire.ClientMessage{Body: &wire.ClientMessage_Write{Write: []byte("garbage")}}),
-		wire.Encode(&wire.ClientMessage{Body: &wire.ClientMessage_Read{Read: &wire.ReadRequest{Session: 1}}}),
+		wire.Encode(&wire.ClientMessage{Body: &wire.ClientMessage_Read{Read: &wire.ReadFrame{Number: 100}}}),
 	} {
 		sender.sendMessage(transport.Encoded(frame))
 		sender.requireRefusal(0, wire.RefusalReason_REFUSAL_REASON_INVALID)
@@ -294,10 +240,10 @@ func TestBadInputHarmsNoOtherClient(t *testing.T) {
 	requireClosedByReplica(t, stranger.conn)
 
 	stranger = f.dialClient()
+	const maxFailedAuthentications = 16
 	for range maxFailedAuthentications {
 		stranger.openSession(1, f.cluster.Companies[1].ActiveKey)
 	}
-	stranger.sendRead(1, 1, nil)
 	requireClosedByReplica(t, stranger.conn)
 
 	plain, err := net.Dial("tcp", f.clientAddress)
@@ -307,7 +253,7 @@ func TestBadInputHarmsNoOtherClient(t *testing.T) {
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return f.getCounter("tls.failed_handshakes") == 1 }, testTimeout, pollInterval)
 
-	bystander.sendRead(2, 1, nil)
+	bystander.sendRead(2, 1, 0)
 	bystander.requireAnswer(2)
 }
 
@@ -318,13 +264,13 @@ func TestSlowReaderDelaysNobodyElseAndLosesNothing(t *testing.T) {
 	f.script.resultBytes.Store(1 << 20)
 	slow.sendWrite(1000, request.Encoded)
 	for requestID := range uint64(readCount) {
-		slow.sendRead(requestID, 1, nil)
+		slow.sendRead(requestID, 1, 0)
 	}
 	other.sendWrite(2, request.Encoded)
 	waitForEvents[node.RequestReceived](t, f.script, 2)
 	f.emitEffects(node.Effects{SignedBlocks: []*node.SignedBlock{buildSignedBlock(f.genesis.Epoch, 1, request)}})
 	other.requireWriteReply(2, request)
-	other.sendRead(3, 1, nil)
+	other.sendRead(3, 1, 0)
 	other.requireAnswer(3)
 
 	requestIDs := map[uint64]bool{}
@@ -344,7 +290,7 @@ func TestConnectionLimitsLeaveSpaceForOtherCompanies(t *testing.T) {
 		require.NoError(t, err)
 		defer silent.Close()
 	}
-	for range 5 {
+	for range 3 { // One identity gets three quarters of the shared number.
 		f.dialWithSession(1).requirePong()
 	}
 	f.dialWithSession(1).requireRefusal(0, wire.RefusalReason_REFUSAL_REASON_OVERLOADED)
@@ -353,18 +299,18 @@ func TestConnectionLimitsLeaveSpaceForOtherCompanies(t *testing.T) {
 
 func FuzzClientMessage(f *testing.F) {
 	fixture := startFixture(f, testFileLimit)
-	f.Add(wire.Encode(buildRead(1, 1, new(uint64(3)))))
+	client := fixture.dialBoundClient()
+	f.Add(wire.Encode(client.buildFrame(1, 3, &wire.Read{Session: 1, Query: &wire.Query{}})))
 	f.Add(wire.Encode(&wire.ClientMessage{Body: &wire.ClientMessage_Write{Write: fixture.signRequest(1).Encoded}}))
 	f.Add(wire.Encode(&wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: &wire.OpenSession{Chain: fixture.cluster.Companies[1].Operator.Chain}}}))
 	f.Add(wire.Encode(&wire.ClientMessage{Body: &wire.ClientMessage_Status{Status: true}}))
 	for _, message := range []*wire.ClientMessage{
 		{Body: &wire.ClientMessage_Subscribe{Subscribe: &wire.Subscribe{Subscription: 1, Session: 1, KeyOrPrefix: "org2/default/"}}},
-		{Body: &wire.ClientMessage_Read{Read: &wire.ReadRequest{AsOfSequence: new(uint64(0)), WatchReads: []*wire.WatchRead{{Session: 1}}}}},
-		{Body: &wire.ClientMessage_Read{Read: &wire.ReadRequest{Session: 1, Query: &wire.Query{}, Tickets: (&wire.RelayTicket{Member: 1}).Append(nil)}}},
+		client.buildFrame(2, 0, &wire.Read{WatchReads: []*wire.WatchRead{{Session: 1}}}),
 	} {
 		f.Add(wire.Encode(message))
 	}
-	conn := fixture.dialBoundClient().conn
+	conn := client.conn
 	requestID := uint64(1) << 62
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		requestID++

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/channel"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/frontend"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
@@ -26,11 +28,9 @@ const (
 
 // channelCredentials are the keys that bind connections. They exist only in memory.
 type channelCredentials struct {
-	channel     membership.Credential
+	frontend.Credentials
 	certificate *tls.Certificate
-	// peerSigning binds peer connections and never enters the log, so no epoch retires it (K4).
-	peerSigning         membership.Credential
-	notBefore, notAfter time.Time
+	notBefore   time.Time
 }
 
 // computeRenewalDelay returns how long after now the credentials need no renewal. Credentials that are
@@ -40,7 +40,7 @@ func (c *channelCredentials) computeRenewalDelay(now time.Time, rotationInterval
 	if now.Before(c.notBefore) {
 		return 0
 	}
-	return c.notAfter.Sub(now) - rotationInterval
+	return c.NotAfter.Sub(now) - rotationInterval
 }
 
 func (r *replica) getCertificate() *tls.Certificate { return r.credentials.Load().certificate }
@@ -53,7 +53,7 @@ func (r *replica) loadEnrollment(path string) error {
 	if r.enrollment, err = membership.NewCredential(pair); err != nil {
 		return err
 	}
-	r.resumptionKey, err = transport.DeriveResumptionKey(r.genesis.ClusterID, pair.PrivateKey)
+	r.resumptionKey, err = channel.DeriveResumptionKey(r.genesis.ClusterID, pair.PrivateKey)
 	return err
 }
 
@@ -90,7 +90,7 @@ func (r *replica) createCertifiedKey(ctx context.Context, role pki.Role) (ed2551
 // obtainCredentials returns new credentials, or nil if ctx ends first.
 func (r *replica) obtainCredentials(ctx context.Context) (credentials *channelCredentials) {
 	r.retryUntilSuccess(ctx, "cannot obtain channel certificates from the issuer", func(ctx context.Context) error {
-		privateKey, channel, err := r.createCertifiedKey(ctx, pki.RoleReplicaChannel)
+		privateKey, certified, err := r.createCertifiedKey(ctx, pki.RoleReplicaChannel)
 		if err != nil {
 			return err
 		}
@@ -99,11 +99,10 @@ func (r *replica) obtainCredentials(ctx context.Context) (credentials *channelCr
 			return err
 		}
 		credentials = &channelCredentials{
-			channel:     channel.Credential,
-			certificate: transport.NewCertificate(privateKey, channel.Chain),
-			peerSigning: signing.Credential,
-			notBefore:   signing.Identity.NotBefore, // The later of the two.
-			notAfter:    channel.Identity.NotAfter,  // The earlier of the two.
+			// Of the two certificates, the channel's expires first and the signing key's begins last.
+			Credentials: frontend.Credentials{Channel: certified.Credential, PeerSigning: signing.Credential, NotAfter: certified.Identity.NotAfter},
+			certificate: transport.NewCertificate(privateKey, certified.Chain),
+			notBefore:   signing.Identity.NotBefore,
 		}
 		return nil
 	})

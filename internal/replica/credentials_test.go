@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/frontend"
 )
 
 func TestCredentialsAreRenewedWhenOldOrNotYetValid(t *testing.T) {
 	const rotationInterval, clockSkew = 15 * time.Minute, 30 * time.Second
 	issueTime := time.Date(2030, time.January, 1, 12, 0, 0, 0, time.UTC)
-	credentials := &channelCredentials{notBefore: issueTime.Add(-clockSkew), notAfter: issueTime.Add(2 * rotationInterval)}
+	credentials := &channelCredentials{notBefore: issueTime.Add(-clockSkew), Credentials: frontend.Credentials{NotAfter: issueTime.Add(2 * rotationInterval)}}
 	for clockOffset, expectedDelay := range map[time.Duration]time.Duration{
 		0:                        rotationInterval,
 		rotationInterval:         0,

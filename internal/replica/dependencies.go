@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/frontend"
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -20,11 +20,8 @@ type Node interface {
 	Close()
 
 	// The goroutines of connections call these concurrently.
-	membership.ChainVerifier
+	frontend.Node
 	DecodeMessage(member int, message *wire.PeerMessage) (node.MessageReceived, error)
-	AdmitRequests(encoded [][]byte, now time.Time) []node.Admission
-	GetServingState() *node.ServingState
-	Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error)
 }
 
 // Dependencies are the parts of a replica that the caller of RunWith supplies.

@@ -13,13 +13,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/channel"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/frontend"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
-	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -35,12 +36,7 @@ type scriptedNode struct {
 	clusterID        wire.Digest
 	serving          atomic.Pointer[node.ServingState]
 	executedSequence atomic.Uint64
-	// reportedSequence is the executed sequence number in answers.
-	reportedSequence atomic.Uint64
 	resultBytes      atomic.Int64
-	// These hooks may be nil.
-	beforeAdmission atomic.Pointer[func(encoded [][]byte)]
-	afterRead       atomic.Pointer[func()]
 
 	mutex        sync.Mutex
 	admissionErr error
@@ -77,9 +73,6 @@ func (n *scriptedNode) DecodeMessage(_ int, message *wire.PeerMessage) (node.Mes
 }
 
 func (n *scriptedNode) AdmitRequests(encoded [][]byte, _ time.Time) (admissions []node.Admission) {
-	if hook := n.beforeAdmission.Load(); hook != nil {
-		(*hook)(encoded)
-	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, decoded := range operation.DecodeRequests(encoded, n.clusterID, nil) {
@@ -94,21 +87,17 @@ func (n *scriptedNode) AdmitRequests(encoded [][]byte, _ time.Time) (admissions 
 
 func (n *scriptedNode) GetServingState() *node.ServingState { return n.serving.Load() }
 
-func (n *scriptedNode) Read(reader *membership.Identity, query *wire.Query, sequence uint64, _ bool) (*wire.ReadAnswer, error) {
+func (n *scriptedNode) GetExecutedSequence() uint64 { return n.executedSequence.Load() }
+
+func (n *scriptedNode) Read(reader *membership.Identity, query *wire.Query, _ uint64, _ bool) (*wire.ReadAnswer, error) {
 	serving := n.serving.Load()
 	if serving.ActiveKey == nil {
 		return nil, node.ErrNotServing
 	}
-	if hook := n.afterRead.Load(); hook != nil {
-		defer (*hook)()
-	}
 	if changes := query.GetChanges(); changes != nil {
 		return n.answerChanges(changes), nil
 	}
-	if sequence != mvcc.Latest && sequence > n.executedSequence.Load() {
-		return nil, node.ErrReadHeld
-	}
-	return &wire.ReadAnswer{EpochDigest: serving.Epoch.Digest[:], ExecutedSequence: n.reportedSequence.Load(), ResultDigest: []byte(query.GetGet().GetKey()), Result: append([]byte(reader.ID), make([]byte, n.resultBytes.Load())...)}, nil
+	return &wire.ReadAnswer{EpochDigest: serving.Epoch.Digest[:], Result: append([]byte(reader.ID), make([]byte, n.resultBytes.Load())...)}, nil
 }
 
 func listEvents[Kind node.Event](n *scriptedNode) []Kind {
@@ -165,15 +154,16 @@ func startFixture(t testing.TB, fileLimit int) *fixture {
 	f.node, f.walWriter = f.script, newWALWriter(nil, f.replica)
 	f.audit = f.newAuditRecorder(&config.Replica{}, vfs.NewMem(), "spool")
 	f.storeNewCredentials()
-	resumptionKey, keyErr := transport.DeriveResumptionKey(f.genesis.ClusterID, f.cluster.Companies[0].GenerateKey())
+	resumptionKey, keyErr := channel.DeriveResumptionKey(f.genesis.ClusterID, f.cluster.Companies[0].GenerateKey())
 	require.NoError(t, keyErr)
-	f.resumptionKey = resumptionKey
+	f.resumptionKey, f.fileLimit = resumptionKey, fileLimit
+	f.openFrontend()
 	clientListener := listenOnLoopback(t)
 	f.clientAddress = clientListener.Addr().String()
 
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
-	go func() { result <- f.serveNetwork(ctx, clientListener, f.peerListeners[0], fileLimit) }()
+	go func() { result <- f.serveNetwork(ctx, clientListener, f.peerListeners[0]) }()
 	t.Cleanup(func() {
 		cancel()
 		require.NoError(t, <-result)
@@ -183,12 +173,10 @@ func startFixture(t testing.TB, fileLimit int) *fixture {
 
 func (f *fixture) issueCredentials(member int) *channelCredentials {
 	company := f.cluster.Companies[member]
-	channel := company.Issue(pki.RoleReplicaChannel, "", time.Now())
+	key, peerSigning := company.Issue(pki.RoleReplicaChannel, "", time.Now()), company.Issue(pki.RoleReplicaSigning, "", time.Now())
 	return &channelCredentials{
-		channel:     channel.Credential,
-		certificate: transport.NewCertificate(channel.PrivateKey, channel.Chain),
-		peerSigning: company.Issue(pki.RoleReplicaSigning, "", time.Now()).Credential,
-		notAfter:    channel.Identity.NotAfter,
+		Credentials: frontend.Credentials{Channel: key.Credential, PeerSigning: peerSigning.Credential, NotAfter: key.Identity.NotAfter},
+		certificate: transport.NewCertificate(key.PrivateKey, key.Chain),
 	}
 }
 
@@ -228,7 +216,8 @@ func (f *fixture) dialReplica(protocol transport.Protocol, address string, optio
 
 type testClient struct {
 	*fixture
-	conn *transport.Conn
+	conn        *transport.Conn
+	frameNumber uint64
 }
 
 func (f *fixture) dialClient() *testClient {
@@ -245,7 +234,7 @@ func (f *fixture) dialWithSession(member int) *testClient {
 // dialBoundClient also consumes the first binding and epoch record.
 func (f *fixture) dialBoundClient() *testClient {
 	client := f.dialWithSession(1)
-	client.sendRead(1, 1, nil)
+	client.sendRead(1, 1, 0)
 	require.NotNil(f.t, client.receiveMessage().GetBinding())
 	require.NotNil(f.t, client.receiveMessage().GetEpoch())
 	client.requireAnswer(1)
@@ -256,18 +245,22 @@ func (c *testClient) sendMessage(message transport.Message) {
 	require.NoError(c.t, c.conn.Send(message))
 }
 
+func (c *testClient) signSession(session uint32, key pkitest.Key) *wire.OpenSession {
+	return channel.Exporter(c.conn.GetExporterValue()).SignSession(c.genesis.ClusterID, session, key.Credential, c.cluster.Companies[0].ActiveKey.Signer)
+}
+
 func (c *testClient) openSession(session uint32, key pkitest.Key) {
-	proof := c.conn.SignSession(c.genesis.ClusterID, session, key.Credential)
-	c.sendMessage(&wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: proof}})
+	c.sendMessage(&wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: c.signSession(session, key)}})
 }
 
-func buildRead(requestID uint64, session uint32, sequence *uint64) *wire.ClientMessage {
-	read := &wire.ReadRequest{Session: session, Query: &wire.Query{}, AsOfSequence: sequence, IncludesResult: true}
-	return &wire.ClientMessage{RequestId: requestID, Body: &wire.ClientMessage_Read{Read: read}}
+func (c *testClient) buildFrame(requestID, minSequence uint64, read *wire.Read) *wire.ClientMessage {
+	c.frameNumber += 2
+	frame := &wire.ReadFrame{Number: c.frameNumber, Reads: wire.AppendPacked(nil, read), MinSequence: minSequence, IncludesResults: true}
+	return &wire.ClientMessage{RequestId: requestID, Body: &wire.ClientMessage_Read{Read: frame}}
 }
 
-func (c *testClient) sendRead(requestID uint64, session uint32, sequence *uint64) {
-	c.sendMessage(buildRead(requestID, session, sequence))
+func (c *testClient) sendRead(requestID uint64, session uint32, minSequence uint64) {
+	c.sendMessage(c.buildFrame(requestID, minSequence, &wire.Read{Session: session, Query: &wire.Query{}}))
 }
 
 func (c *testClient) sendWrite(requestID uint64, encoded []byte) {
@@ -281,21 +274,36 @@ func (c *testClient) requirePong() {
 	require.True(c.t, c.receiveMessage().GetPong())
 }
 
+// receiveMessage skips the resumption tokens that acknowledge sessions.
 func (c *testClient) receiveMessage() *wire.ReplicaMessage {
 	c.t.Helper()
-	frame, err := c.conn.ReadFrame()
-	require.NoError(c.t, err)
-	message := &wire.ReplicaMessage{}
-	require.NoError(c.t, message.UnmarshalVT(frame))
-	return message
+	for {
+		frame, err := c.conn.ReadFrame()
+		require.NoError(c.t, err)
+		message := &wire.ReplicaMessage{}
+		require.NoError(c.t, message.UnmarshalVT(frame))
+		if _, isToken := message.Body.(*wire.ReplicaMessage_ResumptionToken); !isToken {
+			return message
+		}
+	}
 }
 
-func (c *testClient) requireAnswer(requestID uint64) *wire.ReadAnswer {
+// requireStatement receives the reply to a frame of one read, and returns its result.
+func (c *testClient) requireStatement(requestID uint64, reason wire.RefusalReason) []byte {
 	c.t.Helper()
 	message := c.receiveMessage()
-	require.NotNil(c.t, message.GetReadAnswer(), message.GetRefusal())
+	require.Len(c.t, message.GetReadReply().GetAnswers(), 1, message.GetRefusal())
 	require.Equal(c.t, requestID, message.RequestId)
-	return message.GetReadAnswer()
+	answer := message.GetReadReply().Answers[0]
+	require.Equal(c.t, reason, answer.GetStatement(0).GetRefusal())
+	results, err := wire.SplitPacked(nil, answer.Results)
+	require.NoError(c.t, err)
+	return results[0]
+}
+
+func (c *testClient) requireAnswer(requestID uint64) []byte {
+	c.t.Helper()
+	return c.requireStatement(requestID, wire.RefusalReason_REFUSAL_REASON_UNSPECIFIED)
 }
 
 func (c *testClient) requireRefusal(requestID uint64, reason wire.RefusalReason) {

@@ -19,7 +19,7 @@ func (r *replica) checkServing(now time.Time) error {
 	if r.isLeaving.Load() {
 		return errLeaving
 	}
-	return checkServingKeys(r.node.GetServingState(), r.credentials.Load(), now)
+	return r.frontend.CheckServing(r.node.GetServingState(), now)
 }
 
 // checkLiveness passes during a start or a recovery, which a restart would only prolong.
@@ -92,7 +92,7 @@ func (r *replica) isDiskFull(now time.Time) bool {
 }
 
 func (r *replica) addHealth(report *wire.StatusReport, status node.Status, now time.Time) {
-	report.WallTimeNs, report.CertificateNotAfterNs = now.UnixNano(), r.credentials.Load().notAfter.UnixNano()
+	report.WallTimeNs, report.CertificateNotAfterNs = now.UnixNano(), r.credentials.Load().NotAfter.UnixNano()
 	if key := r.node.GetServingState().ActiveKey; key != nil {
 		report.CertificateNotAfterNs = min(report.CertificateNotAfterNs, key.NotAfter.UnixNano())
 	}

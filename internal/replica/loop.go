@@ -53,11 +53,11 @@ func (r *replica) applyEffects(effects *node.Effects) {
 	for _, job := range effects.Jobs {
 		r.lanes[job.Lane].push(job)
 	}
-	r.writes.submit(effects.SignedBlocks, effects.RefusedRequests)
+	r.driver.submitOutcomes(effects.SignedBlocks, effects.RefusedRequests)
 	r.hints.submit(effects.ChangedKeys)
 	if effects.HasReadStateChanged {
 		r.followMembers()
-		r.readState.reportChange()
+		r.frontend.HandleReadStateChange(time.Now())
 	}
 	r.links.sendMessages(effects.Messages)
 

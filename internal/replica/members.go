@@ -8,8 +8,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/membership"
-	"github.com/rivenmoor/heptad/internal/node"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // memberTracker holds the member list that the process uses for its sockets. Only the node loop replaces it.
@@ -41,7 +39,7 @@ func (r *replica) followMembers() {
 	r.members.Store(members)
 	r.members.isUnsaved.signal()
 	r.links.hasNewMembers.signal()
-	r.relay.links.hasNewMembers.signal()
+	r.relayLinks.hasNewMembers.signal()
 	r.monitor.logLimited(slog.LevelInfo, "member list changed", "version", members.Version, "voter_count", members.GetVoterCount())
 	if members.IsRemoved(r.self) {
 		r.monitor.logWarning("this company was removed; stop the replica once the remaining members and the clients have the new member list")
@@ -60,24 +58,5 @@ func (r *replica) persistMembers(ctx context.Context, trustPath string) {
 		if err := config.UpdateTrust(trustPath, config.NewTrust(r.genesis, r.members.Load())); err != nil {
 			r.monitor.logWarning("cannot save the member list in trust_file", "error", err)
 		}
-	}
-}
-
-// queueMemberListUpdates sends a client the steps from its member list to that of the started epoch.
-func (c *clientConn) queueMemberListUpdates(serving *node.ServingState) {
-	steps := serving.MemberListSteps
-	if c.memberListVersion.Load() >= uint64(len(steps)) {
-		return
-	}
-	credentials := c.server.credentials.Load()
-	binding := membership.SignBinding(c.server.genesis.ClusterID, c.conn.GetExporterValue(), credentials.channel, credentials.peerSigning)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for version := c.memberListVersion.Load(); version < uint64(len(steps)); c.memberListVersion.Store(version) {
-		update := &wire.MemberListUpdate{Binding: binding}
-		for byteCount := 0; version < uint64(len(steps)) && byteCount < wire.MaxReplicaMessageBytes/2; version++ {
-			update.Steps, byteCount = append(update.Steps, steps[version]), byteCount+steps[version].SizeVT()
-		}
-		c.queueMessage(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_MemberListUpdate{MemberListUpdate: update}})
 	}
 }

@@ -16,14 +16,11 @@ const metricPrefix = "heptad_replica_"
 // instruments are updated as requests arrive; a read costs one atomic addition. All other metrics
 // are computed from a status at each scrape.
 type instruments struct {
-	readCount, writeCount prometheus.Counter
-	walSyncDuration       prometheus.Histogram
+	walSyncDuration prometheus.Histogram
 }
 
 func newInstruments() instruments {
 	return instruments{
-		readCount:  prometheus.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "reads_total", Help: "Read requests received."}),
-		writeCount: prometheus.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "writes_total", Help: "Write requests received."}),
 		walSyncDuration: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "wal_sync_duration_seconds", Help: "Time to append and sync one batch of WAL records.",
 			Buckets: prometheus.ExponentialBuckets(0.000125, 2, 15),
@@ -33,7 +30,7 @@ func newInstruments() instruments {
 
 func (r *replica) buildMonitoredProcess() monitoring.Process {
 	return monitoring.Process{
-		Collectors:     []prometheus.Collector{r.monitor.readCount, r.monitor.writeCount, r.monitor.walSyncDuration, statusCollector{r}},
+		Collectors:     []prometheus.Collector{r.monitor.walSyncDuration, statusCollector{r}},
 		CheckLiveness:  r.checkLiveness,
 		CheckReadiness: r.checkReadiness,
 	}
@@ -72,6 +69,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if !c.isRunning.Load() {
 		return
 	}
+	sink.addMetric(prometheus.CounterValue, "reads_total", "Reads evaluated.", float64(c.frontend.Counters.ReadCount.Load()), nil)
+	sink.addMetric(prometheus.CounterValue, "writes_total", "Writes received.", float64(c.frontend.Counters.WriteCount.Load()), nil)
 	status, err := c.getNodeStatus(ctx)
 	if err != nil {
 		return

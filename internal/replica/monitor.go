@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -39,8 +38,8 @@ type monitor struct {
 	startTime time.Time
 	records   chan slog.Record
 
-	handshakeCount                      atomic.Uint64
-	clientConnectionCount, sessionCount atomic.Int64
+	handshakeCount        atomic.Uint64
+	clientConnectionCount atomic.Int64
 	// diskFullTimeNs is when a write of the WAL or of a key last found no space.
 	diskFullTimeNs atomic.Int64
 	instruments
@@ -89,22 +88,16 @@ func (m *monitor) startLog() (stop func()) {
 	}
 }
 
-func (m *monitor) incrementCounter(name string) { m.addToCounter(name, 1) }
-
-func (m *monitor) addToCounter(name string, amount uint64) {
+func (m *monitor) incrementCounter(name string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.counters[name] += amount
+	m.counters[name]++
 }
 
-func (m *monitor) listCounters() []*wire.Counter {
+func (m *monitor) copyCounters() map[string]uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	var counters []*wire.Counter
-	for _, name := range slices.Sorted(maps.Keys(m.counters)) {
-		counters = append(counters, &wire.Counter{Name: name, Value: m.counters[name]})
-	}
-	return counters
+	return maps.Clone(m.counters)
 }
 
 func (m *monitor) recordNotices(notices []node.Notice) {
@@ -138,7 +131,7 @@ func (m *monitor) recordRejection(rule, sender string, cause error) {
 
 func (m *monitor) recordRefusal(reason wire.RefusalReason, cause error) {
 	m.incrementCounter(refusalCounterNames[reason])
-	if reason == wire.RefusalReason_REFUSAL_REASON_UNSPECIFIED {
+	if reason == wire.RefusalReason_REFUSAL_REASON_INTERNAL_ERROR {
 		m.logWarning("a client request failed", "error", cause)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/frontend"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/transport"
@@ -51,8 +52,8 @@ type peerLinks struct {
 	dialAddresses map[string]string
 	hasNewMembers wakeup
 	links         []*peerLink // For every possible member index; nil for this replica.
-	// receiveAnswers is set for the links of the relay (R8), and reads one until it ends.
-	receiveAnswers func(conn *transport.Conn, member int) error
+	// serveRelayLink is set for the links of the relay (R8), and reads one until it ends.
+	serveRelayLink func(conn *transport.Conn, member int) error
 }
 
 func newPeerLinks(genesis *membership.Genesis, members *memberTracker, self int, dialAddresses map[string]string, credentials *atomic.Pointer[channelCredentials], monitor *monitor) *peerLinks {
@@ -140,8 +141,8 @@ func (p *peerLinks) dialMember(ctx context.Context, link *peerLink) (*transport.
 	ctx, cancel := context.WithTimeout(ctx, peerHandshakeTimeout)
 	defer cancel()
 	maxFrameBytes := 0 // The receiver sends only keepalives.
-	if p.receiveAnswers != nil {
-		maxFrameBytes = maxRelayFrameBytes
+	if p.serveRelayLink != nil {
+		maxFrameBytes = frontend.MaxRelayResponseBytes
 	}
 	return transport.Connect(ctx, tcp, transport.NewClientConfig(transport.PeerProtocol, members, link.member), transport.Options{
 		MaxFrameBytes:     maxFrameBytes,
@@ -160,8 +161,8 @@ func (p *peerLinks) serveLink(ctx context.Context, link *peerLink, conn *transpo
 	link.conn.Store(conn)
 	link.mutex.Unlock()
 	defer link.conn.Store(nil)
-	if p.receiveAnswers != nil {
-		return p.receiveAnswers(conn, link.member)
+	if p.serveRelayLink != nil {
+		return p.serveRelayLink(conn, link.member)
 	}
 	_, err := conn.ReadFrame()
 	return err
@@ -183,9 +184,9 @@ func (p *peerLinks) rebindAll() {
 
 func (p *peerLinks) sendBinding(conn *transport.Conn) {
 	credentials := p.credentials.Load()
-	binding := membership.SignBinding(p.genesis.ClusterID, conn.GetExporterValue(), credentials.channel, credentials.peerSigning)
+	binding := membership.SignBinding(p.genesis.ClusterID, conn.GetExporterValue(), credentials.Channel, credentials.PeerSigning)
 	message := &wire.PeerMessage{Body: &wire.PeerMessage_Binding{Binding: binding}}
-	if p.receiveAnswers != nil {
+	if p.serveRelayLink != nil {
 		message.Body = &wire.PeerMessage_RelayBinding{RelayBinding: binding}
 	}
 	if conn.Send(message) != nil {

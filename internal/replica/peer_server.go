@@ -68,7 +68,7 @@ func (s *peerServer) serveConnection(ctx context.Context, accepted *acceptedConn
 	}
 	accepted.endAuthentication()
 	if isRelay {
-		s.serveRelay(conn, binding.Member)
+		s.serveRelayChannel(conn, binding.Member)
 		return
 	}
 	conn.SetMaxFrameBytes(wire.MaxPeerMessageBytes)

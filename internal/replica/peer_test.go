@@ -19,7 +19,7 @@ func (f *fixture) dialPeer() *transport.Conn {
 
 func (f *fixture) buildBinding(conn *transport.Conn, member int) *wire.PeerMessage {
 	credentials := f.issueCredentials(member)
-	binding := membership.SignBinding(f.genesis.ClusterID, conn.GetExporterValue(), credentials.channel, credentials.peerSigning)
+	binding := membership.SignBinding(f.genesis.ClusterID, conn.GetExporterValue(), credentials.Channel, credentials.PeerSigning)
 	return &wire.PeerMessage{Body: &wire.PeerMessage_Binding{Binding: binding}}
 }
 
@@ -124,7 +124,7 @@ func TestHalfOpenLinkIsRedialed(t *testing.T) {
 	conn := f.acceptLink(1, transport.Options{KeepaliveInterval: peerKeepaliveInterval})
 	f.storeNewCredentials()
 	f.links.rebindAll()
-	require.Equal(t, f.credentials.Load().channel.Chain.Certificates, f.receivePeerMessage(conn).GetBinding().ChannelChain.Certificates)
+	require.Equal(t, f.credentials.Load().Channel.Chain.Certificates, f.receivePeerMessage(conn).GetBinding().ChannelChain.Certificates)
 	f.emitEffects(node.Effects{Messages: []node.Envelope{{Member: 1, Message: buildStatus(4)}, {Member: 2, Message: buildStatus(5)}}})
 	require.EqualValues(t, 4, f.receivePeerMessage(conn).GetStatus().View)
 }

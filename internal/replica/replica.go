@@ -2,8 +2,8 @@
 // no protocol decision.
 //
 // One goroutine, the node loop, feeds events to the node and hands its effects to workers: the WAL
-// writer, the job lanes, the write tracker and the callers of the issuer. Reads never enter the
-// loop. They are answered on their connection's goroutine.
+// writer, the job lanes, the reply sender and the callers of the issuer. Reads never enter the
+// loop. Package frontend answers them, on their connection's goroutine or on a worker.
 package replica
 
 import (
@@ -18,7 +18,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/internal/auditlog"
+	"github.com/rivenmoor/heptad/internal/channel"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/frontend"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/kvstore"
 	"github.com/rivenmoor/heptad/internal/membership"
@@ -39,7 +41,7 @@ type replica struct {
 	verifier      *signature.Verifier
 	issuer        *issuerapi.Caller
 	enrollment    membership.Credential
-	resumptionKey *transport.ResumptionKey
+	resumptionKey *channel.ResumptionKey
 	monitor       *monitor
 
 	node           Node
@@ -60,18 +62,17 @@ type replica struct {
 	credentials atomic.Pointer[channelCredentials]
 	mustRenew   wakeup
 	links       *peerLinks
-	writes      *writeTracker
-	admission   *admissionQueue
-	readState   *readStateNotifier
+	relayLinks  *peerLinks
+	frontend    *frontend.Server
+	driver      *frontendDriver
+	fileLimit   int
 	hints       *hintSender
 	audit       *auditlog.Recorder
-	rates       requestRates
 	// announcementMutex lets one announceBinding run at a time.
 	announcementMutex sync.Mutex
 	// backupReadCount counts the parts of a backup that are being read.
-	backupReadCount atomic.Int32
-	relay           *relay
-	connections     connectionIndex
+	backupReadCount  atomic.Int32
+	auditFetchCounts [wire.MaxMemberCount]atomic.Int32
 	// relayChannels holds the connection on which each member relays reads to this replica.
 	relayChannels [wire.MaxMemberCount]atomic.Pointer[transport.Conn]
 }
@@ -89,17 +90,16 @@ func newReplica(genesis *membership.Genesis, members *membership.MemberList, sel
 		keyRequests:    newWorkQueue[node.KeyRequest](),
 		keyErasures:    newWorkQueue[[]byte](),
 		mustRenew:      newWakeup(),
-		readState:      newReadStateNotifier(),
+		fileLimit:      getFileLimit(),
 	}
 	for lane := range r.lanes {
 		r.lanes[lane] = newWorkQueue[node.Job]()
 	}
 	r.links = newPeerLinks(genesis, tracker, self, dialAddresses, &r.credentials, r.monitor)
 	r.proofs = newProofStore(r)
-	r.writes = newWriteTracker(r)
-	r.admission = newAdmissionQueue(r.writes)
 	r.hints = newHintSender(r)
-	r.relay = newRelay(r, dialAddresses)
+	r.relayLinks = newPeerLinks(genesis, tracker, self, dialAddresses, &r.credentials, r.monitor)
+	r.relayLinks.serveRelayLink = r.serveRelayLink
 	return r
 }
 
@@ -154,6 +154,7 @@ func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger,
 		return nil
 	}
 	r.credentials.Store(credentials)
+	r.openFrontend()
 	return r.listenAndServe(ctx, settings, disk)
 }
 
@@ -181,7 +182,7 @@ func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, 
 	group, ctx := errgroup.WithContext(ctx)
 	r.isRunning.Store(true)
 	defer r.isRunning.Store(false)
-	group.Go(func() error { return r.serveNetwork(ctx, clientListener, peerListener, getFileLimit()) })
+	group.Go(func() error { return r.serveNetwork(ctx, clientListener, peerListener) })
 	group.Go(func() error { return r.walWriter.run(ctx) })
 	group.Go(func() error { return r.createKeys(ctx, disk.directory) })
 	group.Go(func() error { return r.eraseKeys(ctx, disk.directory) })
@@ -194,7 +195,6 @@ func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, 
 	workers.Go(func() { r.reportPositions(ctx) })
 	workers.Go(func() { r.persistMembers(ctx, settings.TrustFile) })
 	workers.Go(func() { r.renewCredentials(ctx) })
-	workers.Go(func() { r.refillRequestRates(ctx) })
 	workers.Go(func() { r.proofs.run(ctx) })
 	workers.Go(func() {
 		defer stop()
@@ -210,18 +210,16 @@ func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, 
 }
 
 // serveNetwork runs the node loop and everything that connects it to peers and clients.
-func (r *replica) serveNetwork(ctx context.Context, clientListener, peerListener net.Listener, fileLimit int) error {
+func (r *replica) serveNetwork(ctx context.Context, clientListener, peerListener net.Listener) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	workers.Go(func() { r.links.run(ctx) })
-	workers.Go(func() { r.relay.run(ctx) })
+	workers.Go(func() { r.relayLinks.run(ctx) })
 	workers.Go(func() { r.servePeers(ctx, peerListener) })
-	workers.Go(func() { newClientServer(r, fileLimit).run(ctx, clientListener) })
-	workers.Go(func() { r.admission.run(ctx) })
-	workers.Go(func() { r.writes.run(ctx) })
+	workers.Go(func() { r.serveClients(ctx, clientListener) })
+	workers.Go(func() { r.driver.run(ctx) })
 	workers.Go(func() { r.hints.run(ctx) })
-	workers.Go(func() { r.readState.run(ctx) })
 	return r.runNodeLoop(ctx)
 }

@@ -21,6 +21,7 @@ var errLeaving = fmt.Errorf("%w: it is shutting down", node.ErrNotServing)
 func (r *replica) handOver(ctx context.Context) {
 	startTime := time.Now()
 	r.isLeaving.Store(true)
+	r.frontend.StartLeaving()
 	r.inbox.pushLocal(node.ShutdownStarted{})
 	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
@@ -34,16 +35,10 @@ func (r *replica) handOver(ctx context.Context) {
 			outcome = "no_quorum"
 			break
 		}
-		if status.Primary != r.self && !r.writes.hasWaiters() {
+		if status.Primary != r.self && !r.frontend.HasWaitingWrites() {
 			outcome = "complete"
 			break
 		}
 	}
 	r.monitor.logLimited(slog.LevelInfo, "replica is stopping", "hand_over", outcome, "duration", time.Since(startTime).String())
-}
-
-func (t *writeTracker) hasWaiters() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(t.waiters) > 0
 }

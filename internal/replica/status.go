@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/frontend"
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -57,13 +60,13 @@ func (r *replica) convertStatus(status node.Status, now time.Time) *wire.StatusR
 		StartTimeNs:           r.monitor.startTime.UnixNano(),
 		TlsHandshakeCount:     r.monitor.handshakeCount.Load(),
 		ClientConnectionCount: uint64(r.monitor.clientConnectionCount.Load()),
-		SessionCount:          uint64(r.monitor.sessionCount.Load()),
+		SessionCount:          uint64(r.frontend.Counters.SessionCount.Load()),
 		MaxProtocolVersion:    wire.MaxProtocolVersion,
-		Counters:              r.monitor.listCounters(),
+		Counters:              r.listCounters(),
 	}
 	r.addHealth(report, status, now)
 	r.addAuditStatus(report)
-	if errors.Is(servingErr, errCertificateExpired) {
+	if errors.Is(servingErr, frontend.ErrCertificateExpired) {
 		report.Alarms = append(report.Alarms, servingErr.Error())
 	}
 	for member, peer := range status.Peers {
@@ -72,4 +75,16 @@ func (r *replica) convertStatus(status node.Status, now time.Time) *wire.StatusR
 		report.Members = append(report.Members, entry)
 	}
 	return report
+}
+
+// listCounters returns the monitor's and the front end's counters that are not zero, sorted by name.
+func (r *replica) listCounters() (counters []*wire.Counter) {
+	values, front := r.monitor.copyCounters(), &r.frontend.Counters
+	values["relay.answered_reads"], values["session.resumed"], values["rejected.R8"] = front.RelayedReadCount.Load(), front.ResumedSessionCount.Load(), front.InvalidTicketCount.Load()
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if values[name] > 0 {
+			counters = append(counters, &wire.Counter{Name: name, Value: values[name]})
+		}
+	}
+	return counters
 }

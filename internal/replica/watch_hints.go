@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/frontend"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/quorum"
@@ -33,7 +34,6 @@ const (
 	// subscriptionOverheadBytes is the memory of a subscription apart from its key.
 	subscriptionOverheadBytes         = 384
 	maxSubscriptionBytesPerConnection = 16 << 20
-	maxSubscriptionBytesPerCompany    = 64 << 20
 )
 
 // subscription is one watch on one connection. It is either in its topic's idle list or in its
@@ -68,6 +68,7 @@ type subscriber struct {
 	pending       subscriptionList
 	isWaiting     bool // It is in hintSender.waitingSubscribers.
 	pacer         quorum.Pacer
+	quota         frontend.Quota
 }
 
 // subscriptionList is unordered.
@@ -134,19 +135,20 @@ func (h *hintSender) submit(changes []state.ChangedKey) {
 	}
 }
 
-// subscribe runs on the connection's goroutine and returns the reason for a refusal.
+// subscribe returns the reason for a refusal.
 func (h *hintSender) subscribe(client *clientConn, request *wire.Subscribe) error {
-	reader := client.sessions[request.GetSession()]
+	reader := client.GetIdentity(request.GetSession(), time.Now())
 	if reader == nil {
-		return errNoSession
+		return frontend.ErrNoSession
 	}
 	if len(request.GetKeyOrPrefix()) > wire.MaxKeyBytes+1 {
-		return fmt.Errorf("%w: key_or_prefix has %d bytes, limit %d", errInvalidMessage, len(request.KeyOrPrefix), wire.MaxKeyBytes+1)
+		return fmt.Errorf("%w: key_or_prefix has %d bytes, limit %d", frontend.ErrInvalidMessage, len(request.KeyOrPrefix), wire.MaxKeyBytes+1)
 	}
 	h.unsubscribe(client, request.GetSubscription())
 	if client.subscriber == nil {
 		client.subscriber = &subscriber{
 			client: client, subscriptions: map[uint32]*subscription{}, bySession: subscriptionIndex{},
+			quota: frontend.Quota{Limit: maxSubscriptionBytesPerConnection, Parent: client.GetSubscriptionQuota()},
 			// Unequal intervals keep the connections that watch a hot key from being due together.
 			pacer: quorum.Pacer{Interval: hintInterval - rand.N(hintInterval/4), BurstCount: hintBurstCount},
 		}
@@ -154,8 +156,8 @@ func (h *hintSender) subscribe(client *clientConn, request *wire.Subscribe) erro
 	entry := &subscription{subscriber: client.subscriber, id: request.GetSubscription(), session: request.GetSession(), reader: reader}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if len(entry.subscriber.subscriptions) >= wire.MaxSubscriptionsPerConnection || !client.subscriptionQuota.acquire(subscriptionOverheadBytes+len(request.GetKeyOrPrefix())) {
-		return fmt.Errorf("%w: too many subscriptions", errOverloaded)
+	if len(entry.subscriber.subscriptions) >= wire.MaxSubscriptionsPerConnection || !entry.subscriber.quota.Acquire(subscriptionOverheadBytes+len(request.GetKeyOrPrefix())) {
+		return fmt.Errorf("%w: too many subscriptions", frontend.ErrOverloaded)
 	}
 	if entry.topic = h.topics[request.GetKeyOrPrefix()]; entry.topic == nil {
 		entry.topic = &topic{keyOrPrefix: strings.Clone(request.GetKeyOrPrefix())} // The name must not retain the frame.
@@ -202,7 +204,7 @@ func (h *hintSender) removeSubscription(entry *subscription) {
 		delete(h.topics, entry.topic.keyOrPrefix)
 	}
 	h.subscriptionCount.Add(-1)
-	owner.client.subscriptionQuota.release(subscriptionOverheadBytes + len(entry.topic.keyOrPrefix))
+	owner.quota.Release(subscriptionOverheadBytes + len(entry.topic.keyOrPrefix))
 }
 
 // markPending requires h.mutex.
@@ -288,8 +290,7 @@ func (h *hintSender) sendHints(owner *subscriber, now time.Time) {
 		}
 	}
 	if len(hints.Subscriptions) > 0 {
-		owner.client.queueMessage(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Hints{Hints: hints}})
-		owner.client.conn.Flush()
+		owner.client.sendReply(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Hints{Hints: hints}}, nil)
 	}
 }
 

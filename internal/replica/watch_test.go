@@ -84,20 +84,20 @@ func TestSubscriptionsAreBounded(t *testing.T) {
 func TestWatchReadWaitsForItsBlockAndAnswersEachSession(t *testing.T) {
 	f := startFixture(t, testFileLimit)
 	client := f.dialBoundClient()
-	sendWatchReads := func(requestID uint64, sequence *uint64, reads ...*wire.WatchRead) {
-		client.sendMessage(&wire.ClientMessage{RequestId: requestID, Body: &wire.ClientMessage_Read{Read: &wire.ReadRequest{WatchReads: reads, AsOfSequence: sequence, IncludesResult: true}}})
+	sendWatchReads := func(requestID uint64, minSequence, throughSequence uint64, reads ...*wire.WatchRead) {
+		client.sendMessage(client.buildFrame(requestID, minSequence, &wire.Read{WatchReads: reads, ThroughSequence: throughSequence}))
 	}
-	sendWatchReads(2, nil, &wire.WatchRead{Session: 1})
-	client.requireRefusal(2, wire.RefusalReason_REFUSAL_REASON_INVALID)
-	sendWatchReads(3, new(uint64(0)), &wire.WatchRead{Session: 2})
-	client.requireRefusal(3, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED)
+	sendWatchReads(2, 0, 1, &wire.WatchRead{Session: 1})
+	client.requireStatement(2, wire.RefusalReason_REFUSAL_REASON_INVALID)
+	sendWatchReads(3, 0, 0, &wire.WatchRead{Session: 2})
+	client.requireStatement(3, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED)
 
-	sendWatchReads(4, new(uint64(7)), &wire.WatchRead{Session: 2}, &wire.WatchRead{Session: 1}, &wire.WatchRead{Session: 1, KeyOrPrefix: deniedKey})
+	sendWatchReads(4, 7, 7, &wire.WatchRead{Session: 2}, &wire.WatchRead{Session: 1}, &wire.WatchRead{Session: 1, KeyOrPrefix: deniedKey})
 	client.requirePong()
 	f.script.executedSequence.Store(7)
 	f.emitEffects(node.Effects{HasReadStateChanged: true})
 	var result wire.QueryResult
-	require.NoError(t, result.UnmarshalVT(client.requireAnswer(4).Result))
+	require.NoError(t, result.UnmarshalVT(client.requireAnswer(4)))
 	var expected [][]byte
 	for _, code := range []wire.Code{wire.Code_CODE_NOT_ADMITTED, wire.Code_CODE_OK, wire.Code_CODE_DENIED} {
 		expected = append(expected, wire.Encode(&wire.QueryResult{Code: code}))

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -36,43 +37,42 @@ type WriteError struct {
 
 func (e WriteError) Unwrap() error { return e.error }
 
-// AdmitRequest returns the member index of the signers' company if the request may be queued (W1). A
+// AdmitRequest returns the first signer, who is charged for the request (V5), if the request may be queued (W1). A
 // frame is queued whole, so each of its writes must be admitted, and all must be of one company.
-func (m *Machine) AdmitRequest(request *operation.Request, now time.Time) (company int, err error) {
-	return readLatest(m, func(state *stateView) (int, error) {
+func (m *Machine) AdmitRequest(request *operation.Request, now time.Time) (*membership.Identity, error) {
+	return readLatest(m, func(state *stateView) (first *membership.Identity, err error) {
 		for index, write := range request.Writes {
-			member, err := m.admitWrite(state, write.Body, now)
-			if err == nil && index > 0 && member != company {
-				err = fmt.Errorf("%w: member=%d in a frame of member=%d", operation.ErrInvalidRequest, member, company)
+			signer, err := m.admitWrite(state, write.Body, now)
+			if first = cmp.Or(first, signer); err == nil && signer.Member != first.Member {
+				err = fmt.Errorf("%w: member=%d in a frame of member=%d", operation.ErrInvalidRequest, signer.Member, first.Member)
 			}
 			if err != nil {
-				return 0, WriteError{Index: index, error: err}
+				return nil, WriteError{Index: index, error: err}
 			}
-			company = member
 		}
-		return company, nil
+		return first, nil
 	})
 }
 
-func (m *Machine) admitWrite(state *stateView, body *wire.RequestBody, now time.Time) (company int, err error) {
+func (m *Machine) admitWrite(state *stateView, body *wire.RequestBody, now time.Time) (*membership.Identity, error) {
 	if isDeadlineTooFar(body, now.UnixNano(), m.genesis.Message.Parameters.MaxClockSkewNs) {
-		return 0, fmt.Errorf("%w: deadline_ns=%d now_ns=%d limit=%s", ErrDeadlineTooFar, body.DeadlineNs, now.UnixNano(), operation.MaxDeadlineDistance)
+		return nil, fmt.Errorf("%w: deadline_ns=%d now_ns=%d limit=%s", ErrDeadlineTooFar, body.DeadlineNs, now.UnixNano(), operation.MaxDeadlineDistance)
 	}
 	stored, _ := state.loadSigner(state.latest.signers, body.SignerKey)
 	signer, err := state.admitSigner(state.latest.chains, body, stored, now)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	isPastDeadline := body.DeadlineNs < now.UnixNano()
 	switch {
 	case !isPastDeadline && !signer.isUsedSigningKey:
 	case state.findOutcome(state.latest.outcomes, signer.computeOutcomeID(body), nil) != nil: // A new attempt fetches the outcome (W4).
 	case isPastDeadline:
-		return 0, fmt.Errorf("%w: deadline_ns=%d now_ns=%d", ErrPastDeadline, body.DeadlineNs, now.UnixNano())
+		return nil, fmt.Errorf("%w: deadline_ns=%d now_ns=%d", ErrPastDeadline, body.DeadlineNs, now.UnixNano())
 	default:
-		return 0, fmt.Errorf("%w: the signing key was already in the log", ErrNotAdmitted)
+		return nil, fmt.Errorf("%w: the signing key was already in the log", ErrNotAdmitted)
 	}
-	return signer.Member, nil
+	return signer.Identity, nil
 }
 
 // CheckBinding returns ErrKeyRetired or ErrRevoked if the binding has lapsed (K3, M10). It accepts a

@@ -22,7 +22,13 @@ type Answer struct {
 	ResultDigest wire.Digest
 	// Rejections is wire.ReadAnswer.Rejections.
 	Rejections []byte
+	// EvaluatedBytes is the length of the result, or 0 if its digest was cached.
+	EvaluatedBytes  int
+	IsReaderRevoked bool
 }
+
+// GetExecutedSequence returns the sequence number of the latest state. It is safe for concurrent use.
+func (m *Machine) GetExecutedSequence() uint64 { return m.latest.Load().head.Sequence }
 
 // Read evaluates a query in the state at sequence, or mvcc.Latest. The caller has verified the
 // reader's certificate; Read checks revocations and grants. A malformed query is an Answer with
@@ -80,6 +86,7 @@ func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, 
 		encoded = state.resultBuffer[:byteCount]
 	}
 	wire.EncodeInto(encoded, result)
+	answer.EvaluatedBytes, answer.IsReaderRevoked = len(encoded), evaluator.isReaderRevoked
 	if answer.ResultDigest = operation.ComputeResultDigest(encoded); includesResult {
 		answer.Result = encoded
 	}
@@ -94,12 +101,13 @@ func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, 
 type queryEvaluator struct {
 	*recordReader
 	// later is set for a query with a point: the state in which it was asked.
-	later       *recordReader
-	view        *mvcc.View
-	reader      *membership.Identity
-	changeCache *changeCache
-	changeIndex *changeIndex
-	lastChange  uint64
+	later           *recordReader
+	view            *mvcc.View
+	reader          *membership.Identity
+	changeCache     *changeCache
+	changeIndex     *changeIndex
+	lastChange      uint64
+	isReaderRevoked bool
 	// headRecord is loaded on first use; most queries do not need it.
 	headRecord *wire.HeadRecord
 	// These spare the most frequent queries an allocation.
@@ -139,7 +147,7 @@ func (q *queryEvaluator) isRevoked(identity *membership.Identity) bool {
 }
 
 func (q *queryEvaluator) evaluateQuery(query *wire.Query) *wire.QueryResult {
-	if q.isRevoked(q.reader) {
+	if q.isReaderRevoked = q.isRevoked(q.reader); q.isReaderRevoked {
 		return &wire.QueryResult{Code: wire.Code_CODE_NOT_ADMITTED}
 	}
 	switch kind := query.GetKind().(type) {

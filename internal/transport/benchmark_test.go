@@ -90,3 +90,10 @@ func BenchmarkColdConnections(b *testing.B) {
 	}
 	b.ReportMetric(float64(getCPUTime(b)-startTime)/float64(b.N), "cpu-ns/op")
 }
+
+func measureHeapBytes() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc + stats.StackInuse)
+}

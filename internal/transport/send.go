@@ -20,8 +20,6 @@ const (
 	// maxPooledBytes keeps the buffers of rare large messages out of the pool.
 	maxPooledBytes = 2 << 20
 
-	// FlushBatched writes once 1/batchDivisor of the outstanding requests wait, or after maxBatchDelay.
-	batchDivisor  = 4
 	maxBatchDelay = time.Millisecond
 )
 
@@ -52,10 +50,9 @@ func (b *pooledBuffer) release() {
 }
 
 type sendQueue struct {
-	frames     *pooledBuffer // Nil if no message waits.
-	frameCount int
-	bulk       [][]byte // What remains of each bulk message.
-	bulkBytes  int
+	frames    *pooledBuffer // Nil if no message waits.
+	bulk      [][]byte      // What remains of each bulk message.
+	bulkBytes int
 }
 
 func (q *sendQueue) getFrameBytes() int {
@@ -71,7 +68,6 @@ func (q *sendQueue) appendFrame(kind uint32, message Message, size int) {
 	if q.frames == nil {
 		q.frames = acquireBuffer()
 	}
-	q.frameCount++
 	data := binary.BigEndian.AppendUint32(slices.Grow(q.frames.data, headerSize+size), kind|uint32(size))
 	q.frames.data = wire.AppendEncoded(data, message, size)
 }
@@ -90,7 +86,7 @@ func (q *sendQueue) takeFrames() *pooledBuffer {
 		q.appendFrame(kind, Encoded(fragment), len(fragment))
 	}
 	frames := q.frames
-	q.frames, q.frameCount = nil, 0
+	q.frames = nil
 	return frames
 }
 
@@ -159,23 +155,27 @@ func (c *Conn) Flush() {
 	c.flushAndUnlock()
 }
 
-// FlushBatched is Flush for a client with outstandingCount unanswered requests on the connection,
-// including the queued ones. While it has many, requests share a write: they wait until they are a
-// quarter of that count, which by Little's law adds at most a quarter to their latency, or until the
-// next reply arrives. A sequential caller never waits.
-func (c *Conn) FlushBatched(outstandingCount int) {
+// FlushLater leaves what is queued for the next Flush, which ReadFrame calls after each reply, and waits
+// for it at most maxBatchDelay.
+func (c *Conn) FlushLater() {
 	c.mutex.Lock()
-	if c.queue.frames == nil || c.queue.frameCount >= outstandingCount/batchDivisor || c.queue.getFrameBytes() > maxDirectWriteBytes/4 {
-		c.flushAndUnlock()
-		return
-	}
 	defer c.mutex.Unlock()
-	if c.batchTimer == nil {
+	switch {
+	case c.isBatching || c.queue.frames == nil:
+		return
+	case c.batchTimer == nil:
 		c.batchTimer = time.AfterFunc(maxBatchDelay, c.Flush)
-	} else if !c.isBatching {
+	default:
 		c.batchTimer.Reset(maxBatchDelay)
 	}
 	c.isBatching = true
+}
+
+// GetQueuedBytes returns the size of the messages that wait to be sent.
+func (c *Conn) GetQueuedBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.queue.getFrameBytes()
 }
 
 func (c *Conn) flushAndUnlock() {

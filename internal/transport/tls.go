@@ -24,8 +24,8 @@ type Protocol string
 
 // Protocols.
 const (
-	ClientProtocol Protocol = "heptad-client/1"
-	PeerProtocol   Protocol = "heptad-peer/1"
+	ClientProtocol Protocol = "heptad-client/2"
+	PeerProtocol   Protocol = "heptad-peer/2"
 	IssuerProtocol Protocol = "heptad-issuer/1"
 )
 

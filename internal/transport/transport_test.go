@@ -18,8 +18,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
-	"github.com/rivenmoor/heptad/internal/signature"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 var testCluster = pkitest.NewCluster(pkitest.Options{Time: time.Now()})
@@ -125,38 +123,12 @@ func TestStalledHandshakeDoesNotHoldLimiter(t *testing.T) {
 	require.Empty(t, limiter)
 }
 
-func TestSessionIsValidOnlyOnItsConnection(t *testing.T) {
+func TestExporterValueIsSharedOnlyByBothEnds(t *testing.T) {
 	client, server := connectPair(t, Options{}, Options{})
 	_, otherServer := connectPair(t, Options{}, Options{})
-	clusterID, members, company := testCluster.Genesis.ClusterID, testCluster.Genesis.Epoch.MemberList, testCluster.Companies[2]
-	message := client.SignSession(clusterID, 1, company.Operator.Credential)
-
-	identity, err := server.VerifySession(clusterID, members, nil, message, time.Now())
-	require.NoError(t, err)
-	require.Equal(t, 2, identity.Member)
-	_, err = otherServer.VerifySession(clusterID, members, nil, message, time.Now())
-	require.ErrorIs(t, err, ErrInvalidSession)
-	_, err = server.VerifySession(clusterID, members, nil, client.SignSession(clusterID, 1, company.ActiveKey.Credential), time.Now())
-	require.ErrorIs(t, err, pki.ErrWrongRole)
-	_, err = server.VerifySession(clusterID, members, nil, nil, time.Now())
-	require.ErrorIs(t, err, pki.ErrMalformedChain)
-}
-
-func TestRecordedSessionProofCannotBeReused(t *testing.T) {
-	client, server := connectPair(t, Options{}, Options{})
-	otherClient, otherServer := connectPair(t, Options{}, Options{})
-	clusterID, members, operator := testCluster.Genesis.ClusterID, testCluster.Genesis.Epoch.MemberList, testCluster.Companies[2].Operator
-	key, verifier := NewHostKey(clusterID), signature.NewVerifier(16)
-	verifyProof := func(conn *Conn, host *wire.HostProof) error {
-		_, err := conn.VerifySession(clusterID, members, verifier, &wire.OpenSession{Chain: operator.Chain, Signature: key.Endorse(operator.Signer), Host: host}, time.Now())
-		return err
-	}
-	recorded, foreign := key.SignConnection(client), NewHostKey(clusterID).SignConnection(otherClient)
-	require.NoError(t, verifyProof(server, recorded))
-	for _, host := range []*wire.HostProof{nil, recorded, foreign, {PublicKey: recorded.PublicKey, Signature: foreign.Signature}} {
-		require.ErrorIs(t, verifyProof(otherServer, host), ErrInvalidSession)
-	}
-	require.NoError(t, verifyProof(otherServer, key.SignConnection(otherClient)))
+	require.Len(t, client.GetExporterValue(), 32)
+	require.Equal(t, client.GetExporterValue(), server.GetExporterValue())
+	require.NotEqual(t, client.GetExporterValue(), otherServer.GetExporterValue())
 }
 
 func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
@@ -246,12 +218,15 @@ func TestRepliesToOneBatchShareOneWrite(t *testing.T) {
 	require.EqualValues(t, 1, counter.writeCount.Load())
 }
 
-func TestBatchedRequestsAreSentWithoutAnotherFlush(t *testing.T) {
+func TestFlushLaterSendsWithoutAnotherFlush(t *testing.T) {
 	client, server := connectPair(t, largeOptions, largeOptions)
-	for _, outstandingCount := range []int{1, 1000, 1000, 8, 1} { // Only the timer can send a lone request of many.
+	client.FlushLater() // An empty queue must not suppress the timer of the next call.
+	for range 3 {
 		require.NoError(t, client.Queue(Encoded("request")))
-		client.FlushBatched(outstandingCount)
+		require.Equal(t, headerSize+len("request"), client.GetQueuedBytes())
+		client.FlushLater()
 		require.Equal(t, "request", string(requireFrame(t, server)))
+		require.Zero(t, client.GetQueuedBytes())
 	}
 }
 

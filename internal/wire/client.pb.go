@@ -37,13 +37,17 @@ const (
 	RefusalReason_REFUSAL_REASON_UNKNOWN_SIGNER RefusalReason = 5
 	// The certificate is untrusted, expired or revoked, or has the wrong role.
 	RefusalReason_REFUSAL_REASON_NOT_ADMITTED RefusalReason = 6
-	// The replica no longer has the state at as_of_sequence. Start the read again (R5).
+	// The replica no longer has the state that the read needs. Start the read again (R5).
 	RefusalReason_REFUSAL_REASON_HISTORY_UNAVAILABLE RefusalReason = 7
 	RefusalReason_REFUSAL_REASON_PAST_DEADLINE       RefusalReason = 8
 	RefusalReason_REFUSAL_REASON_DEADLINE_TOO_FAR    RefusalReason = 9
-	// The replica has stopped waiting: after 2 seconds for a held read, after 10 seconds for a write.
+	// The replica has stopped waiting: after 1 second for a held frame, after 10 seconds for a write.
 	// The write may still execute; send it again to get its reply.
 	RefusalReason_REFUSAL_REASON_TIMEOUT RefusalReason = 10
+	// Only in a statement: earlier reads have filled the answer. Send the read in another frame.
+	RefusalReason_REFUSAL_REASON_SKIPPED RefusalReason = 11
+	// The cause is in the replica's log.
+	RefusalReason_REFUSAL_REASON_INTERNAL_ERROR RefusalReason = 12
 	// The company has exceeded its quota of requests per second. Retry after a delay.
 	RefusalReason_REFUSAL_REASON_RATE_LIMITED RefusalReason = 40
 	// The session proof names the cluster from which this one was restored (C5).
@@ -64,6 +68,8 @@ var (
 		8:  "REFUSAL_REASON_PAST_DEADLINE",
 		9:  "REFUSAL_REASON_DEADLINE_TOO_FAR",
 		10: "REFUSAL_REASON_TIMEOUT",
+		11: "REFUSAL_REASON_SKIPPED",
+		12: "REFUSAL_REASON_INTERNAL_ERROR",
 		40: "REFUSAL_REASON_RATE_LIMITED",
 		60: "REFUSAL_REASON_HISTORY_CHANGED",
 	}
@@ -79,6 +85,8 @@ var (
 		"REFUSAL_REASON_PAST_DEADLINE":       8,
 		"REFUSAL_REASON_DEADLINE_TOO_FAR":    9,
 		"REFUSAL_REASON_TIMEOUT":             10,
+		"REFUSAL_REASON_SKIPPED":             11,
+		"REFUSAL_REASON_INTERNAL_ERROR":      12,
 		"REFUSAL_REASON_RATE_LIMITED":        40,
 		"REFUSAL_REASON_HISTORY_CHANGED":     60,
 	}
@@ -114,7 +122,7 @@ func (RefusalReason) EnumDescriptor() ([]byte, []int) {
 // ClientMessage is one frame from a client to a replica. The ALPN protocol name carries the format
 // version.
 //
-// A replica processes a connection's messages in order, so a client sends open_session and its
+// A replica opens a session before it looks at the next message, so a client sends open_session and its
 // first request in one packet, directly after the handshake. Replies may come in any order.
 //
 // Everything but open_session requires that a session was opened on the connection. A replica closes
@@ -203,7 +211,7 @@ func (x *ClientMessage) GetCloseSession() uint32 {
 	return 0
 }
 
-func (x *ClientMessage) GetRead() *ReadRequest {
+func (x *ClientMessage) GetRead() *ReadFrame {
 	if x != nil {
 		if x, ok := x.Body.(*ClientMessage_Read); ok {
 			return x.Read
@@ -280,7 +288,7 @@ type isClientMessage_Body interface {
 }
 
 type ClientMessage_OpenSession struct {
-	OpenSession *OpenSession `protobuf:"bytes,2,opt,name=open_session,json=openSession,proto3,oneof"` // A Refusal, a resumption_token if one is requested and needed, or no reply.
+	OpenSession *OpenSession `protobuf:"bytes,2,opt,name=open_session,json=openSession,proto3,oneof"` // One resumption_token or Refusal.
 }
 
 type ClientMessage_CloseSession struct {
@@ -288,7 +296,7 @@ type ClientMessage_CloseSession struct {
 }
 
 type ClientMessage_Read struct {
-	Read *ReadRequest `protobuf:"bytes,4,opt,name=read,proto3,oneof"` // One read_answer or Refusal.
+	Read *ReadFrame `protobuf:"bytes,4,opt,name=read,proto3,oneof"` // One read_reply or Refusal.
 }
 
 type ClientMessage_Write struct {
@@ -352,10 +360,9 @@ type OpenSession struct {
 	MemberListVersion uint64            `protobuf:"varint,4,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"` // The client's. The replica sends the steps that follow it (R7).
 	Host              *HostProof        `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`
 	// The last token that this replica sent for the session. The replica ignores one that does not fit.
-	ResumptionToken         []byte `protobuf:"bytes,6,opt,name=resumption_token,json=resumptionToken,proto3" json:"resumption_token,omitempty"`
-	RequestsResumptionToken bool   `protobuf:"varint,7,opt,name=requests_resumption_token,json=requestsResumptionToken,proto3" json:"requests_resumption_token,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	ResumptionToken []byte `protobuf:"bytes,6,opt,name=resumption_token,json=resumptionToken,proto3" json:"resumption_token,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OpenSession) Reset() {
@@ -430,13 +437,6 @@ func (x *OpenSession) GetResumptionToken() []byte {
 	return nil
 }
 
-func (x *OpenSession) GetRequestsResumptionToken() bool {
-	if x != nil {
-		return x.RequestsResumptionToken
-	}
-	return false
-}
-
 // HostProof shows that the holder of a host key is at the client's end of this connection (R1).
 type HostProof struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -490,39 +490,37 @@ func (x *HostProof) GetSignature() []byte {
 	return nil
 }
 
-type ReadRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Session uint32                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Query   *Query                 `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
-	// R5's S. Absent means the replica's latest state.
-	AsOfSequence *uint64 `protobuf:"varint,3,opt,name=as_of_sequence,json=asOfSequence,proto3,oneof" json:"as_of_sequence,omitempty"`
-	// False asks only for the digest of the result (R2).
-	IncludesResult bool `protobuf:"varint,4,opt,name=includes_result,json=includesResult,proto3" json:"includes_result,omitempty"`
-	// In place of session and query: up to MaxWatchReadCount reads of changes through as_of_sequence,
-	// each authorized in the latest state. The result covers as many as fit, and at least the first.
-	WatchReads []*WatchRead `protobuf:"bytes,10,rep,name=watch_reads,json=watchReads,proto3" json:"watch_reads,omitempty"`
-	// A concatenation of wire.RelayTicket. The replica passes the query to some of these members (R8).
-	Tickets []byte `protobuf:"bytes,11,opt,name=tickets,proto3" json:"tickets,omitempty"`
-	// Takes the role of request_id for the tickets: the client never uses one twice.
-	TicketNumber  uint64 `protobuf:"varint,12,opt,name=ticket_number,json=ticketNumber,proto3" json:"ticket_number,omitempty"`
+// ReadFrame holds the reads that waited in a host when it was sent (R2).
+type ReadFrame struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The client never uses one twice. It is odd if the frame may hold expensive reads.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Reads  []byte `protobuf:"bytes,2,opt,name=reads,proto3" json:"reads,omitempty"` // 1 to MaxFrameLength encoded Read messages, each after its length as a varint.
+	// The member answers as of this sequence number, or as of the one that it had executed when it first
+	// saw the frame if that is higher (R5).
+	MinSequence     uint64 `protobuf:"varint,3,opt,name=min_sequence,json=minSequence,proto3" json:"min_sequence,omitempty"`
+	Selection       []byte `protobuf:"bytes,4,opt,name=selection,proto3" json:"selection,omitempty"`                                     // The ascending indexes of the reads to answer, one byte each. Empty selects all.
+	IncludesResults bool   `protobuf:"varint,5,opt,name=includes_results,json=includesResults,proto3" json:"includes_results,omitempty"` // False asks only for statements.
+	// A concatenation of wire.RelayTicket. The replica passes the frame to some of these members (R8).
+	Tickets       []byte `protobuf:"bytes,6,opt,name=tickets,proto3" json:"tickets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReadRequest) Reset() {
-	*x = ReadRequest{}
+func (x *ReadFrame) Reset() {
+	*x = ReadFrame{}
 	mi := &file_heptad_v1_client_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReadRequest) String() string {
+func (x *ReadFrame) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReadRequest) ProtoMessage() {}
+func (*ReadFrame) ProtoMessage() {}
 
-func (x *ReadRequest) ProtoReflect() protoreflect.Message {
+func (x *ReadFrame) ProtoReflect() protoreflect.Message {
 	mi := &file_heptad_v1_client_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -534,58 +532,406 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
-func (*ReadRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReadFrame.ProtoReflect.Descriptor instead.
+func (*ReadFrame) Descriptor() ([]byte, []int) {
 	return file_heptad_v1_client_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *ReadRequest) GetSession() uint32 {
+func (x *ReadFrame) GetNumber() uint64 {
 	if x != nil {
-		return x.Session
+		return x.Number
 	}
 	return 0
 }
 
-func (x *ReadRequest) GetQuery() *Query {
+func (x *ReadFrame) GetReads() []byte {
 	if x != nil {
-		return x.Query
+		return x.Reads
 	}
 	return nil
 }
 
-func (x *ReadRequest) GetAsOfSequence() uint64 {
-	if x != nil && x.AsOfSequence != nil {
-		return *x.AsOfSequence
+func (x *ReadFrame) GetMinSequence() uint64 {
+	if x != nil {
+		return x.MinSequence
 	}
 	return 0
 }
 
-func (x *ReadRequest) GetIncludesResult() bool {
+func (x *ReadFrame) GetSelection() []byte {
 	if x != nil {
-		return x.IncludesResult
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *ReadFrame) GetIncludesResults() bool {
+	if x != nil {
+		return x.IncludesResults
 	}
 	return false
 }
 
-func (x *ReadRequest) GetWatchReads() []*WatchRead {
-	if x != nil {
-		return x.WatchReads
-	}
-	return nil
-}
-
-func (x *ReadRequest) GetTickets() []byte {
+func (x *ReadFrame) GetTickets() []byte {
 	if x != nil {
 		return x.Tickets
 	}
 	return nil
 }
 
-func (x *ReadRequest) GetTicketNumber() uint64 {
+// Read is one query of one session.
+type Read struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint32                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Query   *Query                 `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	// In place of query: up to MaxWatchReadCount reads of changes through through_sequence, which is at most
+	// the frame's min_sequence. The result covers as many as fit, and at least the first.
+	WatchReads      []*WatchRead `protobuf:"bytes,3,rep,name=watch_reads,json=watchReads,proto3" json:"watch_reads,omitempty"`
+	ThroughSequence uint64       `protobuf:"varint,4,opt,name=through_sequence,json=throughSequence,proto3" json:"through_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Read) Reset() {
+	*x = Read{}
+	mi := &file_heptad_v1_client_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Read) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Read) ProtoMessage() {}
+
+func (x *Read) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_client_proto_msgTypes[4]
 	if x != nil {
-		return x.TicketNumber
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Read.ProtoReflect.Descriptor instead.
+func (*Read) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Read) GetSession() uint32 {
+	if x != nil {
+		return x.Session
 	}
 	return 0
+}
+
+func (x *Read) GetQuery() *Query {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *Read) GetWatchReads() []*WatchRead {
+	if x != nil {
+		return x.WatchReads
+	}
+	return nil
+}
+
+func (x *Read) GetThroughSequence() uint64 {
+	if x != nil {
+		return x.ThroughSequence
+	}
+	return 0
+}
+
+// FrameAnswer is one member's evaluation of a frame, in one state.
+type FrameAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	EpochDigest   []byte                 `protobuf:"bytes,2,opt,name=epoch_digest,json=epochDigest,proto3" json:"epoch_digest,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"` // Of that state.
+	Selection     []byte                 `protobuf:"bytes,4,opt,name=selection,proto3" json:"selection,omitempty"`
+	Statements    []byte                 `protobuf:"bytes,5,opt,name=statements,proto3" json:"statements,omitempty"` // One wire.Statement per selected read.
+	Results       []byte                 `protobuf:"bytes,6,opt,name=results,proto3" json:"results,omitempty"`       // If requested, one encoded QueryResult per statement, each after its length as a varint.
+	Mac           []byte                 `protobuf:"bytes,7,opt,name=mac,proto3" json:"mac,omitempty"`               // Set unless the answer travels on the member's own connection to the client.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FrameAnswer) Reset() {
+	*x = FrameAnswer{}
+	mi := &file_heptad_v1_client_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FrameAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FrameAnswer) ProtoMessage() {}
+
+func (x *FrameAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_client_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FrameAnswer.ProtoReflect.Descriptor instead.
+func (*FrameAnswer) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FrameAnswer) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *FrameAnswer) GetEpochDigest() []byte {
+	if x != nil {
+		return x.EpochDigest
+	}
+	return nil
+}
+
+func (x *FrameAnswer) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *FrameAnswer) GetSelection() []byte {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *FrameAnswer) GetStatements() []byte {
+	if x != nil {
+		return x.Statements
+	}
+	return nil
+}
+
+func (x *FrameAnswer) GetResults() []byte {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *FrameAnswer) GetMac() []byte {
+	if x != nil {
+		return x.Mac
+	}
+	return nil
+}
+
+// ReadReply holds the sender's answer and, for a frame with tickets, those of other members.
+type ReadReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answers       []*FrameAnswer         `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadReply) Reset() {
+	*x = ReadReply{}
+	mi := &file_heptad_v1_client_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadReply) ProtoMessage() {}
+
+func (x *ReadReply) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_client_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
+func (*ReadReply) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadReply) GetAnswers() []*FrameAnswer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+// RelayRequest is what a relay sends on its connection to a member. Each gets one RelayResponse.
+type RelayRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Handle       uint64                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"` // Repeated in the response, as is send_time_ns.
+	SendTimeNs   int64                  `protobuf:"varint,2,opt,name=send_time_ns,json=sendTimeNs,proto3" json:"send_time_ns,omitempty"`
+	ConnectionId uint64                 `protobuf:"fixed64,3,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
+	Mac          []byte                 `protobuf:"bytes,4,opt,name=mac,proto3" json:"mac,omitempty"`
+	Frame        *ReadFrame             `protobuf:"bytes,5,opt,name=frame,proto3" json:"frame,omitempty"`
+	// The frame was cheap for the relay, so the member may answer it before it looks at the next request.
+	IsCheap       bool `protobuf:"varint,6,opt,name=is_cheap,json=isCheap,proto3" json:"is_cheap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayRequest) Reset() {
+	*x = RelayRequest{}
+	mi := &file_heptad_v1_client_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayRequest) ProtoMessage() {}
+
+func (x *RelayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_client_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
+func (*RelayRequest) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RelayRequest) GetHandle() uint64 {
+	if x != nil {
+		return x.Handle
+	}
+	return 0
+}
+
+func (x *RelayRequest) GetSendTimeNs() int64 {
+	if x != nil {
+		return x.SendTimeNs
+	}
+	return 0
+}
+
+func (x *RelayRequest) GetConnectionId() uint64 {
+	if x != nil {
+		return x.ConnectionId
+	}
+	return 0
+}
+
+func (x *RelayRequest) GetMac() []byte {
+	if x != nil {
+		return x.Mac
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetFrame() *ReadFrame {
+	if x != nil {
+		return x.Frame
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetIsCheap() bool {
+	if x != nil {
+		return x.IsCheap
+	}
+	return false
+}
+
+type RelayResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Handle        uint64                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
+	SendTimeNs    int64                  `protobuf:"varint,2,opt,name=send_time_ns,json=sendTimeNs,proto3" json:"send_time_ns,omitempty"`
+	Answer        *FrameAnswer           `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"` // Absent if the member declines.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayResponse) Reset() {
+	*x = RelayResponse{}
+	mi := &file_heptad_v1_client_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayResponse) ProtoMessage() {}
+
+func (x *RelayResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_client_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
+func (*RelayResponse) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RelayResponse) GetHandle() uint64 {
+	if x != nil {
+		return x.Handle
+	}
+	return 0
+}
+
+func (x *RelayResponse) GetSendTimeNs() int64 {
+	if x != nil {
+		return x.SendTimeNs
+	}
+	return 0
+}
+
+func (x *RelayResponse) GetAnswer() *FrameAnswer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
 }
 
 // WatchRead is a ChangesQuery of one session. A session that is not open gets CODE_NOT_ADMITTED.
@@ -600,7 +946,7 @@ type WatchRead struct {
 
 func (x *WatchRead) Reset() {
 	*x = WatchRead{}
-	mi := &file_heptad_v1_client_proto_msgTypes[4]
+	mi := &file_heptad_v1_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +958,7 @@ func (x *WatchRead) String() string {
 func (*WatchRead) ProtoMessage() {}
 
 func (x *WatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[4]
+	mi := &file_heptad_v1_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +971,7 @@ func (x *WatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRead.ProtoReflect.Descriptor instead.
 func (*WatchRead) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchRead) GetSession() uint32 {
@@ -662,7 +1008,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_heptad_v1_client_proto_msgTypes[5]
+	mi := &file_heptad_v1_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +1020,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[5]
+	mi := &file_heptad_v1_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +1033,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Subscribe) GetSubscription() uint32 {
@@ -722,7 +1068,7 @@ type Hints struct {
 
 func (x *Hints) Reset() {
 	*x = Hints{}
-	mi := &file_heptad_v1_client_proto_msgTypes[6]
+	mi := &file_heptad_v1_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +1080,7 @@ func (x *Hints) String() string {
 func (*Hints) ProtoMessage() {}
 
 func (x *Hints) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[6]
+	mi := &file_heptad_v1_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +1093,7 @@ func (x *Hints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hints.ProtoReflect.Descriptor instead.
 func (*Hints) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Hints) GetSubscriptions() []uint32 {
@@ -773,7 +1119,7 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_Binding
 	//	*ReplicaMessage_NextBinding
 	//	*ReplicaMessage_Epoch
-	//	*ReplicaMessage_ReadAnswer
+	//	*ReplicaMessage_ReadReply
 	//	*ReplicaMessage_WriteReply
 	//	*ReplicaMessage_Refusal
 	//	*ReplicaMessage_StatusReport
@@ -783,16 +1129,14 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_BackupPart
 	//	*ReplicaMessage_AuditPage
 	//	*ReplicaMessage_MemberListUpdate
-	Body isReplicaMessage_Body `protobuf_oneof:"body"`
-	// With the read_answer to a read with tickets: a concatenation of wire.RelayedAnswer.
-	RelayedAnswers []byte `protobuf:"bytes,11,opt,name=relayed_answers,json=relayedAnswers,proto3" json:"relayed_answers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Body          isReplicaMessage_Body `protobuf_oneof:"body"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaMessage) Reset() {
 	*x = ReplicaMessage{}
-	mi := &file_heptad_v1_client_proto_msgTypes[7]
+	mi := &file_heptad_v1_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +1148,7 @@ func (x *ReplicaMessage) String() string {
 func (*ReplicaMessage) ProtoMessage() {}
 
 func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[7]
+	mi := &file_heptad_v1_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +1161,7 @@ func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMessage.ProtoReflect.Descriptor instead.
 func (*ReplicaMessage) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaMessage) GetRequestId() uint64 {
@@ -861,10 +1205,10 @@ func (x *ReplicaMessage) GetEpoch() []byte {
 	return nil
 }
 
-func (x *ReplicaMessage) GetReadAnswer() *ReadAnswer {
+func (x *ReplicaMessage) GetReadReply() *ReadReply {
 	if x != nil {
-		if x, ok := x.Body.(*ReplicaMessage_ReadAnswer); ok {
-			return x.ReadAnswer
+		if x, ok := x.Body.(*ReplicaMessage_ReadReply); ok {
+			return x.ReadReply
 		}
 	}
 	return nil
@@ -951,19 +1295,12 @@ func (x *ReplicaMessage) GetMemberListUpdate() *MemberListUpdate {
 	return nil
 }
 
-func (x *ReplicaMessage) GetRelayedAnswers() []byte {
-	if x != nil {
-		return x.RelayedAnswers
-	}
-	return nil
-}
-
 type isReplicaMessage_Body interface {
 	isReplicaMessage_Body()
 }
 
 type ReplicaMessage_Binding struct {
-	// Precedes a read_answer or write_reply unless the client holds a binding with the current keys.
+	// Precedes a read_reply or write_reply unless the client holds a binding with the current keys.
 	// It replaces all previous bindings and applies to the messages that follow it (K3, R3).
 	Binding *Binding `protobuf:"bytes,2,opt,name=binding,proto3,oneof"`
 }
@@ -974,13 +1311,13 @@ type ReplicaMessage_NextBinding struct {
 }
 
 type ReplicaMessage_Epoch struct {
-	// An encoded Epoch. It precedes a read_answer or write_reply that names it, unless it is among
+	// An encoded Epoch. It precedes a read_reply or write_reply that names it, unless it is among
 	// the last RetainedEpochCount epochs sent on this connection, which the client keeps.
 	Epoch []byte `protobuf:"bytes,3,opt,name=epoch,proto3,oneof"`
 }
 
-type ReplicaMessage_ReadAnswer struct {
-	ReadAnswer *ReadAnswer `protobuf:"bytes,4,opt,name=read_answer,json=readAnswer,proto3,oneof"`
+type ReplicaMessage_ReadReply struct {
+	ReadReply *ReadReply `protobuf:"bytes,4,opt,name=read_reply,json=readReply,proto3,oneof"`
 }
 
 type ReplicaMessage_WriteReply struct {
@@ -1000,7 +1337,7 @@ type ReplicaMessage_Pong struct {
 }
 
 type ReplicaMessage_ResumptionToken struct {
-	ResumptionToken []byte `protobuf:"bytes,15,opt,name=resumption_token,json=resumptionToken,proto3,oneof"` // Opaque to the client (R1).
+	ResumptionToken []byte `protobuf:"bytes,15,opt,name=resumption_token,json=resumptionToken,proto3,oneof"` // Opaque to the client (R1). Empty if its last one is still good.
 }
 
 type ReplicaMessage_Hints struct {
@@ -1025,7 +1362,7 @@ func (*ReplicaMessage_NextBinding) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Epoch) isReplicaMessage_Body() {}
 
-func (*ReplicaMessage_ReadAnswer) isReplicaMessage_Body() {}
+func (*ReplicaMessage_ReadReply) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_WriteReply) isReplicaMessage_Body() {}
 
@@ -1048,7 +1385,7 @@ func (*ReplicaMessage_MemberListUpdate) isReplicaMessage_Body() {}
 // WriteReply is one replica's part of a receipt (W3).
 type WriteReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Proof *ResultProof           `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof *RangeProof            `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The replica's EXECUTED signature, by its active key in the epoch that proof names. That epoch can
 	// be older than the key of the current binding.
 	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
@@ -1058,7 +1395,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_heptad_v1_client_proto_msgTypes[8]
+	mi := &file_heptad_v1_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1407,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[8]
+	mi := &file_heptad_v1_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,10 +1420,10 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *WriteReply) GetProof() *ResultProof {
+func (x *WriteReply) GetProof() *RangeProof {
 	if x != nil {
 		return x.Proof
 	}
@@ -1104,14 +1441,15 @@ func (x *WriteReply) GetSignature() []byte {
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        RefusalReason          `protobuf:"varint,1,opt,name=reason,proto3,enum=heptad.v1.RefusalReason" json:"reason,omitempty"`
-	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"` // For people. Untrusted text.
+	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`                            // For people. Untrusted text.
+	WriteIndex    uint32                 `protobuf:"varint,3,opt,name=write_index,json=writeIndex,proto3" json:"write_index,omitempty"` // The write of a frame that the reason concerns.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_heptad_v1_client_proto_msgTypes[9]
+	mi := &file_heptad_v1_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1461,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[9]
+	mi := &file_heptad_v1_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1474,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Refusal) GetReason() RefusalReason {
@@ -1151,6 +1489,13 @@ func (x *Refusal) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Refusal) GetWriteIndex() uint32 {
+	if x != nil {
+		return x.WriteIndex
+	}
+	return 0
 }
 
 // StatusReport is one replica's unverified view of the cluster.
@@ -1189,7 +1534,7 @@ type StatusReport struct {
 
 func (x *StatusReport) Reset() {
 	*x = StatusReport{}
-	mi := &file_heptad_v1_client_proto_msgTypes[10]
+	mi := &file_heptad_v1_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1546,7 @@ func (x *StatusReport) String() string {
 func (*StatusReport) ProtoMessage() {}
 
 func (x *StatusReport) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[10]
+	mi := &file_heptad_v1_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1559,7 @@ func (x *StatusReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReport.ProtoReflect.Descriptor instead.
 func (*StatusReport) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StatusReport) GetEpoch() uint64 {
@@ -1393,7 +1738,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_heptad_v1_client_proto_msgTypes[11]
+	mi := &file_heptad_v1_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1750,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[11]
+	mi := &file_heptad_v1_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1763,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MemberReport) GetName() string {
@@ -1466,7 +1811,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_heptad_v1_client_proto_msgTypes[12]
+	mi := &file_heptad_v1_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1823,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[12]
+	mi := &file_heptad_v1_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1836,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Counter) GetName() string {
@@ -1512,13 +1857,13 @@ var File_heptad_v1_client_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_client_proto_rawDesc = "" +
 	"\n" +
-	"\x16heptad/v1/client.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x16heptad/v1/backup.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x14heptad/v1/peer.proto\x1a\x15heptad/v1/query.proto\x1a\x17heptad/v1/request.proto\"\xe1\x03\n" +
+	"\x16heptad/v1/client.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x16heptad/v1/backup.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x14heptad/v1/peer.proto\x1a\x15heptad/v1/query.proto\x1a\x17heptad/v1/request.proto\"\xdf\x03\n" +
 	"\rClientMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12;\n" +
 	"\fopen_session\x18\x02 \x01(\v2\x16.heptad.v1.OpenSessionH\x00R\vopenSession\x12%\n" +
-	"\rclose_session\x18\x03 \x01(\rH\x00R\fcloseSession\x12,\n" +
-	"\x04read\x18\x04 \x01(\v2\x16.heptad.v1.ReadRequestH\x00R\x04read\x12\x16\n" +
+	"\rclose_session\x18\x03 \x01(\rH\x00R\fcloseSession\x12*\n" +
+	"\x04read\x18\x04 \x01(\v2\x14.heptad.v1.ReadFrameH\x00R\x04read\x12\x16\n" +
 	"\x05write\x18\x05 \x01(\fH\x00R\x05write\x12\x18\n" +
 	"\x06status\x18\x06 \x01(\bH\x00R\x06status\x12\x14\n" +
 	"\x04ping\x18\a \x01(\bH\x00R\x04ping\x124\n" +
@@ -1528,30 +1873,56 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\fbackup_fetch\x18< \x01(\v2\x16.heptad.v1.BackupFetchH\x00R\vbackupFetch\x128\n" +
 	"\vaudit_fetch\x18( \x01(\v2\x15.heptad.v1.AuditFetchH\x00R\n" +
 	"auditFetchB\x06\n" +
-	"\x04body\"\xb9\x02\n" +
+	"\x04body\"\xfd\x01\n" +
 	"\vOpenSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x121\n" +
 	"\x05chain\x18\x02 \x01(\v2\x1b.heptad.v1.CertificateChainR\x05chain\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12.\n" +
 	"\x13member_list_version\x18\x04 \x01(\x04R\x11memberListVersion\x12(\n" +
 	"\x04host\x18\x05 \x01(\v2\x14.heptad.v1.HostProofR\x04host\x12)\n" +
-	"\x10resumption_token\x18\x06 \x01(\fR\x0fresumptionToken\x12:\n" +
-	"\x19requests_resumption_token\x18\a \x01(\bR\x17requestsResumptionToken\"H\n" +
+	"\x10resumption_token\x18\x06 \x01(\fR\x0fresumptionToken\"H\n" +
 	"\tHostProof\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xac\x02\n" +
-	"\vReadRequest\x12\x18\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xbf\x01\n" +
+	"\tReadFrame\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05reads\x18\x02 \x01(\fR\x05reads\x12!\n" +
+	"\fmin_sequence\x18\x03 \x01(\x04R\vminSequence\x12\x1c\n" +
+	"\tselection\x18\x04 \x01(\fR\tselection\x12)\n" +
+	"\x10includes_results\x18\x05 \x01(\bR\x0fincludesResults\x12\x18\n" +
+	"\atickets\x18\x06 \x01(\fR\atickets\"\xaa\x01\n" +
+	"\x04Read\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12&\n" +
-	"\x05query\x18\x02 \x01(\v2\x10.heptad.v1.QueryR\x05query\x12)\n" +
-	"\x0eas_of_sequence\x18\x03 \x01(\x04H\x00R\fasOfSequence\x88\x01\x01\x12'\n" +
-	"\x0fincludes_result\x18\x04 \x01(\bR\x0eincludesResult\x125\n" +
-	"\vwatch_reads\x18\n" +
-	" \x03(\v2\x14.heptad.v1.WatchReadR\n" +
-	"watchReads\x12\x18\n" +
-	"\atickets\x18\v \x01(\fR\atickets\x12#\n" +
-	"\rticket_number\x18\f \x01(\x04R\fticketNumberB\x11\n" +
-	"\x0f_as_of_sequence\"v\n" +
+	"\x05query\x18\x02 \x01(\v2\x10.heptad.v1.QueryR\x05query\x125\n" +
+	"\vwatch_reads\x18\x03 \x03(\v2\x14.heptad.v1.WatchReadR\n" +
+	"watchReads\x12)\n" +
+	"\x10through_sequence\x18\x04 \x01(\x04R\x0fthroughSequence\"\xce\x01\n" +
+	"\vFrameAnswer\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12!\n" +
+	"\fepoch_digest\x18\x02 \x01(\fR\vepochDigest\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1c\n" +
+	"\tselection\x18\x04 \x01(\fR\tselection\x12\x1e\n" +
+	"\n" +
+	"statements\x18\x05 \x01(\fR\n" +
+	"statements\x12\x18\n" +
+	"\aresults\x18\x06 \x01(\fR\aresults\x12\x10\n" +
+	"\x03mac\x18\a \x01(\fR\x03mac\"=\n" +
+	"\tReadReply\x120\n" +
+	"\aanswers\x18\x01 \x03(\v2\x16.heptad.v1.FrameAnswerR\aanswers\"\xc6\x01\n" +
+	"\fRelayRequest\x12\x16\n" +
+	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12 \n" +
+	"\fsend_time_ns\x18\x02 \x01(\x03R\n" +
+	"sendTimeNs\x12#\n" +
+	"\rconnection_id\x18\x03 \x01(\x06R\fconnectionId\x12\x10\n" +
+	"\x03mac\x18\x04 \x01(\fR\x03mac\x12*\n" +
+	"\x05frame\x18\x05 \x01(\v2\x14.heptad.v1.ReadFrameR\x05frame\x12\x19\n" +
+	"\bis_cheap\x18\x06 \x01(\bR\aisCheap\"y\n" +
+	"\rRelayResponse\x12\x16\n" +
+	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12 \n" +
+	"\fsend_time_ns\x18\x02 \x01(\x03R\n" +
+	"sendTimeNs\x12.\n" +
+	"\x06answer\x18\x03 \x01(\v2\x16.heptad.v1.FrameAnswerR\x06answer\"v\n" +
 	"\tWatchRead\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12\"\n" +
 	"\rkey_or_prefix\x18\x02 \x01(\tR\vkeyOrPrefix\x12+\n" +
@@ -1562,15 +1933,15 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\rkey_or_prefix\x18\x03 \x01(\tR\vkeyOrPrefix\"K\n" +
 	"\x05Hints\x12$\n" +
 	"\rsubscriptions\x18\x01 \x03(\rR\rsubscriptions\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xf0\x05\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xc4\x05\n" +
 	"\x0eReplicaMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
 	"\abinding\x18\x02 \x01(\v2\x12.heptad.v1.BindingH\x00R\abinding\x127\n" +
 	"\fnext_binding\x18\r \x01(\v2\x12.heptad.v1.BindingH\x00R\vnextBinding\x12\x16\n" +
-	"\x05epoch\x18\x03 \x01(\fH\x00R\x05epoch\x128\n" +
-	"\vread_answer\x18\x04 \x01(\v2\x15.heptad.v1.ReadAnswerH\x00R\n" +
-	"readAnswer\x128\n" +
+	"\x05epoch\x18\x03 \x01(\fH\x00R\x05epoch\x125\n" +
+	"\n" +
+	"read_reply\x18\x04 \x01(\v2\x14.heptad.v1.ReadReplyH\x00R\treadReply\x128\n" +
 	"\vwrite_reply\x18\x05 \x01(\v2\x15.heptad.v1.WriteReplyH\x00R\n" +
 	"writeReply\x12.\n" +
 	"\arefusal\x18\x06 \x01(\v2\x12.heptad.v1.RefusalH\x00R\arefusal\x12>\n" +
@@ -1583,16 +1954,17 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"backupPart\x125\n" +
 	"\n" +
 	"audit_page\x18( \x01(\v2\x14.heptad.v1.AuditPageH\x00R\tauditPage\x12K\n" +
-	"\x12member_list_update\x18\x0e \x01(\v2\x1b.heptad.v1.MemberListUpdateH\x00R\x10memberListUpdate\x12'\n" +
-	"\x0frelayed_answers\x18\v \x01(\fR\x0erelayedAnswersB\x06\n" +
-	"\x04body\"X\n" +
+	"\x12member_list_update\x18\x0e \x01(\v2\x1b.heptad.v1.MemberListUpdateH\x00R\x10memberListUpdateB\x06\n" +
+	"\x04body\"W\n" +
 	"\n" +
-	"WriteReply\x12,\n" +
-	"\x05proof\x18\x01 \x01(\v2\x16.heptad.v1.ResultProofR\x05proof\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"S\n" +
+	"WriteReply\x12+\n" +
+	"\x05proof\x18\x01 \x01(\v2\x15.heptad.v1.RangeProofR\x05proof\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"t\n" +
 	"\aRefusal\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.heptad.v1.RefusalReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xd4\a\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1f\n" +
+	"\vwrite_index\x18\x03 \x01(\rR\n" +
+	"writeIndex\"\xd4\a\n" +
 	"\fStatusReport\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04view\x18\x03 \x01(\x04R\x04view\x12-\n" +
@@ -1630,7 +2002,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x0eis_key_overdue\x183 \x01(\bR\fisKeyOverdue\"3\n" +
 	"\aCounter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value*\xc1\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value*\x80\x04\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REFUSAL_REASON_INVALID\x10\x01\x12\x1d\n" +
@@ -1643,7 +2015,9 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x1cREFUSAL_REASON_PAST_DEADLINE\x10\b\x12#\n" +
 	"\x1fREFUSAL_REASON_DEADLINE_TOO_FAR\x10\t\x12\x1a\n" +
 	"\x16REFUSAL_REASON_TIMEOUT\x10\n" +
-	"\x12\x1f\n" +
+	"\x12\x1a\n" +
+	"\x16REFUSAL_REASON_SKIPPED\x10\v\x12!\n" +
+	"\x1dREFUSAL_REASON_INTERNAL_ERROR\x10\f\x12\x1f\n" +
 	"\x1bREFUSAL_REASON_RATE_LIMITED\x10(\x12\"\n" +
 	"\x1eREFUSAL_REASON_HISTORY_CHANGED\x10<B+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
@@ -1660,68 +2034,75 @@ func file_heptad_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_heptad_v1_client_proto_goTypes = []any{
 	(RefusalReason)(0),        // 0: heptad.v1.RefusalReason
 	(*ClientMessage)(nil),     // 1: heptad.v1.ClientMessage
 	(*OpenSession)(nil),       // 2: heptad.v1.OpenSession
 	(*HostProof)(nil),         // 3: heptad.v1.HostProof
-	(*ReadRequest)(nil),       // 4: heptad.v1.ReadRequest
-	(*WatchRead)(nil),         // 5: heptad.v1.WatchRead
-	(*Subscribe)(nil),         // 6: heptad.v1.Subscribe
-	(*Hints)(nil),             // 7: heptad.v1.Hints
-	(*ReplicaMessage)(nil),    // 8: heptad.v1.ReplicaMessage
-	(*WriteReply)(nil),        // 9: heptad.v1.WriteReply
-	(*Refusal)(nil),           // 10: heptad.v1.Refusal
-	(*StatusReport)(nil),      // 11: heptad.v1.StatusReport
-	(*MemberReport)(nil),      // 12: heptad.v1.MemberReport
-	(*Counter)(nil),           // 13: heptad.v1.Counter
-	(*BackupFetch)(nil),       // 14: heptad.v1.BackupFetch
-	(*AuditFetch)(nil),        // 15: heptad.v1.AuditFetch
-	(*CertificateChain)(nil),  // 16: heptad.v1.CertificateChain
-	(*Query)(nil),             // 17: heptad.v1.Query
-	(*ChangeCursor)(nil),      // 18: heptad.v1.ChangeCursor
-	(*Binding)(nil),           // 19: heptad.v1.Binding
-	(*ReadAnswer)(nil),        // 20: heptad.v1.ReadAnswer
-	(*BackupPart)(nil),        // 21: heptad.v1.BackupPart
-	(*AuditPage)(nil),         // 22: heptad.v1.AuditPage
-	(*MemberListUpdate)(nil),  // 23: heptad.v1.MemberListUpdate
-	(*ResultProof)(nil),       // 24: heptad.v1.ResultProof
-	(*EquivocationProof)(nil), // 25: heptad.v1.EquivocationProof
-	(*MemberKeys)(nil),        // 26: heptad.v1.MemberKeys
+	(*ReadFrame)(nil),         // 4: heptad.v1.ReadFrame
+	(*Read)(nil),              // 5: heptad.v1.Read
+	(*FrameAnswer)(nil),       // 6: heptad.v1.FrameAnswer
+	(*ReadReply)(nil),         // 7: heptad.v1.ReadReply
+	(*RelayRequest)(nil),      // 8: heptad.v1.RelayRequest
+	(*RelayResponse)(nil),     // 9: heptad.v1.RelayResponse
+	(*WatchRead)(nil),         // 10: heptad.v1.WatchRead
+	(*Subscribe)(nil),         // 11: heptad.v1.Subscribe
+	(*Hints)(nil),             // 12: heptad.v1.Hints
+	(*ReplicaMessage)(nil),    // 13: heptad.v1.ReplicaMessage
+	(*WriteReply)(nil),        // 14: heptad.v1.WriteReply
+	(*Refusal)(nil),           // 15: heptad.v1.Refusal
+	(*StatusReport)(nil),      // 16: heptad.v1.StatusReport
+	(*MemberReport)(nil),      // 17: heptad.v1.MemberReport
+	(*Counter)(nil),           // 18: heptad.v1.Counter
+	(*BackupFetch)(nil),       // 19: heptad.v1.BackupFetch
+	(*AuditFetch)(nil),        // 20: heptad.v1.AuditFetch
+	(*CertificateChain)(nil),  // 21: heptad.v1.CertificateChain
+	(*Query)(nil),             // 22: heptad.v1.Query
+	(*ChangeCursor)(nil),      // 23: heptad.v1.ChangeCursor
+	(*Binding)(nil),           // 24: heptad.v1.Binding
+	(*BackupPart)(nil),        // 25: heptad.v1.BackupPart
+	(*AuditPage)(nil),         // 26: heptad.v1.AuditPage
+	(*MemberListUpdate)(nil),  // 27: heptad.v1.MemberListUpdate
+	(*RangeProof)(nil),        // 28: heptad.v1.RangeProof
+	(*EquivocationProof)(nil), // 29: heptad.v1.EquivocationProof
+	(*MemberKeys)(nil),        // 30: heptad.v1.MemberKeys
 }
 var file_heptad_v1_client_proto_depIdxs = []int32{
 	2,  // 0: heptad.v1.ClientMessage.open_session:type_name -> heptad.v1.OpenSession
-	4,  // 1: heptad.v1.ClientMessage.read:type_name -> heptad.v1.ReadRequest
-	6,  // 2: heptad.v1.ClientMessage.subscribe:type_name -> heptad.v1.Subscribe
-	14, // 3: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
-	15, // 4: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
-	16, // 5: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
+	4,  // 1: heptad.v1.ClientMessage.read:type_name -> heptad.v1.ReadFrame
+	11, // 2: heptad.v1.ClientMessage.subscribe:type_name -> heptad.v1.Subscribe
+	19, // 3: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
+	20, // 4: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
+	21, // 5: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
 	3,  // 6: heptad.v1.OpenSession.host:type_name -> heptad.v1.HostProof
-	17, // 7: heptad.v1.ReadRequest.query:type_name -> heptad.v1.Query
-	5,  // 8: heptad.v1.ReadRequest.watch_reads:type_name -> heptad.v1.WatchRead
-	18, // 9: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
-	19, // 10: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
-	19, // 11: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
-	20, // 12: heptad.v1.ReplicaMessage.read_answer:type_name -> heptad.v1.ReadAnswer
-	9,  // 13: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
-	10, // 14: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
-	11, // 15: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
-	7,  // 16: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
-	21, // 17: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
-	22, // 18: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
-	23, // 19: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
-	24, // 20: heptad.v1.WriteReply.proof:type_name -> heptad.v1.ResultProof
-	0,  // 21: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
-	12, // 22: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
-	13, // 23: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
-	25, // 24: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
-	26, // 25: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	22, // 7: heptad.v1.Read.query:type_name -> heptad.v1.Query
+	10, // 8: heptad.v1.Read.watch_reads:type_name -> heptad.v1.WatchRead
+	6,  // 9: heptad.v1.ReadReply.answers:type_name -> heptad.v1.FrameAnswer
+	4,  // 10: heptad.v1.RelayRequest.frame:type_name -> heptad.v1.ReadFrame
+	6,  // 11: heptad.v1.RelayResponse.answer:type_name -> heptad.v1.FrameAnswer
+	23, // 12: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
+	24, // 13: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
+	24, // 14: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
+	7,  // 15: heptad.v1.ReplicaMessage.read_reply:type_name -> heptad.v1.ReadReply
+	14, // 16: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
+	15, // 17: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
+	16, // 18: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
+	12, // 19: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
+	25, // 20: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
+	26, // 21: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
+	27, // 22: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
+	28, // 23: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
+	0,  // 24: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
+	17, // 25: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
+	18, // 26: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
+	29, // 27: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
+	30, // 28: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_client_proto_init() }
@@ -1748,12 +2129,11 @@ func file_heptad_v1_client_proto_init() {
 		(*ClientMessage_BackupFetch)(nil),
 		(*ClientMessage_AuditFetch)(nil),
 	}
-	file_heptad_v1_client_proto_msgTypes[3].OneofWrappers = []any{}
-	file_heptad_v1_client_proto_msgTypes[7].OneofWrappers = []any{
+	file_heptad_v1_client_proto_msgTypes[12].OneofWrappers = []any{
 		(*ReplicaMessage_Binding)(nil),
 		(*ReplicaMessage_NextBinding)(nil),
 		(*ReplicaMessage_Epoch)(nil),
-		(*ReplicaMessage_ReadAnswer)(nil),
+		(*ReplicaMessage_ReadReply)(nil),
 		(*ReplicaMessage_WriteReply)(nil),
 		(*ReplicaMessage_Refusal)(nil),
 		(*ReplicaMessage_StatusReport)(nil),
@@ -1770,7 +2150,7 @@ func file_heptad_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_client_proto_rawDesc), len(file_heptad_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,9 +39,12 @@ const (
 	MaxBlockRequestCount = 1024
 	MaxBlockBytes        = FullBlockBytes + MaxRequestBytes + 16<<10
 
-	// A read with a larger message or result is not relayed (R8).
-	MaxRelayedReadBytes   = 6 << 10
-	MaxRelayedResultBytes = 8 << 10
+	// MaxReadFrameBytes bounds the reads of a frame. It holds the longest multi-get or watch read.
+	MaxReadFrameBytes = MaxMultiGetCount*MaxKeyBytes + 64<<10
+	// A member skips the rest of a frame once the results have FullAnswerBytes.
+	FullAnswerBytes = 256 << 10
+	// MaxFrameUseCount bounds how often a member evaluates one frame (R5).
+	MaxFrameUseCount = 4
 
 	// MaxPeerMessageBytes bounds an encoded PeerMessage. A LogResponse is the largest.
 	MaxPeerMessageBytes = 48 << 20

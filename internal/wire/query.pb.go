@@ -494,7 +494,7 @@ type QueryResult struct {
 	Membership    *MembershipState       `protobuf:"bytes,11,opt,name=membership,proto3" json:"membership,omitempty"`
 	WrappingKeys  []*Recipient           `protobuf:"bytes,12,rep,name=wrapping_keys,json=wrappingKeys,proto3" json:"wrapping_keys,omitempty"` // The issuer's key, then the recovery key.
 	Commitments   [][]byte               `protobuf:"bytes,13,rep,name=commitments,proto3" json:"commitments,omitempty"`                       // In query order; empty for a version that is absent or denied.
-	WatchResults  [][]byte               `protobuf:"bytes,20,rep,name=watch_results,json=watchResults,proto3" json:"watch_results,omitempty"` // For ReadRequest.watch_reads: an encoded QueryResult each.
+	WatchResults  [][]byte               `protobuf:"bytes,20,rep,name=watch_results,json=watchResults,proto3" json:"watch_results,omitempty"` // For Read.watch_reads: an encoded QueryResult each.
 	Quota         *QuotaStatus           `protobuf:"bytes,40,opt,name=quota,proto3" json:"quota,omitempty"`
 	Audit         *AuditAnchor           `protobuf:"bytes,41,opt,name=audit,proto3" json:"audit,omitempty"`
 	Workloads     []*Workload            `protobuf:"bytes,42,rep,name=workloads,proto3" json:"workloads,omitempty"` // With list, of which only next_after is set.
@@ -661,9 +661,11 @@ type ReadAnswer struct {
 	Result           []byte                 `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"` // Encoded QueryResult; present only if the client asked for it.
 	// For the replica's read audit; clients ignore it. Bit i, from the lowest bit of the first byte, is
 	// set if get i of a multi_get was denied or invalid. Any other query has one bit.
-	Rejections    []byte `protobuf:"bytes,40,opt,name=rejections,proto3" json:"rejections,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rejections      []byte `protobuf:"bytes,40,opt,name=rejections,proto3" json:"rejections,omitempty"`
+	EvaluatedBytes  uint32 `protobuf:"varint,41,opt,name=evaluated_bytes,json=evaluatedBytes,proto3" json:"evaluated_bytes,omitempty"` // The length of the result, unless its digest came from a cache.
+	IsReaderRevoked bool   `protobuf:"varint,42,opt,name=is_reader_revoked,json=isReaderRevoked,proto3" json:"is_reader_revoked,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadAnswer) Reset() {
@@ -736,6 +738,20 @@ func (x *ReadAnswer) GetRejections() []byte {
 		return x.Rejections
 	}
 	return nil
+}
+
+func (x *ReadAnswer) GetEvaluatedBytes() uint32 {
+	if x != nil {
+		return x.EvaluatedBytes
+	}
+	return 0
+}
+
+func (x *ReadAnswer) GetIsReaderRevoked() bool {
+	if x != nil {
+		return x.IsReaderRevoked
+	}
+	return false
 }
 
 type GetQuery struct {
@@ -2862,7 +2878,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\rwatch_results\x18\x14 \x03(\fR\fwatchResults\x12,\n" +
 	"\x05quota\x18( \x01(\v2\x16.heptad.v1.QuotaStatusR\x05quota\x12,\n" +
 	"\x05audit\x18) \x01(\v2\x16.heptad.v1.AuditAnchorR\x05audit\x121\n" +
-	"\tworkloads\x18* \x03(\v2\x13.heptad.v1.WorkloadR\tworkloads\"\xda\x01\n" +
+	"\tworkloads\x18* \x03(\v2\x13.heptad.v1.WorkloadR\tworkloads\"\xaf\x02\n" +
 	"\n" +
 	"ReadAnswer\x12!\n" +
 	"\fepoch_digest\x18\x01 \x01(\fR\vepochDigest\x12+\n" +
@@ -2873,7 +2889,9 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12\x1e\n" +
 	"\n" +
 	"rejections\x18( \x01(\fR\n" +
-	"rejections\"6\n" +
+	"rejections\x12'\n" +
+	"\x0fevaluated_bytes\x18) \x01(\rR\x0eevaluatedBytes\x12*\n" +
+	"\x11is_reader_revoked\x18* \x01(\bR\x0fisReaderRevoked\"6\n" +
 	"\bGetQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"8\n" +

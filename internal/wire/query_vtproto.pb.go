@@ -285,6 +285,8 @@ func (m *ReadAnswer) CloneVT() *ReadAnswer {
 	r := new(ReadAnswer)
 	r.ExecutedSequence = m.ExecutedSequence
 	r.LastChange = m.LastChange
+	r.EvaluatedBytes = m.EvaluatedBytes
+	r.IsReaderRevoked = m.IsReaderRevoked
 	if rhs := m.EpochDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1691,6 +1693,12 @@ func (this *ReadAnswer) EqualVT(that *ReadAnswer) bool {
 		return false
 	}
 	if string(this.Rejections) != string(that.Rejections) {
+		return false
+	}
+	if this.EvaluatedBytes != that.EvaluatedBytes {
+		return false
+	}
+	if this.IsReaderRevoked != that.IsReaderRevoked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3396,6 +3404,25 @@ func (m *ReadAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReaderRevoked {
+		i--
+		if m.IsReaderRevoked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.EvaluatedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvaluatedBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.Rejections) > 0 {
 		i -= len(m.Rejections)
@@ -5696,6 +5723,12 @@ func (m *ReadAnswer) SizeVT() (n int) {
 	l = len(m.Rejections)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EvaluatedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EvaluatedBytes))
+	}
+	if m.IsReaderRevoked {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8143,6 +8176,45 @@ func (m *ReadAnswer) UnmarshalVT(dAtA []byte) error {
 				m.Rejections = []byte{}
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvaluatedBytes", wireType)
+			}
+			m.EvaluatedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EvaluatedBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReaderRevoked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReaderRevoked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14349,6 +14421,45 @@ func (m *ReadAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Rejections = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvaluatedBytes", wireType)
+			}
+			m.EvaluatedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EvaluatedBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReaderRevoked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReaderRevoked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

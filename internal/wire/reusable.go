@@ -25,8 +25,9 @@ func findBytesField(encoded []byte, number protowire.Number) (content []byte, is
 	return nil, false
 }
 
-// QueryDecoder reuses the frequent kinds of query.
-type QueryDecoder struct {
+// ReadDecoder reuses the parts of the frequent kinds of read.
+type ReadDecoder struct {
+	read       Read
 	query      Query
 	getKind    Query_Get
 	get        GetQuery
@@ -34,61 +35,22 @@ type QueryDecoder struct {
 	status     DataKeyStatusQuery
 }
 
-// Decode returns a query that aliases encoded, and is valid until the next call.
-func (d *QueryDecoder) Decode(encoded []byte) (*Query, error) {
-	query := d.prepareQuery(encoded)
-	return query, query.UnmarshalVTUnsafe(encoded)
-}
-
-func (d *QueryDecoder) prepareQuery(encoded []byte) *Query {
-	const getField, dataKeyStatusField = 1, 6
-	d.query = Query{}
-	switch field, _, _ := protowire.ConsumeTag(encoded); field {
-	case getField:
-		d.get = GetQuery{}
-		d.query.Kind, d.getKind.Get = &d.getKind, &d.get
-	case dataKeyStatusField:
-		d.status = DataKeyStatusQuery{}
-		d.query.Kind, d.statusKind.DataKeyStatus = &d.statusKind, &d.status
-	}
-	return &d.query
-}
-
-// ClientMessageDecoder reuses the parts of a read.
-type ClientMessageDecoder struct {
-	// Message aliases the last frame, and is valid until the next call.
-	Message ClientMessage
-	body    ClientMessage_Read
-	read    ReadRequest
-	queries QueryDecoder
-}
-
-// Decode replaces d.Message.
-func (d *ClientMessageDecoder) Decode(frame []byte) error {
-	const readField, queryField = 4, 2
-	d.Message = ClientMessage{}
-	if read, isRead := findBytesField(frame, readField); isRead {
-		d.read = ReadRequest{}
-		d.Message.Body, d.body.Read = &d.body, &d.read
-		if query, hasQuery := findBytesField(read, queryField); hasQuery {
-			d.read.Query = d.queries.prepareQuery(query)
+// Decode returns a read that aliases encoded, and is valid until the next call.
+func (d *ReadDecoder) Decode(encoded []byte) (*Read, error) {
+	const queryField, getField, dataKeyStatusField = 2, 1, 6
+	d.read = Read{}
+	if query, hasQuery := findBytesField(encoded, queryField); hasQuery {
+		d.query, d.read.Query = Query{}, &d.query
+		switch field, _, _ := protowire.ConsumeTag(query); field {
+		case getField:
+			d.get = GetQuery{}
+			d.query.Kind, d.getKind.Get = &d.getKind, &d.get
+		case dataKeyStatusField:
+			d.status = DataKeyStatusQuery{}
+			d.query.Kind, d.statusKind.DataKeyStatus = &d.statusKind, &d.status
 		}
 	}
-	return d.Message.UnmarshalVTUnsafe(frame)
-}
-
-// DecodeReplicaMessage replaces message, which aliases frame. A read's answer takes one allocation.
-func DecodeReplicaMessage(frame []byte, message *ReplicaMessage) error {
-	const readAnswerField = 4
-	*message = ReplicaMessage{}
-	if _, isAnswer := findBytesField(frame, readAnswerField); isAnswer {
-		parts := &struct {
-			body   ReplicaMessage_ReadAnswer
-			answer ReadAnswer
-		}{}
-		message.Body, parts.body.ReadAnswer = &parts.body, &parts.answer
-	}
-	return message.UnmarshalVTUnsafe(frame)
+	return &d.read, DecodeBounded(encoded, &d.read)
 }
 
 // NewGetQuery takes one allocation.
@@ -116,5 +78,5 @@ func DecodeQueryResult(encoded []byte) (*QueryResult, error) {
 			parts.value.Version = &parts.version
 		}
 	}
-	return &parts.result, parts.result.UnmarshalVTUnsafe(encoded)
+	return &parts.result, DecodeBounded(encoded, &parts.result)
 }

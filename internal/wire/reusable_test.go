@@ -9,7 +9,7 @@ import (
 )
 
 func encodeRead(query *wire.Query) []byte {
-	return wire.Encode(&wire.ClientMessage{RequestId: 1, Body: &wire.ClientMessage_Read{Read: &wire.ReadRequest{Session: 2, Query: query, Tickets: []byte{3}}}})
+	return wire.Encode(&wire.Read{Session: 2, Query: query, ThroughSequence: 3})
 }
 
 // FuzzReusingDecoders compares them with the generated decoders, after they have decoded another message.
@@ -21,16 +21,12 @@ func FuzzReusingDecoders(f *testing.F) {
 	f.Add(get, []byte{})
 	f.Add(get, wire.Encode(&wire.QueryResult{Value: &wire.KeyValue{Version: &wire.VersionMetadata{Version: 1}}}))
 	f.Fuzz(func(t *testing.T, previous, encoded []byte) {
-		var decoder wire.ClientMessageDecoder
-		_ = decoder.Decode(previous)
-		expectedMessage, expectedResult := &wire.ClientMessage{}, &wire.QueryResult{}
-		err := decoder.Decode(encoded)
-		require.Equal(t, expectedMessage.UnmarshalVTUnsafe(encoded) == nil, err == nil)
-		require.True(t, err != nil || expectedMessage.EqualVT(&decoder.Message))
-		var reply, expectedReply wire.ReplicaMessage
-		err = wire.DecodeReplicaMessage(encoded, &reply)
-		require.Equal(t, expectedReply.UnmarshalVTUnsafe(encoded) == nil, err == nil)
-		require.True(t, err != nil || expectedReply.EqualVT(&reply))
+		var decoder wire.ReadDecoder
+		_, _ = decoder.Decode(previous)
+		expectedRead, expectedResult := &wire.Read{}, &wire.QueryResult{}
+		read, err := decoder.Decode(encoded)
+		require.Equal(t, wire.DecodeBounded(encoded, expectedRead) == nil, err == nil)
+		require.True(t, err != nil || expectedRead.EqualVT(read))
 		result, err := wire.DecodeQueryResult(encoded)
 		require.Equal(t, expectedResult.UnmarshalVTUnsafe(encoded) == nil, err == nil)
 		require.True(t, err != nil || expectedResult.EqualVT(result))

@@ -2,15 +2,18 @@ package byzantine
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/channel"
 	"github.com/rivenmoor/heptad/internal/harness/workload"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -39,6 +42,9 @@ type Client struct {
 	*activation
 	conns     []*transport.Conn
 	sessionID []byte
+	hostKey   signature.Signer
+	// executedSequence is that of the latest answer to a read.
+	executedSequence atomic.Uint64
 	// epoch is the latest record that any replica has sent.
 	epoch atomic.Pointer[membership.Epoch]
 
@@ -46,9 +52,16 @@ type Client struct {
 	sender, receivers sync.WaitGroup
 
 	replyMutex sync.Mutex
+	// conflictingRequests holds the requests of the mode conflicting_requests that have no reply yet.
+	conflictingRequests map[requestKey]*operation.Request
 	// acceptedRequests holds, by request number, the digest of the request that was executed.
-	acceptedRequests map[uint64]string
+	acceptedRequests map[uint64]wire.Digest
 	err              error
+}
+
+type requestKey struct {
+	member int
+	number uint64
 }
 
 // StartClient connects to every replica and misbehaves until Stop or the end of ctx.
@@ -57,7 +70,10 @@ func StartClient(ctx context.Context, config ClientConfig) (*Client, error) {
 	if !isKnown {
 		return nil, fmt.Errorf("mode is %q, expected one of %q", config.Mode, workload.ByzantineClientModes)
 	}
-	c := &Client{ClientConfig: config, activation: newActivation(config.Mode), sessionID: newSessionID(), acceptedRequests: map[uint64]string{}}
+	c := &Client{
+		ClientConfig: config, activation: newActivation(config.Mode), sessionID: newSessionID(), hostKey: signature.NewEd25519Signer(signature.GenerateKey(rand.Reader)),
+		conflictingRequests: map[requestKey]*operation.Request{}, acceptedRequests: map[uint64]wire.Digest{},
+	}
 	ctx, c.stopSending = context.WithCancel(ctx)
 	c.epoch.Store(config.Genesis.Epoch)
 	for member := range config.Genesis.Epoch.Members {
@@ -91,8 +107,9 @@ func (c *Client) connectMember(ctx context.Context, member int) error {
 		return fmt.Errorf("connect to member %d: %w", member, err)
 	}
 	c.conns = append(c.conns, conn)
-	c.receivers.Go(func() { c.receiveReplies(conn) })
-	return conn.Send(&wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: conn.SignSession(c.Genesis.ClusterID, 0, c.Operator)}})
+	c.receivers.Go(func() { c.receiveReplies(member, conn) })
+	session := channel.Exporter(conn.GetExporterValue()).SignSession(c.Genesis.ClusterID, 0, c.Operator, c.hostKey)
+	return conn.Send(&wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: session}})
 }
 
 // Stop ends the client. The outcome's details count the replicas' replies by result code and refusal
@@ -122,7 +139,7 @@ func (c *Client) sendRequest(member int, request *operation.Request) {
 	}
 }
 
-func (c *Client) receiveReplies(conn *transport.Conn) {
+func (c *Client) receiveReplies(member int, conn *transport.Conn) {
 	for {
 		frame, err := conn.ReadFrame()
 		var message wire.ReplicaMessage
@@ -138,24 +155,33 @@ func (c *Client) receiveReplies(conn *transport.Conn) {
 		case *wire.ReplicaMessage_Refusal:
 			c.countReply(body.Refusal.GetReason().String())
 		case *wire.ReplicaMessage_WriteReply:
-			c.handleWriteReply(message.RequestId, body.WriteReply.GetProof())
+			c.handleWriteReply(requestKey{member: member, number: message.RequestId}, body.WriteReply.GetProof())
+		case *wire.ReplicaMessage_ReadReply:
+			for _, answer := range body.ReadReply.GetAnswers() {
+				c.executedSequence.Store(answer.Sequence)
+			}
 		}
 	}
 }
 
-func (c *Client) handleWriteReply(requestNumber uint64, proof *wire.ResultProof) {
-	result, err := operation.VerifyResultProof(proof)
-	if err != nil {
+func (c *Client) handleWriteReply(key requestKey, proof *wire.RangeProof) {
+	var result wire.Result
+	if len(proof.GetResults()) == 0 || result.UnmarshalVT(proof.Results[0]) != nil {
 		return
 	}
 	c.countReply(result.Code.String())
-	if c.Mode != workload.ConflictingRequests || result.Code != wire.Code_CODE_OK {
-		return
-	}
 	c.replyMutex.Lock()
 	defer c.replyMutex.Unlock()
-	if accepted, isPresent := c.acceptedRequests[requestNumber]; isPresent && accepted != string(proof.RequestDigest) {
-		c.err = fmt.Errorf("two different requests were executed under request_number=%d", requestNumber)
+	request := c.conflictingRequests[key]
+	delete(c.conflictingRequests, key)
+	if request == nil || result.Code != wire.Code_CODE_OK {
+		return
 	}
-	c.acceptedRequests[requestNumber] = string(proof.RequestDigest)
+	if _, err := operation.VerifyRangeProof(request, proof); err != nil {
+		return
+	}
+	if accepted, isPresent := c.acceptedRequests[key.number]; isPresent && accepted != request.Digest {
+		c.err = fmt.Errorf("two different requests were executed under request_number=%d", key.number)
+	}
+	c.acceptedRequests[key.number] = request.Digest
 }

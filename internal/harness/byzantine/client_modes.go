@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
 	"math"
@@ -19,8 +20,10 @@ const (
 	// a company's queue (V5).
 	floodRequestCount = 64
 	floodRequestBytes = 256 << 10
-	// futureReadCount reads exceed what a replica holds for one connection.
-	futureReadCount = 20_000
+	// futureFrameCount frames exceed what a replica holds for one connection. One in fullFramePeriod has
+	// wire.MaxFrameLength reads, and the others one.
+	futureFrameCount = 20_000
+	fullFramePeriod  = 101
 )
 
 // clientBehavior starts a round at most once per interval. Rounds are numbered from 1.
@@ -74,13 +77,23 @@ func (c *Client) sendFlood(round uint64) {
 	}
 }
 
-// sendFutureReads asks for results as of a sequence number that no replica will reach (R5).
+// sendFutureReads asks for results as of the highest sequence number for which a replica holds a frame,
+// and as of one that no replica will reach (R5). Its first frame finds the executed sequence number.
 func (c *Client) sendFutureReads(round uint64) {
-	sequence := uint64(math.MaxInt64)
-	read := &wire.ReadRequest{Query: &wire.Query{Kind: &wire.Query_Membership{Membership: &wire.MembershipQuery{}}}, AsOfSequence: &sequence}
-	messages := make([]transport.Message, futureReadCount)
+	read := wire.AppendPacked(nil, &wire.Read{Query: &wire.Query{Kind: &wire.Query_Membership{Membership: &wire.MembershipQuery{}}}})
+	fullReads, heldSequence := bytes.Repeat(read, wire.MaxFrameLength), c.executedSequence.Load()+wire.MaxHealthyLag
+	messages := make([]transport.Message, futureFrameCount)
 	for index := range messages {
-		messages[index] = &wire.ClientMessage{RequestId: round*futureReadCount + uint64(index), Body: &wire.ClientMessage_Read{Read: read}}
+		frame := &wire.ReadFrame{Number: round*futureFrameCount + uint64(index), Reads: read, MinSequence: heldSequence, IncludesResults: true}
+		switch {
+		case index == 0:
+			frame.MinSequence = 0
+		case index%fullFramePeriod == 0:
+			frame.Reads = fullReads
+		case index%fullFramePeriod == 1:
+			frame.MinSequence = math.MaxInt64
+		}
+		messages[index] = &wire.ClientMessage{RequestId: frame.Number, Body: &wire.ClientMessage_Read{Read: frame}}
 	}
 	for _, conn := range c.conns {
 		if conn.Send(messages...) == nil {
@@ -102,6 +115,10 @@ func (c *Client) sendToBackups(round uint64) {
 // sendConflictingRequests sends each replica another request under the same request number (W2).
 func (c *Client) sendConflictingRequests(round uint64) {
 	for member := range c.conns {
-		c.sendRequest(member, c.signMetadataUpdate(round, fmt.Sprint(member)))
+		request := c.signMetadataUpdate(round, fmt.Sprint(member))
+		c.replyMutex.Lock()
+		c.conflictingRequests[requestKey{member: member, number: round}] = request
+		c.replyMutex.Unlock()
+		c.sendRequest(member, request)
 	}
 }

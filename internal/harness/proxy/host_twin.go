@@ -1,12 +1,16 @@
 package proxy
 
 import (
+	cryptorand "crypto/rand"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/channel"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -22,6 +26,8 @@ const (
 	retiredKeyAnswer = "retired_key_answer"
 	// One in foreignBindingPeriod bindings has a correct member's retired key, and ends the connection.
 	foreignBindingPeriod = 4
+	// twinSession is the twin's only session with the eclipsed replica.
+	twinSession = 1
 )
 
 // hostTwin answers an eclipsed host as a Byzantine member. It takes its stale answers from an
@@ -35,6 +41,8 @@ type hostTwin struct {
 	staleEpoch *membership.Epoch // The eclipsed replica's; nil until its first answer.
 	boundKey   *certifiedKey
 	sentEpoch  wire.Digest
+	// tickets holds, by request ID, those of the frames that the twin was asked to relay.
+	tickets map[uint64][]byte
 }
 
 func (f *activeFault) serveHost(member int, host *transport.Conn) {
@@ -43,11 +51,12 @@ func (f *activeFault) serveHost(member int, host *transport.Conn) {
 		return
 	}
 	defer replica.Close()
-	const session = 1
-	if replica.Send(&wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: replica.SignSession(f.genesis.ClusterID, session, f.keys.operators[member])}}) != nil {
+	hostKey := signature.NewEd25519Signer(signature.GenerateKey(cryptorand.Reader))
+	session := channel.Exporter(replica.GetExporterValue()).SignSession(f.genesis.ClusterID, twinSession, f.keys.operators[member], hostKey)
+	if replica.Send(&wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: session}}) != nil {
 		return
 	}
-	t := &hostTwin{fault: f, member: member, host: host}
+	t := &hostTwin{fault: f, member: member, host: host, tickets: map[uint64][]byte{}}
 	go t.relayAnswers(replica)
 	for err == nil {
 		var message wire.ClientMessage
@@ -58,12 +67,37 @@ func (f *activeFault) serveHost(member int, host *transport.Conn) {
 		case *wire.ClientMessage_Ping:
 			err = host.Send(&wire.ReplicaMessage{RequestId: message.RequestId, Body: &wire.ReplicaMessage_Pong{Pong: true}})
 		case *wire.ClientMessage_Read:
-			body.Read.Session = session
-			err = replica.Send(&message)
+			if err = t.rewriteFrame(message.RequestId, body.Read); err == nil {
+				err = replica.Send(&message)
+			}
 		case *wire.ClientMessage_Write:
 			t.forgeWriteReply(message.RequestId, body.Write)
 		}
 	}
+}
+
+// rewriteFrame makes the host's frame a direct one of the twin's own session.
+func (t *hostTwin) rewriteFrame(requestID uint64, frame *wire.ReadFrame) error {
+	reads, err := wire.SplitPacked(nil, frame.Reads)
+	if err != nil {
+		return err
+	}
+	frame.Reads = nil
+	for _, encoded := range reads {
+		var read wire.Read
+		if err := read.UnmarshalVT(encoded); err != nil {
+			return err
+		}
+		read.Session = twinSession
+		for _, watch := range read.WatchReads {
+			watch.Session = twinSession
+		}
+		frame.Reads = wire.AppendPacked(frame.Reads, &read)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.tickets[requestID], frame.Tickets = frame.Tickets, nil
+	return nil
 }
 
 func receiveMessage(conn *transport.Conn, message interface{ UnmarshalVT([]byte) error }) error {
@@ -85,33 +119,55 @@ func (t *hostTwin) relayAnswers(replica *transport.Conn) {
 		switch body := message.Body.(type) {
 		case *wire.ReplicaMessage_Epoch:
 			t.staleEpoch, _ = t.fault.keys.pool.DecodeEpoch(body.Epoch) // Nil suppresses the answers.
-		case *wire.ReplicaMessage_ReadAnswer:
-			t.sendAnswer(&message, body.ReadAnswer)
+		case *wire.ReplicaMessage_ReadReply:
+			t.sendAnswers(&message, body.ReadReply)
 		}
+		delete(t.tickets, message.RequestId)
 		t.mutex.Unlock()
 	}
 }
 
-// sendAnswer requires t.mutex.
-func (t *hostTwin) sendAnswer(message *wire.ReplicaMessage, answer *wire.ReadAnswer) {
+// sendAnswers requires t.mutex, and the eclipsed replica's reply to a direct frame.
+func (t *hostTwin) sendAnswers(message *wire.ReplicaMessage, reply *wire.ReadReply) {
 	key := t.findStaleKey()
 	if key == nil {
 		return
 	}
+	answer := reply.Answers[0]
+	answer.Member = uint32(t.member)
 	epoch, current := t.staleEpoch, t.fault.keys.getCurrentEpoch()
 	kind := answerKinds[time.Now().UnixNano()/int64(answerPeriod)%int64(len(answerKinds))]
 	switch {
 	case kind == forgedAnswer:
-		answer.Result = wire.Encode(&wire.QueryResult{Code: wire.Code_CODE_NOT_FOUND, Value: &wire.KeyValue{Code: wire.Code_CODE_NOT_FOUND}})
-		digest := operation.ComputeResultDigest(answer.Result)
-		answer.ResultDigest = digest[:]
+		forgeNotFound(answer)
 	case kind == retiredKeyAnswer && t.fault.keys.findActiveKey(t.member, current.Number, true) != key:
 		epoch, answer.EpochDigest = current, current.Digest[:]
 		t.offerForeignBinding()
 	default:
 		kind = staleAnswer
 	}
+	// As a relay it also speaks for each ticket's member, with the only MAC of that member's key that it has.
+	for encoded := range slices.Chunk(t.tickets[message.RequestId], wire.RelayTicketSize) {
+		ticket := wire.DecodeRelayTicket(encoded)
+		reply.Answers = append(reply.Answers, &wire.FrameAnswer{
+			Member: uint32(ticket.Member), EpochDigest: answer.EpochDigest, Sequence: answer.Sequence, Selection: answer.Selection,
+			Statements: answer.Statements, Mac: ticket.MAC[:],
+		})
+	}
 	t.sendBoundReply(kind, key, epoch, message)
+}
+
+func forgeNotFound(answer *wire.FrameAnswer) {
+	result := &wire.QueryResult{Code: wire.Code_CODE_NOT_FOUND, Value: &wire.KeyValue{Code: wire.Code_CODE_NOT_FOUND}}
+	digest, includesResults := operation.ComputeResultDigest(wire.Encode(result)), len(answer.Results) > 0
+	answer.Results = nil
+	for position := range answer.GetStatementCount() {
+		statement := answer.GetStatement(position)
+		*statement = wire.NewStatement(statement.GetLastChange(), digest[:])
+		if includesResults {
+			answer.Results = wire.AppendPacked(answer.Results, result)
+		}
+	}
 }
 
 // offerForeignBinding tries to speak for a correct member on the Byzantine member's channel.
@@ -126,7 +182,7 @@ func (t *hostTwin) offerForeignBinding() {
 	}
 }
 
-// forgeWriteReply signs a success for a write that no replica has received.
+// forgeWriteReply signs a success for each write of a request that no replica has received.
 func (t *hostTwin) forgeWriteReply(requestID uint64, encoded []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -136,8 +192,11 @@ func (t *hostTwin) forgeWriteReply(requestID uint64, encoded []byte) {
 		return
 	}
 	block := operation.NewBlock(operation.BlockHeader{Epoch: t.staleEpoch.Number, Sequence: t.staleEpoch.ParentSequence + 1}, []*operation.Request{request})
-	result := wire.Encode(&wire.Result{Code: wire.Code_CODE_OK, IsRecorded: true, Sequence: block.Sequence})
-	proof := operation.NewBlockResults(t.staleEpoch.Digest, block, [][]byte{result}).BuildProof(0)
+	results := make([][]byte, len(request.Writes))
+	for index := range results {
+		results[index] = wire.Encode(&wire.Result{Code: wire.Code_CODE_OK, IsRecorded: true, Sequence: block.Sequence, Index: uint32(index)})
+	}
+	proof := operation.NewBlockResults(t.staleEpoch.Digest, block, results).BuildRangeProof(0)
 	reply := &wire.WriteReply{Proof: proof, Signature: key.Signer.Sign(operation.BuildExecutedBytes(clusterID, proof.Executed))}
 	t.sendBoundReply("forged_write_reply", key, t.staleEpoch, &wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_WriteReply{WriteReply: reply}})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/operation"
-	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -83,7 +82,10 @@ type adversary struct {
 	// forgedSnapshot is a well-formed state that no correct replica has.
 	forgedSnapshot *mvcc.Snapshot
 	earlierLocks   []*wire.Certificate
-	earlierReplies map[replyKey]quorum.ReadReply
+	// earlierReplies holds the first answer to each encoded query.
+	earlierReplies map[string]*wire.ReadAnswer
+	// earlierRelayRequests holds tickets, by member.
+	earlierRelayRequests [wire.MaxMemberCount][]*wire.RelayRequest
 	// earlierRequests holds client requests to order again.
 	earlierRequests []*operation.Request
 }
@@ -98,7 +100,7 @@ func newAdversary(s *Simulation) *adversary {
 		forgedChildren: map[wire.Digest]*operation.Block{},
 		forgedBlocks:   map[wire.Digest]*operation.Block{},
 		forgedDigests:  map[uint64]wire.Digest{},
-		earlierReplies: map[replyKey]quorum.ReadReply{},
+		earlierReplies: map[string]*wire.ReadAnswer{},
 	}
 	if len(s.options.Liars) > 0 {
 		a.drawPlan()

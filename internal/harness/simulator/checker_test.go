@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -41,7 +40,7 @@ func TestChecksCanFail(t *testing.T) {
 			s.checkStatus(s.companies[0].machine.process, &wire.Status{Checkpoints: []*wire.Checkpoint{{Sequence: 1, StateDigest: otherDigest}}})
 		}},
 		"other result root": {RuleFork, func(s *Simulation, write *Write) {
-			executed := write.collector.GetOutcome().Receipt.Proof.Executed.CloneVT()
+			executed := write.core.Outcome.Executed.CloneVT()
 			executed.ResultRoot = otherDigest
 			s.checkExecuted("r0", executed)
 		}},
@@ -53,7 +52,7 @@ func TestChecksCanFail(t *testing.T) {
 		"not found after a saved write": {RuleLinearizability, func(s *Simulation, _ *Write) {
 			read := s.Get(0)
 			read.Result = &wire.QueryResult{Code: wire.Code_CODE_NOT_FOUND, Value: &wire.KeyValue{Code: wire.Code_CODE_NOT_FOUND}}
-			s.checkRead(read, quorum.ReadOutcome{Epoch: s.genesis.Epoch})
+			s.checkRead(read, s.genesis.Epoch)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -97,7 +97,7 @@ func (s *Simulation) requireGoal(limit time.Duration, goal string, isDone func()
 
 func (s *Simulation) isServing(target *machine, sequence uint64) bool {
 	running := target.process
-	if running == nil || running.findBoundKey() == nil || target.company.isSuspensionPending {
+	if running == nil || !running.canServe() || target.company.isSuspensionPending {
 		return false
 	}
 	status := running.getStatus()
@@ -111,7 +111,7 @@ func (s *Simulation) describeCluster() string {
 		if running := target.process; running != nil {
 			status := running.getStatus()
 			state = fmt.Sprintf("epoch=%d view=%d committed=%d executed=%d is_recovering=%t is_serving=%t",
-				status.Epoch.Number, status.View, status.CommittedSequence, status.ExecutedSequence, status.IsRecovering, running.findBoundKey() != nil)
+				status.Epoch.Number, status.View, status.CommittedSequence, status.ExecutedSequence, status.IsRecovering, running.canServe())
 		}
 		lines = append(lines, fmt.Sprintf("  %s: is_byzantine=%t is_faulty=%t %s", target.name, target.isByzantine, s.isFaulty(target.company), state))
 	}

@@ -269,7 +269,7 @@ func (s *Simulation) injectEclipse(target *machine) func() {
 		}
 	}
 	victim := drawElement(s.random, s.clients...)
-	s.adversary.replyStrategy = copyLaggingReplica
+	s.adversary.replyStrategy, victim.isRelayBlocked = copyLaggingReplica, s.random.drawBool(0.5)
 	for member, owner := range s.companies {
 		if !isInside[member] && !owner.machine.isByzantine {
 			victim.blockedMembers.Add(member)
@@ -289,6 +289,13 @@ func (s *Simulation) injectConnectionReset(target *machine) func() {
 	for _, open := range s.listOutboundConnections(target.process, -1) {
 		if s.random.drawBool(0.6) {
 			s.closeConnection(open)
+		}
+	}
+	if target.process != nil {
+		for _, open := range target.process.sockets {
+			if s.random.drawBool(0.6) {
+				open.Close()
+			}
 		}
 	}
 	return nil

@@ -26,7 +26,7 @@ func (a *adversary) findSigner(epochNumber uint64, member int) signature.Signer 
 	s := a.simulation
 	for number := int(min(epochNumber, s.ledger.getLatestEpoch().Number)); number >= 0; number-- {
 		if key := s.ledger.epochs[number].GetActiveKey(member); key != nil && (a.isLiar(member) || s.isRetired(member, key)) {
-			return s.signers[string(key)]
+			return s.signers[string(key)].Signer
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/frontend"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/pki"
@@ -78,16 +79,17 @@ func (s *Simulation) issueSigningKey(owner *company, generation uint64) node.Sig
 }
 
 func (s *Simulation) registerSigningKey(key pkitest.Key, generation uint64) node.SigningKey {
-	s.signers[string(key.Signer.GetPublicKey())] = key.Signer
+	s.signers[string(key.Signer.GetPublicKey())] = key.Credential
 	return node.SigningKey{Signer: key.Signer, Chain: key.Chain, NotAfter: key.Identity.NotAfter, Generation: generation}
 }
 
-// issueBinding certifies a channel key and a memory-only signing key. The simulator has no TLS, so it
-// builds the value that membership.VerifyBinding would return.
-func (s *Simulation) issueBinding(owner *company) *membership.Binding {
+// issueBinding certifies a channel key and a memory-only signing key. Peer connections have no
+// exporter value, so it builds the value that membership.VerifyBinding would return.
+func (s *Simulation) issueBinding(owner *company) (*membership.Binding, *frontend.Credentials) {
 	now := s.readCompanyClock(owner)
 	channel, signing := owner.Issue(pki.RoleReplicaChannel, "", now), owner.Issue(pki.RoleReplicaSigning, "", now)
-	return &membership.Binding{Member: owner.Index, Channel: channel.Identity, Signing: signing.Identity, NotAfter: channel.Identity.NotAfter}
+	return &membership.Binding{Member: owner.Index, Channel: channel.Identity, Signing: signing.Identity, NotAfter: channel.Identity.NotAfter},
+		&frontend.Credentials{Channel: channel.Credential, PeerSigning: signing.Credential, NotAfter: channel.Identity.NotAfter}
 }
 
 // startMachine starts a process as soon as the issuer answers, unless one is running.
@@ -134,6 +136,9 @@ func (s *Simulation) stopMachine(target *machine, recordCount int, isPowerLoss b
 	s.statistics.CrashCount++
 	if !isPowerLoss {
 		s.closeOutboundConnections(stopped)
+		for _, open := range stopped.sockets {
+			open.Close()
+		}
 	}
 	target.process = nil
 	target.disk = target.disk.copyWithRecords(recordCount)

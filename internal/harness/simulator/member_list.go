@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/membership"
-	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -155,33 +154,6 @@ func (s *Simulation) installTrustFile(target *machine, members *membership.Membe
 	if members.Version > target.trustedMembers.Version {
 		target.trustedMembers = members
 	}
-}
-
-// sendMemberList states a later member list to a client. A liar may state one that nobody approved,
-// which only the rule of f+1 members rejects here.
-func (p *process) sendMemberList(receiver *client) {
-	s, stated := p.simulation, p.node.GetServingState().Epoch.MemberList
-	if len(s.plannedLists) > 1 && s.adversary.lies.LiesToClients && s.adversary.isLiar(p.member) {
-		stated, _ = receiver.members.BuildNextList(receiver.members.Members)
-	}
-	if stated.Version <= receiver.members.Version {
-		return
-	}
-	statement := quorum.MemberListStatement{Members: stated, NotAfter: p.binding.NotAfter}
-	s.sendToClient(receiver, p.member, func() {
-		receiver.statements[p.member] = statement
-		chosen := quorum.ChooseMemberList(receiver.members, receiver.statements, s.GetTime())
-		if chosen == receiver.members {
-			return
-		}
-		if !s.ledger.getLatestEpoch().Includes(chosen) {
-			s.failf(RuleRetiredKey, "%s adopted a member list of version=%d that the log does not hold", receiver.name, chosen.Version)
-		}
-		s.tracef("%s adopts member list version=%d", receiver.name, chosen.Version)
-		receiver.members = chosen
-		receiver.selector.SetMemberList(chosen)
-		clear(receiver.statements)
-	})
 }
 
 // checkMemberListSteps requires that a client can derive next from the approvals in the log.

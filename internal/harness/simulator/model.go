@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
-	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -78,14 +78,18 @@ func (state *modelState) applyTransaction(transaction *wire.Transaction) wire.Co
 func (s *Simulation) applyToModel(block *operation.Block, encodedResults [][]byte) {
 	state := s.model.getLatestState()
 	state.sequence = block.Sequence
-	for index, request := range block.Requests {
-		write, result := s.model.writes[request.Digest], &wire.Result{}
+	var attempts []operation.Write
+	for _, request := range block.Requests {
+		attempts = append(attempts, request.Writes...)
+	}
+	for index, attempt := range attempts {
+		write, result := s.model.writes[attempt.Digest], &wire.Result{}
 		if err := result.UnmarshalVT(encodedResults[index]); err != nil {
 			s.failf(RuleReplicaFailure, "result at sequence=%d index=%d does not decode: %v", block.Sequence, index, err)
 		}
 		switch {
 		case write == nil:
-			if !request.IsMembershipCommand() {
+			if len(attempt.Body.MembershipCommand) == 0 {
 				s.failf(RuleExactlyOnce, "sequence=%d index=%d holds a transaction that no client signed", block.Sequence, index)
 			}
 		case !result.IsRecorded:
@@ -121,29 +125,28 @@ func (s *Simulation) checkUnrecordedResult(block *operation.Block, write *Write,
 }
 
 // checkReceipt checks an outcome that a client accepted.
-func (s *Simulation) checkReceipt(write *Write, outcome *quorum.WriteOutcome) {
-	proof := outcome.Receipt.Proof
+func (s *Simulation) checkReceipt(write *Write) {
+	outcome := write.core.Outcome
+	receipt := outcome.BuildReceipt(write.core.Index)
+	proof := receipt.Proof
 	s.checkExecuted("the receipt of "+write.name, proof.Executed)
-	if _, _, err := operation.VerifyReceipt(outcome.Receipt, s.genesis.ClusterID, write.members, s.verifier); err != nil {
-		s.failf(RuleRetiredKey, "the receipt of %s does not verify: %v", write.name, err)
-	}
-	if !outcome.Result.IsRecorded {
-		return
+	if result, _, err := operation.VerifyReceipt(receipt, s.genesis.ClusterID, s.ledger.getMembers(outcome.Epoch.Number), s.verifier); err != nil || !result.EqualVT(write.Result) {
+		s.failf(RuleRetiredKey, "the receipt of %s does not prove result %v: %v", write.name, write.Result, err)
 	}
 	if !bytes.Equal(proof.Result, write.recordedResult) {
-		s.failf(RuleExactlyOnce, "the receipt of %s has result %v, which the log does not hold", write.name, outcome.Result)
+		s.failf(RuleExactlyOnce, "the receipt of %s has result %v, which the log does not hold", write.name, write.Result)
 	}
-	if outcome.Result.Sequence <= write.startSequence {
-		s.failf(RuleLinearizability, "%s began after sequence=%d was observed and took effect at sequence=%d", write.name, write.startSequence, outcome.Result.Sequence)
+	if write.Result.Sequence <= write.startSequence {
+		s.failf(RuleLinearizability, "%s began after sequence=%d was observed and took effect at sequence=%d", write.name, write.startSequence, write.Result.Sequence)
 	}
-	s.model.observedSequence = max(s.model.observedSequence, outcome.Result.Sequence)
+	s.model.observedSequence = max(s.model.observedSequence, write.Result.Sequence)
 }
 
 // checkRead requires a state, no older than the start of the read, that gives the accepted result.
 // Choosing the earliest such state constrains later operations least.
-func (s *Simulation) checkRead(read *Read, outcome quorum.ReadOutcome) {
-	if epoch := s.ledger.findEpoch(outcome.Epoch.Number); epoch == nil || epoch.Digest != outcome.Epoch.Digest {
-		s.failf(RuleRetiredKey, "%s was accepted under a forged epoch=%d", read.name, outcome.Epoch.Number)
+func (s *Simulation) checkRead(read *Read, accepted *membership.Epoch) {
+	if epoch := s.ledger.findEpoch(accepted.Number); epoch == nil || epoch.Digest != accepted.Digest {
+		s.failf(RuleRetiredKey, "%s was accepted under a forged epoch=%d", read.name, accepted.Number)
 	}
 	states := s.model.states
 	firstIndex := len(states) - 1

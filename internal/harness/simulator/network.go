@@ -16,7 +16,7 @@ const (
 	idleTimeout = time.Second
 )
 
-// NetworkFaults are applied to each message independently, between replicas and to and from clients.
+// NetworkFaults are applied to each peer message independently. On a socket they only delay the stream.
 type NetworkFaults struct {
 	LossProbability        float64
 	DuplicationProbability float64
@@ -67,6 +67,7 @@ func (s *Simulation) maintainConnections() {
 		for _, sender := range s.machines {
 			if receiver.process != nil && sender.member != receiver.member {
 				s.maintainConnection(sender, receiver.process)
+				s.maintainRelayLink(receiver.process, sender)
 			}
 		}
 	}

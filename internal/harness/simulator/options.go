@@ -28,7 +28,10 @@ type Options struct {
 	NetworkLatency, DiskLatency time.Duration
 	LaneLatencies               [node.LaneCount]time.Duration
 
-	ClientCount int
+	// ClientCount is the number of hosts, and SessionCount that of the sessions on each.
+	ClientCount, SessionCount int
+	HasDirectReads            bool
+	CPUCosts                  CPUCosts
 	// OperationInterval is the mean pause between one client's reads, and half that between its writes.
 	OperationInterval time.Duration
 	ValuePaddingBytes int
@@ -65,6 +68,7 @@ func DefaultOptions(memberCount int) Options {
 		DiskLatency:              time.Millisecond,
 		LaneLatencies:            [node.LaneCount]time.Duration{200 * time.Microsecond, 5 * time.Millisecond, time.Millisecond},
 		ClientCount:              3,
+		SessionCount:             2,
 		OperationInterval:        100 * time.Millisecond,
 	}
 }
@@ -117,6 +121,9 @@ func DrawOptions(seed uint64) Options {
 	// A clock takes too long to slew back from twice the default limit.
 	if !slices.Contains(options.Faults, "clock_skew") && r.drawBool(0.5) {
 		options.MaxClockSkew = 30 * time.Second
+	}
+	if options.HasDirectReads = r.drawBool(0.1); r.drawBool(0.3) {
+		options.CPUCosts = CPUCosts{Message: 20 * time.Microsecond, Read: drawElement(r, 5*time.Microsecond, millisecond/2), Write: 50 * time.Microsecond}
 	}
 	return options
 }

@@ -52,7 +52,6 @@ func (s *Simulation) openProcess(target *machine) {
 		machine:       target,
 		simulation:    s,
 		startWallStep: target.company.wallStep,
-		server:        server{signedResults: map[wire.Digest]signedResult{}, waitingWrites: map[wire.Digest]*Write{}},
 		inbound:       make([]*connection, len(s.companies)),
 		durable:       durableState{blocks: map[wire.Digest]bool{}},
 	}
@@ -78,6 +77,7 @@ func (s *Simulation) openProcess(target *machine) {
 	}
 	target.process = p
 	p.renewBinding()
+	p.openFrontend()
 	p.scheduleFlush()
 }
 
@@ -175,14 +175,17 @@ func (p *process) flushEffects() {
 		if !p.isByzantine {
 			s.checkSignedBlock(p, block)
 		}
-		p.replyToWrites(block)
+	}
+	if len(effects.SignedBlocks)+len(effects.RefusedRequests) > 0 {
+		blocks, refused := slices.Clone(effects.SignedBlocks), slices.Clone(effects.RefusedRequests)
+		p.runOnCPU(func() { p.frontend.HandleOutcomes(blocks, refused, &p.worker.Effects) })
 	}
 	if effects.HasReadStateChanged {
 		if !p.isByzantine {
 			s.checkServingState(p)
 		}
 		p.followMembers()
-		p.retryHeldReads()
+		p.frontend.HandleReadStateChange(p.readClock())
 	}
 	if effects.KeyRequest != nil {
 		p.scheduleKeyCreation(effects.KeyRequest.Generation)
@@ -314,7 +317,8 @@ func (p *process) scheduleKeyCreation(generation uint64) {
 }
 
 func (p *process) renewBinding() {
-	p.binding, p.bindingTime, p.mustRebind = p.simulation.issueBinding(p.company), p.simulation.now, false
+	p.binding, p.credentials = p.simulation.issueBinding(p.company)
+	p.bindingTime, p.mustRebind = p.simulation.now, false
 }
 
 // contactIssuer reports the WAL position (C3) and renews the binding at half its lifetime.

@@ -46,4 +46,11 @@ func (r random) drawSubset(count int) []bool {
 	return flags
 }
 
+func (r random) drawSecret() (secret [32]byte) {
+	for index := range secret {
+		secret[index] = byte(r.Uint32())
+	}
+	return secret
+}
+
 func drawElement[T any](r random, elements ...T) T { return elements[r.IntN(len(elements))] }

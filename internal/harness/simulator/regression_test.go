@@ -211,9 +211,9 @@ func TestRestartRecordsTheAuditEntriesAfterTheCheckpointAgain(t *testing.T) {
 
 func TestOldDiskRecordsItsRecoveryBeforeAnythingElse(t *testing.T) {
 	s := startCluster(t, 4)
-	rollBack := s.SaveDisk(1)
+	rollBack, savedPosition := s.SaveDisk(1), s.machines[1].disk.getPosition()
 	requireSavedPut(t, s, 0)
-	require.NoError(t, s.RunFor(300*time.Millisecond))
+	waitUntil(t, s, func() bool { return savedPosition.IsBefore(s.companies[1].issuerPosition) })
 	rollBack()
 	oldCount := len(s.companies[1].machine.disk.records)
 	s.Start(1)

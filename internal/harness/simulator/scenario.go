@@ -35,13 +35,28 @@ func (s *Simulation) Put(key int) *Write {
 	return s.startWrite(s.clients[0], s.buildTransaction(s.buildPut(key, nil)), nil, longDeadline)
 }
 
+// PutFromIdleClient is Put from a client without an active write, so that no window delays it. It adds one if needed.
+func (s *Simulation) PutFromIdleClient(key int) *Write {
+	index := slices.IndexFunc(s.clients, func(sender *client) bool { return sender.activeWriteCount == 0 })
+	if index < 0 {
+		index = len(s.clients)
+		s.addClient()
+	}
+	return s.startWrite(s.clients[index], s.buildTransaction(s.buildPut(key, nil)), nil, longDeadline)
+}
+
+// addClient adds a host with the first client's first identity.
+func (s *Simulation) addClient() {
+	s.clients = append(s.clients, s.newClient(fmt.Sprintf("c%d", len(s.clients)), s.clients[0].keys[0]))
+}
+
 // Get starts a read of a key below KeyCount, from the first client.
 func (s *Simulation) Get(key int) *Read { return s.startRead(s.clients[0], buildGet(key)) }
 
 // BlockClients cuts every client off from members, and from no other, until the next Heal.
 func (s *Simulation) BlockClients(members ...int) {
 	for _, sender := range s.clients {
-		sender.blockedMembers = 0
+		sender.blockedMembers, sender.isRelayBlocked = 0, true
 		for _, member := range members {
 			sender.blockedMembers.Add(member)
 		}
@@ -215,7 +230,7 @@ func (s *Simulation) GetSigner(publicKey []byte) signature.Signer {
 	if !isKnown {
 		panic(fmt.Sprintf("no signing key has public_key=%x", publicKey))
 	}
-	return signer
+	return signer.Signer
 }
 
 // SignBallot returns a vote under the member's active key in the ballot's epoch.

@@ -73,6 +73,7 @@ func TestClusterThatHaltedAtBlockOfPreviousEpochResumes(t *testing.T) {
 			dropMessages(s, func(Packet) bool { return true })
 			require.NoError(t, s.RunFor(20*time.Millisecond))
 			revocation := s.RevokeKey(0, 3, s.genesis.Epoch.GetActiveKey(3))
+			waitUntil(t, s, func() bool { return revocation.Request != nil })
 			for member := range 7 {
 				s.Kill(member)
 			}

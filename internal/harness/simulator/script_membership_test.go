@@ -86,7 +86,7 @@ func TestM2ReadsAndKeyErasureWaitForHandOver(t *testing.T) {
 	server, oldKey := s.companies[3].machine.process, s.GetEpochs()[0].GetActiveKey(3)
 	hasOldKey := func() bool { return hasKeyOnDisk(s, 3, oldKey) }
 	readKey := func() error {
-		_, err := server.node.Read(s.clients[0].key.Identity, buildGet(0), math.MaxUint64, true)
+		_, err := server.node.Read(s.clients[0].keys[0].Identity, buildGet(0), math.MaxUint64, true)
 		return err
 	}
 	_, allowStatuses := dropMessages(s, func(packet Packet) bool { return packet.To == 3 && isMessageKind(packet, "status") })

@@ -20,7 +20,7 @@ func TestV5OverloadedPrimaryIsNotSuspected(t *testing.T) {
 	// About 60 MiB/s are offered to replicas that execute about 15 MiB/s.
 	var writes []*Write
 	for range 110 {
-		writes = append(writes, s.Put(0))
+		writes = append(writes, s.PutFromIdleClient(0))
 		require.NoError(t, s.RunFor(4*time.Millisecond))
 	}
 	startTime, timeout := s.GetTime(), s.GetStatus(1).Timeout

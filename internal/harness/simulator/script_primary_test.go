@@ -72,7 +72,7 @@ func TestPrimaryLeavesOutCorrectReplicasWhileLiarsIgnoreClients(t *testing.T) {
 	for range writeCount {
 		// The receipt needs the signatures of both replicas that were left out, and must not wait for a retry.
 		write := s.Put(0)
-		require.NoError(t, s.RunUntil(writeRetryInterval, func() bool { return write.IsDone }))
+		require.NoError(t, s.RunUntil(400*time.Millisecond, func() bool { return write.IsDone }))
 	}
 	requireVersion(t, s, 0, 1+writeCount)
 	require.Positive(t, *droppedCount)

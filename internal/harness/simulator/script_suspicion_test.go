@@ -37,7 +37,7 @@ func measureLongestWrite(t *testing.T, s *Simulation, duration time.Duration) (l
 	for range duration / (5 * time.Millisecond) {
 		startTime := s.now
 		activeCount++
-		s.Put(0).onDone = func() { longest, activeCount = max(longest, s.now-startTime), activeCount-1 }
+		s.PutFromIdleClient(0).onDone = func() { longest, activeCount = max(longest, s.now-startTime), activeCount-1 }
 		require.NoError(t, s.RunFor(5*time.Millisecond))
 	}
 	waitUntil(t, s, func() bool { return activeCount == 0 })
@@ -50,7 +50,7 @@ func keepWritesActive(s *Simulation, activeCount, totalCount int) (doneCount *in
 	var startWrite func()
 	startWrite = func() {
 		if totalCount--; totalCount >= 0 {
-			s.Put(0).onDone = func() { *doneCount++; startWrite() }
+			s.PutFromIdleClient(0).onDone = func() { *doneCount++; startWrite() }
 		}
 	}
 	for range activeCount {

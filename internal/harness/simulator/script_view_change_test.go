@@ -166,6 +166,7 @@ func TestLoneSuspicionChangesNoViewAndStopsNoVote(t *testing.T) {
 	options.Limits = node.DefaultLimits()
 	s := startClusterWithOptions(t, options)
 	s.StartWorkload()
+	s.BlockClients(3) // A request that waits there could raise V5 first.
 	dropMessages(s, func(packet Packet) bool { return packet.To == 3 && !isMessageKind(packet, "status") })
 	require.NoError(t, s.RunFor(time.Second))
 	require.True(t, hasNotice(s, 3, node.NoticePrimarySuspected, "V4"))
@@ -193,6 +194,9 @@ func TestPrimaryRestartsInMidBlockWithoutFurtherTraffic(t *testing.T) {
 			point := &CrashPoint{Member: 0, IsMatch: isMatch, IsRecordSynced: true, RestartDelay: time.Millisecond}
 			s.AddCrashPoint(point)
 			write := s.Put(0)
+			waitUntil(t, s, func() bool {
+				return point.HasFired && s.machines[1].process.frontend.Counters.WriteCount.Load()+s.machines[2].process.frontend.Counters.WriteCount.Load() == 4
+			})
 			s.BlockClients(0, 1, 2, 3)
 			waitUntil(t, s, func() bool {
 				return point.HasFired && write.recordedResult != nil && min(s.GetStatus(0).ExecutedSequence, s.GetStatus(1).ExecutedSequence, s.GetStatus(2).ExecutedSequence) == s.GetCommittedSequence()

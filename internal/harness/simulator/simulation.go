@@ -46,8 +46,13 @@ type Simulation struct {
 	network   network
 	adversary *adversary
 	// signers holds every signing key that was issued, by public key.
-	signers                  map[string]signature.Signer
-	sessionCount, valueCount uint64
+	signers    map[string]membership.Credential
+	valueCount uint64
+	// hosts holds the clients and the operators.
+	hosts            []*client
+	writesByDeadline map[int64]*Write
+	// inFlightMessageCount counts the messages that sockets have sent and not read.
+	inFlightMessageCount int
 
 	isInjectingFaults, hasSentBurst bool
 	// faultEnds undo the faults that are in effect.
@@ -87,11 +92,13 @@ func New(options Options) *Simulation {
 		plannedLists: []*membership.MemberList{cluster.Genesis.Epoch.MemberList},
 		verifier:     signature.NewVerifier(verifierCapacity),
 		network:      network{blockedLinks: map[link]bool{}},
-		signers:      map[string]signature.Signer{},
+		signers:      map[string]membership.Credential{},
 		model:        model{states: []modelState{{}}, writes: map[wire.Digest]*Write{}},
 		commitCounts: map[string]int{},
 		enteredViews: map[uint64]bool{},
 		traceHash:    sha256.New(),
+
+		writesByDeadline: map[int64]*Write{},
 	}
 	s.tracef("options %v", options)
 	var err error
@@ -102,8 +109,11 @@ func New(options Options) *Simulation {
 		s.addCompany(source)
 	}
 	for index := range options.ClientCount {
-		name := fmt.Sprintf("c%d", index)
-		s.clients = append(s.clients, s.newClient(name, cluster.Companies[0].IssueFor(pki.RoleOperator, name, cluster.Time, pkitest.LongLifetime)))
+		keys := make([]pkitest.Key, options.SessionCount)
+		for session := range keys {
+			keys[session] = cluster.Companies[0].IssueFor(pki.RoleOperator, fmt.Sprintf("c%d-%d", index, session), cluster.Time, pkitest.LongLifetime)
+		}
+		s.clients = append(s.clients, s.newClient(fmt.Sprintf("c%d", index), keys...))
 	}
 	s.adversary = newAdversary(s)
 	if len(options.Twins) > 0 {
@@ -238,7 +248,7 @@ type Outcome struct {
 // GetOutcome summarizes the simulation so far.
 func (s *Simulation) GetOutcome() Outcome {
 	statistics := s.statistics
-	statistics.SeedCount, statistics.SimulatedTime = 1, s.now
+	statistics.SeedCount, statistics.SimulatedTime, statistics.RejectedReplyCount = 1, s.now, int(s.countRejectedReplies())
 	statistics.ViewChangeCount, statistics.BarrierCount, statistics.BlockCount = len(s.enteredViews), len(s.ledger.epochs)-1, len(s.ledger.entries)
 	return Outcome{Seed: s.options.Seed, Failure: s.failure, Statistics: statistics, TraceHash: wire.Digest(s.traceHash.Sum(nil))}
 }

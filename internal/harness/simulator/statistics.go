@@ -15,6 +15,8 @@ type Statistics struct {
 	EventCount, BlockCount, CrashCount, FaultCount int
 	// WriteCount and ReadCount count the operations that clients accepted.
 	WriteCount, ReadCount int
+	// WriteFrameCount counts the requests with several writes.
+	WriteFrameCount int
 	// RepeatedRequestCount counts the executions of a request that already had an outcome.
 	RepeatedRequestCount int
 	// LieCount counts the messages and replies that the adversary changed, added or withheld.
@@ -42,6 +44,7 @@ func (s *Statistics) Add(other Statistics) {
 	s.FaultCount += other.FaultCount
 	s.WriteCount += other.WriteCount
 	s.ReadCount += other.ReadCount
+	s.WriteFrameCount += other.WriteFrameCount
 	s.RepeatedRequestCount += other.RepeatedRequestCount
 	s.LieCount += other.LieCount
 	s.RejectedMessageCount += other.RejectedMessageCount

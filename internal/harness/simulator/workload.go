@@ -44,33 +44,54 @@ func buildGetOfAllKeys() *wire.Query {
 	return &wire.Query{Kind: &wire.Query_MultiGet{MultiGet: query}}
 }
 
-// StartWorkload makes every client issue random writes and random reads, one of each at a time, so
-// that a stalled write does not stop its reads.
+// StartWorkload makes every client issue random writes and random reads, one group of each at a time, so
+// that a stalled write does not stop its reads. The operations of a group share a frame.
 func (s *Simulation) StartWorkload() {
 	for _, sender := range s.clients {
-		s.scheduleWrite(sender)
-		s.scheduleRead(sender)
+		s.scheduleWrites(sender)
+		s.scheduleReads(sender)
 	}
 }
 
-func (s *Simulation) scheduleWrite(sender *client) {
+func (s *Simulation) drawGroupSize() int {
+	if s.options.ValuePaddingBytes > 0 {
+		return 1 // Large values make a group costly.
+	}
+	return drawElement(s.random, 1, 1, 2, 4)
+}
+
+func (s *Simulation) scheduleWrites(sender *client) {
 	s.scheduleAfter(s.random.drawDuration(0, 4*s.options.OperationInterval), func() {
-		timeout := drawElement(s.random, 300*time.Millisecond, 2*time.Second, longDeadline)
-		s.startWrite(sender, s.drawTransaction(sender, s.random.IntN(KeyCount)), nil, timeout).onDone = func() { s.scheduleWrite(sender) }
+		activeCount := s.drawGroupSize()
+		for range activeCount {
+			timeout := drawElement(s.random, 300*time.Millisecond, 2*time.Second, longDeadline)
+			s.queueWrite(sender, s.drawTransaction(sender, s.random.IntN(KeyCount)), nil, timeout).onDone = func() {
+				if activeCount--; activeCount == 0 {
+					s.scheduleWrites(sender)
+				}
+			}
+		}
+		s.flushClient(sender)
 	})
 }
 
-func (s *Simulation) scheduleRead(sender *client) {
+func (s *Simulation) scheduleReads(sender *client) {
 	s.scheduleAfter(s.random.drawDuration(0, 2*s.options.OperationInterval), func() {
-		key := s.random.IntN(KeyCount)
-		list := &wire.Query{Kind: &wire.Query_List{List: &wire.ListQuery{Prefix: namespace + "/"}}}
-		read := s.startRead(sender, drawElement(s.random, buildGet(key), buildGet(key), buildGetOfAllKeys(), list))
-		read.onDone = func() {
-			if value := read.Result.Value; value != nil {
-				sender.knownVersions[key] = value.CurrentVersion
+		activeCount := s.drawGroupSize()
+		for range activeCount {
+			key := s.random.IntN(KeyCount)
+			list := &wire.Query{Kind: &wire.Query_List{List: &wire.ListQuery{Prefix: namespace + "/"}}}
+			read := s.queueRead(sender, drawElement(s.random, buildGet(key), buildGet(key), buildGetOfAllKeys(), list))
+			read.onDone = func() {
+				if value := read.Result.Value; value != nil {
+					sender.knownVersions[key] = value.CurrentVersion
+				}
+				if activeCount--; activeCount == 0 {
+					s.scheduleReads(sender)
+				}
 			}
-			s.scheduleRead(sender)
 		}
+		s.flushClient(sender)
 	})
 }
 

@@ -1,0 +1,190 @@
+package clientcore
+
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/fairqueue"
+)
+
+// laneKind separates requests that must not wait for each other.
+type laneKind int
+
+const (
+	smallReads laneKind = iota
+	// bulkReads are all but gets and data key checks, and the gets of a session whose last value was large.
+	bulkReads
+	// commands are the writes that change access or membership. They are never refused.
+	commands
+	// companyWrites has one lane per company, because a frame is ordered as one company's.
+	companyWrites
+	laneKindCount
+)
+
+const (
+	// A window holds one frame per frameSpacing of the round trip, up to maxWindow.
+	frameSpacing = 2 * time.Millisecond
+	maxWindow    = 32
+)
+
+// spareFrames widens a window while its frames are fast, so that a light load never waits.
+var spareFrames = [laneKindCount]int{smallReads: 1, bulkReads: 3, commands: 3, companyWrites: 3}
+
+// sessionShare is in bytes, and each operation costs operationOverheadBytes more than its own.
+var sessionShare = fairqueue.Share{Quantum: 4 << 10, MaxDebt: 64 << 10}
+
+const operationOverheadBytes = 1 << 10
+
+// Owner is the caller of an operation.
+type Owner interface {
+	// IsAbandoned reports that the caller is about to cancel the operation, so it must not be sent.
+	IsAbandoned() bool
+}
+
+// Operation is the part that reads, writes and calls share.
+type Operation struct {
+	Owner Owner
+	// Err is set at the completion of an operation that has no result.
+	Err error
+
+	session   *Session
+	lane      *lane // Nil for a call.
+	read      *Read
+	write     *Write
+	startTime time.Time
+	// position is nil unless the operation waits in its session's flow.
+	position fairqueue.Position
+	isDone   bool
+}
+
+// IsDone reports that the operation has completed or was canceled.
+func (o *Operation) IsDone() bool { return o.isDone }
+
+func (o *Operation) getFlow() *operationFlow { return &o.session.flows[o.lane.kind] }
+
+type operationFlow = fairqueue.Flow[*Operation]
+
+// lane holds the requests of one kind that wait for a frame, fairly by session.
+type lane struct {
+	kind  laneKind
+	queue operationFlow
+	// outstandingCount covers the operations that wait and those in frames.
+	outstandingCount, queuedCount, frameCount int
+	isCongested                               bool
+	overload                                  overloadDetector
+
+	// retries wait for the budget. While isBlocked, so does the whole lane.
+	retries   []*Operation
+	isBlocked bool
+	// isProbing limits a frame to one read, after one that the cluster could not answer at all.
+	isProbing bool
+}
+
+func (h *Host) startOperation(o *Operation, session *Session, target *lane) {
+	o.session, o.lane, o.startTime, h.lastSession = session, target, h.now, session
+	if target.queue.IsEmpty() {
+		target.overload.blockTime = h.now
+	}
+	target.outstandingCount++
+	target.queuedCount++
+	o.position = o.getFlow().PushBack(o)
+}
+
+func (o *Operation) leaveQueue() {
+	if o.position != nil {
+		o.getFlow().Remove(o.position)
+		o.position = nil
+		o.lane.queuedCount--
+	}
+}
+
+// returnToQueue puts the operation ahead of its session's others, which are younger.
+func (o *Operation) returnToQueue() {
+	if !o.isDone && o.position == nil {
+		o.position = o.getFlow().PushFront(o)
+		o.lane.queuedCount++
+	}
+}
+
+// Cancel ends an operation without a completion. A frame that holds it stays in flight.
+func (h *Host) Cancel(o *Operation) {
+	switch {
+	case o.isDone:
+	case o.lane == nil:
+		h.callCount--
+	default:
+		o.leaveQueue()
+		o.lane.outstandingCount--
+	}
+	o.isDone = true
+}
+
+func (h *Host) completeOperation(o *Operation, err error) {
+	if !o.isDone {
+		h.Cancel(o)
+		o.Err, h.effects.Completed = err, append(h.effects.Completed, o)
+	}
+}
+
+// peekOperation returns the operation to send next, or nil.
+func (h *Host) peekOperation(source *lane) *Operation {
+	for !source.queue.IsEmpty() {
+		switch next, _ := source.queue.Peek(); {
+		case next.session.isClosed:
+			h.completeOperation(next, ErrClosed)
+		case next.Owner.IsAbandoned():
+			next.leaveQueue()
+		default:
+			return next
+		}
+	}
+	return nil
+}
+
+// takeOperation moves the result of peekOperation into a frame.
+func (o *Operation) takeOperation(byteCount int) {
+	o.getFlow().Charge(int64(byteCount + operationOverheadBytes))
+	o.leaveQueue()
+}
+
+func (h *Host) getWindow(current *lane) int {
+	window := 1 + int(h.roundTrip/frameSpacing)
+	if !current.isCongested {
+		window += spareFrames[current.kind]
+	}
+	if current.kind == bulkReads { // Their replies must fit the replica's send queue.
+		return min(window, 1+spareFrames[bulkReads])
+	}
+	return min(window, maxWindow)
+}
+
+// dispatchLane sends nothing without a quorum of connections, so the backlog later leaves in full frames.
+func (h *Host) dispatchLane(current *lane) {
+	if !h.hasQuorum(h.getUsableMembers()) {
+		return
+	}
+	// A retry that does not block its lane leaves half of the budget to those that do.
+	if (current.isBlocked || len(current.retries) > 0) && h.takeRetry(current.isBlocked) {
+		for index := range current.retries {
+			current.retries[len(current.retries)-1-index].returnToQueue()
+		}
+		current.retries, current.isBlocked = nil, false
+	}
+	for !current.isBlocked && current.frameCount < h.getWindow(current) && h.peekOperation(current) != nil {
+		if current.kind >= commands {
+			h.sendWriteFrame(current)
+		} else if !h.sendReadFrame(current) {
+			return
+		}
+		current.frameCount++
+		current.overload.blockTime = h.now
+	}
+}
+
+// recordFrame takes a frame that was answered, and the start of its oldest operation.
+func (h *Host) recordFrame(current *lane, sendTime, startTime time.Time, isFull bool) {
+	// A write takes up to four round trips.
+	floor := 4 * h.roundTrip
+	current.isCongested, current.isBlocked, current.isProbing = h.now.Sub(sendTime) > floor+minTimeout, false, false
+	current.overload.recordFrame(h.now, h.now.Sub(startTime) > floor+targetWait, isFull, current.outstandingCount)
+	h.budget.recordSuccess()
+}

@@ -1,0 +1,117 @@
+package clientcore
+
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// targetWait is how long a request may wait in an overloaded host.
+	targetWait = 50 * time.Millisecond
+	// An overload is at least minSlowFrameCount slow frames in a row, over at least minOverloadDuration.
+	// A stall is not one, because no frame completes during it.
+	minSlowFrameCount   = 4
+	minOverloadDuration = 300 * time.Millisecond
+
+	// The budget holds retryBurst retries. It gains one per retryInterval, and one per successesPerRetry frames.
+	retryBurst        = 8
+	retryInterval     = 250 * time.Millisecond
+	successesPerRetry = 10
+)
+
+// overloadDetector decides when a lane refuses new requests. A refusal in the host is free, and one in a
+// replica costs nearly as much as an answer.
+type overloadDetector struct {
+	// blockTime is when the lane last sent a frame or began to queue.
+	blockTime time.Time
+	// slowTime is when the first of slowFrameCount slow frames completed.
+	slowTime       time.Time
+	slowFrameCount int
+	// hasFlood reports the refusal, since the last frame, of a session with more waiting requests than there are
+	// waiting sessions. Such a frame counts as full, because only the refusals kept it from filling.
+	wasFrameFull, hasFlood bool
+	// peakCount is the most operations that were outstanding when the overload began, and limit is zero until then.
+	peakCount, limit int
+	refusalTime      time.Time
+}
+
+func (d *overloadDetector) isRefusing(now time.Time) bool {
+	return !d.refusalTime.IsZero() && now.Sub(d.refusalTime) < minOverloadDuration
+}
+
+func (d *overloadDetector) recordFrame(now time.Time, isSlow, isFull bool, outstandingCount int) {
+	d.wasFrameFull, d.hasFlood = isFull || d.hasFlood, false
+	if !isSlow {
+		if !d.isRefusing(now) {
+			d.slowFrameCount, d.peakCount, d.limit = 0, 0, 0
+		}
+		return
+	}
+	if d.slowFrameCount++; d.slowFrameCount == 1 {
+		d.slowTime = now
+	}
+	d.peakCount = max(d.peakCount, outstandingCount)
+	if d.limit == 0 && d.slowFrameCount >= minSlowFrameCount && now.Sub(d.slowTime) >= minOverloadDuration {
+		d.limit = d.peakCount + d.peakCount/4 + minSlowFrameCount
+	}
+}
+
+// checkLoad refuses a new request of session during an overload, if it would wait beyond the target.
+//
+// A bulk caller with a fixed number of requests never exceeds the limit, and starts them right after a frame,
+// so it is only slowed. A session is refused for its own backlog, and for the lane's only if the frames are
+// not full, since the cause is then the cluster and not a neighbour.
+func (h *Host) checkLoad(current *lane, session *Session) error {
+	d, flow := &current.overload, &session.flows[current.kind]
+	if d.limit == 0 && d.slowFrameCount > 0 {
+		d.peakCount = max(d.peakCount, current.outstandingCount+1)
+	}
+	if d.limit == 0 || current.queue.IsEmpty() {
+		return nil
+	}
+	isRefused := h.now.Sub(d.blockTime) > targetWait
+	if d.wasFrameFull {
+		isGrowing := d.isRefusing(h.now) || current.outstandingCount >= d.limit
+		// A session without a backlog gets into the next frame, unless there are too many like it.
+		isRefused = isGrowing && (!flow.IsEmpty() && h.isBacklogged(current, flow) || current.queue.GetLength() >= wire.MaxFrameLength/2)
+	}
+	if !isRefused {
+		return nil
+	}
+	d.refusalTime, d.hasFlood = h.now, d.hasFlood || flow.GetLength() > current.queue.GetLength()
+	return ErrOverloaded
+}
+
+// isBacklogged reports that more operations wait than the next frame holds, or that the session's have waited long.
+func (h *Host) isBacklogged(current *lane, flow *operationFlow) bool {
+	oldest, _ := flow.Peek()
+	return current.queuedCount >= wire.MaxFrameLength || h.now.Sub(oldest.startTime) > targetWait
+}
+
+// retryBudget pays for every replacement of a relay, repeated read, resent write and new attempt, so that
+// failures cannot multiply a host's messages. Time refills it too, so service resumes after any outage (P4).
+type retryBudget struct {
+	// fullTime is when the budget will be full again.
+	fullTime time.Time
+}
+
+func (b *retryBudget) recordSuccess() {
+	b.fullTime = b.fullTime.Add(-retryInterval / successesPerRetry)
+}
+
+// takeRetry schedules a deadline if the budget is spent. Only an urgent retry may use its second half.
+func (h *Host) takeRetry(isUrgent bool) bool {
+	maxDebt := (retryBurst - 1) * retryInterval
+	if !isUrgent {
+		maxDebt /= 2
+	}
+	if h.budget.fullTime.Before(h.now) {
+		h.budget.fullTime = h.now
+	}
+	if !h.isDue(h.budget.fullTime.Add(-maxDebt)) {
+		return false
+	}
+	h.budget.fullTime = h.budget.fullTime.Add(retryInterval)
+	return true
+}

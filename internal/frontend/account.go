@@ -1,0 +1,127 @@
+package frontend
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// A company may hold identitiesPerQuota times as much as one identity, which so cannot exhaust it.
+	identitiesPerQuota     = 8
+	maxSessionsPerIdentity = 4 * wire.MaxSessionsPerConnection
+	// maxPendingBytesPerIdentity covers the requests that wait for a worker, are held or are being relayed.
+	maxPendingBytesPerIdentity = 16 << 20
+	// pendingOverheadBytes is the memory of such a request apart from its message.
+	pendingOverheadBytes           = 1 << 10
+	maxWaitingWritesPerIdentity    = 16 << 10
+	maxSubscriptionBytesPerCompany = 64 << 20
+)
+
+// quotas bounds the memory of an identity, or of a company's workloads or operators.
+type quotas struct{ sessions, pendingBytes, waitingWrites Quota }
+
+// account pays for the connections whose first session has one identity. Hosts are free to create, so
+// they have no share of their own.
+type account struct {
+	quotas
+	flows   [jobClassCount]jobFlow
+	id      string
+	company *companyAccount
+	// accountIndex.mutex guards connectionCount.
+	connectionCount int
+}
+
+type companyAccount struct {
+	flows [jobClassCount]jobFlow
+	// Workloads cannot exhaust the memory of the operators who would revoke them.
+	workloads, operators quotas
+	subscriptionBytes    Quota
+	reservedCount        int // Its connections that count against its own part of the limit.
+}
+
+// accountIndex shares out the connections. Half are reserved for the companies in equal parts, and the
+// rest go to whoever comes first.
+type accountIndex struct {
+	// anonymous pays for connections without a session.
+	anonymous *account
+	companies [wire.MaxMemberCount + 1]companyAccount
+
+	mutex                    sync.Mutex
+	accounts                 map[string]*account
+	sharedLimit, sharedCount int
+}
+
+func (i *accountIndex) initialize(jobs *scheduler, connectionLimit int) {
+	i.accounts, i.sharedLimit = map[string]*account{}, connectionLimit/2
+	for index := range i.companies {
+		company := &i.companies[index]
+		for class := range company.flows {
+			company.flows[class].Attach(&jobs.classes[class], companyShare)
+		}
+		for _, group := range []*quotas{&company.workloads, &company.operators} {
+			group.sessions.Limit = 2 * maxSessionsPerIdentity
+			group.pendingBytes.Limit = identitiesPerQuota * maxPendingBytesPerIdentity
+			group.waitingWrites.Limit = identitiesPerQuota * maxWaitingWritesPerIdentity
+		}
+		company.subscriptionBytes.Limit = maxSubscriptionBytesPerCompany
+	}
+	i.anonymous = newAccount("", &i.companies[wire.MaxMemberCount], pki.RoleWorkload)
+}
+
+func newAccount(id string, company *companyAccount, role pki.Role) *account {
+	group := &company.operators
+	if role == pki.RoleWorkload {
+		group = &company.workloads
+	}
+	created := &account{id: id, company: company}
+	for class := range created.flows {
+		created.flows[class].Attach(&company.flows[class], identityShare)
+	}
+	created.sessions = Quota{Limit: maxSessionsPerIdentity, Parent: &group.sessions}
+	created.pendingBytes = Quota{Limit: maxPendingBytesPerIdentity, Parent: &group.pendingBytes}
+	created.waitingWrites = Quota{Limit: maxWaitingWritesPerIdentity, Parent: &group.waitingWrites}
+	return created
+}
+
+// acquireConnection lets no identity take more than an eighth of its company's part or three quarters of
+// the shared one. Workloads leave a quarter of the company's part, so that its operators can connect to revoke them.
+func (i *accountIndex) acquireConnection(identity *membership.Identity, companyCount int) (owner *account, isReserved bool, err error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	company, reservedLimit := &i.companies[identity.Member], max(1, i.sharedLimit/companyCount)
+	if owner = i.accounts[identity.ID]; owner == nil {
+		owner = newAccount(identity.ID, company, identity.Role)
+	}
+	usableLimit := reservedLimit
+	if identity.Role == pki.RoleWorkload {
+		usableLimit -= reservedLimit / 4
+	}
+	switch isReserved = company.reservedCount < usableLimit && owner.connectionCount <= reservedLimit/8; {
+	case isReserved:
+		company.reservedCount++
+	case i.sharedCount < i.sharedLimit && owner.connectionCount < i.sharedLimit*3/4:
+		i.sharedCount++
+	default:
+		return nil, false, fmt.Errorf("%w: %s has %d connections, and no more are free for it", ErrOverloaded, identity.ID, owner.connectionCount)
+	}
+	owner.connectionCount++
+	i.accounts[identity.ID] = owner
+	return owner, isReserved, nil
+}
+
+func (i *accountIndex) releaseConnection(owner *account, isReserved bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if isReserved {
+		owner.company.reservedCount--
+	} else {
+		i.sharedCount--
+	}
+	if owner.connectionCount--; owner.connectionCount == 0 {
+		delete(i.accounts, owner.id)
+	}
+}

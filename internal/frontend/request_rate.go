@@ -1,0 +1,129 @@
+package frontend
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// pageCost is charged, in requests, for a query that scans a page of records.
+	pageCost            = 64
+	quotaReloadInterval = time.Second
+)
+
+// rateBucket holds one second of its rate. It is nil, and admits everything, until the replica has read the quota.
+type rateBucket = atomic.Pointer[rate.Limiter]
+
+// requestRates has two buckets per company, so that its workloads cannot lock its operators out.
+type requestRates struct {
+	companies  [wire.MaxMemberCount]struct{ workloads, operators rateBucket }
+	reloadTime time.Time // Only HandleTick uses it.
+}
+
+func (r *requestRates) getBucket(identity *membership.Identity) *rate.Limiter {
+	if identity.Role == pki.RoleWorkload {
+		return r.companies[identity.Member].workloads.Load()
+	}
+	return r.companies[identity.Member].operators.Load()
+}
+
+// rateCharge is what one frame spends from one bucket, whose lock it so takes only twice.
+type rateCharge struct {
+	bucket    *rate.Limiter
+	available float64
+	cost      int
+}
+
+func newRateCharge(bucket *rate.Limiter, now time.Time) rateCharge {
+	if bucket == nil {
+		return rateCharge{}
+	}
+	return rateCharge{bucket: bucket, available: bucket.TokensAt(now)}
+}
+
+// hasTokens lets the last request leave the bucket in debt, so a request of any cost passes at any rate.
+func (c *rateCharge) hasTokens() bool { return c.bucket == nil || c.available-float64(c.cost) >= 1 }
+
+func (c *rateCharge) settle(now time.Time) {
+	for c.bucket != nil && c.cost > 0 {
+		part := min(c.cost, c.bucket.Burst())
+		c.bucket.ReserveN(now, part)
+		c.cost -= part
+	}
+}
+
+type rateCharges []rateCharge
+
+func (c *rateCharges) findCharge(bucket *rate.Limiter, now time.Time) *rateCharge {
+	for index := range *c {
+		if (*c)[index].bucket == bucket {
+			return &(*c)[index]
+		}
+	}
+	*c = append(*c, newRateCharge(bucket, now))
+	return &(*c)[len(*c)-1]
+}
+
+func (c *rateCharges) settle(now time.Time) {
+	for index := range *c {
+		(*c)[index].settle(now)
+	}
+	*c = (*c)[:0]
+}
+
+// ChargeRequest takes cost from the rate of the identity's company, or returns ErrRateLimited.
+func (s *Server) ChargeRequest(identity *membership.Identity, cost int, now time.Time) error {
+	charge := newRateCharge(s.rates.getBucket(identity), now)
+	if !charge.hasTokens() {
+		return ErrRateLimited
+	}
+	charge.cost = cost
+	charge.settle(now)
+	return nil
+}
+
+// computeQueryCost returns how many requests a query counts as.
+func computeQueryCost(query *wire.Query) int {
+	switch kind := query.GetKind().(type) {
+	case *wire.Query_MultiGet:
+		return max(1, min(len(kind.MultiGet.GetGets()), wire.MaxMultiGetCount))
+	case *wire.Query_Commitments:
+		return max(1, min(len(kind.Commitments.GetNamespaces()), wire.MaxPageCount))
+	case *wire.Query_List, *wire.Query_NamespaceList, *wire.Query_Changes, *wire.Query_WorkloadList:
+		return pageCost
+	default:
+		return 1
+	}
+}
+
+// ReadLocally evaluates a query for the replica's own use.
+func (s *Server) ReadLocally(reader *membership.Identity, query *wire.Query) (*wire.QueryResult, error) {
+	answer, err := s.node.Read(reader, query, mvcc.Latest, true)
+	if err != nil {
+		return nil, err
+	}
+	return wire.DecodeQueryResult(answer.Result)
+}
+
+func (s *Server) updateRates(now time.Time) {
+	if now.Sub(s.rates.reloadTime).Abs() < quotaReloadInterval {
+		return
+	}
+	s.rates.reloadTime = now
+	for member := range s.node.GetServingState().Epoch.Members {
+		// A replica that cannot read answers no client either, and keeps the previous rate.
+		result, _ := s.ReadLocally(&membership.Identity{Member: member}, &wire.Query{Kind: &wire.Query_Quota{Quota: &wire.QuotaQuery{}}})
+		limit, buckets := int(result.GetQuota().GetQuota().GetMaxRequestsPerSecond()), &s.rates.companies[member]
+		if current := buckets.workloads.Load(); limit > 0 && (current == nil || current.Burst() != limit) {
+			buckets.workloads.Store(rate.NewLimiter(rate.Limit(limit), limit))
+			buckets.operators.Store(rate.NewLimiter(rate.Limit(limit), limit))
+		}
+	}
+}

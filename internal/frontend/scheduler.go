@@ -1,0 +1,116 @@
+package frontend
+
+import (
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/fairqueue"
+)
+
+// jobClass is the first level of the scheduler. Below it are the companies, and then their identities.
+type jobClass int
+
+const (
+	// admittedReads were already paid for elsewhere: other relays' frames, second rounds and held frames.
+	admittedReads jobClass = iota
+	newReads
+	// Bulk frames have classes of their own, so that no backlog of lists and watches delays a small read.
+	admittedBulkReads
+	newBulkReads
+	newWrites
+	// otherRequests are session proofs, statuses and subscriptions.
+	otherRequests
+	jobClassCount
+)
+
+const timeQuantum = int64(100 * time.Microsecond)
+
+// A frame is answered by q-1 other members for each relay, so admittedReads gets more than that multiple
+// of newReads. Frames then wait only where they enter, and the members of one frame answer at about the
+// same time, in the same state.
+var classWeights = [jobClassCount]int64{admittedReads: 32, newReads: 4, admittedBulkReads: 2, newBulkReads: 1, newWrites: 8, otherRequests: 8}
+
+var (
+	companyShare = fairqueue.Share{Quantum: timeQuantum, MaxDebt: 100 * timeQuantum}
+	// A job's time includes its preemptions. With thousands of identities a turn is long, so none misses more than two.
+	identityShare = fairqueue.Share{Quantum: 5 * timeQuantum, MaxDebt: 10 * timeQuantum}
+)
+
+type job interface{ run(effects *Effects) }
+
+type queuedJob struct {
+	job
+	flow *jobFlow
+}
+
+type jobFlow = fairqueue.Flow[queuedJob]
+
+// scheduler runs at most WorkerCount jobs at once, and gives each class, company and identity its share
+// of their time. The jobs that wait are data and not runnable goroutines, so consensus never queues behind them.
+type scheduler struct {
+	driver         Driver
+	runsJobsInline bool
+
+	mutex     sync.Mutex
+	root      jobFlow
+	classes   [jobClassCount]jobFlow
+	idleCount int
+}
+
+func (s *scheduler) initialize(config Config) {
+	s.driver, s.runsJobsInline, s.idleCount = config.Driver, config.RunsJobsInline, config.WorkerCount
+	for class := range s.classes {
+		s.classes[class].Attach(&s.root, fairqueue.Share{Quantum: classWeights[class] * timeQuantum, MaxDebt: companyShare.MaxDebt})
+	}
+}
+
+// submitJob runs the job at once if effects is not nil and it need not wait, which saves a hand-off.
+func (s *scheduler) submitJob(submitted job, flow *jobFlow, effects *Effects) {
+	s.mutex.Lock()
+	hasWorker := s.idleCount > 0
+	if hasWorker {
+		s.idleCount--
+	}
+	if hasWorker && effects != nil && s.runsJobsInline && s.root.IsEmpty() {
+		s.mutex.Unlock()
+		submitted.run(effects)
+		s.mutex.Lock()
+		if hasWorker = !s.root.IsEmpty(); !hasWorker {
+			s.idleCount++
+		}
+	} else {
+		flow.PushBack(queuedJob{job: submitted, flow: flow})
+	}
+	s.mutex.Unlock()
+	if hasWorker {
+		s.driver.StartWorker()
+	}
+}
+
+// Worker holds the state of one worker between calls of RunNextJob.
+type Worker struct {
+	Effects
+	lastFlow  *jobFlow
+	startTime time.Time
+}
+
+// RunNextJob charges the time since its previous call to that call's job, and runs the next one. It returns
+// false if none waits, and the worker is then idle until the next Driver.StartWorker.
+func (s *Server) RunNextJob(worker *Worker, now time.Time) bool {
+	s.scheduler.mutex.Lock()
+	if worker.lastFlow != nil {
+		worker.lastFlow.Charge(max(1, int64(now.Sub(worker.startTime))))
+	}
+	if s.scheduler.root.IsEmpty() {
+		s.scheduler.idleCount++
+		s.scheduler.mutex.Unlock()
+		worker.lastFlow = nil
+		return false
+	}
+	next, position := s.scheduler.root.Peek()
+	next.flow.Remove(position)
+	s.scheduler.mutex.Unlock()
+	worker.lastFlow, worker.startTime, worker.Now = next.flow, now, now
+	next.run(&worker.Effects)
+	return true
+}

@@ -1,0 +1,97 @@
+package frontend
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/channel"
+	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// openSession first closes the session of that number, so that reads that are pipelined behind a
+// refused proof are not answered for the previous identity.
+func (c *Connection) openSession(requestID uint64, message *wire.OpenSession, effects *Effects) error {
+	c.closeSession(message.GetSession())
+	identity, token, err := c.authenticateSession(message, effects.Now)
+	if err != nil {
+		return err
+	}
+	if c.firstIdentity == nil {
+		c.memberListVersion.Store(message.MemberListVersion)
+		if err := c.joinAccount(identity); err != nil {
+			return err
+		}
+	}
+	if len(c.sessions) >= wire.MaxSessionsPerConnection || !c.account.sessions.Acquire(1) {
+		return fmt.Errorf("%w: too many sessions", ErrOverloaded)
+	}
+	c.mutex.Lock()
+	c.sessions[message.Session] = identity
+	c.mutex.Unlock()
+	c.server.Counters.SessionCount.Add(1)
+	c.QueueMessage(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_ResumptionToken{ResumptionToken: token}}, effects)
+	return nil
+}
+
+// authenticateSession returns the identity that message proves and a new token if it needs one, or the
+// reason for a refusal.
+func (c *Connection) authenticateSession(message *wire.OpenSession, now time.Time) (identity *membership.Identity, token []byte, err error) {
+	// The list is loaded first, so that a token never names a later one than its chain was verified under.
+	s, members := c.server, c.server.node.GetServingState().Members
+	if identity := c.exporter.ResumeSession(s.config.ResumptionKey, members, s.sessionSignatures, message, now); identity != nil {
+		s.Counters.ResumedSessionCount.Add(1)
+		return identity, nil, nil
+	}
+	identity, err = c.exporter.VerifySession(s.config.Genesis.ClusterID, s.node, s.sessionSignatures, message, now)
+	if errors.Is(err, channel.ErrInvalidSession) {
+		return nil, nil, c.explainInvalidSession(members, message, err, now)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", ErrSessionNotAdmitted, err)
+	}
+	return identity, s.config.ResumptionKey.IssueToken(members, message, identity), nil
+}
+
+// explainInvalidSession tells a client with the trust file of the previous or first cluster what happened.
+func (c *Connection) explainInvalidSession(members *membership.MemberList, message *wire.OpenSession, cause error, now time.Time) error {
+	genesis := c.server.config.Genesis
+	if genesis.Restore == nil {
+		return cause
+	}
+	plan := genesis.Restore.Plan
+	for _, clusterID := range []wire.Digest{plan.PreviousID, plan.OriginID} {
+		if _, err := c.exporter.VerifySession(clusterID, members, nil, message, now); err == nil {
+			return fmt.Errorf("%w: restored to sequence %d as cluster %s", errHistoryChanged, plan.Sequence, genesis.ClusterID)
+		}
+	}
+	return cause
+}
+
+func (c *Connection) joinAccount(identity *membership.Identity) error {
+	s := c.server
+	owner, isReserved, err := s.accounts.acquireConnection(identity, s.node.GetServingState().Members.GetVoterCount())
+	if err != nil {
+		return err
+	}
+	c.account, c.isReserved, c.firstIdentity, c.sessions = owner, isReserved, identity, map[uint32]*membership.Identity{}
+	c.client.EndAuthentication()
+	s.connectionMutex.Lock()
+	defer s.connectionMutex.Unlock()
+	if id := c.relayKey.ConnectionID; s.connections[id] == nil {
+		s.connections[id] = c
+	}
+	return nil
+}
+
+func (c *Connection) closeSession(session uint32) {
+	if _, isOpen := c.sessions[session]; isOpen {
+		c.mutex.Lock()
+		delete(c.sessions, session)
+		c.mutex.Unlock()
+		c.client.HandleSessionClosed(session)
+		c.account.sessions.Release(1)
+		c.server.Counters.SessionCount.Add(-1)
+	}
+}

@@ -1,0 +1,164 @@
+package frontend
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/node"
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/state"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	writeWaitTimeout   = 10 * time.Second
+	writeSweepInterval = time.Second
+)
+
+var errNotQueued = fmt.Errorf("%w: the request queue is full or not ready", ErrOverloaded)
+
+type writeWaiter struct {
+	connection *Connection
+	requestID  uint64
+	deadline   time.Time
+}
+
+// writeTracker matches executed requests with the connections that sent them (W3, W4).
+type writeTracker struct {
+	// One mutex covers both, so a request either finds its result or is found by it.
+	mutex   sync.Mutex
+	waiters map[wire.Digest][]writeWaiter
+	recent  resultCache
+
+	sweepTime time.Time // Only HandleTick uses it.
+}
+
+func (t *writeTracker) initialize() {
+	t.waiters, t.recent = map[wire.Digest][]writeWaiter{}, newResultCache(maxResultCacheBytes)
+}
+
+// handleWrite passes a request to the node or replies at once, or returns the reason for a refusal.
+func (c *Connection) handleWrite(requestID uint64, encoded []byte, effects *Effects) error {
+	s := c.server
+	if s.isLeaving.Load() {
+		return errLeaving
+	}
+	admission := s.node.AdmitRequests([][]byte{encoded}, effects.Now)[0]
+	// A request that executed before it lost its admission, as one that revokes its own signer does, has a result.
+	if err := admission.Err; err != nil && !errors.Is(err, state.ErrNotAdmitted) && !errors.Is(err, state.ErrPastDeadline) {
+		return err
+	}
+	s.Counters.WriteCount.Add(uint64(len(admission.Request.Writes)))
+	waiter := writeWaiter{connection: c, requestID: requestID, deadline: effects.Now.Add(writeWaitTimeout)}
+	result, err := s.findOrWait(admission, waiter, effects.Now)
+	if result.block != nil {
+		return waiter.queueReply(result, effects)
+	}
+	return err
+}
+
+// findOrWait returns the request's result, the reason for a refusal, or neither once it waits. It passes a
+// request to the node once per connection.
+func (s *Server) findOrWait(admission node.Admission, waiter writeWaiter, now time.Time) (executedRequest, error) {
+	t, request, c := &s.writes, admission.Request, waiter.connection
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if result, isExecuted := t.recent.find(request.Digest); isExecuted {
+		return result, nil
+	}
+	if admission.Err != nil {
+		return executedRequest{}, admission.Err
+	}
+	waiters := t.waiters[request.Digest]
+	if index := slices.IndexFunc(waiters, func(other writeWaiter) bool { return other.connection == c }); index >= 0 {
+		waiters[index].requestID = waiter.requestID
+		return executedRequest{}, nil
+	}
+	// Only an admitted request is charged, so a revoked workload spends nothing of its company's.
+	if err := s.ChargeRequest(c.firstIdentity, len(request.Writes), now); err != nil {
+		return executedRequest{}, err
+	}
+	if !c.account.waitingWrites.Acquire(1) {
+		return executedRequest{}, fmt.Errorf("%w: too many waiting writes", ErrOverloaded)
+	}
+	if !s.config.Driver.SubmitRequest(admission.RequestReceived) {
+		c.account.waitingWrites.Release(1)
+		return executedRequest{}, errNotQueued
+	}
+	t.waiters[request.Digest] = append(waiters, waiter)
+	return executedRequest{}, nil
+}
+
+// HandleOutcomes takes node.Effects.SignedBlocks and RefusedRequests.
+func (s *Server) HandleOutcomes(blocks []*node.SignedBlock, refused []*operation.Request, effects *Effects) {
+	t := &s.writes
+	for _, block := range blocks {
+		t.mutex.Lock()
+		t.recent.add(block)
+		t.mutex.Unlock()
+		for index, request := range block.Results.Requests {
+			for _, waiter := range t.takeWaiters(request.Digest) {
+				waiter.finish(waiter.queueReply(executedRequest{block: block, index: index}, effects), effects)
+			}
+		}
+	}
+	for _, request := range refused {
+		for _, waiter := range t.takeWaiters(request.Digest) {
+			waiter.finish(errNotQueued, effects)
+		}
+	}
+}
+
+func (t *writeTracker) takeWaiters(digest wire.Digest) []writeWaiter {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	waiters := t.waiters[digest]
+	delete(t.waiters, digest)
+	return waiters
+}
+
+// HasWaitingWrites reports whether an accepted write has no reply yet.
+func (s *Server) HasWaitingWrites() bool {
+	s.writes.mutex.Lock()
+	defer s.writes.mutex.Unlock()
+	return len(s.writes.waiters) > 0
+}
+
+// expireWaiters refuses all waiters of a request once the first has waited too long.
+func (s *Server) expireWaiters(effects *Effects) {
+	t := &s.writes
+	if effects.Now.Sub(t.sweepTime).Abs() < writeSweepInterval {
+		return
+	}
+	t.sweepTime = effects.Now
+	var expired []wire.Digest
+	t.mutex.Lock()
+	for digest, waiters := range t.waiters {
+		if effects.Now.After(waiters[0].deadline) {
+			expired = append(expired, digest)
+		}
+	}
+	t.mutex.Unlock()
+	slices.SortFunc(expired, func(first, second wire.Digest) int { return bytes.Compare(first[:], second[:]) }) // Map order is random.
+	for _, digest := range expired {
+		for _, waiter := range t.takeWaiters(digest) {
+			waiter.finish(fmt.Errorf("%w: the write has not executed within %s", errWaitTimeout, writeWaitTimeout), effects)
+		}
+	}
+}
+
+func (w writeWaiter) finish(refusal error, effects *Effects) {
+	if refusal != nil {
+		w.connection.QueueRefusal(w.requestID, refusal, effects)
+	}
+	w.connection.account.waitingWrites.Release(1)
+}
+
+func (w writeWaiter) queueReply(result executedRequest, effects *Effects) error {
+	reply := &wire.WriteReply{Proof: result.block.Results.BuildRangeProof(result.index), Signature: result.block.Signature}
+	return w.connection.queueBoundReply(result.block.Epoch, &wire.ReplicaMessage{RequestId: w.requestID, Body: &wire.ReplicaMessage_WriteReply{WriteReply: reply}}, effects)
+}

@@ -1,0 +1,42 @@
+package simulator
+
+import "time"
+
+// CPUCosts is the time that a replica's front end takes on its one core. With the zero value it takes none.
+type CPUCosts struct {
+	// Message is per message received from a client or a relay. Read and Write are per read or write of a frame.
+	Message, Read, Write time.Duration
+}
+
+// cpu runs the readers of the sockets and the front end's worker in turn. Consensus has other cores.
+type cpu struct {
+	cpuTasks []func()
+	// cpuCost is that of the task that runs.
+	cpuCost time.Duration
+}
+
+// runOnCPU flushes the front end's effects once the time that task has added to cpuCost has passed.
+func (p *process) runOnCPU(task func()) {
+	if p.cpuTasks = append(p.cpuTasks, task); len(p.cpuTasks) == 1 {
+		p.scheduleAfter(0, p.runCPUTasks)
+	}
+}
+
+func (p *process) runCPUTasks() {
+	for len(p.cpuTasks) > 0 && p.isRunning() {
+		p.cpuCost, p.worker.Now = 0, p.readClock()
+		if p.cpuTasks[0](); p.cpuCost > 0 {
+			p.scheduleAfter(p.cpuCost, func() {
+				p.finishCPUTask()
+				p.runCPUTasks()
+			})
+			return
+		}
+		p.finishCPUTask()
+	}
+}
+
+func (p *process) finishCPUTask() {
+	p.worker.Flush(nil)
+	p.cpuTasks = p.cpuTasks[1:]
+}
