@@ -37,9 +37,9 @@ type ReadRound struct {
 	withResults, canSendResults MemberSet
 	failed, pending             MemberSet
 	minSequence                 uint64
-	// target is the sequence number at which the members are being aligned: the rank-th lowest floor.
+	// target is the sequence number at which the members are being aligned. It is the floor of a member in tried.
 	target uint64
-	rank   int
+	tried  MemberSet
 }
 
 // Start resets the round. candidates are the members to ask, most preferred first, and the first one is
@@ -48,7 +48,7 @@ func (r *ReadRound) Start(memberList *membership.MemberList, readCount int, cand
 	r.ReadTally.Start(memberList, readCount)
 	*r = ReadRound{
 		ReadTally: r.ReadTally, members: resizeAndClear(r.members, memberList.GetMemberCount()), unasked: append(r.unasked[:0], candidates...),
-		requests: r.requests[:0], withResults: 1 << candidates[0], canSendResults: canSendResults, rank: memberList.GetQuorumSize(),
+		requests: r.requests[:0], withResults: 1 << candidates[0], canSendResults: canSendResults,
 	}
 }
 
@@ -123,9 +123,12 @@ func (r *ReadRound) HandleAnswer(answer *wire.FrameAnswer) error {
 	return nil
 }
 
-// HandleFailure records that a pending member refused or cannot be reached. It is not asked again.
+// HandleFailure records that a pending member refused or cannot be reached. One that has answered before may
+// have refused only a liar's sequence number, so it is asked again if the target changes.
 func (r *ReadRound) HandleFailure(member int) {
-	r.failed.Add(member)
+	if !r.answered.Has(member) {
+		r.failed.Add(member)
+	}
 	r.endRequest(member)
 }
 
@@ -139,32 +142,46 @@ func (r *ReadRound) Advance(isLate bool) (isOver bool) {
 		r.AskMembers(missingCount, r.minSequence)
 	}
 	isBlocked := func() bool { return len(r.requests) == 0 && (r.pending == 0 || isLate) }
+	if r.tried == 0 {
+		r.chooseTarget()
+	}
 	r.alignMembers()
 	if r.requestResults(isLate); isBlocked() {
 		r.AskMembers(len(r.unasked), r.minSequence)
 	}
-	// Members that lie about their sequence numbers can make the q-th lowest one too low.
-	for isBlocked() && r.rank < (r.answered&^r.failed).GetCount() {
-		r.rank++
+	for isBlocked() && r.chooseTarget() {
 		r.alignMembers()
 	}
 	return r.pending == 0
 }
 
-// alignMembers asks the members that answered before the target again, unless they agree with it already.
-// The target is the q-th lowest floor, because a member never answers below its floor, and a liar's may be anything.
-func (r *ReadRound) alignMembers() {
-	usable := r.answered &^ r.failed
-	var buffer [wire.MaxMemberCount]uint64
-	floors := buffer[:0]
-	for member := range usable.All() {
-		floors = append(floors, r.members[member].floor)
+// chooseTarget moves to the highest floor that was not tried, provided that q members can answer as of it.
+// All correct members can reach the highest floor among them, and each liar's costs one attempt at most.
+func (r *ReadRound) chooseTarget() (hasMoved bool) {
+	usable, highest := r.answered&^r.failed, uint64(0)
+	for member := range (usable &^ r.tried).All() {
+		highest = max(highest, r.members[member].floor)
 	}
-	if len(floors) < r.memberList.GetQuorumSize() {
+	tried, reachingCount := r.tried, 0
+	for member := range usable.All() {
+		if floor := r.members[member].floor; floor <= highest {
+			if reachingCount++; floor == highest {
+				tried.Add(member)
+			}
+		}
+	}
+	if hasMoved = tried != r.tried && reachingCount >= r.memberList.GetQuorumSize(); hasMoved {
+		r.target, r.tried = highest, tried
+	}
+	return hasMoved
+}
+
+// alignMembers asks the members that can answer as of the target again, unless they agree with it already.
+func (r *ReadRound) alignMembers() {
+	if r.tried == 0 {
 		return
 	}
-	slices.Sort(floors)
-	r.target = floors[min(r.rank, len(floors))-1]
+	usable := r.answered &^ r.failed
 	var atTarget MemberSet
 	for member := range usable.All() {
 		if r.members[member].sequence == r.target {
@@ -189,8 +206,9 @@ func (r *ReadRound) agreesWithAll(member int, others MemberSet) bool {
 }
 
 // requestResults asks a member of a quorum that lacks only the result, or all its members if isLate.
+// It skips a member whose statement is about to be replaced.
 func (r *ReadRound) requestResults(isLate bool) {
-	candidates := r.canSendResults &^ r.withResults &^ r.failed
+	candidates := r.canSendResults &^ r.withResults &^ r.failed &^ r.pending
 	for index := 0; index < len(r.reads) && candidates != 0; index++ {
 		matching := r.findQuorum(index)
 		for member := range (matching & candidates).All() {

@@ -58,8 +58,10 @@ func TestR2LateRoundAsksRemainingMembersOnce(t *testing.T) {
 	remaining := round.advanceRound(true)
 	require.Equal(t, []quorum.ReadRequest{{Member: 5}, {Member: 6}}, remaining)
 	require.Empty(t, round.advanceRound(true), "slow members must not get more load")
-	require.Empty(t, round.answerRequests(3, remaining...))
+	requests = round.answerRequests(3, remaining...)
 	require.Equal(t, quorum.ReadOpen, round.GetState(0), "a quorum of statements lacks the result")
+	round.answerRequests(3, requests...)
+	round.requireValue(3)
 }
 
 func TestR2FailedMemberIsReplacedAndQuorumSuppliesResult(t *testing.T) {
@@ -109,10 +111,26 @@ func TestR5AnswerForHigherSequenceDoesNotDisplaceCurrentOne(t *testing.T) {
 	round.answerRequests(11, requests[1])
 	held := round.answerRequests(20, requests[2])
 	require.Equal(t, quorum.ReadRequest{Member: 0, MinSequence: 20, IncludesResults: true, IsRepeated: true}, held[0])
-	requests = round.answerRequests(12, round.advanceRound(true)...)
+	require.Equal(t, []quorum.ReadRequest{{Member: 3, MinSequence: 20, IsRepeated: true}}, round.answerRequests(12, round.advanceRound(true)...))
+	requests = round.advanceRound(true)
 	round.answerRequests(12, requests[0])
 	round.answerRequests(20, held[0])
 	round.answerRequests(12, requests[1])
+	round.requireValue(12)
+}
+
+func TestR5RefusalOfUnreachableSequenceExcludesNoMember(t *testing.T) {
+	round, requests := startRound(t, newFixture(t, 4).oldEpoch)
+	round.answerRequests(10, requests[0])
+	round.answerRequests(11, requests[1])
+	for requests = round.answerRequests(math.MaxUint64, requests[2]); len(requests) > 0; requests = requests[1:] {
+		if request := requests[0]; request.MinSequence == math.MaxUint64 {
+			round.HandleFailure(request.Member)
+			requests = append(requests, round.advanceRound(false)...)
+		} else {
+			requests = append(requests, round.answerRequests(12, request)...)
+		}
+	}
 	round.requireValue(12)
 }
 
@@ -150,13 +168,17 @@ func (m *roundModel) deliverRequest(request quorum.ReadRequest) {
 	}
 }
 
-// runRound delivers the requests in any order. The round may be late at any time, and is when no answer comes.
+// runRound delivers the requests in any order. The round is late only while no correct member can answer at
+// once. Byzantine members, and correct ones that hold a request, may answer after any number of timeouts.
 func (m *roundModel) runRound() {
+	isPrompt := func(request quorum.ReadRequest) bool {
+		return !m.byzantine.Has(request.Member) && request.MinSequence <= highestSequence
+	}
 	for isLate := false; !m.Advance(isLate); {
 		if m.inFlight = append(m.inFlight, m.TakeRequests()...); len(m.inFlight) == 0 && isLate {
 			return
 		}
-		if isLate = len(m.inFlight) == 0 || rapid.IntRange(0, 9).Draw(m.t, "lateness") == 9; !isLate {
+		if isLate = len(m.inFlight) == 0 || !slices.ContainsFunc(m.inFlight, isPrompt) && rapid.Bool().Draw(m.t, "is_late"); !isLate {
 			index := rapid.IntRange(0, len(m.inFlight)-1).Draw(m.t, "index")
 			request := m.inFlight[index]
 			m.inFlight = slices.Delete(m.inFlight, index, index+1)

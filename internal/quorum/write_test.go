@@ -24,7 +24,7 @@ type writeReply struct {
 }
 
 func buildRequest(digest wire.Digest) *operation.Request {
-	return &operation.Request{Digest: digest, Writes: []operation.Write{{Digest: digest}}}
+	return &operation.Request{Digest: digest, Writes: []operation.Write{{Digest: digest, Body: &wire.RequestBody{}}}}
 }
 
 // buildWriteReplies returns each member's reply for a request at index 1 of a block.

@@ -43,8 +43,9 @@ const (
 	MaxReadFrameBytes = MaxMultiGetCount*MaxKeyBytes + 64<<10
 	// A member skips the rest of a frame once the results have FullAnswerBytes.
 	FullAnswerBytes = 256 << 10
-	// MaxFrameUseCount bounds how often a member evaluates one frame (R5).
-	MaxFrameUseCount = 4
+	// MaxFrameUseCount bounds how often a member evaluates one frame (R5). With two liars, a frame may
+	// need a first answer, four attempts at alignment, and a request for the results.
+	MaxFrameUseCount = 6
 
 	// MaxPeerMessageBytes bounds an encoded PeerMessage. A LogResponse is the largest.
 	MaxPeerMessageBytes = 48 << 20
