@@ -131,8 +131,8 @@ func TestV5IgnoredRequestRaisesSuspicionAfterOneTimeoutOrEightUnderLoad(t *testi
 
 func TestV4TimeoutGrowsOnlyAfterMoreThanFViewsHaveFailed(t *testing.T) {
 	f := newFixture(t)
-	for view, expectedDelay := range []time.Duration{100, 100, 100, 400, 400} {
-		require.Equal(t, expectedDelay*time.Millisecond, f.measureSuspicionDelay(), "view=%d", view)
+	for view, expectedMilliseconds := range []int64{100, 100, 100, 400, 400} {
+		require.Equal(t, expectedMilliseconds, f.measureSuspicionDelay().Milliseconds(), "view=%d", view)
 		f.enterView(uint64(view + 1))
 	}
 }
