@@ -50,7 +50,7 @@ func TestNoPlaintextReachesAnyServerFile(t *testing.T) {
 	PutValue(t, session, key, marker)
 	// More bytes than a checkpoint interval, so that values reach the state store as well as the WAL.
 	var last SavedWrite
-	for index := range 20 {
+	for index := range 36 {
 		value := append(bytes.Clone(marker), generateRandomBytes(client.MaxValueBytes-len(marker))...)
 		last = PutValue(t, session, fmt.Sprintf("%s-%d", key, index), value)
 	}
