@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -170,4 +171,13 @@ func TestCloseSessionEndsOnlyItsRequests(t *testing.T) {
 	require.True(t, writes[3].write.WasSent())
 	require.False(t, writes[4].write.WasSent())
 	f.requireSuccess(others...)
+}
+
+func TestReadOfRefusedSessionReportsRefusalOfItsProof(t *testing.T) {
+	f := newFixture(t, localRoundTrip)
+	read := f.startGet(f.host.NewSession(f.Companies[0].Issue(pki.RoleWorkload, "early", f.now.Add(time.Hour)).Credential))
+	f.waitForCompletion(read)
+	require.ErrorIs(t, read.err, clientcore.ErrNotAdmitted)
+	require.ErrorContains(t, read.err, "reason=not_admitted")
+	require.NotContains(t, read.err.Error(), "reason=session_lapsed")
 }

@@ -277,14 +277,16 @@ func (h *Host) handleRefusals(frame *readFrame, index int, read *Read) {
 			reason = frame.refusals[member]
 		}
 		if reason == wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED {
-			reason = read.session.handleLapse(member)
+			if reason = read.session.handleLapse(member); reason != 0 { // The refusal of the proof says more.
+				l.lastErr = refusalError{read.session.getLink(member).refusal}
+			}
 		}
 		counts[reason]++
 	}
 	read.matchCount = max(read.matchCount, frame.round.GetLargestMatchCount(index))
 	switch quorumSize := h.members.GetQuorumSize(); {
 	case counts[wire.RefusalReason_REFUSAL_REASON_HISTORY_CHANGED] >= quorumSize:
-		h.completeOperation(&read.Operation, ErrHistoryChanged)
+		h.completeOperation(&read.Operation, fmt.Errorf("%w (%s)", ErrHistoryChanged, h.DescribeMembers()))
 	case counts[wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED] >= quorumSize:
 		h.completeOperation(&read.Operation, fmt.Errorf("%w (%s)", ErrNotAdmitted, h.DescribeMembers()))
 	case frame.round.IsRateLimited(index) && read.WatchSessions == nil: // A watch waits instead.

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/membership"
@@ -29,7 +30,11 @@ const (
 	IssuerProtocol Protocol = "heptad-issuer/1"
 )
 
-const exporterValueSize = 32
+const (
+	exporterValueSize = 32
+	// noProtocolAlert is no_application_protocol of RFC 7301.
+	noProtocolAlert tls.AlertError = 120
+)
 
 // Errors of a handshake.
 var (
@@ -48,6 +53,15 @@ func NewServerConfig(protocol Protocol, getCertificate func() *tls.Certificate) 
 	config := newConfig(protocol)
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil }
 	config.VerifyConnection = protocol.checkNegotiated
+	// A client of another version fails its own checkNegotiated, which names the cause. A TLS alert would not.
+	withoutProtocol := config.Clone()
+	withoutProtocol.NextProtos = nil
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, string(protocol)) {
+			return nil, nil
+		}
+		return withoutProtocol, nil
+	}
 	return config
 }
 
@@ -127,6 +141,10 @@ func (c *Conn) completeHandshake(ctx context.Context, options Options) (*Conn, e
 		// The label differs by protocol, so a proof for one kind of connection is useless on another.
 		state := c.tls.ConnectionState()
 		c.exporterValue, err = state.ExportKeyingMaterial("EXPORTER-"+state.NegotiatedProtocol, nil, exporterValueSize)
+	}
+	// crypto/tls exports no type for a received alert.
+	if remote, isRemote := errors.AsType[*net.OpError](err); isRemote && remote.Err.Error() == noProtocolAlert.Error() {
+		err = fmt.Errorf("%w: %w", ErrWrongProtocol, err)
 	}
 	if err != nil {
 		_ = c.socket.Close()

@@ -102,7 +102,7 @@ func TestHandshakeRejectsAnotherProtocol(t *testing.T) {
 	clientTCP, serverTCP := connectTCP(t)
 	go func() { _, _ = Connect(t.Context(), clientTCP, newClientConfig(PeerProtocol), Options{}) }()
 	_, err := Accept(t.Context(), serverTCP, newServerConfig(ClientProtocol, issueChannelKey(0)), NewHandshakeLimiter(1), Options{})
-	require.ErrorContains(t, err, "unsupported application protocols")
+	require.ErrorIs(t, err, ErrWrongProtocol)
 }
 
 func TestStalledHandshakeDoesNotHoldLimiter(t *testing.T) {
