@@ -110,7 +110,11 @@ func convertKey(key pkitest.Key) client.Credential {
 
 // openSession returns a session on a Client of its own, so that it shares no data key.
 func (c *testCluster) openSession(member int, credential client.Credential) *client.Session {
-	host, err := client.New(c.trust, client.Options{})
+	return c.openSessionWithOptions(member, credential, client.Options{})
+}
+
+func (c *testCluster) openSessionWithOptions(member int, credential client.Credential, options client.Options) *client.Session {
+	host, err := client.New(c.trust, options)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { require.NoError(c.t, host.Close()) })
 	session, err := host.NewSession(client.SessionConfig{Credential: credential, IssuerAddress: c.getIssuerAddress(member)})

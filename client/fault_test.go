@@ -131,9 +131,10 @@ func TestK3KeyChangesCauseNoErrorAndNoReconnect(t *testing.T) {
 	require.NotErrorIs(t, err, client.ErrRejected)
 }
 
+// The reads are direct, because a relayed answer may overtake the binding that replaces a valid one.
 func TestR3BindingMustUseMembersActiveKey(t *testing.T) {
 	c := startCluster(t)
-	session := c.openOperator(0)
+	session := c.openSessionWithOptions(0, convertKey(c.Companies[0].Operator), client.Options{HasDirectReads: true})
 	c.requirePut(session, "value")
 	c.requireWritten(session.RevokeMemberKey(c.ctx, "org1"))
 	c.Replicas[0].BindingKey.Store(&c.Companies[0].ActiveKey)

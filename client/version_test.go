@@ -34,11 +34,7 @@ func TestReplicasOfFirstProtocolVersionCauseVersionError(t *testing.T) {
 	for _, company := range c.trust.GetCompanies() {
 		addresses[company] = listener.Addr().String()
 	}
-	host, err := client.New(c.trust, client.Options{ReplicaAddresses: addresses})
-	require.NoError(t, err)
-	defer host.Close()
-	session, err := host.NewSession(client.SessionConfig{Credential: convertKey(c.Companies[0].Operator), IssuerAddress: c.getIssuerAddress(0)})
-	require.NoError(t, err)
+	session := c.openSessionWithOptions(0, convertKey(c.Companies[0].Operator), client.Options{ReplicaAddresses: addresses})
 	status, err := session.GetStatus(c.ctx) // It waits for every handshake.
 	require.NoError(t, err)
 	require.False(t, status.HasQuorum)
