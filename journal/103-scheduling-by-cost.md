@@ -21,3 +21,17 @@ The cost per block also replaces the rule that spaced blocks by 20 ms while 32 a
 ## Limits
 
 The cost of a purge assumes the default number of versions; the quota of work limits the rest. A frame is charged to the identity of its first write.
+
+## Results
+
+`workloads/suites/isolation.json` at a tenth of its size and rate, with frames on the request path. One run each, on a machine with a load average of 40 to 45
+from other work, so the tails say little. No run had a view change.
+
+| One workload keeps outstanding | Clients | Others' put p50 | p99 | Its revocation |
+|---|---|---|---|---|
+| Transactions of 512 puts | 1 | 23 ms | 299 ms | 14 ms |
+| | 128 | 59 | 202, and one refusal | 85 |
+| Puts of 1 MiB | 1 | 17 | 55 | 23 |
+| | 128 | 145 | 37 of 803 were refused | 48 |
+
+The target of 100 ms at p99 was met in one of the four. With 128 clients the replicas receive and verify most of the flood only to refuse it, which this queue cannot prevent.
