@@ -34,7 +34,7 @@ func CheckRenewable(encoded *wire.CertificateChain) error {
 		return err
 	}
 	leaf := chain.certificates[0]
-	isOwnSigner := isIssuerSubject(leaf.Issuer, chain.TrustDomain) || chain.identity.Role == RoleOperator && len(chain.certificates) == 1
+	isOwnSigner := chain.isUnderIssuer() || chain.identity.Role == RoleOperator && len(chain.certificates) == 1
 	switch {
 	case slices.Contains(leaf.Subject.OrganizationalUnit, loginUnitName):
 		return fmt.Errorf("%w: %s must log in again with a JWT", ErrNotRenewable, chain.identity.ID)
@@ -43,4 +43,9 @@ func CheckRenewable(encoded *wire.CertificateChain) error {
 	default:
 		return nil
 	}
+}
+
+// isUnderIssuer requires that the root has signed the issuer's CA: an external CA can give that subject to one below it.
+func (c *Chain) isUnderIssuer() bool {
+	return len(c.certificates) == 2 && isIssuerSubject(c.certificates[0].Issuer, c.TrustDomain)
 }

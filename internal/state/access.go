@@ -37,8 +37,11 @@ func getPermissions(grant *wire.Grant) (permissions permission) {
 
 // namespaceAccess is a namespace's record, with its recipients' invalidations, and an index of its principals.
 type namespaceAccess struct {
-	record     *wire.NamespaceRecord
-	principals map[string]principalAccess
+	record *wire.NamespaceRecord
+	// header is the stored record without its grants and blocks.
+	header       *wire.NamespaceRecord
+	decodingWork int64
+	principals   map[string]principalAccess
 	// principalLengths has the bit of each principal's length modulo 64, which spares most lookups.
 	principalLengths uint64
 }
@@ -61,25 +64,38 @@ func (a *namespaceAccess) getRecord() *wire.NamespaceRecord {
 	return a.record
 }
 
-func (r *recordReader) loadNamespaceAccess(name string) *namespaceAccess {
+func (r *recordReader) loadCachedNamespace(name string) *namespaceAccess {
 	return loadCached(r, r.scratch.buildKey(tableNamespace, name), func(key, value []byte) *namespaceAccess {
-		record := &wire.NamespaceRecord{DataKeyStatus: &wire.DataKeyStatus{}}
-		r.decodeRecord(key, value, record)
-		if sum, revocationSum, sequence := r.sumInvalidations(record.RecipientCompanies); sum != record.InvalidationSum {
-			record.AccessVersion += sum - record.InvalidationSum - (revocationSum - record.RevocationSum)
-			record.InvalidationSum, record.RevocationSum = sum, revocationSum
-			record.DataKeyStatus.IsStale = true
-			record.ChangeSequence = max(record.ChangeSequence, sequence)
+		header := &wire.NamespaceRecord{DataKeyStatus: &wire.DataKeyStatus{}}
+		r.decodeRecord(key, value, header)
+		record := &wire.NamespaceRecord{Grants: header.Grants, BlockedPrincipals: header.BlockedPrincipals}
+		header.Grants, header.BlockedPrincipals = nil, nil
+		access := namespaceAccess{
+			record: record, header: header, decodingWork: int64(computePrincipalBytes(record) / principalBytesPerWork),
+			principals: make(map[string]principalAccess, len(record.Grants)+len(record.BlockedPrincipals)),
 		}
-		access := &namespaceAccess{record: record, principals: make(map[string]principalAccess, len(record.Grants)+len(record.BlockedPrincipals))}
 		for _, grant := range record.Grants {
 			access.addPrincipal(grant.Grant.GetPrincipal(), principalAccess{permissions: getPermissions(grant.Grant), grantSequence: grant.Sequence})
 		}
 		for _, principal := range record.BlockedPrincipals {
 			access.addPrincipal(principal, principalAccess{isBlocked: true})
 		}
-		return access
+		return r.applyInvalidations(access)
 	})
+}
+
+// applyInvalidations returns access with a record that reflects the current records of its recipients.
+func (r *recordReader) applyInvalidations(access namespaceAccess) *namespaceAccess {
+	record := access.header.CloneVT()
+	record.Grants, record.BlockedPrincipals = access.record.Grants, access.record.BlockedPrincipals
+	if sum, revocationSum, sequence := r.sumInvalidations(record.RecipientCompanies); sum != record.InvalidationSum {
+		record.AccessVersion += sum - record.InvalidationSum - (revocationSum - record.RevocationSum)
+		record.InvalidationSum, record.RevocationSum = sum, revocationSum
+		record.DataKeyStatus.IsStale = true
+		record.ChangeSequence = max(record.ChangeSequence, sequence)
+	}
+	access.record = record
+	return &access
 }
 
 func (a *namespaceAccess) addPrincipal(principal string, access principalAccess) {
@@ -164,7 +180,5 @@ func (r *recordReader) authorizeName(identity *membership.Identity, parse namePa
 
 // authorizeSigner decides for the signer of the current request.
 func (e *executor) authorizeSigner(parse nameParser, name string, required permission) (operation.Key, accessDecision) {
-	parsed, access := e.authorizeName(e.signer, parse, name, required)
-	e.addDecodingWork(parsed.Namespace, access.namespace)
-	return parsed, access
+	return e.authorizeName(e.signer, parse, name, required)
 }

@@ -208,14 +208,11 @@ func TestPublishWrappingKeys(t *testing.T) {
 	f := newFixture(t)
 	issuer := f.issueKey(0, pki.RoleIssuer, "")
 	publicKey := f.Companies[1].IssuerWrappingKey.GetPublicKey()
-	key := envelope.SignWrappingKey(issuer.Credential, publicKey)
-	buildPublish := func(publish *wire.PublishWrappingKeys) *wire.Operation {
-		return &wire.Operation{Kind: &wire.Operation_PublishWrappingKeys{PublishWrappingKeys: publish}}
-	}
-	f.requireWrite(wire.Code_CODE_DENIED, issuer, buildPublish(&wire.PublishWrappingKeys{RecoveryKey: key}))
-	f.requireWrite(wire.Code_CODE_INVALID, f.owner, buildPublish(&wire.PublishWrappingKeys{RecoveryKey: key}))
-	f.requireWrite(wire.Code_CODE_INVALID, f.Companies[1].Operator, buildPublish(&wire.PublishWrappingKeys{IssuerKey: key}))
-	f.requireWrite(wire.Code_CODE_OK, issuer, buildPublish(&wire.PublishWrappingKeys{IssuerKey: key}))
+	key := envelope.SignWrappingKey(f.issueUnderRoot(f.Companies[0], pki.RoleIssuer).Credential, publicKey)
+	f.requireWrite(wire.Code_CODE_DENIED, issuer, wrapPublish(&wire.PublishWrappingKeys{RecoveryKey: key}))
+	f.requireWrite(wire.Code_CODE_INVALID, f.owner, wrapPublish(&wire.PublishWrappingKeys{RecoveryKey: key}))
+	f.requireWrite(wire.Code_CODE_INVALID, f.Companies[1].Operator, wrapPublish(&wire.PublishWrappingKeys{IssuerKey: key}))
+	f.requireWrite(wire.Code_CODE_OK, issuer, wrapPublish(&wire.PublishWrappingKeys{IssuerKey: key}))
 	require.True(t, f.readDataKeyStatus().IsStale)
 	keys := f.readAsOwner(&wire.Query{Kind: &wire.Query_WrappingKeys{WrappingKeys: &wire.WrappingKeysQuery{Company: "org1"}}}).WrappingKeys
 	require.Equal(t, publicKey, keys[0].Key.PublicKey)

@@ -143,7 +143,7 @@ func (r *recordReader) admitChain(chains membership.ChainVerifier, body *wire.Re
 			return admittedSigner{}, fmt.Errorf("%s belongs to a removed company", identity.ID)
 		}
 		var command wire.MembershipCommand
-		if command.UnmarshalVTUnsafe(body.MembershipCommand) != nil || command.GetInstallKeys() == nil {
+		if wire.DecodeUnderRules(body.MembershipCommand, &command, r.hasOriginalRules) != nil || command.GetInstallKeys() == nil {
 			return admittedSigner{}, fmt.Errorf("%s may only install keys", identity.ID)
 		}
 		return admittedSigner{Identity: identity, isUsedSigningKey: r.loadSigningKey(identity.PublicKey) != nil}, nil
@@ -169,6 +169,9 @@ func (e *executor) getChainVerifier() membership.ChainVerifier {
 }
 
 func (e *executor) saveSigner(identity *membership.Identity) {
+	if !e.hasOriginalRules && !e.reserveSignerRecord(identity) {
+		return
+	}
 	record := e.members.EncodeIdentity(identity)
 	e.saveRecord(buildKey(tableSigner, identity.PublicKey), record)
 	e.signers.setIdentity(identity.PublicKey, e.members.DecodeIdentity(record, bytes.Clone(identity.PublicKey)))

@@ -16,7 +16,7 @@ import (
 func TestTransactionPublishesWrappingKeysOnce(t *testing.T) {
 	f := newFixture(t)
 	company := f.Companies[1]
-	publish := buildPublishIssuerKey(company, f.issueKey(1, pki.RoleIssuer, "").Credential)
+	publish := buildPublishIssuerKey(company, f.issueUnderRoot(company, pki.RoleIssuer).Credential)
 	result := f.requireWrite(wire.Code_CODE_LIMIT_EXCEEDED, company.Operator, slices.Repeat([]*wire.Operation{publish}, 165)...)
 	require.EqualValues(t, 1, result.FailedOperationIndex)
 	f.requireWrite(wire.Code_CODE_OK, company.Operator, publish)

@@ -120,7 +120,7 @@ func (e *executor) executeRevoke(revoke *wire.Revoke) wire.Code {
 		e.addUsage(company, computeRecordBytes(string(key)), 0)
 		e.invalidateDataKeys(company, nil, nil)
 		e.countRevocation()
-		e.hasAdmissionChanged = true
+		e.hasAdmissionChanged, e.isSignerRevoked = true, !e.hasOriginalRules && e.findRevocation(e.signer) != 0
 	}
 	return wire.Code_CODE_OK
 }
@@ -137,8 +137,9 @@ func (e *executor) executePublishWrappingKeys(publish *wire.PublishWrappingKeys)
 		e.hasPublishedKeys = true
 		e.writes.workCount += 2 * wrappingKeyWork
 	}
-	issuerKey, isIssuerKeyValid := e.admitWrappingKey(publish.IssuerKey, pki.RoleIssuer)
-	recoveryKey, isRecoveryKeyValid := e.admitWrappingKey(publish.RecoveryKey, pki.RoleRecovery)
+	company := e.loadCompany(e.getCompanyName(e.signer.Member))
+	issuerKey, isIssuerKeyValid := e.admitWrappingKey(publish.IssuerKey, company.GetIssuerKey(), pki.RoleIssuer)
+	recoveryKey, isRecoveryKeyValid := e.admitWrappingKey(publish.RecoveryKey, company.GetRecoveryKey(), pki.RoleRecovery)
 	if !isIssuerKeyValid || !isRecoveryKeyValid || issuerKey == nil && recoveryKey == nil {
 		return wire.Code_CODE_INVALID
 	}
@@ -150,12 +151,23 @@ func (e *executor) executePublishWrappingKeys(publish *wire.PublishWrappingKeys)
 }
 
 // admitWrappingKey returns key without unknown fields. A nil key is valid.
-func (e *executor) admitWrappingKey(key *wire.WrappingKey, role pki.Role) (admitted *wire.WrappingKey, isValid bool) {
+func (e *executor) admitWrappingKey(key, current *wire.WrappingKey, role pki.Role) (admitted *wire.WrappingKey, isValid bool) {
 	if key == nil {
 		return nil, true
 	}
 	admitted, identity := e.verifyWrappingKey(e.members, e.signer.Member, key, role)
-	return admitted, admitted != nil && e.findRevocation(identity) == 0
+	return admitted, admitted != nil && e.findRevocation(identity) == 0 && (e.hasOriginalRules || canReplaceWrappingKey(key, identity, current))
+}
+
+// canReplaceWrappingKey requires a key that the offline root has certified, and no earlier than current. A published
+// key outlives the revocation of its publisher, who must therefore neither make one up nor bring back a stolen one (S3).
+func canReplaceWrappingKey(key *wire.WrappingKey, identity *membership.Identity, current *wire.WrappingKey) bool {
+	if len(key.Chain.Certificates) > 1 {
+		return false
+	}
+	// The original rules accepted a key under the issuer's CA, whose date proves nothing.
+	currentChain, err := pki.ParseChain(current.GetChain())
+	return err != nil || len(current.Chain.Certificates) > 1 || !identity.NotBefore.Before(currentChain.GetNotBefore())
 }
 
 // verifyWrappingKey returns key without unknown fields and the identity that certifies it, or nil.

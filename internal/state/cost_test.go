@@ -133,16 +133,11 @@ func TestLargeRecordsCountTowardEveryBudget(t *testing.T) {
 	require.True(t, 0 < firedCount && firedCount < keyCount/2, "firedCount=%d", firedCount)
 }
 
-func TestDecodingOfLargeNamespaceCountsTowardTransactionLimit(t *testing.T) {
+func TestDecodingOfLargeNamespacesCountsTowardTransactionLimit(t *testing.T) {
 	f := newFixture(t)
-	f.applyInBatches(wire.MaxPrincipalCount, 512, func(index int) *wire.Operation {
-		return buildSetBlock(fmt.Sprint("spiffe://org1.example/blocked-", index), true)
-	})
-	// Each revocation empties the access cache.
-	f.requireWrite(wire.Code_CODE_TOO_MUCH_WORK, f.owner, buildOperations(128, func(index int) *wire.Operation {
-		return []*wire.Operation{buildRevokeID(fmt.Sprint("spiffe://org1.example/revoked-", index)), buildDelete(testKey)}[index%2]
-	})...)
-	f.applyOperations(buildOperations(wire.MaxOperationCount, func(int) *wire.Operation { return buildDelete(testKey) })...)
+	conditions := f.createLargeNamespaces(10)
+	f.requireWrite(wire.Code_CODE_TOO_MUCH_WORK, f.owner, conditions...)
+	f.applyOperations(slices.Repeat(conditions[:1], wire.MaxOperationCount)...)
 }
 
 func TestListPassesOverExpiredKeysInFewBoundedPages(t *testing.T) {

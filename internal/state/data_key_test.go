@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -40,8 +39,7 @@ func TestNewWrappingKeyVoidsInstallAndIsRateLimited(t *testing.T) {
 	f := newFixture(t)
 	issuer := f.issueKey(1, pki.RoleIssuer, "")
 	f.applyOperations(f.buildGrant("org2", "spiffe://org2.example/", permissionRead))
-	key := envelope.SignWrappingKey(issuer.Credential, f.Companies[1].IssuerWrappingKey.GetPublicKey())
-	publish := &wire.Operation{Kind: &wire.Operation_PublishWrappingKeys{PublishWrappingKeys: &wire.PublishWrappingKeys{IssuerKey: key}}}
+	publish := wrapPublish(&wire.PublishWrappingKeys{IssuerKey: f.certifyWrappingKey(f.Companies[1], pki.RoleIssuer)})
 	for range publicationBurstCount {
 		install := f.buildInstall(f.owner, testNamespace)
 		f.requireWrite(wire.Code_CODE_OK, issuer, publish)

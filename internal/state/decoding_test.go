@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -16,4 +19,13 @@ func TestDecodedSizeLimitsOnlyTransactionsUnderTheNewRules(t *testing.T) {
 		entry.ProtoReflect().SetUnknown(slices.Concat(slices.Repeat(wire.Encode(wrapPut(&wire.Put{})), 1<<18), wire.Encode(buildCreateNamespace(testNamespace+"2"))))
 		f.requireWrite(expected, f.owner, entry)
 	}
+}
+
+// Only a primary can put a command of this size in a block.
+func TestDecodedSizeLimitsCommandBeforeAdmission(t *testing.T) {
+	f := newFixture(t)
+	install := &wire.InstallKeys{StandbyChain: &wire.CertificateChain{Certificates: make([][]byte, 1_000_000)}}
+	signer := f.issueKey(1, pki.RoleReplicaSigning, "")
+	request := f.signCommand(signer, &wire.MembershipCommand{Kind: &wire.MembershipCommand_InstallKeys{InstallKeys: install}})
+	require.Less(t, f.measureAllocatedBytes(request), uint64(wire.MaxRequestBytes))
 }

@@ -65,9 +65,6 @@ type executor struct {
 	// keys becomes the next epoch's keys. Its entries are replaced, never modified.
 	keys []*wire.MemberKeys
 
-	// hasOriginalRules is the block's operation.BlockHeader.HasOriginalRules.
-	hasOriginalRules bool
-
 	latestDeadline       int64
 	hasAdmissionChanged  bool
 	accounts             []*companyAccount
@@ -115,7 +112,7 @@ func (m *Machine) newExecutor(epoch *membership.Epoch, chains *membership.ChainC
 	m.memory.reset()
 	writes := &meteredBatch{batch: m.database.Begin()}
 	return &executor{
-		recordReader:    recordReader{source: writes, members: epoch.MemberList, cache: cache, scratch: &m.memory.ownScratch},
+		recordReader:    recordReader{source: writes, members: epoch.MemberList, cache: cache, namespaces: &namespaceMemo{}, scratch: &m.memory.ownScratch},
 		executionMemory: &m.memory,
 		writes:          writes,
 		chains:          chains,
@@ -279,6 +276,5 @@ func (e *executor) saveRecord(key []byte, record wire.Encodable) { e.writes.setR
 func (e *executor) saveAccessRecord(key []byte, record wire.Encodable) {
 	e.saveRecord(key, record)
 	e.writes.workCount += accessRecordWork
-	e.decodedNamespaces = nil
 	e.cache = &accessCache{firstSequence: e.head.Sequence}
 }

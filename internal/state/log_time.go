@@ -24,11 +24,12 @@ func (e *executor) advanceLogTime(block operation.BlockHeader) {
 	}
 	switch leap := block.Time - head.TimeNs; {
 	case leap < -maxSkew:
-		head.TimeNs = block.Time
+		head.TimeNs, head.RewindSequence = block.Time, head.Sequence
 		head.TimerLagNs, head.TimerLagEndNs = max(0, head.TimerLagNs+leap), head.TimerLagEndNs+leap
 		e.rewindRateLimits()
-	case leap > maxSkew && block.FollowsClockStep && head.TimerLagNs == 0:
-		head.TimerLagNs, head.TimerLagEndNs = leap, block.Time+int64(ClockStepProbation)
+	// A Byzantine primary can repeat leaps of up to twice the skew, so those must not prolong a probation.
+	case block.FollowsClockStep && (leap > 3*maxSkew || leap > maxSkew && head.TimerLagNs == 0):
+		head.TimerLagNs, head.TimerLagEndNs = head.TimerLagNs+leap, block.Time+int64(ClockStepProbation)
 	}
 	head.TimeNs = max(head.TimeNs, block.Time)
 	if head.TimerLagNs == 0 || head.TimeNs >= head.TimerLagEndNs {

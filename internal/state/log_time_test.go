@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -67,4 +68,36 @@ func TestRequestDoesNotExecuteAgainAfterLogTimeWentBackward(t *testing.T) {
 
 func buildRequestCheckpoint() *wire.MembershipCommand {
 	return &wire.MembershipCommand{Kind: &wire.MembershipCommand_RequestCheckpoint{RequestCheckpoint: true}}
+}
+
+func TestSecondClockStepIsAlsoOnProbation(t *testing.T) {
+	f := newFixture(t)
+	f.putExpiringValue(30 * time.Minute)
+	f.stepClock(time.Minute) // A Byzantine primary can cause this one.
+	f.stepClock(time.Hour)
+	f.stepClock(-time.Hour - time.Minute)
+	f.requireRead(wire.Code_CODE_OK, f.owner, buildGet(testKey, 0))
+}
+
+func TestLeapsWithinReachOfLiarDoNotProlongProbation(t *testing.T) {
+	f := newFixture(t)
+	for range 12 {
+		f.stepClock(time.Minute)
+	}
+	require.LessOrEqual(t, time.Duration(f.machine.latest.Load().record.TimerLagNs), time.Minute)
+}
+
+func TestValueThatReturnsAfterClockCorrectionHasLaterLastChange(t *testing.T) {
+	f := newFixture(t)
+	f.putExpiringValue(time.Minute)
+	for _, query := range []*wire.Query{buildGet(testKey, 0), buildMetadataQuery(testKey), wrapList(&wire.ListQuery{Prefix: testPrefix})} {
+		_, before := f.readAt(f.owner, query, mvcc.Latest)
+		f.stepClock(time.Hour)
+		_, during := f.readAt(f.owner, query, mvcc.Latest)
+		f.stepClock(-time.Hour)
+		_, after := f.readAt(f.owner, query, mvcc.Latest)
+		require.NotEqual(t, before.Result, during.Result)
+		require.Equal(t, before.Result, after.Result)
+		require.Greater(t, after.LastChange, before.LastChange, "R4 violated: two answers match, but not the state between them")
+	}
 }

@@ -35,6 +35,8 @@ func (e *executor) saveNamespace(name string, record *wire.NamespaceRecord) {
 	record.ChangeSequence = e.head.Sequence
 	record.InvalidationSum, record.RevocationSum, _ = e.sumInvalidations(record.RecipientCompanies)
 	e.saveAccessRecord(buildKey(tableNamespace, name), record)
+	e.namespaces.invalidateEntry(name)
+	e.savedNamespaces = append(e.savedNamespaces, name)
 }
 
 // saveAccessChange saves a change to who may use a namespace (S4).

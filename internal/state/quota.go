@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/audit"
+	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -16,6 +17,9 @@ const (
 	defaultMaxKeys              = 10_000_000
 	defaultMaxRequestsPerSecond = 500_000
 	defaultMaxWorkPerSecond     = 250_000
+
+	// minSignerQuota spares the ordinary signers of a company with a small quota the resending of their chains.
+	minSignerQuota = 1 << 20
 
 	// A lower rate could keep a company from administering itself; a higher value could overflow.
 	minRequestsPerSecond = 10
@@ -37,8 +41,6 @@ const (
 	workBurstDuration       = time.Second
 
 	comparedPrincipalsPerWork = 64
-	// Decoding a namespace with fewer grants and blocks costs no more than the operation that needs it.
-	minDecodedPrincipalCount = 16
 
 	// maxTransactionWork includes the free work, because every other write waits for all of it.
 	maxTransactionWork = 30_000
@@ -54,6 +56,8 @@ type companyAccount struct {
 	record  *wire.UsageRecord
 	// These are the counts before the current transaction.
 	initialByteCount, initialKeyCount int64
+	// decodingWork is the part of namespaceMemo.workCount that the company's transactions have caused.
+	decodingWork int64
 }
 
 func (r *recordReader) loadUsage(company string) *wire.UsageRecord {
@@ -96,6 +100,30 @@ func (e *executor) saveAccounts() {
 	}
 }
 
+// reserveSignerRecord reports whether the log may hold identity; if not, each of its requests carries the chain. A company
+// certifies any number of keys for any time, so their records have a quota as large as that of its data.
+func (e *executor) reserveSignerRecord(identity *membership.Identity) bool {
+	if previous := (&wire.SignerRecord{}); e.loadRecord(buildKey(tableSigner, identity.PublicKey), previous) {
+		e.writes.deleteKey(buildTimerKey(computeSignerRemovalTime(previous), timerSigner, identity.PublicKey))
+		return true
+	}
+	company, byteCount := e.getCompanyName(identity.Member), int64(computeRecordBytes(identity.ID))
+	usage := e.openAccount(company).record
+	if usage.SignerByteCount+byteCount > max(int64(getMaxBytes(usage.Quota)), minSignerQuota) {
+		return false
+	}
+	e.addSignerUsage(company, byteCount)
+	return true
+}
+
+// addSignerUsage stops at zero, because the original rules counted no record.
+func (e *executor) addSignerUsage(company string, byteCount int64) {
+	if !e.hasOriginalRules {
+		usage := e.openAccount(company).record
+		usage.SignerByteCount, usage.ChangeSequence = max(0, usage.SignerByteCount+byteCount), e.head.Sequence
+	}
+}
+
 // addNamespaceUsage precedes the write of a namespace's record.
 func (e *executor) addNamespaceUsage(name string, record *wire.NamespaceRecord) {
 	byteCount, keyCount := computePrincipalBytes(record), 0
@@ -118,19 +146,6 @@ func (e *executor) computePrincipalWork(record *wire.NamespaceRecord) int64 {
 		return int64(computePrincipalBytes(record) / originalPrincipalBytesPerWork)
 	}
 	return int64(computePrincipalBytes(record) / principalBytesPerWork)
-}
-
-// addDecodingWork accounts for the first use of a namespace since the access cache was emptied. Whether a
-// replica really decodes the record depends on its cache, so this counts toward maxTransactionWork alone.
-func (e *executor) addDecodingWork(name string, record *wire.NamespaceRecord) {
-	if len(record.GetGrants())+len(record.GetBlockedPrincipals()) < minDecodedPrincipalCount || e.decodedNamespaces[name] {
-		return
-	}
-	if e.decodedNamespaces == nil {
-		e.decodedNamespaces = map[string]bool{}
-	}
-	e.decodedNamespaces[name] = true
-	e.decodingWork += e.computePrincipalWork(record)
 }
 
 func computeRecordBytes(name string) int { return recordWeight * (recordOverheadBytes + len(name)) }
@@ -167,21 +182,21 @@ func computeRecordWork(key, value []byte) int64 {
 type transactionMeter struct {
 	executor     *executor
 	operations   []*wire.Operation
-	record       *wire.UsageRecord
+	account      *companyAccount
 	refillTimeNs *int64
 	// These are the executor's work counts at the transaction's start, and where its free work is used up.
-	initialWork, freeWorkEnd int64
+	initialWork, initialDecodingWork, freeWorkEnd int64
 }
 
 // startMeter reports whether the signer's company has work left. Workloads have their own token
 // bucket, so that none of them can delay its own revocation.
 func (e *executor) startMeter(requestBytes int, operations []*wire.Operation) (meter transactionMeter, isAllowed bool) {
-	meter = transactionMeter{executor: e, operations: operations, record: e.openAccount(e.getCompanyName(e.signer.Member)).record}
-	meter.refillTimeNs = &meter.record.OperatorRefillTimeNs
+	meter = transactionMeter{executor: e, operations: operations, account: e.openAccount(e.getCompanyName(e.signer.Member))}
+	meter.refillTimeNs = &meter.account.record.OperatorRefillTimeNs
 	if e.signer.Role == pki.RoleWorkload {
-		meter.refillTimeNs = &meter.record.WorkloadRefillTimeNs
+		meter.refillTimeNs = &meter.account.record.WorkloadRefillTimeNs
 	}
-	meter.initialWork = e.writes.workCount
+	meter.initialWork, meter.initialDecodingWork = e.writes.workCount, e.namespaces.workCount
 	meter.freeWorkEnd = meter.initialWork + int64(freeWorkPerOperation*len(operations)+requestBytes/requestBytesPerFreeWork)
 	for _, account := range e.accounts {
 		account.initialByteCount, account.initialKeyCount = account.record.ByteCount, account.record.KeyCount
@@ -191,12 +206,16 @@ func (e *executor) startMeter(requestBytes int, operations []*wire.Operation) (m
 
 func (m *transactionMeter) getExcessWork() int64 { return m.executor.writes.workCount - m.freeWorkEnd }
 
+func (m *transactionMeter) getDecodingWork() int64 {
+	return m.executor.namespaces.workCount - m.initialDecodingWork
+}
+
 // checkLimits follows each operation. Bytes and keys are checked after the last one, so a transaction
 // may free what it adds.
 func (m *transactionMeter) checkLimits(operationIndex int) wire.Code {
 	if e := m.executor; e.hasOriginalRules && m.getExcessWork() > maxOriginalExcessWork {
 		return wire.Code_CODE_LIMIT_EXCEEDED
-	} else if !e.hasOriginalRules && e.writes.workCount-m.initialWork+e.decodingWork > maxTransactionWork {
+	} else if !e.hasOriginalRules && e.writes.workCount-m.initialWork+m.getDecodingWork() > maxTransactionWork {
 		return wire.Code_CODE_TOO_MUCH_WORK
 	}
 	if operationIndex == len(m.operations)-1 && slices.ContainsFunc(m.executor.accounts, (*companyAccount).hasGrownAboveQuota) &&
@@ -225,9 +244,13 @@ func (m *transactionMeter) restoreUsage() {
 
 // chargeWork also charges a transaction that failed, and may leave the token bucket in debt.
 func (m *transactionMeter) chargeWork() {
-	if work, head := m.getExcessWork(), m.executor.head; work > 0 {
-		*m.refillTimeNs = max(*m.refillTimeNs, head.TimeNs) + work*int64(time.Second)/int64(getMaxWork(m.record.Quota))
-		m.record.ChangeSequence = head.Sequence
+	work, head, account := m.getExcessWork(), m.executor.head, m.account
+	if account.decodingWork += m.getDecodingWork(); !m.executor.hasOriginalRules {
+		work += min(m.getDecodingWork(), max(0, account.decodingWork-freeDecodingWork))
+	}
+	if work > 0 {
+		*m.refillTimeNs = max(*m.refillTimeNs, head.TimeNs) + work*int64(time.Second)/int64(getMaxWork(account.record.Quota))
+		account.record.ChangeSequence = head.Sequence
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -92,4 +93,30 @@ func TestBulkWritesCostNoWork(t *testing.T) {
 	usage, err := readLatest(f.machine, func(state *stateView) (*wire.UsageRecord, error) { return state.loadUsage("org1"), nil })
 	require.NoError(t, err)
 	require.Less(t, usage.OperatorRefillTimeNs, f.machine.GetHead().Time+int64(time.Millisecond))
+}
+
+func TestCertificatesOfSignersTakeBoundedSpace(t *testing.T) {
+	f := newGovernanceFixture(t, 4)
+	f.decide(&wire.ClusterChange{Kind: &wire.ClusterChange_SetQuota{SetQuota: &wire.SetQuota{Company: "org2", Quota: &wire.Quota{MaxBytes: 1}}}})
+	name := strings.Repeat("x", 200)
+	recordCount, timerCount := f.countRecords(tableSigner), f.countRecords(tableTimer)
+	signRequests := func(issueKey func(index int) pkitest.Key) (requests []*operation.Request) {
+		for index := range 2 * minSignerQuota / computeRecordBytes(name) {
+			requests = append(requests, f.signTransaction(issueKey(index), buildPurge(testKey)))
+		}
+		return requests
+	}
+	privateKey := f.Companies[1].GenerateKey()
+	f.executeBlock(signRequests(func(index int) pkitest.Key {
+		return f.Companies[1].Certify(pki.RoleWorkload, name, privateKey, f.now, time.Hour+time.Duration(index)*time.Second)
+	})...)
+	require.Less(t, f.countRecords(tableTimer)-timerCount, 10, "the certificates of one key share a timer")
+
+	results := f.executeBlock(signRequests(func(int) pkitest.Key { return f.issueKey(1, pki.RoleWorkload, name) })...)
+	require.True(t, results[len(results)-1].IsRecorded, "a request that carries its chain needs no record")
+	require.LessOrEqual(t, f.countRecords(tableSigner)-recordCount, minSignerQuota/computeRecordBytes(name))
+
+	f.advanceTime(48 * time.Hour)
+	f.requireWrite(wire.Code_CODE_DENIED, f.issueKey(1, pki.RoleWorkload, name), buildPurge(testKey))
+	require.Equal(t, recordCount+1, f.countRecords(tableSigner), "expired records free their space")
 }

@@ -193,11 +193,12 @@ func (q *queryEvaluator) evaluateQuery(query *wire.Query) *wire.QueryResult {
 	}
 }
 
-// applyExpiry hides a version from the first block whose time has reached its expiry. That needs no
-// last change, because time never moves back.
+// applyExpiry hides a version from the first block whose time has reached its expiry. Only a block
+// that moves log time backward undoes that, so no other is a last change.
 func (q *queryEvaluator) applyExpiry(version *wire.VersionRecord) {
 	if hasPendingExpiry(version) {
 		applyExpiry(version, q.getHeadRecord().TimeNs)
+		q.observeChange(q.getHeadRecord().RewindSequence)
 	}
 }
 

@@ -46,13 +46,9 @@ func (e *executor) updateRecipient(name string, record *wire.NamespaceRecord, me
 	}
 }
 
-// upgradeRecords precedes the first block of the current rules. Under the original ones, a company whose
-// grants were all blocked remained a recipient, and thus holds the current data key.
-func (e *executor) upgradeRecords() {
-	if e.hasOriginalRules || e.head.RulesRevision != 0 {
-		return
-	}
-	e.head.RulesRevision = wire.BlockRulesRevision
+// removeBlockedRecipients is part of the upgrade. Under the original rules, a company whose grants were all
+// blocked remained a recipient, and thus holds the current data key.
+func (e *executor) removeBlockedRecipients() {
 	e.scanRange([]byte{tableNamespace}, []byte{tableNamespace + 1}, func(key, _ []byte) bool {
 		name := string(key[1:])
 		stored := e.loadNamespace(name)

@@ -22,9 +22,13 @@ type recordReader struct {
 	source  mvcc.Reader
 	members *membership.MemberList
 	// cache is nil if the state is older than the last change to an access record.
-	cache   *accessCache
-	scratch *scratch
-	err     error
+	cache *accessCache
+	// namespaces is nil except in execution.
+	namespaces *namespaceMemo
+	// hasOriginalRules is the executing block's operation.BlockHeader.HasOriginalRules.
+	hasOriginalRules bool
+	scratch          *scratch
+	err              error
 }
 
 func (r *recordReader) setError(err error) {

@@ -78,10 +78,10 @@ func (e *executor) fireTimers() {
 	if len(cursor) == 0 || getTimerTime(cursor) > e.getTimerClock() {
 		return
 	}
-	workCount, workEnd := 0, e.writes.workCount+maxBackgroundWork
+	workCount, workEnd := 0, e.writes.workCount+e.namespaces.workCount+maxBackgroundWork
 	e.head.TimerCursor = nil
 	e.scanRange(cursor, []byte{tableTimer + 1}, func(key, value []byte) bool {
-		if workCount >= maxTimerWorkPerBlock || e.writes.workCount >= workEnd && !e.hasOriginalRules || getTimerTime(key) > e.getTimerClock() {
+		if workCount >= maxTimerWorkPerBlock || e.writes.workCount+e.namespaces.workCount >= workEnd && !e.hasOriginalRules || getTimerTime(key) > e.getTimerClock() {
 			lowerCursor(&e.head.TimerCursor, bytes.Clone(key))
 			return false
 		}
@@ -127,6 +127,7 @@ func (e *executor) removeSigner(publicKey []byte) {
 	if e.loadRecord(key, record) && computeSignerRemovalTime(record) <= e.head.TimeNs {
 		e.writes.deleteKey(key)
 		e.signers.setIdentity(publicKey, nil)
+		e.addSignerUsage(record.Company, -int64(computeRecordBytes(record.Id)))
 	}
 }
 

@@ -11,10 +11,11 @@ type transactionState struct {
 	selectedVersionCount, removedVersionCount int
 	// changedNamespace has changes of grants and blocks that are not saved yet.
 	changedNamespace *namespaceChange
-	// decodedNamespaces and decodingWork account for the large namespace records that may be decoded.
-	decodedNamespaces map[string]bool
-	decodingWork      int64
-	hasPublishedKeys  bool
+	// savedNamespaces lists the names whose entries in the namespaceMemo a rollback invalidates.
+	savedNamespaces  []string
+	hasPublishedKeys bool
+	// isSignerRevoked reports that an earlier operation has revoked the signer.
+	isSignerRevoked bool
 }
 
 // selectLimitCode returns code, which names a limit, unless the block's rules predate it.
@@ -58,6 +59,9 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 		if code != wire.Code_CODE_OK {
 			meter.restoreUsage()
 			e.writes.batch.RollBack(savepoint)
+			for _, name := range e.savedNamespaces {
+				e.namespaces.invalidateEntry(name)
+			}
 			e.cache, e.changes, e.hasAdmissionChanged = cache, e.changes[:changeCount], hasAdmissionChanged
 			failure := &wire.Result{Code: code, FailedOperationIndex: uint32(index)}
 			if code == wire.Code_CODE_CONFLICT {
@@ -72,6 +76,10 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 }
 
 func (e *executor) executeOperation(entry *wire.Operation, result *wire.OperationResult) wire.Code {
+	// Otherwise the signer could install a data key after the revocation that makes its keys stale (S4).
+	if e.isSignerRevoked && entry.GetRevoke() == nil {
+		return wire.Code_CODE_DENIED
+	}
 	switch kind := entry.Kind.(type) {
 	case *wire.Operation_Put:
 		return e.executePut(kind.Put, result)

@@ -27,7 +27,7 @@ func issueWithZeroNotBefore(t *testing.T, company *pkitest.Company, role pki.Rol
 
 func buildPublishIssuerKey(company *pkitest.Company, credential membership.Credential) *wire.Operation {
 	key := envelope.SignWrappingKey(credential, company.IssuerWrappingKey.GetPublicKey())
-	return &wire.Operation{Kind: &wire.Operation_PublishWrappingKeys{PublishWrappingKeys: &wire.PublishWrappingKeys{IssuerKey: key}}}
+	return wrapPublish(&wire.PublishWrappingKeys{IssuerKey: key})
 }
 
 func (f *fixture) signApprovalWith(company *pkitest.Company, credential membership.Credential, change *wire.ClusterChange) *operation.Request {

@@ -251,6 +251,7 @@ type UsageRecord struct {
 	// The log time at which each token bucket for work is full again.
 	WorkloadRefillTimeNs int64 `protobuf:"varint,5,opt,name=workload_refill_time_ns,json=workloadRefillTimeNs,proto3" json:"workload_refill_time_ns,omitempty"`
 	OperatorRefillTimeNs int64 `protobuf:"varint,6,opt,name=operator_refill_time_ns,json=operatorRefillTimeNs,proto3" json:"operator_refill_time_ns,omitempty"`
+	SignerByteCount      int64 `protobuf:"varint,7,opt,name=signer_byte_count,json=signerByteCount,proto3" json:"signer_byte_count,omitempty"` // Of the company's SignerRecords. Not part of byte_count.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -327,6 +328,13 @@ func (x *UsageRecord) GetOperatorRefillTimeNs() int64 {
 	return 0
 }
 
+func (x *UsageRecord) GetSignerByteCount() int64 {
+	if x != nil {
+		return x.SignerByteCount
+	}
+	return 0
+}
+
 var File_heptad_v1_quota_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_quota_proto_rawDesc = "" +
@@ -346,7 +354,7 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\x05quota\x18\x01 \x01(\v2\x10.heptad.v1.QuotaR\x05quota\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x03R\tbyteCount\x12\x1b\n" +
-	"\tkey_count\x18\x03 \x01(\x03R\bkeyCount\"\x88\x02\n" +
+	"\tkey_count\x18\x03 \x01(\x03R\bkeyCount\"\xb4\x02\n" +
 	"\vUsageRecord\x12'\n" +
 	"\x0fchange_sequence\x18\x01 \x01(\x04R\x0echangeSequence\x12&\n" +
 	"\x05quota\x18\x02 \x01(\v2\x10.heptad.v1.QuotaR\x05quota\x12\x1d\n" +
@@ -354,7 +362,8 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"byte_count\x18\x03 \x01(\x03R\tbyteCount\x12\x1b\n" +
 	"\tkey_count\x18\x04 \x01(\x03R\bkeyCount\x125\n" +
 	"\x17workload_refill_time_ns\x18\x05 \x01(\x03R\x14workloadRefillTimeNs\x125\n" +
-	"\x17operator_refill_time_ns\x18\x06 \x01(\x03R\x14operatorRefillTimeNsB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
+	"\x17operator_refill_time_ns\x18\x06 \x01(\x03R\x14operatorRefillTimeNs\x12*\n" +
+	"\x11signer_byte_count\x18\a \x01(\x03R\x0fsignerByteCountB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
 	file_heptad_v1_quota_proto_rawDescOnce sync.Once

@@ -104,6 +104,7 @@ func (m *UsageRecord) CloneVT() *UsageRecord {
 	r.KeyCount = m.KeyCount
 	r.WorkloadRefillTimeNs = m.WorkloadRefillTimeNs
 	r.OperatorRefillTimeNs = m.OperatorRefillTimeNs
+	r.SignerByteCount = m.SignerByteCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -228,6 +229,9 @@ func (this *UsageRecord) EqualVT(that *UsageRecord) bool {
 		return false
 	}
 	if this.OperatorRefillTimeNs != that.OperatorRefillTimeNs {
+		return false
+	}
+	if this.SignerByteCount != that.SignerByteCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -459,6 +463,11 @@ func (m *UsageRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SignerByteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignerByteCount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.OperatorRefillTimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OperatorRefillTimeNs))
 		i--
@@ -591,6 +600,9 @@ func (m *UsageRecord) SizeVT() (n int) {
 	}
 	if m.OperatorRefillTimeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OperatorRefillTimeNs))
+	}
+	if m.SignerByteCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignerByteCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1174,6 +1186,25 @@ func (m *UsageRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OperatorRefillTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignerByteCount", wireType)
+			}
+			m.SignerByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignerByteCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1782,6 +1813,25 @@ func (m *UsageRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OperatorRefillTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignerByteCount", wireType)
+			}
+			m.SignerByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignerByteCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -40,9 +40,10 @@ type HeadRecord struct {
 	DiscardCursor         []byte                 `protobuf:"bytes,14,opt,name=discard_cursor,json=discardCursor,proto3" json:"discard_cursor,omitempty"`                   // No DiscardRecord has a lower key. Empty if there is none.
 	ProtocolVersion       uint32                 `protobuf:"varint,30,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`            // Of the next block; 0 means 1.
 	// Timers run timer_lag_ns behind time_ns until time_ns reaches timer_lag_end_ns (O8).
-	TimerLagNs        int64 `protobuf:"varint,31,opt,name=timer_lag_ns,json=timerLagNs,proto3" json:"timer_lag_ns,omitempty"`
-	TimerLagEndNs     int64 `protobuf:"varint,32,opt,name=timer_lag_end_ns,json=timerLagEndNs,proto3" json:"timer_lag_end_ns,omitempty"`
-	RemovedDeadlineNs int64 `protobuf:"varint,33,opt,name=removed_deadline_ns,json=removedDeadlineNs,proto3" json:"removed_deadline_ns,omitempty"` // No removed outcome had a later deadline. 0 under the original rules.
+	TimerLagNs        int64  `protobuf:"varint,31,opt,name=timer_lag_ns,json=timerLagNs,proto3" json:"timer_lag_ns,omitempty"`
+	TimerLagEndNs     int64  `protobuf:"varint,32,opt,name=timer_lag_end_ns,json=timerLagEndNs,proto3" json:"timer_lag_end_ns,omitempty"`
+	RemovedDeadlineNs int64  `protobuf:"varint,33,opt,name=removed_deadline_ns,json=removedDeadlineNs,proto3" json:"removed_deadline_ns,omitempty"` // No removed outcome had a later deadline. 0 under the original rules.
+	RewindSequence    uint64 `protobuf:"varint,34,opt,name=rewind_sequence,json=rewindSequence,proto3" json:"rewind_sequence,omitempty"`            // The last block that moved log time backward.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -199,6 +200,13 @@ func (x *HeadRecord) GetTimerLagEndNs() int64 {
 func (x *HeadRecord) GetRemovedDeadlineNs() int64 {
 	if x != nil {
 		return x.RemovedDeadlineNs
+	}
+	return 0
+}
+
+func (x *HeadRecord) GetRewindSequence() uint64 {
+	if x != nil {
+		return x.RewindSequence
 	}
 	return 0
 }
@@ -1455,7 +1463,7 @@ var File_heptad_v1_state_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\"\xcf\x05\n" +
+	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\"\xf8\x05\n" +
 	"\n" +
 	"HeadRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1480,7 +1488,8 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\ftimer_lag_ns\x18\x1f \x01(\x03R\n" +
 	"timerLagNs\x12'\n" +
 	"\x10timer_lag_end_ns\x18  \x01(\x03R\rtimerLagEndNs\x12.\n" +
-	"\x13removed_deadline_ns\x18! \x01(\x03R\x11removedDeadlineNs\"\xdf\x05\n" +
+	"\x13removed_deadline_ns\x18! \x01(\x03R\x11removedDeadlineNs\x12'\n" +
+	"\x0frewind_sequence\x18\" \x01(\x04R\x0erewindSequence\"\xdf\x05\n" +
 	"\tKeyRecord\x122\n" +
 	"\acurrent\x18\x01 \x01(\v2\x18.heptad.v1.VersionRecordR\acurrent\x12'\n" +
 	"\x0fchange_sequence\x18\x02 \x01(\x04R\x0echangeSequence\x12!\n" +

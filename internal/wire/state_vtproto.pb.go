@@ -39,6 +39,7 @@ func (m *HeadRecord) CloneVT() *HeadRecord {
 	r.TimerLagNs = m.TimerLagNs
 	r.TimerLagEndNs = m.TimerLagEndNs
 	r.RemovedDeadlineNs = m.RemovedDeadlineNs
+	r.RewindSequence = m.RewindSequence
 	if rhs := m.ClusterId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -575,6 +576,9 @@ func (this *HeadRecord) EqualVT(that *HeadRecord) bool {
 		return false
 	}
 	if this.RemovedDeadlineNs != that.RemovedDeadlineNs {
+		return false
+	}
+	if this.RewindSequence != that.RewindSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1257,6 +1261,13 @@ func (m *HeadRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RewindSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RewindSequence))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.RemovedDeadlineNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovedDeadlineNs))
@@ -2568,6 +2579,9 @@ func (m *HeadRecord) SizeVT() (n int) {
 	if m.RemovedDeadlineNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovedDeadlineNs))
 	}
+	if m.RewindSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RewindSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3456,6 +3470,25 @@ func (m *HeadRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RemovedDeadlineNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewindSequence", wireType)
+			}
+			m.RewindSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RewindSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6717,6 +6750,25 @@ func (m *HeadRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RemovedDeadlineNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewindSequence", wireType)
+			}
+			m.RewindSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RewindSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -189,7 +189,7 @@ func (v *Version) TryAcquire(view *View) bool {
 func (d *Database) trimHistory(timeNs int64) []historyEntry {
 	count := 0
 	for ; count < len(d.history)-1; count++ {
-		isRecent := timeNs-d.history[count+1].timeNs <= int64(historyDuration)
+		isRecent := time.Duration(timeNs-d.history[count+1].timeNs).Abs() <= historyDuration // Log time can move backward.
 		if isRecent && len(d.history)-count <= maxHistoryCount && d.historyBytes <= maxHistoryBytes {
 			break
 		}

@@ -127,9 +127,10 @@ func TestHistoryIsBounded(t *testing.T) {
 		interval                               time.Duration
 		commitCount, valueBytes, expectedCount int
 	}{
-		"time":  {interval: 100 * time.Millisecond, commitCount: 50, expectedCount: 22},
-		"count": {commitCount: maxHistoryCount + 10, expectedCount: maxHistoryCount},
-		"bytes": {commitCount: 10, valueBytes: maxHistoryBytes / 8, expectedCount: 7},
+		"time":          {interval: 100 * time.Millisecond, commitCount: 50, expectedCount: 22},
+		"backward time": {interval: -time.Hour, commitCount: 50, expectedCount: 2},
+		"count":         {commitCount: maxHistoryCount + 10, expectedCount: maxHistoryCount},
+		"bytes":         {commitCount: 10, valueBytes: maxHistoryBytes / 8, expectedCount: 7},
 	} {
 		t.Run(name, func(t *testing.T) {
 			database := openDatabase(t, NewMemoryStore())

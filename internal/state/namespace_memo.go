@@ -1,0 +1,60 @@
+package state
+
+// These constants are part of the replicated rules.
+const (
+	// Decoding a namespace of less work costs little more than the operation that needs it.
+	minMemoizedWork = 128
+	// freeDecodingWork applies to each company in each block. Whether a replica really decodes a namespace depends
+	// on its cache, so this is far more than ordinary use needs.
+	freeDecodingWork = 30_000
+)
+
+// namespaceMemo holds the large namespaces that a block has used. Any company can empty the access cache or
+// exceed its size, so only this memo bounds how often a block decodes them.
+type namespaceMemo struct {
+	// entries has a nil access for a namespace that was saved since. The work of saving covers one more decoding.
+	entries map[string]memoizedNamespace
+	// workCount counts each namespace once, whatever the access cache holds.
+	workCount int64
+}
+
+type memoizedNamespace struct {
+	access *namespaceAccess
+	// cache identifies the state of the companies' records that access reflects.
+	cache *accessCache
+}
+
+// loadNamespaceAccess returns a shared value, or nil.
+func (r *recordReader) loadNamespaceAccess(name string) *namespaceAccess {
+	memo := r.namespaces
+	if memo == nil {
+		return r.loadCachedNamespace(name)
+	}
+	entry, isCounted := memo.entries[name]
+	switch {
+	case entry.access == nil:
+		entry.access = r.loadCachedNamespace(name)
+	case entry.cache != r.cache:
+		entry.access = r.applyInvalidations(*entry.access)
+	default:
+		return entry.access
+	}
+	if entry.access == nil || entry.access.decodingWork < minMemoizedWork {
+		return entry.access
+	}
+	if !isCounted {
+		memo.workCount += entry.access.decodingWork
+	}
+	if memo.entries == nil {
+		memo.entries = map[string]memoizedNamespace{}
+	}
+	memo.entries[name] = memoizedNamespace{access: entry.access, cache: r.cache}
+	return entry.access
+}
+
+// invalidateEntry follows each write of a namespace's record, and the rollback of one.
+func (m *namespaceMemo) invalidateEntry(name string) {
+	if _, isPresent := m.entries[name]; isPresent {
+		m.entries[name] = memoizedNamespace{}
+	}
+}

@@ -1,0 +1,104 @@
+package state
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// largeNamespaceBytes is less than the size of a record from createLargeNamespaces.
+const largeNamespaceBytes = wire.MaxPrincipalCount * 400
+
+// createLargeNamespaces returns a condition on a key in each new namespace.
+func (f *fixture) createLargeNamespaces(namespaceCount int) (conditions []*wire.Operation) {
+	for namespaceIndex := range namespaceCount {
+		name := fmt.Sprint("org1/large-", namespaceIndex)
+		f.applyOperations(buildCreateNamespace(name))
+		f.applyInBatches(wire.MaxPrincipalCount, 512, func(index int) *wire.Operation {
+			block := buildSetBlock(fmt.Sprintf("spiffe://org1.example/%0200d/%0200d", 0, index), true)
+			block.GetSetBlock().Namespace = name
+			return block
+		})
+		conditions = append(conditions, wrapCondition(&wire.Condition{Key: name + "/key"}))
+	}
+	f.advanceTime(time.Minute)
+	return conditions
+}
+
+// measureAllocatedBytes executes one block.
+func (f *fixture) measureAllocatedBytes(requests ...*operation.Request) uint64 {
+	block := f.buildBlock(requests...)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := f.machine.Execute(block)
+	runtime.ReadMemStats(&after)
+	require.NoError(f, err)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestRevocationsDoNotMakeBlockDecodeNamespaceAgain(t *testing.T) {
+	const roundCount = 100
+	f := newFixture(t)
+	conditions := f.createLargeNamespaces(4)
+	var requests []*operation.Request
+	for index := range roundCount {
+		requests = append(requests, f.signTransaction(f.owner, buildRevokeID(fmt.Sprint("spiffe://org1.example/", index))), f.signTransaction(f.owner, conditions...))
+	}
+	require.Less(t, f.measureAllocatedBytes(requests...), uint64(roundCount*largeNamespaceBytes))
+}
+
+func TestDecodingOfManyLargeNamespacesIsChargedEvenIfAccessIsDenied(t *testing.T) {
+	f := newFixture(t)
+	conditions := f.createLargeNamespaces(24)
+	workload := f.issueKey(1, pki.RoleWorkload, "ungranted")
+	executeConditions := func(conditions []*wire.Operation) wire.Code {
+		var lastCode wire.Code
+		for range 20 {
+			var requests []*operation.Request
+			for _, condition := range conditions {
+				requests = append(requests, f.signTransaction(workload, condition))
+			}
+			lastCode = f.executeBlock(requests...)[len(requests)-1].Code
+		}
+		return lastCode
+	}
+	require.Equal(t, wire.Code_CODE_DENIED, executeConditions(conditions[:4]), "a few large namespaces are free")
+	require.Equal(t, wire.Code_CODE_RATE_LIMITED, executeConditions(conditions))
+}
+
+func TestDecodedNamespaceFollowsRevocationsAndRollbacks(t *testing.T) {
+	f := newFixture(t)
+	f.applyOperations(buildOperations(2*minMemoizedWork, func(index int) *wire.Operation { return buildSetBlock(fmt.Sprint(org2Prefix, index), true) })...)
+	f.installDataKey(f.owner, testNamespace)
+	put, conflict := wrapPut(&wire.Put{Key: testKey, Ciphertext: []byte("x"), DataKeyVersion: 2}), wrapCondition(&wire.Condition{Key: testKey, ExpectedVersion: new(uint64(99))})
+	revoke, install := buildRevokeID("spiffe://org1.example/other"), f.buildInstall(f.owner, testNamespace)
+	var requests []*operation.Request
+	var expected, actual []wire.Code
+	for _, step := range []struct {
+		code       wire.Code
+		operations []*wire.Operation
+	}{
+		{wire.Code_CODE_CONFLICT, []*wire.Operation{revoke, conflict}},
+		{wire.Code_CODE_OK, []*wire.Operation{put}},
+		{wire.Code_CODE_CONFLICT, []*wire.Operation{revoke, conflict}},
+		{wire.Code_CODE_OK, []*wire.Operation{put}},
+		{wire.Code_CODE_CONFLICT, []*wire.Operation{install, conflict}},
+		{wire.Code_CODE_OK, []*wire.Operation{put, revoke}},
+		{wire.Code_CODE_STALE_DATA_KEY, []*wire.Operation{put}},
+		{wire.Code_CODE_OK, []*wire.Operation{install}},
+		{wire.Code_CODE_STALE_DATA_KEY, []*wire.Operation{install}},
+	} {
+		requests, expected = append(requests, f.signTransaction(f.owner, step.operations...)), append(expected, step.code)
+	}
+	for _, result := range f.executeBlock(requests...) {
+		actual = append(actual, result.Code)
+	}
+	require.Equal(t, expected, actual)
+}

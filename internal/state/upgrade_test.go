@@ -1,0 +1,45 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// newOriginalFixture also returns an operator of org2 that only the original rules admit.
+func newOriginalFixture(t *testing.T) (*fixture, pkitest.Key) {
+	f := newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{MemberCount: 5}), mvcc.NewMemoryStore())
+	f.hasOriginalRules = true
+	return f, f.Companies[1].GetExternalRoot().CreateAuthority("external", f.Companies[1].GenerateKey()).Issue(pki.RoleOperator, "alice")
+}
+
+func TestUpgradeForgetsOperatorOfExternalAuthority(t *testing.T) {
+	f, external := newOriginalFixture(t)
+	f.requireWrite(wire.Code_CODE_OK, external, buildCreateNamespace("org2/before"))
+	f.hasOriginalRules = false
+	request := f.signVariant(external, f.signTransaction(external, buildCreateNamespace("org2/after")), func(body *wire.RequestBody) { body.SignerChain = nil })
+	f.requireResult(wire.Code_CODE_NOT_ADMITTED, request)
+}
+
+func TestStepAfterUpgradeHoldsOnlyApprovalsThatClientsVerify(t *testing.T) {
+	f, external := newOriginalFixture(t)
+	removal := buildRemoval("org5")
+	for _, operator := range []pkitest.Key{external, f.Companies[2].Operator, f.Companies[3].Operator} {
+		f.requireApproval(wire.Code_CODE_APPROVAL_PENDING, operator, removal)
+	}
+	f.hasOriginalRules = false
+	for _, operator := range []pkitest.Key{f.owner, f.Companies[1].Operator} {
+		if f.getMembers().Version == 0 {
+			f.executeBlock(f.signCommand(operator, f.buildApproval(operator, removal)))
+		}
+	}
+	steps, err := f.machine.GetMemberListSteps(1)
+	require.NoError(t, err)
+	_, err = f.Genesis.Epoch.VerifyStep(f.Genesis.ClusterID, steps[0])
+	require.NoError(t, err)
+}
