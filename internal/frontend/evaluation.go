@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -26,6 +27,8 @@ type evaluator struct {
 	includesResults bool
 	now             time.Time
 	charges         rateCharges
+	// admittedReader is the last one that was found to be admitted in the latest state.
+	admittedReader *membership.Identity
 
 	decoder wire.ReadDecoder
 	reads   [][]byte
@@ -84,7 +87,7 @@ func (e *evaluator) release() {
 	e.charges.settle(e.now)
 	clear(e.reads)
 	clear(e.results)
-	e.connection, e.epoch, e.reads, e.results = nil, nil, e.reads[:0], e.results[:0]
+	e.connection, e.epoch, e.admittedReader, e.reads, e.results = nil, nil, nil, e.reads[:0], e.results[:0]
 	evaluators.Put(e)
 }
 
@@ -125,8 +128,31 @@ func (e *evaluator) runQuery(reader *membership.Identity, query *wire.Query, cos
 	if !bytes.Equal(answer.EpochDigest, e.epoch.Digest[:]) {
 		return nil, node.ErrReadHeld // An epoch has started during the frame.
 	}
-	if !answer.IsReaderRevoked {
-		charge.cost += cost
+	if answer.IsReaderRevoked {
+		return answer, nil
 	}
+	if answer.ExecutedSequence > e.sequence {
+		if err := e.checkLatestAdmission(reader); err != nil {
+			return nil, err
+		}
+	}
+	charge.cost += cost
 	return answer, nil
+}
+
+// checkLatestAdmission keeps a revoked reader from using a frame that it began earlier. It is a refusal and
+// not an answer, because an answer must depend only on the state at its sequence number.
+func (e *evaluator) checkLatestAdmission(reader *membership.Identity) error {
+	if reader == e.admittedReader {
+		return nil
+	}
+	latest, err := e.connection.server.node.Read(reader, &wire.Query{}, mvcc.Latest, false)
+	if err != nil {
+		return err
+	}
+	if latest.IsReaderRevoked {
+		return fmt.Errorf("%w: the reader was revoked after sequence %d", mvcc.ErrHistoryUnavailable, e.sequence)
+	}
+	e.admittedReader = reader
+	return nil
 }

@@ -151,7 +151,7 @@ func TestR4NotYetCreatedDoesNotMatchDeleted(t *testing.T) {
 		answer.Statements[8] = lastChange
 		require.NoError(t, tally.AddAnswer(answer))
 	}
-	require.Equal(t, quorum.ReadOpen, tally.GetState(0), "answers from before the creation and after the deletion formed one quorum")
+	require.Equal(t, quorum.ReadOpen, tally.GetState(0), "R4 violated: answers from before the creation and after the deletion formed one quorum")
 }
 
 func TestFaultyMembersAloneCannotRefuseRead(t *testing.T) {

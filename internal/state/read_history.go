@@ -24,9 +24,10 @@ func (m *Machine) answerAtPoint(reader *membership.Identity, query *wire.Query, 
 	}
 	defer state.release()
 	head, result := state.loadHead(), &wire.QueryResult{Code: wire.Code_CODE_CURSOR_TOO_OLD}
+	isReaderRevoked := state.findRevocation(reader) != 0
 	if query.Point.Sequence > head.Sequence {
 		result.Code = wire.Code_CODE_INVALID
-	} else if time.Duration(head.TimeNs-query.Point.TimeNs).Abs() <= pointLifetime {
+	} else if !isReaderRevoked && time.Duration(head.TimeNs-query.Point.TimeNs).Abs() <= pointLifetime {
 		answer, err := m.answerInState(reader, query, query.Point.Sequence, &state.recordReader, includesResult)
 		if state.err == nil && !errors.Is(err, errAccessEnded) {
 			return answer, err
@@ -38,7 +39,7 @@ func (m *Machine) answerAtPoint(reader *membership.Identity, query *wire.Query, 
 	encoded := wire.Encode(result)
 	answer := Answer{
 		Epoch: state.latest.head.Epoch, ExecutedSequence: state.latest.head.Sequence,
-		ResultDigest: operation.ComputeResultDigest(encoded), Rejections: listRejections(query, result),
+		ResultDigest: operation.ComputeResultDigest(encoded), Rejections: listRejections(query, result), IsReaderRevoked: isReaderRevoked,
 	}
 	if includesResult {
 		answer.Result = encoded

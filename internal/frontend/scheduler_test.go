@@ -1,0 +1,150 @@
+package frontend
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// endlessJob takes cost of the fixture's time, and queues itself again.
+type endlessJob struct {
+	fixture        *fixture
+	flow           *jobFlow
+	cost, usedTime time.Duration
+}
+
+func (j *endlessJob) run(*Effects) {
+	j.usedTime, j.fixture.now = j.usedTime+j.cost, j.fixture.now.Add(j.cost)
+	j.fixture.server.scheduler.submitJob(j, j.flow, nil)
+}
+
+// startLoad keeps depth jobs queued for the client's account.
+func (c *testClient) startLoad(class jobClass, cost time.Duration, depth int) *endlessJob {
+	load := &endlessJob{fixture: c.fixture, flow: &c.connection.account.flows[class], cost: cost}
+	for range depth {
+		c.server.scheduler.submitJob(load, load.flow, nil)
+	}
+	return load
+}
+
+// requireShares runs the worker for one second, and compares the time of each load with its weight.
+func (f *fixture) requireShares(weights map[*endlessJob]float64) {
+	f.t.Helper()
+	for worker, endTime := (&Worker{}), f.now.Add(time.Second); f.now.Before(endTime); {
+		require.True(f.t, f.server.RunNextJob(worker, f.now))
+	}
+	var totalWeight float64
+	for _, weight := range weights {
+		totalWeight += weight
+	}
+	for load, weight := range weights {
+		require.InEpsilon(f.t, weight/totalWeight, load.usedTime.Seconds(), 0.1, "cost=%s", load.cost)
+	}
+}
+
+func TestClassesShareTimeByWeight(t *testing.T) {
+	f, weights := newFixture(t), map[*endlessJob]float64{}
+	client := f.connectClient(f.issueWorkload(0, "app"))
+	for class := range jobClassCount {
+		weights[client.startLoad(class, time.Duration(1+class)*50*time.Microsecond, 100)] = float64(classWeights[class])
+	}
+	f.requireShares(weights)
+}
+
+func TestCompaniesAndThenIdentitiesShareTimeEqually(t *testing.T) {
+	f := newFixture(t)
+	var clients []*testClient
+	for index, member := range []int{0, 0, 0, 1} {
+		clients = append(clients, f.connectClient(f.issueWorkload(member, fmt.Sprint("app", index))))
+	}
+	secondHost := f.connectClient(f.issueWorkload(0, "app2"))
+	f.requireShares(map[*endlessJob]float64{
+		clients[0].startLoad(newReads, 900*time.Microsecond, 1000): 2,
+		clients[1].startLoad(newReads, 10*time.Microsecond, 2):     2,
+		clients[2].startLoad(newReads, 20*time.Microsecond, 50):    1,
+		secondHost.startLoad(newReads, 20*time.Microsecond, 50):    1,
+		clients[3].startLoad(newReads, 30*time.Microsecond, 2):     6,
+	})
+}
+
+func TestBacklogOfOneClassDelaysNoOtherOfSameIdentity(t *testing.T) {
+	type sendFunction func(*testClient)
+	senders := map[string]sendFunction{
+		"read": func(c *testClient) { c.queueMessage(wrapFrame(c.buildFrame(buildGet()))) },
+		"bulk read": func(c *testClient) {
+			frame := c.buildFrame(buildGet())
+			frame.Number++
+			c.queueMessage(wrapFrame(frame))
+		},
+		"write": func(c *testClient) {
+			c.queueMessage(&wire.ClientMessage{Body: &wire.ClientMessage_Write{Write: []byte("garbage")}})
+		},
+		"ping": func(c *testClient) { c.queueMessage(&wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}}) },
+	}
+	for backlogKind, sendBacklog := range senders {
+		for kind, sendOther := range senders {
+			f := newFixture(t)
+			var clients [21]*testClient
+			for index := range clients {
+				clients[index] = f.connectClient(f.Companies[0].Operator)
+			}
+			for _, client := range clients[1:] {
+				sendBacklog(client)
+			}
+			sendOther(clients[0])
+			jobCount := 0
+			for worker := (&Worker{}); len(clients[0].messages) == 0; jobCount++ {
+				f.now = f.now.Add(time.Millisecond)
+				require.True(t, f.server.RunNextJob(worker, f.now))
+			}
+			require.Equal(t, kind == backlogKind, jobCount > 3, "a %s behind %d jobs of kind %s", kind, jobCount, backlogKind)
+		}
+	}
+}
+
+func TestWindowBlocksConnectionUntilWorkerTakesFrame(t *testing.T) {
+	f := newFixture(t)
+	client, other := f.connectClient(f.Companies[0].Operator), f.connectClient(f.Companies[0].Operator)
+	client.resumeCount = 0
+	for range maxQueuedFrames {
+		client.queueMessage(wrapFrame(client.buildFrame(buildGet())))
+	}
+	require.True(t, client.connection.IsBlocked())
+	require.False(t, other.connection.IsBlocked())
+	require.True(t, f.server.RunNextJob(&Worker{}, f.now))
+	require.False(t, client.connection.IsBlocked())
+	f.runJobs()
+	require.Equal(t, 1, client.resumeCount)
+	for range maxQueuedFrames {
+		client.receiveAnswers()
+	}
+
+	client.queueMessage(client.buildOpenSession(2, f.Companies[0].Operator))
+	require.True(t, client.connection.IsBlocked(), "no read may overtake a session proof")
+	f.runJobs()
+	require.Equal(t, 2, client.resumeCount)
+	f.requireIdle()
+}
+
+func TestOnlyCheapJobRunsInlineAndOnlyIfNoneWaits(t *testing.T) {
+	f := newFixture(t, func(config *Config) { config.RunsJobsInline = true })
+	key := f.Companies[0].Operator
+	client := f.connectClient(key)
+	client.queueMessage(wrapFrame(client.buildFrame(buildGet())))
+	client.receiveAnswers()
+	bulk := client.buildFrame(buildGet())
+	bulk.Number++
+	for _, expensive := range []*wire.ClientMessage{wrapFrame(bulk), wrapWrite(f.signRequest(key, buildPut(make([]byte, maxInlineWriteBytes))))} {
+		client.messages = nil
+		client.queueMessage(expensive)
+		client.queueMessage(wrapFrame(client.buildFrame(buildGet())))
+		require.Empty(t, client.messages)
+		require.Empty(t, f.submitted)
+		f.runJobs()
+	}
+	require.Len(t, f.submitted, 1)
+}

@@ -1,0 +1,85 @@
+package frontend
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/node"
+	"github.com/rivenmoor/heptad/internal/operation"
+)
+
+func TestWaitingWriteReleasesItsQuotaHoweverItEnds(t *testing.T) {
+	for name, endWrite := range map[string]func(*testClient, *operation.Request){
+		"executed": func(c *testClient, request *operation.Request) {
+			c.server.HandleOutcomes([]*node.SignedBlock{c.executeBlock(request)}, nil, c.newEffects())
+			_, err := operation.VerifyRangeProof(request, c.receiveReply().GetWriteReply().GetProof())
+			require.NoError(c.t, err)
+		},
+		"executed without a key": func(c *testClient, request *operation.Request) {
+			c.node.serving.ActiveKey = nil
+			c.server.HandleOutcomes([]*node.SignedBlock{c.executeBlock(request)}, nil, c.newEffects())
+			c.requireRefusal(reasonNotServing)
+		},
+		"refused": func(c *testClient, request *operation.Request) {
+			c.server.HandleOutcomes(nil, []*operation.Request{request}, c.newEffects())
+			c.requireRefusal(reasonOverloaded)
+		},
+		"expired": func(c *testClient, _ *operation.Request) {
+			c.advanceTime(writeWaitTimeout)
+			require.Empty(c.t, c.messages)
+			c.advanceTime(writeSweepInterval)
+			c.requireRefusal(reasonTimeout)
+		},
+		"closed": func(c *testClient, request *operation.Request) {
+			c.closeConnection()
+			c.server.HandleOutcomes([]*node.SignedBlock{c.executeBlock(request)}, nil, c.newEffects())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			client, request := f.connectClient(f.Companies[0].Operator), f.signRequest(f.Companies[0].Operator, buildPut([]byte(testValue)))
+			client.sendMessage(wrapWrite(request))
+			client.sendMessage(wrapWrite(request))
+			require.Len(t, f.submitted, 1)
+			require.EqualValues(t, 1, client.connection.account.waitingWrites.used.Load())
+			endWrite(client, request)
+			require.Empty(t, client.messages)
+			f.requireIdle()
+		})
+	}
+}
+
+func TestWriteBeyondLimitIsRefusedAndHoldsNothing(t *testing.T) {
+	f := newFixture(t)
+	client, request := f.connectClient(f.Companies[0].Operator), f.signRequest(f.Companies[0].Operator, buildPut([]byte(testValue)))
+	padded := wrapWrite(request)
+	require.NoError(t, padded.UnmarshalVT(append([]byte{0xfa, 0x01, maxWriteEnvelopeBytes}, make([]byte, maxWriteEnvelopeBytes)...))) // An unknown field.
+	client.sendMessage(padded)
+	client.requireRefusal(reasonInvalid)
+
+	f.isQueueFull = true
+	client.sendMessage(wrapWrite(request))
+	client.requireRefusal(reasonOverloaded)
+
+	f.isQueueFull, client.connection.account.waitingWrites.Limit = false, 0
+	client.sendMessage(wrapWrite(request))
+	client.requireRefusal(reasonOverloaded)
+	require.Empty(t, f.submitted)
+	f.requireIdle()
+}
+
+func TestResultCacheKeepsFirstExecutionAndEvictsOldest(t *testing.T) {
+	f := newFixture(t)
+	repeated, other := f.signRequest(f.Companies[0].Operator, buildPut([]byte(testValue))), f.signRequest(f.Companies[0].Operator, buildPut([]byte(testValue)))
+	first := f.executeBlock(repeated)
+	cache := newResultCache(2 * estimateBlockBytes(first))
+	cache.add(first)
+	cache.add(f.executeBlock(repeated))
+	result, _ := cache.find(repeated.Digest)
+	require.Same(t, first, result.block)
+	cache.add(f.executeBlock(other))
+	require.Len(t, cache.blocks, 2)
+	require.Len(t, cache.requests, 1)
+	require.Contains(t, cache.requests, other.Digest)
+}
