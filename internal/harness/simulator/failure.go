@@ -24,6 +24,8 @@ const (
 	RuleLinearizability Rule = "linearizability"
 	// RuleExactlyOnce is a write that was applied twice, or saved and then lost.
 	RuleExactlyOnce Rule = "exactly_once"
+	// RuleUnauthorized is a value that a Byzantine host has read or written.
+	RuleUnauthorized Rule = "unauthorized"
 	// RuleFalseAccusation is a host that counts an outvoted or forged reply of a correct member.
 	RuleFalseAccusation Rule = "false_accusation"
 	// RuleLiveness is a condition that did not hold within its timeout.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -47,10 +48,14 @@ func (s *Simulation) injectRevocation(target *machine) func() {
 // Member 0 is exempt: its revocations would mark the data key stale, which the model lacks.
 func (s *Simulation) injectChannelRevocation(target *machine) func() {
 	if target.process != nil && target.member != 0 {
-		revoke := &wire.Revoke{Target: &wire.Revoke_Fingerprint{Fingerprint: target.process.binding.Channel.Fingerprints[0][:]}}
-		s.startWrite(target.company.operator, &wire.Transaction{Operations: []*wire.Operation{{Kind: &wire.Operation_Revoke{Revoke: revoke}}}}, nil, longDeadline)
+		s.revokeCertificate(target.company, target.process.binding.Channel)
 	}
 	return nil
+}
+
+func (s *Simulation) revokeCertificate(owner *company, identity *membership.Identity) *Write {
+	revoke := &wire.Revoke{Target: &wire.Revoke_Fingerprint{Fingerprint: identity.Fingerprints[0][:]}}
+	return s.startWrite(owner.operator, &wire.Transaction{Operations: []*wire.Operation{{Kind: &wire.Operation_Revoke{Revoke: revoke}}}}, nil, longDeadline)
 }
 
 // injectSuspension suspends a member, by its owner or by f+1 other companies. The lift waits for

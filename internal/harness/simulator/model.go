@@ -12,7 +12,8 @@ import (
 
 const (
 	// KeyCount is the number of keys that clients use. They are named by index.
-	KeyCount = 4
+	KeyCount    = 4
+	valuePrefix = "value"
 	// namespace belongs to member 0, whose operators the clients are.
 	namespace = "org1/" + operation.DefaultNamespace
 )
@@ -45,7 +46,13 @@ type model struct {
 	// An operation that begins now must take effect at or after it.
 	observedSequence uint64
 	// writes maps the digest of each attempt to its write.
-	writes map[wire.Digest]*Write
+	writes          map[wire.Digest]*Write
+	forbiddenWrites map[wire.Digest]forbiddenWrite
+}
+
+// forbiddenWrite is a validly signed write of a Byzantine host, to a key to which it has no access.
+type forbiddenWrite struct {
+	isSignerRevoked bool
 }
 
 func (m *model) getLatestState() modelState { return m.states[len(m.states)-1] }
@@ -87,7 +94,11 @@ func (s *Simulation) applyToModel(block *operation.Block, encodedResults [][]byt
 		if err := result.UnmarshalVT(encodedResults[index]); err != nil {
 			s.failf(RuleReplicaFailure, "result at sequence=%d index=%d does not decode: %v", block.Sequence, index, err)
 		}
-		switch {
+		switch forbidden, isForbidden := s.model.forbiddenWrites[attempt.Digest]; {
+		case isForbidden:
+			if result.Code == wire.Code_CODE_OK || forbidden.isSignerRevoked && result.IsRecorded {
+				s.failf(RuleUnauthorized, "a write with is_signer_revoked=%t has result %v at sequence=%d", forbidden.isSignerRevoked, result, block.Sequence)
+			}
 		case write == nil:
 			if len(attempt.Body.MembershipCommand) == 0 {
 				s.failf(RuleExactlyOnce, "sequence=%d index=%d holds a transaction that no client signed", block.Sequence, index)

@@ -39,6 +39,8 @@ type Options struct {
 	// Liars are members whose output the adversary changes according to Lies.
 	Liars []int
 	Lies  Lies
+	// HasByzantineHost adds one to the workload.
+	HasByzantineHost bool
 	// Twins are members that run on two machines with the same keys.
 	Twins []int
 
@@ -125,6 +127,7 @@ func DrawOptions(seed uint64) Options {
 	if options.HasDirectReads = r.drawBool(0.1); r.drawBool(0.3) {
 		options.CPUCosts = CPUCosts{Message: 20 * time.Microsecond, Read: drawElement(r, 5*time.Microsecond, millisecond/2), Write: 50 * time.Microsecond}
 	}
+	options.HasByzantineHost = r.drawBool(0.2)
 	return options
 }
 

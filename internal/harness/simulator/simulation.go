@@ -93,7 +93,7 @@ func New(options Options) *Simulation {
 		verifier:     signature.NewVerifier(verifierCapacity),
 		network:      network{blockedLinks: map[link]bool{}},
 		signers:      map[string]membership.Credential{},
-		model:        model{states: []modelState{{}}, writes: map[wire.Digest]*Write{}},
+		model:        model{states: []modelState{{}}, writes: map[wire.Digest]*Write{}, forbiddenWrites: map[wire.Digest]forbiddenWrite{}},
 		commitCounts: map[string]int{},
 		enteredViews: map[uint64]bool{},
 		traceHash:    sha256.New(),

@@ -22,13 +22,14 @@ func TestFixedSeeds(t *testing.T) {
 		t.Errorf("seed %d: %v", outcome.Seed, outcome.Failure)
 	}
 	require.True(t, statistics.HasCoverage(), "%+v", statistics)
-	require.Positive(t, min(statistics.LieCount, statistics.RejectedMessageCount, statistics.RepeatedRequestCount, statistics.CrashCount), "%+v", statistics)
+	require.Positive(t, min(statistics.LieCount, statistics.RejectedMessageCount, statistics.RepeatedRequestCount, statistics.CrashCount, statistics.WriteFrameCount, statistics.RejectedReplyCount), "%+v", statistics)
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
 	options := DrawOptions(1)
 	options.MemberCount, options.Liars, options.Twins, options.Faults = 7, []int{1}, []int{4}, nil
 	options.Lies = Lies{Equivocates: true, LiesInStatus: true, LiesInViewChange: true, LiesInCatchUp: true, LiesToClients: true, VariationProbability: 0.1, ReplayProbability: 0.1}
+	options.HasByzantineHost = true
 	options.FaultDuration, options.FaultInterval = 2*time.Second, 100*time.Millisecond
 	for _, kind := range faultKinds {
 		options.Faults = append(options.Faults, kind.name)

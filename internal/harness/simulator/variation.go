@@ -19,6 +19,9 @@ var encodedFields = map[protoreflect.FullName]proto.Message{
 	"heptad.v1.PeerMessage.own_request":    &wire.Request{},
 	"heptad.v1.Forward.requests":           &wire.Request{},
 	"heptad.v1.Block.requests":             &wire.Request{},
+	"heptad.v1.ClientMessage.write":        &wire.Request{},
+	"heptad.v1.ReplicaMessage.epoch":       &wire.Epoch{},
+	"heptad.v1.Request.writes":             &wire.RequestBody{},
 	"heptad.v1.Request.body":               &wire.RequestBody{},
 	"heptad.v1.MemberListStep.change":      &wire.ClusterChange{},
 }

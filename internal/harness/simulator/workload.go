@@ -24,7 +24,7 @@ func (s *Simulation) buildTransaction(operations ...*wire.Operation) *wire.Trans
 // buildPut returns a put of a value that no other put has.
 func (s *Simulation) buildPut(key int, expectedVersion *uint64) *wire.Operation {
 	s.valueCount++
-	value := append(fmt.Appendf(nil, "value%d", s.valueCount), make([]byte, s.options.ValuePaddingBytes)...)
+	value := append(fmt.Appendf(nil, "%s%d", valuePrefix, s.valueCount), make([]byte, s.options.ValuePaddingBytes)...)
 	return &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{Key: keyNames[key], Ciphertext: value, DataKeyVersion: 1, ExpectedVersion: expectedVersion}}}
 }
 
@@ -50,6 +50,9 @@ func (s *Simulation) StartWorkload() {
 	for _, sender := range s.clients {
 		s.scheduleWrites(sender)
 		s.scheduleReads(sender)
+	}
+	if s.options.HasByzantineHost {
+		s.startByzantineHost()
 	}
 }
 
