@@ -75,7 +75,7 @@ type lane struct {
 	// retries wait for the budget. While isBlocked, so does the whole lane.
 	retries   []*Operation
 	isBlocked bool
-	// isProbing limits a frame to one read, after one that the cluster could not answer at all.
+	// isProbing limits a frame to one read, after one that was late or that the cluster could not answer at all.
 	isProbing bool
 }
 

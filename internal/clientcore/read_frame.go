@@ -382,11 +382,12 @@ func (h *Host) advanceReadFrames() {
 }
 
 // replaceRelay moves the whole host on. The frame stays, since its answer may still come first.
+// The next frame holds one read, because under overload every relay is late, and full copies would add to it.
 func (h *Host) replaceRelay(frame *readFrame) {
 	h.countLateMembers(1 << frame.relay)
 	frame.selector.RecordLatency(h.now, frame.relay, h.now.Sub(frame.sendTime))
 	frame.selector.Penalize(h.now, frame.relay)
-	frame.lane.isCongested = true
+	frame.lane.isCongested, frame.lane.isProbing = true, true
 	h.releaseReads(frame, func(o *Operation) {
 		h.statistics.WidenedReadCount++
 		o.returnToQueue()
