@@ -28,6 +28,8 @@ const (
 	replyStrategyCount
 )
 
+var forgedResult = wire.Encode(&wire.QueryResult{Code: wire.Code_CODE_OK, Value: &wire.KeyValue{Code: wire.Code_CODE_OK, Ciphertext: []byte("forged")}})
+
 // connectionLies is what a liar remembers of a client connection.
 type connectionLies struct {
 	// frames holds the frames of reads that await a reply, by request ID.
@@ -77,14 +79,19 @@ func (a *adversary) observeClientMessage(c *clientConnection, encoded []byte) {
 // forgeWriteReply needs no consensus, so it precedes every true reply.
 func (a *adversary) forgeWriteReply(c *clientConnection, requestID uint64, request *operation.Request) {
 	s := a.simulation
-	epoch, sequence := s.ledger.getLatestEpoch(), s.model.observedSequence+1
-	block := operation.NewBlock(operation.BlockHeader{Epoch: epoch.Number, Sequence: sequence}, []*operation.Request{request})
-	denial := wire.Encode(&wire.Result{Code: wire.Code_CODE_DENIED, IsRecorded: true, Sequence: sequence})
-	reply := &wire.WriteReply{Proof: operation.NewBlockResults(epoch.Digest, block, slices.Repeat([][]byte{denial}, len(request.Writes))).BuildRangeProof(0)}
+	epoch := s.ledger.getLatestEpoch()
+	reply := buildForgedWriteReply(epoch, s.model.observedSequence+1, request)
 	a.signWriteReply(c.socket.owner.member, epoch, reply)
 	a.bindToEpoch(c, epoch)
 	c.queueLie(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_WriteReply{WriteReply: reply}})
 	c.socket.Flush()
+}
+
+// buildForgedWriteReply returns an unsigned reply that denies every write of request.
+func buildForgedWriteReply(epoch *membership.Epoch, sequence uint64, request *operation.Request) *wire.WriteReply {
+	block := operation.NewBlock(operation.BlockHeader{Epoch: epoch.Number, Sequence: sequence}, []*operation.Request{request})
+	denial := wire.Encode(&wire.Result{Code: wire.Code_CODE_DENIED, IsRecorded: true, Sequence: sequence})
+	return &wire.WriteReply{Proof: operation.NewBlockResults(epoch.Digest, block, slices.Repeat([][]byte{denial}, len(request.Writes))).BuildRangeProof(0)}
 }
 
 func (c *clientConnection) queueLie(message *wire.ReplicaMessage) {
@@ -233,8 +240,7 @@ func (a *adversary) buildReadAnswer(c *clientConnection, source *process, encode
 	case err != nil:
 		return nil
 	case a.replyStrategy == forgeReplies:
-		forged := &wire.QueryResult{Code: wire.Code_CODE_OK, Value: &wire.KeyValue{Code: wire.Code_CODE_OK, Ciphertext: []byte("forged")}}
-		return &wire.ReadAnswer{LastChange: answer.LastChange, Result: wire.Encode(forged)}
+		return &wire.ReadAnswer{LastChange: answer.LastChange, Result: forgedResult}
 	case a.replyStrategy == replayReplies && a.earlierReplies[key] != nil:
 		return a.earlierReplies[key]
 	case a.replyStrategy == replayReplies:
