@@ -153,7 +153,7 @@ func TestEclipseGivesNoStaleOrForgedAnswer(t *testing.T) {
 // waitForClientRejections requires every read and write of the eclipsed client to fail, until it has
 // met each kind of false reply and counted the rule that rejects it.
 func (c *eclipseCluster) waitForClientRejections(ctx context.Context, t *testing.T, matchCount int) {
-	staleMatchCount := 0
+	staleMatchCount, sentWriteCount := 0, 0
 	waitForCondition(ctx, t, func() error {
 		callContext, cancel := context.WithTimeout(ctx, eclipsedCallTimeout)
 		defer cancel()
@@ -165,7 +165,11 @@ func (c *eclipseCluster) waitForClientRejections(ctx context.Context, t *testing
 		}()
 		secret, err := c.victim.Get(callContext, eclipseKey)
 		require.ErrorIs(t, err, client.ErrNoQuorum, "P5 violated: an eclipsed client accepted %q", secret.Value)
-		require.ErrorIs(t, <-writeResult, client.ErrOutcomeUnknown, "P1 violated: an eclipsed client accepted a receipt")
+		if writeErr := <-writeResult; errors.Is(writeErr, client.ErrOutcomeUnknown) {
+			sentWriteCount++
+		} else { // Without a quorum of connections, or with a full window, it was not sent.
+			require.ErrorIs(t, writeErr, client.ErrNoQuorum, "P1 violated: an eclipsed client accepted a receipt")
+		}
 		if strings.Contains(err.Error(), fmt.Sprintf("matching replies: %d;", matchCount)) {
 			staleMatchCount++
 		}
@@ -176,6 +180,7 @@ func (c *eclipseCluster) waitForClientRejections(ctx context.Context, t *testing
 			"R3, channel under a retired key":   int(statistics.InactiveKeyReplyCount),
 			"K3, binding with a foreign key":    int(statistics.InvalidBindingCount),
 			"K1, forged root or wrong role":     int(statistics.UntrustedServerCount),
+			"W3, writes without a receipt":      sentWriteCount,
 			"stale answers sent by the proxy":   details["stale_answer"],
 			"forged answers sent by the proxy":  details["forged_answer"],
 			"write replies forged by the proxy": details["forged_write_reply"],

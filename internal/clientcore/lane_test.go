@@ -125,10 +125,19 @@ func TestListsAndLargeValuesDelayNoSmallRead(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, localRoundTrip)
 			bulkSession := f.openSession(0, "bulk")
-			f.SetScript(replicatest.EditResults(func(read *wire.Read, result *wire.QueryResult) bool {
+			enlargeValues := replicatest.EditResults(func(read *wire.Read, result *wire.QueryResult) bool {
 				result.Code, result.Value = wire.Code_CODE_OK, &wire.KeyValue{Ciphertext: make([]byte, 100<<10)}
 				return read.Query.GetGet().GetKey() == largeKey
-			}), allMembers...)
+			})
+			f.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+				if replicatest.HasQuery(request, query.EqualVT) { // Three reads fill an answer.
+					answer := reply.GetReadReply().Answers[0]
+					for position := 3; position < answer.GetStatementCount(); position++ {
+						*answer.GetStatement(position) = wire.NewRefusedStatement(wire.RefusalReason_REFUSAL_REASON_SKIPPED)
+					}
+				}
+				return enlargeValues(request, reply)
+			}, allMembers...)
 			f.requireSuccess(f.startRead(bulkSession, query))
 			f.getReplyDelay = func(_ int, request *wire.ClientMessage) time.Duration {
 				if replicatest.HasQuery(request, query.EqualVT) {

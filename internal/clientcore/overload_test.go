@@ -124,6 +124,9 @@ func TestRetryBudgetBoundsTrafficAndRefillsWithTime(t *testing.T) {
 		// A retry of reads releases the lane's window of two frames.
 		require.LessOrEqual(t, len(f.listReadFrames())/2+len(f.listWriteFrames()), windowCount+burstCount+retriesPerSecond*outageSeconds)
 		require.Greater(t, len(f.listReadFrames())+len(f.listWriteFrames()), outageSeconds)
+		if lengths := f.listReadFrameLengths(); len(lengths) > 0 {
+			require.Equal(t, 1, slices.Sorted(slices.Values(lengths))[len(lengths)/2], "one read suffices to find out whether the outage has ended")
+		}
 		f.SetScript(nil, allMembers...)
 		recoveryTime := f.now
 		f.requireSuccess(requests...)

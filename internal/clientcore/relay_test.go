@@ -130,6 +130,37 @@ func TestR8FaultyRelayCausesNoWrongAnswerAndNoError(t *testing.T) {
 	}
 }
 
+func TestR8ResultsBesideRelayedStatementsAreIgnored(t *testing.T) {
+	f := newFixture(t, localRoundTrip)
+	f.SetRelayScript(func(answers []*wire.FrameAnswer) []*wire.FrameAnswer {
+		for _, answer := range answers[1:] {
+			answer.Results = []byte("not covered by the MAC")
+		}
+		return answers
+	})
+	f.findRelay()
+}
+
+func TestEveryMemberIsProbedAfterSomeTimeOrSomeFrames(t *testing.T) {
+	for interval, readCount := range map[time.Duration]int{time.Second: 6, time.Millisecond: 600} {
+		f := newFixture(t, localRoundTrip)
+		f.requireSuccess(f.startRepeatedly(readCount, interval, f.startDefaultGet)...)
+		require.Len(t, slices.DeleteFunc(f.sent, isRelayed), len(allMembers), "interval=%s", interval)
+	}
+}
+
+func TestHostReadsDirectlyWhileRelaysReachNoQuorum(t *testing.T) {
+	f := newFixture(t, localRoundTrip)
+	relayedCount := f.SetRelayScript(func(answers []*wire.FrameAnswer) []*wire.FrameAnswer { return answers[:1] })
+	reads := f.startRepeatedly(50, 10*time.Millisecond, f.startDefaultGet)
+	f.requireSuccess(reads...)
+	require.Equal(t, int64(3), relayedCount.Load())
+	require.Equal(t, 2*localRoundTrip, findMaxLatency(reads))
+	f.SetRelayScript(forwardAnswers)
+	f.runFor(time.Second)
+	f.findRelay()
+}
+
 func TestR8RepeatedAnswerCountsOnce(t *testing.T) {
 	f := newFixture(t, localRoundTrip)
 	f.SetRelayScript(func(answers []*wire.FrameAnswer) []*wire.FrameAnswer { return slices.Repeat(answers[:4], 2) })

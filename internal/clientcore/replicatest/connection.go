@@ -85,7 +85,11 @@ func (c *Connection) buildReply(request *wire.ClientMessage) *wire.ReplicaMessag
 
 // answerFrame requires c.mutex.
 func (c *Connection) answerFrame(frame *wire.ReadFrame, sequence uint64) *wire.ReplicaMessage {
-	epoch := c.cluster.Machine.GetHead().Epoch
+	head := c.cluster.Machine.GetHead()
+	if sequence > head.Sequence {
+		return BuildRefusal(0, wire.RefusalReason_REFUSAL_REASON_NOT_SERVING)
+	}
+	epoch := head.Epoch
 	answer := &wire.FrameAnswer{Member: uint32(c.Company.Index), EpochDigest: epoch.Digest[:], Sequence: sequence, Selection: frame.Selection}
 	usedBytes := 0
 	for _, read := range DecodeReads(frame) {
