@@ -22,7 +22,7 @@ release:
 	for platform in $(RELEASE_PLATFORMS); do \
 		name="heptad-$(RELEASE_VERSION)-$$platform"; \
 		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o "$$staging_directory/$$name/" \
-			-ldflags '-s -w -X github.com/rivenmoor/heptad/internal/cli.releaseVersion=$(RELEASE_VERSION)' ./cmd/heptad; \
+			-ldflags '-s -w -X github.com/rivenmoor/heptad/internal/buildinfo.releaseVersion=$(RELEASE_VERSION)' ./cmd/heptad; \
 		cp -R README.md CHANGELOG.md deploy docs "$$staging_directory/$$name/"; \
 		tar -C "$$staging_directory" -czf "$(RELEASE_DIRECTORY)/$$name.tar.gz" "$$name"; \
 	done

@@ -42,6 +42,8 @@ type MemberStatus struct {
 	Company string `json:"company"`
 	// Standing is "voter", "candidate" or "removed".
 	Standing string `json:"standing"`
+	// Build is the version that `heptad version` prints on the replica's host.
+	Build string `json:"build"`
 	// MaxProtocolVersion is the highest protocol version that the replica supports.
 	MaxProtocolVersion uint32 `json:"max_protocol_version"`
 	Address            string `json:"address"`
@@ -136,6 +138,7 @@ func convertMemberStatus(company string, answer connpool.MemberStatus) MemberSta
 		status.Error = answer.Err.Error()
 		return status
 	}
+	status.Build = sanitizeText(report.BuildVersion)
 	status.IsReachable, status.IsServing, status.IsRecovering = true, report.IsServing, report.IsRecovering
 	status.Epoch, status.View, status.ExecutedSequence = report.Epoch, report.View, report.ExecutedSequence
 	status.RoundTrip, status.HandshakeCount, status.StartTime = answer.RoundTrip, report.TlsHandshakeCount, time.Unix(0, report.StartTimeNs)

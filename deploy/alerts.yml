@@ -1,9 +1,9 @@
-# Prometheus alert rules for one company. They expect the scrape jobs heptad-replica and heptad-issuer.
+# Prometheus alert rules for one company. They expect the scrape jobs heptad-replica, heptad-issuer and heptad-agent.
 groups:
   - name: heptad
     rules:
       - alert: HeptadProcessDown
-        expr: up{job=~"heptad-(replica|issuer)"} == 0
+        expr: up{job=~"heptad-(replica|issuer|agent)"} == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -48,6 +48,22 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A key of {{ $labels.member }} signed conflicting proposals. Treat its host as taken over."
+      - alert: HeptadMemberLying
+        # increase() misses what an agent counted before its first scrape, which the second term covers.
+        expr: |
+          count by (member) (
+            increase(heptad_agent_member_false_answers_total[10m]) > 0
+            or (heptad_agent_member_false_answers_total > 0 unless last_over_time(heptad_agent_member_false_answers_total[1h] offset 10m))
+          )
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.member }} gave your agents provably false answers. Treat its host as taken over."
+      - alert: HeptadMemberLate
+        expr: count by (member) (increase(heptad_agent_member_late_answers_total[1m]) > 0) > scalar(count(heptad_agent_last_member_check_timestamp_seconds)) / 2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} keeps leaving the requests of most agents unanswered. It may be slow, and need not be malicious."
       - alert: HeptadRevocationDeferred
         expr: heptad_replica_member_revocation_deferred == 1
         for: 30s

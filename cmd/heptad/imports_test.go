@@ -16,7 +16,7 @@ const modulePath = "github.com/rivenmoor/heptad/"
 var layers = []string{
 	"cmd", "internal/endtoend", "internal/harness", "internal/cli", "internal/backup", "internal/delivery", "internal/importexport", "internal/secretfile", "internal/devcluster", "internal/provisioning",
 	"internal/agent", "internal/vaultdata", "internal/issuer", "internal/jwtlogin", "internal/replica", "internal/monitoring", "client", "internal/connpool", "internal/issuerapi", "internal/config",
-	"internal/runtimeconfig", "internal/auditlog", "internal/datadir", "internal/kvstore", "internal/wal", "internal/diskfile", "internal/transport",
+	"internal/runtimeconfig", "internal/buildinfo", "internal/auditlog", "internal/datadir", "internal/kvstore", "internal/wal", "internal/diskfile", "internal/transport",
 	firstDeterministicLayer, "internal/relay", "internal/clientcore", "internal/channel", "internal/fairqueue", "internal/node", "internal/consensus", "internal/state", "internal/audit", "internal/quorum", "internal/envelope",
 	"internal/operation", "internal/membership", "internal/pki", "internal/signature", "internal/wire", "internal/redact",
 }

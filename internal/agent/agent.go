@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
@@ -43,6 +44,8 @@ type Config struct {
 	ClientConfigPath string
 	// ListenAddress is a loopback HOST:PORT, or unix:PATH.
 	ListenAddress string
+	// MetricsAddress, if not empty, is a HOST:PORT that serves metrics and health checks without authentication.
+	MetricsAddress string
 	// TokenPath receives a fresh token for the client configuration's own credential.
 	TokenPath string
 	// CredentialsDirectory has one subdirectory per workload.
@@ -73,6 +76,9 @@ type Agent struct {
 	keyLocks keyLocks
 	logins   *loginSet
 	health   healthCache
+	// lastCheckTimeNs is when the members' answers were last compared.
+	lastCheckTimeNs atomic.Int64
+	stopMonitoring  func()
 	// checksHost is false where DNS rebinding cannot occur: under TLS, and on a Unix socket.
 	checksHost bool
 }
@@ -112,7 +118,11 @@ func Listen(agentConfig Config, logger *slog.Logger) (*Agent, error) {
 		a.listener = tls.NewListener(a.listener, buildTLSConfig(agentConfig.TLSCertificatePath, agentConfig.TLSKeyPath))
 	}
 	a.workloads = &workloadSet{agent: a, clientConfig: clientConfig, byName: map[string]*workload{}, lastErrors: map[string]string{}}
+	if a.stopMonitoring, err = a.startMonitoring(); err != nil {
+		return nil, errors.Join(err, a.listener.Close(), a.host.Close())
+	}
 	if err := a.workloads.loadInitial(); err != nil {
+		a.stopMonitoring()
 		return nil, errors.Join(err, a.listener.Close(), a.host.Close())
 	}
 	return a, nil
@@ -155,6 +165,10 @@ func (a *Agent) Serve(ctx context.Context) error {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	goroutines.Go(func() { serveErrors <- server.Serve(a.listener) })
+	defer a.stopMonitoring()
+	checkContext, stopChecks := context.WithCancel(ctx)
+	defer stopChecks()
+	goroutines.Go(func() { a.runMemberChecks(checkContext) })
 	ticker := time.NewTicker(reloadInterval)
 	defer ticker.Stop()
 	for {

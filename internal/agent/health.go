@@ -48,10 +48,15 @@ func (a *Agent) checkHealth() error {
 	return cache.err
 }
 
+// findAnySession returns nil if the agent holds no credential.
+func (a *Agent) findAnySession() *client.Session {
+	return cmp.Or(a.workloads.findAnySession(), a.logins.findAnySession())
+}
+
 // probeQuorum makes a verified read. One workload's revocation or quota says nothing about the others,
 // and a quorum had to answer to refuse it.
 func (a *Agent) probeQuorum(ctx context.Context) error {
-	session := cmp.Or(a.workloads.findAnySession(), a.logins.findAnySession())
+	session := a.findAnySession()
 	if session == nil {
 		return a.probeListeners(ctx)
 	}

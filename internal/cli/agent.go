@@ -41,6 +41,7 @@ auth/jwt/login or auth/kubernetes/login, under the jwt_login rules of the issuer
 	flags.StringArrayVar(&agentConfig.Mounts, "mount", nil, "add a mount, as `PATH=COMPANY[/NAMESPACE[/PREFIX]]`; may be repeated")
 	flags.StringVar(&agentConfig.TLSCertificatePath, "tls-cert", "", "serve HTTPS with the certificate in `FILE`")
 	flags.StringVar(&agentConfig.TLSKeyPath, "tls-key", "", "`FILE` with the private key of --tls-cert")
+	flags.StringVar(&agentConfig.MetricsAddress, "metrics-address", "", "serve /metrics, /livez and /readyz on `HOST:PORT`, without authentication")
 	flags.DurationVar(&agentConfig.SettleTimeout, "settle-timeout", agent.DefaultSettleTimeout, "how long a write that was sent waits for its outcome")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	newClientCommand(command, func(call *invocation) error {

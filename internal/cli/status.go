@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -14,13 +13,30 @@ import (
 	"github.com/rivenmoor/heptad/client"
 )
 
+// statusRecord adds what the command has verified to the replicas' own statements.
+type statusRecord struct {
+	client.ClusterStatus
+	Members []memberStatusRecord `json:"members"`
+	// CheckError is why the members' answers could not be compared.
+	CheckError string `json:"check_error,omitempty"`
+}
+
+type memberStatusRecord struct {
+	client.MemberStatus
+	IsLying       bool   `json:"is_lying"`
+	OutvotedCount uint64 `json:"outvoted_count"`
+	ForgedCount   uint64 `json:"forged_count"`
+	LateCount     uint64 `json:"late_count"`
+}
+
 func newStatusCommand() *cobra.Command {
 	return newSessionCommand(&cobra.Command{
 		Use:   "status",
 		Short: "Show the epoch, view, primary and the state of every replica",
 		Long: `Ask every replica for its state. Each row is that replica's own statement; the summary is the
 highest that f+1 members state. The exit status is 6 if fewer than a quorum are serving.
-A proof of equivocation is shown only after its signatures are verified.`,
+With a quorum, the command also compares the replicas' answers to a few reads, and names each member
+whose answer is provably false. A proof of equivocation is shown only after its signatures are verified.`,
 		Example: "  heptad status\n  heptad status --json",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, session *client.Session, call *invocation) error {
@@ -28,8 +44,8 @@ A proof of equivocation is shown only after its signatures are verified.`,
 		if err != nil {
 			return err
 		}
-		status.Members = slices.DeleteFunc(status.Members, func(member client.MemberStatus) bool { return member.Standing == client.StandingRemoved })
-		if err := call.printResult(status, "%s", formatStatus(status)); err != nil {
+		record := buildStatusRecord(ctx, session, status)
+		if err := call.printResult(record, "%s", formatStatus(record)); err != nil {
 			return err
 		}
 		if !status.HasQuorum {
@@ -40,24 +56,48 @@ A proof of equivocation is shown only after its signatures are verified.`,
 	})
 }
 
-func formatStatus(status client.ClusterStatus) string {
+func buildStatusRecord(ctx context.Context, session *client.Session, status client.ClusterStatus) statusRecord {
+	record := statusRecord{ClusterStatus: status}
+	if !status.HasQuorum {
+		record.CheckError = client.ErrNoQuorum.Error()
+	} else if err := session.CheckMembers(ctx); err != nil {
+		record.CheckError = err.Error()
+	}
+	counters := session.GetClient().GetMemberCounters()
+	for index, member := range status.Members {
+		if counts := counters[index]; member.Standing != client.StandingRemoved {
+			record.Members = append(record.Members, memberStatusRecord{
+				MemberStatus: member, IsLying: counts.IsLying(), OutvotedCount: counts.OutvotedCount, ForgedCount: counts.ForgedCount, LateCount: counts.LateCount,
+			})
+		}
+	}
+	return record
+}
+
+func formatStatus(status statusRecord) string {
 	var text, notes strings.Builder
 	fmt.Fprintf(&text, "Epoch %d, view %d, primary %s, sequence %d, quorum %d of %d\nLog time is %+.1f s from this machine's clock\n\n",
 		status.Epoch, status.View, status.Primary, status.Sequence, status.QuorumSize, status.VoterCount, status.LogTimeOffset.Seconds())
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "COMPANY\tADDRESS\tSTATE\tEPOCH\tVIEW\tLAG\tACTIVE KEY\tGENERATION\tCERTIFICATE\tCLOCK SKEW\tISSUER\tPROTOCOL\tRESPONSE TIME")
+	fmt.Fprintln(table, "COMPANY\tADDRESS\tSTATE\tEPOCH\tVIEW\tLAG\tACTIVE KEY\tGENERATION\tCERTIFICATE\tCLOCK SKEW\tISSUER\tPROTOCOL\tRESPONSE TIME\tBUILD")
 	for _, member := range status.Members {
 		if member.IsReachable {
 			issuerState := "down"
 			if member.IsIssuerReachable {
 				issuerState = "ok"
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%.12s\t%d\t%s\t%s\t%s\t%d\t%s\n", member.Company, member.Address, describeState(member),
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%.12s\t%d\t%s\t%s\t%s\t%d\t%s\t%.64s\n", member.Company, member.Address, describeState(member),
 				member.Epoch, member.View, member.Lag, cmp.Or(member.ActiveKey, "-"), member.KeyGeneration, member.CertificateTimeLeft.Round(time.Second),
-				member.ClockSkew.Round(time.Millisecond), issuerState, member.MaxProtocolVersion, member.RoundTrip.Round(10*time.Microsecond))
+				member.ClockSkew.Round(time.Millisecond), issuerState, member.MaxProtocolVersion, member.RoundTrip.Round(10*time.Microsecond), cmp.Or(member.Build, "-"))
 		} else {
-			fmt.Fprintf(table, "%s\t%s\tunreachable\t-\t-\t-\t%.12s\t%d\t-\t-\t-\t-\t-\n", member.Company, member.Address, cmp.Or(member.ActiveKey, "-"), member.KeyGeneration)
+			fmt.Fprintf(table, "%s\t%s\tunreachable\t-\t-\t-\t%.12s\t%d\t-\t-\t-\t-\t-\t-\n", member.Company, member.Address, cmp.Or(member.ActiveKey, "-"), member.KeyGeneration)
 			fmt.Fprintf(&notes, "\n%s: %q", member.Company, member.Error)
+		}
+		if member.IsLying {
+			fmt.Fprintf(&notes, "\n%s: LYING: of its answers to this command, %d contradict a quorum's for the same state and %d are forged",
+				member.Company, member.OutvotedCount, member.ForgedCount)
+		} else if member.LateCount > 0 {
+			fmt.Fprintf(&notes, "\n%s: left %d reads of this command unanswered", member.Company, member.LateCount)
 		}
 		for _, alarm := range member.Alarms {
 			// Quoted, so that a Byzantine replica cannot send control sequences to the terminal.
@@ -74,12 +114,17 @@ func formatStatus(status client.ClusterStatus) string {
 				member.Company, proof.PublicKey, proof.Epoch, proof.View)
 		}
 	}
+	if status.CheckError != "" {
+		fmt.Fprintf(&notes, "\nThe members' answers were not compared: %s", status.CheckError)
+	}
 	_ = table.Flush() // A strings.Builder does not fail.
 	return strings.TrimSuffix(text.String()+notes.String(), "\n")
 }
 
-func describeState(member client.MemberStatus) string {
+func describeState(member memberStatusRecord) string {
 	switch {
+	case member.IsLying:
+		return "lying"
 	case member.Standing == client.StandingCandidate:
 		return "candidate"
 	case member.IsSuspended:

@@ -2,15 +2,12 @@ package cli
 
 import (
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
+	"github.com/rivenmoor/heptad/internal/buildinfo"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-// releaseVersion is set by `make release`. Any other build has the version that the go command recorded.
-var releaseVersion string
 
 type versionRecord struct {
 	Version            string `json:"version"`
@@ -28,10 +25,7 @@ func newBuildVersionCommand() *cobra.Command {
 	}
 	call := newOfflineInvocation(command)
 	command.RunE = func(*cobra.Command, []string) error {
-		record := versionRecord{Version: releaseVersion, MaxProtocolVersion: wire.MaxProtocolVersion, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
-		if build, isRecorded := debug.ReadBuildInfo(); isRecorded && record.Version == "" {
-			record.Version = build.Main.Version
-		}
+		record := versionRecord{Version: buildinfo.GetVersion(), MaxProtocolVersion: wire.MaxProtocolVersion, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 		return call.printResult(record, "heptad %s (protocol version %d, %s, %s)", record.Version, record.MaxProtocolVersion, record.GoVersion, record.Platform)
 	}
 	return command

@@ -29,6 +29,8 @@ type readFrame struct {
 	message  wire.ReadFrame
 	round    quorum.ReadRound
 	relay    int
+	// probe is set for a frame that holds nothing else, and is outside its lane's window.
+	probe *Probe
 	// ticketed have a ticket under the key of their current connection.
 	ticketed quorum.MemberSet
 	requests []sentRequest
@@ -329,13 +331,16 @@ func (h *Host) endReadFrame(frame *readFrame) {
 	}
 	frame.isOver = true
 	h.forgetRequests(frame.requests)
+	if frame.probe != nil {
+		h.completeProbe(frame)
+	}
 	// A renewal during the frame lets correct members take one session for different certificates.
 	canAccuse := frame.credentialVersion == h.credentialVersion
 	// If only q members have answered, all of them match.
 	for index := 0; index < len(frame.reads) && frame.round.GetAnsweredMembers().GetCount() > h.members.GetQuorumSize(); index++ {
 		for member := range frame.round.FindDifferingMembers(index).All() {
 			h.statistics.OutvotedReadReplyCount++
-			if query := frame.reads[index].Message.Query; canAccuse && query.GetGet() != nil && frame.round.IsProvenFalse(index, member) {
+			if canAccuse && isComparable(frame.reads[index].Message.Query) && frame.round.IsProvenFalse(index, member) {
 				h.links[member].counters.OutvotedCount++
 				frame.selector.Penalize(h.now, member)
 			}

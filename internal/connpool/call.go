@@ -18,26 +18,35 @@ var (
 	errRemoved = errors.New("the company was removed")
 )
 
-// callMember sends message to one member once, and returns the reply, the refusal or why ctx ended.
-func (s *Session) callMember(ctx context.Context, member int, message *wire.ClientMessage) (*wire.ReplicaMessage, error) {
+// runOperation calls start under the pool's mutex, and returns the operation's error. It takes cancel as
+// waitForCompletion does.
+func (s *Session) runOperation(ctx context.Context, operation *clientcore.Operation, start func(now time.Time), cancel func() error) error {
 	pool, owner := s.pool, acquireWaiter(ctx)
 	defer owner.release()
-	call := &clientcore.Call{Member: member, Message: &wire.ClientMessage{Body: message.Body}}
-	call.Owner = owner
+	operation.Owner = owner
 	now := pool.lockHost()
 	if err := s.CheckOpen(); err != nil {
 		pool.mutex.Unlock()
-		return nil, err
+		return err
 	}
-	pool.host.StartCall(now, s.core, call)
+	start(now)
 	pool.unlockHost(now)
-	if err := pool.waitForCompletion(owner, &call.Operation, func() error {
-		pool.host.CancelCall(call)
+	if err := pool.waitForCompletion(owner, operation, cancel); err != nil {
+		return err
+	}
+	return operation.Err
+}
+
+// callMember sends message to one member once, and returns the reply, the refusal or why ctx ended.
+func (s *Session) callMember(ctx context.Context, member int, message *wire.ClientMessage) (*wire.ReplicaMessage, error) {
+	call := &clientcore.Call{Member: member, Message: &wire.ClientMessage{Body: message.Body}}
+	if err := s.runOperation(ctx, &call.Operation, func(now time.Time) { s.pool.host.StartCall(now, s.core, call) }, func() error {
+		s.pool.host.CancelCall(call)
 		return DescribeContextEnd(ctx)
 	}); err != nil {
 		return nil, err
 	}
-	return call.Reply, call.Err
+	return call.Reply, nil
 }
 
 // askMember is callMember, repeated after a temporary refusal.

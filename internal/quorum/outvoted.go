@@ -34,6 +34,16 @@ func (t *ReadTally) IsProvenFalse(index, member int) bool {
 	return min(earlierCount, laterCount) > t.memberList.GetFaultCount() && bytes.Equal(accused.EpochDigest, t.getAnswer(accepted).EpochDigest)
 }
 
+// FindMembersAtSequence returns the members that have answered a read as of sequence, rightly or not.
+func (t *ReadTally) FindMembersAtSequence(index int, sequence uint64) (members MemberSet) {
+	for member, own := range t.getCells(index) {
+		if own.answerNumber != 0 && t.getStatement(own).GetRefusal() == 0 && t.getAnswer(own).Sequence == sequence {
+			members.Add(member)
+		}
+	}
+	return members
+}
+
 // GetLargestMatchCount returns the size of the largest set of members whose answers to a read match (R3).
 func (t *ReadTally) GetLargestMatchCount(index int) (largest int) {
 	for _, own := range t.getCells(index) {

@@ -52,6 +52,9 @@ func (r *ReadRound) Start(memberList *membership.MemberList, readCount int, cand
 	}
 }
 
+// RequestAllResults has every member that is asked from now on send the results.
+func (r *ReadRound) RequestAllResults() { r.withResults = r.canSendResults }
+
 // AddCandidate adds a member that has become reachable, unless it was asked.
 func (r *ReadRound) AddCandidate(member int) {
 	if r.members[member].requestCount == 0 && !slices.Contains(r.unasked, member) {

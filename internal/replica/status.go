@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/buildinfo"
 	"github.com/rivenmoor/heptad/internal/frontend"
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -62,6 +63,7 @@ func (r *replica) convertStatus(status node.Status, now time.Time) *wire.StatusR
 		ClientConnectionCount: uint64(r.monitor.clientConnectionCount.Load()),
 		SessionCount:          uint64(r.frontend.Counters.SessionCount.Load()),
 		MaxProtocolVersion:    wire.MaxProtocolVersion,
+		BuildVersion:          buildinfo.GetVersion(),
 		Counters:              r.listCounters(),
 	}
 	r.addHealth(report, status, now)

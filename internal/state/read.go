@@ -178,6 +178,8 @@ func (q *queryEvaluator) evaluateQuery(query *wire.Query) *wire.QueryResult {
 		return &wire.QueryResult{Code: code}
 	case *wire.Query_Epoch:
 		return q.readEpoch(kind.Epoch)
+	case *wire.Query_Head:
+		return q.readHead()
 	case *wire.Query_Membership:
 		return q.readMembership()
 	case *wire.Query_WrappingKeys:

@@ -150,6 +150,12 @@ func (q *queryEvaluator) readEpoch(query *wire.EpochQuery) *wire.QueryResult {
 	return &wire.QueryResult{Code: wire.Code_CODE_OK, Epoch: record}
 }
 
+func (q *queryEvaluator) readHead() *wire.QueryResult {
+	head := q.getHeadRecord()
+	q.observeChange(head.Sequence)
+	return &wire.QueryResult{Code: wire.Code_CODE_OK, Head: &wire.LogPoint{Sequence: head.Sequence, TimeNs: head.TimeNs}}
+}
+
 func (q *queryEvaluator) readMembership() *wire.QueryResult {
 	record := q.loadMembership()
 	q.observeChange(record.GetChangeSequence())

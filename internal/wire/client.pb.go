@@ -1519,6 +1519,7 @@ type StatusReport struct {
 	// rejected.K3) and "refused.REASON" (such as refused.overloaded). Absent means zero.
 	Counters           []*Counter `protobuf:"bytes,16,rep,name=counters,proto3" json:"counters,omitempty"`
 	MaxProtocolVersion uint32     `protobuf:"varint,40,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"` // The highest that the replica's build supports.
+	BuildVersion       string     `protobuf:"bytes,41,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
 	WallTimeNs         int64      `protobuf:"varint,50,opt,name=wall_time_ns,json=wallTimeNs,proto3" json:"wall_time_ns,omitempty"`
 	// The earlier of its channel and active signing certificates.
 	CertificateNotAfterNs int64                `protobuf:"varint,51,opt,name=certificate_not_after_ns,json=certificateNotAfterNs,proto3" json:"certificate_not_after_ns,omitempty"`
@@ -1665,6 +1666,13 @@ func (x *StatusReport) GetMaxProtocolVersion() uint32 {
 		return x.MaxProtocolVersion
 	}
 	return 0
+}
+
+func (x *StatusReport) GetBuildVersion() string {
+	if x != nil {
+		return x.BuildVersion
+	}
+	return ""
 }
 
 func (x *StatusReport) GetWallTimeNs() int64 {
@@ -1964,7 +1972,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.heptad.v1.RefusalReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1f\n" +
 	"\vwrite_index\x18\x03 \x01(\rR\n" +
-	"writeIndex\"\xd4\a\n" +
+	"writeIndex\"\xf9\a\n" +
 	"\fStatusReport\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04view\x18\x03 \x01(\x04R\x04view\x12-\n" +
@@ -1982,7 +1990,8 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x17client_connection_count\x18\x0e \x01(\x04R\x15clientConnectionCount\x12#\n" +
 	"\rsession_count\x18\x0f \x01(\x04R\fsessionCount\x12.\n" +
 	"\bcounters\x18\x10 \x03(\v2\x12.heptad.v1.CounterR\bcounters\x120\n" +
-	"\x14max_protocol_version\x18( \x01(\rR\x12maxProtocolVersion\x12 \n" +
+	"\x14max_protocol_version\x18( \x01(\rR\x12maxProtocolVersion\x12#\n" +
+	"\rbuild_version\x18) \x01(\tR\fbuildVersion\x12 \n" +
 	"\fwall_time_ns\x182 \x01(\x03R\n" +
 	"wallTimeNs\x127\n" +
 	"\x18certificate_not_after_ns\x183 \x01(\x03R\x15certificateNotAfterNs\x12.\n" +

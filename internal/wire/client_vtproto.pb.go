@@ -629,6 +629,7 @@ func (m *StatusReport) CloneVT() *StatusReport {
 	r.ClientConnectionCount = m.ClientConnectionCount
 	r.SessionCount = m.SessionCount
 	r.MaxProtocolVersion = m.MaxProtocolVersion
+	r.BuildVersion = m.BuildVersion
 	r.WallTimeNs = m.WallTimeNs
 	r.CertificateNotAfterNs = m.CertificateNotAfterNs
 	r.IsIssuerReachable = m.IsIssuerReachable
@@ -1760,6 +1761,9 @@ func (this *StatusReport) EqualVT(that *StatusReport) bool {
 		}
 	}
 	if this.MaxProtocolVersion != that.MaxProtocolVersion {
+		return false
+	}
+	if this.BuildVersion != that.BuildVersion {
 		return false
 	}
 	if this.WallTimeNs != that.WallTimeNs {
@@ -3273,6 +3277,15 @@ func (m *StatusReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if len(m.BuildVersion) > 0 {
+		i -= len(m.BuildVersion)
+		copy(dAtA[i:], m.BuildVersion)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BuildVersion)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.MaxProtocolVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxProtocolVersion))
 		i--
@@ -4170,6 +4183,10 @@ func (m *StatusReport) SizeVT() (n int) {
 	}
 	if m.MaxProtocolVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxProtocolVersion))
+	}
+	l = len(m.BuildVersion)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.WallTimeNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallTimeNs))
@@ -7642,6 +7659,38 @@ func (m *StatusReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BuildVersion", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BuildVersion = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeNs", wireType)
@@ -11483,6 +11532,42 @@ func (m *StatusReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BuildVersion", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.BuildVersion = stringValue
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeNs", wireType)

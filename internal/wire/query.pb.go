@@ -105,6 +105,7 @@ type Query struct {
 	//	*Query_Epoch
 	//	*Query_Membership
 	//	*Query_WrappingKeys
+	//	*Query_Head
 	//	*Query_Quota
 	//	*Query_Audit
 	//	*Query_WorkloadList
@@ -278,6 +279,15 @@ func (x *Query) GetWrappingKeys() *WrappingKeysQuery {
 	return nil
 }
 
+func (x *Query) GetHead() *HeadQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Head); ok {
+			return x.Head
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetQuota() *QuotaQuery {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_Quota); ok {
@@ -376,6 +386,10 @@ type Query_WrappingKeys struct {
 	WrappingKeys *WrappingKeysQuery `protobuf:"bytes,13,opt,name=wrapping_keys,json=wrappingKeys,proto3,oneof"`
 }
 
+type Query_Head struct {
+	Head *HeadQuery `protobuf:"bytes,15,opt,name=head,proto3,oneof"`
+}
+
 type Query_Quota struct {
 	// These concern the reader's own company.
 	Quota *QuotaQuery `protobuf:"bytes,40,opt,name=quota,proto3,oneof"`
@@ -416,6 +430,8 @@ func (*Query_Epoch) isQuery_Kind() {}
 func (*Query_Membership) isQuery_Kind() {}
 
 func (*Query_WrappingKeys) isQuery_Kind() {}
+
+func (*Query_Head) isQuery_Kind() {}
 
 func (*Query_Quota) isQuery_Kind() {}
 
@@ -494,6 +510,7 @@ type QueryResult struct {
 	Membership    *MembershipState       `protobuf:"bytes,11,opt,name=membership,proto3" json:"membership,omitempty"`
 	WrappingKeys  []*Recipient           `protobuf:"bytes,12,rep,name=wrapping_keys,json=wrappingKeys,proto3" json:"wrapping_keys,omitempty"` // The issuer's key, then the recovery key.
 	Commitments   [][]byte               `protobuf:"bytes,13,rep,name=commitments,proto3" json:"commitments,omitempty"`                       // In query order; empty for a version that is absent or denied.
+	Head          *LogPoint              `protobuf:"bytes,15,opt,name=head,proto3" json:"head,omitempty"`
 	WatchResults  [][]byte               `protobuf:"bytes,20,rep,name=watch_results,json=watchResults,proto3" json:"watch_results,omitempty"` // For Read.watch_reads: an encoded QueryResult each.
 	Quota         *QuotaStatus           `protobuf:"bytes,40,opt,name=quota,proto3" json:"quota,omitempty"`
 	Audit         *AuditAnchor           `protobuf:"bytes,41,opt,name=audit,proto3" json:"audit,omitempty"`
@@ -619,6 +636,13 @@ func (x *QueryResult) GetWrappingKeys() []*Recipient {
 func (x *QueryResult) GetCommitments() [][]byte {
 	if x != nil {
 		return x.Commitments
+	}
+	return nil
+}
+
+func (x *QueryResult) GetHead() *LogPoint {
+	if x != nil {
+		return x.Head
 	}
 	return nil
 }
@@ -2471,6 +2495,44 @@ func (x *MemberCertificates) GetActiveChain() *CertificateChain {
 	return nil
 }
 
+// HeadQuery reads the last executed block. Its answer changes with every block, so it exposes a replica
+// that repeats old answers, without a write.
+type HeadQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeadQuery) Reset() {
+	*x = HeadQuery{}
+	mi := &file_heptad_v1_query_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeadQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeadQuery) ProtoMessage() {}
+
+func (x *HeadQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_query_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeadQuery.ProtoReflect.Descriptor instead.
+func (*HeadQuery) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{31}
+}
+
 type MembershipQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2479,7 +2541,7 @@ type MembershipQuery struct {
 
 func (x *MembershipQuery) Reset() {
 	*x = MembershipQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[31]
+	mi := &file_heptad_v1_query_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2553,7 @@ func (x *MembershipQuery) String() string {
 func (*MembershipQuery) ProtoMessage() {}
 
 func (x *MembershipQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[31]
+	mi := &file_heptad_v1_query_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2566,7 @@ func (x *MembershipQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipQuery.ProtoReflect.Descriptor instead.
 func (*MembershipQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{31}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{32}
 }
 
 type MembershipState struct {
@@ -2519,7 +2581,7 @@ type MembershipState struct {
 
 func (x *MembershipState) Reset() {
 	*x = MembershipState{}
-	mi := &file_heptad_v1_query_proto_msgTypes[32]
+	mi := &file_heptad_v1_query_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2593,7 @@ func (x *MembershipState) String() string {
 func (*MembershipState) ProtoMessage() {}
 
 func (x *MembershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[32]
+	mi := &file_heptad_v1_query_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2606,7 @@ func (x *MembershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
 func (*MembershipState) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{32}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MembershipState) GetDecisionCounter() uint64 {
@@ -2589,7 +2651,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_heptad_v1_query_proto_msgTypes[33]
+	mi := &file_heptad_v1_query_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2663,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[33]
+	mi := &file_heptad_v1_query_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2676,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{33}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MemberState) GetCheckpointRequestedAtNs() int64 {
@@ -2672,7 +2734,7 @@ type WrappingKeysQuery struct {
 
 func (x *WrappingKeysQuery) Reset() {
 	*x = WrappingKeysQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[34]
+	mi := &file_heptad_v1_query_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2746,7 @@ func (x *WrappingKeysQuery) String() string {
 func (*WrappingKeysQuery) ProtoMessage() {}
 
 func (x *WrappingKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[34]
+	mi := &file_heptad_v1_query_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2759,7 @@ func (x *WrappingKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrappingKeysQuery.ProtoReflect.Descriptor instead.
 func (*WrappingKeysQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{34}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WrappingKeysQuery) GetCompany() string {
@@ -2725,7 +2787,7 @@ type WorkloadListQuery struct {
 
 func (x *WorkloadListQuery) Reset() {
 	*x = WorkloadListQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[35]
+	mi := &file_heptad_v1_query_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2799,7 @@ func (x *WorkloadListQuery) String() string {
 func (*WorkloadListQuery) ProtoMessage() {}
 
 func (x *WorkloadListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[35]
+	mi := &file_heptad_v1_query_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2812,7 @@ func (x *WorkloadListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkloadListQuery.ProtoReflect.Descriptor instead.
 func (*WorkloadListQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{35}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WorkloadListQuery) GetIdPrefix() string {
@@ -2778,7 +2840,7 @@ type Workload struct {
 
 func (x *Workload) Reset() {
 	*x = Workload{}
-	mi := &file_heptad_v1_query_proto_msgTypes[36]
+	mi := &file_heptad_v1_query_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +2852,7 @@ func (x *Workload) String() string {
 func (*Workload) ProtoMessage() {}
 
 func (x *Workload) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[36]
+	mi := &file_heptad_v1_query_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +2865,7 @@ func (x *Workload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workload.ProtoReflect.Descriptor instead.
 func (*Workload) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{36}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Workload) GetId() string {
@@ -2831,7 +2893,7 @@ var File_heptad_v1_query_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\"\x81\b\n" +
+	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\"\xad\b\n" +
 	"\x05Query\x12'\n" +
 	"\x03get\x18\x01 \x01(\v2\x13.heptad.v1.GetQueryH\x00R\x03get\x127\n" +
 	"\tmulti_get\x18\x02 \x01(\v2\x18.heptad.v1.MultiGetQueryH\x00R\bmultiGet\x126\n" +
@@ -2849,7 +2911,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\f \x01(\v2\x1a.heptad.v1.MembershipQueryH\x00R\n" +
 	"membership\x12C\n" +
-	"\rwrapping_keys\x18\r \x01(\v2\x1c.heptad.v1.WrappingKeysQueryH\x00R\fwrappingKeys\x12-\n" +
+	"\rwrapping_keys\x18\r \x01(\v2\x1c.heptad.v1.WrappingKeysQueryH\x00R\fwrappingKeys\x12*\n" +
+	"\x04head\x18\x0f \x01(\v2\x14.heptad.v1.HeadQueryH\x00R\x04head\x12-\n" +
 	"\x05quota\x18( \x01(\v2\x15.heptad.v1.QuotaQueryH\x00R\x05quota\x12-\n" +
 	"\x05audit\x18) \x01(\v2\x15.heptad.v1.AuditQueryH\x00R\x05audit\x12C\n" +
 	"\rworkload_list\x18* \x01(\v2\x1c.heptad.v1.WorkloadListQueryH\x00R\fworkloadList\x12)\n" +
@@ -2857,7 +2920,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x04kind\"?\n" +
 	"\bLogPoint\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
-	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\xba\x06\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\xe3\x06\n" +
 	"\vQueryResult\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.heptad.v1.KeyValueR\x05value\x12+\n" +
@@ -2874,7 +2937,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"membership\x18\v \x01(\v2\x1a.heptad.v1.MembershipStateR\n" +
 	"membership\x129\n" +
 	"\rwrapping_keys\x18\f \x03(\v2\x14.heptad.v1.RecipientR\fwrappingKeys\x12 \n" +
-	"\vcommitments\x18\r \x03(\fR\vcommitments\x12#\n" +
+	"\vcommitments\x18\r \x03(\fR\vcommitments\x12'\n" +
+	"\x04head\x18\x0f \x01(\v2\x13.heptad.v1.LogPointR\x04head\x12#\n" +
 	"\rwatch_results\x18\x14 \x03(\fR\fwatchResults\x12,\n" +
 	"\x05quota\x18( \x01(\v2\x16.heptad.v1.QuotaStatusR\x05quota\x12,\n" +
 	"\x05audit\x18) \x01(\v2\x16.heptad.v1.AuditAnchorR\x05audit\x121\n" +
@@ -3029,7 +3093,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	" \x01(\fR\n" +
 	"memberList\"T\n" +
 	"\x12MemberCertificates\x12>\n" +
-	"\factive_chain\x18\x01 \x01(\v2\x1b.heptad.v1.CertificateChainR\vactiveChain\"\x11\n" +
+	"\factive_chain\x18\x01 \x01(\v2\x1b.heptad.v1.CertificateChainR\vactiveChain\"\v\n" +
+	"\tHeadQuery\"\x11\n" +
 	"\x0fMembershipQuery\"\xd3\x01\n" +
 	"\x0fMembershipState\x12)\n" +
 	"\x10decision_counter\x18\x02 \x01(\x04R\x0fdecisionCounter\x120\n" +
@@ -3079,7 +3144,7 @@ func file_heptad_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_heptad_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_heptad_v1_query_proto_goTypes = []any{
 	(ChangeKind)(0),            // 0: heptad.v1.ChangeKind
 	(*Query)(nil),              // 1: heptad.v1.Query
@@ -3113,23 +3178,24 @@ var file_heptad_v1_query_proto_goTypes = []any{
 	(*EpochQuery)(nil),         // 29: heptad.v1.EpochQuery
 	(*EpochRecord)(nil),        // 30: heptad.v1.EpochRecord
 	(*MemberCertificates)(nil), // 31: heptad.v1.MemberCertificates
-	(*MembershipQuery)(nil),    // 32: heptad.v1.MembershipQuery
-	(*MembershipState)(nil),    // 33: heptad.v1.MembershipState
-	(*MemberState)(nil),        // 34: heptad.v1.MemberState
-	(*WrappingKeysQuery)(nil),  // 35: heptad.v1.WrappingKeysQuery
-	(*WorkloadListQuery)(nil),  // 36: heptad.v1.WorkloadListQuery
-	(*Workload)(nil),           // 37: heptad.v1.Workload
-	(*QuotaQuery)(nil),         // 38: heptad.v1.QuotaQuery
-	(*AuditQuery)(nil),         // 39: heptad.v1.AuditQuery
-	(Code)(0),                  // 40: heptad.v1.Code
-	(*QuotaStatus)(nil),        // 41: heptad.v1.QuotaStatus
-	(*AuditAnchor)(nil),        // 42: heptad.v1.AuditAnchor
-	(*MetadataEntry)(nil),      // 43: heptad.v1.MetadataEntry
-	(*WrappingKey)(nil),        // 44: heptad.v1.WrappingKey
-	(*Grant)(nil),              // 45: heptad.v1.Grant
-	(*KeyWrap)(nil),            // 46: heptad.v1.KeyWrap
-	(*CertificateChain)(nil),   // 47: heptad.v1.CertificateChain
-	(*PendingApproval)(nil),    // 48: heptad.v1.PendingApproval
+	(*HeadQuery)(nil),          // 32: heptad.v1.HeadQuery
+	(*MembershipQuery)(nil),    // 33: heptad.v1.MembershipQuery
+	(*MembershipState)(nil),    // 34: heptad.v1.MembershipState
+	(*MemberState)(nil),        // 35: heptad.v1.MemberState
+	(*WrappingKeysQuery)(nil),  // 36: heptad.v1.WrappingKeysQuery
+	(*WorkloadListQuery)(nil),  // 37: heptad.v1.WorkloadListQuery
+	(*Workload)(nil),           // 38: heptad.v1.Workload
+	(*QuotaQuery)(nil),         // 39: heptad.v1.QuotaQuery
+	(*AuditQuery)(nil),         // 40: heptad.v1.AuditQuery
+	(Code)(0),                  // 41: heptad.v1.Code
+	(*QuotaStatus)(nil),        // 42: heptad.v1.QuotaStatus
+	(*AuditAnchor)(nil),        // 43: heptad.v1.AuditAnchor
+	(*MetadataEntry)(nil),      // 44: heptad.v1.MetadataEntry
+	(*WrappingKey)(nil),        // 45: heptad.v1.WrappingKey
+	(*Grant)(nil),              // 46: heptad.v1.Grant
+	(*KeyWrap)(nil),            // 47: heptad.v1.KeyWrap
+	(*CertificateChain)(nil),   // 48: heptad.v1.CertificateChain
+	(*PendingApproval)(nil),    // 49: heptad.v1.PendingApproval
 }
 var file_heptad_v1_query_proto_depIdxs = []int32{
 	5,  // 0: heptad.v1.Query.get:type_name -> heptad.v1.GetQuery
@@ -3144,53 +3210,55 @@ var file_heptad_v1_query_proto_depIdxs = []int32{
 	26, // 9: heptad.v1.Query.wraps:type_name -> heptad.v1.WrapsQuery
 	28, // 10: heptad.v1.Query.admission:type_name -> heptad.v1.AdmissionQuery
 	29, // 11: heptad.v1.Query.epoch:type_name -> heptad.v1.EpochQuery
-	32, // 12: heptad.v1.Query.membership:type_name -> heptad.v1.MembershipQuery
-	35, // 13: heptad.v1.Query.wrapping_keys:type_name -> heptad.v1.WrappingKeysQuery
-	38, // 14: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
-	39, // 15: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
-	36, // 16: heptad.v1.Query.workload_list:type_name -> heptad.v1.WorkloadListQuery
-	2,  // 17: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
-	40, // 18: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
-	8,  // 19: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
-	8,  // 20: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
-	10, // 21: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
-	13, // 22: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
-	17, // 23: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
-	19, // 24: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	24, // 25: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
-	27, // 26: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
-	30, // 27: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
-	33, // 28: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
-	22, // 29: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
-	41, // 30: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
-	42, // 31: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
-	37, // 32: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
-	5,  // 33: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
-	40, // 34: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
-	7,  // 35: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
-	43, // 36: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	43, // 37: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	7,  // 38: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
-	15, // 39: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
-	0,  // 40: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
-	15, // 41: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
-	44, // 42: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
-	19, // 43: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	45, // 44: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
-	22, // 45: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
-	25, // 46: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
-	23, // 47: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
-	46, // 48: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	25, // 49: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
-	31, // 50: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
-	47, // 51: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
-	34, // 52: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
-	48, // 53: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	33, // 12: heptad.v1.Query.membership:type_name -> heptad.v1.MembershipQuery
+	36, // 13: heptad.v1.Query.wrapping_keys:type_name -> heptad.v1.WrappingKeysQuery
+	32, // 14: heptad.v1.Query.head:type_name -> heptad.v1.HeadQuery
+	39, // 15: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
+	40, // 16: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
+	37, // 17: heptad.v1.Query.workload_list:type_name -> heptad.v1.WorkloadListQuery
+	2,  // 18: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
+	41, // 19: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
+	8,  // 20: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
+	8,  // 21: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
+	10, // 22: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
+	13, // 23: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
+	17, // 24: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
+	19, // 25: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	24, // 26: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
+	27, // 27: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
+	30, // 28: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
+	34, // 29: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
+	22, // 30: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
+	2,  // 31: heptad.v1.QueryResult.head:type_name -> heptad.v1.LogPoint
+	42, // 32: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
+	43, // 33: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
+	38, // 34: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
+	5,  // 35: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
+	41, // 36: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
+	7,  // 37: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
+	44, // 38: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	44, // 39: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	7,  // 40: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
+	15, // 41: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
+	0,  // 42: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
+	15, // 43: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
+	45, // 44: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
+	19, // 45: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	46, // 46: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
+	22, // 47: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
+	25, // 48: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
+	23, // 49: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
+	47, // 50: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	25, // 51: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
+	31, // 52: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
+	48, // 53: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
+	35, // 54: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
+	49, // 55: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_query_proto_init() }
@@ -3218,6 +3286,7 @@ func file_heptad_v1_query_proto_init() {
 		(*Query_Epoch)(nil),
 		(*Query_Membership)(nil),
 		(*Query_WrappingKeys)(nil),
+		(*Query_Head)(nil),
 		(*Query_Quota)(nil),
 		(*Query_Audit)(nil),
 		(*Query_WorkloadList)(nil),
@@ -3230,7 +3299,7 @@ func file_heptad_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_query_proto_rawDesc), len(file_heptad_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

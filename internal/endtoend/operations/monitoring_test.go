@@ -16,6 +16,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/agent"
+	"github.com/rivenmoor/heptad/internal/agent/agenttest"
 	"github.com/rivenmoor/heptad/internal/endtoend"
 )
 
@@ -64,7 +66,11 @@ func (c *company) findLogRecords(role, message string) (records []map[string]any
 
 func checkEndpoints(t *testing.T, book *runbook) {
 	c, metrics := book.companies[0], ""
+	c.metricsAddresses["agent"] = agenttest.FindFreeAddress(t)
+	defer delete(c.metricsAddresses, "agent")
+	agenttest.StartAgent(t, agent.Config{ClientConfigPath: c.variables["HEPTAD_CONFIG"], MetricsAddress: c.metricsAddresses["agent"]})
 	for role := range c.metricsAddresses {
+		c.waitForPage(role, "/v1/sys/health", http.StatusNotFound, "")
 		c.waitForPage(role, "/livez", http.StatusOK, "ok")
 		c.waitForPage(role, "/readyz", http.StatusOK, "ok")
 		c.waitForPage(role, "/debug/pprof/", http.StatusNotFound, "")
