@@ -8,8 +8,9 @@ import (
 const memberCheckTimeout = 3 * time.Second
 
 // CheckMembers compares every reachable replica's answers to a few reads with a quorum's, and adds the
-// outcome to Client.GetMemberCounters. It needs no grant, and changes nothing. It usually takes a tenth of a
-// second, and at most three. An error means that the answers could not be compared; a lie is no error.
+// outcome to Client.GetMemberCounters. It needs no grant, and changes nothing. It waits for one new block,
+// which takes up to a second on an idle cluster, and returns within three. An error means that the answers
+// could not be compared; a lie is no error.
 func (s *Session) CheckMembers(ctx context.Context) error {
 	if err := s.renewer.logInIfExpired(ctx); err != nil {
 		return err

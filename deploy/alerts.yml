@@ -31,7 +31,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No block was executed, although even an idle cluster orders ten a second."
+          summary: "No block was executed, although even an idle cluster keeps ordering empty ones."
       - alert: HeptadFrequentViewChanges
         expr: delta(heptad_replica_view[10m]) > 20
         labels: {severity: warning}

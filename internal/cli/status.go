@@ -104,7 +104,7 @@ func formatStatus(status statusRecord) string {
 			fmt.Fprintf(&notes, "\n%s: alarm: %q", member.Company, alarm)
 		}
 		if member.HasDeferredRevocation {
-			fmt.Fprintf(&notes, "\n%s: ALARM: its last key was revoked, but stays valid until it installs new keys (M7)", member.Company)
+			fmt.Fprintf(&notes, "\n%s: ALARM: its last key was revoked, but stays valid until it installs new keys", member.Company)
 		}
 		if member.IsKeyOverdue {
 			fmt.Fprintf(&notes, "\n%s: ALARM: its keys are older than two rotation intervals", member.Company)

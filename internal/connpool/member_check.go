@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// firstProbeSpacing grows by a quarter with each probe, so a stalled cluster gets few of them.
-	firstProbeSpacing = 30 * time.Millisecond
+	// idleProbeSpacing follows a probe that found no new block, so an idle or stalled cluster gets few of them.
+	busyProbeSpacing = 30 * time.Millisecond
+	idleProbeSpacing = 250 * time.Millisecond
 	// maxSettledProbeCount ends a check in which a lagging member is never at the quorum's sequence number.
 	maxSettledProbeCount = 10
 )
@@ -22,12 +23,16 @@ const (
 // repeated answer is right in one of them. It returns ErrNoQuorum if no probe has settled when ctx ends.
 func (s *Session) CheckMembers(ctx context.Context) error {
 	var answered, comparedTwice quorum.MemberSet
-	comparedSequences, settledCount := map[int]uint64{}, 0
-	for spacing := firstProbeSpacing; ctx.Err() == nil; spacing += spacing / 4 {
+	comparedSequences, settledCount, lastSequence := map[int]uint64{}, 0, uint64(0)
+	for ctx.Err() == nil {
+		spacing := idleProbeSpacing
 		probe, err := s.runProbe(ctx)
 		switch {
 		case err == nil:
-			answered, settledCount = answered|probe.Answered, settledCount+1
+			if probe.LastChange != lastSequence {
+				spacing = busyProbeSpacing
+			}
+			answered, settledCount, lastSequence = answered|probe.Answered, settledCount+1, probe.LastChange
 			for member := range probe.Compared.All() {
 				if previous, wasCompared := comparedSequences[member]; wasCompared && previous != probe.LastChange {
 					comparedTwice.Add(member)

@@ -37,13 +37,12 @@ func TestLyingMembersAreNamed(t *testing.T) {
 		t.Run(mode, func(t *testing.T) { f.startAgent(t).waitForAlerts("org4") })
 	}
 
-	// A silent member is late, which proves nothing, and must not hide a liar.
+	// Silence proves nothing, and must not hide a liar.
 	f.setMode(5, workload.Silent)
 	text := f.RequireCommand(0, "status")
 	require.Regexp(t, `(?m)^org4 +\S+ +lying `, text)
 	require.Contains(t, text, "\norg4: LYING: ")
 	require.Equal(t, 1, strings.Count(text, "LYING"), text)
-	require.Regexp(t, `\norg6: left \d+ reads`, text)
 
 	// Two liars give the same false answers. The agent has had no request, so only its periodic check can find them.
 	f.setMode(3, workload.ForgeReply)
