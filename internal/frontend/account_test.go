@@ -32,9 +32,11 @@ func TestLeakedConnectionsOfOneWorkloadLockNobodyOut(t *testing.T) {
 	leaker := f.issueWorkload(0, "leaker")
 	leaked := f.leakConnections(leaker, leakedCount)
 	require.Equal(t, reasonOverloaded, f.acceptClient().openSession(1, leaker))
+	require.Len(t, f.leakConnections(f.issueWorkload(2, "fleet"), 1000), 1000)
+	f.leakConnections(f.issueWorkload(1, "leaker"), leakedCount) // Takes the rest of the unreserved half.
 	f.connectClient(f.Companies[0].Operator).requireValue()
 	f.connectClient(f.enrollReader("other")).requireValue()
-	for index := range 100 {
+	for index := range 30 {
 		require.Len(t, f.leakConnections(f.issueWorkload(0, fmt.Sprint("app", index)), 20), 20)
 	}
 	for _, client := range leaked {
@@ -74,6 +76,18 @@ func TestSessionQuotaIsEnforcedAndReleased(t *testing.T) {
 	client.closeConnection()
 	require.Zero(t, f.server.accounts.companies[0].workloads.sessions.used.Load())
 	require.Zero(t, f.server.Counters.SessionCount.Load())
+}
+
+func TestExhaustedQuotasOfWorkloadsLeaveThoseOfOperators(t *testing.T) {
+	f := newFixture(t)
+	client, workloads := f.connectClient(f.enrollReader("app")), &f.server.accounts.companies[0].workloads
+	workloads.sessions.Limit, workloads.pendingBytes.Limit, workloads.waitingWrites.Limit = 0, 0, 0
+	client.sendMessage(wrapFrame(client.buildFrame(buildGet())))
+	client.requireRefusal(reasonOverloaded)
+	operator := f.connectClient(f.Companies[0].Operator)
+	operator.requireValue()
+	operator.sendMessage(wrapWrite(f.signRequest(f.Companies[0].Operator, buildPut([]byte(testValue)))))
+	require.Len(t, f.submitted, 1)
 }
 
 func TestQuotaThatItsParentRefusesTakesNothing(t *testing.T) {

@@ -318,6 +318,12 @@ func (c *testClient) buildFrame(reads ...*wire.Read) *wire.ReadFrame {
 	return frame
 }
 
+func (c *testClient) buildBulkFrame(reads ...*wire.Read) *wire.ReadFrame {
+	frame := c.buildFrame(reads...)
+	frame.Number++
+	return frame
+}
+
 // buildHeldFrame waits for the next block.
 func (c *testClient) buildHeldFrame(reads ...*wire.Read) *wire.ReadFrame {
 	frame := c.buildFrame(reads...)

@@ -145,7 +145,7 @@ func TestHeldFramesAreBoundedPerIdentity(t *testing.T) {
 	f.requireIdle()
 }
 
-func TestFrameIsHeldUntilBarrierOfStartedEpochIsExecuted(t *testing.T) {
+func TestFrameIsHeldWhileStateAndServingEpochDiffer(t *testing.T) {
 	f := newFixture(t)
 	client, serving := f.connectClient(f.Companies[0].Operator), f.node.serving
 	next, err := serving.Epoch.BuildNext(f.node.GetExecutedSequence(), wire.Digest{1}, serving.Members, serving.Epoch.Keys)
@@ -157,6 +157,17 @@ func TestFrameIsHeldUntilBarrierOfStartedEpochIsExecuted(t *testing.T) {
 	f.node.serving = serving
 	f.advanceTime(time.Millisecond)
 	require.Equal(t, serving.Epoch.Digest[:], client.receiveAnswers()[0].EpochDigest)
+}
+
+func TestR5AnswerIsNotAsOfStateBeforeItsEpoch(t *testing.T) {
+	f := newFixture(t)
+	client := f.connectClient(f.Companies[0].Operator)
+	frame := client.buildFrame(buildGet())
+	barrier := client.exchangeFrame(frame).Sequence + 1
+	f.executeBlock()
+	f.executeBlock()
+	f.node.serving.Epoch.ParentSequence = barrier
+	require.Equal(t, barrier, client.exchangeFrame(frame).Sequence)
 }
 
 // fuzzFixture runs each input on a new connection, and then requires that all quotas are released.

@@ -47,11 +47,14 @@ func TestRevokedWorkloadReadsNothingAndAffectsNothing(t *testing.T) {
 			client.requireValue()
 			require.Equal(t, []string{key.Identity.ID}, f.auditedReaders)
 			begun, begunRelayed := client.buildFrame(read), client.buildFrame(read)
-			require.Equal(t, []wire.RefusalReason{reasonNone}, listRefusals(client.exchangeFrame(begun)))
 			admittedAnswer := f.relayRequest(client.buildRelayRequest(begunRelayed))
+			for range 2 { // An admitted reader may use a frame as of an earlier block.
+				require.Equal(t, []wire.RefusalReason{reasonNone}, listRefusals(client.exchangeFrame(begun)))
+				f.executeBlock()
+			}
 
 			requireNoEffect := f.revokeWorkload(key)
-			for _, frame := range []*wire.ReadFrame{client.buildFrame(read), begun} {
+			for _, frame := range []*wire.ReadFrame{begun, client.buildFrame(read)} {
 				results := string(client.exchangeFrame(frame).Results)
 				require.NotContains(t, results, testValue)
 				require.NotContains(t, results, testNamespace)

@@ -72,14 +72,14 @@ func TestCompaniesAndThenIdentitiesShareTimeEqually(t *testing.T) {
 }
 
 func TestBacklogOfOneClassDelaysNoOtherOfSameIdentity(t *testing.T) {
-	type sendFunction func(*testClient)
-	senders := map[string]sendFunction{
-		"read": func(c *testClient) { c.queueMessage(wrapFrame(c.buildFrame(buildGet()))) },
-		"bulk read": func(c *testClient) {
-			frame := c.buildFrame(buildGet())
-			frame.Number++
-			c.queueMessage(wrapFrame(frame))
-		},
+	queueRelayRequest := func(c *testClient, frame *wire.ReadFrame) {
+		require.NoError(t, c.server.HandleRelayRequest(&c.testSender, wire.Encode(c.buildRelayRequest(frame)), c.newEffects()))
+	}
+	senders := map[string]func(*testClient){
+		"relayed read":      func(c *testClient) { queueRelayRequest(c, c.buildFrame(buildGet())) },
+		"relayed bulk read": func(c *testClient) { queueRelayRequest(c, c.buildBulkFrame(buildGet())) },
+		"read":              func(c *testClient) { c.queueMessage(wrapFrame(c.buildFrame(buildGet()))) },
+		"bulk read":         func(c *testClient) { c.queueMessage(wrapFrame(c.buildBulkFrame(buildGet()))) },
 		"write": func(c *testClient) {
 			c.queueMessage(&wire.ClientMessage{Body: &wire.ClientMessage_Write{Write: []byte("garbage")}})
 		},
@@ -101,7 +101,7 @@ func TestBacklogOfOneClassDelaysNoOtherOfSameIdentity(t *testing.T) {
 				f.now = f.now.Add(time.Millisecond)
 				require.True(t, f.server.RunNextJob(worker, f.now))
 			}
-			require.Equal(t, kind == backlogKind, jobCount > 3, "a %s behind %d jobs of kind %s", kind, jobCount, backlogKind)
+			require.Equal(t, kind == backlogKind, jobCount > len(clients)/2, "a %s behind %d jobs of kind %s", kind, jobCount, backlogKind)
 		}
 	}
 }
@@ -136,8 +136,7 @@ func TestOnlyCheapJobRunsInlineAndOnlyIfNoneWaits(t *testing.T) {
 	client := f.connectClient(key)
 	client.queueMessage(wrapFrame(client.buildFrame(buildGet())))
 	client.receiveAnswers()
-	bulk := client.buildFrame(buildGet())
-	bulk.Number++
+	bulk := client.buildBulkFrame(buildGet())
 	for _, expensive := range []*wire.ClientMessage{wrapFrame(bulk), wrapWrite(f.signRequest(key, buildPut(make([]byte, maxInlineWriteBytes))))} {
 		client.messages = nil
 		client.queueMessage(expensive)
