@@ -71,7 +71,7 @@ func (s *scheduler) submitJob(submitted job, flow *jobFlow, effects *Effects) {
 	if hasWorker {
 		s.idleCount--
 	}
-	if hasWorker && effects != nil && s.runsJobsInline && s.root.IsEmpty() {
+	if hasWorker && effects != nil && !effects.IsBusy && s.runsJobsInline && s.root.IsEmpty() {
 		s.mutex.Unlock()
 		submitted.run(effects)
 		s.mutex.Lock()

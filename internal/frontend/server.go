@@ -62,7 +62,10 @@ type Sender interface {
 
 // Effects holds the time of a call, and collects the connections on which it queued messages.
 type Effects struct {
-	Now                  time.Time
+	Now time.Time
+	// IsBusy reports that other messages probably wait for a processor. A job then waits for its turn, and
+	// does not keep consensus waiting among them.
+	IsBusy               bool
 	senders, lateSenders []Sender
 	relay                relay.Effects
 }

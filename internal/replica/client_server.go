@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/frontend"
@@ -22,6 +23,8 @@ const (
 	// replies. Replies to its earlier requests may still follow, up to maxClientQueuedBytes.
 	clientBackpressureBytes = 256 << 10
 	maxClientQueuedBytes    = 3 * wire.MaxReplicaMessageBytes
+	// A message within busyGap of the previous one's end had only its own read in between, so it was waiting.
+	busyGap = 10 * time.Microsecond
 )
 
 // computeConnectionLimits shares out the open files among the connections with and without a session (R1).
@@ -36,11 +39,15 @@ type clientServer struct {
 	*replica
 	tlsConfig *tls.Config
 	limiter   transport.HandshakeLimiter
+	// lastMessageEnd is when a message of any connection was last handled, as a duration since startTime.
+	lastMessageEnd atomic.Int64
+	startTime      time.Time
 }
 
 func (r *replica) serveClients(ctx context.Context, listener net.Listener) {
 	server := &clientServer{
 		replica:   r,
+		startTime: time.Now(),
 		tlsConfig: transport.NewServerConfig(transport.ClientProtocol, r.getCertificate),
 		limiter:   transport.NewHandshakeLimiter(getCoreCount() / 2),
 	}
@@ -73,8 +80,10 @@ func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptedCo
 			return
 		}
 		effects.Now = time.Now()
+		effects.IsBusy = effects.Now.Sub(s.startTime)-time.Duration(s.lastMessageEnd.Load()) < busyGap
 		client.HandleMessage(frame, effects)
 		effects.Flush(conn)
+		s.lastMessageEnd.Store(int64(time.Since(s.startTime)))
 		for client.IsBlocked() {
 			conn.Flush() // Earlier replies need not wait too.
 			select {

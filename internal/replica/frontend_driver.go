@@ -115,6 +115,7 @@ func (d *frontendDriver) runWorker(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		runtime.Gosched() // Connections that are ready queue their jobs first, so the scheduler orders them.
 		now := time.Now()
 		for flushTime := now; d.frontend.RunNextJob(worker, now) && ctx.Err() == nil; {
 			if now = time.Now(); now.Sub(flushTime) >= workerFlushInterval {
