@@ -53,10 +53,11 @@ type readState struct {
 	frames []*readFrame
 	// lastNumbers counts the frames of each lane of reads.
 	lastNumbers [bulkReads + 1]uint64
-	// homeRelay is the host's relay whenever that member is healthy, so hosts stay spread evenly.
-	homeRelay         int
-	probeTime         time.Time
-	relayedFrameCount int
+	// homeRelay is the host's relay whenever that member is healthy, so hosts stay spread evenly. The
+	// others follow from spareRelay, so that the hosts of a failed relay do not all move to the same one.
+	homeRelay, spareRelay int
+	probeTime             time.Time
+	relayedFrameCount     int
 	// After more than f relayed frames in a row have failed, the host reads directly until directTime.
 	relayFailureCount int
 	directTime        time.Time
@@ -115,7 +116,10 @@ func (h *Host) rankMembers(kind laneKind, order []int) []int {
 		}
 	}
 	selector := &h.selectors[kind]
-	return selector.RankMembers(selector.RankMembers(order, h.now, near, h.reads.homeRelay), h.now, usable&^near, h.reads.homeRelay)
+	if home := h.reads.homeRelay; near.Has(home) && selector.IsHealthy(h.now, home) {
+		order, near, usable = append(order, home), near&^(1<<home), usable&^(1<<home)
+	}
+	return selector.RankMembers(selector.RankMembers(order, h.now, near, h.reads.spareRelay), h.now, usable&^near, h.reads.spareRelay)
 }
 
 // sendReadFrame requires a read that waits. It returns false if every relay still owes an answer: another

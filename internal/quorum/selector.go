@@ -107,6 +107,11 @@ func (s *Selector) IsSilent(now time.Time, member int) bool {
 	return health.pendingCount > 0 && now.Sub(health.progressTime) >= s.GetTimeout()
 }
 
+// IsHealthy reports that the member is neither silent nor penalized.
+func (s *Selector) IsHealthy(now time.Time, member int) bool {
+	return s.computeDemotion(now, member) == 0
+}
+
 // RankMembers appends candidates to order: the healthy ones in index order from firstMember, then those
 // that are penalized, then the silent ones.
 func (s *Selector) RankMembers(order []int, now time.Time, candidates MemberSet, firstMember int) []int {
