@@ -11,8 +11,10 @@ type laneKind int
 
 const (
 	smallReads laneKind = iota
-	// bulkReads are all but gets and data key checks, and the gets of a session whose last value was large.
+	// bulkReads are all but gets and key checks, and the gets of a session whose last value was large.
 	bulkReads
+	// keyChecks confirm the data keys of writes (S4). A write would otherwise wait in two queues in turn.
+	keyChecks
 	// commands are the writes that change access or membership. They are never refused.
 	commands
 	// companyWrites has one lane per company, because a frame is ordered as one company's.
@@ -24,10 +26,20 @@ const (
 	// A window holds one frame per frameSpacing of the round trip, up to maxWindow.
 	frameSpacing = 2 * time.Millisecond
 	maxWindow    = 32
+	// A frame that takes congestionDelay longer than the network needs has waited in a queue.
+	congestionDelay = 20 * time.Millisecond
 )
 
 // spareFrames widens a window while its frames are fast, so that a light load never waits.
-var spareFrames = [laneKindCount]int{smallReads: 1, bulkReads: 3, commands: 3, companyWrites: 3}
+var spareFrames = [laneKindCount]int{smallReads: 1, bulkReads: 3, keyChecks: 1, commands: 3, companyWrites: 3}
+
+// getSizeClass returns the lane of reads whose selector and frame numbers a lane of reads uses.
+func (k laneKind) getSizeClass() laneKind {
+	if k == bulkReads {
+		return bulkReads
+	}
+	return smallReads
+}
 
 // sessionShare is in bytes, and each operation costs operationOverheadBytes more than its own.
 var sessionShare = fairqueue.Share{Quantum: 4 << 10, MaxDebt: 64 << 10}
@@ -184,7 +196,7 @@ func (h *Host) dispatchLane(current *lane) {
 func (h *Host) recordFrame(current *lane, sendTime, startTime time.Time, isFull bool) {
 	// A write takes up to four round trips.
 	floor := 4 * h.roundTrip
-	current.isCongested, current.isBlocked, current.isProbing = h.now.Sub(sendTime) > floor+minTimeout, false, false
+	current.isCongested, current.isBlocked, current.isProbing = h.now.Sub(sendTime) > floor+congestionDelay, false, false
 	current.overload.recordFrame(h.now, h.now.Sub(startTime) > floor+targetWait, isFull, current.outstandingCount)
 	h.budget.recordSuccess()
 }

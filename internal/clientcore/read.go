@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -69,12 +70,14 @@ type readState struct {
 func (h *Host) StartRead(now time.Time, session *Session, read *Read, isExempt bool) error {
 	h.now = now
 	kind, query := bulkReads, read.Message.Query
-	if query.GetDataKeyStatus() != nil || query.GetGet() != nil && !session.hasLargeValues {
+	if query.GetDataKeyStatus() != nil {
+		kind = keyChecks
+	} else if query.GetGet() != nil && !session.hasLargeValues {
 		kind = smallReads
 	}
-	// The check of a data key is refused like any read, so an overload keeps the mix of reads and writes.
+	// A key check is refused whenever a get would be, so an overload keeps the mix of reads and writes.
 	if !isExempt {
-		if err := h.checkLoad(h.lanes[kind], session); err != nil {
+		if err := cmp.Or(h.checkLoad(h.lanes[kind.getSizeClass()], session), h.checkLoad(h.lanes[kind], session)); err != nil {
 			return err
 		}
 	}
@@ -115,7 +118,7 @@ func (h *Host) rankMembers(kind laneKind, order []int) []int {
 			near.Remove(member)
 		}
 	}
-	selector := &h.selectors[kind]
+	selector := &h.selectors[kind.getSizeClass()]
 	if home := h.reads.homeRelay; near.Has(home) && selector.IsHealthy(h.now, home) {
 		order, near, usable = append(order, home), near&^(1<<home), usable&^(1<<home)
 	}

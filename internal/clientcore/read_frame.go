@@ -54,21 +54,23 @@ func (h *Host) newReadFrame(source *lane) *readFrame {
 	if last := len(state.spareFrames) - 1; last >= 0 {
 		frame, state.spareFrames = state.spareFrames[last], state.spareFrames[:last]
 	}
-	timeout := h.selectors[source.kind].GetTimeout()
-	state.lastNumbers[source.kind]++
+	sizeClass := source.kind.getSizeClass()
+	timeout := h.selectors[sizeClass].GetTimeout()
+	state.lastNumbers[sizeClass]++
 	reads, tickets := frame.message.Reads[:0], frame.message.Tickets[:0]
 	*frame = readFrame{
-		lane: source, selector: &h.selectors[source.kind], reads: frame.reads[:0], round: frame.round, relay: noRelay, requests: frame.requests[:0], epochs: frame.epochs[:0],
+		lane: source, selector: &h.selectors[sizeClass], reads: frame.reads[:0], round: frame.round, relay: noRelay, requests: frame.requests[:0], epochs: frame.epochs[:0],
 		credentialVersion: h.credentialVersion, startTime: h.now, sendTime: h.now, timeout: timeout, deadline: h.now.Add(timeout),
 		expiryTime: h.now.Add(minFrameLifetime + lifetimeTimeoutFactor*timeout), isInWindow: true,
 	}
-	frame.message.Number, frame.message.Reads, frame.message.Tickets = 2*state.lastNumbers[source.kind]+uint64(source.kind), reads, tickets
+	frame.message.Number, frame.message.Reads, frame.message.Tickets = 2*state.lastNumbers[sizeClass]+uint64(sizeClass), reads, tickets
+	frame.message.IsKeyCheck = source.kind == keyChecks
 	state.frames = append(state.frames, frame)
 	return frame
 }
 
 func (h *Host) sendFrameRequest(frame *readFrame, l *link) {
-	flags := readFlag | uint64(frame.lane.kind)*bulkFlag
+	flags := readFlag | uint64(frame.lane.kind.getSizeClass())*bulkFlag
 	id := h.sendRequest(l, &wire.ClientMessage{Body: &wire.ClientMessage_Read{Read: &frame.message}}, flags, frame)
 	frame.requests = append(frame.requests, sentRequest{member: l.member, id: id})
 }
@@ -118,7 +120,8 @@ func (f *readFrame) handleReply(h *Host, l *link, message *wire.ReplicaMessage, 
 		f.refusals = append(f.refusals, make([]wire.RefusalReason, len(h.links)-len(f.refusals))...)
 		f.refusals[l.member] = reason
 	}
-	if err == nil && (f.relay != noRelay || !f.round.GetAnsweredMembers().Has(l.member)) {
+	// A relay serves key checks first, so their latency says nothing about that of reads.
+	if err == nil && f.lane.kind != keyChecks && (f.relay != noRelay || !f.round.GetAnsweredMembers().Has(l.member)) {
 		h.recordRoundTrip(l, h.now.Sub(f.sendTime))
 		f.selector.RecordLatency(h.now, l.member, h.now.Sub(f.sendTime))
 	}

@@ -101,7 +101,7 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 	case !job.quota.Acquire(byteCount):
 		job.refusal = errTooManyPending
 	default:
-		if job.weight, job.byteCount, class = 1, byteCount, newReads; write != nil {
+		if job.weight, job.byteCount, class = 1, byteCount, newReads; write != nil || read.IsKeyCheck {
 			class = newWrites
 		}
 		if read != nil && read.IsBulk() {

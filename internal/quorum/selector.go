@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A member is late after timeoutFactor times the members' median latency.
-	timeoutFactor = 3
+	// A member is late after MinTimeout plus timeoutFactor times the members' median latency.
+	timeoutFactor = 4
 	maxTimeout    = 2 * time.Second
 	// BulkTimeoutFactor scales MinTimeout for frames that may hold expensive reads.
 	BulkTimeoutFactor = 16
@@ -48,7 +48,7 @@ func (s *Selector) getHealth(member int) *memberHealth {
 
 // GetTimeout returns the time after which an answer is late.
 func (s *Selector) GetTimeout() time.Duration {
-	return max(s.MinTimeout, min(timeoutFactor*s.median, maxTimeout))
+	return s.MinTimeout + min(timeoutFactor*s.median, maxTimeout)
 }
 
 // RecordRequest notes a request that the member must answer or refuse, and returns how many it now has.

@@ -503,6 +503,7 @@ type ReadFrame struct {
 	IncludesResults bool   `protobuf:"varint,5,opt,name=includes_results,json=includesResults,proto3" json:"includes_results,omitempty"` // False asks only for statements.
 	// A concatenation of wire.RelayTicket. The replica passes the frame to some of these members (R8).
 	Tickets       []byte `protobuf:"bytes,6,opt,name=tickets,proto3" json:"tickets,omitempty"`
+	IsKeyCheck    bool   `protobuf:"varint,7,opt,name=is_key_check,json=isKeyCheck,proto3" json:"is_key_check,omitempty"` // Writes wait for the frame (S4), so it is scheduled and charged as a write.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +578,13 @@ func (x *ReadFrame) GetTickets() []byte {
 		return x.Tickets
 	}
 	return nil
+}
+
+func (x *ReadFrame) GetIsKeyCheck() bool {
+	if x != nil {
+		return x.IsKeyCheck
+	}
+	return false
 }
 
 // Read is one query of one session.
@@ -1892,14 +1900,16 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\tHostProof\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xbf\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xe1\x01\n" +
 	"\tReadFrame\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05reads\x18\x02 \x01(\fR\x05reads\x12!\n" +
 	"\fmin_sequence\x18\x03 \x01(\x04R\vminSequence\x12\x1c\n" +
 	"\tselection\x18\x04 \x01(\fR\tselection\x12)\n" +
 	"\x10includes_results\x18\x05 \x01(\bR\x0fincludesResults\x12\x18\n" +
-	"\atickets\x18\x06 \x01(\fR\atickets\"\xaa\x01\n" +
+	"\atickets\x18\x06 \x01(\fR\atickets\x12 \n" +
+	"\fis_key_check\x18\a \x01(\bR\n" +
+	"isKeyCheck\"\xaa\x01\n" +
 	"\x04Read\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12&\n" +
 	"\x05query\x18\x02 \x01(\v2\x10.heptad.v1.QueryR\x05query\x125\n" +

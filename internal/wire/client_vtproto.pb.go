@@ -199,6 +199,7 @@ func (m *ReadFrame) CloneVT() *ReadFrame {
 	r.Number = m.Number
 	r.MinSequence = m.MinSequence
 	r.IncludesResults = m.IncludesResults
+	r.IsKeyCheck = m.IsKeyCheck
 	if rhs := m.Reads; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1032,6 +1033,9 @@ func (this *ReadFrame) EqualVT(that *ReadFrame) bool {
 		return false
 	}
 	if string(this.Tickets) != string(that.Tickets) {
+		return false
+	}
+	if this.IsKeyCheck != that.IsKeyCheck {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2238,6 +2242,16 @@ func (m *ReadFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsKeyCheck {
+		i--
+		if m.IsKeyCheck {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Tickets) > 0 {
 		i -= len(m.Tickets)
@@ -3724,6 +3738,9 @@ func (m *ReadFrame) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsKeyCheck {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5190,6 +5207,26 @@ func (m *ReadFrame) UnmarshalVT(dAtA []byte) error {
 				m.Tickets = []byte{}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsKeyCheck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsKeyCheck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9070,6 +9107,26 @@ func (m *ReadFrame) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Tickets = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsKeyCheck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsKeyCheck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
