@@ -22,7 +22,7 @@ import (
 
 const (
 	// minTimeout is long for a local network, because a host cannot tell a late relay from its own pauses.
-	minTimeout = 25 * time.Millisecond
+	minTimeout = 20 * time.Millisecond
 	// signatureCacheCapacity covers the blocks for which one host has frames in flight.
 	signatureCacheCapacity = 64
 )

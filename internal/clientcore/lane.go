@@ -193,10 +193,10 @@ func (h *Host) dispatchLane(current *lane) {
 }
 
 // recordFrame takes a frame that was answered, and the start of its oldest operation.
-func (h *Host) recordFrame(current *lane, sendTime, startTime time.Time, isFull bool) {
+func (h *Host) recordFrame(current *lane, sendTime, startTime time.Time, isFull, isBusy bool) {
 	// A write takes up to four round trips.
 	floor := 4 * h.roundTrip
 	current.isCongested, current.isBlocked, current.isProbing = h.now.Sub(sendTime) > floor+congestionDelay, false, false
-	current.overload.recordFrame(h.now, h.now.Sub(startTime) > floor+targetWait, isFull, current.outstandingCount)
+	current.overload.recordFrame(h.now, h.now.Sub(startTime) > floor+targetWait, isFull, isBusy, current.outstandingCount)
 	h.budget.recordSuccess()
 }

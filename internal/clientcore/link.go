@@ -89,7 +89,7 @@ type link struct {
 	redialTime  time.Time
 	// calls wait for the dial in progress.
 	calls []*Call
-	// roundTrip is the shortest so far.
+	// roundTrip is the shortest of the latest connection.
 	roundTrip time.Duration
 	// ticketTime, while it lies ahead, keeps the member out of relayed frames.
 	ticketTime time.Time
@@ -173,6 +173,7 @@ func (h *Host) HandleConnected(now time.Time, member int, established Connection
 		hostProof: established.Exporter.SignConnection(h.config.ClusterID, h.config.HostKey), relayKey: established.Exporter.DeriveRelayKey(),
 	}
 	h.connected.Add(member)
+	l.roundTrip = 0 // The route may have changed.
 	h.recordRoundTrip(l, established.RoundTrip)
 	for kind := range h.selectors {
 		h.selectors[kind].RecordLatency(now, member, l.roundTrip)

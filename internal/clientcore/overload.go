@@ -31,6 +31,8 @@ type overloadDetector struct {
 	// hasFlood reports the refusal, since the last frame, of a session with more waiting requests than there are
 	// waiting sessions. Such a frame counts as full, because only the refusals kept it from filling.
 	wasFrameFull, hasFlood bool
+	// wasBusy reports that the last frame waited for the CPU of its relay or of a correct member.
+	wasBusy bool
 	// peakCount is the most operations that were outstanding when the overload began, and limit is zero until then.
 	peakCount, limit int
 	refusalTime      time.Time
@@ -40,8 +42,8 @@ func (d *overloadDetector) isRefusing(now time.Time) bool {
 	return !d.refusalTime.IsZero() && now.Sub(d.refusalTime) < minOverloadDuration
 }
 
-func (d *overloadDetector) recordFrame(now time.Time, isSlow, isFull bool, outstandingCount int) {
-	d.wasFrameFull, d.hasFlood = isFull || d.hasFlood, false
+func (d *overloadDetector) recordFrame(now time.Time, isSlow, isFull, isBusy bool, outstandingCount int) {
+	d.wasFrameFull, d.hasFlood, d.wasBusy = isFull || d.hasFlood, false, isBusy
 	if !isSlow {
 		if !d.isRefusing(now) {
 			d.slowFrameCount, d.peakCount, d.limit = 0, 0, 0
@@ -61,7 +63,7 @@ func (d *overloadDetector) recordFrame(now time.Time, isSlow, isFull bool, outst
 //
 // A bulk caller with a fixed number of requests never exceeds the limit, and starts them right after a frame,
 // so it is only slowed. A session is refused for its own backlog, and for the lane's only if the frames are
-// not full, since the cause is then the cluster and not a neighbour.
+// not full and the replicas are busy, since the cause is then neither a neighbour nor the network.
 func (h *Host) checkLoad(current *lane, session *Session) error {
 	d, flow := &current.overload, &session.flows[current.kind]
 	if d.limit == 0 && d.slowFrameCount > 0 {
@@ -70,7 +72,7 @@ func (h *Host) checkLoad(current *lane, session *Session) error {
 	if d.limit == 0 || current.queue.IsEmpty() {
 		return nil
 	}
-	isRefused := h.now.Sub(d.blockTime) > targetWait
+	isRefused := d.wasBusy && h.now.Sub(d.blockTime) > targetWait
 	if d.wasFrameFull {
 		isGrowing := d.isRefusing(h.now) || current.outstandingCount >= d.limit
 		// A session without a backlog gets into the next frame, unless there are too many like it.

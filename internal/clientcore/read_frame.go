@@ -33,6 +33,7 @@ type readFrame struct {
 	probe *Probe
 	// ticketed have a ticket under the key of their current connection.
 	ticketed quorum.MemberSet
+	busy     quorum.MemberSet
 	requests []sentRequest
 	epochs   []*membership.Epoch // Of the answers that count.
 	// refusals holds, by member, the reason for which it refused the whole frame.
@@ -111,7 +112,9 @@ func (f *readFrame) handleReply(h *Host, l *link, message *wire.ReplicaMessage, 
 		return
 	}
 	answers := message.GetReadReply().GetAnswers()
-	f.replyBytes = max(f.replyBytes, h.messageBytes)
+	if f.replyBytes = max(f.replyBytes, h.messageBytes); message.GetIsBusy() {
+		f.busy.Add(l.member)
+	}
 	if err == nil && (len(answers) == 0 || f.relay == noRelay && (len(answers) > 1 || int(answers[0].GetMember()) != l.member)) {
 		err = fmt.Errorf("%w: %d answers, expected one of member=%d", quorum.ErrMalformedReply, len(answers), l.member)
 		h.recordRejection(l, err)
@@ -254,7 +257,7 @@ func (h *Host) settleReads(frame *readFrame) (isComplete bool) {
 	// A member skips small reads only after it has filled its answer. Any other skip is a failure to retry.
 	maySkip := frame.lane.kind == bulkReads || resultBytes >= wire.FullAnswerBytes
 	if frame.lane.isProbing = decidedCount == 0 && !h.hasQuorum(frame.round.GetAnsweredMembers()) && frame.relay == noRelay; decidedCount > 0 {
-		h.recordFrame(frame.lane, frame.sendTime, frame.startTime, frame.isFull || skippedCount > 0)
+		h.recordFrame(frame.lane, frame.sendTime, frame.startTime, frame.isFull || skippedCount > 0, frame.relay != noRelay && frame.busy != 0 || frame.busy.GetCount() > h.members.GetFaultCount())
 	}
 	h.completeDecidedReads(frame)
 	for index, read := range slices.Backward(frame.reads) {

@@ -74,6 +74,7 @@ type writeAttempt struct {
 	requests    []sentRequest
 	// pending and replied have the request. failed refused it for now, and the others for good.
 	pending, replied, failed, unknownSigner, refusing, notAdmitted quorum.MemberSet
+	busy                                                           quorum.MemberSet
 	// blamed holds the indexes of the writes that refusals have named.
 	blamed []int
 }
@@ -192,7 +193,9 @@ func (a *writeAttempt) handleReply(h *Host, l *link, message *wire.ReplicaMessag
 		l.lastErr = nil
 		rejected, err := a.collector.HandleReply(l.member, l.conn.findEpoch(reply.GetProof().GetExecuted().GetEpochDigest()), reply)
 		h.recordRejection(h.links[rejected], err)
-		a.replied.Add(l.member)
+		if a.replied.Add(l.member); message.IsBusy {
+			a.busy.Add(l.member)
+		}
 	}
 	if outcome := a.collector.GetOutcome(); outcome != nil {
 		h.applyOutcome(a, outcome)
@@ -295,7 +298,7 @@ func (h *Host) applyOutcome(a *writeAttempt, outcome *quorum.WriteOutcome) {
 		h.statistics.OutvotedWriteReplyCount++
 		h.links[member].counters.OutvotedCount++
 	}
-	h.recordFrame(a.frame.lane, a.frame.sendTime, a.frame.startTime, a.frame.isFull)
+	h.recordFrame(a.frame.lane, a.frame.sendTime, a.frame.startTime, a.frame.isFull, a.busy.GetCount() > h.members.GetFaultCount())
 	for index, write := range a.writes {
 		if write.isDone {
 			continue

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -16,13 +18,15 @@ const (
 	// maxPendingBytesPerIdentity covers the requests that wait for a worker, are held or are being relayed.
 	maxPendingBytesPerIdentity = 16 << 20
 	// pendingOverheadBytes is the memory of such a request apart from its message.
-	pendingOverheadBytes           = 1 << 10
-	maxWaitingWritesPerIdentity    = 16 << 10
-	maxSubscriptionBytesPerCompany = 64 << 20
+	pendingOverheadBytes = 1 << 10
+	// maxWaitingWriteBytesPerIdentity is below its share of the request queue, so a write that would not fit is not verified.
+	maxWaitingWriteBytesPerIdentity = 14 << 20
+	refusedBytesPerSecond           = 16 << 20
+	maxSubscriptionBytesPerCompany  = 64 << 20
 )
 
 // quotas bounds the memory of an identity, or of a company's workloads or operators.
-type quotas struct{ sessions, pendingBytes, waitingWrites Quota }
+type quotas struct{ sessions, pendingBytes, waitingWriteBytes Quota }
 
 // account pays for the connections whose first session has one identity. Hosts are free to create, so
 // they have no share of their own.
@@ -39,6 +43,7 @@ type companyAccount struct {
 	flows [jobClassCount]jobFlow
 	// Workloads cannot exhaust the memory of the operators who would revoke them.
 	workloads, operators quotas
+	refusedBytes         *rate.Limiter
 	subscriptionBytes    Quota
 	reservedCount        int // Its connections that count against its own part of the limit.
 }
@@ -65,8 +70,9 @@ func (i *accountIndex) initialize(jobs *scheduler, connectionLimit int) {
 		for _, group := range []*quotas{&company.workloads, &company.operators} {
 			group.sessions.Limit = 2 * maxSessionsPerIdentity
 			group.pendingBytes.Limit = identitiesPerQuota * maxPendingBytesPerIdentity
-			group.waitingWrites.Limit = identitiesPerQuota * maxWaitingWritesPerIdentity
+			group.waitingWriteBytes.Limit = 2 * maxWaitingWriteBytesPerIdentity
 		}
+		company.refusedBytes = rate.NewLimiter(refusedBytesPerSecond, 2*wire.MaxClientMessageBytes)
 		company.subscriptionBytes.Limit = maxSubscriptionBytesPerCompany
 	}
 	i.anonymous = newAccount("", &i.companies[wire.MaxMemberCount], pki.RoleWorkload)
@@ -83,7 +89,7 @@ func newAccount(id string, company *companyAccount, role pki.Role) *account {
 	}
 	created.sessions = Quota{Limit: maxSessionsPerIdentity, Parent: &group.sessions}
 	created.pendingBytes = Quota{Limit: maxPendingBytesPerIdentity, Parent: &group.pendingBytes}
-	created.waitingWrites = Quota{Limit: maxWaitingWritesPerIdentity, Parent: &group.waitingWrites}
+	created.waitingWriteBytes = Quota{Limit: maxWaitingWriteBytesPerIdentity, Parent: &group.waitingWriteBytes}
 	return created
 }
 

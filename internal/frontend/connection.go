@@ -23,6 +23,12 @@ const (
 	maxInlineWriteBytes = 4 << 10
 	// A queued request retains its message, but the queue budgets only for the request.
 	maxWriteEnvelopeBytes = 64
+	// A request that waits busyDelay for a worker is answered with is_busy.
+	busyDelay = 5 * time.Millisecond
+	// A message counts as one more frame of the window per bytesPerFrame.
+	bytesPerFrame = 64 << 10
+	// maxReadDelay is below the time after which a client gives up on a silent connection.
+	maxReadDelay = 3 * time.Second
 )
 
 // Client is the driver's side of a client connection.
@@ -47,6 +53,8 @@ type Connection struct {
 
 	// queuedWeight counts the messages that wait for a worker. One that must precede the next counts as maxQueuedFrames.
 	queuedWeight atomic.Int32
+	// resumeTime is nil until a large request of the connection is refused for lack of space.
+	resumeTime atomic.Pointer[time.Time]
 	// memberListVersion is the latest that the client has stated or was sent (R7).
 	memberListVersion atomic.Uint64
 
@@ -72,13 +80,34 @@ func (s *Server) Accept(sender Sender, exporter channel.Exporter, client Client)
 // IsBlocked reports that the driver must neither deliver a message nor call Close until Client.Resume.
 func (c *Connection) IsBlocked() bool { return c.queuedWeight.Load() >= maxQueuedFrames }
 
+// GetReadDelay returns how long the driver must wait before it reads the next message; zero or less if it need not.
+func (c *Connection) GetReadDelay(now time.Time) time.Duration {
+	if resumeTime := c.resumeTime.Load(); resumeTime != nil {
+		return resumeTime.Sub(now)
+	}
+	return 0
+}
+
+// chargeRefusedBytes slows the connections whose large requests find no space. Receiving those costs CPU
+// before any share applies, so only not reading them bounds it.
+func (c *Connection) chargeRefusedBytes(byteCount int, now time.Time) {
+	if byteCount > maxInlineWriteBytes {
+		reservation := c.account.company.refusedBytes.ReserveN(now, byteCount)
+		c.resumeTime.Store(new(now.Add(min(reservation.DelayFrom(now), maxReadDelay))))
+		if reservation.DelayFrom(now) > maxReadDelay { // The debt must not outlast the flood.
+			reservation.CancelAt(now)
+		}
+	}
+}
+
 // messageJob is one message of a client.
 type messageJob struct {
 	connection *Connection
 	message    wire.ClientMessage
 	// refusal, if set, is the whole reply. A refusal waits its turn too, so that it cannot be had faster than an answer.
-	refusal error
-	weight  int32
+	refusal     error
+	weight      int32
+	arrivalTime time.Time
 	// quota holds byteCount until the job has run, unless the job takes that over.
 	quota     *Quota
 	byteCount int
@@ -86,7 +115,7 @@ type messageJob struct {
 
 // HandleMessage retains encoded. The driver calls it for one message of a connection at a time.
 func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
-	job := &messageJob{connection: c, weight: maxQueuedFrames, quota: &c.account.pendingBytes}
+	job := &messageJob{connection: c, weight: maxQueuedFrames, arrivalTime: effects.Now, quota: &c.account.pendingBytes}
 	class, inlineEffects := otherRequests, effects
 	if err := wire.DecodeBounded(encoded, &job.message); err != nil {
 		job.refusal = fmt.Errorf("%w: %w", ErrInvalidMessage, err)
@@ -100,8 +129,9 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 		job.refusal = fmt.Errorf("%w: %d bytes besides the request, limit %d", ErrInvalidMessage, len(encoded)-len(write), maxWriteEnvelopeBytes)
 	case !job.quota.Acquire(byteCount):
 		job.refusal = errTooManyPending
+		c.chargeRefusedBytes(len(encoded), effects.Now)
 	default:
-		if job.weight, job.byteCount, class = 1, byteCount, newReads; write != nil || read.IsKeyCheck {
+		if job.weight, job.byteCount, class = int32(1+len(encoded)/bytesPerFrame), byteCount, newReads; write != nil || read.IsKeyCheck {
 			class = newWrites
 		}
 		if read != nil && read.IsBulk() {
@@ -138,14 +168,14 @@ func (j *messageJob) run(effects *Effects) {
 
 // handleBody returns the reason for a refusal.
 func (j *messageJob) handleBody(effects *Effects) error {
-	c, requestID := j.connection, j.message.RequestId
+	c, requestID, isBusy := j.connection, j.message.RequestId, effects.Now.Sub(j.arrivalTime) > busyDelay
 	switch body := j.message.Body.(type) {
 	case *wire.ClientMessage_Read:
-		frame := &frameJob{connection: c, frame: body.Read, requestID: requestID, byteCount: j.byteCount}
+		frame := &frameJob{connection: c, frame: body.Read, requestID: requestID, isBusy: isBusy, byteCount: j.byteCount}
 		j.byteCount = 0
 		frame.start(effects)
 	case *wire.ClientMessage_Write:
-		return c.handleWrite(requestID, body.Write, effects)
+		return c.handleWrite(writeWaiter{connection: c, requestID: requestID, isBusy: isBusy}, body.Write, effects)
 	case *wire.ClientMessage_OpenSession:
 		err := c.openSession(requestID, body.OpenSession, effects)
 		if err != nil && c.firstIdentity == nil {

@@ -208,7 +208,7 @@ func (f *fixture) requireIdle() {
 		company := &f.server.accounts.companies[index]
 		for _, group := range []*quotas{&company.workloads, &company.operators} {
 			require.Zero(f.t, group.pendingBytes.used.Load(), "pending bytes of member %d", index)
-			require.Zero(f.t, group.waitingWrites.used.Load(), "waiting writes of member %d", index)
+			require.Zero(f.t, group.waitingWriteBytes.used.Load(), "waiting writes of member %d", index)
 		}
 	}
 	require.Empty(f.t, f.server.held.frames)

@@ -41,6 +41,7 @@ type frameJob struct {
 	byteCount int
 	// A client's frame has requestID. A relay's has request, and channel unless the relay is this replica.
 	requestID uint64
+	isBusy    bool
 	request   *wire.RelayRequest
 	channel   Sender
 
@@ -182,6 +183,7 @@ func (j *frameJob) replyToClient(answers []*wire.FrameAnswer, err error, effects
 			reply wire.ReadReply
 		}{}
 		parts.RequestId, parts.Body, parts.body.ReadReply, parts.reply.Answers = j.requestID, &parts.body, &parts.reply, answers
+		parts.IsBusy = j.isBusy
 		err = c.queueBoundReply(j.epoch, &parts.ReplicaMessage, effects)
 	}
 	if err != nil {

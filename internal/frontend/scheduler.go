@@ -23,17 +23,17 @@ const (
 	jobClassCount
 )
 
-const timeQuantum = int64(100 * time.Microsecond)
+const timeQuantum = int64(50 * time.Microsecond)
 
 // A frame is answered by q-1 other members for each relay, so admittedReads gets more than that multiple
 // of newReads. Frames then wait only where they enter, and the members of one frame answer at about the
-// same time, in the same state.
-var classWeights = [jobClassCount]int64{admittedReads: 32, newReads: 4, admittedBulkReads: 2, newBulkReads: 1, newWrites: 8, otherRequests: 8}
+// same time, in the same state. Writes get more than new reads, because they pass several queues in turn.
+var classWeights = [jobClassCount]int64{admittedReads: 32, newReads: 4, admittedBulkReads: 2, newBulkReads: 1, newWrites: 24, otherRequests: 8}
 
 var (
-	companyShare = fairqueue.Share{Quantum: timeQuantum, MaxDebt: 100 * timeQuantum}
+	companyShare = fairqueue.Share{Quantum: timeQuantum, MaxDebt: 200 * timeQuantum}
 	// A job's time includes its preemptions. With thousands of identities a turn is long, so none misses more than two.
-	identityShare = fairqueue.Share{Quantum: 5 * timeQuantum, MaxDebt: 10 * timeQuantum}
+	identityShare = fairqueue.Share{Quantum: 10 * timeQuantum, MaxDebt: 20 * timeQuantum}
 )
 
 type job interface{ run(effects *Effects) }

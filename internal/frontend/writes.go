@@ -24,7 +24,10 @@ var errNotQueued = fmt.Errorf("%w: the request queue is full or not ready", ErrO
 type writeWaiter struct {
 	connection *Connection
 	requestID  uint64
+	isBusy     bool
 	deadline   time.Time
+	// byteCount is held in the account's waitingWriteBytes.
+	byteCount int
 }
 
 // writeTracker matches executed requests with the connections that sent them (W3, W4).
@@ -42,55 +45,60 @@ func (t *writeTracker) initialize() {
 }
 
 // handleWrite passes a request to the node or replies at once, or returns the reason for a refusal.
-func (c *Connection) handleWrite(requestID uint64, encoded []byte, effects *Effects) error {
+func (c *Connection) handleWrite(waiter writeWaiter, encoded []byte, effects *Effects) error {
 	s := c.server
 	if s.isLeaving.Load() {
 		return errLeaving
 	}
-	admission := s.node.AdmitRequests([][]byte{encoded}, effects.Now)[0]
-	// A request that executed before it lost its admission, as one that revokes its own signer does, has a result.
-	if err := admission.Err; err != nil && !errors.Is(err, state.ErrNotAdmitted) && !errors.Is(err, state.ErrPastDeadline) {
-		return err
+	waiter.deadline, waiter.byteCount = effects.Now.Add(writeWaitTimeout), len(encoded)+pendingOverheadBytes
+	if !c.account.waitingWriteBytes.Acquire(waiter.byteCount) {
+		c.chargeRefusedBytes(len(encoded), effects.Now)
+		return fmt.Errorf("%w: the identity or its company has too many writes in progress", ErrOverloaded)
 	}
-	s.Counters.WriteCount.Add(uint64(len(admission.Request.Writes)))
-	waiter := writeWaiter{connection: c, requestID: requestID, deadline: effects.Now.Add(writeWaitTimeout)}
-	result, err := s.findOrWait(admission, waiter, effects.Now)
+	result, isWaiting, err := s.findOrWait(s.node.AdmitRequests([][]byte{encoded}, effects.Now)[0], waiter, effects.Now)
+	if !isWaiting {
+		c.account.waitingWriteBytes.Release(waiter.byteCount)
+	}
 	if result.block != nil {
 		return waiter.queueReply(result, effects)
+	}
+	if err != nil && !errors.Is(err, state.ErrUnknownSigner) {
+		c.chargeRefusedBytes(len(encoded), effects.Now)
 	}
 	return err
 }
 
-// findOrWait returns the request's result, the reason for a refusal, or neither once it waits. It passes a
-// request to the node once per connection.
-func (s *Server) findOrWait(admission node.Admission, waiter writeWaiter, now time.Time) (executedRequest, error) {
+// findOrWait returns the request's result or the reason for a refusal, or else it waits. It passes a request
+// to the node once per connection, and isWaiting reports that it has added waiter.
+func (s *Server) findOrWait(admission node.Admission, waiter writeWaiter, now time.Time) (result executedRequest, isWaiting bool, err error) {
+	// A request that executed before it lost its admission, as one that revokes its own signer does, has a result.
+	if err := admission.Err; err != nil && !errors.Is(err, state.ErrNotAdmitted) && !errors.Is(err, state.ErrPastDeadline) {
+		return result, false, err
+	}
 	t, request, c := &s.writes, admission.Request, waiter.connection
+	s.Counters.WriteCount.Add(uint64(len(request.Writes)))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if result, isExecuted := t.recent.find(request.Digest); isExecuted {
-		return result, nil
+		return result, false, nil
 	}
 	if admission.Err != nil {
-		return executedRequest{}, admission.Err
+		return result, false, admission.Err
 	}
 	waiters := t.waiters[request.Digest]
 	if index := slices.IndexFunc(waiters, func(other writeWaiter) bool { return other.connection == c }); index >= 0 {
 		waiters[index].requestID = waiter.requestID
-		return executedRequest{}, nil
+		return result, false, nil
 	}
 	// Only an admitted request is charged, so a revoked workload spends nothing of its company's.
 	if err := s.ChargeRequest(c.firstIdentity, len(request.Writes), now); err != nil {
-		return executedRequest{}, err
-	}
-	if !c.account.waitingWrites.Acquire(1) {
-		return executedRequest{}, fmt.Errorf("%w: too many waiting writes", ErrOverloaded)
+		return result, false, err
 	}
 	if !s.config.Driver.SubmitRequest(admission.RequestReceived) {
-		c.account.waitingWrites.Release(1)
-		return executedRequest{}, errNotQueued
+		return result, false, errNotQueued
 	}
 	t.waiters[request.Digest] = append(waiters, waiter)
-	return executedRequest{}, nil
+	return result, true, nil
 }
 
 // HandleOutcomes takes node.Effects.SignedBlocks and RefusedRequests.
@@ -108,6 +116,7 @@ func (s *Server) HandleOutcomes(blocks []*node.SignedBlock, refused []*operation
 	}
 	for _, request := range refused {
 		for _, waiter := range t.takeWaiters(request.Digest) {
+			waiter.connection.chargeRefusedBytes(len(request.Encoded), effects.Now)
 			waiter.finish(errNotQueued, effects)
 		}
 	}
@@ -155,10 +164,10 @@ func (w writeWaiter) finish(refusal error, effects *Effects) {
 	if refusal != nil {
 		w.connection.QueueRefusal(w.requestID, refusal, effects)
 	}
-	w.connection.account.waitingWrites.Release(1)
+	w.connection.account.waitingWriteBytes.Release(w.byteCount)
 }
 
 func (w writeWaiter) queueReply(result executedRequest, effects *Effects) error {
 	reply := &wire.WriteReply{Proof: result.block.Results.BuildRangeProof(result.index), Signature: result.block.Signature}
-	return w.connection.queueBoundReply(result.block.Epoch, &wire.ReplicaMessage{RequestId: w.requestID, Body: &wire.ReplicaMessage_WriteReply{WriteReply: reply}}, effects)
+	return w.connection.queueBoundReply(result.block.Epoch, &wire.ReplicaMessage{RequestId: w.requestID, IsBusy: w.isBusy, Body: &wire.ReplicaMessage_WriteReply{WriteReply: reply}}, effects)
 }

@@ -42,7 +42,7 @@ func TestWaitingWriteReleasesItsQuotaHoweverItEnds(t *testing.T) {
 			client.sendMessage(wrapWrite(request))
 			client.sendMessage(wrapWrite(request))
 			require.Len(t, f.submitted, 1)
-			require.EqualValues(t, 1, client.connection.account.waitingWrites.used.Load())
+			require.EqualValues(t, len(request.Encoded)+pendingOverheadBytes, client.connection.account.waitingWriteBytes.used.Load())
 			endWrite(client, request)
 			require.Empty(t, client.messages)
 			f.requireIdle()
@@ -62,7 +62,7 @@ func TestWriteBeyondLimitIsRefusedAndHoldsNothing(t *testing.T) {
 	client.sendMessage(wrapWrite(request))
 	client.requireRefusal(reasonOverloaded)
 
-	f.isQueueFull, client.connection.account.waitingWrites.Limit = false, 0
+	f.isQueueFull, client.connection.account.waitingWriteBytes.Limit = false, 0
 	client.sendMessage(wrapWrite(request))
 	client.requireRefusal(reasonOverloaded)
 	require.Empty(t, f.submitted)

@@ -21,7 +21,7 @@ import (
 const (
 	minTimeout = 2 * time.Millisecond
 	// maxLateCount is how often a frame may be late, at doubling intervals, before the client gets what there is.
-	maxLateCount    = 9
+	maxLateCount    = 8
 	maxLateInterval = time.Second
 	// A frame is cheap up to cheapReadCount reads and cheapResultBytes.
 	cheapReadCount   = 16

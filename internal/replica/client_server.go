@@ -23,7 +23,7 @@ const (
 	// replies. Replies to its earlier requests may still follow, up to maxClientQueuedBytes.
 	clientBackpressureBytes = 256 << 10
 	maxClientQueuedBytes    = 3 * wire.MaxReplicaMessageBytes
-	// A message within busyGap of the previous one's end had only its own read in between, so it was waiting.
+	// A message within busyGap of the end of another connection's had only its own read in between, so it was waiting.
 	busyGap = 10 * time.Microsecond
 )
 
@@ -73,6 +73,7 @@ func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptedCo
 	defer cancel()
 	client := &clientConn{ctx: ctx, replica: s.replica, conn: conn, accepted: accepted, mayResume: newWakeup()}
 	client.Connection = s.frontend.Accept(conn, conn.GetExporterValue(), client)
+	var ownEnd int64
 	for effects := (&frontend.Effects{}); ; conn.WaitForSpace(clientBackpressureBytes) {
 		frame, err := conn.ReadFrame()
 		if err != nil {
@@ -80,10 +81,12 @@ func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptedCo
 			return
 		}
 		effects.Now = time.Now()
-		effects.IsBusy = effects.Now.Sub(s.startTime)-time.Duration(s.lastMessageEnd.Load()) < busyGap
+		lastEnd := s.lastMessageEnd.Load()
+		effects.IsBusy = lastEnd != ownEnd && effects.Now.Sub(s.startTime)-time.Duration(lastEnd) < busyGap
 		client.HandleMessage(frame, effects)
 		effects.Flush(conn)
-		s.lastMessageEnd.Store(int64(time.Since(s.startTime)))
+		ownEnd = int64(time.Since(s.startTime))
+		s.lastMessageEnd.Store(ownEnd)
 		for client.IsBlocked() {
 			conn.Flush() // Earlier replies need not wait too.
 			select {
@@ -91,6 +94,10 @@ func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptedCo
 			case <-ctx.Done():
 				return
 			}
+		}
+		if delay := client.GetReadDelay(effects.Now); delay > 0 {
+			conn.Flush()
+			sleepFor(ctx, delay)
 		}
 	}
 }

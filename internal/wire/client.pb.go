@@ -1137,7 +1137,10 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_BackupPart
 	//	*ReplicaMessage_AuditPage
 	//	*ReplicaMessage_MemberListUpdate
-	Body          isReplicaMessage_Body `protobuf_oneof:"body"`
+	Body isReplicaMessage_Body `protobuf_oneof:"body"`
+	// With a read_reply or write_reply: the request waited for the replica's CPU. That tells an overload, which
+	// refusals relieve, from a slow network or disk.
+	IsBusy        bool `protobuf:"varint,11,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1301,6 +1304,13 @@ func (x *ReplicaMessage) GetMemberListUpdate() *MemberListUpdate {
 		}
 	}
 	return nil
+}
+
+func (x *ReplicaMessage) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
+	}
+	return false
 }
 
 type isReplicaMessage_Body interface {
@@ -1951,7 +1961,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\rkey_or_prefix\x18\x03 \x01(\tR\vkeyOrPrefix\"K\n" +
 	"\x05Hints\x12$\n" +
 	"\rsubscriptions\x18\x01 \x03(\rR\rsubscriptions\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xc4\x05\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xdd\x05\n" +
 	"\x0eReplicaMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -1972,7 +1982,8 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"backupPart\x125\n" +
 	"\n" +
 	"audit_page\x18( \x01(\v2\x14.heptad.v1.AuditPageH\x00R\tauditPage\x12K\n" +
-	"\x12member_list_update\x18\x0e \x01(\v2\x1b.heptad.v1.MemberListUpdateH\x00R\x10memberListUpdateB\x06\n" +
+	"\x12member_list_update\x18\x0e \x01(\v2\x1b.heptad.v1.MemberListUpdateH\x00R\x10memberListUpdate\x12\x17\n" +
+	"\ais_busy\x18\v \x01(\bR\x06isBusyB\x06\n" +
 	"\x04body\"W\n" +
 	"\n" +
 	"WriteReply\x12+\n" +

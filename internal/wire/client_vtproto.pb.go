@@ -433,6 +433,7 @@ func (m *ReplicaMessage) CloneVT() *ReplicaMessage {
 	}
 	r := new(ReplicaMessage)
 	r.RequestId = m.RequestId
+	r.IsBusy = m.IsBusy
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isReplicaMessage_Body }).CloneVT()
 	}
@@ -1322,6 +1323,9 @@ func (this *ReplicaMessage) EqualVT(that *ReplicaMessage) bool {
 		}
 	}
 	if this.RequestId != that.RequestId {
+		return false
+	}
+	if this.IsBusy != that.IsBusy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2831,6 +2835,16 @@ func (m *ReplicaMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.IsBusy {
+		i--
+		if m.IsBusy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.RequestId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestId))
 		i--
@@ -3949,6 +3963,9 @@ func (m *ReplicaMessage) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.IsBusy {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6876,6 +6893,26 @@ func (m *ReplicaMessage) UnmarshalVT(dAtA []byte) error {
 				m.Body = &ReplicaMessage_Hints{Hints: v}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBusy = bool(v != 0)
 		case 13:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NextBinding", wireType)
@@ -10765,6 +10802,26 @@ func (m *ReplicaMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &ReplicaMessage_Hints{Hints: v}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBusy = bool(v != 0)
 		case 13:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NextBinding", wireType)

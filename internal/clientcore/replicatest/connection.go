@@ -102,7 +102,7 @@ func (c *Connection) answerFrame(frame *wire.ReadFrame, sequence uint64) *wire.R
 		}
 	}
 	c.sendContext(epoch)
-	return &wire.ReplicaMessage{Body: &wire.ReplicaMessage_ReadReply{ReadReply: &wire.ReadReply{Answers: []*wire.FrameAnswer{answer}}}}
+	return &wire.ReplicaMessage{IsBusy: true, Body: &wire.ReplicaMessage_ReadReply{ReadReply: &wire.ReadReply{Answers: []*wire.FrameAnswer{answer}}}}
 }
 
 func (c *Connection) answerRead(read *wire.Read, sequence uint64) (statement wire.Statement, result []byte) {
@@ -164,7 +164,7 @@ func (c *Connection) answerWrite(encoded []byte) *wire.ReplicaMessage {
 	c.sendContext(executed.epoch)
 	index := slices.IndexFunc(executed.results.Requests, func(other operation.RequestRange) bool { return other.Digest == request.Digest })
 	signature := c.getActiveKey(executed.epoch).Signer.Sign(operation.BuildExecutedBytes(executed.epoch.ClusterID, executed.results.Executed))
-	return &wire.ReplicaMessage{Body: &wire.ReplicaMessage_WriteReply{WriteReply: &wire.WriteReply{Proof: executed.results.BuildRangeProof(index), Signature: signature}}}
+	return &wire.ReplicaMessage{IsBusy: true, Body: &wire.ReplicaMessage_WriteReply{WriteReply: &wire.WriteReply{Proof: executed.results.BuildRangeProof(index), Signature: signature}}}
 }
 
 // sendContext sends the binding and the epoch record that the next reply needs.
