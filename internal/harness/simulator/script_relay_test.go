@@ -243,3 +243,15 @@ func TestR3OneAnswerFewerThanQuorumDecidesNothing(t *testing.T) {
 	a.s.Heal()
 	a.requireNewestVersion(read, 2)
 }
+
+func TestR8AnswerForClosedConnectionIsIgnored(t *testing.T) {
+	a := startRelayAttack(t, startCluster(t, 4, relayLiar))
+	read := a.interceptRead()
+	answers := a.askMembers(keepFrame)
+	for member := range 2 {
+		findConnection(t, a.s, a.victim, member).socket.peer.Close()
+	}
+	a.deliverAnswers("R8 violated: an answer under the key of a closed connection was examined", a.buildOwnAnswer(0, mvcc.Latest), answers)
+	require.Nil(t, read.Result)
+	a.requireNewestVersion(read, 1)
+}

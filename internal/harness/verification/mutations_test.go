@@ -3,6 +3,7 @@ package verification
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -36,7 +37,9 @@ type detector struct {
 	packagePath, testName, expectedOutput string
 }
 
-var mutations = []mutation{
+var mutations = slices.Concat(protocolMutations, requestPathMutations)
+
+var protocolMutations = []mutation{
 	{
 		name:  "quorum_of_q_minus_1",
 		edits: []edit{{"internal/membership/member_list.go", "ComputeFaultCount(memberCount))/2 + 1", "ComputeFaultCount(memberCount)) / 2"}},
@@ -133,12 +136,12 @@ var mutations = []mutation{
 	},
 	{
 		name:      "read_accepted_on_f_plus_1",
-		edits:     []edit{{"internal/quorum/read.go", "matching.GetCount() >= r.memberList.GetQuorumSize()", "matching.GetCount() > r.memberList.GetFaultCount()"}},
+		edits:     []edit{{"internal/quorum/read.go", "quorumSize, reason := t.memberList.GetQuorumSize()", "quorumSize, reason := t.memberList.GetFaultCount()+1"}},
 		detectors: []detector{{simulatorPackage, "TestStaleMinorityCannotAnswerRead", "linearizability at .*P2 violated"}},
 	},
 	{
 		name:  "not_found_without_last_change",
-		edits: []edit{{"internal/quorum/read.go", ", lastChange: answer.LastChange}", "}"}},
+		edits: []edit{{"internal/quorum/read.go", "*t.getStatement(first) == *t.getStatement(second)", "t.getStatement(first).GetResultDigest() == t.getStatement(second).GetResultDigest()"}},
 		detectors: []detector{
 			{quorumPackage, "TestR4NotYetCreatedDoesNotMatchDeleted", "R4 violated"},
 			{simulatorPackage, "TestR4AbsenceBeforeCreationDoesNotMatchAbsenceAfterDeletion", "linearizability at .*R4 violated"},
