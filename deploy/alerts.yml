@@ -1,4 +1,5 @@
 # Prometheus alert rules for one company. They expect the scrape jobs heptad-replica, heptad-issuer and heptad-agent.
+# With scrape and evaluation intervals of 5 s, a lying member is named within 30 s.
 groups:
   - name: heptad
     rules:

@@ -136,6 +136,12 @@ func (f *fixture) testConfiguration(t *testing.T) {
 		require.ErrorIs(t, listen(address), config.ErrInvalid, "address=%s", address)
 	}
 	require.ErrorIs(t, listen(strings.TrimPrefix(f.URL, "http://")), syscall.EADDRINUSE)
+	for address, expected := range map[string]error{"127.0.0.1": config.ErrInvalid, strings.TrimPrefix(f.URL, "http://"): syscall.EADDRINUSE} {
+		agentConfig := f.config
+		agentConfig.ListenAddress, agentConfig.MetricsAddress, agentConfig.TokenPath = "127.0.0.1:0", address, tokenPath
+		_, err := agent.Listen(agentConfig, slog.New(slog.DiscardHandler))
+		require.ErrorIs(t, err, expected, "metrics_address=%s", address)
+	}
 	require.NoFileExists(t, tokenPath, "an agent that cannot listen must not replace a running agent's token")
 }
 

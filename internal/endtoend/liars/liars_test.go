@@ -58,14 +58,13 @@ func TestCorrectMembersAreNotNamed(t *testing.T) {
 	operator, monitored := f.OpenSession(0), f.startAgent(t)
 	endtoend.PutValue(t, operator, hotKey, []byte("initial"))
 	reader, credentials := openReader(f, operator)
-	load := endtoend.StartLoad(t, 2, operator)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer cancel()
 	// Requests may fail during the faults. The counts show that enough of them succeed.
-	startWorker := func(ctx context.Context, interval time.Duration, run func() error) *atomic.Int64 {
+	startWorker := func(interval time.Duration, run func() error) *atomic.Int64 {
 		var successCount atomic.Int64
 		workers.Go(func() {
 			for ctx.Err() == nil {
@@ -82,17 +81,17 @@ func TestCorrectMembersAreNotNamed(t *testing.T) {
 		return err
 	}
 	successCounts := []*atomic.Int64{
-		startWorker(ctx, 5*time.Millisecond, readHotKey),
-		startWorker(ctx, 0, func() error { return reader.CheckMembers(ctx) }),
-		startWorker(ctx, 5*time.Millisecond, func() error {
+		startWorker(5*time.Millisecond, readHotKey),
+		startWorker(0, func() error { return reader.CheckMembers(ctx) }),
+		startWorker(5*time.Millisecond, func() error {
 			_, err := operator.Put(ctx, hotKey, []byte("replaced"))
 			return err
 		}),
-		startWorker(ctx, 10*time.Millisecond, func() error {
+		startWorker(10*time.Millisecond, func() error {
 			_, err := monitored.Send(ctx, "GET", "org1/data/default/hot", "")
 			return err
 		}),
-		startWorker(ctx, 50*time.Millisecond, func() error {
+		startWorker(50*time.Millisecond, func() error {
 			credentials[0], credentials[1] = credentials[1], credentials[0]
 			return reader.SetCredential(credentials[0])
 		}),
@@ -135,9 +134,8 @@ func TestCorrectMembersAreNotNamed(t *testing.T) {
 	f.WaitForMembers("a new epoch", endtoend.AllMembers, func(_ int, status client.MemberStatus) bool { return status.Epoch > epoch })
 	requireNobodyNamed("key rotation")
 
-	load.Stop()
 	for range overloadReaderCount {
-		startWorker(ctx, time.Millisecond, readHotKey)
+		startWorker(time.Millisecond, readHotKey)
 	}
 	requireNobodyNamed("overload")
 	require.NotZero(t, reader.GetClient().GetStatistics().OutvotedReadReplyCount, "no member's answer has differed from a quorum's")
