@@ -66,7 +66,7 @@ func (c *Core) sendFetches() {
 		return entry.block.Sequence <= c.head.Sequence || c.blocks.get(entry.block) != nil
 	})
 	for _, entry := range c.fetches {
-		if !c.hasRoomFor(entry) || !c.Clock.IsDue(entry.startTime) || !c.Clock.IsDue(entry.sendTime.Add(c.GetResendInterval())) {
+		if !c.hasRoomFor(entry) || !c.Clock.IsDue(entry.startTime) || !c.Clock.IsDue(entry.sendTime.Add(c.getFetchInterval())) {
 			continue
 		}
 		source := c.findReachableMember(entry.source)
@@ -76,7 +76,7 @@ func (c *Core) sendFetches() {
 		}
 		c.Outbox.Send(source, &wire.PeerMessage{Body: &wire.PeerMessage_BlockRequest{BlockRequest: request}})
 		entry.source, entry.sendTime = source+1, c.Clock.Now
-		c.Clock.Schedule(c.GetResendInterval())
+		c.Clock.Schedule(c.getFetchInterval())
 	}
 }
 

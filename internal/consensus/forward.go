@@ -70,10 +70,11 @@ func (c *Core) forwardRequests() {
 		index := (first + offset) % len(c.queue.sources)
 		for _, slot := range c.queue.sources[index].slots {
 			entry := slot.entry
-			if cost >= maxForwardedCost || entry.sendTime.IsZero() && monitor.elapsed-entry.waitStart < forwardDelay {
+			if cost >= maxForwardedCost {
 				break
 			}
-			if entry.sendTime.IsZero() {
+			// A recent request can precede an older, larger one, and must not keep that one from being timed.
+			if entry.sendTime.IsZero() && monitor.elapsed-entry.waitStart >= forwardDelay {
 				entry.forwardStart, monitor.nextSource, cost = monitor.elapsed, index+1, cost+entry.cost
 				monitor.forwarded, due = append(monitor.forwarded, entry), append(due, entry)
 			}

@@ -82,8 +82,10 @@ func (c *Core) getLatency() time.Duration {
 }
 
 // GetBaseTimeout returns how long a correct member may take for a few exchanges and syncs.
-func (c *Core) GetBaseTimeout() time.Duration {
-	return min(max(minTimeout, timeoutLatencies*c.getLatency()), maxTimeout)
+func (c *Core) GetBaseTimeout() time.Duration { return computeTimeout(c.getLatency()) }
+
+func computeTimeout(latency time.Duration) time.Duration {
+	return min(max(minTimeout, timeoutLatencies*latency), maxTimeout)
 }
 
 // GetTimeout returns how long the primary may take. It is four times longer after each f+1 failed views,
@@ -98,3 +100,9 @@ func (c *Core) GetTimeout() time.Duration {
 
 // GetResendInterval returns how long to wait for a peer's answer before asking again.
 func (c *Core) GetResendInterval() time.Duration { return c.GetBaseTimeout() * 2 / 5 }
+
+// getFetchInterval is GetResendInterval without the commit latency. A commit can wait for a fetch, so a primary
+// that withholds bodies would lengthen each by the other.
+func (c *Core) getFetchInterval() time.Duration {
+	return computeTimeout(c.timeout.statedLatency) * 2 / 5
+}
