@@ -32,7 +32,8 @@ No test was deleted. The limiters and the hedge budget had none of their own in 
 | Handshake with another protocol | Expects `ErrWrongProtocol`, not the text of `crypto/tls` | See below |
 
 The eclipse had lost its force: with two or four connections, the host sent the twins nothing. The proxy now passes every second ClientHello to the true member and
-drops the rest, so the host has a quorum of connections. As a relay, a twin also invents the other members' answers. `read_flood` names the highest sequence number
+drops the rest, so the host has a quorum of connections. As a relay, a twin also invents the other members' answers. A foreign binding now follows every
+answer under a retired key: at one in four, the few frames of a host without a quorum made the test take up to 35 s. `read_flood` names the highest sequence number
 for which a frame is held, because one further ahead is now refused at once; in one run of 320,000 frames, 63,384 were held until their timeout.
 
 ## Faults that the tests found

@@ -1,8 +1,7 @@
 package proxy
 
 import (
-	cryptorand "crypto/rand"
-	"math/rand/v2"
+	"crypto/rand"
 	"slices"
 	"sync"
 	"time"
@@ -24,8 +23,6 @@ const (
 	staleAnswer      = "stale_answer"
 	forgedAnswer     = "forged_answer"
 	retiredKeyAnswer = "retired_key_answer"
-	// One in foreignBindingPeriod bindings has a correct member's retired key, and ends the connection.
-	foreignBindingPeriod = 4
 	// twinSession is the twin's only session with the eclipsed replica.
 	twinSession = 1
 )
@@ -51,7 +48,7 @@ func (f *activeFault) serveHost(member int, host *transport.Conn) {
 		return
 	}
 	defer replica.Close()
-	hostKey := signature.NewEd25519Signer(signature.GenerateKey(cryptorand.Reader))
+	hostKey := signature.NewEd25519Signer(signature.GenerateKey(rand.Reader))
 	session := channel.Exporter(replica.GetExporterValue()).SignSession(f.genesis.ClusterID, twinSession, f.keys.operators[member], hostKey)
 	if replica.Send(&wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: session}}) != nil {
 		return
@@ -142,7 +139,7 @@ func (t *hostTwin) sendAnswers(message *wire.ReplicaMessage, reply *wire.ReadRep
 		forgeNotFound(answer)
 	case kind == retiredKeyAnswer && t.fault.keys.findActiveKey(t.member, current.Number, true) != key:
 		epoch, answer.EpochDigest = current, current.Digest[:]
-		t.offerForeignBinding()
+		defer t.offerForeignBinding() // It ends the connection, so it follows the answer.
 	default:
 		kind = staleAnswer
 	}
@@ -174,7 +171,7 @@ func forgeNotFound(answer *wire.FrameAnswer) {
 func (t *hostTwin) offerForeignBinding() {
 	f := t.fault
 	retired := f.keys.findRetiredKey(f.selectCorrectMember(-1), latestEpoch)
-	if retired == nil || rand.IntN(foreignBindingPeriod) != 0 {
+	if retired == nil {
 		return
 	}
 	if t.host.Send(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Binding{Binding: f.signBinding(t.host, f.identities[t.member].channel, retired)}}) == nil {
