@@ -196,7 +196,7 @@ func (a *adversary) forgeOnlyResults(reply *wire.ReadReply, own *wire.FrameAnswe
 	}
 }
 
-// alterAnswer replaces each statement of a liar's answer, and its results if it has any.
+// alterAnswer replaces each statement of a liar's answer, and adds the results even if nobody asked for them.
 func (a *adversary) alterAnswer(c *clientConnection, frame *wire.ReadFrame, answer *wire.FrameAnswer) {
 	s, source := a.simulation, c.socket.owner
 	if a.replyStrategy == copyLaggingReplica {
@@ -222,9 +222,7 @@ func (a *adversary) alterAnswer(c *clientConnection, frame *wire.ReadFrame, answ
 		}
 		results = protowire.AppendBytes(results, result)
 	}
-	if len(answer.Results) > 0 {
-		answer.Results = results
-	}
+	answer.Results = results
 }
 
 // buildReadAnswer returns nil if source cannot answer the read.

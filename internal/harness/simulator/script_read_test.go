@@ -38,9 +38,12 @@ func TestStaleMinorityCannotAnswerRead(t *testing.T) {
 // accepted that, a later read from the other replicas would bring the key back.
 func TestR4AbsenceBeforeCreationDoesNotMatchAbsenceAfterDeletion(t *testing.T) {
 	const deletingMember, laggingMember, liar = 1, 2, 3
-	options := DefaultOptions(4)
+	options := buildDirectOptions(4)
 	options.Liars = []int{liar}
 	s := New(options)
+	for _, sender := range s.clients {
+		s.startRead(sender, buildGet(0)) // Connects it.
+	}
 	require.NoError(t, s.RunFor(50*time.Millisecond))
 	_, reconnect := dropMessages(s, func(packet Packet) bool { return packet.To == laggingMember })
 	creation := requireSavedPut(t, s, 0)

@@ -40,7 +40,7 @@ func findConnection(t *testing.T, s *Simulation, host *client, member int) *clie
 	return nil
 }
 
-// connectNewClient returns a host with one session, which every member has accepted.
+// connectNewClient returns a host with one session, which every member has accepted on a bound connection.
 func connectNewClient(t *testing.T, s *Simulation) *client {
 	t.Helper()
 	s.addClient()
@@ -48,6 +48,10 @@ func connectNewClient(t *testing.T, s *Simulation) *client {
 	read := s.startRead(host, buildGet(0))
 	require.NoError(t, s.RunFor(50*time.Millisecond))
 	require.NotNil(t, read.Result)
+	for _, member := range host.host.GetMembers().GetVoters() { // The read has not needed all of them.
+		bindWithKeyOf(s, findConnection(t, s, host, member), s.ledger.getLatestEpoch(), s.ledger.getLatestEpoch())
+	}
+	require.NoError(t, s.RunFor(15*time.Millisecond))
 	return host
 }
 

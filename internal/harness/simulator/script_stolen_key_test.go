@@ -96,7 +96,13 @@ func TestR3AnswerInEpochOfEarlierMemberListDoesNotCount(t *testing.T) {
 	rotateKeys(t, s, 0, 1, 2)
 	host := connectNewClient(t, s)
 	require.False(t, host.host.GetMembers().IsVoter(4))
-	requireForgedDirectAnswersAreIgnored(t, s, host, 3, s.genesis.Epoch, s.genesis.Epoch, "R3 violated: an epoch of an earlier member list counted")
+	// The record of epoch 0, without the keys of the removed member, differs from a current one only in its list.
+	record := &wire.Epoch{}
+	require.NoError(t, record.UnmarshalVT(s.genesis.Epoch.Encoded))
+	record.Keys[4] = &wire.MemberKeys{}
+	earlier, err := membership.DecodeEpoch(wire.Encode(record), s.genesis.ClusterID, s.genesis.Epoch.MemberList)
+	require.NoError(t, err)
+	requireForgedDirectAnswersAreIgnored(t, s, host, 3, earlier, earlier, "R3 violated: an epoch of an earlier member list counted")
 }
 
 // startClusterWithExpiredBindings returns a host whose bindings, with the keys of epoch 0, have expired while it was idle.

@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+const probeInterval = 700 * time.Millisecond
 
 // buildTransaction prepends the namespace's one InstallDataKey until that has been committed.
 // Replicas cannot check a wrap, so the wraps are placeholders.
@@ -50,10 +53,24 @@ func (s *Simulation) StartWorkload() {
 	for _, sender := range s.clients {
 		s.scheduleWrites(sender)
 		s.scheduleReads(sender)
+		s.scheduleEvery(probeInterval, func() { s.startProbe(sender) })
 	}
 	if s.options.HasByzantineHost {
 		s.startByzantineHost()
 	}
+}
+
+// probe has a host compare the answers of all members. Only checkMemberCounters looks at its outcome.
+type probe struct{ clientcore.Probe }
+
+// IsAbandoned implements clientcore.Owner.
+func (*probe) IsAbandoned() bool { return false }
+
+func (s *Simulation) startProbe(sender *client) {
+	started := &probe{}
+	started.Owner = started
+	sender.host.StartProbe(s.GetTime(), sender.sessions[0], &started.Probe)
+	s.flushClient(sender)
 }
 
 func (s *Simulation) drawGroupSize() int {

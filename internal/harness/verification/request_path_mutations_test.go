@@ -32,8 +32,8 @@ var requestPathMutations = []mutation{
 	},
 	{
 		name:      "epoch_of_earlier_member_list",
-		edits:     []edit{{"internal/quorum/quorum.go", " || epoch.MemberList.Digest != members.Digest", ""}},
-		detectors: []detector{{simulatorPackage, "TestR3AnswerInEpochOfEarlierMemberListDoesNotCount", "linearizability at .*R3 violated"}},
+		edits:     []edit{{"internal/membership/epoch.go", " || !bytes.Equal(message.MemberListDigest, members.Digest[:])", ""}},
+		detectors: []detector{{simulatorPackage, "TestR3AnswerInEpochOfEarlierMemberListDoesNotCount", "retired_key at .*R3 violated"}},
 	},
 	{
 		name:      "answer_below_floor",
