@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/clientcore"
@@ -250,6 +251,8 @@ func (s *Simulation) finishWrite(write *Write) {
 		write.Result = &write.core.Result
 		s.statistics.WriteCount++
 		s.checkReceipt(write)
+	} else if write.deadline.Sub(s.GetTime()) > longDeadline/2 {
+		s.checkClientError(write.client, write.name, write.core.Err)
 	}
 	s.tracef("%s ends code=%s sequence=%d error=%v", write.name, write.Result.GetCode(), write.Result.GetSequence(), write.core.Err)
 	if write.onDone != nil {
@@ -301,6 +304,7 @@ func (s *Simulation) submitRead(read *Read, isExempt bool) error {
 func (s *Simulation) finishRead(read *Read) {
 	if err := read.core.Err; err != nil {
 		s.tracef("%s fails: %v", read.name, err)
+		s.checkClientError(read.client, read.name, err)
 		s.scheduleAfter(readRetryInterval, func() {
 			_ = s.submitRead(read, true) // An exempt read is never refused.
 			s.flushClient(read.client)
@@ -316,6 +320,14 @@ func (s *Simulation) finishRead(read *Read) {
 	s.checkRead(read, read.core.Epoch)
 	if read.onDone != nil {
 		read.onDone()
+	}
+}
+
+// checkClientError requires that liars cannot fail an operation (W5, R8). Correct replicas refuse the operator of a
+// company that is not a member, and may refuse anyone while their clocks are wrong.
+func (s *Simulation) checkClientError(sender *client, name string, err error) {
+	if slices.Contains(s.clients, sender) && !slices.Contains(s.options.Faults, "clock_skew") {
+		s.failf(RuleLiveness, "%s ended with an error: %v", name, err)
 	}
 }
 

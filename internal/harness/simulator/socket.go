@@ -112,7 +112,7 @@ func (k *socket) readMessages() {
 	}
 	switch {
 	case k.isReadScheduled || len(k.unread) == 0 && !k.isClosed:
-	case !k.isClosed && (!k.isReachable() || isOwnerStopped && k.owner.machine.process == nil):
+	case !k.isClosed && (!k.isReachable() || isOwnerStopped && k.owner.process == nil):
 		k.isReadScheduled = true
 		s.scheduleAfter(retransmissionInterval, func() {
 			k.isReadScheduled = false
