@@ -210,7 +210,8 @@ func (h *Host) advanceDirectFrame(frame *readFrame, isLate bool) {
 	}
 	if frame.isInWindow {
 		h.completeDecidedReads(frame)
-		if isOver {
+		// A member that failed may serve again by now, and the one that is awaited may be a liar.
+		if isOver || isLate && frame.round.GetFailedMembers() != 0 && h.now.Sub(frame.sendTime) >= minFrameLifetime {
 			h.settleReads(frame)
 			h.retryReads(frame)
 		}

@@ -101,6 +101,9 @@ func (r *ReadRound) TakeRequests() []ReadRequest {
 // GetPendingMembers returns the members whose answer is due.
 func (r *ReadRound) GetPendingMembers() MemberSet { return r.pending }
 
+// GetFailedMembers returns the members that are not asked again.
+func (r *ReadRound) GetFailedMembers() MemberSet { return r.failed }
+
 func (r *ReadRound) endRequest(member int) {
 	state := &r.members[member]
 	if state.pendingCount--; state.pendingCount == 0 {
