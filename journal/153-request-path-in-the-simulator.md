@@ -25,7 +25,9 @@ simulated at all, and four checks in the client's connection code could be remov
 
 The workload now starts groups of up to four operations, so that frames form. The profile is flat: bindings take 5%, and all of a host's message handling 10%.
 
-CAMPAIGN
+The first 2,182 seeds found one fault, in liveness. A stall had raised a host's timeout to 2 s, and so a frame's lifetime to 9 s. The correct members refused
+a direct frame while they restarted, a round never asks a failed member again, and the frame then held its lane's window while it waited for a silent
+liar. Such a frame is now retried once it is late and a second old (`TestReadThatAwaitsLiarAsksFailedMemberAgain`).
 
 ## Scripts that had to change
 
