@@ -278,9 +278,15 @@ type request struct {
 	latency             time.Duration
 	err                 error
 	onCompletion        func()
+	// checksUntilAbandoned, if positive, is the number of the call of IsAbandoned that first returns true.
+	checksUntilAbandoned int
 }
 
-func (r *request) IsAbandoned() bool { return r.isAbandoned }
+func (r *request) IsAbandoned() bool {
+	r.checksUntilAbandoned--
+	r.isAbandoned = r.isAbandoned || r.checksUntilAbandoned == 0
+	return r.isAbandoned
+}
 
 func (f *fixture) startRead(session *clientcore.Session, query *wire.Query) *request {
 	owner := &request{read: &clientcore.Read{Message: wire.Read{Query: query}}, startTime: f.now}

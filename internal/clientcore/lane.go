@@ -181,10 +181,15 @@ func (h *Host) dispatchLane(current *lane) {
 		}
 		current.retries, current.isBlocked = nil, false
 	}
-	for !current.isBlocked && current.frameCount < h.getWindow(current) && h.peekOperation(current) != nil {
+	for !current.isBlocked && current.frameCount < h.getWindow(current) {
+		// A second peek could find the operation abandoned, and leave the frame empty.
+		first := h.peekOperation(current)
+		if first == nil {
+			return
+		}
 		if current.kind >= commands {
-			h.sendWriteFrame(current)
-		} else if !h.sendReadFrame(current) {
+			h.sendWriteFrame(current, first)
+		} else if !h.sendReadFrame(current, first) {
 			return
 		}
 		current.frameCount++

@@ -125,9 +125,9 @@ func (h *Host) rankMembers(kind laneKind, order []int) []int {
 	return selector.RankMembers(selector.RankMembers(order, h.now, near, h.reads.spareRelay), h.now, usable&^near, h.reads.spareRelay)
 }
 
-// sendReadFrame requires a read that waits. It returns false if every relay still owes an answer: another
+// sendReadFrame takes the result of peekOperation. It returns false if every relay still owes an answer: another
 // frame could only add to the cause.
-func (h *Host) sendReadFrame(source *lane) bool {
+func (h *Host) sendReadFrame(source *lane, first *Operation) bool {
 	var buffer [wire.MaxMemberCount]int
 	order, state := h.rankMembers(source.kind, buffer[:0]), &h.reads
 	isDirect := h.config.HasDirectReads || h.roundTrip > wideAreaRoundTrip || h.now.Before(state.directTime)
@@ -137,7 +137,7 @@ func (h *Host) sendReadFrame(source *lane) bool {
 		}
 	}
 	frame := h.newReadFrame(source)
-	open, needsDirect := h.fillReadFrame(frame)
+	open, needsDirect := h.fillReadFrame(frame, first)
 	isProbe := source.kind == smallReads && (!h.now.Before(state.probeTime) || state.relayedFrameCount >= probeFrameCount)
 	frame.round.Start(h.members, len(frame.reads), order, ^quorum.MemberSet(0))
 	// A session that a quorum has not accepted yet follows its proofs on the members' own connections.
@@ -157,7 +157,7 @@ func (h *Host) sendReadFrame(source *lane) bool {
 }
 
 // fillReadFrame returns the members that have accepted all of the frame's sessions.
-func (h *Host) fillReadFrame(frame *readFrame) (open quorum.MemberSet, needsDirect bool) {
+func (h *Host) fillReadFrame(frame *readFrame, first *Operation) (open quorum.MemberSet, needsDirect bool) {
 	source, usable, maxLength := frame.lane, h.getUsableMembers(), wire.MaxFrameLength
 	if source.isProbing {
 		maxLength = 1
@@ -171,7 +171,7 @@ func (h *Host) fillReadFrame(frame *readFrame) (open quorum.MemberSet, needsDire
 		}
 		open &= session.open
 	}
-	for next := h.peekOperation(source); next != nil; next = h.peekOperation(source) {
+	for next := first; next != nil; next = h.peekOperation(source) {
 		read, byteCount := next.read, next.read.Message.SizeVT()
 		if frame.isFull = len(frame.reads) == maxLength || len(frame.reads) > 0 && len(frame.message.Reads)+byteCount > fullReadFrameBytes; frame.isFull {
 			break

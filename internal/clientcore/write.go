@@ -97,11 +97,11 @@ func (h *Host) StartWrite(now time.Time, session *Session, write *Write) {
 	h.startOperation(&write.Operation, session, target)
 }
 
-// sendWriteFrame requires a write that waits.
-func (h *Host) sendWriteFrame(source *lane) {
+// sendWriteFrame takes the result of peekOperation.
+func (h *Host) sendWriteFrame(source *lane, first *Operation) {
 	frame := &writeFrame{lane: source, startTime: h.now, sendTime: h.now, attemptInterval: minAttemptInterval}
 	byteCount, operationCount := writeOverheadBytes, 0
-	for next := h.peekOperation(source); next != nil && !frame.isFull; next = h.peekOperation(source) {
+	for next := first; next != nil && !frame.isFull; next = h.peekOperation(source) {
 		write, current := next.write, next.session.credential
 		if byteCount += len(write.Transaction) + writeOverheadBytes; !current.isInLog {
 			byteCount += current.Chain.SizeVT()
