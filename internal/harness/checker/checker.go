@@ -23,23 +23,41 @@ type ViolationKind string
 
 // The values of ViolationKind appear in reports.
 const (
-	MalformedHistory  ViolationKind = "malformed_history"
-	CorruptValue      ViolationKind = "corrupt_value"
-	PhantomValue      ViolationKind = "phantom_value"
-	DuplicateWrite    ViolationKind = "duplicate_write"
-	TotalOrder        ViolationKind = "total_order"
-	RealTimeOrder     ViolationKind = "real_time_order"
-	StaleRead         ViolationKind = "stale_read"
-	WrongResult       ViolationKind = "wrong_result"
-	AddedName         ViolationKind = "added_name"
-	HiddenName        ViolationKind = "hidden_name"
-	PhantomChange     ViolationKind = "phantom_change"
-	MissedChange      ViolationKind = "missed_change"
-	WatchOrder        ViolationKind = "watch_order"
-	InvalidReceipt    ViolationKind = "invalid_receipt"
-	RevokedKey        ViolationKind = "revoked_key"
+	// MalformedHistory is a history that contradicts itself.
+	MalformedHistory ViolationKind = "malformed_history"
+	// CorruptValue is a read that returned bytes that no write ID generates.
+	CorruptValue ViolationKind = "corrupt_value"
+	// PhantomValue is a read that returned a value that was rejected, or never sent for that key.
+	PhantomValue ViolationKind = "phantom_value"
+	// DuplicateWrite is a write with two versions or two positions.
+	DuplicateWrite ViolationKind = "duplicate_write"
+	// TotalOrder is two requests at one position, a transaction at two, or two receipts that disagree on a block.
+	TotalOrder ViolationKind = "total_order"
+	// RealTimeOrder is a write that is ordered before an operation, on any key, that returned before it was sent.
+	RealTimeOrder ViolationKind = "real_time_order"
+	// StaleRead is a read that misses a write that precedes an operation, on any key, that returned before
+	// the read was sent. A lost write is reported as this kind.
+	StaleRead ViolationKind = "stale_read"
+	// WrongResult is a version, conflict or "not found" that differs from a replay of the key in the stated order.
+	WrongResult ViolationKind = "wrong_result"
+	// AddedName is a listed key that has no value, or is invented, repeated or out of order.
+	AddedName ViolationKind = "added_name"
+	// HiddenName is a key with a value that a page of a list omits.
+	HiddenName ViolationKind = "hidden_name"
+	// PhantomChange is a delivered change that no write explains.
+	PhantomChange ViolationKind = "phantom_change"
+	// MissedChange is an answered write that a watcher did not receive, even a minute after it was stopped.
+	MissedChange ViolationKind = "missed_change"
+	// WatchOrder is a change that a watcher skipped, repeated or reordered.
+	WatchOrder ViolationKind = "watch_order"
+	// InvalidReceipt is a receipt without a quorum or for another result, or a broken epoch chain.
+	InvalidReceipt ViolationKind = "invalid_receipt"
+	// RevokedKey is a key that signs, or is in an epoch, after its revocation point.
+	RevokedKey ViolationKind = "revoked_key"
+	// PorcupineMismatch is a key whose history Porcupine finds not linearizable.
 	PorcupineMismatch ViolationKind = "porcupine"
-	ProcessExit       ViolationKind = "process_exit"
+	// ProcessExit is a process that exited without a fault.
+	ProcessExit ViolationKind = "process_exit"
 	// FailedFault is a fault that had no effect or returned an error.
 	FailedFault ViolationKind = "failed_fault"
 	// NoRecovery is a replica that does not serve after every fault has been undone.
