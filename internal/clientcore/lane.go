@@ -137,6 +137,13 @@ func (h *Host) completeOperation(o *Operation, err error) {
 	}
 }
 
+func (h *Host) failWaitingOperations(flow *operationFlow, err error) {
+	for !flow.IsEmpty() {
+		waiting, _ := flow.Peek()
+		h.completeOperation(waiting, err)
+	}
+}
+
 // peekOperation returns the operation to send next, or nil.
 func (h *Host) peekOperation(source *lane) *Operation {
 	for !source.queue.IsEmpty() {

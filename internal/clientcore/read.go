@@ -107,8 +107,9 @@ func (h *Host) isSilent(kind laneKind, member int) bool {
 // rankMembers returns the usable members, the best relay first.
 func (h *Host) rankMembers(kind laneKind, order []int) []int {
 	usable, near, nearest := h.getUsableMembers(), quorum.MemberSet(0), time.Duration(1<<62)
-	for member := range usable.All() {
-		if !h.isSilent(kind, member) {
+	selector := &h.selectors[kind.getSizeClass()]
+	for member := range usable.All() { // A penalized member must not come first for being the only near one.
+		if !h.isSilent(kind, member) && selector.IsHealthy(h.now, member) {
 			nearest = min(nearest, h.links[member].roundTrip)
 			near.Add(member)
 		}
@@ -118,8 +119,7 @@ func (h *Host) rankMembers(kind laneKind, order []int) []int {
 			near.Remove(member)
 		}
 	}
-	selector := &h.selectors[kind.getSizeClass()]
-	if home := h.reads.homeRelay; near.Has(home) && selector.IsHealthy(h.now, home) {
+	if home := h.reads.homeRelay; near.Has(home) {
 		order, near, usable = append(order, home), near&^(1<<home), usable&^(1<<home)
 	}
 	return selector.RankMembers(selector.RankMembers(order, h.now, near, h.reads.spareRelay), h.now, usable&^near, h.reads.spareRelay)

@@ -269,9 +269,19 @@ func (h *Host) settleReads(frame *readFrame) (isComplete bool) {
 			read.returnToQueue()
 		default:
 			h.handleRefusals(frame, index, read)
+			h.penalizeSkips(frame, index)
 		}
 	}
 	return frame.round.GetOpenCount() == 0 && (skippedCount == 0 || maySkip)
+}
+
+// penalizeSkips has another member send the results of the next frame, after a skip without a cause.
+func (h *Host) penalizeSkips(frame *readFrame, index int) {
+	for member := range frame.round.GetAnsweredMembers().All() {
+		if frame.relay == noRelay && frame.round.GetRefusal(index, member) == wire.RefusalReason_REFUSAL_REASON_SKIPPED {
+			frame.selector.Penalize(h.now, member)
+		}
+	}
 }
 
 // handleRefusals fails a read that enough members have refused for good.

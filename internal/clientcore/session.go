@@ -23,6 +23,9 @@ type credential struct {
 	delegation  operation.Delegation
 	// isInLog is set once a write that carried the chain has been recorded (W1).
 	isInLog bool
+	// isRefused lasts from a write that q replicas did not admit until one is recorded. Its writes travel
+	// alone meanwhile, because each would make the replicas refuse a whole frame.
+	isRefused bool
 }
 
 // sessionLink is a session as one member knows it.
@@ -102,10 +105,7 @@ func (h *Host) CloseSession(now time.Time, session *Session) {
 		}
 	}
 	for kind := range session.flows {
-		for flow := &session.flows[kind]; !flow.IsEmpty(); {
-			waiting, _ := flow.Peek()
-			h.completeOperation(waiting, ErrClosed)
-		}
+		h.failWaitingOperations(&session.flows[kind], ErrClosed)
 	}
 	h.completeSentOperations(func(sent *Operation) bool { return sent.session == session })
 }
@@ -115,10 +115,7 @@ func (h *Host) Close(now time.Time) {
 	h.now = now
 	clear(h.subscribers)
 	for _, current := range h.lanes {
-		for !current.queue.IsEmpty() {
-			waiting, _ := current.queue.Peek()
-			h.completeOperation(waiting, ErrClosed)
-		}
+		h.failWaitingOperations(&current.queue, ErrClosed)
 	}
 	h.completeSentOperations(func(*Operation) bool { return true })
 	h.CloseConnections(now, ErrClosed)

@@ -108,7 +108,7 @@ func (h *Host) sendWriteFrame(source *lane, first *Operation) {
 		}
 		operationCount += operation.CountOperations(write.Transaction)
 		delegation := operation.Delegation{NotAfterNs: current.notAfter.UnixNano()}
-		frame.isFull = write.IsCommand || write.needsOwnFrame || !delegation.CanSign(write.Deadline.UnixNano()) ||
+		frame.isFull = write.IsCommand || write.needsOwnFrame || current.isRefused || !delegation.CanSign(write.Deadline.UnixNano()) ||
 			byteCount > wire.MaxWriteFrameBytes || operationCount > wire.MaxOperationCount || len(frame.writes) == wire.MaxFrameLength
 		if frame.isFull && len(frame.writes) > 0 {
 			break
@@ -260,12 +260,20 @@ func (h *Host) handleWriteRefusals(a *writeAttempt) {
 		len(a.writes) == 1 && (isNotAdmitted || a.unknownSigner.GetCount() > faultCount) && a.canCertificateHelp(0):
 		h.dissolveWriteFrame(a.frame)
 	case isNotAdmitted:
-		h.completeOperation(&write.Operation, ErrNotAdmitted)
+		h.refuseSigner(write)
 		h.dissolveWriteFrame(a.frame)
 	case h.hasQuorum(a.refusing):
 		h.completeOperation(&write.Operation, errors.New("a quorum of replicas refused the request"))
 		h.dissolveWriteFrame(a.frame)
 	}
+}
+
+// refuseSigner takes a write that was not admitted with its session's current certificate. It also fails the
+// writes that wait behind it, which would each take a frame of the window for the same verdict.
+func (h *Host) refuseSigner(write *Write) {
+	h.completeOperation(&write.Operation, ErrNotAdmitted)
+	write.session.credential.isRefused = true
+	h.failWaitingOperations(&write.session.flows[companyWrites], ErrNotAdmitted)
 }
 
 // isolateBlamedWrites has each write that a refusal named travel alone and with its chain, so that it holds up no other.
@@ -308,14 +316,14 @@ func (h *Host) applyOutcome(a *writeAttempt, outcome *quorum.WriteOutcome) {
 		case err != nil:
 			h.completeOperation(&write.Operation, fmt.Errorf("decode the result that a quorum signed: %w", err))
 		case write.Result.IsRecorded:
-			write.Outcome, write.Index, a.credentials[index].isInLog = outcome, index, true
+			write.Outcome, write.Index, a.credentials[index].isInLog, a.credentials[index].isRefused = outcome, index, true, false
 			h.completeOperation(&write.Operation, nil)
 		case write.Result.Code != wire.Code_CODE_NOT_ADMITTED:
 			h.completeOperation(&write.Operation, fmt.Errorf("the replicas did not record the request: code=%s", write.Result.Code))
 		case a.canCertificateHelp(index):
 			write.needsOwnFrame, a.credentials[index].isInLog = true, false
 		default:
-			h.completeOperation(&write.Operation, ErrNotAdmitted)
+			h.refuseSigner(write)
 		}
 	}
 	h.dissolveWriteFrame(a.frame)

@@ -115,6 +115,9 @@ func (r *ReadRound) endRequest(member int) {
 func (r *ReadRound) HandleAnswer(answer *wire.FrameAnswer) error {
 	member := int(answer.Member)
 	state, isFirst := &r.members[member], !r.answered.Has(member)
+	if !r.withResults.Has(member) { // With results, any member could skip reads.
+		answer.Results = nil
+	}
 	// An answer that was held for an earlier target can arrive last. It must not displace the one for this target.
 	if isOutdated := !isFirst && state.sequence == r.target && answer.Sequence != r.target && state.requestedSequence == r.target; !isOutdated {
 		if err := r.AddAnswer(answer); err != nil {
