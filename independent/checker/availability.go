@@ -27,7 +27,7 @@ func (c *Checker) checkOutages(verdict *Verdict) {
 		}
 	}
 	for outage := range c.selectEvents(history.KindOutage) {
-		for event := range c.selectEvents(requestKinds...) {
+		for event := range c.selectEvents(append(requestKinds, history.KindSnapshot)...) {
 			if isWithin(event, outage) {
 				verdict.expect(!isAnswered(event) && event.Outcome != history.OutcomeDenied, event, "answered while %d replicas were stopped", outage.Count)
 			}

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -102,6 +103,76 @@ var receiptCorruptions = []corruption{
 		file.SignerChains[0] = file.SignerChains[1]
 		event.ReceiptFile, _ = json.Marshal(file) // Byte slices always encode.
 	}),
+}
+
+// newFrameCorruption changes the FramedWrite of a receipt file in place.
+func newFrameCorruption(name string, change func(framed message, signedBytes []byte)) corruption {
+	return corruption{name, history.KindWrite, func(c *Checker, event *history.Event) bool {
+		file := decodeReceiptFile(event.ReceiptFile)
+		if message(file.FramedWrite).getNumber(5) < 2 {
+			return false
+		}
+		change(file.FramedWrite, c.verifier.buildFrameBytes(file))
+		event.ReceiptFile, _ = json.Marshal(file) // Byte slices always encode.
+		return true
+	}}
+}
+
+var framedWriteCorruptions = []corruption{
+	newFrameCorruption("altered frame signature", func(framed message, _ []byte) { framed.getMessage(3)[0] ^= 1 }),
+	newFrameCorruption("altered Merkle path", func(framed message, _ []byte) { framed.getMessage(6)[0] ^= 1 }),
+	newFrameCorruption("frame of a host without a delegation", func(framed message, signedBytes []byte) {
+		hostKey, privateKey, _ := ed25519.GenerateKey(nil) // The default source never fails.
+		copy(framed.getMessage(2), hostKey)
+		copy(framed.getMessage(3), ed25519.Sign(privateKey, signedBytes))
+	}),
+}
+
+var versionOrderCorruptions = []corruption{
+	{"read of an older version than an earlier read's", history.KindRead, func(c *Checker, event *history.Event) bool {
+		if !hasValue(event) {
+			return false
+		}
+		event.Steps[0].Version--
+		for earlier := range c.selectEvents(history.KindRead) {
+			if isOK(earlier) && earlier.End < event.Start && earlier.Steps[0].Key == event.Steps[0].Key && earlier.Steps[0].Version > event.Steps[0].Version {
+				return true
+			}
+		}
+		return false
+	}},
+	newCorruption("read of a later write", history.KindRead, hasHotValue, func(event *history.Event) { event.Steps[0].Version += 1000 }),
+}
+
+var snapshotCorruptions = []corruption{
+	newCorruption("missing key", history.KindSnapshot, isTransaction, func(event *history.Event) { event.Steps = event.Steps[1:] }),
+	newCorruption("key of a later state", history.KindSnapshot, isTransaction, func(event *history.Event) { event.Steps[0].Version++ }),
+	newCorruption("forged value", history.KindSnapshot, isTransaction, func(event *history.Event) { event.Steps[0].Value = "forged" }),
+	newCorruption("old state", history.KindSnapshot, isTransaction, func(event *history.Event) { event.Steps, event.Position.Sequence = nil, 1 }),
+}
+
+func newUnsentWriteCorruption(outcome string) corruption {
+	return newCorruption("applied write reported as "+outcome, history.KindWrite, hasValue, func(event *history.Event) { event.Outcome = outcome })
+}
+
+var unsentWriteCorruptions = []corruption{
+	newUnsentWriteCorruption(history.OutcomeOverloaded),
+	newUnsentWriteCorruption(history.OutcomeNoQuorum),
+}
+
+func isWorkerWrite(event *history.Event) bool {
+	return isOK(event) && event.Actor == "worker0" && event.End < event.Deadline
+}
+
+var otherSessionCorruptions = []corruption{
+	newCorruption("denied with access", history.KindWrite, isWorkerWrite, func(event *history.Event) { event.Outcome = history.OutcomeDenied }),
+	newCorruption("unknown before the deadline", history.KindWrite, isWorkerWrite, func(event *history.Event) { event.Outcome = history.OutcomeUnknown }),
+	newCorruption("no shared frame before a revocation", history.KindRevokeWorkload, isOK, func(event *history.Event) { event.Start += time.Hour }),
+}
+
+var accusationCorruptions = []corruption{
+	newCorruption("accusation before any misbehavior", history.KindAccusation, isOK, func(event *history.Event) { event.Start, event.End = 0, 0 }),
+	newCorruption("accusation of a correct member", history.KindAccusation, isOK, func(event *history.Event) { event.Target = "org8" }),
 }
 
 var durabilityCorruptions = []corruption{

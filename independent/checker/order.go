@@ -21,8 +21,10 @@ func (c *Checker) checkDurability(verdict *Verdict) {
 		version uint64
 	}
 	savedSteps, savedValues := map[string][]savedStep{}, map[keyVersion]string{}
+	hasDelete := map[string]bool{}
 	for event := range c.selectEvents(history.KindWrite) {
 		for _, step := range event.Steps {
+			hasDelete[step.Key] = hasDelete[step.Key] || step.Value == ""
 			if isOK(event) && step.Value != "" {
 				savedSteps[step.Key] = append(savedSteps[step.Key], savedStep{step, event.End})
 				savedValues[keyVersion{step.Key, step.Version}] = step.Value
@@ -46,8 +48,7 @@ func (c *Checker) checkDurability(verdict *Verdict) {
 			if count := sort.Search(len(steps), func(index int) bool { return steps[index].end >= event.Start }); count > 0 {
 				verdict.expect(step.Version >= steps[count-1].Version, event, "key=%s has version=%d, expected at least %d", step.Key, step.Version, steps[count-1].Version)
 			}
-			// Only the keys of a group are ever deleted.
-			if expected, isSaved := savedValues[keyVersion{step.Key, step.Version}]; isSaved && (step.Value != "" || event.Group == "") {
+			if expected, isSaved := savedValues[keyVersion{step.Key, step.Version}]; isSaved && (step.Value != "" || !hasDelete[step.Key]) {
 				verdict.expect(step.Value == expected, event, "key=%s version=%d has value=%q, expected %q", step.Key, step.Version, step.Value, expected)
 			}
 		}
@@ -72,5 +73,29 @@ func (c *Checker) checkTotalOrder(verdict *Verdict) {
 		verdict.expect(index == 0 || writes[index-1].Position != event.Position, event, "two writes have position=%v", event.Position)
 		verdict.expect(event.End >= latestStart, event, "it is ordered after a write that began at %s", latestStart)
 		latestStart = max(latestStart, event.Start)
+	}
+}
+
+// checkVersionOrder requires that a read of a key has at least, and a put more than, the highest version
+// that any earlier call returned. For a key with only puts, that and checkDurability amount to
+// linearizability, without a search, so it also covers the keys with too many concurrent calls for one.
+func (c *Checker) checkVersionOrder(verdict *Verdict) {
+	events := slices.DeleteFunc(slices.Collect(c.selectEvents(history.KindRead, history.KindWrite)), func(event *history.Event) bool { return !isOK(event) })
+	ended := slices.SortedFunc(slices.Values(events), func(a, b *history.Event) int { return cmp.Compare(a.End, b.End) })
+	slices.SortFunc(events, func(a, b *history.Event) int { return cmp.Compare(a.Start, b.Start) })
+	minVersions := map[string]uint64{}
+	for _, event := range events {
+		for ; ended[0].End < event.Start; ended = ended[1:] {
+			for _, step := range ended[0].Steps {
+				minVersions[step.Key] = max(minVersions[step.Key], step.Version)
+			}
+		}
+		for _, step := range event.Steps {
+			minVersion := minVersions[step.Key]
+			if event.Kind == history.KindWrite && step.Value != "" {
+				minVersion++
+			}
+			verdict.expect(step.Version >= minVersion, event, "key=%s has version=%d, expected at least %d", step.Key, step.Version, minVersion)
+		}
 	}
 }

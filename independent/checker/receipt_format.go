@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/pelletier/go-toml/v2"
 )
@@ -55,6 +56,7 @@ type signer struct {
 type receiptFile struct {
 	Receipt      []byte     `json:"receipt"`
 	Request      []byte     `json:"request"`
+	FramedWrite  []byte     `json:"framed_write"`
 	MemberList   []byte     `json:"member_list"`
 	SignerChains [][][]byte `json:"signer_chains"`
 }
@@ -67,9 +69,17 @@ func decodeReceiptFile(content []byte) (file receiptFile) {
 	return file
 }
 
-func (f receiptFile) getRequestBody() message { return message(f.Request).getMessage(1) }
+func (f receiptFile) getRequestBody() message {
+	if f.FramedWrite != nil {
+		return message(f.FramedWrite).getMessage(1)
+	}
+	return message(f.Request).getMessage(1)
+}
 
 func (f receiptFile) computeRequestDigest() []byte {
+	if f.FramedWrite != nil {
+		return computeDigest("framed-write", f.getRequestBody())
+	}
 	return computeDigest("request", computeDigest("request-body", f.getRequestBody()), message(f.Request).getMessage(2))
 }
 
@@ -120,8 +130,9 @@ type trustedMember struct {
 }
 
 type receiptVerifier struct {
-	clusterID []byte
-	members   []trustedMember
+	clusterID  []byte
+	members    []trustedMember
+	cacheMutex sync.Mutex
 	// Both caches are keyed by the complete input of a verification.
 	signatureResults map[string]bool
 	chainResults     map[string]error
@@ -136,7 +147,7 @@ func newReceiptVerifier(trustContent string) (*receiptVerifier, error) {
 		return nil, err
 	}
 	clusterID, err := hex.DecodeString(trust.ClusterID)
-	return &receiptVerifier{clusterID, trust.Members, map[string]bool{}, map[string]error{}}, err
+	return &receiptVerifier{clusterID: clusterID, members: trust.Members, signatureResults: map[string]bool{}, chainResults: map[string]error{}}, err
 }
 
 func (v *receiptVerifier) verifyReceipt(r receipt, isCertified map[signer]bool) error {
@@ -164,19 +175,44 @@ func (v *receiptVerifier) verifyReceipt(r receipt, isCertified map[signer]bool) 
 	return nil
 }
 
+// buildFrameBytes returns what the host of a framed write signs.
+func (v *receiptVerifier) buildFrameBytes(file receiptFile) []byte {
+	framed := message(file.FramedWrite)
+	root := computeMerkleRoot(computeSHA256([]byte{0}, file.computeRequestDigest()), framed.getNumber(4), framed.getNumber(5), framed.listMessages(6))
+	return prependDomain("write-frame", v.clusterID, binary.BigEndian.AppendUint32(nil, uint32(framed.getNumber(5))), root)
+}
+
+// verifyFramedWrite checks the host's signature on the frame, and the signer's delegation to that host.
+func (v *receiptVerifier) verifyFramedWrite(file receiptFile) error {
+	framed, write := message(file.FramedWrite), file.getRequestBody()
+	hostKey := framed.getMessage(2)
+	if !v.verifySignature(string(hostKey), v.buildFrameBytes(file), framed.getMessage(3)) {
+		return errors.New("host_key did not sign a frame with this write")
+	}
+	delegationBytes := prependDomain("write-delegation", v.clusterID, binary.BigEndian.AppendUint64(nil, write.getNumber(12)), hostKey)
+	if !v.verifySignature(string(write.getMessage(3)), delegationBytes, write.getMessage(11)) {
+		return errors.New("signer_key did not delegate to host_key")
+	}
+	return nil
+}
+
 func (v *receiptVerifier) getFaultCount() int { return (len(v.members) - 1) / 3 }
 func (v *receiptVerifier) getQuorumSize() int { return (len(v.members)+v.getFaultCount())/2 + 1 }
 
 func (v *receiptVerifier) verifySignature(publicKey string, signedBytes, signature []byte) bool {
+	v.cacheMutex.Lock()
+	defer v.cacheMutex.Unlock()
 	cacheKey := publicKey + string(signedBytes) + string(signature)
 	if _, isKnown := v.signatureResults[cacheKey]; !isKnown {
-		v.signatureResults[cacheKey] = ed25519.Verify([]byte(publicKey), signedBytes, signature)
+		v.signatureResults[cacheKey] = len(publicKey) == ed25519.PublicKeySize && ed25519.Verify([]byte(publicKey), signedBytes, signature)
 	}
 	return v.signatureResults[cacheKey]
 }
 
 // verifyChain checks that chain certified the key of author as its signing key during its validity.
 func (v *receiptVerifier) verifyChain(author signer, chain [][]byte) error {
+	v.cacheMutex.Lock()
+	defer v.cacheMutex.Unlock()
 	encodedChain := slices.Concat(chain...)
 	cacheKey := fmt.Sprint(author.member) + author.publicKey + string(encodedChain)
 	if err, isKnown := v.chainResults[cacheKey]; isKnown {

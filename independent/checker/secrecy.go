@@ -29,7 +29,7 @@ func revealsState(event *history.Event) bool {
 
 func (c *Checker) checkRemoval(verdict *Verdict, removal *history.Event) {
 	var hadAccess, wasDenied, hasWatchEnded bool
-	for event := range c.selectEvents(history.KindRead, history.KindWrite, history.KindList, history.KindWatch) {
+	for event := range c.selectEvents(history.KindRead, history.KindWrite, history.KindList, history.KindSnapshot, history.KindWatch) {
 		if event.Actor != removal.Target {
 			continue
 		}

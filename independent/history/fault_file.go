@@ -25,7 +25,7 @@ type externalFault struct {
 }
 
 // AddFaultFile appends the faults that were applied from outside the recorder, and the outages that follow
-// from them. It shortens each interval without a quorum by clockError at both ends.
+// from them. By clockError at both ends, it shortens each interval without a quorum and extends each Byzantine one.
 func (h *History) AddFaultFile(path string, clockError time.Duration) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -48,6 +48,8 @@ func (h *History) AddFaultFile(path string, clockError time.Duration) error {
 		switch fault.Kind {
 		case KindUnreachable, KindSplit:
 			event.Start, event.End = event.Start+clockError, event.End-clockError
+		case KindByzantine:
+			event.Start, event.End = event.Start-clockError, event.End+clockError
 		case KindFault, KindScan, KindEquivocation:
 		default:
 			return fmt.Errorf("%s: unknown Kind %q", path, fault.Kind)

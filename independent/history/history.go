@@ -20,6 +20,8 @@ const (
 	KindRead  = "read"
 	KindWrite = "write"
 	KindList  = "list"
+	// KindSnapshot is a read of the prefix in Target, as of Position.Sequence. Steps holds the keys with a value.
+	KindSnapshot = "snapshot"
 	// KindWatch is one return of Watcher.Next.
 	KindWatch = "watch"
 	// KindRemoveGrant and KindRevokeWorkload name an actor in Target, and KindRevokeKey a company.
@@ -34,6 +36,10 @@ const (
 	KindSplit = "split"
 	// KindEquivocation names in Target a company that was made to sign conflicting proposals.
 	KindEquivocation = "equivocation"
+	// KindByzantine is an interval that contains all the misbehavior of the company in Target.
+	KindByzantine = "byzantine"
+	// KindAccusation is an interval during which the host in Actor counted Count false answers of the company in Target.
+	KindAccusation = "accusation"
 	// KindProofs is the final status. Names holds the companies with a proof of conflicting proposals.
 	KindProofs = "proofs"
 	// KindAudit is the run's part of the change log of the namespace's owner. Steps holds the entries
@@ -54,6 +60,8 @@ const (
 	OutcomeDenied   = "denied"
 	OutcomeNoQuorum = "no_quorum"
 	OutcomeUnknown  = "unknown"
+	// OutcomeOverloaded is a refusal by the client itself.
+	OutcomeOverloaded = "overloaded"
 	// OutcomeFailed is any other error. The client documents that such a write is never applied.
 	OutcomeFailed = "failed"
 )
@@ -102,6 +110,8 @@ type Event struct {
 	Count    int      `json:",omitempty"`
 	IsDirect bool     `json:",omitempty"`
 	Position Position `json:",omitzero"`
+	// Deadline is when the context of a read, list or write ends.
+	Deadline time.Duration `json:",omitempty"`
 	// FailedIndex is the step that caused OutcomeConflict.
 	FailedIndex int `json:",omitempty"`
 	// Receipt is the result of Receipt.MarshalBinary, and ReceiptFile of Session.MarshalReceipt.

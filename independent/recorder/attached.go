@@ -42,8 +42,12 @@ func RunAttached(ctx context.Context, clusterDirectory string, options Options, 
 			time.Sleep(removalInterval)
 			err = errors.Join(err, r.removeAccess(ctx, index))
 		}
+		event := history.Event{Kind: history.KindFault, Target: "overload two hosts", Start: r.getTime()}
+		var overloadErr error
+		event.Count, overloadErr = r.overloadHosts(ctx)
+		r.record(&event, overloadErr, nil)
 		<-faultsEnded
-		event := history.Event{Kind: history.KindFault, Target: "every replica serves again", Start: r.getTime(), Count: memberCount}
+		event = history.Event{Kind: history.KindFault, Target: "every replica serves again", Start: r.getTime(), Count: memberCount}
 		recoveryErr := r.waitUntilServing(ctx)
 		r.record(&event, recoveryErr, nil)
 		return errors.Join(err, recoveryErr)

@@ -43,7 +43,7 @@ func (r *recorder) recordAuditedReads(ctx context.Context) error {
 	events := map[string]*history.Event{}
 	for _, reader := range r.actors[:r.WorkerCount] {
 		if key := prefix + reader.name; r.readKeys(ctx, reader, "", []string{key}).Outcome == history.OutcomeOK {
-			events[key] = r.startEvent(history.KindAuditedRead, reader, "")
+			events[key] = r.startEvent(ctx, history.KindAuditedRead, reader, "")
 		}
 	}
 	time.Sleep(time.Second) // A replica buffers read records for 250 ms.

@@ -29,6 +29,7 @@ func (r *recorder) listFaults() []fault {
 			return r.restartReplicas(ctx, time.Second, nil, r.selectMembers(ctx, 1))
 		}},
 		{"kill two and copy their disks", func(ctx context.Context) (int, error) { return r.restartReplicas(ctx, 0, r.copyDisk, oldMembers) }},
+		{"overload two hosts", r.overloadHosts},
 		{"kill all seven", func(ctx context.Context) (int, error) {
 			r.cluster.usesHarnessReplicas = true
 			return r.restartReplicas(ctx, 500*time.Millisecond, nil, allMembers)
@@ -169,7 +170,7 @@ func (r *recorder) disruptRandomSubsets(ctx context.Context) (totalCount int, er
 // newByzantineFault puts the primary and one backup into mode, and meanwhile runs action if it is not nil.
 func (r *recorder) newByzantineFault(mode string, action func(ctx context.Context, correctMembers []int) error) fault {
 	return fault{"two Byzantine replicas: " + mode, func(ctx context.Context) (effectCount int, err error) {
-		members := r.selectMembers(ctx, memberCount)
+		members, start := r.selectMembers(ctx, memberCount), r.getTime()
 		for _, member := range members[:2] {
 			if _, err := r.cluster.setMode(ctx, member, mode); err != nil {
 				return 0, err
@@ -186,6 +187,7 @@ func (r *recorder) newByzantineFault(mode string, action func(ctx context.Contex
 		for _, member := range members[:2] {
 			count, modeErr := r.cluster.setMode(ctx, member, "")
 			effectCount, err = effectCount+count, errors.Join(err, modeErr)
+			r.record(&history.Event{Kind: history.KindByzantine, Target: getCompany(member), Start: start}, nil, nil)
 		}
 		return effectCount, err
 	}}
@@ -195,6 +197,8 @@ func (r *recorder) newByzantineFault(mode string, action func(ctx context.Contex
 func (r *recorder) removeAccess(ctx context.Context, index int) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
+	r.removalCount.Add(1)
+	defer r.removalCount.Add(-1)
 	grantee, revoked := r.removedGrantees[index], r.revokedWorkloads[index]
 	removal := history.Event{Kind: history.KindRemoveGrant, Target: grantee.name, Start: r.getTime()}
 	result, grantErr := r.operators[0].RevokeGrant(ctx, namespace, grantee.session.GetID())

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,7 +16,9 @@ import (
 )
 
 const (
-	namespace      = "org1/checked"
+	namespace = "org1/checked"
+	// oncePrefix holds the keys that one write each tries to create.
+	oncePrefix     = namespace + "/once/"
 	requestTimeout = 5 * time.Second
 	// longRequestTimeout lets the client's own retries carry a write through an outage.
 	longRequestTimeout = time.Minute
@@ -86,7 +89,7 @@ func (r *recorder) followWrites(ctx context.Context, reader *actor) {
 		if write == nil {
 			continue
 		}
-		requestContext, cancel := context.WithTimeout(ctx, timeout)
+		requestContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 		r.readKeys(requestContext, reader, write.Group, []string{write.Steps[0].Key})
 		cancel()
 	}
@@ -113,7 +116,7 @@ func (r *recorder) sendRandomRequest(ctx context.Context, sender *actor, random 
 	case choice < 52:
 		r.readKeys(ctx, sender, group, keys)
 	case choice < 64:
-		event := r.startEvent(history.KindList, sender, group)
+		event := r.startEvent(ctx, history.KindList, sender, group)
 		page, err := sender.session.ListPage(ctx, group, client.ListOptions{})
 		event.Names = page.Names
 		r.record(event, err, nil)
@@ -122,7 +125,7 @@ func (r *recorder) sendRandomRequest(ctx context.Context, sender *actor, random 
 	case choice < 82:
 		r.writeKeys(ctx, sender, group, nil, history.Step{Key: keys[0]})
 	case choice < 86:
-		put.Key = namespace + "/once/" + requestID
+		put.Key = oncePrefix + requestID
 		r.writeKeys(ctx, sender, "", value, put)
 	case choice < 90:
 		r.writeKeys(ctx, sender, group, value, put, history.Step{Key: keys[1]}, history.Step{Key: keys[2], Value: put.Value})
@@ -137,13 +140,17 @@ func (r *recorder) sendRandomRequest(ctx context.Context, sender *actor, random 
 	}
 }
 
-func (r *recorder) startEvent(kind string, sender *actor, group string) *history.Event {
-	return &history.Event{Kind: kind, Actor: sender.name, IsDirect: isDirectHost(sender.hostIndex), Group: group, Start: r.getTime()}
+func (r *recorder) startEvent(ctx context.Context, kind string, sender *actor, group string) *history.Event {
+	event := &history.Event{Kind: kind, Actor: sender.name, IsDirect: isDirectHost(sender.hostIndex), Group: group, Start: r.getTime()}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		event.Deadline = deadline.Sub(r.startTime)
+	}
+	return event
 }
 
 // readKeys records "not found" as a successful read of no value.
 func (r *recorder) readKeys(ctx context.Context, sender *actor, group string, keys []string) *history.Event {
-	event := r.startEvent(history.KindRead, sender, group)
+	event := r.startEvent(ctx, history.KindRead, sender, group)
 	var err error
 	results := []client.GetResult{{Key: keys[0]}}
 	if len(keys) == 1 {
@@ -165,7 +172,7 @@ func (r *recorder) readKeys(ctx context.Context, sender *actor, group string, ke
 }
 
 // writeKeys puts value in each step that has a value digest, and deletes the keys of the others.
-func (r *recorder) writeKeys(ctx context.Context, sender *actor, group string, value []byte, steps ...history.Step) {
+func (r *recorder) writeKeys(ctx context.Context, sender *actor, group string, value []byte, steps ...history.Step) *history.Event {
 	var operations []client.Operation
 	for _, step := range steps {
 		operation := client.NewDelete(step.Key)
@@ -177,7 +184,7 @@ func (r *recorder) writeKeys(ctx context.Context, sender *actor, group string, v
 		}
 		operations = append(operations, operation)
 	}
-	event := r.startEvent(history.KindWrite, sender, group)
+	event := r.startEvent(ctx, history.KindWrite, sender, group)
 	var result client.WriteResult
 	var err error
 	switch first := steps[0]; {
@@ -198,6 +205,7 @@ func (r *recorder) writeKeys(ctx context.Context, sender *actor, group string, v
 		steps[event.FailedIndex].Version = result.Version
 	}
 	r.record(event, err, &result)
+	return event
 }
 
 // runWatcher records every result of watcher until ctx or the watch ends. On every fourth host it often
@@ -205,7 +213,7 @@ func (r *recorder) writeKeys(ctx context.Context, sender *actor, group string, v
 func (r *recorder) runWatcher(ctx context.Context, sender *actor, watcher *client.Watcher) {
 	defer func() { watcher.Close() }()
 	for round := 0; ; round++ {
-		event := r.startEvent(history.KindWatch, sender, "")
+		event := r.startEvent(ctx, history.KindWatch, sender, "")
 		changes, err := watcher.Next(ctx)
 		if len(changes) == 0 && ctx.Err() != nil {
 			return
@@ -241,9 +249,13 @@ func (r *recorder) readBack(ctx context.Context) {
 	var keys []string
 	for _, event := range r.listEvents() {
 		if event.Kind == history.KindWrite && event.Group == "" {
-			keys = append(keys, event.Steps[0].Key)
+			for _, step := range event.Steps {
+				keys = append(keys, step.Key)
+			}
 		}
 	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
 	for start := 0; start < len(keys); start += client.MaxGetManyKeys {
 		r.readKeys(ctx, &reader, "", keys[start:min(len(keys), start+client.MaxGetManyKeys)])
 	}

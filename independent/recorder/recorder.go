@@ -10,7 +10,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -41,6 +43,11 @@ type recorder struct {
 	earlierAuditEntryCount uint64
 	// actors includes removedGrantees and revokedWorkloads, which lose their access during the run.
 	actors, removedGrantees, revokedWorkloads []*actor
+	// burstSenders holds, for each revoked workload, the workloads of its company on its host that send only bursts.
+	burstSenders [][]*actor
+	// removalCount is the number of removals of access in progress.
+	removalCount atomic.Int32
+	requestCount atomic.Int64
 
 	mutex    sync.Mutex
 	events   []*history.Event
@@ -107,10 +114,14 @@ func (r *recorder) createActors(ctx context.Context) error {
 	for index := range 3 {
 		r.removedGrantees = append(r.removedGrantees, &actor{name: fmt.Sprint("grantee", index), member: 3 + index, hostIndex: index})
 		r.revokedWorkloads = append(r.revokedWorkloads, &actor{name: fmt.Sprint("revoked", index), member: index, hostIndex: index + 1})
+		r.burstSenders = append(r.burstSenders, nil)
+		for number := range burstSessionCount {
+			r.burstSenders[index] = append(r.burstSenders[index], &actor{name: fmt.Sprint("burst", index, "-", number), member: index, hostIndex: index + 1})
+		}
 	}
 	r.actors = slices.Concat(r.actors, r.removedGrantees, r.revokedWorkloads, []*actor{{name: history.ActorOutsider, member: 6}})
 	var grants []client.Grant
-	for _, enrolled := range r.actors {
+	for _, enrolled := range slices.Concat(r.actors, slices.Concat(r.burstSenders...)) {
 		if err := r.enrollActor(ctx, enrolled); err != nil {
 			return fmt.Errorf("enroll %s: %w", enrolled.name, err)
 		}
@@ -133,22 +144,22 @@ func (r *recorder) enrollActor(ctx context.Context, enrolled *actor) error {
 		return err
 	}
 	var settings struct {
-		IssuerAddress string `toml:"issuer_address"`
+		IssuerAddresses []string `toml:"issuer_address"`
 	}
 	if err := toml.Unmarshal(content, &settings); err != nil {
 		return err
 	}
-	operator := r.operators[enrolled.member]
+	operator, issuerAddress := r.operators[enrolled.member], strings.Join(settings.IssuerAddresses, ",")
 	trust := operator.GetClient().GetTrust()
 	token, err := operator.CreateEnrollmentToken(ctx, enrolled.name, time.Minute)
 	if err != nil {
 		return err
 	}
-	credential, err := client.Enroll(ctx, trust, settings.IssuerAddress, token)
+	credential, err := client.Enroll(ctx, trust, issuerAddress, token)
 	if err != nil {
 		return err
 	}
-	enrolled.session, err = r.hosts[enrolled.hostIndex].NewSession(client.SessionConfig{Credential: credential, IssuerAddress: settings.IssuerAddress})
+	enrolled.session, err = r.hosts[enrolled.hostIndex].NewSession(client.SessionConfig{Credential: credential, IssuerAddress: issuerAddress})
 	return err
 }
 
@@ -175,6 +186,17 @@ func (r *recorder) runLoad(ctx context.Context, runFaults func(context.Context) 
 		senders.Go(func() { r.followWrites(loadContext, reader) })
 		senders.Go(func() { pollStatus(loadContext, reader) })
 	}
+	for index, revoked := range r.revokedWorkloads {
+		random := rand.New(rand.NewPCG(^r.Seed, uint64(index)))
+		senders.Go(func() {
+			r.runBursts(loadContext, append([]*actor{revoked, r.removedGrantees[(index+1)%3]}, r.burstSenders[index]...), random)
+		})
+	}
+	for _, reader := range []*actor{r.actors[0], r.actors[1], r.revokedWorkloads[1], r.removedGrantees[1]} {
+		senders.Go(func() { r.runSnapshots(loadContext, reader) })
+	}
+	watchers.Go(func() { r.recordAccusations(watchContext) })
+	senders.Go(func() { r.checkMembers(loadContext) })
 	senders.Go(func() { r.revokeKeys(loadContext) })
 	time.Sleep(2 * time.Second)
 	err := runFaults(ctx)
@@ -191,20 +213,21 @@ func (r *recorder) runLoad(ctx context.Context, runFaults func(context.Context) 
 	return err
 }
 
-// addReceiptFiles fetches the receipt file of each administrative command, of a sample of the writes, and
-// of each write that has a new signing key. Only a file has the request and the certificates.
+// addReceiptFiles fetches the receipt file of each administrative command, of a sample of the writes, of each
+// write that has a new signing key, and of each write in the block of a revoked workload's last ones. Only a file has the request and the certificates.
 func (r *recorder) addReceiptFiles(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	knownKeys := map[string]bool{}
 	events := r.listEvents()
 	sampleInterval := max(10, len(events)/5000)
+	isLastBlock := r.findLastBlocks(events)
 	for index, event := range events {
 		receipt := r.receipts[event]
 		if receipt == nil {
 			continue
 		}
-		needsFile := event.Kind != history.KindWrite || index%sampleInterval == 0
+		needsFile := event.Kind != history.KindWrite || index%sampleInterval == 0 || isLastBlock[event.Position.Sequence]
 		for _, signer := range receipt.GetInfo().Signers {
 			needsFile = needsFile || !knownKeys[signer.PublicKey]
 			knownKeys[signer.PublicKey] = true
@@ -252,6 +275,8 @@ func classifyError(err error) string {
 		return history.OutcomeOK
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return history.OutcomeUnknown
+	case errors.Is(err, client.ErrOverloaded):
+		return history.OutcomeOverloaded
 	case errors.Is(err, client.ErrConflict):
 		return history.OutcomeConflict
 	case errors.Is(err, client.ErrDenied):
