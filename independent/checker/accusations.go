@@ -10,7 +10,7 @@ import (
 // checkAccusations requires that a host counts a false answer only while that member misbehaves, or while
 // such an answer can still be under comparison.
 func (c *Checker) checkAccusations(verdict *Verdict) {
-	const maxComparisonDelay = 3 * time.Second
+	const maxComparisonDelay = time.Second
 	intervals := slices.Collect(c.selectEvents(history.KindByzantine))
 	for event := range c.selectEvents(history.KindAccusation) {
 		verdict.expect(slices.ContainsFunc(intervals, func(interval *history.Event) bool {
