@@ -1,0 +1,59 @@
+package verification
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	codeBlockPattern    = regexp.MustCompile("(?s)```.*?```")
+	headingPattern      = regexp.MustCompile(`(?m)^#+ (.+)$`)
+	punctuationPattern  = regexp.MustCompile(`[^\w -]`)
+	relativeLinkPattern = regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]+))?\)`)
+)
+
+// readProse returns a Markdown file without its code blocks, whose comments would match headingPattern.
+func readProse(t *testing.T, root fs.FS, filePath string) string {
+	content, err := fs.ReadFile(root, filePath)
+	require.NoError(t, err)
+	return codeBlockPattern.ReplaceAllString(string(content), "")
+}
+
+// listAnchors returns the anchor that GitHub generates for each heading.
+func listAnchors(prose string) []string {
+	var anchors []string
+	for _, match := range headingPattern.FindAllStringSubmatch(prose, -1) {
+		anchors = append(anchors, strings.ReplaceAll(punctuationPattern.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-"))
+	}
+	return anchors
+}
+
+func TestReadmeLinksEveryPageAndLinksResolve(t *testing.T) {
+	root := os.DirFS(repositoryRoot)
+	pagePaths, err := fs.Glob(root, "docs/*.md")
+	require.NoError(t, err)
+	require.NotEmpty(t, pagePaths)
+	readme := readProse(t, root, "README.md")
+	for _, pagePath := range pagePaths {
+		assert.True(t, strings.Contains(readme, "]("+pagePath+")"), "README.md has no link to %s", pagePath)
+	}
+	for _, sourcePath := range append(pagePaths, "README.md", "CHANGELOG.md", "journal/README.md") {
+		for _, link := range relativeLinkPattern.FindAllStringSubmatch(readProse(t, root, sourcePath), -1) {
+			targetPath, anchor := sourcePath, link[2]
+			if link[1] != "" {
+				targetPath = path.Join(path.Dir(sourcePath), link[1])
+			}
+			_, err := fs.Stat(root, targetPath)
+			if assert.NoError(t, err, "link in %s", sourcePath) && anchor != "" {
+				assert.Contains(t, listAnchors(readProse(t, root, targetPath)), anchor, "link in %s to %s", sourcePath, targetPath)
+			}
+		}
+	}
+}
