@@ -57,3 +57,43 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [87-release](87-release.md) | Release archives and installation |
 | [88-wide-area-network](88-wide-area-network.md) | Four sites |
 | [89-separate-machine-runs](89-separate-machine-runs.md) | The speed work on separate machines |
+| [100-blocks-that-cannot-execute](100-blocks-that-cannot-execute.md) | Blocks that cannot execute, and the cost of a member's messages |
+| [101-clock-steps](101-clock-steps.md) | A step of all clocks |
+| [102-suspicion-in-time](102-suspicion-in-time.md) | Judging the primary in time |
+| [103-scheduling-by-cost](103-scheduling-by-cost.md) | Scheduling writes by cost |
+| [104-cost-of-a-block](104-cost-of-a-block.md) | The cost of a block, and of an idle cluster |
+| [110-execution-and-the-wall-clock](110-execution-and-the-wall-clock.md) | Execution that read the wall clock |
+| [111-cost-of-a-chain](111-cost-of-a-chain.md) | The cost of a chain, and what a CA may certify |
+| [112-renewal-lineage](112-renewal-lineage.md) | Revoking a certificate together with its renewals |
+| [115-one-point-of-a-prefix](115-one-point-of-a-prefix.md) | Reading a prefix at one point |
+| [116-expiry-and-restored-versions](116-expiry-and-restored-versions.md) | Expiry, expired keys, and version numbers after a restore |
+| [117-recipients-and-stale-keys](117-recipients-and-stale-keys.md) | Who gets a data key, and when a stale one may be used |
+| [118-bounded-work](118-bounded-work.md) | Bounding the work of one request |
+| [119-put-permission-and-workload-list](119-put-permission-and-workload-list.md) | The put permission and the workload list |
+| [120-audit-entries-on-a-full-disk](120-audit-entries-on-a-full-disk.md) | Audit entries on a full disk |
+| [121-erasure-time](121-erasure-time.md) | A stated time for erasure |
+| [122-execution-and-checkpoint-cost](122-execution-and-checkpoint-cost.md) | The cost of a put in execution and checkpoints, again |
+| [123-checkpoint-pace](123-checkpoint-pace.md) | The pace of a checkpoint |
+| [124-runtime-settings](124-runtime-settings.md) | Settings of the Go runtime |
+| [125-restore-time](125-restore-time.md) | The time to restore a wiped replica |
+| [130-ambiguous-imports](130-ambiguous-imports.md) | Ambiguous imports |
+| [131-process-groups](131-process-groups.md) | Process groups and names in `exec` |
+| [132-long-running-commands](132-long-running-commands.md) | Keeping long-running commands current |
+| [135-agent-isolation](135-agent-isolation.md) | Isolating the agent's workloads |
+| [136-agent-identities](136-agent-identities.md) | The agent's credential files, logins and health |
+| [140-jwt-login](140-jwt-login.md) | Login with a platform's JWT |
+| [141-several-issuers](141-several-issuers.md) | Several issuers per company |
+| [142-damaged-issuer-files](142-damaged-issuer-files.md) | Damage to the issuer's files |
+| [143-replacing-files-and-redaction](143-replacing-files-and-redaction.md) | Replacing a credential file, and redaction |
+| [145-generator-cost](145-generator-cost.md) | A generator that is not the limit in an overload |
+| [146-overload-and-isolation-baseline](146-overload-and-isolation-baseline.md) | Overload and isolation as benchmarks, and the results of v0.1.0 |
+| [150-bounded-decoding](150-bounded-decoding.md) | One bound on the decoded size of a message |
+| [151-tls-key-usage](151-tls-key-usage.md) | Ending a connection at its key's usage limit |
+| [153-request-path-in-the-simulator](153-request-path-in-the-simulator.md) | The real request path in the simulator |
+| [154-simulated-overload](154-simulated-overload.md) | Overload as a seeded test |
+| [155-mutants-of-the-request-path](155-mutants-of-the-request-path.md) | Mutants of the request path |
+| [156-client-tests-for-frames](156-client-tests-for-frames.md) | Testing the client's frames |
+| [157-tests-of-the-second-request-path](157-tests-of-the-second-request-path.md) | Tests of the replica's side of the second request path |
+| [158-naming-the-liar](158-naming-the-liar.md) | Naming a lying member |
+| [160-second-review](160-second-review.md) | A second review of execution, peer messages and revocation |
+| [168-a-shorter-manual](168-a-shorter-manual.md) | A shorter manual |
