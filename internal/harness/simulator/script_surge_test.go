@@ -15,6 +15,8 @@ const (
 	callerTimeout = 2 * time.Second
 	// One operation in operationsPerWrite is a write.
 	operationsPerWrite = 20
+	// framesPerHost covers the windows of reads and of writes. A frame has one message in flight per member.
+	framesPerHost = 6
 )
 
 // loadPhase counts the operations that were offered during one phase, whenever they end.
@@ -53,6 +55,9 @@ func offerLoad(t *testing.T, s *Simulation, ratePerSecond int, duration time.Dur
 		}
 		require.NoError(t, s.RunFor(interval))
 		phase.maxInFlightMessageCount = max(phase.maxInFlightMessageCount, s.inFlightMessageCount)
+		if limit := len(s.clients) * framesPerHost * len(s.machines); s.inFlightMessageCount > limit {
+			require.FailNow(t, "the messages in flight grew with the load", "message_count=%d limit=%d", s.inFlightMessageCount, limit)
+		}
 	}
 	return phase
 }
@@ -77,8 +82,6 @@ func TestOverloadEndsWithSurge(t *testing.T) {
 	require.NoError(t, s.RunFor(onTimeLatency))
 	t.Logf("saturation=%d before=%+v onset=%+v surge=%+v recovery=%+v after=%+v", saturation, before, onset, surge, recovery, after)
 
-	// A host has at most two frames of reads and four of writes in its windows, each with one message per member.
-	require.LessOrEqual(t, max(onset.maxInFlightMessageCount, surge.maxInFlightMessageCount), hostCount*6*memberCount, "the messages in flight grew with the load")
 	require.Equal(t, before.offeredCount, before.getOnTimeCount())
 	require.Greater(t, surge.onTimeReadCount, saturation*2/5, "the goodput of reads collapsed in the surge")
 	require.Greater(t, surge.onTimeWriteCount, saturation/operationsPerWrite, "the goodput of writes collapsed in the surge")
