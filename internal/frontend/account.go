@@ -55,13 +55,15 @@ type accountIndex struct {
 	anonymous *account
 	companies [wire.MaxMemberCount + 1]companyAccount
 
-	mutex                    sync.Mutex
-	accounts                 map[string]*account
+	mutex    sync.Mutex
+	accounts map[string]*account
+	// unconnected holds the accounts that have no connection, but requests in progress.
+	unconnected              map[string]*account
 	sharedLimit, sharedCount int
 }
 
 func (i *accountIndex) initialize(jobs *scheduler, connectionLimit int) {
-	i.accounts, i.sharedLimit = map[string]*account{}, connectionLimit/2
+	i.accounts, i.unconnected, i.sharedLimit = map[string]*account{}, map[string]*account{}, connectionLimit/2
 	for index := range i.companies {
 		company := &i.companies[index]
 		for class := range company.flows {
@@ -116,6 +118,7 @@ func (i *accountIndex) acquireConnection(identity *membership.Identity, companyC
 	}
 	owner.connectionCount++
 	i.accounts[identity.ID] = owner
+	delete(i.unconnected, identity.ID)
 	return owner, isReserved, nil
 }
 
@@ -128,6 +131,23 @@ func (i *accountIndex) releaseConnection(owner *account, isReserved bool) {
 		i.sharedCount--
 	}
 	if owner.connectionCount--; owner.connectionCount == 0 {
+		i.unconnected[owner.id] = owner
+		i.removeIfIdle(owner)
+	}
+}
+
+// removeIfIdle keeps an account while it holds memory, so that reconnecting gives no identity new quotas.
+func (i *accountIndex) removeIfIdle(owner *account) {
+	if owner.pendingBytes.used.Load() == 0 && owner.waitingWriteBytes.used.Load() == 0 {
 		delete(i.accounts, owner.id)
+		delete(i.unconnected, owner.id)
+	}
+}
+
+func (i *accountIndex) removeIdleAccounts() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, owner := range i.unconnected {
+		i.removeIfIdle(owner)
 	}
 }

@@ -65,11 +65,13 @@ type Connection struct {
 	failedAuthenticationCount int
 
 	// mutex keeps a binding and an epoch record ahead of the replies that depend on them.
-	mutex        sync.Mutex
-	sessions     map[uint32]*membership.Identity
-	sentBindings [wire.RetainedBindingCount]bindingChains // Newest first.
-	sentEpochs   [wire.RetainedEpochCount]wire.Digest     // Newest first.
-	recentFrames [recentFrameCount]frameRecord
+	mutex    sync.Mutex
+	sessions map[uint32]*membership.Identity
+	// sessionCounts is by identity ID.
+	sessionCounts map[string]int
+	sentBindings  [wire.RetainedBindingCount]bindingChains // Newest first.
+	sentEpochs    [wire.RetainedEpochCount]wire.Digest     // Newest first.
+	recentFrames  [recentFrameCount]frameRecord
 }
 
 // Accept returns a connection without a session.

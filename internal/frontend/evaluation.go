@@ -19,16 +19,26 @@ import (
 // time even if its results are empty.
 const bytesPerRequest = wire.FullAnswerBytes / wire.MaxFrameLength
 
+// errTurnEnded reports an evaluation that must be continued in a later job.
+var errTurnEnded = errors.New("the evaluation has used its turn")
+
 // evaluator holds the state of one evaluation, and buffers that the next one reuses.
 type evaluator struct {
-	connection      *Connection
-	epoch           *membership.Epoch
-	sequence        uint64
-	includesResults bool
-	now             time.Time
-	charges         rateCharges
-	// admittedReader is the last one that was found to be admitted in the latest state.
+	connection *Connection
+	frame      *wire.ReadFrame
+	epoch      *membership.Epoch
+	sequence   uint64
+	answer     *wire.FrameAnswer
+	// usedBytes counts all work that was done, whether or not a result shows it.
+	usedBytes int
+	// watches is the read in progress, if it is one of watches.
+	watches *watchProgress
+
+	// These last for one turn. admittedReader is the last one that was found to be admitted in the latest state.
+	now            time.Time
+	charges        rateCharges
 	admittedReader *membership.Identity
+	turnWatchCount int
 
 	decoder wire.ReadDecoder
 	reads   [][]byte
@@ -37,81 +47,94 @@ type evaluator struct {
 
 var evaluators = sync.Pool{New: func() any { return &evaluator{} }}
 
-// evaluateFrame answers each selected read as of sequence. It returns node.ErrReadHeld if epoch is ending.
-func (c *Connection) evaluateFrame(frame *wire.ReadFrame, epoch *membership.Epoch, sequence uint64, now time.Time) (*wire.FrameAnswer, error) {
-	e := evaluators.Get().(*evaluator)
-	defer e.release()
-	e.connection, e.epoch, e.sequence, e.includesResults, e.now = c, epoch, sequence, frame.IncludesResults, now
-	var err error
-	if e.reads, err = wire.SplitPacked(e.reads, frame.Reads); err != nil {
-		return nil, err
+// startEvaluation prepares to answer each selected read as of sequence.
+func (c *Connection) startEvaluation(frame *wire.ReadFrame, epoch *membership.Epoch, sequence uint64) (e *evaluator, err error) {
+	e = evaluators.Get().(*evaluator)
+	e.connection, e.frame, e.epoch, e.sequence = c, frame, epoch, sequence
+	count := 0
+	if e.reads, err = wire.SplitPacked(e.reads, frame.Reads); err == nil {
+		count, err = wire.CountSelected(frame.Selection, len(e.reads))
 	}
-	count, err := wire.CountSelected(frame.Selection, len(e.reads))
 	if err != nil {
+		e.release()
 		return nil, err
 	}
-	answer := &wire.FrameAnswer{
+	e.answer = &wire.FrameAnswer{
 		Member: uint32(c.server.config.Self), EpochDigest: epoch.Digest[:], Sequence: sequence, Selection: frame.Selection,
 		Statements: make([]byte, count*wire.StatementSize),
 	}
-	usedBytes, packedBytes := 0, 0
-	for position := range count {
+	return e, nil
+}
+
+// runTurn returns the answer, errTurnEnded, or node.ErrReadHeld if the epoch is ending.
+func (e *evaluator) runTurn(now time.Time) (*wire.FrameAnswer, error) {
+	e.now, e.admittedReader, e.turnWatchCount = now, nil, 0
+	defer e.charges.settle(now)
+	s, answer := e.connection.server, e.answer
+	for position := len(e.results); position < answer.GetStatementCount(); position++ {
 		statement, result := wire.NewRefusedStatement(wire.RefusalReason_REFUSAL_REASON_SKIPPED), []byte(nil)
-		if usedBytes < wire.FullAnswerBytes {
-			read, cost, err := e.evaluateRead(e.reads[wire.GetSelectedIndex(frame.Selection, position)])
-			switch {
-			case errors.Is(err, node.ErrReadHeld):
-				return nil, err
-			case err != nil:
-				statement = wire.NewRefusedStatement(findRefusalReason(err))
-				c.server.config.Driver.RecordRefusal(statement.GetRefusal(), err)
-			default:
+		if e.usedBytes < wire.FullAnswerBytes || e.watches != nil {
+			switch read, err := e.evaluateRead(e.reads[wire.GetSelectedIndex(answer.Selection, position)]); {
+			case err == nil:
 				statement, result = wire.NewStatement(read.LastChange, read.ResultDigest), read.Result
-				usedBytes += int(read.EvaluatedBytes) + (cost-1)*bytesPerRequest
+			case errors.Is(err, errTurnEnded), errors.Is(err, node.ErrReadHeld):
+				return nil, err
+			default:
+				statement = wire.NewRefusedStatement(findRefusalReason(err))
+				s.config.Driver.RecordRefusal(statement.GetRefusal(), err)
 			}
 		}
-		*answer.GetStatement(position) = statement
-		e.results, packedBytes = append(e.results, result), packedBytes+protowire.SizeBytes(len(result))
+		*answer.GetStatement(position), e.results, e.watches = statement, append(e.results, result), nil
 	}
-	if frame.IncludesResults {
-		answer.Results = make([]byte, 0, packedBytes)
-		for _, result := range e.results {
-			answer.Results = protowire.AppendBytes(answer.Results, result)
-		}
+	if e.frame.IncludesResults {
+		answer.Results = packResults(e.results)
 	}
-	c.server.Counters.ReadCount.Add(uint64(count))
+	s.Counters.ReadCount.Add(uint64(len(e.results)))
 	return answer, nil
 }
 
+func packResults(results [][]byte) []byte {
+	byteCount := 0
+	for _, result := range results {
+		byteCount += protowire.SizeBytes(len(result))
+	}
+	packed := make([]byte, 0, byteCount)
+	for _, result := range results {
+		packed = protowire.AppendBytes(packed, result)
+	}
+	return packed
+}
+
 func (e *evaluator) release() {
-	e.charges.settle(e.now)
 	clear(e.reads)
 	clear(e.results)
-	e.connection, e.epoch, e.admittedReader, e.reads, e.results = nil, nil, nil, e.reads[:0], e.results[:0]
+	e.connection, e.frame, e.epoch, e.answer, e.watches, e.admittedReader = nil, nil, nil, nil, nil, nil
+	e.usedBytes, e.reads, e.results = 0, e.reads[:0], e.results[:0]
 	evaluators.Put(e)
 }
 
-// evaluateRead also returns how many requests the read counts as.
-func (e *evaluator) evaluateRead(encoded []byte) (answer *wire.ReadAnswer, cost int, err error) {
+func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
+	if e.watches != nil {
+		return e.continueWatches()
+	}
 	read, err := e.decoder.Decode(encoded)
 	switch {
 	case err != nil:
-		return nil, 0, fmt.Errorf("%w: %w", ErrInvalidMessage, err)
+		return nil, fmt.Errorf("%w: %w", ErrInvalidMessage, err)
 	case (read.Query == nil) == (len(read.WatchReads) == 0):
-		return nil, 0, fmt.Errorf("%w: expected either a query or watch_reads", ErrInvalidMessage)
+		return nil, fmt.Errorf("%w: expected either a query or watch_reads", ErrInvalidMessage)
 	case read.Query == nil:
-		answer, err = e.readWatches(read)
-		return answer, len(read.WatchReads), err
+		return e.startWatches(read)
 	}
 	reader := e.connection.GetIdentity(read.Session, e.now)
 	if reader == nil {
-		return nil, 0, ErrNoSession
+		return nil, ErrNoSession
 	}
-	cost = computeQueryCost(read.Query)
-	if answer, err = e.runQuery(reader, read.Query, cost, e.includesResults); err == nil && !answer.IsReaderRevoked {
+	answer, err := e.runQuery(reader, read.Query, computeQueryCost(read.Query), e.frame.IncludesResults)
+	if err == nil && !answer.IsReaderRevoked {
 		e.connection.server.config.Driver.RecordRead(e.now, reader, read.Query, answer)
 	}
-	return answer, cost, err
+	return answer, err
 }
 
 // runQuery charges the reader's company, unless the reader is revoked and so no longer speaks for it.
@@ -122,7 +145,7 @@ func (e *evaluator) runQuery(reader *membership.Identity, query *wire.Query, cos
 		return nil, ErrRateLimited
 	}
 	answer, err := s.node.Read(reader, query, e.sequence, includesResult)
-	if err != nil {
+	if e.usedBytes += int(answer.GetEvaluatedBytes()) + (cost-1)*bytesPerRequest; err != nil {
 		return nil, err
 	}
 	if !bytes.Equal(answer.EpochDigest, e.epoch.Digest[:]) {
@@ -146,13 +169,19 @@ func (e *evaluator) checkLatestAdmission(reader *membership.Identity) error {
 	if reader == e.admittedReader {
 		return nil
 	}
-	latest, err := e.connection.server.node.Read(reader, &wire.Query{}, mvcc.Latest, false)
+	isRevoked, err := e.connection.server.isReaderRevoked(reader)
 	if err != nil {
 		return err
 	}
-	if latest.IsReaderRevoked {
+	if isRevoked {
 		return fmt.Errorf("%w: the reader was revoked after sequence %d", mvcc.ErrHistoryUnavailable, e.sequence)
 	}
 	e.admittedReader = reader
 	return nil
+}
+
+// isReaderRevoked consults the latest state.
+func (s *Server) isReaderRevoked(reader *membership.Identity) (bool, error) {
+	latest, err := s.node.Read(reader, &wire.Query{}, mvcc.Latest, false)
+	return latest.GetIsReaderRevoked(), err
 }

@@ -44,10 +44,11 @@ func (n *machineNode) GetServingState() *node.ServingState { return n.serving }
 
 func (n *machineNode) AdmitRequests(encoded [][]byte, now time.Time) (admissions []node.Admission) {
 	for _, decoded := range operation.DecodeRequests(encoded, n.clusterID, nil) {
+		var signer *membership.Identity
 		if decoded.Err == nil {
-			_, decoded.Err = n.AdmitRequest(decoded.Request, now)
+			signer, decoded.Err = n.AdmitRequest(decoded.Request, now)
 		}
-		admissions = append(admissions, node.Admission{RequestReceived: node.RequestReceived{Request: decoded.Request}, Err: decoded.Err})
+		admissions = append(admissions, node.Admission{RequestReceived: node.RequestReceived{Request: decoded.Request}, Signer: signer, Err: decoded.Err})
 	}
 	return admissions
 }

@@ -45,6 +45,8 @@ type frameJob struct {
 	request   *wire.RelayRequest
 	channel   Sender
 
+	// evaluator is nil except between the turns of an evaluation.
+	evaluator  *evaluator
 	hasUse     bool
 	expiryTime time.Time // Zero until the frame is held.
 	// epoch is that of the latest answer. For a relayed frame, relayState.mutex guards it.
@@ -75,6 +77,10 @@ func (j *frameJob) run(effects *Effects) {
 	s := j.connection.server
 	generation := s.held.generation.Load() // Before the attempt, so that no change is missed.
 	answer, err := j.computeAnswer(effects.Now)
+	if errors.Is(err, errTurnEnded) {
+		effects.unfinishedJob = j
+		return
+	}
 	if errors.Is(err, node.ErrReadHeld) {
 		if j.expiryTime.IsZero() {
 			j.expiryTime = effects.Now.Add(heldFrameTimeout)
@@ -88,7 +94,20 @@ func (j *frameJob) run(effects *Effects) {
 	j.finish(answer, err, effects)
 }
 
-func (j *frameJob) computeAnswer(now time.Time) (*wire.FrameAnswer, error) {
+func (j *frameJob) computeAnswer(now time.Time) (answer *wire.FrameAnswer, err error) {
+	if j.evaluator == nil {
+		if j.evaluator, err = j.startEvaluation(now); err != nil {
+			return nil, err
+		}
+	}
+	if answer, err = j.evaluator.runTurn(now); !errors.Is(err, errTurnEnded) {
+		j.evaluator.release()
+		j.evaluator = nil
+	}
+	return answer, err
+}
+
+func (j *frameJob) startEvaluation(now time.Time) (*evaluator, error) {
 	c, s := j.connection, j.connection.server
 	serving := s.node.GetServingState()
 	switch err := s.CheckServing(serving, now); {
@@ -113,7 +132,7 @@ func (j *frameJob) computeAnswer(now time.Time) (*wire.FrameAnswer, error) {
 		return nil, node.ErrReadHeld
 	}
 	j.epoch = serving.Epoch
-	return c.evaluateFrame(j.frame, serving.Epoch, sequence, now)
+	return c.startEvaluation(j.frame, serving.Epoch, sequence)
 }
 
 // takeUse bounds the uses of a frame, so that a relay can neither spend a client's request rate nor fill

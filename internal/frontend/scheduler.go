@@ -75,6 +75,7 @@ func (s *scheduler) submitJob(submitted job, flow *jobFlow, effects *Effects) {
 		s.mutex.Unlock()
 		submitted.run(effects)
 		s.mutex.Lock()
+		requeueUnfinishedJob(flow, effects)
 		if hasWorker = !s.root.IsEmpty(); !hasWorker {
 			s.idleCount++
 		}
@@ -84,6 +85,15 @@ func (s *scheduler) submitJob(submitted job, flow *jobFlow, effects *Effects) {
 	s.mutex.Unlock()
 	if hasWorker {
 		s.driver.StartWorker()
+	}
+}
+
+// requeueUnfinishedJob requires the scheduler's mutex. The job stays ahead of its flow's others, so a flow
+// holds the partial results of at most one job per worker.
+func requeueUnfinishedJob(flow *jobFlow, effects *Effects) {
+	if effects.unfinishedJob != nil {
+		flow.PushFront(queuedJob{job: effects.unfinishedJob, flow: flow})
+		effects.unfinishedJob = nil
 	}
 }
 
@@ -99,6 +109,7 @@ type Worker struct {
 func (s *Server) RunNextJob(worker *Worker, now time.Time) bool {
 	s.scheduler.mutex.Lock()
 	if worker.lastFlow != nil {
+		requeueUnfinishedJob(worker.lastFlow, &worker.Effects)
 		worker.lastFlow.Charge(max(1, int64(now.Sub(worker.startTime))))
 	}
 	if s.scheduler.root.IsEmpty() {

@@ -68,6 +68,8 @@ type Effects struct {
 	IsBusy               bool
 	senders, lateSenders []Sender
 	relay                relay.Effects
+	// unfinishedJob is set by a job that needs another turn.
+	unfinishedJob job
 }
 
 // Flush sends what was queued. It skips current, which may be nil, because its reader flushes it by itself.
@@ -165,4 +167,5 @@ func (s *Server) HandleTick(effects *Effects) {
 	s.HandleReadStateChange(effects.Now)
 	s.expireWaiters(effects)
 	s.updateRates(effects.Now)
+	s.accounts.removeIdleAccounts()
 }

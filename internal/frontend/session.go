@@ -29,6 +29,7 @@ func (c *Connection) openSession(requestID uint64, message *wire.OpenSession, ef
 	}
 	c.mutex.Lock()
 	c.sessions[message.Session] = identity
+	c.sessionCounts[identity.ID]++
 	c.mutex.Unlock()
 	c.server.Counters.SessionCount.Add(1)
 	c.QueueMessage(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_ResumptionToken{ResumptionToken: token}}, effects)
@@ -76,6 +77,7 @@ func (c *Connection) joinAccount(identity *membership.Identity) error {
 		return err
 	}
 	c.account, c.isReserved, c.firstIdentity, c.sessions = owner, isReserved, identity, map[uint32]*membership.Identity{}
+	c.sessionCounts = map[string]int{}
 	c.client.EndAuthentication()
 	s.connectionMutex.Lock()
 	defer s.connectionMutex.Unlock()
@@ -86,9 +88,12 @@ func (c *Connection) joinAccount(identity *membership.Identity) error {
 }
 
 func (c *Connection) closeSession(session uint32) {
-	if _, isOpen := c.sessions[session]; isOpen {
+	if identity, isOpen := c.sessions[session]; isOpen {
 		c.mutex.Lock()
 		delete(c.sessions, session)
+		if c.sessionCounts[identity.ID]--; c.sessionCounts[identity.ID] == 0 {
+			delete(c.sessionCounts, identity.ID)
+		}
 		c.mutex.Unlock()
 		c.client.HandleSessionClosed(session)
 		c.account.sessions.Release(1)

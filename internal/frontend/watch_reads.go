@@ -7,40 +7,63 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// fullWatchResultBytes leaves room below wire.MaxQueryResultBytes for one more page of changes.
-const fullWatchResultBytes = wire.MaxQueryResultBytes / 2
+const (
+	// fullWatchResultBytes leaves room below wire.MaxQueryResultBytes for one more page of changes.
+	fullWatchResultBytes = wire.MaxQueryResultBytes / 2
+	// Most watches are cheap, but each may scan a page, so a job has as many as it may have other pages. The
+	// read is continued and not cut short, because members must agree on its result whatever each has cached.
+	watchesPerTurn = wire.MaxFrameLength / pageCost
+)
 
-// readWatches combines the node's answers to a host's watches, so that they share one read (R6).
-func (e *evaluator) readWatches(read *wire.Read) (*wire.ReadAnswer, error) {
+// watchProgress combines the node's answers to a host's watches, so that they share one read (R6).
+type watchProgress struct {
+	read        *wire.Read
+	changes     wire.ChangesQuery
+	query       wire.Query
+	result      wire.QueryResult
+	resultBytes int
+	lastChange  uint64
+	hasReader   bool
+}
+
+func (e *evaluator) startWatches(read *wire.Read) (*wire.ReadAnswer, error) {
 	if len(read.WatchReads) > wire.MaxWatchReadCount || read.ThroughSequence > e.sequence {
 		return nil, fmt.Errorf("%w: %d watch_reads through %d, expected at most %d through %d", ErrInvalidMessage, len(read.WatchReads), read.ThroughSequence, wire.MaxWatchReadCount, e.sequence)
 	}
-	combined, result := &wire.ReadAnswer{}, &wire.QueryResult{Code: wire.Code_CODE_OK}
-	changes := &wire.ChangesQuery{ThroughSequence: new(read.ThroughSequence)}
-	query, hasReader := &wire.Query{Kind: &wire.Query_Changes{Changes: changes}}, false
-	for _, watch := range read.WatchReads {
+	w := &watchProgress{read: read}
+	w.changes.ThroughSequence, w.query.Kind, w.result.Code = &read.ThroughSequence, &wire.Query_Changes{Changes: &w.changes}, wire.Code_CODE_OK
+	e.watches, e.usedBytes = w, e.usedBytes+(len(read.WatchReads)-1)*bytesPerRequest
+	return e.continueWatches()
+}
+
+func (e *evaluator) continueWatches() (*wire.ReadAnswer, error) {
+	w := e.watches
+	for _, watch := range w.read.WatchReads[len(w.result.WatchResults):] {
+		if e.turnWatchCount++; e.turnWatchCount > watchesPerTurn {
+			return nil, errTurnEnded
+		}
 		reader := e.connection.GetIdentity(watch.GetSession(), e.now)
 		if reader == nil {
-			result.WatchResults = append(result.WatchResults, wire.Encode(&wire.QueryResult{Code: wire.Code_CODE_NOT_ADMITTED}))
+			w.result.WatchResults = append(w.result.WatchResults, wire.Encode(&wire.QueryResult{Code: wire.Code_CODE_NOT_ADMITTED}))
 			continue
 		}
-		changes.KeyOrPrefix, changes.From, hasReader = watch.GetKeyOrPrefix(), watch.GetFrom(), true
-		answer, err := e.runQuery(reader, query, 1, true)
+		w.changes.KeyOrPrefix, w.changes.From, w.hasReader = watch.GetKeyOrPrefix(), watch.GetFrom(), true
+		answer, err := e.runQuery(reader, &w.query, 1, true)
 		if err != nil {
 			return nil, err
 		}
-		combined.LastChange = max(combined.LastChange, answer.LastChange)
-		result.WatchResults = append(result.WatchResults, answer.Result)
-		if combined.EvaluatedBytes += uint32(len(answer.Result)); combined.EvaluatedBytes >= fullWatchResultBytes {
+		w.lastChange, w.result.WatchResults = max(w.lastChange, answer.LastChange), append(w.result.WatchResults, answer.Result)
+		if w.resultBytes += len(answer.Result); w.resultBytes >= fullWatchResultBytes {
 			break
 		}
 	}
-	if !hasReader {
+	if !w.hasReader {
 		return nil, ErrNoSession
 	}
-	encoded := wire.Encode(result)
+	encoded := wire.Encode(&w.result)
 	digest := operation.ComputeResultDigest(encoded)
-	if combined.ResultDigest = digest[:]; e.includesResults {
+	combined := &wire.ReadAnswer{LastChange: w.lastChange, ResultDigest: digest[:]}
+	if e.frame.IncludesResults {
 		combined.Result = encoded
 	}
 	return combined, nil

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -90,8 +91,7 @@ func (s *Server) findOrWait(admission node.Admission, waiter writeWaiter, now ti
 		waiters[index].requestID = waiter.requestID
 		return result, false, nil
 	}
-	// Only an admitted request is charged, so a revoked workload spends nothing of its company's.
-	if err := s.ChargeRequest(c.firstIdentity, len(request.Writes), now); err != nil {
+	if err := c.chargeWrites(admission, now); err != nil {
 		return result, false, err
 	}
 	if !s.config.Driver.SubmitRequest(admission.RequestReceived) {
@@ -99,6 +99,22 @@ func (s *Server) findOrWait(admission node.Admission, waiter writeWaiter, now ti
 	}
 	t.waiters[request.Digest] = append(waiters, waiter)
 	return result, true, nil
+}
+
+// chargeWrites charges an admitted request to its signer. Any replica can replay a request, so without the
+// signer's session the connection's identity pays, unless it is revoked and so no longer speaks for its company.
+func (c *Connection) chargeWrites(admission node.Admission, now time.Time) error {
+	payer := admission.Signer
+	c.mutex.Lock()
+	hasSession := c.sessionCounts[payer.ID] > 0
+	c.mutex.Unlock()
+	if !hasSession {
+		payer = c.firstIdentity
+		if isRevoked, err := c.server.isReaderRevoked(payer); err != nil || isRevoked {
+			return cmp.Or(err, ErrNoSession)
+		}
+	}
+	return c.server.ChargeRequest(payer, len(admission.Request.Writes), now)
 }
 
 // HandleOutcomes takes node.Effects.SignedBlocks and RefusedRequests.

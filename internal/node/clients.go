@@ -67,7 +67,9 @@ func (n *Node) VerifyChain(chain *wire.CertificateChain, now time.Time, roles ..
 // may be delivered if Err is nil.
 type Admission struct {
 	RequestReceived
-	Err error
+	// Signer is that of the first write, if Err is nil.
+	Signer *membership.Identity
+	Err    error
 }
 
 // AdmitRequests verifies clients' requests and their signers (W1). It is safe for concurrent use, and
@@ -78,6 +80,7 @@ func (n *Node) AdmitRequests(encoded [][]byte, now time.Time) []Admission {
 		admission := &admissions[index]
 		if admission.Request, admission.Err = decoded.Request, decoded.Err; decoded.Err == nil {
 			admission.signer, admission.Err = n.machine.AdmitRequest(decoded.Request, now)
+			admission.Signer = admission.signer
 		}
 	}
 	return admissions

@@ -78,7 +78,7 @@ func (n *scriptedNode) AdmitRequests(encoded [][]byte, _ time.Time) (admissions 
 	for _, decoded := range operation.DecodeRequests(encoded, n.clusterID, nil) {
 		admission := node.Admission{RequestReceived: node.RequestReceived{Request: decoded.Request}, Err: decoded.Err}
 		if decoded.Err == nil {
-			admission.Err = n.admissionErr
+			admission.Signer, admission.Err = &membership.Identity{}, n.admissionErr
 		}
 		admissions = append(admissions, admission)
 	}

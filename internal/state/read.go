@@ -22,7 +22,7 @@ type Answer struct {
 	ResultDigest wire.Digest
 	// Rejections is wire.ReadAnswer.Rejections.
 	Rejections []byte
-	// EvaluatedBytes is the length of the result, or 0 if its digest was cached.
+	// EvaluatedBytes is the length of the result, or of the values loaded for it if that is more. It is 0 if the digest was cached.
 	EvaluatedBytes  int
 	IsReaderRevoked bool
 }
@@ -76,7 +76,7 @@ func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, 
 	}
 	result := evaluator.evaluateQuery(query)
 	if state.err != nil {
-		return Answer{}, state.err
+		return Answer{EvaluatedBytes: evaluator.loadedValueBytes}, state.err
 	}
 	answer.LastChange, answer.Rejections = evaluator.lastChange, listRejections(query, result)
 	var encoded []byte
@@ -86,7 +86,7 @@ func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, 
 		encoded = state.resultBuffer[:byteCount]
 	}
 	wire.EncodeInto(encoded, result)
-	answer.EvaluatedBytes, answer.IsReaderRevoked = len(encoded), evaluator.isReaderRevoked
+	answer.EvaluatedBytes, answer.IsReaderRevoked = max(len(encoded), evaluator.loadedValueBytes), evaluator.isReaderRevoked
 	if answer.ResultDigest = operation.ComputeResultDigest(encoded); includesResult {
 		answer.Result = encoded
 	}
@@ -108,6 +108,8 @@ type queryEvaluator struct {
 	changeIndex     *changeIndex
 	lastChange      uint64
 	isReaderRevoked bool
+	// loadedValueBytes counts the values of a multi-get, which may end without them.
+	loadedValueBytes int
 	// headRecord is loaded on first use; most queries do not need it.
 	headRecord *wire.HeadRecord
 	// These spare the most frequent queries an allocation.
@@ -259,6 +261,7 @@ func (q *queryEvaluator) readValues(query *wire.MultiGetQuery) *wire.QueryResult
 	for _, get := range query.Gets {
 		value := &wire.KeyValue{}
 		q.readValue(get, value)
+		q.loadedValueBytes += len(value.Ciphertext)
 		if byteCount += value.SizeVT() + maxFramingBytes; byteCount > wire.MaxQueryResultBytes {
 			return &wire.QueryResult{Code: wire.Code_CODE_LIMIT_EXCEEDED}
 		}

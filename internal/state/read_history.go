@@ -24,7 +24,7 @@ func (m *Machine) answerAtPoint(reader *membership.Identity, query *wire.Query, 
 	}
 	defer state.release()
 	head, result := state.loadHead(), &wire.QueryResult{Code: wire.Code_CODE_CURSOR_TOO_OLD}
-	isReaderRevoked := state.findRevocation(reader) != 0
+	isReaderRevoked, evaluatedBytes := state.findRevocation(reader) != 0, 0
 	if query.Point.Sequence > head.Sequence {
 		result.Code = wire.Code_CODE_INVALID
 	} else if !isReaderRevoked && time.Duration(head.TimeNs-query.Point.TimeNs).Abs() <= pointLifetime {
@@ -32,13 +32,14 @@ func (m *Machine) answerAtPoint(reader *membership.Identity, query *wire.Query, 
 		if state.err == nil && !errors.Is(err, errAccessEnded) {
 			return answer, err
 		}
+		evaluatedBytes = answer.EvaluatedBytes
 	}
 	if state.err != nil {
 		return Answer{}, state.err
 	}
 	encoded := wire.Encode(result)
 	answer := Answer{
-		Epoch: state.latest.head.Epoch, ExecutedSequence: state.latest.head.Sequence,
+		Epoch: state.latest.head.Epoch, ExecutedSequence: state.latest.head.Sequence, EvaluatedBytes: evaluatedBytes,
 		ResultDigest: operation.ComputeResultDigest(encoded), Rejections: listRejections(query, result), IsReaderRevoked: isReaderRevoked,
 	}
 	if includesResult {
