@@ -112,7 +112,7 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 		"silent": {
 			// Other relays replace this member by themselves, so only a host that has it as its relay asks more members.
 			hostCount: 28, faults: formatModeFault("byzantine", `"primary"`, "silent"), changesView: true,
-			expectedRules: []string{"suspected.V5", "client.widened_read"},
+			expectedRules: []string{"suspected.V4", "client.widened_read"},
 		},
 		"partial_votes": {faults: formatModeFault("byzantine", `"primary"`, "partial_votes"), expectedDetails: []string{"dropped_votes"}},
 		"forged log": {

@@ -34,6 +34,7 @@ const roundTripSampleCount = 5
 
 type sentVote struct {
 	sequence uint64
+	sendTime time.Time
 	message  *wire.PeerMessage
 }
 
@@ -138,7 +139,7 @@ func (c *Core) rememberVote(vote *wire.Vote, primarySignature []byte) *wire.Peer
 		message.Body = &wire.PeerMessage_Prepare{Prepare: &wire.Prepare{Vote: vote, PrimarySignature: primarySignature}}
 	}
 	votes := c.round.sentVotes
-	c.round.sentVotes = append(votes[max(0, len(votes)+1-holdBlockCount):], sentVote{sequence: vote.Ballot.Sequence, message: message})
+	c.round.sentVotes = append(votes[max(0, len(votes)+1-holdBlockCount):], sentVote{sequence: vote.Ballot.Sequence, sendTime: c.Clock.Now, message: message})
 	return message
 }
 
@@ -165,7 +166,9 @@ func (c *Core) resendMissingMessages(member int) {
 		firstSequence--
 	}
 	for _, vote := range c.round.sentVotes {
-		if vote.sequence >= firstSequence && vote.sequence-firstSequence < holdBlockCount {
+		// A recent vote may have crossed the status in transit, so it is resent only behind an older message.
+		isDue := len(messages) > 0 || c.Clock.Now.Sub(vote.sendTime) >= c.GetResendInterval()/2
+		if isDue && vote.sequence >= firstSequence && vote.sequence-firstSequence < holdBlockCount {
 			messages = append(messages, vote.message)
 		}
 	}

@@ -127,6 +127,10 @@ func (c *Core) monitorPrimary() {
 			maxStall += c.getHeartbeatInterval()
 		}
 	}
+	// A primary that has failed also keeps requests waiting, but the notice must not report it as a censor.
+	if monitor.lateTime == maxLateTime {
+		maxSilence = min(maxSilence, c.GetTimeout()*3/4)
+	}
 	switch {
 	case primary.isDisconnected:
 		c.suspectPrimary("V4", "its connection closed")

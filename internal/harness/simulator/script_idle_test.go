@@ -12,10 +12,7 @@ import (
 func startIdleCluster(t *testing.T) *Simulation {
 	options := buildLocalOptions()
 	options.MaxClockSkew = 30 * time.Second
-	s := New(options)
-	// A status that crosses an empty block makes its receiver resend votes (O7), so the two must not be in phase.
-	require.NoError(t, s.RunFor(120*time.Millisecond))
-	requireSavedPut(t, s, 0)
+	s := startClusterWithOptions(t, options)
 	require.NoError(t, s.RunFor(2*time.Second))
 	return s
 }

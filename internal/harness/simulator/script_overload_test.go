@@ -31,12 +31,12 @@ func TestV5OverloadedPrimaryIsNotSuspected(t *testing.T) {
 	requireVersion(t, s, 0, uint64(1+len(writes)))
 }
 
-func TestV4AllowsTimeToTransferFullBlocks(t *testing.T) {
-	const transferTimePerMiB = 250 * time.Millisecond
+// transferLargeWrites saves ten writes from ten hosts, one per writeInterval, over slow connections of the primary.
+func transferLargeWrites(t *testing.T, transferTimePerMiB, writeInterval time.Duration) *Simulation {
 	options := DefaultOptions(4)
 	options.ValuePaddingBytes = 250 << 10
 	s := startClusterWithOptions(t, options)
-	// Each connection of the primary transfers its messages in order, at 4 MiB/s.
+	// Each connection of the primary transfers its messages in order.
 	idleTimes := make([]time.Duration, options.MemberCount)
 	s.AddFilter(func(packet Packet) bool {
 		if packet.From != 0 {
@@ -47,9 +47,22 @@ func TestV4AllowsTimeToTransferFullBlocks(t *testing.T) {
 		return false
 	})
 	var writes []*Write
-	for range 10 { // Three late blocks would raise a suspicion under V5.
-		writes = append(writes, s.Put(0))
+	for range 10 {
+		writes = append(writes, s.PutFromIdleClient(0))
+		require.NoError(t, s.RunFor(writeInterval))
 	}
 	waitUntil(t, s, func() bool { return !slices.ContainsFunc(writes, func(write *Write) bool { return !write.IsDone }) })
-	require.Empty(t, s.GetNotices(node.NoticePrimarySuspected))
+	requireVersion(t, s, 0, uint64(1+len(writes)))
+	return s
+}
+
+func TestV4AllowsTimeToTransferFullBlocks(t *testing.T) {
+	require.Empty(t, transferLargeWrites(t, 250*time.Millisecond, 5*time.Millisecond).GetNotices(node.NoticePrimarySuspected))
+}
+
+// Simultaneous writes reach the replicas in different orders, so a backup may time the last one in the pipeline.
+// At 4 MiB/s that exceeds the bound of V5, which may cost a view change but no write.
+func TestV5AllowsTimeToTransferWholePipeline(t *testing.T) {
+	require.Empty(t, transferLargeWrites(t, 170*time.Millisecond, 0).GetNotices(node.NoticePrimarySuspected))
+	transferLargeWrites(t, 250*time.Millisecond, 0)
 }

@@ -24,8 +24,12 @@ func buildLocalOptions(liars ...int) Options {
 
 // buildUnadmittedRequest returns a request under a key without a certificate, which changes nothing.
 func buildUnadmittedRequest(s *Simulation, byteCount int) *operation.Request {
+	return signUnadmittedRequest(s, &wire.RequestBody{Transaction: make([]byte, byteCount)})
+}
+
+func signUnadmittedRequest(s *Simulation, body *wire.RequestBody) *operation.Request {
 	s.valueCount++
-	body := &wire.RequestBody{SessionId: make([]byte, operation.SessionIDSize), RequestNumber: s.valueCount, Transaction: make([]byte, byteCount)}
+	body.SessionId, body.RequestNumber = make([]byte, operation.SessionIDSize), s.valueCount
 	request := operation.SignRequest(s.genesis.ClusterID, signature.NewEd25519Signer(s.companies[0].GenerateKey()), body)
 	s.model.writes[request.Digest] = &Write{name: "unadmitted", deadline: s.GetTime()}
 	return request
@@ -60,6 +64,7 @@ func keepWritesActive(s *Simulation, activeCount, totalCount int) (doneCount *in
 }
 
 func TestFailedPrimaryStallsWritesBriefly(t *testing.T) {
+	expectedRules := map[string]string{"pause": "V4", "power_loss": "V4", "delay": "V5"}
 	for name, fail := range map[string]func(s *Simulation){
 		"pause":      func(s *Simulation) { s.Pause(0) },
 		"power_loss": func(s *Simulation) { s.Crash(0) },
@@ -78,6 +83,7 @@ func TestFailedPrimaryStallsWritesBriefly(t *testing.T) {
 			s.scheduleAfter(50*time.Millisecond, func() { fail(s) })
 			require.Less(t, measureLongestWrite(t, s, 300*time.Millisecond), 150*time.Millisecond)
 			require.Equal(t, 1, s.GetPrimary())
+			require.Equal(t, expectedRules[name], s.GetNotices(node.NoticePrimarySuspected)[0].Rule)
 		})
 	}
 }
@@ -126,6 +132,41 @@ func TestPrimaryThatCensorsBehindFullBlocksIsDeposedWithinSecond(t *testing.T) {
 	require.True(t, s.GetCommittedBlock(firstSequence+5).IsFull())
 	require.NotNil(t, write.Result)
 	requireDeposedUnderV5(t, s)
+}
+
+// The primary alternates a late full block with a timely one, whose command the backups have queued.
+func TestPrimaryThatAlternatesPaddedAndTimelyBlocksIsDeposedWithinSecond(t *testing.T) {
+	for _, paddingInterval := range []time.Duration{90 * time.Millisecond, 370 * time.Millisecond} {
+		t.Run(fmt.Sprint(paddingInterval), func(t *testing.T) {
+			options := DefaultOptions(7)
+			options.Liars = []int{0}
+			s := startClusterWithOptions(t, options)
+			dropMessages(s, func(packet Packet) bool { return packet.From == 0 && !isMessageKind(packet, "status") })
+			require.NoError(t, s.RunFor(20*time.Millisecond))
+			block, padding := s.GetCommittedBlock(s.GetCommittedSequence()), buildUnadmittedRequest(s, operation.FullBlockCost)
+			firstSequence, endTime, write := block.Sequence, s.now+time.Second, s.Put(0)
+			broadcastMessage := func(message *wire.PeerMessage, delay time.Duration) {
+				for backup := 1; backup < options.MemberCount && !write.IsDone; backup++ {
+					s.Inject(Packet{From: 0, To: backup, Message: message})
+				}
+				require.NoError(t, s.RunFor(min(delay, endTime-s.now)))
+			}
+			proposeBlock := func(request *operation.Request, delay time.Duration) {
+				block = operation.NewBlock(operation.BlockHeader{Sequence: block.Sequence + 1, Parent: block.Digest, Time: s.GetTime().UnixNano()}, []*operation.Request{request})
+				broadcastMessage(wrapProposal(s.SignBallot(0, buildBallot(wire.Phase_PHASE_PREPARE, 0, block)), block), delay)
+			}
+			for s.now < endTime {
+				proposeBlock(padding, 30*time.Millisecond)
+				command := signUnadmittedRequest(s, &wire.RequestBody{MembershipCommand: []byte{1}})
+				broadcastMessage(&wire.PeerMessage{Body: &wire.PeerMessage_OwnRequest{OwnRequest: command.Encoded}}, 5*time.Millisecond)
+				proposeBlock(command, paddingInterval)
+			}
+			require.True(t, s.GetCommittedBlock(firstSequence+1).IsFull())
+			require.True(t, s.GetCommittedBlock(firstSequence + 2).Requests[0].IsMembershipCommand())
+			require.NotNil(t, write.Result)
+			requireDeposedUnderV5(t, s)
+		})
+	}
 }
 
 // The liar fills its own queue at the primary, and is the first to forward a correct client's write.
