@@ -209,6 +209,9 @@ func (a *writeAttempt) handleReply(h *Host, l *link, message *wire.ReplicaMessag
 	if deadline := h.now.Add(minAttemptInterval); isExecuted && deadline.Before(frame.attemptTime) {
 		frame.attemptTime = deadline
 	}
+	if isExecuted { // A member that did not know a signer was lagging.
+		a.failed |= a.unknownSigner &^ (a.pending | a.replied)
+	}
 	if a.failed != 0 && frame.resendTime.IsZero() && (isExecuted || !h.hasQuorum(a.pending|a.replied)) {
 		frame.resendTime = h.now.Add(h.selectors[smallReads].GetTimeout())
 	}

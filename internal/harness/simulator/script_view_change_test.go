@@ -161,24 +161,29 @@ func TestCatchUpFinishesDuringViewChange(t *testing.T) {
 }
 
 func TestLoneSuspicionChangesNoViewAndStopsNoVote(t *testing.T) {
-	options := DefaultOptions(4)
-	// Member 3 catches up from the log. After a snapshot it would vote only from the next commit on (O2).
-	options.Limits = node.DefaultLimits()
-	s := startClusterWithOptions(t, options)
-	s.StartWorkload()
-	s.BlockClients(3) // A request that waits there could raise V5 first.
-	dropMessages(s, func(packet Packet) bool { return packet.To == 3 && !isMessageKind(packet, "status") })
-	require.NoError(t, s.RunFor(time.Second))
-	require.True(t, hasNotice(s, 3, node.NoticePrimarySuspected, "V4"))
-	require.EqualValues(t, 1, s.GetStatus(3).RequestedView)
+	// A request that waits at member 3 raises V5 before the missing commit raises V4.
+	for rule, blockedMembers := range map[string][]int{"V4": {3}, "V5": nil} {
+		t.Run(rule, func(t *testing.T) {
+			options := DefaultOptions(4)
+			// Member 3 catches up from the log. After a snapshot it would vote only from the next commit on (O2).
+			options.Limits = node.DefaultLimits()
+			s := startClusterWithOptions(t, options)
+			s.StartWorkload()
+			s.BlockClients(blockedMembers...)
+			dropMessages(s, func(packet Packet) bool { return packet.To == 3 && !isMessageKind(packet, "status") })
+			require.NoError(t, s.RunFor(time.Second))
+			require.True(t, hasNotice(s, 3, node.NoticePrimarySuspected, rule))
+			require.EqualValues(t, 1, s.GetStatus(3).RequestedView)
 
-	s.Heal()
-	waitUntil(t, s, func() bool { return s.GetStatus(3).CommittedSequence == s.GetCommittedSequence() })
-	s.Kill(2)
-	requireSavedPut(t, s, 0)
-	require.EqualValues(t, 1, s.GetStatus(3).RequestedView, "member 3 voted while it still suspected the primary")
-	waitUntil(t, s, func() bool { return s.GetStatus(3).RequestedView == 0 })
-	require.Empty(t, s.GetNotices(node.NoticeViewEntered))
+			s.Heal()
+			waitUntil(t, s, func() bool { return s.GetStatus(3).CommittedSequence == s.GetCommittedSequence() })
+			s.Kill(2)
+			requireSavedPut(t, s, 0)
+			require.EqualValues(t, 1, s.GetStatus(3).RequestedView, "member 3 voted while it still suspected the primary")
+			waitUntil(t, s, func() bool { return s.GetStatus(3).RequestedView == 0 })
+			require.Empty(t, s.GetNotices(node.NoticeViewEntered))
+		})
+	}
 }
 
 func TestPrimaryRestartsInMidBlockWithoutFurtherTraffic(t *testing.T) {
