@@ -1,4 +1,4 @@
-# `build` and `test` need only Go and make. The other targets build their tools from tools/go.mod.
+# `build` needs only Go and make, and `test` also bash, curl, jq and openssl. The other targets build their tools from tools/go.mod.
 
 TOOL_DIRECTORY := $(CURDIR)/bin/tools
 PEER_DIRECTORY := $(CURDIR)/bin/peers
