@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/devcluster/porttest"
 	"github.com/rivenmoor/heptad/internal/issuer"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
@@ -78,7 +79,7 @@ func (c *testCluster) getIssuerAddress(member int) string {
 	if address, isRunning := c.issuerAddresses[member]; isRunning {
 		return address
 	}
-	company, directory, listener := c.Companies[member], c.t.TempDir(), listenOnLoopback(c.t)
+	company, directory := c.Companies[member], c.t.TempDir()
 	writeFile := func(name string, content []byte) string {
 		path := filepath.Join(directory, name)
 		require.NoError(c.t, config.WriteFile(path, content, config.PrivateFileMode))
@@ -87,12 +88,11 @@ func (c *testCluster) getIssuerAddress(member int) string {
 	authority, err := company.Issuer.GetKeyPair().Encode()
 	require.NoError(c.t, err)
 	settings := config.NewIssuer()
-	settings.Company, settings.DataDirectory, settings.ListenAddress = company.Name, filepath.Join(directory, "data"), listener.Addr().String()
+	settings.Company, settings.DataDirectory, settings.ListenAddress = company.Name, filepath.Join(directory, "data"), porttest.ReserveAddress(c.t)
 	settings.GenesisFile = writeFile("genesis", c.Genesis.Encoded)
 	settings.AuthorityFile = writeFile("authority.pem", authority)
 	settings.WrappingKeyFile = writeFile("wrapping.pem", company.IssuerWrappingKey.Encode())
 	settings.EnrollmentCertificateFile = writeFile("enrollment.pem", pki.EncodeChain(company.Issue(pki.RoleReplicaEnrollment, "", time.Now()).Chain))
-	require.NoError(c.t, listener.Close())
 	ctx, cancel := context.WithCancel(c.ctx)
 	exitErr := make(chan error, 1)
 	go func() { exitErr <- issuer.Run(ctx, settings, slog.New(slog.DiscardHandler)) }()

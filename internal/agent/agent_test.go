@@ -19,6 +19,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/agent"
 	"github.com/rivenmoor/heptad/internal/agent/agenttest"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/devcluster/porttest"
 	"github.com/rivenmoor/heptad/internal/endtoend"
 	"github.com/rivenmoor/heptad/internal/jwtlogin/jwtlogintest"
 )
@@ -104,16 +105,14 @@ func waitForToken(t *testing.T, path, previous string) (token string) {
 }
 
 func (f *fixture) testCommand(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
+	address := porttest.ReserveAddress(t)
 	tokenPath := filepath.Join(t.TempDir(), "token")
 	require.NoError(t, os.WriteFile(tokenPath, []byte("previous"), 0o644))
-	command := exec.CommandContext(t.Context(), "heptad", "agent", "--listen", listener.Addr().String(), "--token-file", tokenPath)
+	command := exec.CommandContext(t.Context(), "heptad", "agent", "--listen", address, "--token-file", tokenPath)
 	command.Env, command.Stderr = append(os.Environ(), "HEPTAD_CONFIG="+f.config.ClientConfigPath), t.Output()
 	require.NoError(t, command.Start())
 	caller := f.WithToken(waitForToken(t, tokenPath, "previous"))
-	caller.URL = "http://" + listener.Addr().String()
+	caller.URL = "http://" + address
 	info, err := os.Stat(tokenPath)
 	require.NoError(t, err)
 	require.Equal(t, config.PrivateFileMode, info.Mode())

@@ -9,21 +9,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/devcluster/porttest"
 )
 
 func TestProfilesAreServedOnlyOnTheirAddress(t *testing.T) {
-	var addresses [2]string
-	var listeners [2]net.Listener
-	for index := range listeners {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		listeners[index], addresses[index] = listener, listener.Addr().String()
-	}
+	addresses := []string{porttest.ReserveAddress(t), porttest.ReserveAddress(t)}
+	listener, err := net.Listen("tcp", addresses[1])
+	require.NoError(t, err)
 	logger := slog.New(slog.DiscardHandler)
-	require.NoError(t, listeners[0].Close())
-	_, err := Start(config.Monitoring{MetricsAddress: addresses[0], PprofAddress: addresses[1]}, Process{}, logger)
+	_, err = Start(config.Monitoring{MetricsAddress: addresses[0], PprofAddress: addresses[1]}, Process{}, logger)
 	require.ErrorContains(t, err, "pprof_address: ")
-	require.NoError(t, listeners[1].Close())
+	require.NoError(t, listener.Close())
 
 	getStatusCode := func(address, path string) int {
 		response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Get("http://" + address + path)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +17,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/agent"
 	"github.com/rivenmoor/heptad/internal/agent/agenttest"
 	heptadconfig "github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/devcluster/porttest"
 	"github.com/rivenmoor/heptad/internal/endtoend"
 	"github.com/rivenmoor/heptad/internal/jwtlogin/jwtlogintest"
 )
@@ -102,10 +102,7 @@ func startBackgroundCommand(t *testing.T, command *exec.Cmd) {
 
 // startVault starts a development server with a KV version 2 engine at the agent's mount.
 func (f *fixture) startVault(t *testing.T) agenttest.Caller {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	address := listener.Addr().String()
+	address := porttest.ReserveAddress(t)
 	vault := f.WithToken("root")
 	vault.URL = "http://" + address
 	startBackgroundCommand(t, newCommand(t, vault, "vault", "server", "-dev", "-dev-no-store-token", "-dev-root-token-id=root", "-dev-listen-address="+address))

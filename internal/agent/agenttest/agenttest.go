@@ -65,15 +65,6 @@ func StartConfiguredAgent(t testing.TB, config agent.Config) Caller {
 	return caller
 }
 
-// FindFreeAddress returns a loopback address on which nothing listens.
-func FindFreeAddress(t testing.TB) string {
-	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	return listener.Addr().String()
-}
-
 // ReadFile returns a file's content.
 func ReadFile(t testing.TB, path string) string {
 	t.Helper()

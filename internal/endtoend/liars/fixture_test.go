@@ -16,6 +16,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/agent"
 	"github.com/rivenmoor/heptad/internal/agent/agenttest"
+	"github.com/rivenmoor/heptad/internal/devcluster/porttest"
 	"github.com/rivenmoor/heptad/internal/endtoend"
 	"github.com/rivenmoor/heptad/internal/harness/byzantine"
 	"github.com/rivenmoor/heptad/internal/harness/command"
@@ -93,7 +94,7 @@ type monitoredAgent struct {
 }
 
 func (f *fixture) startAgent(t *testing.T) *monitoredAgent {
-	address := agenttest.FindFreeAddress(t)
+	address := porttest.ReserveAddress(t)
 	caller := agenttest.StartAgent(t, agent.Config{ClientConfigPath: f.Companies[0].ClientConfigPath, MetricsAddress: address})
 	return &monitoredAgent{Caller: caller, t: t, metricsAddress: address}
 }

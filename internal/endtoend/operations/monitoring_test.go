@@ -18,6 +18,7 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/agent"
 	"github.com/rivenmoor/heptad/internal/agent/agenttest"
+	"github.com/rivenmoor/heptad/internal/devcluster/porttest"
 	"github.com/rivenmoor/heptad/internal/endtoend"
 )
 
@@ -66,7 +67,7 @@ func (c *company) findLogRecords(role, message string) (records []map[string]any
 
 func checkEndpoints(t *testing.T, book *runbook) {
 	c, metrics := book.companies[0], ""
-	c.metricsAddresses["agent"] = agenttest.FindFreeAddress(t)
+	c.metricsAddresses["agent"] = porttest.ReserveAddress(t)
 	defer delete(c.metricsAddresses, "agent")
 	agenttest.StartAgent(t, agent.Config{ClientConfigPath: c.variables["HEPTAD_CONFIG"], MetricsAddress: c.metricsAddresses["agent"]})
 	for role := range c.metricsAddresses {
