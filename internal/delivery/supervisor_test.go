@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -64,6 +65,12 @@ type supervisedProcess struct {
 
 func startProcess(t *testing.T, command *exec.Cmd) *supervisedProcess {
 	t.Parallel()
+	// A child inherits an ignored signal, as under nohup or in a shell's background job, but not a handled one.
+	for _, number := range []os.Signal{syscall.SIGHUP, syscall.SIGINT} {
+		if signal.Ignored(number) {
+			signal.Notify(make(chan os.Signal, 1), number)
+		}
+	}
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
