@@ -45,7 +45,7 @@ func (c *Connection) HandleMessage(request *wire.ClientMessage) {
 	if reply.RequestId = request.RequestId; request.GetOpenSession() == nil {
 		reply = c.applyScript(request, reply)
 	}
-	if answers := reply.GetReadReply(); answers != nil && len(request.GetRead().GetTickets()) > 0 {
+	if answers := reply.GetReadReply(); len(answers.GetAnswers()) > 0 && len(request.GetRead().GetTickets()) > 0 {
 		if answers.Answers = c.relayFrame(request.GetRead(), answers.Answers); answers.Answers == nil {
 			return
 		}
