@@ -92,8 +92,9 @@ type Core struct {
 	// verificationTime is the longest among the proposals prepared since TakeVerificationTime.
 	verificationTime time.Duration
 
-	queue   *requestQueue
-	monitor primaryMonitor
+	queue    *requestQueue
+	deferral deferralState
+	monitor  primaryMonitor
 }
 
 // round is the volatile state of one epoch and view.
@@ -121,7 +122,7 @@ type proposal struct {
 	verificationTime time.Duration
 }
 
-// Message is a peer's message with its blocks and requests decoded and their signatures verified.
+// Message is a peer's message with its blocks and requests decoded and their signatures checked.
 type Message struct {
 	*wire.PeerMessage
 	Blocks   []*operation.Block

@@ -6,6 +6,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -18,15 +19,19 @@ const (
 )
 
 // EnqueueRequest queues an admitted request. It returns false if the signer's share of its company's
-// queue is full.
-func (c *Core) EnqueueRequest(signer *membership.Identity, request *operation.Request) bool {
+// queue is full. deferredSignature is the request's signature if it was not verified (W6), or else nil.
+func (c *Core) EnqueueRequest(signer *membership.Identity, request *operation.Request, deferredSignature *signature.Entry) bool {
 	kind := companyWrites
 	if request.IsMembershipCommand() {
 		kind = companyCommands
 	} else if signer.Role == pki.RoleOperator && request.IsRevocation() {
 		kind = companyRevocations
 	}
-	return signer.Member < len(c.peers) && c.queue.admit(c.queue.getSource(kind, signer.Member), signer.ID, request, c.Clock.Now, c.measureElapsed())
+	isQueued := signer.Member < len(c.peers) && c.queue.admit(c.queue.getSource(kind, signer.Member), signer.ID, request, c.Clock.Now, c.measureElapsed())
+	if entry := c.queue.entries[request.Digest]; deferredSignature != nil && entry != nil && entry.request == request {
+		c.deferral.requests = append(c.deferral.requests, deferredRequest{entry: entry, signature: deferredSignature})
+	}
+	return isQueued
 }
 
 // EnqueueReplicaCommand queues a member's own INSTALL-KEYS, which its operators cannot crowd out.
@@ -57,6 +62,7 @@ func (c *Core) forwardRequests() {
 	if c.signer == nil || c.isPrimary() || !c.voting.hasTip {
 		return
 	}
+	c.verifyBeforeForwarding()
 	var due []*queueEntry
 	cost, resendInterval := 0, c.GetResendInterval()
 	for _, entry := range monitor.forwarded {

@@ -181,7 +181,7 @@ func (c *Core) getLastBlockTime(window []*operation.Block) int64 {
 	return window[len(window)-1].Time
 }
 
-// isValidChild checks the parent (O2), rules (O3), cost (O1) and time (O8) of a proposed block.
+// isValidChild checks the parent (O2), rules and signatures (O3), cost (O1) and time (O8) of a proposed block.
 func (c *Core) isValidChild(block *operation.Block, parentTime int64) bool {
 	if block.Parent != c.voting.anchor.Digest {
 		c.rejectProposal("O2", fmt.Errorf("block %d is not a child of the last prepared block", block.Sequence))
@@ -191,6 +191,12 @@ func (c *Core) isValidChild(block *operation.Block, parentTime int64) bool {
 	// such block follows one with the current rules.
 	if block.HasOriginalRules {
 		c.rejectProposal("O3", fmt.Errorf("block %d has rules_revision=0, expected %d", block.Sequence, wire.BlockRulesRevision))
+		return false
+	}
+	// Other backups may have accepted the request on their own channels (W6), so the block is kept: it can
+	// still be committed or become a tip.
+	if block.HasInvalidSignature {
+		c.rejectProposal("O3", fmt.Errorf("block %d has a request with an invalid signature", block.Sequence))
 		return false
 	}
 	if block.IsOverfull() {

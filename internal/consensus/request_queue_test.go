@@ -29,7 +29,7 @@ func (f *fixture) buildPuts(putCount int) *operation.Request {
 
 // fillQueue queues transactions of 512 puts until one is refused, and returns the cost of the others.
 func (f *fixture) fillQueue(signer *membership.Identity) (cost int) {
-	for request := f.buildPuts(512); f.core.EnqueueRequest(signer, request); request = f.buildPuts(512) {
+	for request := f.buildPuts(512); f.core.EnqueueRequest(signer, request, nil); request = f.buildPuts(512) {
 		cost += request.ComputeCost()
 	}
 	return cost
@@ -66,7 +66,7 @@ func TestV5SmallWritesAndRevocationsOvertakeFlood(t *testing.T) {
 	f := newFixture(t)
 	operator := f.Companies[0].Operator.Identity
 	for index := range 32 {
-		require.True(t, f.core.EnqueueRequest(buildWorkload(index%2, fmt.Sprint("flood", index)), f.buildPuts(512)))
+		require.True(t, f.core.EnqueueRequest(buildWorkload(index%2, fmt.Sprint("flood", index)), f.buildPuts(512), nil))
 	}
 	f.fillQueue(buildWorkload(0, "flood"))
 	f.fillQueue(operator)
@@ -76,7 +76,7 @@ func TestV5SmallWritesAndRevocationsOvertakeFlood(t *testing.T) {
 		operator:                      f.buildTransaction(&wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{}}}, 1),
 	}
 	for signer, request := range overtaking {
-		require.True(t, f.core.EnqueueRequest(signer, request))
+		require.True(t, f.core.EnqueueRequest(signer, request, nil))
 	}
 	blocks := f.becomePrimary()
 	require.Len(t, blocks, 4, "the primary keeps the rest of the flood in its queue")

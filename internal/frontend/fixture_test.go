@@ -42,15 +42,11 @@ type machineNode struct {
 
 func (n *machineNode) GetServingState() *node.ServingState { return n.serving }
 
-func (n *machineNode) AdmitRequests(encoded [][]byte, now time.Time) (admissions []node.Admission) {
-	for _, decoded := range operation.DecodeRequests(encoded, n.clusterID, nil) {
-		var signer *membership.Identity
-		if decoded.Err == nil {
-			signer, decoded.Err = n.AdmitRequest(decoded.Request, now)
-		}
-		admissions = append(admissions, node.Admission{RequestReceived: node.RequestReceived{Request: decoded.Request}, Signer: signer, Err: decoded.Err})
+func (n *machineNode) AdmitRequest(encoded []byte, _ func(*membership.Identity) bool, now time.Time) (admission node.Admission) {
+	if admission.Request, admission.Err = operation.DecodeRequest(encoded, n.clusterID, nil); admission.Err == nil {
+		admission.Signer, admission.Err = n.Machine.AdmitRequest(admission.Request, now)
 	}
-	return admissions
+	return admission
 }
 
 func (n *machineNode) Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {

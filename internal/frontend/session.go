@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -9,6 +10,28 @@ import (
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+const certificateDomain wire.Domain = "session-certificate"
+
+// computeCertificateDigest covers all that decides an expiry or a revocation. So a session has lapsed only
+// if every identity with its digest has.
+func computeCertificateDigest(identity *membership.Identity) wire.Digest {
+	fields := binary.BigEndian.AppendUint64(make([]byte, 0, 256), uint64(identity.NotAfter.Unix()))
+	fields = binary.BigEndian.AppendUint32(fields, uint32(identity.Member))
+	fields = append(fields, byte(len(identity.PublicKey)), byte(len(identity.Fingerprints)))
+	for _, fingerprint := range identity.Fingerprints {
+		fields = append(fields, fingerprint[:]...)
+	}
+	return wire.ComputeDigest(certificateDomain, append(append(fields, identity.PublicKey...), identity.ID...))
+}
+
+// hasCertificateSession reports whether an open session of the connection has signer's certificate (W6).
+func (c *Connection) hasCertificateSession(signer *membership.Identity) bool {
+	certificate := computeCertificateDigest(signer)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.certificateCounts[certificate] > 0
+}
 
 // openSession first closes the session of that number, so that reads that are pipelined behind a
 // refused proof are not answered for the previous identity.
@@ -30,6 +53,7 @@ func (c *Connection) openSession(requestID uint64, message *wire.OpenSession, ef
 	c.mutex.Lock()
 	c.sessions[message.Session] = identity
 	c.sessionCounts[identity.ID]++
+	c.certificateCounts[computeCertificateDigest(identity)]++
 	c.mutex.Unlock()
 	c.server.Counters.SessionCount.Add(1)
 	c.QueueMessage(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_ResumptionToken{ResumptionToken: token}}, effects)
@@ -77,7 +101,7 @@ func (c *Connection) joinAccount(identity *membership.Identity) error {
 		return err
 	}
 	c.account, c.isReserved, c.firstIdentity, c.sessions = owner, isReserved, identity, map[uint32]*membership.Identity{}
-	c.sessionCounts = map[string]int{}
+	c.sessionCounts, c.certificateCounts = map[string]int{}, map[wire.Digest]int{}
 	c.client.EndAuthentication()
 	s.connectionMutex.Lock()
 	defer s.connectionMutex.Unlock()
@@ -91,12 +115,17 @@ func (c *Connection) closeSession(session uint32) {
 	if identity, isOpen := c.sessions[session]; isOpen {
 		c.mutex.Lock()
 		delete(c.sessions, session)
-		if c.sessionCounts[identity.ID]--; c.sessionCounts[identity.ID] == 0 {
-			delete(c.sessionCounts, identity.ID)
-		}
+		decrementCount(c.sessionCounts, identity.ID)
+		decrementCount(c.certificateCounts, computeCertificateDigest(identity))
 		c.mutex.Unlock()
 		c.client.HandleSessionClosed(session)
 		c.account.sessions.Release(1)
 		c.server.Counters.SessionCount.Add(-1)
+	}
+}
+
+func decrementCount[Key comparable](counts map[Key]int, key Key) {
+	if counts[key]--; counts[key] == 0 {
+		delete(counts, key)
 	}
 }

@@ -56,7 +56,7 @@ func (c *Connection) handleWrite(waiter writeWaiter, encoded []byte, effects *Ef
 		c.chargeRefusedBytes(len(encoded), effects.Now)
 		return fmt.Errorf("%w: the identity or its company has too many writes in progress", ErrOverloaded)
 	}
-	result, isWaiting, err := s.findOrWait(s.node.AdmitRequests([][]byte{encoded}, effects.Now)[0], waiter, effects.Now)
+	result, isWaiting, err := s.findOrWait(s.node.AdmitRequest(encoded, c.hasCertificateSession, effects.Now), waiter, effects.Now)
 	if !isWaiting {
 		c.account.waitingWriteBytes.Release(waiter.byteCount)
 	}

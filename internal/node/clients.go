@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -63,8 +64,8 @@ func (n *Node) VerifyChain(chain *wire.CertificateChain, now time.Time, roles ..
 	return n.machine.VerifyChain(chain, now, roles...)
 }
 
-// Admission is the verdict on one request. Request is set if its signature is valid, and the event
-// may be delivered if Err is nil.
+// Admission is the verdict on one request. Request is set if it is authentic, and the event may be
+// delivered if Err is nil.
 type Admission struct {
 	RequestReceived
 	// Signer is that of the first write, if Err is nil.
@@ -72,22 +73,35 @@ type Admission struct {
 	Err    error
 }
 
-// AdmitRequests verifies clients' requests and their signers (W1). It is safe for concurrent use, and
-// retains each encoded request.
-func (n *Node) AdmitRequests(encoded [][]byte, now time.Time) []Admission {
-	admissions := make([]Admission, len(encoded))
-	for index, decoded := range n.decodeRequests(encoded) {
-		admission := &admissions[index]
-		if admission.Request, admission.Err = decoded.Request, decoded.Err; decoded.Err == nil {
-			admission.signer, admission.Err = n.machine.AdmitRequest(decoded.Request, now)
-			admission.Signer = admission.signer
-		}
+// AdmitRequest authenticates a client's request and checks its signers (W1). hasSession reports whether
+// the connection that delivered it has proved the signer's certificate (R1), which at a backup can stand
+// in for the signature (W6). It is safe for concurrent use, and retains encoded.
+func (n *Node) AdmitRequest(encoded []byte, hasSession func(signer *membership.Identity) bool, now time.Time) Admission {
+	parsed, err := operation.ParseRequest(encoded, n.genesis.ClusterID)
+	if err == nil {
+		err = checkCommandSize(parsed.Request)
 	}
-	return admissions
+	if err != nil {
+		return Admission{Err: err}
+	}
+	request := parsed.Request
+	admission := Admission{RequestReceived: RequestReceived{Request: request}}
+	admission.signer, admission.Err = n.machine.AdmitRequest(request, now)
+	admission.Signer = admission.signer
+	isSingleTransaction := !request.IsFrame() && !request.IsMembershipCommand()
+	if admission.Err == nil && isSingleTransaction && hasSession(admission.signer) && n.deferralAllowance.Add(-1) >= 0 {
+		admission.deferredSignature = &parsed.Signatures[0]
+	} else if err := parsed.VerifySignatures(n.verifier); err != nil {
+		return Admission{Err: err}
+	}
+	if admission.Err == nil {
+		n.authenticatedRequests.AddRequest(request)
+	}
+	return admission
 }
 
 func (e RequestReceived) applyTo(n *Node) {
-	if n.serving.Load().ActiveKey == nil || !n.core.EnqueueRequest(e.signer, e.Request) {
+	if n.serving.Load().ActiveKey == nil || !n.core.EnqueueRequest(e.signer, e.Request, e.deferredSignature) {
 		n.effects.RefusedRequests = append(n.effects.RefusedRequests, e.Request)
 	}
 }

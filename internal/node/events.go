@@ -51,10 +51,12 @@ func (e *MessageReceived) SetVerificationTime(duration time.Duration) {
 	e.message.VerificationTime = duration
 }
 
-// RequestReceived delivers an admitted client request. Node.AdmitRequests constructs it.
+// RequestReceived delivers an admitted client request. Node.AdmitRequest constructs it.
 type RequestReceived struct {
 	Request *operation.Request
 	signer  *membership.Identity
+	// deferredSignature is set if only the channel has authenticated the request (W6).
+	deferredSignature *signature.Entry
 }
 
 // RecordsSynced reports that every WAL record up to and including Index is durable.

@@ -28,8 +28,8 @@ func (n *Node) DecodeMessage(member int, message *wire.PeerMessage) (MessageRece
 }
 
 func (n *Node) decodeBodies(message *consensus.Message) error {
-	decodeVerifiedBlock := func(encoded []byte) error {
-		block, err := operation.DecodeBlock(encoded, n.genesis.ClusterID, n.verifier)
+	decodeProposedBlock := func(encoded []byte) error {
+		block, err := operation.DecodeProposedBlock(encoded, n.genesis.ClusterID, n.verifier, &n.authenticatedRequests)
 		message.Blocks = append(message.Blocks, block)
 		return err
 	}
@@ -37,9 +37,9 @@ func (n *Node) decodeBodies(message *consensus.Message) error {
 	case nil:
 		return errors.New("the message has no body")
 	case *wire.PeerMessage_Proposal:
-		return decodeVerifiedBlock(body.Proposal.GetBlock())
+		return decodeProposedBlock(body.Proposal.GetBlock())
 	case *wire.PeerMessage_BlockResponse:
-		return decodeVerifiedBlock(body.BlockResponse)
+		return decodeProposedBlock(body.BlockResponse)
 	case *wire.PeerMessage_LogResponse:
 		for _, encoded := range body.LogResponse.GetBlocks() {
 			block, err := operation.DecodeCommittedBlock(encoded, n.genesis.ClusterID)
@@ -66,23 +66,23 @@ func (n *Node) decodePeerRequests(message *consensus.Message, encodedRequests []
 	for index, encoded := range encodedRequests {
 		copies[index] = bytes.Clone(encoded) // One queued request must not retain the others.
 	}
-	for _, decoded := range n.decodeRequests(copies) {
+	for _, decoded := range operation.DecodeRequests(copies, n.genesis.ClusterID, n.verifier) {
 		if decoded.Err != nil {
 			return decoded.Err
+		}
+		if err := checkCommandSize(decoded.Request); err != nil {
+			return err
 		}
 		message.Requests = append(message.Requests, decoded.Request)
 	}
 	return nil
 }
 
-func (n *Node) decodeRequests(encoded [][]byte) []operation.DecodedRequest {
-	requests := operation.DecodeRequests(encoded, n.genesis.ClusterID, n.verifier)
-	for index, decoded := range requests {
-		if size := len(encoded[index]); decoded.Err == nil && decoded.Request.IsMembershipCommand() && size > consensus.MaxCommandBytes {
-			requests[index] = operation.DecodedRequest{Err: fmt.Errorf("%w: membership command has %d bytes, limit %d", operation.ErrInvalidRequest, size, consensus.MaxCommandBytes)}
-		}
+func checkCommandSize(request *operation.Request) error {
+	if size := len(request.Encoded); request.IsMembershipCommand() && size > consensus.MaxCommandBytes {
+		return fmt.Errorf("%w: membership command has %d bytes, limit %d", operation.ErrInvalidRequest, size, consensus.MaxCommandBytes)
 	}
-	return requests
+	return nil
 }
 
 func checkStatus(status *wire.Status) error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/consensus"
 	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
@@ -82,7 +83,10 @@ type Node struct {
 	// memberListSteps leads to the member list of the started epoch.
 	memberListSteps []*wire.MemberListStep
 
-	serving atomic.Pointer[ServingState]
+	serving               atomic.Pointer[ServingState]
+	authenticatedRequests operation.RequestCache
+	// deferralAllowance is Core.GetDeferralAllowance at the last step, less what AdmitRequest has used since.
+	deferralAllowance atomic.Int64
 }
 
 // HandleEvent takes one input. The caller calls TakeEffects after one or more events.
@@ -122,6 +126,7 @@ func (n *Node) advance() {
 	n.advanceCatchUp()
 	n.advanceTransfer()
 	n.core.Advance()
+	n.deferralAllowance.Store(int64(n.core.GetDeferralAllowance()))
 	n.executeNextBatch()
 	n.persistNextCheckpoint()
 	n.sendStatuses()

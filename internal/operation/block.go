@@ -33,12 +33,14 @@ func (h BlockHeader) IsExecutableIn(epoch uint64) bool {
 	return h.Epoch == epoch || h.HasOriginalRules && h.Epoch < epoch
 }
 
-// Block is an immutable block whose request signatures are valid.
+// Block is an immutable block.
 type Block struct {
 	BlockHeader
 	Requests []*Request
 	Encoded  []byte
 	Digest   wire.Digest
+	// HasInvalidSignature is set by DecodeProposedBlock. It proves that the block's proposer is faulty (O3).
+	HasInvalidSignature bool
 
 	requestCost, lastRequestCost int
 }
@@ -78,35 +80,42 @@ func NewBlock(header BlockHeader, requests []*Request) *Block {
 	return (&Block{BlockHeader: header, Requests: requests, Encoded: encoded, Digest: wire.ComputeDigest(blockDomain, encoded)}).addCosts()
 }
 
-// DecodeBlock decodes a block and verifies its request signatures. The result aliases encoded.
-func DecodeBlock(encoded []byte, clusterID wire.Digest, verifier *signature.Verifier) (*Block, error) {
-	return decodeBlock(encoded, clusterID, verifier.FindInvalid)
+// DecodeProposedBlock decodes a block and verifies the signatures of the requests that are not in
+// authenticated, which may be nil. The result aliases encoded.
+func DecodeProposedBlock(encoded []byte, clusterID wire.Digest, verifier *signature.Verifier, authenticated *RequestCache) (*Block, error) {
+	block, entries, err := parseBlock(encoded, clusterID, authenticated)
+	if err == nil {
+		block.HasInvalidSignature = verifier.FindInvalid(entries) != nil
+	}
+	return block, err
 }
 
 // DecodeCommittedBlock decodes a block without verifying its request signatures. The caller must
 // establish that the block is committed before it executes it, and must never vote on it: correct
-// replicas verified the signatures before they voted (O3).
+// replicas authenticated the requests before they voted (O3).
 func DecodeCommittedBlock(encoded []byte, clusterID wire.Digest) (*Block, error) {
-	return decodeBlock(encoded, clusterID, func([]signature.Entry) []int { return nil })
+	block, _, err := parseBlock(encoded, clusterID, nil)
+	return block, err
 }
 
-func decodeBlock(encoded []byte, clusterID wire.Digest, findInvalid verifyFunc) (*Block, error) {
+// parseBlock also returns the signatures of the requests that are not in authenticated.
+func parseBlock(encoded []byte, clusterID wire.Digest, authenticated *RequestCache) (*Block, []signature.Entry, error) {
 	if len(encoded) > wire.MaxBlockBytes {
-		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrInvalidBlock, len(encoded), wire.MaxBlockBytes)
+		return nil, nil, fmt.Errorf("%w: %d bytes, limit %d", ErrInvalidBlock, len(encoded), wire.MaxBlockBytes)
 	}
 	var message wire.Block
 	if err := wire.DecodeVersioned(encoded, &message); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidBlock, err)
+		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidBlock, err)
 	}
 	parent, err := wire.ParseDigest(message.ParentDigest)
 	if err != nil {
-		return nil, fmt.Errorf("%w: parent: %w", ErrInvalidBlock, err)
+		return nil, nil, fmt.Errorf("%w: parent: %w", ErrInvalidBlock, err)
 	}
 	if message.RulesRevision > wire.BlockRulesRevision {
-		return nil, fmt.Errorf("%w: rules_revision=%d, highest supported %d", ErrInvalidBlock, message.RulesRevision, wire.BlockRulesRevision)
+		return nil, nil, fmt.Errorf("%w: rules_revision=%d, highest supported %d", ErrInvalidBlock, message.RulesRevision, wire.BlockRulesRevision)
 	}
 	if len(message.Requests) > wire.MaxBlockRequestCount {
-		return nil, fmt.Errorf("%w: %d requests, limit %d", ErrInvalidBlock, len(message.Requests), wire.MaxBlockRequestCount)
+		return nil, nil, fmt.Errorf("%w: %d requests, limit %d", ErrInvalidBlock, len(message.Requests), wire.MaxBlockRequestCount)
 	}
 	block := &Block{
 		BlockHeader: BlockHeader{
@@ -117,13 +126,19 @@ func decodeBlock(encoded []byte, clusterID wire.Digest, findInvalid verifyFunc) 
 		Encoded:  encoded,
 		Digest:   wire.ComputeDigest(blockDomain, encoded),
 	}
-	for index, decoded := range decodeRequests(message.Requests, clusterID, findInvalid, block.HasOriginalRules) {
-		if block.Requests[index] = decoded.Request; decoded.Err != nil {
-			return nil, fmt.Errorf("%w: index=%d: %w", ErrInvalidBlock, index, decoded.Err)
+	var entries []signature.Entry
+	for index, encodedRequest := range message.Requests {
+		if !block.HasOriginalRules { // Cached requests were parsed under the current rules.
+			block.Requests[index] = authenticated.takeRequest(encodedRequest)
+		}
+		if block.Requests[index] == nil {
+			if block.Requests[index], entries, err = parseRequest(encodedRequest, clusterID, entries, block.HasOriginalRules); err != nil {
+				return nil, nil, fmt.Errorf("%w: index=%d: %w: %w", ErrInvalidBlock, index, ErrInvalidRequest, err)
+			}
 		}
 		if block.Requests[index].IsMembershipCommand() != block.HasMembershipCommands() {
-			return nil, fmt.Errorf("%w: it mixes membership commands with other requests", ErrInvalidBlock)
+			return nil, nil, fmt.Errorf("%w: it mixes membership commands with other requests", ErrInvalidBlock)
 		}
 	}
-	return block.addCosts(), nil
+	return block.addCosts(), entries, nil
 }

@@ -79,7 +79,7 @@ func TestBlockDigestCoversHeaderAndRequestOrder(t *testing.T) {
 	}
 	digests := map[wire.Digest]bool{}
 	for _, block := range blocks {
-		decoded, err := operation.DecodeBlock(block.Encoded, requestClusterID, nil)
+		decoded, err := operation.DecodeProposedBlock(block.Encoded, requestClusterID, nil, nil)
 		require.NoError(t, err)
 		require.Equal(t, block.BlockHeader, decoded.BlockHeader)
 		require.Equal(t, block.Digest, decoded.Digest)
@@ -103,8 +103,12 @@ func TestInvalidBlocksAreRefused(t *testing.T) {
 		"too many bytes":        slices.Repeat([]*operation.Request{large}, wire.MaxBlockBytes/wire.MaxValueBytes+1),
 	} {
 		encoded := operation.NewBlock(blockHeader, requests).Encoded
-		_, err := operation.DecodeBlock(encoded, requestClusterID, signature.NewVerifier(16))
-		require.ErrorIs(t, err, operation.ErrInvalidBlock, name)
+		block, err := operation.DecodeProposedBlock(encoded, requestClusterID, signature.NewVerifier(16), nil)
+		if name == "wrong signature" {
+			require.True(t, block.HasInvalidSignature)
+		} else {
+			require.ErrorIs(t, err, operation.ErrInvalidBlock, name)
+		}
 		_, err = operation.DecodeCommittedBlock(encoded, requestClusterID)
 		require.Equal(t, name == "wrong signature", err == nil, name)
 	}
@@ -174,6 +178,19 @@ func TestExecutedSignatureCoversEveryField(t *testing.T) {
 	}
 }
 
+func TestProposedBlockReusesOnlyIdenticalCachedRequests(t *testing.T) {
+	requests, cache := signNumberedRequests(2), &operation.RequestCache{}
+	cache.AddRequest(requests[0])
+	cache.AddRequest(requests[1])
+	changed := &operation.Request{Encoded: bytes.Clone(requests[1].Encoded)}
+	changed.Encoded[len(changed.Encoded)-1] ^= 1
+	block, err := operation.DecodeProposedBlock(operation.NewBlock(blockHeader, []*operation.Request{requests[0], changed}).Encoded, requestClusterID, nil, cache)
+	require.NoError(t, err)
+	require.Same(t, requests[0], block.Requests[0])
+	require.Equal(t, changed.Encoded, block.Requests[1].Encoded)
+	require.True(t, block.HasInvalidSignature)
+}
+
 func FuzzDecodeBlock(f *testing.F) {
 	requests, verifier := signNumberedRequests(2), signature.NewVerifier(16)
 	f.Add(operation.NewBlock(blockHeader, requests).Encoded)
@@ -183,7 +200,7 @@ func FuzzDecodeBlock(f *testing.F) {
 		if request, err := operation.DecodeRequest(encoded, requestClusterID, verifier); err == nil {
 			require.Contains(t, signedDigests, request.Digest)
 		}
-		if block, err := operation.DecodeBlock(encoded, requestClusterID, verifier); err == nil {
+		if block, err := operation.DecodeProposedBlock(encoded, requestClusterID, verifier, nil); err == nil && !block.HasInvalidSignature {
 			for _, request := range block.Requests {
 				require.Contains(t, signedDigests, request.Digest)
 			}

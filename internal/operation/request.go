@@ -40,7 +40,7 @@ type Write struct {
 	Digest wire.Digest
 }
 
-// Request is an immutable write or frame of writes with valid signatures. Nothing is known about its signers.
+// Request is an immutable write or frame of writes. Nothing is known about its signers.
 type Request struct {
 	// Body is that of the first write.
 	Body    *wire.RequestBody
@@ -82,6 +82,29 @@ func DecodeRequest(encoded []byte, clusterID wire.Digest, verifier *signature.Ve
 	return decoded.Request, decoded.Err
 }
 
+// UnverifiedRequest is a well-formed request and the signatures that it depends on.
+type UnverifiedRequest struct {
+	Request    *Request
+	Signatures []signature.Entry
+}
+
+// ParseRequest is DecodeRequest without the verification.
+func ParseRequest(encoded []byte, clusterID wire.Digest) (UnverifiedRequest, error) {
+	request, entries, err := parseRequest(encoded, clusterID, nil, false)
+	if err != nil {
+		return UnverifiedRequest{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	return UnverifiedRequest{Request: request, Signatures: entries}, nil
+}
+
+// VerifySignatures completes what ParseRequest began.
+func (u UnverifiedRequest) VerifySignatures(verifier *signature.Verifier) error {
+	if verifier.FindInvalid(u.Signatures) != nil {
+		return errWrongSignature
+	}
+	return nil
+}
+
 // PeekSignerChain returns the chain of an encoded request, or nil. It verifies nothing.
 func PeekSignerChain(encoded []byte) *wire.CertificateChain {
 	var message wire.Request
@@ -100,17 +123,10 @@ type DecodedRequest struct {
 
 // DecodeRequests is DecodeRequest for each entry of encoded. It verifies the signatures together.
 func DecodeRequests(encoded [][]byte, clusterID wire.Digest, verifier *signature.Verifier) []DecodedRequest {
-	return decodeRequests(encoded, clusterID, verifier.FindInvalid, false)
-}
-
-// verifyFunc returns the indexes of the invalid entries.
-type verifyFunc func(entries []signature.Entry) []int
-
-func decodeRequests(encoded [][]byte, clusterID wire.Digest, findInvalid verifyFunc, hasOriginalRules bool) []DecodedRequest {
 	requests, entries := make([]DecodedRequest, len(encoded)), make([]signature.Entry, 0, len(encoded))
 	entryEnds := make([]int, len(encoded))
 	for index := range encoded {
-		request, extended, err := parseRequest(encoded[index], clusterID, entries, hasOriginalRules)
+		request, extended, err := parseRequest(encoded[index], clusterID, entries, false)
 		if err != nil {
 			requests[index].Err = fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 		} else {
@@ -118,7 +134,7 @@ func decodeRequests(encoded [][]byte, clusterID wire.Digest, findInvalid verifyF
 		}
 		entryEnds[index] = len(entries)
 	}
-	for _, entryIndex := range findInvalid(entries) {
+	for _, entryIndex := range verifier.FindInvalid(entries) {
 		index, _ := slices.BinarySearch(entryEnds, entryIndex+1)
 		requests[index] = DecodedRequest{Err: errWrongSignature}
 	}

@@ -72,17 +72,13 @@ func (n *scriptedNode) DecodeMessage(_ int, message *wire.PeerMessage) (node.Mes
 	return node.MessageReceived{}, nil
 }
 
-func (n *scriptedNode) AdmitRequests(encoded [][]byte, _ time.Time) (admissions []node.Admission) {
+func (n *scriptedNode) AdmitRequest(encoded []byte, _ func(*membership.Identity) bool, _ time.Time) (admission node.Admission) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for _, decoded := range operation.DecodeRequests(encoded, n.clusterID, nil) {
-		admission := node.Admission{RequestReceived: node.RequestReceived{Request: decoded.Request}, Err: decoded.Err}
-		if decoded.Err == nil {
-			admission.Signer, admission.Err = &membership.Identity{}, n.admissionErr
-		}
-		admissions = append(admissions, admission)
+	if admission.Request, admission.Err = operation.DecodeRequest(encoded, n.clusterID, nil); admission.Err == nil {
+		admission.Signer, admission.Err = &membership.Identity{}, n.admissionErr
 	}
-	return admissions
+	return admission
 }
 
 func (n *scriptedNode) GetServingState() *node.ServingState { return n.serving.Load() }

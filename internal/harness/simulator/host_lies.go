@@ -104,7 +104,14 @@ func (h *byzantineHost) sendLie() {
 		message = &wire.ClientMessage{Body: &wire.ClientMessage_Write{Write: h.signWriteFrame(sessions...).Encoded}}
 	}
 	h.earlierFrames = rememberElement(s.random, h.earlierFrames, message)
-	switch s.random.IntN(8) {
+	switch s.random.IntN(9) {
+	case 8: // Some members get it from the host, and a lying primary may order it (W6).
+		request := h.buildUnsignedWrite(s.random.IntN(byzantineSessionCount))
+		a.earlierRequests = rememberElement(s.random, a.earlierRequests, request)
+		message = &wire.ClientMessage{Body: &wire.ClientMessage_Write{Write: request.Encoded}}
+		for _, receiver := range s.random.Perm(len(s.companies))[s.random.IntN(2):] {
+			h.sendMessage(receiver, message)
+		}
 	case 0, 1, 2:
 		message = varyMessage(a, message)
 	case 3:
@@ -155,9 +162,32 @@ func (h *byzantineHost) signWriteFrame(sessions ...int) *operation.Request {
 	request := operation.SignFrame(s.genesis.ClusterID, h.hostKey, bodies)
 	if !slices.Contains(sessions, foreignSession) {
 		for index, write := range request.Writes {
-			isRevoked := sessions[index] == revokedSession && h.revocation != nil && h.revocation.Result.GetCode() == wire.Code_CODE_OK
-			s.model.forbiddenWrites[write.Digest] = forbiddenWrite{isSignerRevoked: isRevoked}
+			h.addToModel(write.Digest, sessions[index])
 		}
 	}
 	return request
+}
+
+// impostorSigner claims publicKey, and signs with another key.
+type impostorSigner struct {
+	signature.Signer
+	publicKey []byte
+}
+
+func (s impostorSigner) GetPublicKey() []byte { return s.publicKey }
+
+// buildUnsignedWrite returns a single put with an invalid signature. The model learns of it only if the host has that session.
+func (h *byzantineHost) buildUnsignedWrite(session int) *operation.Request {
+	s, body := h.simulation, h.buildFramedWrite(session)
+	body.Delegation, body.DelegationNotAfterNs = nil, 0
+	request := operation.SignRequest(s.genesis.ClusterID, impostorSigner{Signer: h.hostKey, publicKey: body.SignerKey}, body)
+	h.addToModel(request.Digest, session)
+	return request
+}
+
+func (h *byzantineHost) addToModel(writeDigest wire.Digest, session int) {
+	if session != foreignSession {
+		isRevoked := session == revokedSession && h.revocation != nil && h.revocation.Result.GetCode() == wire.Code_CODE_OK
+		h.simulation.model.forbiddenWrites[writeDigest] = forbiddenWrite{isSignerRevoked: isRevoked}
+	}
 }

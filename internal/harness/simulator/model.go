@@ -50,7 +50,7 @@ type model struct {
 	forbiddenWrites map[wire.Digest]forbiddenWrite
 }
 
-// forbiddenWrite is a validly signed write of a Byzantine host, to a key to which it has no access.
+// forbiddenWrite is an authentic write of a Byzantine host, to a key to which it has no access.
 type forbiddenWrite struct {
 	isSignerRevoked bool
 }
