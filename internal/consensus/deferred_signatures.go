@@ -8,17 +8,18 @@ import (
 )
 
 // Deferred signatures are verified on the core's goroutine. These limits keep that to a few milliseconds
-// a second, whatever the clients send.
+// at a time and a few percent of its time, whatever the clients send.
 const (
 	maxDeferredSignatureCount = 128
-	deferralPause             = time.Second
+	// Each signature that the core verifies stops further deferrals for pausePerSignature.
+	pausePerSignature = 2 * time.Millisecond
 )
 
 // deferralState tracks the queued requests that only their channel has authenticated (W6). Another
 // replica cannot repeat that check, so none of them may be proposed or forwarded before its signature is verified.
 type deferralState struct {
-	requests         []deferredRequest
-	verificationTime time.Time
+	requests   []deferredRequest
+	resumeTime time.Time
 }
 
 type deferredRequest struct {
@@ -28,7 +29,7 @@ type deferredRequest struct {
 
 // GetDeferralAllowance returns how many more requests should be enqueued with a deferred signature.
 func (c *Core) GetDeferralAllowance() int {
-	if c.isPrimary() || c.Clock.Now.Sub(c.deferral.verificationTime) < deferralPause {
+	if c.isPrimary() || c.Clock.Now.Before(c.deferral.resumeTime) {
 		return 0
 	}
 	return maxDeferredSignatureCount - len(c.deferral.requests)
@@ -61,5 +62,6 @@ func (c *Core) verifyDeferredSignatures() {
 	for _, index := range c.Verifier.FindInvalid(signatures) {
 		c.queue.remove(c.deferral.requests[index].entry)
 	}
-	c.deferral = deferralState{verificationTime: c.Clock.Now}
+	pause := max(0, c.deferral.resumeTime.Sub(c.Clock.Now)) + time.Duration(len(signatures))*pausePerSignature
+	c.deferral = deferralState{resumeTime: c.Clock.Now.Add(pause)}
 }
