@@ -7,7 +7,7 @@ MODULE_DIRECTORIES := $(dir $(wildcard go.mod */go.mod))
 SOURCE_MODULE_DIRECTORIES := $(filter-out tools/,$(MODULE_DIRECTORIES))
 GENERATORS := $(addprefix $(TOOL_DIRECTORY)/,buf protoc-gen-go protoc-gen-go-vtproto)
 
-.PHONY: build release check-install test fixtures fuzz mutation-test independent-check test-peers build-peers bench bench-capacity bench-vault bench-overload bench-isolation bench-fleet bench-rewrite bench-saturation lint generate check-generated check-modules
+.PHONY: build release check-install test fixtures fuzz mutation-test independent-check install-peers test-peers build-peers bench bench-capacity bench-vault bench-overload bench-isolation bench-fleet bench-rewrite bench-saturation lint generate check-generated check-modules
 
 build:
 	go build -o bin/ ./cmd/...
@@ -44,7 +44,8 @@ fixtures:
 
 # Needs micromamba, npm, and Debian's python3-hvac, which only Debian's own interpreter sees.
 HVAC_PYTHON ?= /usr/bin/python3
-test-peers: $(PEER_DIRECTORY)/vault/bin/vault $(PEER_DIRECTORY)/node_modules/node-vault
+install-peers: $(PEER_DIRECTORY)/vault/bin/vault $(PEER_DIRECTORY)/node_modules/node-vault
+test-peers: install-peers
 	PATH="$(PEER_DIRECTORY)/vault/bin:$$PATH" NODE_PATH="$(PEER_DIRECTORY)/node_modules" HVAC_PYTHON="$(HVAC_PYTHON)" \
 		go -C peers test ./...
 

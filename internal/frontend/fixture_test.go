@@ -38,11 +38,17 @@ type machineNode struct {
 	*state.Machine
 	clusterID wire.Digest
 	serving   *node.ServingState
+	// beforeAdmission, if not nil, runs at the start of the next AdmitRequest.
+	beforeAdmission func()
 }
 
 func (n *machineNode) GetServingState() *node.ServingState { return n.serving }
 
 func (n *machineNode) AdmitRequest(encoded []byte, _ func(*membership.Identity) bool, now time.Time) (admission node.Admission) {
+	if hook := n.beforeAdmission; hook != nil {
+		n.beforeAdmission = nil
+		hook()
+	}
 	if admission.Request, admission.Err = operation.DecodeRequest(encoded, n.clusterID, nil); admission.Err == nil {
 		admission.Signer, admission.Err = n.Machine.AdmitRequest(admission.Request, now)
 	}

@@ -83,3 +83,18 @@ func TestResultCacheKeepsFirstExecutionAndEvictsOldest(t *testing.T) {
 	require.Len(t, cache.requests, 1)
 	require.Contains(t, cache.requests, other.Digest)
 }
+
+// The second worker runs within the first one's admission, so a lock held across that would deadlock the test.
+func TestSlowAdmissionDelaysNoWriteOfAnotherConnection(t *testing.T) {
+	f := newFixture(t)
+	key := f.Companies[0].Operator
+	slow, other := f.connectClient(key), f.connectClient(key)
+	slow.queueMessage(wrapWrite(f.signRequest(key, buildPut(make([]byte, maxInlineWriteBytes)))))
+	f.node.beforeAdmission = func() {
+		other.queueMessage(wrapWrite(f.signRequest(key, buildPut([]byte(testValue)))))
+		require.True(t, f.server.RunNextJob(&Worker{}, f.now))
+		require.Len(t, f.submitted, 1)
+	}
+	f.runJobs()
+	require.Len(t, f.submitted, 2)
+}

@@ -27,5 +27,5 @@ func TestDecodedSizeLimitsCommandBeforeAdmission(t *testing.T) {
 	install := &wire.InstallKeys{StandbyChain: &wire.CertificateChain{Certificates: make([][]byte, 1_000_000)}}
 	signer := f.issueKey(1, pki.RoleReplicaSigning, "")
 	request := f.signCommand(signer, &wire.MembershipCommand{Kind: &wire.MembershipCommand_InstallKeys{InstallKeys: install}})
-	require.Less(t, f.measureAllocatedBytes(request), uint64(wire.MaxRequestBytes))
+	require.Less(t, f.measureAllocatedBytes(wire.Code_CODE_NOT_ADMITTED, request), uint64(wire.MaxRequestBytes))
 }

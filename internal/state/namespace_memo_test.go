@@ -32,14 +32,17 @@ func (f *fixture) createLargeNamespaces(namespaceCount int) (conditions []*wire.
 	return conditions
 }
 
-// measureAllocatedBytes executes one block.
-func (f *fixture) measureAllocatedBytes(requests ...*operation.Request) uint64 {
+// measureAllocatedBytes executes one block, whose last request must end with expectedCode.
+func (f *fixture) measureAllocatedBytes(expectedCode wire.Code, requests ...*operation.Request) uint64 {
 	block := f.buildBlock(requests...)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	_, err := f.machine.Execute(block)
+	execution, err := f.machine.Execute(block)
 	runtime.ReadMemStats(&after)
 	require.NoError(f, err)
+	lastResult := &wire.Result{}
+	require.NoError(f, lastResult.UnmarshalVT(execution.Results[len(requests)-1]))
+	require.Equal(f, expectedCode, lastResult.Code)
 	return after.TotalAlloc - before.TotalAlloc
 }
 
@@ -51,7 +54,14 @@ func TestRevocationsDoNotMakeBlockDecodeNamespaceAgain(t *testing.T) {
 	for index := range roundCount {
 		requests = append(requests, f.signTransaction(f.owner, buildRevokeID(fmt.Sprint("spiffe://org1.example/", index))), f.signTransaction(f.owner, conditions...))
 	}
-	require.Less(t, f.measureAllocatedBytes(requests...), uint64(roundCount*largeNamespaceBytes))
+	require.Less(t, f.measureAllocatedBytes(wire.Code_CODE_OK, requests...), uint64(roundCount*largeNamespaceBytes))
+
+	var operations []*wire.Operation
+	for index := range roundCount {
+		operations = append(append(operations, buildRevokeID(fmt.Sprint("spiffe://org1.example/second-", index))), conditions...)
+	}
+	f.advanceTime(time.Minute)
+	require.Less(t, f.measureAllocatedBytes(wire.Code_CODE_OK, f.signTransaction(f.owner, operations...)), uint64(roundCount*largeNamespaceBytes), "within one transaction")
 }
 
 func TestDecodingOfManyLargeNamespacesIsChargedEvenIfAccessIsDenied(t *testing.T) {
