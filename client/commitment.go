@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,12 +44,16 @@ func (s *Session) unwrapCommittedKeys(ctx context.Context, names []issuerapi.Dat
 }
 
 func (s *Session) readCommitments(ctx context.Context, names []issuerapi.DataKeyName) (commitments [][]byte, err error) {
-	for batch := range slices.Chunk(names, wire.MaxPageCount) {
-		query := &wire.CommitmentsQuery{}
+	for batchLength := wire.MaxPageCount; len(commitments) < len(names); {
+		batch, query := names[len(commitments):min(len(names), len(commitments)+batchLength)], &wire.CommitmentsQuery{}
 		for _, name := range batch {
 			query.Namespaces, query.Versions = append(query.Namespaces, name.Namespace), append(query.Versions, name.Version)
 		}
 		answer, err := s.read(ctx, batch[0].Namespace, &wire.Query{Kind: &wire.Query_Commitments{Commitments: query}})
+		if answer.Result.GetCode() == wire.Code_CODE_LIMIT_EXCEEDED && len(batch) > 1 { // It names too many large namespaces.
+			batchLength = len(batch) / 2
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -92,3 +92,17 @@ func TestRollbackKeepsOnlyExplicitExpiry(t *testing.T) {
 	secret := c.requireValue(session, "default")
 	require.Equal(t, secret.CreatedAt.Add(time.Hour), secret.DeletionTime)
 }
+
+func TestCommitmentsBeyondLimitAreReadInParts(t *testing.T) {
+	c := startCluster(t)
+	owner, namespaces := c.openOperator(0), []string{"org1/a", "org1/b", "org1/c"}
+	for _, namespace := range namespaces {
+		c.requireWritten(owner.CreateNamespace(c.ctx, namespace))
+		c.requireWritten(owner.Put(c.ctx, namespace+"/key", []byte("value")))
+	}
+	c.SetScript(replicatest.EditResults(func(read *wire.Read, result *wire.QueryResult) bool {
+		result.Code, result.Commitments = wire.Code_CODE_LIMIT_EXCEEDED, nil
+		return len(read.Query.GetCommitments().GetNamespaces()) > 1
+	}), allMembers...)
+	require.NoError(t, c.openOperator(0).Prefetch(c.ctx, namespaces...))
+}

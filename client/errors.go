@@ -32,8 +32,8 @@ var (
 var (
 	// ErrCASRequired reports a put without an expected version to a key that requires one.
 	ErrCASRequired = fmt.Errorf("%w: the key requires an expected version", ErrConflict)
-	// ErrResultTooLarge reports a GetMany whose values exceed 4 MiB.
-	ErrResultTooLarge = fmt.Errorf("%w: the result exceeds %d bytes; read fewer keys at once", ErrInvalid, wire.MaxQueryResultBytes)
+	// ErrResultTooLarge reports a GetMany whose values exceed 4 MiB, or whose namespaces have about 15 MB of grants.
+	ErrResultTooLarge = fmt.Errorf("%w: the result exceeds %d bytes, or the namespaces have too many grants; read fewer keys at once", ErrInvalid, wire.MaxQueryResultBytes)
 	// ErrTooMuchWork reports a transaction whose execution would delay other writes for too long.
 	ErrTooMuchWork = fmt.Errorf("%w: the transaction exceeds the limit of execution work; split it into smaller ones", ErrInvalid)
 	// ErrOverloaded reports a request that was not sent, because the Client has for some time started

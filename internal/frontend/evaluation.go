@@ -19,6 +19,9 @@ import (
 // time even if its results are empty.
 const bytesPerRequest = wire.FullAnswerBytes / wire.MaxFrameLength
 
+// namespaceWorkPerTurn covers a few of the largest namespaces, which each read may have to decode again.
+const namespaceWorkPerTurn = 8 << 10
+
 // errTurnEnded reports an evaluation that must be continued in a later job.
 var errTurnEnded = errors.New("the evaluation has used its turn")
 
@@ -39,6 +42,7 @@ type evaluator struct {
 	charges        rateCharges
 	admittedReader *membership.Identity
 	turnWatchCount int
+	turnWork       int64
 
 	decoder wire.ReadDecoder
 	reads   [][]byte
@@ -68,7 +72,7 @@ func (c *Connection) startEvaluation(frame *wire.ReadFrame, epoch *membership.Ep
 
 // runTurn returns the answer, errTurnEnded, or node.ErrReadHeld if the epoch is ending.
 func (e *evaluator) runTurn(now time.Time) (*wire.FrameAnswer, error) {
-	e.now, e.admittedReader, e.turnWatchCount = now, nil, 0
+	e.now, e.admittedReader, e.turnWatchCount, e.turnWork = now, nil, 0, 0
 	defer e.charges.settle(now)
 	s, answer := e.connection.server, e.answer
 	for position := len(e.results); position < answer.GetStatementCount(); position++ {
@@ -117,6 +121,9 @@ func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
 	if e.watches != nil {
 		return e.continueWatches()
 	}
+	if e.turnWork >= namespaceWorkPerTurn {
+		return nil, errTurnEnded
+	}
 	read, err := e.decoder.Decode(encoded)
 	switch {
 	case err != nil:
@@ -145,6 +152,7 @@ func (e *evaluator) runQuery(reader *membership.Identity, query *wire.Query, cos
 		return nil, ErrRateLimited
 	}
 	answer, err := s.node.Read(reader, query, e.sequence, includesResult)
+	e.turnWork += answer.GetNamespaceWork()
 	if e.usedBytes += int(answer.GetEvaluatedBytes()) + (cost-1)*bytesPerRequest; err != nil {
 		return nil, err
 	}

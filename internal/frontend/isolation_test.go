@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -137,4 +138,21 @@ func TestWatchReadTakesTurnsWithOtherCompanies(t *testing.T) {
 		require.Len(t, f.auditedReaders, 2)
 		f.requireIdle()
 	}
+}
+
+func TestReadsOfLargeNamespaceTakeTurns(t *testing.T) {
+	f := newFixture(t)
+	for index := range wire.MaxPrincipalCount / 4 {
+		block := &wire.SetBlock{Namespace: testNamespace, Principal: fmt.Sprintf("spiffe://org1.example/%0200d/%0200d", 0, index), IsBlocked: true}
+		f.applyOperation(&wire.Operation{Kind: &wire.Operation_SetBlock{SetBlock: block}})
+	}
+	client := f.connectClient(f.Companies[0].Operator)
+	client.queueMessage(wrapFrame(client.buildFrame(slices.Repeat([]*wire.Read{buildGet()}, wire.MaxFrameLength)...)))
+	worker := &Worker{}
+	require.True(t, f.server.RunNextJob(worker, f.now))
+	require.Less(t, len(f.auditedReaders), wire.MaxFrameLength/4)
+	for f.server.RunNextJob(worker, f.now) {
+	}
+	require.Equal(t, slices.Repeat([]wire.RefusalReason{reasonNone}, wire.MaxFrameLength), listRefusals(client.receiveAnswers()[0]))
+	require.Len(t, f.auditedReaders, wire.MaxFrameLength)
 }

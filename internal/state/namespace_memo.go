@@ -4,13 +4,13 @@ package state
 const (
 	// Decoding a namespace of less work costs little more than the operation that needs it.
 	minMemoizedWork = 128
-	// freeDecodingWork applies to each company in each block. Whether a replica really decodes a namespace depends
+	// freeDecodingWork applies to each company in each block, and to each query. Whether a replica really decodes a namespace depends
 	// on its cache, so this is far more than ordinary use needs.
 	freeDecodingWork = 30_000
 )
 
-// namespaceMemo holds the large namespaces that a block has used. Any company can empty the access cache or
-// exceed its size, so only this memo bounds how often a block decodes them.
+// namespaceMemo holds the large namespaces that a block or a query has used. Any company can empty the access cache or
+// exceed its size, so only this memo bounds how often it decodes them.
 type namespaceMemo struct {
 	// entries has a nil access for a namespace that was saved since. The work of saving covers one more decoding.
 	entries map[string]memoizedNamespace
@@ -57,4 +57,21 @@ func (m *namespaceMemo) invalidateEntry(name string) {
 	if _, isPresent := m.entries[name]; isPresent {
 		m.entries[name] = memoizedNamespace{}
 	}
+}
+
+// getNamespaceWork returns what decoding the query's large namespaces takes without the access cache.
+func (q *queryEvaluator) getNamespaceWork() int64 {
+	if q.later == nil {
+		return q.namespaces.workCount
+	}
+	return max(q.namespaces.workCount, q.later.namespaces.workCount)
+}
+
+// hasTooManyNamespaces ends a query that may name a large namespace in each of its entries.
+func (q *queryEvaluator) hasTooManyNamespaces() bool {
+	if q.getNamespaceWork() <= freeDecodingWork {
+		return false
+	}
+	q.observeChange(q.view.Sequence) // Any block can change their sizes.
+	return true
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -111,4 +112,36 @@ func TestDecodedNamespaceFollowsRevocationsAndRollbacks(t *testing.T) {
 		actual = append(actual, result.Code)
 	}
 	require.Equal(t, expected, actual)
+}
+
+// buildOldQueries returns a multi-get and a query for commitments, each with MaxMultiGetCount entries, at a point
+// for which the access cache is no longer valid.
+func (f *fixture) buildOldQueries(namespaceCount int) []*wire.Query {
+	f.createLargeNamespaces(namespaceCount)
+	head, multiGet, commitments := f.machine.GetHead(), &wire.MultiGetQuery{}, &wire.CommitmentsQuery{}
+	f.applyOperations(buildCreateNamespace("org1/later"))
+	for index := range wire.MaxMultiGetCount {
+		name := fmt.Sprint("org1/large-", index%namespaceCount)
+		multiGet.Gets = append(multiGet.Gets, &wire.GetQuery{Key: name + "/key"})
+		commitments.Namespaces, commitments.Versions = append(commitments.Namespaces, name), append(commitments.Versions, 1)
+	}
+	point := &wire.LogPoint{Sequence: head.Sequence, TimeNs: head.Time}
+	return []*wire.Query{{Kind: &wire.Query_MultiGet{MultiGet: multiGet}, Point: point}, {Kind: &wire.Query_Commitments{Commitments: commitments}, Point: point}}
+}
+
+func TestQueryDecodesLargeNamespacesOnceAndOnlySoMany(t *testing.T) {
+	for namespaceCount, expected := range map[int]wire.Code{2: wire.Code_CODE_OK, 24: wire.Code_CODE_LIMIT_EXCEEDED} {
+		f := newFixture(t)
+		for _, query := range f.buildOldQueries(namespaceCount) {
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			answer, err := f.machine.Read(f.owner.Identity, query, mvcc.Latest)
+			runtime.ReadMemStats(&after)
+			require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(wire.MaxMultiGetCount*largeNamespaceBytes))
+			require.NoError(t, err)
+			result, err := wire.DecodeQueryResult(answer.Result)
+			require.NoError(t, err)
+			require.Equal(t, expected, result.Code)
+		}
+	}
 }

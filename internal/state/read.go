@@ -25,6 +25,8 @@ type Answer struct {
 	// EvaluatedBytes is the length of the result, or of the values loaded for it if that is more. It is 0 if the digest was cached.
 	EvaluatedBytes  int
 	IsReaderRevoked bool
+	// NamespaceWork is wire.ReadAnswer.NamespaceWork.
+	NamespaceWork int64
 }
 
 // GetExecutedSequence returns the sequence number of the latest state. It is safe for concurrent use.
@@ -70,15 +72,15 @@ func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, 
 	isCacheable := !includesResult && get != nil && get.Version == 0
 	if isCacheable {
 		if digest, isCached := evaluator.findCachedDigest(state.latest.digests, get.Key); isCached && state.err == nil {
-			answer.ResultDigest, answer.LastChange = digest, evaluator.lastChange
+			answer.ResultDigest, answer.LastChange, answer.NamespaceWork = digest, evaluator.lastChange, evaluator.getNamespaceWork()
 			return answer, nil
 		}
 	}
 	result := evaluator.evaluateQuery(query)
 	if state.err != nil {
-		return Answer{EvaluatedBytes: evaluator.loadedValueBytes}, state.err
+		return Answer{EvaluatedBytes: evaluator.loadedValueBytes, NamespaceWork: evaluator.getNamespaceWork()}, state.err
 	}
-	answer.LastChange, answer.Rejections = evaluator.lastChange, listRejections(query, result)
+	answer.LastChange, answer.Rejections, answer.NamespaceWork = evaluator.lastChange, listRejections(query, result), evaluator.getNamespaceWork()
 	var encoded []byte
 	if byteCount := result.SizeVT(); includesResult || byteCount > len(state.resultBuffer) {
 		encoded = make([]byte, byteCount)
@@ -262,7 +264,7 @@ func (q *queryEvaluator) readValues(query *wire.MultiGetQuery) *wire.QueryResult
 		value := &wire.KeyValue{}
 		q.readValue(get, value)
 		q.loadedValueBytes += len(value.Ciphertext)
-		if byteCount += value.SizeVT() + maxFramingBytes; byteCount > wire.MaxQueryResultBytes {
+		if byteCount += value.SizeVT() + maxFramingBytes; byteCount > wire.MaxQueryResultBytes || q.hasTooManyNamespaces() {
 			return &wire.QueryResult{Code: wire.Code_CODE_LIMIT_EXCEEDED}
 		}
 		result.Values = append(result.Values, value)

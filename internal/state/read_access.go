@@ -51,6 +51,9 @@ func (q *queryEvaluator) readCommitments(query *wire.CommitmentsQuery) *wire.Que
 	result := &wire.QueryResult{Code: wire.Code_CODE_OK, Commitments: make([][]byte, keyCount)}
 	for index, version := range query.Versions {
 		name, access := q.authorizeReader(operation.ParseNamespace, query.Namespaces[index], permissionAny)
+		if q.hasTooManyNamespaces() {
+			return &wire.QueryResult{Code: wire.Code_CODE_LIMIT_EXCEEDED}
+		}
 		if version != 0 && version <= access.namespace.GetDataKeyStatus().GetVersion() {
 			result.Commitments[index] = q.loadDataKey(name.Namespace, version).Commitment
 		}

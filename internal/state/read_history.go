@@ -24,7 +24,7 @@ func (m *Machine) answerAtPoint(reader *membership.Identity, query *wire.Query, 
 	}
 	defer state.release()
 	head, result := state.loadHead(), &wire.QueryResult{Code: wire.Code_CODE_CURSOR_TOO_OLD}
-	isReaderRevoked, evaluatedBytes := state.findRevocation(reader) != 0, 0
+	isReaderRevoked, discarded := state.findRevocation(reader) != 0, Answer{}
 	if query.Point.Sequence > head.Sequence {
 		result.Code = wire.Code_CODE_INVALID
 	} else if !isReaderRevoked && time.Duration(head.TimeNs-query.Point.TimeNs).Abs() <= pointLifetime {
@@ -32,14 +32,14 @@ func (m *Machine) answerAtPoint(reader *membership.Identity, query *wire.Query, 
 		if state.err == nil && !errors.Is(err, errAccessEnded) {
 			return answer, err
 		}
-		evaluatedBytes = answer.EvaluatedBytes
+		discarded = answer
 	}
 	if state.err != nil {
 		return Answer{}, state.err
 	}
 	encoded := wire.Encode(result)
 	answer := Answer{
-		Epoch: state.latest.head.Epoch, ExecutedSequence: state.latest.head.Sequence, EvaluatedBytes: evaluatedBytes,
+		Epoch: state.latest.head.Epoch, ExecutedSequence: state.latest.head.Sequence, EvaluatedBytes: discarded.EvaluatedBytes, NamespaceWork: discarded.NamespaceWork,
 		ResultDigest: operation.ComputeResultDigest(encoded), Rejections: listRejections(query, result), IsReaderRevoked: isReaderRevoked,
 	}
 	if includesResult {

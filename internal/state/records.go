@@ -23,7 +23,7 @@ type recordReader struct {
 	members *membership.MemberList
 	// cache is nil if the state is older than the last change to an access record.
 	cache *accessCache
-	// namespaces is nil except in execution.
+	// namespaces belongs to one block or one query, and may be nil.
 	namespaces *namespaceMemo
 	// hasOriginalRules is the executing block's operation.BlockHeader.HasOriginalRules.
 	hasOriginalRules bool

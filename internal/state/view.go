@@ -15,6 +15,7 @@ type stateView struct {
 
 	evaluator    queryEvaluator
 	ownScratch   scratch
+	ownMemo      namespaceMemo
 	resultBuffer [scratchBufferBytes]byte
 }
 
@@ -34,7 +35,7 @@ func (m *Machine) acquireView(sequence uint64) (*stateView, error) {
 		state.view = *view
 	}
 	state.latest = latest
-	state.recordReader = recordReader{source: &state.view, members: latest.head.Epoch.MemberList, scratch: &state.ownScratch}
+	state.recordReader = recordReader{source: &state.view, members: latest.head.Epoch.MemberList, scratch: &state.ownScratch, namespaces: &state.ownMemo}
 	// The view is ahead of the head only inside FinishRestore.
 	if latest.cache.firstSequence <= state.view.Sequence && state.view.Sequence <= latest.head.Sequence {
 		state.cache = latest.cache
@@ -46,7 +47,7 @@ func (m *Machine) acquireView(sequence uint64) (*stateView, error) {
 func (s *stateView) release() {
 	s.view.Release()
 	s.ownScratch.reset()
-	s.recordReader, s.latest, s.evaluator = recordReader{}, nil, queryEvaluator{}
+	s.recordReader, s.latest, s.evaluator, s.ownMemo = recordReader{}, nil, queryEvaluator{}, namespaceMemo{}
 	stateViewPool.Put(s)
 }
 

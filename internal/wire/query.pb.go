@@ -686,8 +686,9 @@ type ReadAnswer struct {
 	// For the replica's read audit; clients ignore it. Bit i, from the lowest bit of the first byte, is
 	// set if get i of a multi_get was denied or invalid. Any other query has one bit.
 	Rejections      []byte `protobuf:"bytes,40,opt,name=rejections,proto3" json:"rejections,omitempty"`
-	EvaluatedBytes  uint32 `protobuf:"varint,41,opt,name=evaluated_bytes,json=evaluatedBytes,proto3" json:"evaluated_bytes,omitempty"` // The length of the result, unless its digest came from a cache.
+	EvaluatedBytes  uint32 `protobuf:"varint,41,opt,name=evaluated_bytes,json=evaluatedBytes,proto3" json:"evaluated_bytes,omitempty"` // The length of the result or of the values loaded for it, unless its digest came from a cache.
 	IsReaderRevoked bool   `protobuf:"varint,42,opt,name=is_reader_revoked,json=isReaderRevoked,proto3" json:"is_reader_revoked,omitempty"`
+	NamespaceWork   int64  `protobuf:"varint,43,opt,name=namespace_work,json=namespaceWork,proto3" json:"namespace_work,omitempty"` // The units of work to decode the query's large namespaces, cached or not.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -778,6 +779,13 @@ func (x *ReadAnswer) GetIsReaderRevoked() bool {
 	return false
 }
 
+func (x *ReadAnswer) GetNamespaceWork() int64 {
+	if x != nil {
+		return x.NamespaceWork
+	}
+	return 0
+}
+
 type GetQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -831,7 +839,7 @@ func (x *GetQuery) GetVersion() uint64 {
 }
 
 // MultiGetQuery reads 1 to MaxMultiGetCount keys, or returns CODE_LIMIT_EXCEEDED if together they
-// exceed MaxQueryResultBytes.
+// exceed MaxQueryResultBytes, or lie in too many namespaces with long lists of grants and blocks.
 type MultiGetQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Gets          []*GetQuery            `protobuf:"bytes,1,rep,name=gets,proto3" json:"gets,omitempty"`
@@ -1821,6 +1829,7 @@ func (x *DataKeyStatus) GetIsStale() bool {
 }
 
 // CommitmentsQuery reads the commitments of 1 to MaxPageCount data keys. Entry i of each list names one.
+// It has the limit on namespaces of MultiGetQuery.
 type CommitmentsQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespaces    []string               `protobuf:"bytes,1,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
@@ -2942,7 +2951,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\rwatch_results\x18\x14 \x03(\fR\fwatchResults\x12,\n" +
 	"\x05quota\x18( \x01(\v2\x16.heptad.v1.QuotaStatusR\x05quota\x12,\n" +
 	"\x05audit\x18) \x01(\v2\x16.heptad.v1.AuditAnchorR\x05audit\x121\n" +
-	"\tworkloads\x18* \x03(\v2\x13.heptad.v1.WorkloadR\tworkloads\"\xaf\x02\n" +
+	"\tworkloads\x18* \x03(\v2\x13.heptad.v1.WorkloadR\tworkloads\"\xd6\x02\n" +
 	"\n" +
 	"ReadAnswer\x12!\n" +
 	"\fepoch_digest\x18\x01 \x01(\fR\vepochDigest\x12+\n" +
@@ -2955,7 +2964,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"rejections\x18( \x01(\fR\n" +
 	"rejections\x12'\n" +
 	"\x0fevaluated_bytes\x18) \x01(\rR\x0eevaluatedBytes\x12*\n" +
-	"\x11is_reader_revoked\x18* \x01(\bR\x0fisReaderRevoked\"6\n" +
+	"\x11is_reader_revoked\x18* \x01(\bR\x0fisReaderRevoked\x12%\n" +
+	"\x0enamespace_work\x18+ \x01(\x03R\rnamespaceWork\"6\n" +
 	"\bGetQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"8\n" +

@@ -297,6 +297,7 @@ func (m *ReadAnswer) CloneVT() *ReadAnswer {
 	r.LastChange = m.LastChange
 	r.EvaluatedBytes = m.EvaluatedBytes
 	r.IsReaderRevoked = m.IsReaderRevoked
+	r.NamespaceWork = m.NamespaceWork
 	if rhs := m.EpochDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1753,6 +1754,9 @@ func (this *ReadAnswer) EqualVT(that *ReadAnswer) bool {
 		return false
 	}
 	if this.IsReaderRevoked != that.IsReaderRevoked {
+		return false
+	}
+	if this.NamespaceWork != that.NamespaceWork {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3503,6 +3507,13 @@ func (m *ReadAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NamespaceWork != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamespaceWork))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.IsReaderRevoked {
 		i--
@@ -5877,6 +5888,9 @@ func (m *ReadAnswer) SizeVT() (n int) {
 	}
 	if m.IsReaderRevoked {
 		n += 3
+	}
+	if m.NamespaceWork != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NamespaceWork))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8450,6 +8464,25 @@ func (m *ReadAnswer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReaderRevoked = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamespaceWork", wireType)
+			}
+			m.NamespaceWork = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NamespaceWork |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14823,6 +14856,25 @@ func (m *ReadAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsReaderRevoked = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamespaceWork", wireType)
+			}
+			m.NamespaceWork = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NamespaceWork |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
