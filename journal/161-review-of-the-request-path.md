@@ -9,10 +9,11 @@ a test that failed. None was a stale, forged or unauthorized answer, or a wrong 
 |---|---|---|---|
 | A context ends between two peeks at the queue | An empty frame of writes, and a panic of the process | The frame starts with the operation of the first peek | `TestRequestAbandonedDuringDispatchLeavesNoEmptyFrame` |
 | One member answers a direct frame first, with results that nobody asked for, and skips all reads but the first | One read per frame, each on the retry budget. On a wide-area network the 14th of 500 reads waited over 30 s | Results count only from a member that was asked. One that skips without a cause is penalized | `TestMemberThatSkipsReadsDoesNotThrottleDirectFrames` |
+| The member that is asked for the results does that in the bulk lane, where any skip was accepted | 200 reads took 100 round trips | The host computes the same costs as a replica, and penalizes a skip that they do not explain | `TestMemberThatSkipsReadsDoesNotThrottleBulkFrames` |
 | The only near member answers just after the timeout | It stayed the relay despite its penalty: 67 of 100 reads late, up to 431 ms | Only healthy members count as near | `TestNearestRelayIsAvoidedAfterItFails` |
 | A revoked session of a host has 300 writes waiting | Each dissolved a frame, so a neighbour's writes took 166 round trips | After q refusals its waiting writes fail, and new ones travel alone | `TestBacklogOfRevokedSessionDelaysNoOtherWrite` |
 
-The third first passed with a read every 10 ms: several frames then fail in a row, and the host reads directly. A light load was the worse case.
+The test of the near member first passed with a read every 10 ms: several frames then fail in a row, and the host reads directly. A light load was the worse case.
 
 ## In the replica
 
@@ -44,7 +45,6 @@ the client, the front end and the replica.
 
 ## Suspected, without a test
 
-- A member that sends the results of a bulk frame may skip all reads but the first without a penalty, because the host does not know their costs.
 - A query over 1,000 distinct namespaces just below 64 KiB each, or a frame of writes with 200 new chains, should still take tens of milliseconds as one job.
 - A client's invalid tickets make a relay penalize correct members, and its backlog at those members raises the relay's timeout for all clients.
 - A company's large frames share the relay links with everyone's, in order of arrival.

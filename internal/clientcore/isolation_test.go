@@ -83,3 +83,14 @@ func TestBacklogOfRevokedSessionDelaysNoOtherWrite(t *testing.T) {
 	f.requireSuccess(writes...)
 	require.Less(t, findMaxLatency(writes), 10*localRoundTrip)
 }
+
+func TestMemberThatSkipsReadsDoesNotThrottleBulkFrames(t *testing.T) {
+	const roundTrip, liar = 20 * time.Millisecond, 3
+	f := newFixture(t, roundTrip)
+	f.reconnectNearby(liar)
+	f.SetScript(skipLaterReads, liar)
+	f.delayAllExcept(liar)
+	reads := f.startRepeatedly(200, 0, func() *request { return f.startValueRead(testKey) })
+	f.requireSuccess(reads...)
+	require.Less(t, findMaxLatency(reads), 10*roundTrip)
+}

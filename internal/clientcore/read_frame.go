@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -245,18 +246,20 @@ func (h *Host) completeDecidedReads(frame *readFrame) {
 
 // settleReads completes what the frame's answers allow, and reports whether they are complete.
 func (h *Host) settleReads(frame *readFrame) (isComplete bool) {
-	resultBytes, skippedCount, decidedCount := 0, 0, 0
-	for index := range frame.reads {
+	usedBytes, skippedCount, decidedCount := 0, 0, 0
+	for index, read := range frame.reads {
 		switch frame.round.GetState(index) {
 		case quorum.ReadDecided:
-			decidedCount, resultBytes = decidedCount+1, resultBytes+len(frame.round.GetOutcome(index).Result)
+			decidedCount, usedBytes = decidedCount+1, usedBytes+len(frame.round.GetOutcome(index).Result)+operation.ComputeReservedBytes(&read.Message)
 		case quorum.ReadSkipped:
-			skippedCount++
+			if skippedCount++; skippedCount == 1 && usedBytes < wire.FullAnswerBytes {
+				h.penalizeSkips(frame, index)
+			}
 		default:
 		}
 	}
 	// A member skips small reads only after it has filled its answer. Any other skip is a failure to retry.
-	maySkip := frame.lane.kind == bulkReads || resultBytes >= wire.FullAnswerBytes
+	maySkip := frame.lane.kind == bulkReads || usedBytes >= wire.FullAnswerBytes
 	if frame.lane.isProbing = decidedCount == 0 && !h.hasQuorum(frame.round.GetAnsweredMembers()) && frame.relay == noRelay; decidedCount > 0 {
 		h.recordFrame(frame.lane, frame.sendTime, frame.startTime, frame.isFull || skippedCount > 0, frame.relay != noRelay && frame.busy != 0 || frame.busy.GetCount() > h.members.GetFaultCount())
 	}
@@ -269,16 +272,15 @@ func (h *Host) settleReads(frame *readFrame) (isComplete bool) {
 			read.returnToQueue()
 		default:
 			h.handleRefusals(frame, index, read)
-			h.penalizeSkips(frame, index)
 		}
 	}
 	return frame.round.GetOpenCount() == 0 && (skippedCount == 0 || maySkip)
 }
 
-// penalizeSkips has another member send the results of the next frame, after a skip without a cause.
+// penalizeSkips has another member send the results of the next frame, after a skip without a visible cause.
 func (h *Host) penalizeSkips(frame *readFrame, index int) {
 	for member := range frame.round.GetAnsweredMembers().All() {
-		if frame.relay == noRelay && frame.round.GetRefusal(index, member) == wire.RefusalReason_REFUSAL_REASON_SKIPPED {
+		if frame.round.GetRefusal(index, member) == wire.RefusalReason_REFUSAL_REASON_SKIPPED {
 			frame.selector.Penalize(h.now, member)
 		}
 	}

@@ -11,13 +11,10 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
+	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-// bytesPerRequest converts the cost of a query to its share of an answer, so that a frame takes a bounded
-// time even if its results are empty.
-const bytesPerRequest = wire.FullAnswerBytes / wire.MaxFrameLength
 
 // namespaceWorkPerTurn covers a few of the largest namespaces, which each read may have to decode again.
 const namespaceWorkPerTurn = 8 << 10
@@ -130,14 +127,15 @@ func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidMessage, err)
 	case (read.Query == nil) == (len(read.WatchReads) == 0):
 		return nil, fmt.Errorf("%w: expected either a query or watch_reads", ErrInvalidMessage)
-	case read.Query == nil:
+	}
+	if e.usedBytes += operation.ComputeReservedBytes(read); read.Query == nil {
 		return e.startWatches(read)
 	}
 	reader := e.connection.GetIdentity(read.Session, e.now)
 	if reader == nil {
 		return nil, ErrNoSession
 	}
-	answer, err := e.runQuery(reader, read.Query, computeQueryCost(read.Query), e.frame.IncludesResults)
+	answer, err := e.runQuery(reader, read.Query, operation.ComputeQueryCost(read.Query), e.frame.IncludesResults)
 	if err == nil && !answer.IsReaderRevoked {
 		e.connection.server.config.Driver.RecordRead(e.now, reader, read.Query, answer)
 	}
@@ -153,7 +151,7 @@ func (e *evaluator) runQuery(reader *membership.Identity, query *wire.Query, cos
 	}
 	answer, err := s.node.Read(reader, query, e.sequence, includesResult)
 	e.turnWork += answer.GetNamespaceWork()
-	if e.usedBytes += int(answer.GetEvaluatedBytes()) + (cost-1)*bytesPerRequest; err != nil {
+	if e.usedBytes += int(answer.GetEvaluatedBytes()); err != nil {
 		return nil, err
 	}
 	if !bytes.Equal(answer.EpochDigest, e.epoch.Digest[:]) {

@@ -125,7 +125,7 @@ func TestWatchReadTakesTurnsWithOtherCompanies(t *testing.T) {
 		for worker := (&Worker{}); len(other.messages) == 0; f.now = f.now.Add(time.Millisecond) {
 			require.True(t, f.server.RunNextJob(worker, f.now))
 		}
-		require.LessOrEqual(t, counter.changesQueryCount, 2*wire.MaxFrameLength/pageCost)
+		require.LessOrEqual(t, counter.changesQueryCount, 2*watchesPerTurn)
 
 		f.applyOperation(buildPut([]byte("later")))
 		results, err := wire.SplitPacked(nil, watcher.receiveAnswers()[0].Results)

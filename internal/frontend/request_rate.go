@@ -12,11 +12,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const (
-	// pageCost is charged, in requests, for a query that scans a page of records.
-	pageCost            = 64
-	quotaReloadInterval = time.Second
-)
+const quotaReloadInterval = time.Second
 
 // rateBucket holds one second of its rate. It is nil, and admits everything, until the replica has read the quota.
 type rateBucket = atomic.Pointer[rate.Limiter]
@@ -87,20 +83,6 @@ func (s *Server) ChargeRequest(identity *membership.Identity, cost int, now time
 	charge.cost = cost
 	charge.settle(now)
 	return nil
-}
-
-// computeQueryCost returns how many requests a query counts as.
-func computeQueryCost(query *wire.Query) int {
-	switch kind := query.GetKind().(type) {
-	case *wire.Query_MultiGet:
-		return max(1, min(len(kind.MultiGet.GetGets()), wire.MaxMultiGetCount))
-	case *wire.Query_Commitments:
-		return max(1, min(len(kind.Commitments.GetNamespaces()), wire.MaxPageCount))
-	case *wire.Query_List, *wire.Query_NamespaceList, *wire.Query_Changes, *wire.Query_WorkloadList:
-		return pageCost
-	default:
-		return 1
-	}
 }
 
 // ReadLocally evaluates a query for the replica's own use.

@@ -12,7 +12,7 @@ const (
 	fullWatchResultBytes = wire.MaxQueryResultBytes / 2
 	// Most watches are cheap, but each may scan a page, so a job has as many as it may have other pages. The
 	// read is continued and not cut short, because members must agree on its result whatever each has cached.
-	watchesPerTurn = wire.MaxFrameLength / pageCost
+	watchesPerTurn = wire.MaxFrameLength / operation.PageCost
 )
 
 // watchProgress combines the node's answers to a host's watches, so that they share one read (R6).
@@ -32,7 +32,7 @@ func (e *evaluator) startWatches(read *wire.Read) (*wire.ReadAnswer, error) {
 	}
 	w := &watchProgress{read: read}
 	w.changes.ThroughSequence, w.query.Kind, w.result.Code = &read.ThroughSequence, &wire.Query_Changes{Changes: &w.changes}, wire.Code_CODE_OK
-	e.watches, e.usedBytes = w, e.usedBytes+(len(read.WatchReads)-1)*bytesPerRequest
+	e.watches = w
 	return e.continueWatches()
 }
 
