@@ -36,3 +36,30 @@ authenticate each request instead of one.
 | No verification before proposing | `NewPrimaryProposesNoInvalidSignature` |
 
 The simulator's Byzantine host also sends such writes at random, and lying primaries order them.
+
+## Measurements
+
+Three 8-core virtual machines of unequal speed, each with four replicas of one core, the generator and 20,000 keys; 8 s runs, old and new alternately. Replicas
+were 65 to 100% busy in every run, so latencies are mostly queueing. Seven replicas of three cores were not measured.
+
+| Share of a backup's profile, three machines merged | Before | After |
+|---|---|---|
+| 1,000 hosts, 1,500 writes/s: request signatures | 13.9% | 0.4% |
+| 16 hosts, 25,000 writes/s: request signatures | 11.7% | 4.9% |
+| The same: decoding proposals, which the cache alone saves, with the signatures of requests that arrive late | 6.9% | 2.4% |
+
+| One run per machine | Before | After |
+|---|---|---|
+| 1,000 hosts, 1,500 writes/s: mean µs of a replica per write | 579, 474, 463 | 541, 481, 438 |
+| 16 hosts, 25,000 writes/s: the same | 39.4, 34.8, 36.4 | 38.3, 36.1, 35.2 |
+| Two runs per machine, 1,000 hosts, 7,700 op/s at 10 : 1: µs per operation | 117, 116; 94, 107; 112, 112 | 115, 116; 98, 96; 112, 113 |
+| The same: write p99 in ms | 235, 62; 24, 51; 66, 39 | 51, 47; 17, 20; 52, 36 |
+
+The gain in total CPU time is 0 to 4%, within the noise, and far less than the profile's share. Verifying votes rose from 9.5% to 14% of a backup's profile, so the freed
+time probably goes into more and smaller blocks. The primary gains nothing, and it is the busiest replica.
+
+## Failures
+
+- A throwaway patch without any request signatures, at 11,000 op/s, gained 1, 5 and 2% in CPU time per operation, one run per machine. The change rests on the profile instead.
+- The first version stopped deferrals for a whole second after each late verification. On a busy machine that left 5.7% of a backup's profile in request signatures.
+- Frames are still verified by every replica. Their host key is also proved by the channel, so the same rule could save the remaining 4.9%, at backups only.
