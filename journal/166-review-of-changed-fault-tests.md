@@ -42,3 +42,4 @@ up to 65,000 units beside the transaction's 30,000.
 |---|---|---|
 | "address already in use" | Six tests closed a listener on port 0 and reused its port, which the kernel had meanwhile given to another socket | `porttest.ReserveAddress` |
 | The supervisor's tests hung under `nohup` | Their cleanup sends SIGHUP, which the children inherited as ignored | The test process handles the signal, so its children get the default |
+| `drop_and_delay` had 2 of 412 requests refused on a loaded machine | One frame that waited 5 ms for a processor made a slow network an overload | Busy frames must outweigh the recent slow ones that were not (`TestSlowNetworkIsNoOverloadUnlessMostFramesAreBusy`) |

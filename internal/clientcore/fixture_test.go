@@ -46,11 +46,13 @@ type fixture struct {
 	roundTrip time.Duration
 	// getReplyDelay, if set, returns how long a reply takes beyond roundTrip.
 	getReplyDelay func(member int, request *wire.ClientMessage) time.Duration
-	replyDelay    time.Duration // Of the request that a replica is handling.
-	links         [7]*testLink
-	isDown        [7]bool
-	dialCount     int
-	sent          []sentMessage
+	// isBusy, if not nil, decides whether a reply keeps its is_busy.
+	isBusy     func() bool
+	replyDelay time.Duration // Of the request that a replica is handling.
+	links      [7]*testLink
+	isDown     [7]bool
+	dialCount  int
+	sent       []sentMessage
 }
 
 type event struct {
@@ -247,7 +249,11 @@ func (l *testLink) Close() {
 }
 
 func (l *testLink) deliverReply(message *wire.ReplicaMessage) {
-	f, encoded := l.fixture, wire.Encode(message)
+	f := l.fixture
+	if f.isBusy != nil {
+		message.IsBusy = message.IsBusy && f.isBusy()
+	}
+	encoded := wire.Encode(message)
 	delay := f.roundTrip / 2
 	if message.RequestId != 0 { // Bindings and epoch records must precede every later reply.
 		delay += f.replyDelay

@@ -211,4 +211,5 @@ func (h *Host) recordFrame(current *lane, sendTime, startTime time.Time, isFull,
 	current.isCongested, current.isBlocked, current.isProbing = h.now.Sub(sendTime) > floor+congestionDelay, false, false
 	current.overload.recordFrame(h.now, h.now.Sub(startTime) > floor+targetWait, isFull, isBusy, current.outstandingCount)
 	h.budget.recordSuccess()
+	current.overload.countNetworkFrame()
 }

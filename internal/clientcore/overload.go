@@ -33,6 +33,8 @@ type overloadDetector struct {
 	wasFrameFull, hasFlood bool
 	// wasBusy reports that the last frame waited for the CPU of its relay or of a correct member.
 	wasBusy bool
+	// networkFrameCount is by how many the recent slow frames that were not busy outnumber the busy ones.
+	networkFrameCount int
 	// peakCount is the most operations that were outstanding when the overload began, and limit is zero until then.
 	peakCount, limit int
 	refusalTime      time.Time
@@ -72,7 +74,7 @@ func (h *Host) checkLoad(current *lane, session *Session) error {
 	if d.limit == 0 || current.queue.IsEmpty() {
 		return nil
 	}
-	isRefused := d.wasBusy && h.now.Sub(d.blockTime) > targetWait
+	isRefused := d.wasBusy && d.networkFrameCount == 0 && h.now.Sub(d.blockTime) > targetWait
 	if d.wasFrameFull {
 		isGrowing := d.isRefusing(h.now) || current.outstandingCount >= d.limit
 		// A session without a backlog gets into the next frame, unless there are too many like it.
@@ -89,6 +91,19 @@ func (h *Host) checkLoad(current *lane, session *Session) error {
 func (h *Host) isBacklogged(current *lane, flow *operationFlow) bool {
 	oldest, _ := flow.Peek()
 	return current.queuedCount >= wire.MaxFrameLength || h.now.Sub(oldest.startTime) > targetWait
+}
+
+// countNetworkFrame follows recordFrame. A replica with spare capacity is also busy now and then, which
+// must not turn a slow network into an overload.
+func (d *overloadDetector) countNetworkFrame() {
+	switch {
+	case d.slowFrameCount == 0:
+		d.networkFrameCount = 0
+	case d.wasBusy:
+		d.networkFrameCount = max(0, d.networkFrameCount-1)
+	default:
+		d.networkFrameCount = min(minSlowFrameCount, d.networkFrameCount+1)
+	}
 }
 
 // retryBudget pays for every replacement of a relay, repeated read, resent write and new attempt, so that

@@ -72,6 +72,23 @@ func TestStallIsNoOverload(t *testing.T) {
 	})
 }
 
+// A replica with spare capacity also waits for a processor now and then.
+func TestSlowNetworkIsNoOverloadUnlessMostFramesAreBusy(t *testing.T) {
+	for busyDuration, isRefusalExpected := range map[time.Duration]bool{0: false, 250 * time.Millisecond: false, time.Second: true} {
+		t.Run(busyDuration.String(), func(t *testing.T) {
+			runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
+				startTime := f.now
+				f.isBusy = func() bool { return f.now.Sub(startTime)%time.Second < busyDuration }
+				f.delayReplies(200 * time.Millisecond)
+				requests := f.startRepeatedly(150, 33*time.Millisecond, func() *request { return start(f.session) })
+				admitted := listAdmitted(t, requests)
+				f.requireSuccess(admitted...)
+				require.Equal(t, isRefusalExpected, len(admitted) < len(requests))
+			})
+		})
+	}
+}
+
 func TestBulkCallerIsSlowedButNotRefused(t *testing.T) {
 	for name, callerCount := range map[string]int{"full frames": 1000, "partial frames": 100} {
 		t.Run(name, func(t *testing.T) {
