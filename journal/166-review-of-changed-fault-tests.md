@@ -43,3 +43,10 @@ up to 65,000 units beside the transaction's 30,000.
 | "address already in use" | Six tests closed a listener on port 0 and reused its port, which the kernel had meanwhile given to another socket | `porttest.ReserveAddress` |
 | The supervisor's tests hung under `nohup` | Their cleanup sends SIGHUP, which the children inherited as ignored | The test process handles the signal, so its children get the default |
 | `drop_and_delay` had 2 of 412 requests refused on a loaded machine | One frame that waited 5 ms for a processor made a slow network an overload | Busy frames must outweigh the recent slow ones that were not (`TestSlowNetworkIsNoOverloadUnlessMostFramesAreBusy`) |
+| `forged_snapshot` had 6 of 624 requests refused on 2 cores | Its replicas and generator take up to 1.5 cores, and a second cluster ran beside it | The case runs alone. Its workload and assertions are unchanged |
+
+## The time of `.ci/run`
+
+The linter, the generators, the installation and the peers' downloads now run together before the tests. With a warm build cache on 14 shared cores, a run took 551 s:
+71 s for those, 264 s for `internal/endtoend`, beside which all other packages finish, and the rest for the harness and the peers. The end-to-end tests stay serial,
+because several depend on certificates of a few seconds.

@@ -132,7 +132,8 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			// Among other clusters a primary can miss the timeout of V4 before V5 applies to it.
-			if !slices.Contains(testCase.expectedRules, "suspected.V5") {
+			// Large values need most of two cores, so beside another cluster their hosts would rightly refuse requests.
+			if !slices.Contains(testCase.expectedRules, "suspected.V5") && testCase.valueBytes == 0 {
 				t.Parallel()
 			}
 			requireNoClientError(t, runGuardCase(t, binary, testCase))
