@@ -40,6 +40,12 @@ func (p *Pool) runConnection(dial clientcore.Dial) {
 	p.unlockHost(now)
 }
 
+// measureRoundTrip prefers the kernel's figure. The duration of a dial includes the name lookup and the wait for
+// a processor, so a busy host would take its network for a wide-area one and multiply its messages.
+func measureRoundTrip(tcp net.Conn, dialTime time.Time) time.Duration {
+	return cmp.Or(readKernelRoundTrip(tcp.(*net.TCPConn)), time.Since(dialTime))
+}
+
 // dialAndReceive returns why the connection failed or ended.
 func (p *Pool) dialAndReceive(dial clientcore.Dial, address string) error {
 	ctx, cancel := context.WithTimeout(p.lifetime, handshakeTimeout)
@@ -49,7 +55,7 @@ func (p *Pool) dialAndReceive(dial clientcore.Dial, address string) error {
 	if err != nil {
 		return err
 	}
-	roundTrip, config := time.Since(startTime), transport.NewClientConfig(transport.ClientProtocol, dial.Chains, dial.Member)
+	roundTrip, config := measureRoundTrip(tcp, startTime), transport.NewClientConfig(transport.ClientProtocol, dial.Chains, dial.Member)
 	conn, err := transport.Connect(ctx, tcp, config, transport.Options{MaxFrameBytes: wire.MaxReplicaMessageBytes, MaxQueuedBytes: maxQueuedBytes})
 	if err != nil {
 		return err
