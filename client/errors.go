@@ -36,7 +36,7 @@ var (
 	ErrResultTooLarge = fmt.Errorf("%w: the result exceeds %d bytes, or the namespaces have too many grants; read fewer keys at once", ErrInvalid, wire.MaxQueryResultBytes)
 	// ErrTooMuchWork reports a transaction whose execution would delay other writes for too long.
 	ErrTooMuchWork = fmt.Errorf("%w: the transaction exceeds the limit of execution work; split it into smaller ones", ErrInvalid)
-	// ErrOverloaded reports a request that was not sent, because the Client has for some time started
+	// ErrOverloaded reports a request that had no effect, because the Client has for some time started
 	// reads or writes faster than they complete.
 	ErrOverloaded = fmt.Errorf("%w: %w", ErrRateLimited, clientcore.ErrOverloaded)
 	// ErrCursorTooOld reports that the change log no longer reaches back to a watch's cursor.

@@ -31,7 +31,7 @@ const (
 var (
 	// ErrNotAdmitted reports that q replicas refused the session's certificate.
 	ErrNotAdmitted = errors.New("the certificate is expired, revoked or untrusted")
-	// ErrOverloaded reports a request that was not sent, because the host starts such requests faster than they complete.
+	// ErrOverloaded reports a request that had no effect, because the host starts such requests faster than they complete.
 	ErrOverloaded = errors.New("the cluster or this host is overloaded")
 	// ErrRateLimited reports that more than f replicas refused a read because of its company's request rate.
 	ErrRateLimited = errors.New("the company has exceeded its quota of requests per second")

@@ -65,7 +65,8 @@ type Operation struct {
 	startTime time.Time
 	// position is nil unless the operation waits in its session's flow.
 	position fairqueue.Position
-	isDone   bool
+	// isRefusable is set for a read that is not exempt.
+	isRefusable, isDone bool
 }
 
 // IsDone reports that the operation has completed or was canceled.
@@ -150,6 +151,8 @@ func (h *Host) peekOperation(source *lane) *Operation {
 		switch next, _ := source.queue.Peek(); {
 		case next.session.isClosed:
 			h.completeOperation(next, ErrClosed)
+		case h.isStale(next):
+			h.completeOperation(next, ErrOverloaded)
 		case next.Owner.IsAbandoned():
 			next.leaveQueue()
 		default:
@@ -209,7 +212,7 @@ func (h *Host) recordFrame(current *lane, sendTime, startTime time.Time, isFull,
 	// A write takes up to four round trips.
 	floor := 4 * h.roundTrip
 	current.isCongested, current.isBlocked, current.isProbing = h.now.Sub(sendTime) > floor+congestionDelay, false, false
-	current.overload.recordFrame(h.now, h.now.Sub(startTime) > floor+targetWait, isFull, isBusy, current.outstandingCount)
+	current.overload.recordFrame(h.now, h.now.Sub(sendTime)-floor, h.now.Sub(startTime)-floor, isFull, isBusy, current.outstandingCount)
 	h.budget.recordSuccess()
 	current.overload.countNetworkFrame()
 }

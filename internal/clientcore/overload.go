@@ -10,7 +10,7 @@ const (
 	// targetWait is how long a request may wait in an overloaded host.
 	targetWait = 50 * time.Millisecond
 	// An overload is at least minSlowFrameCount slow frames in a row, over at least minOverloadDuration.
-	// A stall is not one, because no frame completes during it.
+	// A stall is not one, because no frame completes during it. One frame suffices if it waited a whole lifetime for CPU.
 	minSlowFrameCount   = 4
 	minOverloadDuration = 300 * time.Millisecond
 
@@ -44,9 +44,10 @@ func (d *overloadDetector) isRefusing(now time.Time) bool {
 	return !d.refusalTime.IsZero() && now.Sub(d.refusalTime) < minOverloadDuration
 }
 
-func (d *overloadDetector) recordFrame(now time.Time, isSlow, isFull, isBusy bool, outstandingCount int) {
+// recordFrame takes how much longer than the network needs the frame and its oldest operation took.
+func (d *overloadDetector) recordFrame(now time.Time, frameDelay, operationDelay time.Duration, isFull, isBusy bool, outstandingCount int) {
 	d.wasFrameFull, d.hasFlood, d.wasBusy = isFull || d.hasFlood, false, isBusy
-	if !isSlow {
+	if operationDelay <= targetWait {
 		if !d.isRefusing(now) {
 			d.slowFrameCount, d.peakCount, d.limit = 0, 0, 0
 		}
@@ -56,8 +57,19 @@ func (d *overloadDetector) recordFrame(now time.Time, isSlow, isFull, isBusy boo
 		d.slowTime = now
 	}
 	d.peakCount = max(d.peakCount, outstandingCount)
-	if d.limit == 0 && d.slowFrameCount >= minSlowFrameCount && now.Sub(d.slowTime) >= minOverloadDuration {
+	if d.limit == 0 && (d.slowFrameCount >= minSlowFrameCount && now.Sub(d.slowTime) >= minOverloadDuration || isBusy && frameDelay >= minFrameLifetime) {
 		d.limit = d.peakCount + d.peakCount/4 + minSlowFrameCount
+	}
+}
+
+// recordExpiredAnswer takes a busy member's answer to a frame that is already forgotten. If the queues of the
+// replicas outlast every frame, none completes, and nothing else would tell this overload from a stall.
+func (h *Host) recordExpiredAnswer(member int) {
+	selector := &h.selectors[smallReads]
+	if selector.RecordLatency(h.now, member, minFrameLifetime); selector.GetTimeout() > minFrameLifetime { // Most members are that slow.
+		for _, current := range []*lane{h.lanes[smallReads], h.lanes[keyChecks]} {
+			current.overload.recordFrame(h.now, minFrameLifetime, minFrameLifetime, false, true, current.outstandingCount)
+		}
 	}
 }
 
@@ -85,6 +97,13 @@ func (h *Host) checkLoad(current *lane, session *Session) error {
 	}
 	d.refusalTime, d.hasFlood = h.now, d.hasFlood || flow.GetLength() > current.queue.GetLength()
 	return ErrOverloaded
+}
+
+// isStale reports a read that an overloaded lane refuses after all. Serving a backlog first would make the
+// requests behind it late too.
+func (h *Host) isStale(waiting *Operation) bool {
+	d := &waiting.lane.overload
+	return waiting.isRefusable && d.wasBusy && d.isRefusing(h.now) && h.now.Sub(waiting.startTime) > 4*h.roundTrip+minOverloadDuration
 }
 
 // isBacklogged reports that more operations wait than the next frame holds, or that the session's have waited long.

@@ -23,6 +23,8 @@ const (
 	// On a wide-area network a relay adds a hop, and one lost packet between two replicas delays every
 	// read behind it, so a host asks all members itself.
 	wideAreaRoundTrip = 10 * time.Millisecond
+	// A frame with fewer than minReconnectedSessionCount new sessions does not wait for their proofs.
+	minReconnectedSessionCount = 8
 	// relayTolerance is how much farther than the nearest member a relay may be.
 	relayTolerance = 3 * time.Millisecond
 )
@@ -82,7 +84,7 @@ func (h *Host) StartRead(now time.Time, session *Session, read *Read, isExempt b
 		}
 	}
 	h.statistics.ReadCount++
-	read.read, read.Message.Session = read, session.number
+	read.read, read.isRefusable, read.Message.Session = read, !isExempt, session.number
 	h.startOperation(&read.Operation, session, h.lanes[kind])
 	return nil
 }
@@ -138,7 +140,10 @@ func (h *Host) sendReadFrame(source *lane, first *Operation) bool {
 	}
 	frame := h.newReadFrame(source)
 	open, needsDirect := h.fillReadFrame(frame, first)
-	isProbe := source.kind == smallReads && (!h.now.Before(state.probeTime) || state.relayedFrameCount >= probeFrameCount)
+	if !isDirect && h.awaitsProofs(frame) {
+		h.shortenReadFrame(frame)
+	}
+	isProbe := source.kind == smallReads && !source.overload.isRefusing(h.now) && (!h.now.Before(state.probeTime) || state.relayedFrameCount >= probeFrameCount)
 	frame.round.Start(h.members, len(frame.reads), order, ^quorum.MemberSet(0))
 	// A session that a quorum has not accepted yet follows its proofs on the members' own connections.
 	if isDirect || needsDirect || isProbe || !h.hasQuorum(open) || !open.Has(order[0]) {
@@ -190,6 +195,31 @@ func (h *Host) fillReadFrame(frame *readFrame, first *Operation) (open quorum.Me
 		}
 	}
 	return open, needsDirect
+}
+
+// awaitsProofs reports a backlog of sessions that no quorum has accepted yet, as after a reconnect.
+func (h *Host) awaitsProofs(frame *readFrame) bool {
+	readCount, sessions := 0, make([]*Session, 0, minReconnectedSessionCount)
+	for _, read := range frame.reads {
+		if h.hasQuorum(read.session.open) {
+			continue
+		}
+		if readCount++; len(sessions) < cap(sessions) && !slices.Contains(sessions, read.session) {
+			sessions = append(sessions, read.session)
+		}
+	}
+	return len(sessions) == cap(sessions) && readCount > len(frame.reads)/2
+}
+
+// shortenReadFrame keeps the first read, whose answers follow those to the proofs. The others then go through
+// a relay. As a direct frame they would wait at each member for a different time, and see different states.
+func (h *Host) shortenReadFrame(frame *readFrame) {
+	for _, read := range slices.Backward(frame.reads[1:]) {
+		read.frame = nil
+		read.returnToQueue()
+	}
+	clear(frame.reads[1:])
+	frame.reads, frame.message.Reads = frame.reads[:1], wire.AppendPacked(frame.message.Reads[:0], &frame.reads[0].Message)
 }
 
 // appendTickets leaves out members whose relayed answers did not count, as long as a quorum remains.

@@ -320,7 +320,8 @@ func (h *Host) handleRefusals(frame *readFrame, index int, read *Read) {
 func (h *Host) retryReads(frame *readFrame) {
 	source, isFailure := frame.lane, !h.hasQuorum(frame.round.GetAnsweredMembers())
 	h.releaseReads(frame, func(o *Operation) {
-		if o.read.needsDirect = true; o.read.matchCount > 0 && frame.relay == noRelay {
+		// Busy members answer a direct frame at different times, and a relayed one together.
+		if o.read.needsDirect = frame.busy.GetCount() <= h.members.GetFaultCount(); o.read.matchCount > 0 && frame.relay == noRelay {
 			h.statistics.UnconfirmedReadCount++
 		}
 		h.statistics.WidenedReadCount++

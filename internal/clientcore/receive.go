@@ -73,6 +73,9 @@ func (h *Host) handleReply(l *link, message *wire.ReplicaMessage) {
 	}
 	handler := l.conn.pending[message.RequestId]
 	if handler == nil {
+		if message.IsBusy && message.RequestId&(readFlag|bulkFlag) == readFlag {
+			h.recordExpiredAnswer(l.member)
+		}
 		return
 	}
 	delete(l.conn.pending, message.RequestId)

@@ -170,6 +170,7 @@ func TestR8RepeatedAnswerCountsOnce(t *testing.T) {
 
 func TestR8RelayedAnswerNeedsBindingWithActiveKey(t *testing.T) {
 	f := newFixture(t, localRoundTrip)
+	f.isBusy = func() bool { return false }
 	relay, relayedCount := f.findRelay(), f.SetRelayScript(forwardAnswers)
 	for offset := 1; offset <= 3; offset++ {
 		member := (relay + offset) % len(f.Replicas)

@@ -19,6 +19,8 @@ const (
 	maxQueuedFrames = 16
 	// maxFailedAuthentications bounds the signature checks that a stranger gets per handshake.
 	maxFailedAuthentications = 16
+	// maxUnqueuedResumptions cost together about as much as the connection's handshake.
+	maxUnqueuedResumptions = 128
 	// maxInlineWriteBytes keeps a large write from delaying the reads behind it on its connection.
 	maxInlineWriteBytes = 4 << 10
 	// A queued request retains its message, but the queue budgets only for the request.
@@ -63,6 +65,8 @@ type Connection struct {
 	firstIdentity             *membership.Identity
 	isReserved                bool
 	failedAuthenticationCount int
+	// unqueuedResumptionCount belongs to HandleMessage.
+	unqueuedResumptionCount int
 
 	// mutex keeps a binding and an epoch record ahead of the replies that depend on them.
 	mutex    sync.Mutex
@@ -124,6 +128,9 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 	if err := wire.DecodeBounded(encoded, &job.message); err != nil {
 		job.refusal = fmt.Errorf("%w: %w", ErrInvalidMessage, err)
 	}
+	if job.refusal == nil && len(encoded) <= maxInlineWriteBytes && c.resumeSessionAtOnce(job.message.RequestId, job.message.GetOpenSession(), effects) {
+		return
+	}
 	read, write := job.message.GetRead(), job.message.GetWrite()
 	switch byteCount := len(encoded) + pendingOverheadBytes; {
 	case job.refusal != nil || read == nil && write == nil:
@@ -138,9 +145,14 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 		if job.weight, job.byteCount, class = int32(1+len(encoded)/bytesPerFrame), byteCount, newReads; write != nil || read.IsKeyCheck {
 			class = newWrites
 		}
-		if read != nil && read.IsBulk() {
-			class, inlineEffects = newBulkReads, nil
-		} else if len(write) > maxInlineWriteBytes {
+		switch isRepeated := read != nil && c.isRepeatedFrame(read.Number); {
+		case read != nil && read.IsBulk():
+			if class, inlineEffects = newBulkReads, nil; isRepeated {
+				class = admittedBulkReads
+			}
+		case isRepeated: // It must be answered while its floor is in the history.
+			class = admittedReads
+		case len(write) > maxInlineWriteBytes:
 			inlineEffects = nil
 		}
 	}

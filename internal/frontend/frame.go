@@ -154,6 +154,14 @@ func (j *frameJob) takeUse() bool {
 	return j.hasUse
 }
 
+// isRepeatedFrame reports a frame that was evaluated before and has a use left.
+func (c *Connection) isRepeatedFrame(number uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	record := &c.recentFrames[number%recentFrameCount]
+	return record.number == number && record.hasFloor && record.useCount < wire.MaxFrameUseCount
+}
+
 // findFloor takes the latest executed sequence number, which is the floor of a frame without an earlier one.
 func (c *Connection) findFloor(number, executed uint64) uint64 {
 	c.mutex.Lock()

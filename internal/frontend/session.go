@@ -41,6 +41,39 @@ func (c *Connection) openSession(requestID uint64, message *wire.OpenSession, ef
 	if err != nil {
 		return err
 	}
+	return c.addSession(requestID, message, identity, token, effects)
+}
+
+// resumeSessionAtOnce spares a reconnected host one turn of the scheduler per session, during which its frames
+// would wait too. It returns false if message must be queued.
+func (c *Connection) resumeSessionAtOnce(requestID uint64, message *wire.OpenSession, effects *Effects) bool {
+	if len(message.GetResumptionToken()) == 0 || c.firstIdentity == nil || c.unqueuedResumptionCount >= maxUnqueuedResumptions {
+		return false
+	}
+	c.unqueuedResumptionCount++
+	identity := c.resumeSession(c.server.node.GetServingState().Members, message, effects.Now)
+	if identity == nil {
+		c.unqueuedResumptionCount = maxUnqueuedResumptions // The attempt may have cost a signature check.
+		return false
+	}
+	c.closeSession(message.Session)
+	if err := c.addSession(requestID, message, identity, nil, effects); err != nil {
+		c.QueueRefusal(requestID, err, effects)
+	}
+	return true
+}
+
+// resumeSession returns nil unless message has a valid token.
+func (c *Connection) resumeSession(members *membership.MemberList, message *wire.OpenSession, now time.Time) *membership.Identity {
+	s := c.server
+	identity := c.exporter.ResumeSession(s.config.ResumptionKey, members, s.sessionSignatures, message, now)
+	if identity != nil {
+		s.Counters.ResumedSessionCount.Add(1)
+	}
+	return identity
+}
+
+func (c *Connection) addSession(requestID uint64, message *wire.OpenSession, identity *membership.Identity, token []byte, effects *Effects) error {
 	if c.firstIdentity == nil {
 		c.memberListVersion.Store(message.MemberListVersion)
 		if err := c.joinAccount(identity); err != nil {
@@ -65,8 +98,7 @@ func (c *Connection) openSession(requestID uint64, message *wire.OpenSession, ef
 func (c *Connection) authenticateSession(message *wire.OpenSession, now time.Time) (identity *membership.Identity, token []byte, err error) {
 	// The list is loaded first, so that a token never names a later one than its chain was verified under.
 	s, members := c.server, c.server.node.GetServingState().Members
-	if identity := c.exporter.ResumeSession(s.config.ResumptionKey, members, s.sessionSignatures, message, now); identity != nil {
-		s.Counters.ResumedSessionCount.Add(1)
+	if identity := c.resumeSession(members, message, now); identity != nil {
 		return identity, nil, nil
 	}
 	identity, err = c.exporter.VerifySession(s.config.Genesis.ClusterID, s.node, s.sessionSignatures, message, now)

@@ -25,6 +25,8 @@ const (
 	maxClientQueuedBytes    = 3 * wire.MaxReplicaMessageBytes
 	// A message within busyGap of the end of another connection's had only its own read in between, so it was waiting.
 	busyGap = 10 * time.Microsecond
+	// A blocked connection cannot be pinged. Its client would reconnect, which adds to the overload.
+	blockedPongInterval = time.Second
 )
 
 // computeConnectionLimits shares out the open files among the connections with and without a session (R1).
@@ -91,6 +93,9 @@ func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptedCo
 			conn.Flush() // Earlier replies need not wait too.
 			select {
 			case <-client.mayResume:
+			case <-time.After(blockedPongInterval):
+				client.QueueMessage(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Pong{Pong: true}}, effects)
+				effects.Flush(nil)
 			case <-ctx.Done():
 				return
 			}

@@ -120,7 +120,8 @@ func TestStalledHandshakeDoesNotHoldLimiter(t *testing.T) {
 	connectPairOver(t, clientTCP, serverTCP, limiter, Options{}, Options{})
 	cancel()
 	require.ErrorIs(t, <-stalledErr, context.Canceled)
-	require.Empty(t, limiter)
+	require.Empty(t, limiter.slots)
+	require.Empty(t, limiter.burstSlots)
 }
 
 func TestExporterValueIsSharedOnlyByBothEnds(t *testing.T) {

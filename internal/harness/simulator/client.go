@@ -304,6 +304,9 @@ func (s *Simulation) submitRead(read *Read, isExempt bool) error {
 func (s *Simulation) finishRead(read *Read) {
 	if err := read.core.Err; err != nil {
 		s.tracef("%s fails: %v", read.name, err)
+		if errors.Is(err, clientcore.ErrOverloaded) && s.options.CPUCosts != (CPUCosts{}) {
+			return
+		}
 		s.checkClientError(read.client, read.name, err)
 		s.scheduleAfter(readRetryInterval, func() {
 			_ = s.submitRead(read, true) // An exempt read is never refused.
