@@ -159,7 +159,7 @@ func (c *Connection) isRepeatedFrame(number uint64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	record := &c.recentFrames[number%recentFrameCount]
-	return record.number == number && record.hasFloor && record.useCount < wire.MaxFrameUseCount
+	return record.useCount < wire.MaxFrameUseCount && record.number == number && record.hasFloor
 }
 
 // findFloor takes the latest executed sequence number, which is the floor of a frame without an earlier one.
