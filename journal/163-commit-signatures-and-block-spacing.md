@@ -27,4 +27,4 @@ Batches do not help: five signatures cost 28 µs each against 29 ([61](61-signat
 | 5 ms | 648, 547, 642 | 8.2, 7.0, 10.3 | 20, 17, 26 |
 
 Where CPU time is short, closer blocks gain no latency, and 5 ms saves 10 to 20% of it and has the lowest p99. Where it is not, p99 is the spacing plus 2 ms
-([104](104-the-cost-of-a-block.md)), so 5 ms rules out a p99 of 5 ms. These machines cannot show that case, so the spacing stays at 3 ms.
+([104](104-cost-of-a-block.md)), so 5 ms rules out a p99 of 5 ms. These machines cannot show that case, so the spacing stays at 3 ms.
