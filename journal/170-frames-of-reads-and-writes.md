@@ -2,7 +2,7 @@
 
 v0.1.0 sent one message per request, and more when it was late, so an overload outlived its cause ([146](146-overload-and-isolation-baseline.md)). Now a host has
 a small window of frames per lane, and what arrives meanwhile shares the next frame. Every decision lies in `clientcore`, `quorum`, `relay` and `frontend`,
-which have no I/O and run in the simulator ([153](153-request-path-in-the-simulator.md)). The reviews are [161](161-review-of-the-request-path.md) and [173](173-review-of-reconnects.md).
+which have no I/O and run in the simulator ([153](153-request-path-in-the-simulator.md)). The review is [161](161-review-of-the-request-path.md); it predates [171](171-reconnecting-fleet.md).
 
 ## Safety argument
 

@@ -125,7 +125,7 @@ cause is that collection; its time was not recorded. Without that second, series
 The fault proxy carries every peer link in this workload, and the medians without a fault are 1 ms (reads) and 2 ms (writes) above those of `rivenmoor`.
 The rotation beside the silent member took 7 s, and the other 1.1 s.
 
-[The chart](../docs/rivenmoor-faults.svg) shows the first run of series C. Its report was not kept, so the chart was drawn from the printed percentiles and late counts
+[The chart](rivenmoor-faults.svg) shows the first run of series C. Its report was not kept, so the chart was drawn from the printed percentiles and late counts
 per second, with the offered counts of series A, which has the same schedule.
 
 ## Recovery (T9)

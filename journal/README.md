@@ -97,3 +97,10 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [158-naming-the-liar](158-naming-the-liar.md) | Naming a lying member |
 | [160-second-review](160-second-review.md) | A second review of execution, peer messages and revocation |
 | [168-a-shorter-manual](168-a-shorter-manual.md) | A shorter manual |
+| [161-review-of-the-request-path](161-review-of-the-request-path.md) | A review of the request path |
+| [162-verify-once](162-verify-once.md) | A backup's channel stands in for a request's signature |
+| [163-commit-signatures-and-block-spacing](163-commit-signatures-and-block-spacing.md) | COMMIT signatures and the spacing of blocks: both unchanged |
+| [166-review-of-changed-fault-tests](166-review-of-changed-fault-tests.md) | Review of the changed fault tests, and the causes of flaky ones |
+| [170-frames-of-reads-and-writes](170-frames-of-reads-and-writes.md) | Frames of reads and writes |
+| [171-reconnecting-fleet](171-reconnecting-fleet.md) | A fleet that reconnects into an overload |
+| [172-figures-of-the-new-request-path](172-figures-of-the-new-request-path.md) | Figures of the new request path |
