@@ -57,9 +57,11 @@ func (c *Cluster) WaitUntilExecuted(sequence uint64, members ...int) {
 func (c *Cluster) WaitForCheckpoints(count uint64, members ...int) {
 	c.t.Helper()
 	before := c.GetStatus().Members
-	c.WaitForMembers(fmt.Sprintf("%d more checkpoints", count), members, func(member int, status client.MemberStatus) bool {
-		return CountNotices(status, node.NoticeCheckpointSaved) >= CountNotices(before[member], node.NoticeCheckpointSaved)+count
-	})
+	for index := range count { // An idle cluster makes one block per second, so each checkpoint needs a timeout of its own.
+		c.WaitForMembers(fmt.Sprintf("checkpoint %d of %d", index+1, count), members, func(member int, status client.MemberStatus) bool {
+			return CountNotices(status, node.NoticeCheckpointSaved) > CountNotices(before[member], node.NoticeCheckpointSaved)+index
+		})
+	}
 }
 
 // CountNotices returns how often a replica has reported an event since it started.
