@@ -31,7 +31,7 @@ const (
 )
 
 // spareFrames widens a window while its frames are fast, so that a light load never waits.
-var spareFrames = [laneKindCount]int{smallReads: 1, bulkReads: 3, keyChecks: 1, commands: 3, companyWrites: 3}
+var spareFrames = [laneKindCount]int{smallReads: 1, bulkReads: 3, keyChecks: 1, commands: 7, companyWrites: 3}
 
 // getSizeClass returns the lane of reads whose selector and frame numbers a lane of reads uses.
 func (k laneKind) getSizeClass() laneKind {
@@ -170,7 +170,7 @@ func (o *Operation) takeOperation(byteCount int) {
 
 func (h *Host) getWindow(current *lane) int {
 	window := 1 + int(h.roundTrip/frameSpacing)
-	if !current.isCongested {
+	if !current.isCongested || current.kind == commands { // Commands share no frame, so a smaller window saves no work.
 		window += spareFrames[current.kind]
 	}
 	if current.kind == bulkReads { // Their replies must fit the replica's send queue.

@@ -38,6 +38,16 @@ func TestWindowShrinksWhileFramesAreSlow(t *testing.T) {
 	}
 }
 
+func TestWindowOfCommandsDoesNotShrink(t *testing.T) {
+	f := newFixture(t, localRoundTrip)
+	f.delayReplies(100 * time.Millisecond)
+	f.requireSuccess(f.startRevocation("unused"))
+	f.sent = nil
+	revocations := f.startRepeatedly(10, 0, func() *request { return f.startRevocation("unused") })
+	require.Len(t, f.listWriteFrames(), 8)
+	f.requireSuccess(revocations...)
+}
+
 func TestWindowCoversWideAreaRoundTrip(t *testing.T) {
 	const roundTrip = 50 * time.Millisecond
 	f := newFixture(t, roundTrip)

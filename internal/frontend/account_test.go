@@ -120,3 +120,16 @@ func TestRateOfWorkloadsLimitsNeitherOperatorsNorOtherCompanies(t *testing.T) {
 	f.now = f.now.Add(time.Second)
 	client.requireValue()
 }
+
+func TestOperatorRevokesWhileRateIsExhausted(t *testing.T) {
+	f := newFixture(t)
+	operator := f.Companies[0].Operator
+	client, exhausted := f.connectClient(operator), rate.NewLimiter(1, 1)
+	require.True(t, exhausted.AllowN(f.now, 1))
+	f.server.rates.companies[0].operators.Store(exhausted)
+	client.sendMessage(wrapWrite(f.signRequest(operator, buildPut([]byte(testValue)))))
+	client.requireRefusal(reasonRateLimited)
+	revoke := &wire.Revoke{Target: &wire.Revoke_Id{Id: "spiffe://org1.example/stolen"}}
+	client.sendMessage(wrapWrite(f.signRequest(operator, &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: revoke}})))
+	require.Len(t, f.submitted, 1)
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -113,6 +114,10 @@ func (c *Connection) chargeWrites(admission node.Admission, now time.Time) error
 		if isRevoked, err := c.server.isReaderRevoked(payer); err != nil || isRevoked {
 			return cmp.Or(err, ErrNoSession)
 		}
+	}
+	// A stolen key that exhausts the operators' rate must not keep them from revoking it.
+	if payer.Role == pki.RoleOperator && admission.Request.IsRevocation() {
+		return nil
 	}
 	return c.server.ChargeRequest(payer, len(admission.Request.Writes), now)
 }

@@ -70,6 +70,8 @@ type executor struct {
 	accounts             []*companyAccount
 	auditChains          []*auditChain
 	checkpointRequesters []int
+	// freeRevokers holds the public keys that takeFreeRevocation has admitted in this block.
+	freeRevokers []string
 	// These outlive the block, by different times.
 	resultBytes, auditBytes sharedBuffer
 

@@ -204,6 +204,17 @@ func (e *executor) startMeter(requestBytes int, operations []*wire.Operation) (m
 	return meter, *meter.refillTimeNs <= e.head.TimeNs+int64(workBurstDuration)
 }
 
+// takeFreeRevocation lets each operator key make one revocation per block while the token bucket is in debt.
+// A stolen operator or issuer key shares that bucket with the operator that revokes it.
+func (e *executor) takeFreeRevocation(operations []*wire.Operation) bool {
+	key := string(e.signer.PublicKey)
+	if e.hasOriginalRules || e.signer.Role != pki.RoleOperator || len(operations) != 1 || operations[0].GetRevoke() == nil || slices.Contains(e.freeRevokers, key) {
+		return false
+	}
+	e.freeRevokers = append(e.freeRevokers, key)
+	return true
+}
+
 func (m *transactionMeter) getExcessWork() int64 { return m.executor.writes.workCount - m.freeWorkEnd }
 
 func (m *transactionMeter) getDecodingWork() int64 {

@@ -120,3 +120,31 @@ func TestCertificatesOfSignersTakeBoundedSpace(t *testing.T) {
 	f.requireWrite(wire.Code_CODE_DENIED, f.issueKey(1, pki.RoleWorkload, name), buildPurge(testKey))
 	require.Equal(t, recordCount+1, f.countRecords(tableSigner), "expired records free their space")
 }
+
+func TestStolenKeyInDebtCannotPreventItsRevocation(t *testing.T) {
+	for _, role := range []pki.Role{pki.RoleOperator, pki.RoleIssuer} {
+		f := newFixture(t)
+		stolen := f.issueKey(0, role, "stolen")
+		buildRevocations := func(first, count int) (operations []*wire.Operation) {
+			for index := range count {
+				operations = append(operations, buildRevokeID(fmt.Sprintf("spiffe://org1.example/unused-%d", first+index)))
+			}
+			return operations
+		}
+		const floodCount, revocationCount = 32, 128
+		var requests []*operation.Request
+		for index := range floodCount {
+			requests = append(requests, f.signTransaction(stolen, buildRevocations(index*revocationCount, revocationCount)...))
+		}
+		for index := range 2 {
+			requests = append(requests, f.signTransaction(stolen, buildRevocations(floodCount*revocationCount+index, 1)...))
+		}
+		requests = append(requests, f.signTransaction(f.owner, buildPut(testKey, "value")), f.signTransaction(f.owner, buildRevokeFingerprint(stolen.Identity.Fingerprints[0])))
+		results := f.executeBlock(requests...)[floodCount-1:]
+		require.Equal(t, wire.Code_CODE_RATE_LIMITED, results[0].Code)
+		require.Equal(t, role == pki.RoleOperator, results[1].Code == wire.Code_CODE_OK)
+		require.Equal(t, wire.Code_CODE_RATE_LIMITED, results[2].Code, "a key has one free revocation per block")
+		require.Equal(t, wire.Code_CODE_RATE_LIMITED, results[3].Code)
+		require.Equal(t, wire.Code_CODE_OK, results[4].Code)
+	}
+}

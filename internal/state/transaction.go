@@ -36,10 +36,11 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 		return &wire.Result{Code: wire.Code_CODE_INVALID}
 	}
 	meter, isAllowed := e.startMeter(len(encoded), transaction.Operations)
-	if !isAllowed {
+	if isAllowed {
+		defer meter.chargeWork()
+	} else if !e.takeFreeRevocation(transaction.Operations) {
 		return &wire.Result{Code: wire.Code_CODE_RATE_LIMITED}
 	}
-	defer meter.chargeWork()
 	cache, changeCount, hasAdmissionChanged := e.cache, len(e.changes), e.hasAdmissionChanged
 	e.transactionState = transactionState{}
 	savepoint := e.writes.batch.GetSavepoint()
