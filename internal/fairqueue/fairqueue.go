@@ -17,8 +17,9 @@ type Flow[Item any] struct {
 	parent *Flow[Item]
 	share  Share
 	// debt is negative while the flow may spend. It outlives the flow's items.
-	debt    int64
-	hasTurn bool
+	debt     int64
+	hasTurn  bool
+	isPaused bool
 	// entries holds the items, or the child flows that are not empty.
 	entries list.List
 	// position is the flow's entry in its parent.
@@ -31,7 +32,7 @@ type Position = *list.Element
 // Attach makes an empty flow a child of parent.
 func (f *Flow[Item]) Attach(parent *Flow[Item], share Share) { f.parent, f.share = parent, share }
 
-// IsEmpty reports whether no item waits in or below the flow.
+// IsEmpty reports whether no item waits in the flow or in a descendant that is not paused.
 func (f *Flow[Item]) IsEmpty() bool { return f.entries.Len() == 0 }
 
 // GetLength returns the number of the flow's own items, or of its children that are not empty.
@@ -50,7 +51,7 @@ func (f *Flow[Item]) PushFront(item Item) Position {
 }
 
 func (f *Flow[Item]) activate() {
-	if f.parent != nil && f.position == nil {
+	if f.parent != nil && f.position == nil && !f.isPaused {
 		f.parent.activate()
 		f.position = f.parent.entries.PushBack(f)
 	}
@@ -58,8 +59,22 @@ func (f *Flow[Item]) activate() {
 
 // Remove takes an item out of the flow that it was pushed to.
 func (f *Flow[Item]) Remove(position Position) {
-	f.entries.Remove(position)
-	if f.parent != nil && f.IsEmpty() {
+	if f.entries.Remove(position); f.IsEmpty() {
+		f.deactivate()
+	}
+}
+
+// SetPaused hides the flow's items from its ancestors while isPaused.
+func (f *Flow[Item]) SetPaused(isPaused bool) {
+	if f.isPaused = isPaused; isPaused {
+		f.deactivate()
+	} else if !f.IsEmpty() {
+		f.activate()
+	}
+}
+
+func (f *Flow[Item]) deactivate() {
+	if f.position != nil {
 		f.parent.Remove(f.position)
 		f.position, f.hasTurn, f.debt = nil, false, max(f.debt, 0) // An idle flow saves no credit.
 	}
@@ -84,6 +99,9 @@ func (f *Flow[Item]) Peek() (Item, Position) {
 		f.entries.MoveToBack(front)
 	}
 }
+
+// GetParent returns nil for a root.
+func (f *Flow[Item]) GetParent() *Flow[Item] { return f.parent }
 
 // Charge adds the cost of a served item to the flow and its ancestors.
 func (f *Flow[Item]) Charge(cost int64) {

@@ -69,6 +69,7 @@ func (i *accountIndex) initialize(jobs *scheduler, connectionLimit int) {
 		for class := range company.flows {
 			company.flows[class].Attach(&jobs.classes[class], companyShare)
 		}
+		jobs.limitBulkJobs(company)
 		for _, group := range []*quotas{&company.workloads, &company.operators} {
 			group.sessions.Limit = 2 * maxSessionsPerIdentity
 			group.pendingBytes.Limit = identitiesPerQuota * maxPendingBytesPerIdentity

@@ -133,7 +133,7 @@ func (s *Server) HandleRelayRequest(channel Sender, encoded []byte, effects *Eff
 	case !job.takeUse() || !c.account.pendingBytes.Acquire(byteCount):
 	default:
 		inlineEffects := effects
-		if job.byteCount = byteCount; !request.IsCheap {
+		if job.byteCount = byteCount; !request.IsCheap || job.frame.IsBulk() {
 			inlineEffects = nil
 		}
 		s.scheduler.submitJob(job, job.getAdmittedFlow(), inlineEffects)

@@ -55,12 +55,40 @@ type scheduler struct {
 	root      jobFlow
 	classes   [jobClassCount]jobFlow
 	idleCount int
+	// bulkLimits is keyed by the companies' flows of the bulk classes.
+	bulkLimits map[*jobFlow]*bulkLimit
+}
+
+// bulkLimit keeps one company's bulk jobs on at most half of the workers. Such a job takes milliseconds and
+// cannot be preempted, so a share of time alone would leave the others' jobs neither a worker nor a core.
+type bulkLimit struct {
+	flows     [2]*jobFlow
+	freeCount int
 }
 
 func (s *scheduler) initialize(config Config) {
 	s.driver, s.runsJobsInline, s.idleCount = config.Driver, config.RunsJobsInline, config.WorkerCount
+	s.bulkLimits = map[*jobFlow]*bulkLimit{}
 	for class := range s.classes {
 		s.classes[class].Attach(&s.root, fairqueue.Share{Quantum: classWeights[class] * timeQuantum, MaxDebt: companyShare.MaxDebt})
+	}
+}
+
+// limitBulkJobs precedes the first job.
+func (s *scheduler) limitBulkJobs(company *companyAccount) {
+	if workerCount := s.idleCount; workerCount > 1 {
+		limit := &bulkLimit{flows: [2]*jobFlow{&company.flows[admittedBulkReads], &company.flows[newBulkReads]}, freeCount: workerCount / 2}
+		s.bulkLimits[limit.flows[0]], s.bulkLimits[limit.flows[1]] = limit, limit
+	}
+}
+
+// addRunningCount takes an identity's flow, and 1 when a job of it starts or -1 when one ends.
+func (s *scheduler) addRunningCount(flow *jobFlow, count int) {
+	if limit := s.bulkLimits[flow.GetParent()]; limit != nil {
+		limit.freeCount -= count
+		for _, limited := range limit.flows {
+			limited.SetPaused(limit.freeCount == 0)
+		}
 	}
 }
 
@@ -111,6 +139,7 @@ func (s *Server) RunNextJob(worker *Worker, now time.Time) bool {
 	if worker.lastFlow != nil {
 		requeueUnfinishedJob(worker.lastFlow, &worker.Effects)
 		worker.lastFlow.Charge(max(1, int64(now.Sub(worker.startTime))))
+		s.scheduler.addRunningCount(worker.lastFlow, -1)
 	}
 	if s.scheduler.root.IsEmpty() {
 		s.scheduler.idleCount++
@@ -120,6 +149,7 @@ func (s *Server) RunNextJob(worker *Worker, now time.Time) bool {
 	}
 	next, position := s.scheduler.root.Peek()
 	next.flow.Remove(position)
+	s.scheduler.addRunningCount(next.flow, 1)
 	s.scheduler.mutex.Unlock()
 	worker.lastFlow, worker.startTime, worker.Now = next.flow, now, now
 	next.run(&worker.Effects)

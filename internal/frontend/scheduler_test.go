@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -146,4 +147,39 @@ func TestOnlyCheapJobRunsInlineAndOnlyIfNoneWaits(t *testing.T) {
 		f.runJobs()
 	}
 	require.Len(t, f.submitted, 1)
+}
+
+// idleDriver starts no worker, so that the test can run several by itself.
+type idleDriver struct{ Driver }
+
+func (idleDriver) StartWorker() {}
+
+type countingJob struct{ runCount int }
+
+func (j *countingJob) run(*Effects) { j.runCount++ }
+
+func TestBulkJobsOfOneCompanyTakeHalfOfTheWorkers(t *testing.T) {
+	config := newFixture(t).server.config
+	config.WorkerCount, config.Driver = 4, idleDriver{}
+	server := NewServer(config, time.Time{})
+	submitJobs := func(member int, class jobClass, count int) *countingJob {
+		submitted := &countingJob{}
+		for range count { // Each has its own identity.
+			server.scheduler.submitJob(submitted, &newAccount("", &server.accounts.companies[member], pki.RoleWorkload).flows[class], nil)
+		}
+		return submitted
+	}
+	// A job occupies its worker until the worker's next call.
+	var workers [4]Worker
+	runNextJob := func(index int) bool { return server.RunNextJob(&workers[index], time.Time{}) }
+	fresh, admitted := submitJobs(0, newBulkReads, 3), submitJobs(0, admittedBulkReads, 3)
+	require.Equal(t, []bool{true, true, false, false}, []bool{runNextJob(0), runNextJob(1), runNextJob(2), runNextJob(3)})
+
+	small, foreign := submitJobs(0, newReads, 1), submitJobs(1, newBulkReads, 1)
+	require.Equal(t, []bool{true, true}, []bool{runNextJob(2), runNextJob(3)})
+	require.Equal(t, []int{1, 1}, []int{small.runCount, foreign.runCount})
+	for range 4 {
+		require.True(t, runNextJob(0))
+	}
+	require.Equal(t, []int{3, 3}, []int{fresh.runCount, admitted.runCount})
 }
