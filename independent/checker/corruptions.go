@@ -240,6 +240,12 @@ func listAccessCorruptions(removalKind string) []corruption {
 			event.Outcome = history.OutcomeOK
 			return slices.ContainsFunc(slices.Collect(c.selectEvents(removalKind)), func(removal *history.Event) bool { return removal.Target == event.Actor && removal.End < event.Start })
 		}},
+		{"change after the removal, without an answer", history.KindAudit, func(c *Checker, event *history.Event) bool {
+			for removal := range c.selectEvents(removalKind) {
+				event.Steps[len(event.Steps)-1].Actor = removal.Target
+			}
+			return true
+		}},
 		newCorruption("writes ordered after the removal", removalKind, isOK, func(event *history.Event) { event.Position.Sequence = 1 }),
 	}
 }

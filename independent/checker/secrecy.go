@@ -46,6 +46,14 @@ func (c *Checker) checkRemoval(verdict *Verdict, removal *history.Event) {
 			verdict.expect(!revealsState(event), event, "answered after the removal at %v", removal.Position)
 		}
 	}
+	// Only the change log shows where a write of unknown outcome took effect.
+	for audit := range c.selectEvents(history.KindAudit) {
+		for _, entry := range audit.Steps {
+			if entry.Actor == removal.Target {
+				verdict.expect(entry.Position.IsBefore(removal.Position), removal, "the change %+v follows it", entry)
+			}
+		}
+	}
 	verdict.expect(hadAccess && wasDenied && hasWatchEnded, removal, "had_access=%t was_denied=%t watch_ended=%t, expected all", hadAccess, wasDenied, hasWatchEnded)
 }
 

@@ -75,6 +75,22 @@ func (r *recorder) sendBurstRequest(ctx context.Context, sender *actor, random *
 	}
 }
 
+// sendDeletes has senders alternate in a steady stream of deletes, which their revocation then divides. A put
+// would fail anyway, because a revocation makes the data key stale.
+func (r *recorder) sendDeletes(ctx context.Context, senders ...*actor) {
+	const callCount, keyStride = 200, snapshotKeyCount / 4
+	var calls sync.WaitGroup
+	for index := range callCount {
+		var steps []history.Step
+		for keyIndex := index; keyIndex < snapshotKeyCount; keyIndex += keyStride {
+			steps = append(steps, history.Step{Key: fmt.Sprint(snapshotPrefix, keyIndex)})
+		}
+		calls.Go(func() { r.writeKeys(ctx, senders[index%len(senders)], "", nil, steps...) })
+		time.Sleep(time.Millisecond)
+	}
+	calls.Wait()
+}
+
 // overloadHosts sends puts at a rising rate, without waiting for results, until a relayed and a direct host
 // have each refused some. It returns the number of refusals.
 func (r *recorder) overloadHosts(ctx context.Context) (int, error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -204,6 +205,10 @@ func (r *recorder) removeAccess(ctx context.Context, index int) error {
 	result, grantErr := r.operators[0].RevokeGrant(ctx, namespace, grantee.session.GetID())
 	r.record(&removal, grantErr, &result)
 	time.Sleep(500 * time.Millisecond) // Each of the two must replace the data key by itself.
+	var deletes sync.WaitGroup
+	defer deletes.Wait()
+	deletes.Go(func() { r.sendDeletes(ctx, revoked, r.burstSenders[index][0]) })
+	time.Sleep(30 * time.Millisecond)
 	revocation := history.Event{Kind: history.KindRevokeWorkload, Target: revoked.name, Start: r.getTime()}
 	result, err := r.operators[revoked.member].RevokeWorkload(ctx, revoked.session.GetID())
 	r.record(&revocation, err, &result)
