@@ -211,7 +211,7 @@ func (h *Host) dispatchLane(current *lane) {
 func (h *Host) recordFrame(current *lane, sendTime, startTime time.Time, isFull, isBusy bool) {
 	// A write takes up to four round trips.
 	floor := 4 * h.roundTrip
-	current.isCongested, current.isBlocked, current.isProbing = h.now.Sub(sendTime) > floor+congestionDelay, false, false
+	current.isCongested, current.isBlocked, current.isProbing = h.hasWaitedInQueue(sendTime), false, false
 	current.overload.recordFrame(h.now, h.now.Sub(sendTime)-floor, h.now.Sub(startTime)-floor, isFull, isBusy, current.outstandingCount)
 	h.budget.recordSuccess()
 	current.overload.countNetworkFrame()

@@ -93,6 +93,9 @@ type link struct {
 	roundTrip time.Duration
 	// ticketTime, while it lies ahead, keeps the member out of relayed frames.
 	ticketTime time.Time
+	// congestionTime is that of the member's last answer to reads that waited in a queue, and busyTime that of
+	// the last one with is_busy.
+	congestionTime, busyTime time.Time
 	// lastErr is the member's last failure, for error messages.
 	lastErr  error
 	counters MemberCounters

@@ -31,7 +31,7 @@ type overloadDetector struct {
 	// hasFlood reports the refusal, since the last frame, of a session with more waiting requests than there are
 	// waiting sessions. Such a frame counts as full, because only the refusals kept it from filling.
 	wasFrameFull, hasFlood bool
-	// wasBusy reports that the last frame waited for the CPU of its relay or of a correct member.
+	// wasBusy reports that the last frame waited for a member's CPU, and that a correct member is busy.
 	wasBusy bool
 	// networkFrameCount is by how many the recent slow frames that were not busy outnumber the busy ones.
 	networkFrameCount int
@@ -66,7 +66,8 @@ func (d *overloadDetector) recordFrame(now time.Time, frameDelay, operationDelay
 // replicas outlast every frame, none completes, and nothing else would tell this overload from a stall.
 func (h *Host) recordExpiredAnswer(member int) {
 	selector := &h.selectors[smallReads]
-	if selector.RecordLatency(h.now, member, minFrameLifetime); selector.GetTimeout() > minFrameLifetime { // Most members are that slow.
+	h.links[member].recordCongestion(h.now, true)
+	if selector.RecordLatency(h.now, member, minFrameLifetime); h.isCorrectMemberBusy() && selector.GetTimeout() > minFrameLifetime { // Most members are that slow.
 		for _, current := range []*lane{h.lanes[smallReads], h.lanes[keyChecks]} {
 			current.overload.recordFrame(h.now, minFrameLifetime, minFrameLifetime, false, true, current.outstandingCount)
 		}

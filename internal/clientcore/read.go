@@ -77,6 +77,7 @@ func (h *Host) StartRead(now time.Time, session *Session, read *Read, isExempt b
 	} else if query.GetGet() != nil && !session.hasLargeValues {
 		kind = smallReads
 	}
+	isExempt = isExempt || query.GetMembership() != nil // It precedes the revocation of a signing key.
 	// A key check is refused whenever a get would be, so an overload keeps the mix of reads and writes.
 	if !isExempt {
 		if err := cmp.Or(h.checkLoad(h.lanes[kind.getSizeClass()], session), h.checkLoad(h.lanes[kind], session)); err != nil {
@@ -178,7 +179,8 @@ func (h *Host) fillReadFrame(frame *readFrame, first *Operation) (open quorum.Me
 	}
 	for next := first; next != nil; next = h.peekOperation(source) {
 		read, byteCount := next.read, next.read.Message.SizeVT()
-		if frame.isFull = len(frame.reads) == maxLength || len(frame.reads) > 0 && len(frame.message.Reads)+byteCount > fullReadFrameBytes; frame.isFull {
+		if len(frame.reads) == maxLength || len(frame.reads) > 0 && len(frame.message.Reads)+byteCount > fullReadFrameBytes {
+			frame.isFull = !source.isProbing // One late relay causes a probe, which says nothing about the load.
 			break
 		}
 		next.takeOperation(byteCount)

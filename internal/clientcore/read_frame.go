@@ -116,6 +116,9 @@ func (f *readFrame) handleReply(h *Host, l *link, message *wire.ReplicaMessage, 
 	if f.replyBytes = max(f.replyBytes, h.messageBytes); message.GetIsBusy() {
 		f.busy.Add(l.member)
 	}
+	if err == nil && h.hasWaitedInQueue(f.sendTime) {
+		l.recordCongestion(h.now, message.IsBusy)
+	}
 	if err == nil && (len(answers) == 0 || f.relay == noRelay && (len(answers) > 1 || int(answers[0].GetMember()) != l.member)) {
 		err = fmt.Errorf("%w: %d answers, expected one of member=%d", quorum.ErrMalformedReply, len(answers), l.member)
 		h.recordRejection(l, err)
@@ -261,7 +264,7 @@ func (h *Host) settleReads(frame *readFrame) (isComplete bool) {
 	// A member skips small reads only after it has filled its answer. Any other skip is a failure to retry.
 	maySkip := frame.lane.kind == bulkReads || usedBytes >= wire.FullAnswerBytes
 	if frame.lane.isProbing = decidedCount == 0 && !h.hasQuorum(frame.round.GetAnsweredMembers()) && frame.relay == noRelay; decidedCount > 0 {
-		h.recordFrame(frame.lane, frame.sendTime, frame.startTime, frame.isFull || skippedCount > 0, frame.relay != noRelay && frame.busy != 0 || frame.busy.GetCount() > h.members.GetFaultCount())
+		h.recordFrame(frame.lane, frame.sendTime, frame.startTime, frame.isFull || skippedCount > 0, frame.relay != noRelay && h.confirmBusyRelay(frame) || frame.busy.GetCount() > h.members.GetFaultCount())
 	}
 	h.completeDecidedReads(frame)
 	for index, read := range slices.Backward(frame.reads) {
