@@ -208,6 +208,7 @@ func (f *fixture) listWriteFrameLengths() (lengths []int) {
 type testLink struct {
 	fixture  *fixture
 	member   int
+	exporter []byte
 	replica  *replicatest.Connection
 	isClosed bool
 }
@@ -218,7 +219,7 @@ func (f *fixture) connectMember(dial clientcore.Dial) {
 		return
 	}
 	link, exporter := &testLink{fixture: f, member: dial.Member}, fmt.Append(nil, "exporter ", f.dialCount)
-	f.links[dial.Member], link.replica = link, f.Replicas[dial.Member].Accept(exporter, link.deliverReply)
+	f.links[dial.Member], link.exporter, link.replica = link, exporter, f.Replicas[dial.Member].Accept(exporter, link.deliverReply)
 	require.NoError(f.t, f.host.HandleConnected(f.now, dial.Member, clientcore.Connection{Sender: link, Exporter: exporter, Members: dial.Members, RoundTrip: f.roundTrip}))
 }
 

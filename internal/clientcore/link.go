@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/rivenmoor/heptad/internal/channel"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/quorum"
@@ -21,6 +23,9 @@ const (
 	pingTimeout = 3 * time.Second
 	// cachedChainCount covers a member's channel key and signing key, before and after a rotation.
 	cachedChainCount = 4
+	// All of a host's requests wait while it verifies a binding. A correct member sends a few per change of its keys.
+	bindingsPerSecond = 32
+	bindingBurstCount = 64
 )
 
 // The high bits of a request ID tell what a reply is for, even if its request is forgotten.
@@ -80,9 +85,10 @@ type connection struct {
 
 // link is the connection to one member, over all its reconnects.
 type link struct {
-	member int
-	chains *membership.ChainCache
-	conn   *connection // Nil unless connected.
+	member         int
+	chains         *membership.ChainCache
+	conn           *connection // Nil unless connected.
+	bindingLimiter *rate.Limiter
 	// isActive lasts from a Dial to HandleDisconnected.
 	isActive    bool
 	redialDelay time.Duration

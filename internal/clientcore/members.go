@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
+	"golang.org/x/time/rate"
+
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -12,7 +14,7 @@ import (
 func (h *Host) setMembers(members *membership.MemberList) {
 	h.members = members
 	for member := len(h.links); member < members.GetMemberCount(); member++ {
-		h.links = append(h.links, &link{member: member})
+		h.links = append(h.links, &link{member: member, bindingLimiter: rate.NewLimiter(bindingsPerSecond, bindingBurstCount)})
 	}
 	for _, l := range h.links {
 		l.chains = members.NewChainCache(cachedChainCount)

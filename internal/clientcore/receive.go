@@ -11,6 +11,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// maxEpochBytes is three times the size of an epoch record with wire.MaxMemberCount members.
+const maxEpochBytes = 16 << 10
+
 var errUnbound = errors.New("the channel has no unexpired binding")
 
 // refusalError is one replica's unsigned refusal.
@@ -46,6 +49,9 @@ func (h *Host) HandleMessage(now time.Time, member int, message *wire.ReplicaMes
 	case *wire.ReplicaMessage_NextBinding:
 		return h.handleBinding(l, body.NextBinding)
 	case *wire.ReplicaMessage_Epoch:
+		if len(body.Epoch) > maxEpochBytes {
+			return fmt.Errorf("%w: %d bytes, limit %d", membership.ErrInvalidEpoch, len(body.Epoch), maxEpochBytes)
+		}
 		copy(conn.epochs[1:], conn.epochs[:])
 		conn.epochs[0], _ = h.DecodeEpoch(body.Epoch) // Replies that name a nil record do not count (R3).
 	case *wire.ReplicaMessage_MemberListUpdate:
@@ -100,6 +106,9 @@ func (h *Host) handleBinding(l *link, encoded *wire.Binding) error {
 }
 
 func (h *Host) verifyBinding(l *link, encoded *wire.Binding) (*membership.Binding, error) {
+	if !l.bindingLimiter.AllowN(h.now, 1) {
+		return nil, fmt.Errorf("the replica sends more than %d bindings per second", bindingsPerSecond)
+	}
 	binding, err := membership.VerifyRebinding(l.chains, l.conn.binding, h.config.ClusterID, l.conn.Exporter, encoded, h.now)
 	if err == nil && binding.Member != l.member {
 		return nil, fmt.Errorf("%w: member=%d, expected %d", membership.ErrInvalidBinding, binding.Member, l.member)
