@@ -3,7 +3,7 @@ package state
 // These constants are part of the replicated rules.
 const (
 	// Decoding a namespace of less work costs little more than the operation that needs it.
-	minMemoizedWork = 128
+	minMemoizedWork = 16
 	// freeDecodingWork applies to each company in each block, and to each query. Whether a replica really decodes a namespace depends
 	// on its cache, so this is far more than ordinary use needs.
 	freeDecodingWork = 30_000
@@ -50,6 +50,14 @@ func (r *recordReader) loadNamespaceAccess(name string) *namespaceAccess {
 	}
 	memo.entries[name] = memoizedNamespace{access: entry.access, cache: r.cache}
 	return entry.access
+}
+
+// reset keeps a small map, which spares the next query an allocation.
+func (m *namespaceMemo) reset() {
+	if m.workCount = 0; len(m.entries) > 1 {
+		m.entries = nil
+	}
+	clear(m.entries)
 }
 
 // invalidateEntry follows each write of a namespace's record, and the rollback of one.

@@ -145,3 +145,26 @@ func TestQueryDecodesLargeNamespacesOnceAndOnlySoMany(t *testing.T) {
 		}
 	}
 }
+
+func TestDecodingOfManyMediumNamespacesIsLimited(t *testing.T) {
+	const namespaceCount, blockCount = 300, 32 // 121 units of work each.
+	f := newFixture(t)
+	commitments, conditions := &wire.CommitmentsQuery{}, []*wire.Operation{}
+	for namespaceIndex := range namespaceCount {
+		name := fmt.Sprint("org1/medium-", namespaceIndex)
+		f.applyInBatches(1+blockCount, 1+blockCount, func(index int) *wire.Operation {
+			if index == 0 {
+				return buildCreateNamespace(name)
+			}
+			block := buildSetBlock(fmt.Sprintf("spiffe://org1.example/%0200d/%0200d", 0, index), true)
+			block.GetSetBlock().Namespace = name
+			return block
+		})
+		commitments.Namespaces, commitments.Versions = append(commitments.Namespaces, name), append(commitments.Versions, 1)
+		conditions = append(conditions, wrapCondition(&wire.Condition{Key: name + "/key"}))
+	}
+	result, _ := f.readAt(f.issueKey(1, pki.RoleWorkload, "ungranted"), &wire.Query{Kind: &wire.Query_Commitments{Commitments: commitments}}, mvcc.Latest)
+	actual := []wire.Code{result.Code, f.executeBlock(f.signTransaction(f.owner, conditions...))[0].Code}
+	require.Equal(t, []wire.Code{wire.Code_CODE_LIMIT_EXCEEDED, wire.Code_CODE_TOO_MUCH_WORK}, actual)
+	f.applyOperations(conditions[:namespaceCount/2]...)
+}

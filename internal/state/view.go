@@ -47,7 +47,8 @@ func (m *Machine) acquireView(sequence uint64) (*stateView, error) {
 func (s *stateView) release() {
 	s.view.Release()
 	s.ownScratch.reset()
-	s.recordReader, s.latest, s.evaluator, s.ownMemo = recordReader{}, nil, queryEvaluator{}, namespaceMemo{}
+	s.ownMemo.reset()
+	s.recordReader, s.latest, s.evaluator = recordReader{}, nil, queryEvaluator{}
 	stateViewPool.Put(s)
 }
 
