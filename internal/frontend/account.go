@@ -22,11 +22,13 @@ const (
 	// maxWaitingWriteBytesPerIdentity is below its share of the request queue, so a write that would not fit is not verified.
 	maxWaitingWriteBytesPerIdentity = 14 << 20
 	refusedBytesPerSecond           = 16 << 20
-	maxSubscriptionBytesPerCompany  = 64 << 20
+	maxSubscriptionBytesPerIdentity = 32 << 20
+	// maxRelayedBytesPerIdentity bounds what precedes the frames of others on each relay link.
+	maxRelayedBytesPerIdentity = 1 << 20
 )
 
 // quotas bounds the memory of an identity, or of a company's workloads or operators.
-type quotas struct{ sessions, pendingBytes, waitingWriteBytes Quota }
+type quotas struct{ sessions, pendingBytes, waitingWriteBytes, relayedBytes, bufferedBytes, subscriptionBytes Quota }
 
 // account pays for the connections whose first session has one identity. Hosts are free to create, so
 // they have no share of their own.
@@ -44,7 +46,6 @@ type companyAccount struct {
 	// Workloads cannot exhaust the memory of the operators who would revoke them.
 	workloads, operators quotas
 	refusedBytes         *rate.Limiter
-	subscriptionBytes    Quota
 	reservedCount        int // Its connections that count against its own part of the limit.
 }
 
@@ -74,9 +75,11 @@ func (i *accountIndex) initialize(jobs *scheduler, connectionLimit int) {
 			group.sessions.Limit = 2 * maxSessionsPerIdentity
 			group.pendingBytes.Limit = identitiesPerQuota * maxPendingBytesPerIdentity
 			group.waitingWriteBytes.Limit = 2 * maxWaitingWriteBytesPerIdentity
+			group.relayedBytes.Limit = 2 * maxRelayedBytesPerIdentity
+			group.bufferedBytes.Limit = 2 * maxBufferedBytesPerIdentity
+			group.subscriptionBytes.Limit = 2 * maxSubscriptionBytesPerIdentity
 		}
 		company.refusedBytes = rate.NewLimiter(refusedBytesPerSecond, 2*wire.MaxClientMessageBytes)
-		company.subscriptionBytes.Limit = maxSubscriptionBytesPerCompany
 	}
 	i.anonymous = newAccount("", &i.companies[wire.MaxMemberCount], pki.RoleWorkload)
 }
@@ -93,6 +96,9 @@ func newAccount(id string, company *companyAccount, role pki.Role) *account {
 	created.sessions = Quota{Limit: maxSessionsPerIdentity, Parent: &group.sessions}
 	created.pendingBytes = Quota{Limit: maxPendingBytesPerIdentity, Parent: &group.pendingBytes}
 	created.waitingWriteBytes = Quota{Limit: maxWaitingWriteBytesPerIdentity, Parent: &group.waitingWriteBytes}
+	created.relayedBytes = Quota{Limit: maxRelayedBytesPerIdentity, Parent: &group.relayedBytes}
+	created.bufferedBytes = Quota{Limit: maxBufferedBytesPerIdentity, Parent: &group.bufferedBytes}
+	created.subscriptionBytes = Quota{Limit: maxSubscriptionBytesPerIdentity, Parent: &group.subscriptionBytes}
 	return created
 }
 

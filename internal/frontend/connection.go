@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/channel"
 	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -168,6 +170,10 @@ func (j *messageJob) run(effects *Effects) {
 	if err == nil {
 		err = j.handleBody(effects)
 	}
+	if errors.Is(err, state.ErrAdmissionUnfinished) {
+		effects.unfinishedJob = j
+		return
+	}
 	if err != nil {
 		c.QueueRefusal(j.message.RequestId, err, effects)
 	}
@@ -248,8 +254,22 @@ func (c *Connection) GetIdentity(session uint32, now time.Time) *membership.Iden
 	return identity
 }
 
-// GetSubscriptionQuota returns that of the connection's company.
-func (c *Connection) GetSubscriptionQuota() *Quota { return &c.account.company.subscriptionBytes }
+// GetSubscriptionQuota returns that of the connection's identity.
+func (c *Connection) GetSubscriptionQuota() *Quota { return &c.account.subscriptionBytes }
+
+// clientJob runs one turn of a Client's work, and reports whether it needs another.
+type clientJob func(effects *Effects) (isUnfinished bool)
+
+func (j clientJob) run(effects *Effects) {
+	if j(effects) {
+		effects.unfinishedJob = j
+	}
+}
+
+// SubmitJob has workers call runTurn, in the share of the connection's identity, until it returns false.
+func (c *Connection) SubmitJob(runTurn func(effects *Effects) (isUnfinished bool)) {
+	c.server.scheduler.submitJob(clientJob(runTurn), &c.account.flows[otherRequests], nil)
+}
 
 // QueueMessage queues a message that needs no binding.
 func (c *Connection) QueueMessage(message *wire.ReplicaMessage, effects *Effects) {
@@ -258,6 +278,9 @@ func (c *Connection) QueueMessage(message *wire.ReplicaMessage, effects *Effects
 
 // QueueRefusal queues the reason for which a request gets no other reply.
 func (c *Connection) QueueRefusal(requestID uint64, cause error, effects *Effects) {
+	if errors.Is(cause, ErrOverloaded) {
+		c.server.shortage.recordRefusal(effects.Now)
+	}
 	refusal := buildRefusal(cause)
 	c.server.config.Driver.RecordRefusal(refusal.Reason, cause)
 	c.QueueMessage(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_Refusal{Refusal: refusal}}, effects)

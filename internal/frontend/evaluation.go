@@ -16,8 +16,15 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// namespaceWorkPerTurn covers a few of the largest namespaces, which each read may have to decode again.
-const namespaceWorkPerTurn = 8 << 10
+// A unit of work is about a microsecond. A get counts only its namespace, if that is large.
+const (
+	// maxTurnWork covers a few of the largest namespaces, which each read may have to decode again.
+	maxTurnWork = 8 << 10
+	// queryBytesPerWork converts the share of an answer that any other query takes.
+	queryBytesPerWork = 2
+	// maxCheapWork bounds a frame that members may evaluate ahead of all later ones on the relay's link.
+	maxCheapWork = 1 << 10
+)
 
 // errTurnEnded reports an evaluation that must be continued in a later job.
 var errTurnEnded = errors.New("the evaluation has used its turn")
@@ -30,7 +37,9 @@ type evaluator struct {
 	sequence   uint64
 	answer     *wire.FrameAnswer
 	// usedBytes counts all work that was done, whether or not a result shows it.
-	usedBytes int
+	usedBytes  int
+	workCount  int64
+	hasWatches bool
 	// watches is the read in progress, if it is one of watches.
 	watches *watchProgress
 
@@ -39,7 +48,7 @@ type evaluator struct {
 	charges        rateCharges
 	admittedReader *membership.Identity
 	turnWatchCount int
-	turnWork       int64
+	turnStartWork  int64
 
 	decoder wire.ReadDecoder
 	reads   [][]byte
@@ -69,7 +78,7 @@ func (c *Connection) startEvaluation(frame *wire.ReadFrame, epoch *membership.Ep
 
 // runTurn returns the answer, errTurnEnded, or node.ErrReadHeld if the epoch is ending.
 func (e *evaluator) runTurn(now time.Time) (*wire.FrameAnswer, error) {
-	e.now, e.admittedReader, e.turnWatchCount, e.turnWork = now, nil, 0, 0
+	e.now, e.admittedReader, e.turnWatchCount, e.turnStartWork = now, nil, 0, e.workCount
 	defer e.charges.settle(now)
 	s, answer := e.connection.server, e.answer
 	for position := len(e.results); position < answer.GetStatementCount(); position++ {
@@ -110,7 +119,7 @@ func (e *evaluator) release() {
 	clear(e.reads)
 	clear(e.results)
 	e.connection, e.frame, e.epoch, e.answer, e.watches, e.admittedReader = nil, nil, nil, nil, nil, nil
-	e.usedBytes, e.reads, e.results = 0, e.reads[:0], e.results[:0]
+	e.usedBytes, e.workCount, e.hasWatches, e.reads, e.results = 0, 0, false, e.reads[:0], e.results[:0]
 	evaluators.Put(e)
 }
 
@@ -118,7 +127,7 @@ func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
 	if e.watches != nil {
 		return e.continueWatches()
 	}
-	if e.turnWork >= namespaceWorkPerTurn {
+	if e.workCount-e.turnStartWork >= maxTurnWork {
 		return nil, errTurnEnded
 	}
 	read, err := e.decoder.Decode(encoded)
@@ -128,7 +137,9 @@ func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
 	case (read.Query == nil) == (len(read.WatchReads) == 0):
 		return nil, fmt.Errorf("%w: expected either a query or watch_reads", ErrInvalidMessage)
 	}
+	initialBytes := e.usedBytes
 	if e.usedBytes += operation.ComputeReservedBytes(read); read.Query == nil {
+		e.hasWatches = true
 		return e.startWatches(read)
 	}
 	reader := e.connection.GetIdentity(read.Session, e.now)
@@ -136,6 +147,9 @@ func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
 		return nil, ErrNoSession
 	}
 	answer, err := e.runQuery(reader, read.Query, operation.ComputeQueryCost(read.Query), e.frame.IncludesResults)
+	if read.Query.GetGet() == nil {
+		e.workCount += int64(e.usedBytes-initialBytes) / queryBytesPerWork
+	}
 	if err == nil && !answer.IsReaderRevoked {
 		e.connection.server.config.Driver.RecordRead(e.now, reader, read.Query, answer)
 	}
@@ -150,7 +164,7 @@ func (e *evaluator) runQuery(reader *membership.Identity, query *wire.Query, cos
 		return nil, ErrRateLimited
 	}
 	answer, err := s.node.Read(reader, query, e.sequence, includesResult)
-	e.turnWork += answer.GetNamespaceWork()
+	e.workCount += answer.GetNamespaceWork()
 	if e.usedBytes += int(answer.GetEvaluatedBytes()); err != nil {
 		return nil, err
 	}

@@ -211,6 +211,7 @@ func (f *fixture) requireIdle() {
 		company := &f.server.accounts.companies[index]
 		for _, group := range []*quotas{&company.workloads, &company.operators} {
 			require.Zero(f.t, group.pendingBytes.used.Load(), "pending bytes of member %d", index)
+			require.Zero(f.t, group.relayedBytes.used.Load(), "relayed bytes of member %d", index)
 			require.Zero(f.t, group.waitingWriteBytes.used.Load(), "waiting writes of member %d", index)
 		}
 	}
@@ -226,10 +227,11 @@ type testSender struct {
 	isClosed    bool
 }
 
-func (s *testSender) Flush()              {}
-func (s *testSender) FlushLater()         {}
-func (s *testSender) GetQueuedBytes() int { return s.unreadBytes }
-func (s *testSender) Close()              { s.isClosed = true }
+func (s *testSender) Flush()                {}
+func (s *testSender) FlushLater()           {}
+func (s *testSender) GetQueuedBytes() int   { return s.unreadBytes }
+func (s *testSender) GetBufferedBytes() int { return s.unreadBytes }
+func (s *testSender) Close()                { s.isClosed = true }
 
 func (s *testSender) Queue(messages ...wire.Encodable) error {
 	if s.isClosed {

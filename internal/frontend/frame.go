@@ -47,6 +47,7 @@ type frameJob struct {
 
 	// evaluator is nil except between the turns of an evaluation.
 	evaluator  *evaluator
+	isCostly   bool // Of the latest evaluation.
 	hasUse     bool
 	expiryTime time.Time // Zero until the frame is held.
 	// epoch is that of the latest answer. For a relayed frame, relayState.mutex guards it.
@@ -101,6 +102,7 @@ func (j *frameJob) computeAnswer(now time.Time) (answer *wire.FrameAnswer, err e
 		}
 	}
 	if answer, err = j.evaluator.runTurn(now); !errors.Is(err, errTurnEnded) {
+		j.isCostly = j.evaluator.hasWatches || j.evaluator.workCount > maxCheapWork
 		j.evaluator.release()
 		j.evaluator = nil
 	}

@@ -15,6 +15,11 @@ const (
 	MaxRelayResponseBytes = wire.MaxFrameLength*(wire.StatementSize+1) + 1<<10
 )
 
+// relayRequestOverheadBytes is about the size of a request to a member apart from its reads.
+const relayRequestOverheadBytes = 128
+
+func (j *frameJob) getRelayedBytes() int { return len(j.frame.Reads) + relayRequestOverheadBytes }
+
 // relayState connects the relay's core with connections and jobs.
 type relayState struct {
 	mutex sync.Mutex
@@ -31,8 +36,13 @@ func (s *Server) startRelay(job *frameJob, answer *wire.FrameAnswer, effects *Ef
 		return
 	}
 	job.byteCount += len(answer.Results)
+	if !job.connection.account.relayedBytes.Acquire(job.getRelayedBytes()) {
+		job.replyToClient([]*wire.FrameAnswer{answer}, nil, effects) // The client asks the others directly.
+		return
+	}
+	frame := relay.Frame{Message: job.frame, OwnAnswer: answer, Members: job.epoch.MemberList, Company: job.connection.firstIdentity.Member, IsCostly: job.isCostly, Owner: job}
 	s.relay.mutex.Lock()
-	s.relay.core.StartFrame(effects.Now, relay.Frame{Message: job.frame, OwnAnswer: answer, Members: job.epoch.MemberList, Owner: job}, &effects.relay)
+	s.relay.core.StartFrame(effects.Now, frame, &effects.relay)
 	s.unlockRelay(effects)
 }
 
@@ -62,7 +72,9 @@ func (s *Server) unlockRelay(effects *Effects) {
 	}
 	state.mutex.Unlock()
 	for _, completion := range pending.Completions {
-		completion.Owner.(*frameJob).replyToClient(completion.Answers, nil, effects)
+		job := completion.Owner.(*frameJob)
+		job.connection.account.relayedBytes.Release(job.getRelayedBytes())
+		job.replyToClient(completion.Answers, nil, effects)
 	}
 	clear(pending.Requests)
 	clear(pending.Completions)

@@ -57,6 +57,7 @@ type Sender interface {
 	Flush()
 	FlushLater()
 	GetQueuedBytes() int
+	GetBufferedBytes() int
 	Close()
 }
 
@@ -127,6 +128,7 @@ type Server struct {
 	isLeaving         atomic.Bool
 	scheduler         scheduler
 	accounts          accountIndex
+	shortage          shortageState
 	rates             requestRates
 	held              heldFrames
 	writes            writeTracker
@@ -167,5 +169,7 @@ func (s *Server) HandleTick(effects *Effects) {
 	s.HandleReadStateChange(effects.Now)
 	s.expireWaiters(effects)
 	s.updateRates(effects.Now)
+	s.closeBufferingConnections()
+	s.closeRevokedConnections(effects.Now)
 	s.accounts.removeIdleAccounts()
 }

@@ -75,6 +75,9 @@ func (c *Connection) resumeSession(members *membership.MemberList, message *wire
 
 func (c *Connection) addSession(requestID uint64, message *wire.OpenSession, identity *membership.Identity, token []byte, effects *Effects) error {
 	if c.firstIdentity == nil {
+		if err := c.server.checkAccountHolder(identity, effects.Now); err != nil {
+			return err
+		}
 		c.memberListVersion.Store(message.MemberListVersion)
 		if err := c.joinAccount(identity); err != nil {
 			return err

@@ -64,7 +64,7 @@ func (c *Connection) handleWrite(waiter writeWaiter, encoded []byte, effects *Ef
 	if result.block != nil {
 		return waiter.queueReply(result, effects)
 	}
-	if err != nil && !errors.Is(err, state.ErrUnknownSigner) {
+	if err != nil && !errors.Is(err, state.ErrUnknownSigner) && !errors.Is(err, state.ErrAdmissionUnfinished) {
 		c.chargeRefusedBytes(len(encoded), effects.Now)
 	}
 	return err

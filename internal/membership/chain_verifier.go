@@ -45,6 +45,11 @@ func (c *ChainCache) VerifyChain(chain *wire.CertificateChain, now time.Time, ro
 	return identity, err
 }
 
+// HasChain reports whether the cache holds a verdict on chain.
+func (c *ChainCache) HasChain(chain *wire.CertificateChain) bool {
+	return c.identities.Contains(ComputeChainDigest(chain))
+}
+
 // ComputeChainDigest identifies the certificates of a chain.
 func ComputeChainDigest(chain *wire.CertificateChain) wire.Digest {
 	return wire.ComputeDigest(chainDomain, wire.Encode(CopyChain(chain)))

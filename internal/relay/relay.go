@@ -7,7 +7,7 @@
 package relay
 
 import (
-	"container/list"
+	"container/heap"
 	"fmt"
 	"maps"
 	"slices"
@@ -26,6 +26,7 @@ const (
 	// A frame is cheap up to cheapReadCount reads and cheapResultBytes.
 	cheapReadCount   = 16
 	cheapResultBytes = 32 << 10
+	selectorCount    = 2 * wire.MaxMemberCount
 )
 
 // Frame is a client's frame with tickets, and the relay's own answer to it.
@@ -33,6 +34,10 @@ type Frame struct {
 	Message   *wire.ReadFrame
 	OwnAnswer *wire.FrameAnswer
 	Members   *membership.MemberList
+	// Company is the member index of the client's company.
+	Company int
+	// IsCostly reports that OwnAnswer took more work than its size shows.
+	IsCostly bool
 	// Owner identifies the frame to the caller.
 	Owner any
 }
@@ -68,29 +73,33 @@ type round struct {
 	// firstAsked are blamed if the frame needs others.
 	firstAsked, asked quorum.MemberSet
 	lateCount         int
-	// position is the round's entry in Relay.timers.
-	position *list.Element
+	// timerIndex is the round's index in Relay.timers.
+	timerIndex int
 }
-
-func (r *round) getTimerIndex() int { return 2*r.lateCount + int(r.handle%2) }
 
 // Relay holds the frames in progress. The caller bounds their number.
 type Relay struct {
 	self      int
 	startTime time.Time
-	// selectors holds the one for small frames, and the one for bulk frames, whose handles are odd.
-	selectors  [2]quorum.Selector
-	connected  quorum.MemberSet
-	rounds     map[uint64]*round
-	lastHandle uint64
-	// timers holds the rounds by kind and by how often they were late, each list in about the order of their deadlines.
-	timers      [2 * maxLateCount]list.List
-	spareRounds []*round
+	// selectors holds two per company: for small frames, and for bulk frames. A client can make correct members
+	// decline or delay its frames, which must not affect other companies. A handle modulo selectorCount is an index.
+	selectors [selectorCount]quorum.Selector
+	// pendingCounts holds each member's unanswered requests for the small frames of all companies.
+	pendingCounts [wire.MaxMemberCount]int
+	connected     quorum.MemberSet
+	rounds        map[uint64]*round
+	lastHandle    uint64
+	timers        timerHeap
+	spareRounds   []*round
 }
 
 // New returns a relay without connections.
 func New(self int, now time.Time) *Relay {
-	return &Relay{self: self, startTime: now, selectors: [2]quorum.Selector{{MinTimeout: minTimeout}, {MinTimeout: minTimeout * quorum.BulkTimeoutFactor}}, rounds: map[uint64]*round{}}
+	r := &Relay{self: self, startTime: now, rounds: map[uint64]*round{}}
+	for company := range wire.MaxMemberCount {
+		r.selectors[2*company].MinTimeout, r.selectors[2*company+1].MinTimeout = minTimeout, minTimeout*quorum.BulkTimeoutFactor
+	}
+	return r
 }
 
 // CheckTickets returns why a frame cannot be relayed.
@@ -109,9 +118,10 @@ func (r *Relay) StartFrame(now time.Time, frame Frame, effects *Effects) {
 	}
 	r.lastHandle++
 	readCount, memberCount := frame.OwnAnswer.GetStatementCount(), frame.Members.GetMemberCount()
+	handle := selectorCount*r.lastHandle + 2*uint64(frame.Company) + frame.Message.Number%2
 	*current = round{
-		ReadRound: current.ReadRound, Frame: frame, handle: 2*r.lastHandle + frame.Message.Number%2, tickets: append(current.tickets[:0], make([][]byte, memberCount)...),
-		isCheap: !frame.Message.IsBulk() && readCount <= cheapReadCount && len(frame.OwnAnswer.Results) <= cheapResultBytes,
+		ReadRound: current.ReadRound, Frame: frame, handle: handle, tickets: append(current.tickets[:0], make([][]byte, memberCount)...),
+		isCheap: !frame.Message.IsBulk() && !frame.IsCostly && readCount <= cheapReadCount && len(frame.OwnAnswer.Results) <= cheapResultBytes,
 	}
 	var candidates quorum.MemberSet
 	for ticket := range slices.Chunk(frame.Message.Tickets, wire.RelayTicketSize) {
@@ -121,7 +131,7 @@ func (r *Relay) StartFrame(now time.Time, frame Frame, effects *Effects) {
 		}
 	}
 	var buffer [wire.MaxMemberCount]int
-	current.Start(frame.Members, readCount, r.selectors[current.handle%2].RankMembers(append(buffer[:0], r.self), now, candidates&r.connected, r.self), 1<<r.self)
+	current.Start(frame.Members, readCount, r.selectors[current.handle%selectorCount].RankMembers(append(buffer[:0], r.self), now, candidates&r.connected, r.self), 1<<r.self)
 	current.AskMembers(1, 0)
 	current.TakeRequests()
 	_ = current.HandleAnswer(frame.OwnAnswer) // If this replica does not vote, the round ends without a result.
@@ -138,8 +148,8 @@ func (r *Relay) StartFrame(now time.Time, frame Frame, effects *Effects) {
 }
 
 func (r *Relay) scheduleTimer(now time.Time, current *round) {
-	current.lateTime = now.Add(min(r.selectors[current.handle%2].GetTimeout()<<current.lateCount, maxLateInterval))
-	current.position = r.timers[current.getTimerIndex()].PushBack(current)
+	current.lateTime = now.Add(min(r.selectors[current.handle%selectorCount].GetTimeout()<<current.lateCount, maxLateInterval))
+	heap.Push(&r.timers, current)
 }
 
 func (r *Relay) advanceRound(now time.Time, current *round, isLate bool, effects *Effects) {
@@ -177,7 +187,11 @@ func (r *Relay) sendRequest(now time.Time, current *round, request quorum.ReadRe
 	if request.Member != r.self {
 		ticket := current.tickets[request.Member]
 		parts.ConnectionId, parts.Mac = wire.DecodeRelayTicket(ticket).ConnectionID, ticket[wire.RelayTicketSize-wire.RelayMACSize:]
-		sent.CanWait = r.selectors[current.handle%2].RecordRequest(now, request.Member) > 1 && current.isCheap && !request.IsRepeated && current.lateCount == 0
+		r.selectors[current.handle%selectorCount].RecordRequest(now, request.Member)
+		if !current.Message.IsBulk() {
+			r.pendingCounts[request.Member]++
+		}
+		sent.CanWait = r.pendingCounts[request.Member] > 1 && current.isCheap && !request.IsRepeated && current.lateCount == 0
 	}
 	effects.Requests = append(effects.Requests, sent)
 }
@@ -185,11 +199,11 @@ func (r *Relay) sendRequest(now time.Time, current *round, request quorum.ReadRe
 func (r *Relay) completeRound(now time.Time, current *round, effects *Effects) {
 	if current.asked&^current.firstAsked&^(1<<r.self) != 0 {
 		for member := range (current.FindUnhelpfulMembers() & current.firstAsked).All() {
-			r.selectors[current.handle%2].Penalize(now, member)
+			r.selectors[current.handle%selectorCount].Penalize(now, member)
 		}
 	}
 	effects.Completions = append(effects.Completions, Completion{Owner: current.Owner, Answers: current.ListCountedAnswers()})
-	r.timers[current.getTimerIndex()].Remove(current.position)
+	heap.Remove(&r.timers, current.timerIndex)
 	delete(r.rounds, current.handle)
 	current.ReadTally.Start(current.Members, 0) // Drops the answers.
 	current.Frame = Frame{}
@@ -202,10 +216,13 @@ func (r *Relay) completeRound(now time.Time, current *round, effects *Effects) {
 // HandleResponse takes a member's response, or the relay's own, and retains its answer.
 func (r *Relay) HandleResponse(now time.Time, member int, response *wire.RelayResponse, effects *Effects) {
 	if member != r.self {
-		r.selectors[response.Handle%2].RecordResponse(now, member)
+		r.selectors[response.Handle%selectorCount].RecordResponse(now, member)
+		if response.Handle%2 == 0 {
+			r.pendingCounts[member] = max(0, r.pendingCounts[member]-1)
+		}
 		// A member can misstate only its own latency.
 		if latency := now.Sub(r.startTime) - time.Duration(response.SendTimeNs); response.Answer != nil && latency > 0 && response.SendTimeNs >= 0 {
-			r.selectors[response.Handle%2].RecordLatency(now, member, latency)
+			r.selectors[response.Handle%selectorCount].RecordLatency(now, member, latency)
 		}
 	}
 	current := r.rounds[response.Handle]
@@ -235,8 +252,9 @@ func (r *Relay) HandleConnected(member int) { r.connected.Add(member) }
 // HandleDisconnected reports that no response to an earlier request will come from a member.
 func (r *Relay) HandleDisconnected(now time.Time, member int, effects *Effects) {
 	r.connected.Remove(member)
-	for kind := range r.selectors {
-		r.selectors[kind].RecordDisconnection(member)
+	r.pendingCounts[member] = 0
+	for index := range r.selectors {
+		r.selectors[index].RecordDisconnection(member)
 	}
 	for _, handle := range slices.Sorted(maps.Keys(r.rounds)) {
 		if current := r.rounds[handle]; current.GetPendingMembers().Has(member) {
@@ -249,29 +267,24 @@ func (r *Relay) HandleDisconnected(now time.Time, member int, effects *Effects) 
 }
 
 // GetDeadline returns when HandleTimer is due, or the zero time.
-func (r *Relay) GetDeadline() (deadline time.Time) {
-	for index := range r.timers {
-		if front := r.timers[index].Front(); front != nil && (deadline.IsZero() || front.Value.(*round).lateTime.Before(deadline)) {
-			deadline = front.Value.(*round).lateTime
-		}
+func (r *Relay) GetDeadline() time.Time {
+	if len(r.timers) == 0 {
+		return time.Time{}
 	}
-	return deadline
+	return r.timers[0].lateTime
 }
 
 // HandleTimer widens the rounds that are late.
 func (r *Relay) HandleTimer(now time.Time, effects *Effects) {
-	for index := range r.timers {
-		timers := &r.timers[index]
-		for timers.Len() > 0 && !now.Before(timers.Front().Value.(*round).lateTime) {
-			current := timers.Front().Value.(*round)
-			if current.lateCount == maxLateCount-1 {
-				r.completeRound(now, current, effects)
-				continue
-			}
-			timers.Remove(current.position)
-			current.lateCount++
-			r.scheduleTimer(now, current)
-			r.advanceRound(now, current, true, effects)
+	for len(r.timers) > 0 && !now.Before(r.timers[0].lateTime) {
+		current := r.timers[0]
+		if current.lateCount == maxLateCount-1 {
+			r.completeRound(now, current, effects)
+			continue
 		}
+		heap.Pop(&r.timers)
+		current.lateCount++
+		r.scheduleTimer(now, current)
+		r.advanceRound(now, current, true, effects)
 	}
 }

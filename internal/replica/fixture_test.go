@@ -37,6 +37,8 @@ type scriptedNode struct {
 	serving          atomic.Pointer[node.ServingState]
 	executedSequence atomic.Uint64
 	resultBytes      atomic.Int64
+	// beforeDenial, if not nil, runs in each query for the changes of deniedKey.
+	beforeDenial atomic.Pointer[func()]
 
 	mutex        sync.Mutex
 	admissionErr error

@@ -28,6 +28,9 @@ const (
 	hintRoundInterval = 20 * time.Millisecond
 	// hintAuthorizationInterval bounds how long a reader that lost its access learns when a key changes.
 	hintAuthorizationInterval = 10 * time.Second
+	// A check of access takes authorizationWork besides decoding a large namespace, in units of about a microsecond.
+	authorizationWork        = 4
+	maxAuthorizationTurnWork = 1 << 10
 	// maxChangeBatches bounds the changes that wait for the hint goroutine.
 	maxChangeBatches = 4096
 
@@ -36,8 +39,8 @@ const (
 	maxSubscriptionBytesPerConnection = 16 << 20
 )
 
-// subscription is one watch on one connection. It is either in its topic's idle list or in its
-// subscriber's pending list, so further changes cost nothing until its hint has been sent.
+// subscription is one watch on one connection. It is either in its topic's idle list or in one of its
+// subscriber's lists, so further changes cost nothing until its hint has been sent.
 type subscription struct {
 	subscriber  *subscriber
 	topic       *topic
@@ -47,8 +50,8 @@ type subscription struct {
 	// hintSender.mutex guards these.
 	list      *subscriptionList
 	listIndex int
-	// Only the hint goroutine uses these.
-	sequence        uint64
+	// firstSequence was executed at the first successful check, so it covers the time before the subscription.
+	firstSequence   uint64
 	authorizedUntil time.Time
 }
 
@@ -66,9 +69,12 @@ type subscriber struct {
 	subscriptions map[uint32]*subscription
 	bySession     subscriptionIndex
 	pending       subscriptionList
-	isWaiting     bool // It is in hintSender.waitingSubscribers.
-	pacer         quorum.Pacer
-	quota         frontend.Quota
+	// unchecked are due, and wait for the job that hasJob reports.
+	unchecked subscriptionList
+	hasJob    bool
+	isWaiting bool // It is in hintSender.waitingSubscribers.
+	pacer     quorum.Pacer
+	quota     frontend.Quota
 }
 
 // subscriptionList is unordered.
@@ -275,52 +281,65 @@ func (h *hintSender) takeDueSubscribers(now time.Time) (due []*subscriber, isIdl
 	return due, len(h.waitingSubscribers) == 0
 }
 
+// sendHints leaves the subscriptions whose access must be checked to the front end's workers, where the
+// subscriber pays for that.
 func (h *hintSender) sendHints(owner *subscriber, now time.Time) {
 	h.mutex.Lock()
-	entries := slices.Clone(owner.pending)
-	for _, entry := range slices.Backward(entries) {
-		entry.sequence = max(entry.sequence, entry.topic.sequence)
-		entry.moveTo(&entry.topic.idle)
-	}
-	h.mutex.Unlock()
-	hints := &wire.Hints{Subscriptions: make([]uint32, 0, len(entries)), Sequences: make([]uint64, 0, len(entries))}
-	for _, entry := range entries {
-		if now.Before(entry.authorizedUntil) || h.authorizeHint(entry, now) {
-			hints.Subscriptions, hints.Sequences = append(hints.Subscriptions, entry.id), append(hints.Sequences, entry.sequence)
+	hints := &wire.Hints{Subscriptions: make([]uint32, 0, len(owner.pending)), Sequences: make([]uint64, 0, len(owner.pending))}
+	for _, entry := range slices.Backward(owner.pending) {
+		if now.Before(entry.authorizedUntil) {
+			entry.appendHint(hints)
+			entry.moveTo(&entry.topic.idle)
+		} else {
+			entry.moveTo(&owner.unchecked)
 		}
+	}
+	needsJob := len(owner.unchecked) > 0 && !owner.hasJob
+	owner.hasJob = owner.hasJob || needsJob
+	h.mutex.Unlock()
+	if needsJob {
+		owner.client.SubmitJob(func(effects *frontend.Effects) bool { return h.authorizeHints(owner, effects) })
 	}
 	if len(hints.Subscriptions) > 0 {
 		owner.client.sendReply(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Hints{Hints: hints}}, nil)
 	}
 }
 
-// authorizeHint checks the reader's access, which then holds for hintAuthorizationInterval. The first
-// success raises the hint to the executed sequence number, which covers the time before the subscription.
-func (h *hintSender) authorizeHint(entry *subscription, now time.Time) bool {
-	if now.After(entry.reader.NotAfter) {
-		return false
-	}
-	query := &wire.Query{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: entry.topic.keyOrPrefix, IsStart: true}}}
-	answer, err := h.replica.node.Read(entry.reader, query, mvcc.Latest, true)
-	if errors.Is(err, node.ErrReadHeld) { // An epoch hand-over is brief.
-		h.retryHint(entry)
-	}
-	var result wire.QueryResult
-	if err != nil || result.UnmarshalVTUnsafe(answer.Result) != nil || result.Code != wire.Code_CODE_OK {
-		return false
-	}
-	if entry.authorizedUntil.IsZero() {
-		entry.sequence = max(entry.sequence, answer.ExecutedSequence)
-	}
-	entry.authorizedUntil = now.Add(min(hintAuthorizationInterval, entry.reader.NotAfter.Sub(now)))
-	return true
+// appendHint requires hintSender.mutex.
+func (s *subscription) appendHint(hints *wire.Hints) {
+	hints.Subscriptions, hints.Sequences = append(hints.Subscriptions, s.id), append(hints.Sequences, max(s.firstSequence, s.topic.sequence))
 }
 
-func (h *hintSender) retryHint(entry *subscription) {
+// authorizeHints checks the access of some unchecked subscriptions, which then holds for hintAuthorizationInterval,
+// and sends their hints. It reports whether others are left.
+func (h *hintSender) authorizeHints(owner *subscriber, effects *frontend.Effects) (isUnfinished bool) {
+	hints, now := &wire.Hints{}, effects.Now
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if entry.subscriber.subscriptions[entry.id] == entry {
-		h.markPending(entry)
-		h.hasPendingHints.signal()
+	for workCount := int64(0); workCount < maxAuthorizationTurnWork && len(owner.unchecked) > 0; {
+		entry := owner.unchecked[len(owner.unchecked)-1]
+		entry.moveTo(&entry.topic.idle)
+		h.mutex.Unlock()
+		query := &wire.Query{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: entry.topic.keyOrPrefix, IsStart: true}}}
+		answer, err := h.replica.node.Read(entry.reader, query, mvcc.Latest, true)
+		h.mutex.Lock()
+		var result wire.QueryResult
+		switch workCount += authorizationWork + answer.GetNamespaceWork(); {
+		case owner.subscriptions[entry.id] != entry || now.After(entry.reader.NotAfter):
+		case errors.Is(err, node.ErrReadHeld): // An epoch hand-over is brief.
+			h.markPending(entry)
+			h.hasPendingHints.signal()
+		case err == nil && result.UnmarshalVTUnsafe(answer.Result) == nil && result.Code == wire.Code_CODE_OK:
+			if entry.authorizedUntil.IsZero() {
+				entry.firstSequence = answer.ExecutedSequence
+			}
+			entry.authorizedUntil = now.Add(min(hintAuthorizationInterval, entry.reader.NotAfter.Sub(now)))
+			entry.appendHint(hints)
+		}
 	}
+	if len(hints.Subscriptions) > 0 {
+		owner.client.QueueMessage(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Hints{Hints: hints}}, effects)
+	}
+	owner.hasJob = len(owner.unchecked) > 0
+	return owner.hasJob
 }

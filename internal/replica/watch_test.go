@@ -17,6 +17,9 @@ const deniedKey = "org1/default/denied"
 func (n *scriptedNode) answerChanges(query *wire.ChangesQuery) *wire.ReadAnswer {
 	result := &wire.QueryResult{Code: wire.Code_CODE_OK}
 	if query.KeyOrPrefix == deniedKey {
+		if hook := n.beforeDenial.Load(); hook != nil {
+			(*hook)()
+		}
 		result.Code = wire.Code_CODE_DENIED
 	}
 	return &wire.ReadAnswer{EpochDigest: n.serving.Load().Epoch.Digest[:], ExecutedSequence: n.executedSequence.Load(), Result: wire.Encode(result)}

@@ -17,6 +17,9 @@ import (
 // the cost of a chain from execution to admission, which runs in parallel.
 const chainCacheSize = 1 << 17
 
+// maxVerifiedChainCount bounds one call of AdmitRequest. A chain can take 2 ms, and a frame can hold 200.
+const maxVerifiedChainCount = 8
+
 var signerRoles = []pki.Role{pki.RoleWorkload, pki.RoleOperator, pki.RoleIssuer, pki.RoleReplicaSigning}
 
 // Errors of AdmitRequest and CheckBinding.
@@ -27,6 +30,8 @@ var (
 	ErrDeadlineTooFar = errors.New("request deadline is too far ahead")
 	ErrKeyRetired     = errors.New("signing key is retired")
 	ErrRevoked        = errors.New("certificate or identity is revoked")
+	// ErrAdmissionUnfinished asks for another call, which finds the chains of this one in the cache.
+	ErrAdmissionUnfinished = errors.New("the request has further certificate chains to verify")
 )
 
 // WriteError is the reason for which one write of a request is not admitted.
@@ -41,7 +46,13 @@ func (e WriteError) Unwrap() error { return e.error }
 // frame is queued whole, so each of its writes must be admitted, and all must be of one company.
 func (m *Machine) AdmitRequest(request *operation.Request, now time.Time) (*membership.Identity, error) {
 	return readLatest(m, func(state *stateView) (first *membership.Identity, err error) {
+		verifiedCount := 0
 		for index, write := range request.Writes {
+			if chain := write.Body.SignerChain; request.IsFrame() && len(chain.GetCertificates()) > 0 && !state.latest.chains.HasChain(chain) {
+				if verifiedCount++; verifiedCount > maxVerifiedChainCount {
+					return nil, ErrAdmissionUnfinished
+				}
+			}
 			signer, err := m.admitWrite(state, write.Body, now)
 			if first = cmp.Or(first, signer); err == nil && signer.Member != first.Member {
 				err = fmt.Errorf("%w: member=%d in a frame of member=%d", operation.ErrInvalidRequest, signer.Member, first.Member)

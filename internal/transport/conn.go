@@ -48,8 +48,10 @@ type Conn struct {
 	reader        frameReader
 	idleDeadline  time.Time
 
-	mutex      sync.Mutex
-	queue      sendQueue
+	mutex sync.Mutex
+	queue sendQueue
+	// takenBytes have left the queue, and are held until the receiver has taken all of them.
+	takenBytes int
 	isWriting  bool      // One goroutine at a time encrypts and writes.
 	dequeued   sync.Cond // Signaled when the queue shrinks or the connection closes.
 	isBatching bool      // batchTimer will flush.

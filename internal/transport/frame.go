@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 )
 
 // A frame is a 32-bit big-endian header and a payload. The header's two high bits are the kind, and
@@ -31,6 +32,8 @@ type frameReader struct {
 	acceptsBulk   bool
 	header        [headerSize]byte
 	bulk          []byte // The fragments so far of an incomplete bulk message.
+	// payloadBytes is the memory of the latest frame, if that has outgrown initialPayloadBytes, until the next readFrame.
+	payloadBytes atomic.Int64
 }
 
 func newFrameReader(input io.Reader, maxFrameBytes int, acceptsBulk bool) frameReader {
@@ -39,6 +42,7 @@ func newFrameReader(input io.Reader, maxFrameBytes int, acceptsBulk bool) frameR
 
 // readFrame returns the next complete message that is not empty. It uses buffer for one that fits.
 func (r *frameReader) readFrame(buffer []byte) ([]byte, error) {
+	r.payloadBytes.Store(0)
 	for {
 		if _, err := io.ReadFull(r.input, r.header[:]); err != nil {
 			return nil, err
@@ -77,6 +81,9 @@ func (r *frameReader) appendPayload(message []byte, length int) ([]byte, error) 
 			message = make([]byte, end) // Faster than growing.
 		}
 		message = slices.Grow(message[:start], end-start)[:end]
+		if start > 0 {
+			r.payloadBytes.Store(int64(end))
+		}
 		if _, err := io.ReadFull(r.input, message[start:]); err != nil {
 			return nil, fmt.Errorf("read a frame of %d bytes: %w", length, err)
 		}

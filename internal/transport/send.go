@@ -178,6 +178,14 @@ func (c *Conn) GetQueuedBytes() int {
 	return c.queue.getFrameBytes()
 }
 
+// GetBufferedBytes returns the size of the messages that are not sent completely, and of a large one that is
+// being received or that ReadFrame returned last.
+func (c *Conn) GetBufferedBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.queue.getFrameBytes() + c.takenBytes + int(c.reader.payloadBytes.Load())
+}
+
 func (c *Conn) flushAndUnlock() {
 	if c.isBatching {
 		c.isBatching = false
@@ -221,6 +229,7 @@ func (c *Conn) writeUntilEmpty() {
 	err := c.socket.writeBuffered(c.options.WriteTimeout)
 	for err == nil {
 		c.mutex.Lock()
+		c.takenBytes = c.queue.getFrameBytes()
 		frames := c.queue.takeFrames()
 		c.isWriting = frames != nil
 		c.dequeued.Broadcast()

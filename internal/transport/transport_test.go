@@ -308,3 +308,17 @@ func FuzzFrameReader(f *testing.F) {
 		require.LessOrEqual(t, consumedBytes, len(input))
 	})
 }
+
+func TestBufferedBytesCoverMessageUntilItIsReceived(t *testing.T) {
+	const messageBytes = 48 << 20 // More than the kernel buffers.
+	client, server := connectPair(t, largeOptions, largeOptions)
+	require.NoError(t, server.Send(make(Encoded, messageBytes)))
+	server.WaitForSpace(0)
+	require.Equal(t, headerSize+messageBytes, server.GetBufferedBytes())
+	requireFrame(t, client)
+	require.Equal(t, messageBytes, client.GetBufferedBytes())
+	require.NoError(t, server.Send(Encoded("small")))
+	requireFrame(t, client)
+	require.Zero(t, client.GetBufferedBytes())
+	require.Eventually(t, func() bool { return server.GetBufferedBytes() == 0 }, time.Minute, time.Millisecond)
+}

@@ -3,6 +3,7 @@
 package replicatest
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -122,7 +123,10 @@ func (c *Cluster) executeRequest(request *operation.Request) (executedRequest, e
 	if executed, isExecuted := c.executed[request.Digest]; isExecuted {
 		return executed, nil
 	}
-	_, err := c.Machine.AdmitRequest(request, c.getTime())
+	err := state.ErrAdmissionUnfinished
+	for errors.Is(err, state.ErrAdmissionUnfinished) {
+		_, err = c.Machine.AdmitRequest(request, c.getTime())
+	}
 	if err == nil {
 		err = c.executeBlock(0, request)
 	}

@@ -64,6 +64,9 @@ func (k *socket) Queue(messages ...wire.Encodable) error {
 // GetQueuedBytes is zero because the simulated network has no bandwidth limit.
 func (k *socket) GetQueuedBytes() int { return 0 }
 
+// GetBufferedBytes is zero for the same reason.
+func (k *socket) GetBufferedBytes() int { return 0 }
+
 func (k *socket) FlushLater() { k.simulation.scheduleAfter(maxFlushDelay, k.Flush) }
 
 func (k *socket) Flush() {
