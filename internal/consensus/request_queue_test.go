@@ -86,6 +86,19 @@ func TestV5SmallWritesAndRevocationsOvertakeFlood(t *testing.T) {
 	}
 }
 
+func TestV5SmallWritesAndRevocationsOvertakeLargePuts(t *testing.T) {
+	f := newFixture(t)
+	largePut := &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{Ciphertext: make([]byte, wire.MaxValueBytes)}}}
+	for range 64 {
+		f.core.EnqueueRequest(buildWorkload(0, "flood"), f.buildTransaction(largePut, 1), nil)
+	}
+	put, revocation := f.buildPuts(1), f.buildTransaction(&wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{}}}, 1)
+	require.True(t, f.core.EnqueueRequest(buildWorkload(1, "other"), put, nil))
+	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, revocation, nil))
+	proposed := f.becomePrimary()[0].Requests
+	require.ElementsMatch(t, []wire.Digest{put.Digest, revocation.Digest}, []wire.Digest{proposed[0].Digest, proposed[1].Digest})
+}
+
 func TestO1BackupRefusesBlockAboveCostLimit(t *testing.T) {
 	f := newFixtureWithTip(t)
 	block := f.buildBlock(f.parent, f.buildPuts(wire.MaxOperationCount), f.buildPuts(1))

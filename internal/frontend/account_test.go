@@ -34,7 +34,10 @@ func TestLeakedConnectionsOfOneWorkloadLockNobodyOut(t *testing.T) {
 	require.Equal(t, reasonOverloaded, f.acceptClient().openSession(1, leaker))
 	require.Len(t, f.leakConnections(f.issueWorkload(2, "fleet"), 1000), 1000)
 	f.leakConnections(f.issueWorkload(1, "leaker"), leakedCount) // Takes the rest of the unreserved half.
-	f.connectClient(f.Companies[0].Operator).requireValue()
+	operator := f.connectClient(f.Companies[0].Operator)
+	operator.requireValue()
+	operator.sendMessage(wrapWrite(f.signRequest(f.Companies[0].Operator, &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{Target: &wire.Revoke_Id{Id: leaker.Identity.ID}}}})))
+	require.Len(t, f.submitted, 1)
 	f.connectClient(f.enrollReader("other")).requireValue()
 	for index := range 30 {
 		require.Len(t, f.leakConnections(f.issueWorkload(0, fmt.Sprint("app", index)), 20), 20)

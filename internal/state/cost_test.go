@@ -155,3 +155,13 @@ func TestTransactionOfEmptyMessagesIsRefusedBeforeDecoding(t *testing.T) {
 	repair := &wire.RepairWraps{Namespace: testNamespace, Wraps: slices.Repeat([]*wire.KeyWrap{{}}, 100_000)}
 	f.requireWrite(wire.Code_CODE_LIMIT_EXCEEDED, f.owner, &wire.Operation{Kind: &wire.Operation_RepairWraps{RepairWraps: repair}})
 }
+
+func TestPurgeOfFullPageWithMostVersionsDoesBoundedWork(t *testing.T) {
+	const keyCount = wire.MaxOperationCount / 2
+	f := newFixture(t)
+	f.putVersions(keyCount, wire.MaxVersionCount, "x")
+	initialCount := f.countRecords(tableVersion)
+	f.applyInBatches(keyCount, keyCount, func(index int) *wire.Operation { return buildPurge(buildIndexedKey(index)) })
+	require.Empty(t, f.listAllPages(&wire.ListQuery{Prefix: testPrefix, IncludeDeleted: true}))
+	require.Less(t, initialCount-f.countRecords(tableVersion), maxTransactionWork, "versions removed in one block")
+}
