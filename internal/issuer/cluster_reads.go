@@ -2,11 +2,13 @@ package issuer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
@@ -18,10 +20,11 @@ import (
 const (
 	// clusterTimeout bounds all the verified reads of one call.
 	clusterTimeout = 20 * time.Second
-	// Concurrent reads, for one call and for all calls. The first keeps a large batch from delaying
-	// other callers, and the second keeps a burst within the replicas' queues.
-	maxCallReadCount = 16
-	maxReadCount     = 256
+	// Concurrent reads, for one call, for one subject and for all calls. The first two keep a large batch or a
+	// flood from delaying other callers, and the last keeps a burst within the replicas' queues.
+	maxCallReadCount    = 16
+	maxSubjectReadCount = 64
+	maxReadCount        = 256
 )
 
 // clusterReader returns the result of a verified read (R3).
@@ -37,12 +40,20 @@ func buildSubjectOf(identity *pki.Identity) *wire.Subject {
 	return subject
 }
 
+func (s *service) getSubjectPermits(id string) *semaphore.Weighted {
+	created := semaphore.NewWeighted(maxSubjectReadCount)
+	existing, _, _ := s.subjectPermits.PeekOrAdd(id, created)
+	return cmp.Or(existing, created)
+}
+
 // readForSubject returns the result of a query about subject if its code is CODE_OK.
 func (c *call) readForSubject(ctx context.Context, subject *wire.Subject, query *wire.Query) (*wire.QueryResult, error) {
-	if err := c.readPermits.Acquire(ctx, 1); err != nil {
-		return nil, fmt.Errorf("%w: too many reads wait for the cluster", issuerapi.ErrUnavailable)
+	for _, permits := range []*semaphore.Weighted{c.getSubjectPermits(subject.Id), c.readPermits} {
+		if err := permits.Acquire(ctx, 1); err != nil {
+			return nil, fmt.Errorf("%w: too many reads wait for the cluster", issuerapi.ErrUnavailable)
+		}
+		defer permits.Release(1)
 	}
-	defer c.readPermits.Release(1)
 	result, err := c.readCluster(ctx, query)
 	if err != nil {
 		return nil, fmt.Errorf("%w: read from the cluster: %w", issuerapi.ErrUnavailable, err)

@@ -77,8 +77,10 @@ type service struct {
 	// hasPositionReport is set by the replica's first report to this process.
 	hasPositionReport atomic.Bool
 
-	readCluster       clusterReader
-	readPermits       *semaphore.Weighted
+	readCluster clusterReader
+	readPermits *semaphore.Weighted
+	// subjectPermits is keyed by SPIFFE ID.
+	subjectPermits    *lru.Cache[string, *semaphore.Weighted]
 	connections       connectionTable
 	failureLogLimiter rate.Sometimes
 	metrics           callMetrics
@@ -169,6 +171,9 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 	}
 	s.checkWrappingKeyOffline(genesis)
 	if s.recentLogins, err = lru.New[wire.Digest, *membership.Identity](maxRecentLoginCount); err != nil {
+		return nil, err
+	}
+	if s.subjectPermits, err = lru.New[string, *semaphore.Weighted](maxConnectionCount); err != nil {
 		return nil, err
 	}
 	s.queuedRegistrations = make(chan string, maxQueuedRegistrationCount)
