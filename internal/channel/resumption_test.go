@@ -25,7 +25,7 @@ func TestTokenResumesOnlyItsOwnSessionAtItsOwnReplica(t *testing.T) {
 	clusterID, members, company := testCluster.Genesis.ClusterID, testCluster.Genesis.Epoch.MemberList, testCluster.Companies[2]
 	first, second := firstConnection, secondConnection
 	hostKey, enrollment := generateHostKey(), company.Issue(pki.RoleReplicaEnrollment, "", time.Now())
-	opening := &wire.OpenSession{Chain: company.Operator.Chain, Signature: EndorseHostKey(clusterID, company.Operator.Signer, hostKey.GetPublicKey()), Host: first.SignConnection(clusterID, hostKey)}
+	opening := &wire.OpenSession{Chain: company.Operator.Chain, Signature: EndorseHostKey(clusterID, company.Operator.Credential, hostKey.GetPublicKey()), Host: first.SignConnection(clusterID, hostKey)}
 	identity, err := first.VerifySession(clusterID, members, nil, opening, time.Now())
 	require.NoError(t, err)
 	token := deriveTestKey(t, clusterID, enrollment).IssueToken(members, opening, identity)
@@ -73,7 +73,7 @@ func BenchmarkOpenSession(b *testing.B) {
 	messages := make([]*wire.OpenSession, 64)
 	for index := range messages {
 		workload := company.Issue(pki.RoleWorkload, "web", time.Now())
-		messages[index] = &wire.OpenSession{Chain: workload.Chain, Signature: EndorseHostKey(clusterID, workload.Signer, hostKey.GetPublicKey()), Host: conn.SignConnection(clusterID, hostKey)}
+		messages[index] = &wire.OpenSession{Chain: workload.Chain, Signature: EndorseHostKey(clusterID, workload.Credential, hostKey.GetPublicKey()), Host: conn.SignConnection(clusterID, hostKey)}
 		identity, err := conn.VerifySession(clusterID, chains, verifier, messages[index], time.Now())
 		require.NoError(b, err)
 		messages[index].ResumptionToken = key.IssueToken(members, messages[index], identity)
@@ -104,7 +104,7 @@ func BenchmarkSessionMemory(b *testing.B) {
 	tokenBytes := 0
 	for b.Loop() {
 		workload := company.Issue(pki.RoleWorkload, "session-12345", time.Now())
-		message := &wire.OpenSession{Chain: workload.Chain, Signature: EndorseHostKey(clusterID, workload.Signer, hostKey.GetPublicKey()), Host: host}
+		message := &wire.OpenSession{Chain: workload.Chain, Signature: EndorseHostKey(clusterID, workload.Credential, hostKey.GetPublicKey()), Host: host}
 		identity, err := conn.VerifySession(clusterID, chains, verifier, message, time.Now())
 		require.NoError(b, err)
 		sessions[uint32(len(sessions))], tokenBytes = identity, len(key.IssueToken(members, message, identity))

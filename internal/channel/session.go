@@ -26,8 +26,14 @@ type Exporter []byte
 
 // EndorseHostKey returns a session's signature on the key of its host (R1). Each session signs that key
 // once, and the key signs each connection once, so a reconnect costs one signature for any number of sessions.
-func EndorseHostKey(clusterID wire.Digest, session signature.Signer, hostKey []byte) []byte {
-	return session.Sign(wire.BuildSignedBytes(sessionDomain, clusterID, hostKey))
+func EndorseHostKey(clusterID wire.Digest, session membership.Credential, hostKey []byte) []byte {
+	return session.Signer.Sign(buildEndorsementBytes(clusterID, session.Chain, hostKey))
+}
+
+// buildEndorsementBytes covers chain, or a stolen host key would also act under each later certificate of the same key.
+func buildEndorsementBytes(clusterID wire.Digest, chain *wire.CertificateChain, hostKey []byte) []byte {
+	chainDigest := membership.ComputeChainDigest(chain)
+	return wire.BuildSignedBytes(sessionDomain, clusterID, chainDigest[:], hostKey)
 }
 
 // SignConnection returns the host key's signature on the connection.
@@ -38,7 +44,7 @@ func (e Exporter) SignConnection(clusterID wire.Digest, host signature.Signer) *
 // SignSession returns the message that opens a session on this connection.
 func (e Exporter) SignSession(clusterID wire.Digest, session uint32, credential membership.Credential, host signature.Signer) *wire.OpenSession {
 	return &wire.OpenSession{
-		Session: session, Chain: credential.Chain, Signature: EndorseHostKey(clusterID, credential.Signer, host.GetPublicKey()), Host: e.SignConnection(clusterID, host),
+		Session: session, Chain: credential.Chain, Signature: EndorseHostKey(clusterID, credential, host.GetPublicKey()), Host: e.SignConnection(clusterID, host),
 	}
 }
 
@@ -53,7 +59,7 @@ func (e Exporter) VerifySession(
 	}
 	hostKey := message.Host.GetPublicKey()
 	if len(hostKey) != signature.Ed25519KeySize ||
-		!verifier.Verify(identity.PublicKey, wire.BuildSignedBytes(sessionDomain, clusterID, hostKey), message.Signature) ||
+		!verifier.Verify(identity.PublicKey, buildEndorsementBytes(clusterID, message.Chain, hostKey), message.Signature) ||
 		!e.verifyHost(clusterID, verifier, message.Host) {
 		return nil, fmt.Errorf("%w: id=%s", ErrInvalidSession, identity.ID)
 	}

@@ -46,7 +46,7 @@ func TestRecordedSessionProofCannotBeReused(t *testing.T) {
 	clusterID, members, operator := testCluster.Genesis.ClusterID, testCluster.Genesis.Epoch.MemberList, testCluster.Companies[2].Operator
 	key, verifier := generateHostKey(), signature.NewVerifier(16)
 	verifyProof := func(exporter Exporter, host *wire.HostProof) error {
-		message := &wire.OpenSession{Chain: operator.Chain, Signature: EndorseHostKey(clusterID, operator.Signer, key.GetPublicKey()), Host: host}
+		message := &wire.OpenSession{Chain: operator.Chain, Signature: EndorseHostKey(clusterID, operator.Credential, key.GetPublicKey()), Host: host}
 		_, err := exporter.VerifySession(clusterID, members, verifier, message, time.Now())
 		return err
 	}

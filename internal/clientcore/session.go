@@ -158,7 +158,7 @@ func (h *Host) openSession(l *link, session *Session) {
 	}
 	current, state := session.credential, session.getLink(l.member)
 	if current.endorsement == nil {
-		current.endorsement = channel.EndorseHostKey(h.config.ClusterID, current.Signer, h.config.HostKey.GetPublicKey())
+		current.endorsement = channel.EndorseHostKey(h.config.ClusterID, current.Credential, h.config.HostKey.GetPublicKey())
 	}
 	session.proved.Add(l.member)
 	state.unansweredProofs++

@@ -356,7 +356,7 @@ type OpenSession struct {
 	// which is how a renewed certificate is presented.
 	Session           uint32            `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Chain             *CertificateChain `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`                                                     // A workload, operator or issuer.
-	Signature         []byte            `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`                                             // Covers host.public_key.
+	Signature         []byte            `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`                                             // Covers chain and host.public_key.
 	MemberListVersion uint64            `protobuf:"varint,4,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"` // The client's. The replica sends the steps that follow it (R7).
 	Host              *HostProof        `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`
 	// The last token that this replica sent for the session. The replica ignores one that does not fit.

@@ -100,7 +100,7 @@ var requestPathMutations = []mutation{
 	},
 	{
 		name:      "session_without_its_key",
-		edits:     []edit{{"internal/channel/session.go", "!verifier.Verify(identity.PublicKey, wire.BuildSignedBytes(sessionDomain, clusterID, hostKey), message.Signature) ||", ""}},
+		edits:     []edit{{"internal/channel/session.go", "!verifier.Verify(identity.PublicKey, buildEndorsementBytes(clusterID, message.Chain, hostKey), message.Signature) ||", ""}},
 		detectors: []detector{{simulatorPackage, "TestR1SessionNeedsPrivateKeyOfItsCertificate", "R1 violated"}},
 	},
 	{
