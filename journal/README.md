@@ -101,6 +101,7 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [162-verify-once](162-verify-once.md) | A backup's channel stands in for a request's signature |
 | [163-commit-signatures-and-block-spacing](163-commit-signatures-and-block-spacing.md) | COMMIT signatures and the spacing of blocks: both unchanged |
 | [165-review-of-costs](165-review-of-costs.md) | A review of what one workload or company can cost the others |
+| [164-review-of-verify-once](164-review-of-verify-once.md) | A review of authentication by channel and of the reconnecting fleet |
 | [166-review-of-changed-fault-tests](166-review-of-changed-fault-tests.md) | Review of the changed fault tests, and the causes of flaky ones |
 | [170-frames-of-reads-and-writes](170-frames-of-reads-and-writes.md) | Frames of reads and writes |
 | [171-reconnecting-fleet](171-reconnecting-fleet.md) | A fleet that reconnects into an overload |

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"io"
@@ -103,25 +102,6 @@ func TestHandshakeRejectsAnotherProtocol(t *testing.T) {
 	go func() { _, _ = Connect(t.Context(), clientTCP, newClientConfig(PeerProtocol), Options{}) }()
 	_, err := Accept(t.Context(), serverTCP, newServerConfig(ClientProtocol, issueChannelKey(0)), NewHandshakeLimiter(1), Options{})
 	require.ErrorIs(t, err, ErrWrongProtocol)
-}
-
-func TestStalledHandshakeDoesNotHoldLimiter(t *testing.T) {
-	limiter := NewHandshakeLimiter(1)
-	stalledClient, stalledServer := connectTCP(t)
-	_, err := stalledClient.Write([]byte{0x16})
-	require.NoError(t, err)
-	ctx, cancel := context.WithCancel(t.Context())
-	stalledErr := make(chan error)
-	go func() {
-		_, err := Accept(ctx, stalledServer, newServerConfig(ClientProtocol, issueChannelKey(0)), limiter, Options{})
-		stalledErr <- err
-	}()
-	clientTCP, serverTCP := connectTCP(t)
-	connectPairOver(t, clientTCP, serverTCP, limiter, Options{}, Options{})
-	cancel()
-	require.ErrorIs(t, <-stalledErr, context.Canceled)
-	require.Empty(t, limiter.slots)
-	require.Empty(t, limiter.burstSlots)
 }
 
 func TestExporterValueIsSharedOnlyByBothEnds(t *testing.T) {

@@ -1,0 +1,85 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// readyConn never blocks a read.
+type readyConn struct{ net.Conn }
+
+func (readyConn) Read(buffer []byte) (int, error) { return len(buffer), nil }
+
+// countConcurrentSteps starts stepCount handshake steps in a synctest bubble, and returns how many got a slot at once.
+func countConcurrentSteps(t *testing.T, limiter HandshakeLimiter, stepCount int) int {
+	ctx, cancel := context.WithCancel(t.Context())
+	admitted := make(chan struct{}, stepCount)
+	for range stepCount {
+		go func() {
+			handshake := &limitedHandshake{ctx: ctx, tcp: readyConn{}, limiter: limiter}
+			defer handshake.releaseSlot()
+			if _, err := handshake.readCiphertext(make([]byte, 1)); err == nil {
+				admitted <- struct{}{}
+			}
+			<-ctx.Done()
+		}()
+	}
+	synctest.Wait()
+	admittedCount := len(admitted)
+	cancel()
+	synctest.Wait()
+	return admittedCount
+}
+
+func TestBurstOfHandshakesEndsAndRefills(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const coreCount = 2
+		limiter := NewHandshakeLimiter(coreCount)
+		for range burstStepCount / (2 * burstSlotCount) {
+			require.Equal(t, burstSlotCount, countConcurrentSteps(t, limiter, 2*burstSlotCount))
+		}
+		require.Equal(t, coreCount, countConcurrentSteps(t, limiter, 2*burstSlotCount))
+		time.Sleep(time.Second)
+		require.Equal(t, burstSlotCount, countConcurrentSteps(t, limiter, burstStepsPerSecond))
+		require.Equal(t, coreCount, countConcurrentSteps(t, limiter, 2*burstSlotCount))
+	})
+}
+
+func TestStalledHandshakeDoesNotHoldLimiter(t *testing.T) {
+	config := newServerConfig(ClientProtocol, issueChannelKey(0))
+	for name, usedStepCount := range map[string]int{"in a burst": 0, "after a burst": burstStepCount} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				limiter := NewHandshakeLimiter(1)
+				require.True(t, limiter.burst.AllowN(time.Now(), usedStepCount))
+				client, server := net.Pipe()
+				defer client.Close()
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				stalledErr := make(chan error, 1)
+				go func() {
+					_, err := Accept(ctx, server, config, limiter, Options{})
+					stalledErr <- err
+				}()
+				_, err := client.Write([]byte{0x16})
+				require.NoError(t, err)
+				synctest.Wait()
+				require.Zero(t, len(limiter.slots)+len(limiter.burstSlots))
+				cancel()
+				require.ErrorIs(t, <-stalledErr, context.Canceled)
+			})
+		})
+	}
+}
+
+func TestCompletedHandshakeDoesNotHoldLimiter(t *testing.T) {
+	limiter := NewHandshakeLimiter(1)
+	clientTCP, serverTCP := connectTCP(t)
+	connectPairOver(t, clientTCP, serverTCP, limiter, Options{}, Options{})
+	require.Zero(t, len(limiter.slots)+len(limiter.burstSlots))
+}
