@@ -18,6 +18,9 @@ const (
 	// Once a member has executed it, the others have only minAttemptInterval.
 	minAttemptInterval = time.Second
 	maxAttemptInterval = 8 * time.Second
+	// A frame above expensiveFrameCost gets maxAttemptInterval at once while a quorum holds it. It most likely
+	// waits in their queues, which a copy would lengthen.
+	expensiveFrameCost = 64 << 10
 	// retainedAttemptCount bounds the attempts of a frame whose receipts still count.
 	retainedAttemptCount = 3
 )
@@ -66,6 +69,7 @@ type writeFrame struct {
 // writeAttempt is one signed request.
 type writeAttempt struct {
 	frame       *writeFrame
+	sendTime    time.Time
 	writes      []*Write
 	credentials []*credential
 	message     wire.ClientMessage_Write
@@ -124,7 +128,7 @@ func (h *Host) sendWriteFrame(source *lane, first *Operation) {
 
 // startAttempt signs the frame's writes. A single one needs no delegation, so its session signs it.
 func (h *Host) startAttempt(frame *writeFrame) {
-	attempt := &writeAttempt{frame: frame, writes: frame.writes, credentials: make([]*credential, len(frame.writes))}
+	attempt := &writeAttempt{frame: frame, sendTime: h.now, writes: frame.writes, credentials: make([]*credential, len(frame.writes))}
 	parts, bodies := make([]wire.RequestBody, len(frame.writes)), make([]*wire.RequestBody, len(frame.writes))
 	for index, write := range frame.writes {
 		current, body := write.session.credential, &parts[index]
@@ -363,6 +367,8 @@ func (h *Host) repeatWriteFrame(frame *writeFrame) {
 	switch {
 	case len(frame.writes) == 0:
 		h.dissolveWriteFrame(frame)
+	case h.hasQuorum(last.pending) && h.now.Sub(last.sendTime) < maxAttemptInterval && last.request.ComputeCost() > expensiveFrameCost:
+		frame.attemptTime = last.sendTime.Add(maxAttemptInterval)
 	case !h.hasQuorum(h.getUsableMembers()) || !h.takeRetry(true):
 		frame.attemptTime = h.now.Add(retryInterval)
 	case len(last.blamed) > 0 || last.hasOldCredentials(): // With their chains, the writes may not fit one frame.

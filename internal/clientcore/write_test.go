@@ -138,3 +138,12 @@ func TestUnansweredWriteIsNotSentTwiceAndEndsAtItsDeadline(t *testing.T) {
 		require.Equal(t, uint32(index), frame.Body.Attempt)
 	}
 }
+
+func TestExpensiveWriteThatWaitsAtQuorumIsNotSignedAgain(t *testing.T) {
+	f := newFixture(t, localRoundTrip)
+	f.delayReplies(5 * time.Second)
+	write := f.startWrite(f.session, sharedKey, strings.Repeat("v", 100<<10))
+	f.waitForCompletion(write)
+	require.NoError(t, write.err)
+	require.Len(t, f.listWriteFrames(), 1)
+}

@@ -19,8 +19,9 @@ const (
 	maxPendingBytesPerIdentity = 16 << 20
 	// pendingOverheadBytes is the memory of such a request apart from its message.
 	pendingOverheadBytes = 1 << 10
-	// maxWaitingWriteBytesPerIdentity is below its share of the request queue, so a write that would not fit is not verified.
-	maxWaitingWriteBytesPerIdentity = 14 << 20
+	// maxWaitingWriteCostPerIdentity is in the units of operation.Request.ComputeCost. The request queue has space for it
+	// even if the company's other workloads hold as much, so that queue need not refuse a write.
+	maxWaitingWriteCostPerIdentity  = 10 << 20
 	refusedBytesPerSecond           = 16 << 20
 	maxSubscriptionBytesPerIdentity = 32 << 20
 	// maxRelayedBytesPerIdentity bounds what precedes the frames of others on each relay link.
@@ -28,7 +29,7 @@ const (
 )
 
 // quotas bounds the memory of an identity, or of a company's workloads or operators.
-type quotas struct{ sessions, pendingBytes, waitingWriteBytes, relayedBytes, bufferedBytes, subscriptionBytes Quota }
+type quotas struct{ sessions, pendingBytes, waitingWriteCost, relayedBytes, bufferedBytes, subscriptionBytes Quota }
 
 // account pays for the connections whose first session has one identity. Hosts are free to create, so
 // they have no share of their own.
@@ -39,6 +40,8 @@ type account struct {
 	company *companyAccount
 	// accountIndex.mutex guards connectionCount.
 	connectionCount int
+	// writeTracker.mutex guards blockedWrites, which is in order of arrival.
+	blockedWrites []waiterKey
 }
 
 type companyAccount struct {
@@ -74,7 +77,7 @@ func (i *accountIndex) initialize(jobs *scheduler, connectionLimit int) {
 		for _, group := range []*quotas{&company.workloads, &company.operators} {
 			group.sessions.Limit = 2 * maxSessionsPerIdentity
 			group.pendingBytes.Limit = identitiesPerQuota * maxPendingBytesPerIdentity
-			group.waitingWriteBytes.Limit = 2 * maxWaitingWriteBytesPerIdentity
+			group.waitingWriteCost.Limit = 2 * maxWaitingWriteCostPerIdentity
 			group.relayedBytes.Limit = 2 * maxRelayedBytesPerIdentity
 			group.bufferedBytes.Limit = 2 * maxBufferedBytesPerIdentity
 			group.subscriptionBytes.Limit = 2 * maxSubscriptionBytesPerIdentity
@@ -95,7 +98,7 @@ func newAccount(id string, company *companyAccount, role pki.Role) *account {
 	}
 	created.sessions = Quota{Limit: maxSessionsPerIdentity, Parent: &group.sessions}
 	created.pendingBytes = Quota{Limit: maxPendingBytesPerIdentity, Parent: &group.pendingBytes}
-	created.waitingWriteBytes = Quota{Limit: maxWaitingWriteBytesPerIdentity, Parent: &group.waitingWriteBytes}
+	created.waitingWriteCost = Quota{Limit: maxWaitingWriteCostPerIdentity, Parent: &group.waitingWriteCost}
 	created.relayedBytes = Quota{Limit: maxRelayedBytesPerIdentity, Parent: &group.relayedBytes}
 	created.bufferedBytes = Quota{Limit: maxBufferedBytesPerIdentity, Parent: &group.bufferedBytes}
 	created.subscriptionBytes = Quota{Limit: maxSubscriptionBytesPerIdentity, Parent: &group.subscriptionBytes}
@@ -145,7 +148,7 @@ func (i *accountIndex) releaseConnection(owner *account, isReserved bool) {
 
 // removeIfIdle keeps an account while it holds memory, so that reconnecting gives no identity new quotas.
 func (i *accountIndex) removeIfIdle(owner *account) {
-	if owner.pendingBytes.used.Load() == 0 && owner.waitingWriteBytes.used.Load() == 0 {
+	if owner.pendingBytes.used.Load() == 0 && owner.waitingWriteCost.used.Load() == 0 {
 		delete(i.accounts, owner.id)
 		delete(i.unconnected, owner.id)
 	}

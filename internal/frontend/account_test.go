@@ -84,7 +84,7 @@ func TestSessionQuotaIsEnforcedAndReleased(t *testing.T) {
 func TestExhaustedQuotasOfWorkloadsLeaveThoseOfOperators(t *testing.T) {
 	f := newFixture(t)
 	client, workloads := f.connectClient(f.enrollReader("app")), &f.server.accounts.companies[0].workloads
-	workloads.sessions.Limit, workloads.pendingBytes.Limit, workloads.waitingWriteBytes.Limit = 0, 0, 0
+	workloads.sessions.Limit, workloads.pendingBytes.Limit, workloads.waitingWriteCost.Limit = 0, 0, 0
 	client.sendMessage(wrapFrame(client.buildFrame(buildGet())))
 	client.requireRefusal(reasonOverloaded)
 	operator := f.connectClient(f.Companies[0].Operator)

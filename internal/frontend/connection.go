@@ -57,7 +57,7 @@ type Connection struct {
 
 	// queuedWeight counts the messages that wait for a worker. One that must precede the next counts as maxQueuedFrames.
 	queuedWeight atomic.Int32
-	// resumeTime is nil until a large request of the connection is refused for lack of space.
+	// resumeTime is nil until a large request of the connection is refused.
 	resumeTime atomic.Pointer[time.Time]
 	// memberListVersion is the latest that the client has stated or was sent (R7).
 	memberListVersion atomic.Uint64
@@ -98,7 +98,7 @@ func (c *Connection) GetReadDelay(now time.Time) time.Duration {
 	return 0
 }
 
-// chargeRefusedBytes slows the connections whose large requests find no space. Receiving those costs CPU
+// chargeRefusedBytes slows the connections whose large requests are refused. Receiving those costs CPU
 // before any share applies, so only not reading them bounds it.
 func (c *Connection) chargeRefusedBytes(byteCount int, now time.Time) {
 	if byteCount > maxInlineWriteBytes {
@@ -141,6 +141,10 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 	case write != nil && len(encoded) > len(write)+maxWriteEnvelopeBytes:
 		job.refusal = fmt.Errorf("%w: %d bytes besides the request, limit %d", ErrInvalidMessage, len(encoded)-len(write), maxWriteEnvelopeBytes)
 	case !job.quota.Acquire(byteCount):
+		if write != nil { // It keeps the weight that blocks its connection, as it would while it waits for its quota.
+			class, inlineEffects = newWrites, nil
+			break
+		}
 		job.refusal = errTooManyPending
 		c.chargeRefusedBytes(len(encoded), effects.Now)
 	default:
@@ -183,7 +187,11 @@ func (j *messageJob) run(effects *Effects) {
 		c.sender.Close()
 	}
 	j.quota.Release(j.byteCount)
-	if weight := c.queuedWeight.Add(-j.weight); weight < maxQueuedFrames && weight+j.weight >= maxQueuedFrames {
+	c.releaseWeight(j.weight)
+}
+
+func (c *Connection) releaseWeight(released int32) {
+	if weight := c.queuedWeight.Add(-released); weight < maxQueuedFrames && weight+released >= maxQueuedFrames {
 		c.client.Resume()
 	}
 }

@@ -212,7 +212,7 @@ func (f *fixture) requireIdle() {
 		for _, group := range []*quotas{&company.workloads, &company.operators} {
 			require.Zero(f.t, group.pendingBytes.used.Load(), "pending bytes of member %d", index)
 			require.Zero(f.t, group.relayedBytes.used.Load(), "relayed bytes of member %d", index)
-			require.Zero(f.t, group.waitingWriteBytes.used.Load(), "waiting writes of member %d", index)
+			require.Zero(f.t, group.waitingWriteCost.used.Load(), "waiting writes of member %d", index)
 		}
 	}
 	require.Empty(f.t, f.server.held.frames)

@@ -168,6 +168,7 @@ func (s *Server) CheckServing(serving *node.ServingState, now time.Time) error {
 func (s *Server) HandleTick(effects *Effects) {
 	s.HandleReadStateChange(effects.Now)
 	s.expireWaiters(effects)
+	s.unblockWrites()
 	s.updateRates(effects.Now)
 	s.closeBufferingConnections()
 	s.closeRevokedConnections(effects.Now)

@@ -28,16 +28,24 @@ type writeWaiter struct {
 	requestID  uint64
 	isBusy     bool
 	deadline   time.Time
-	// byteCount is held in the account's waitingWriteBytes.
-	byteCount int
+	// heldCost is held in the account's waitingWriteCost. Until that has space, blockedRequest is set instead.
+	heldCost       int
+	blockedRequest *operation.Request
+}
+
+type waiterKey struct {
+	digest     wire.Digest
+	connection *Connection
 }
 
 // writeTracker matches executed requests with the connections that sent them (W3, W4).
 type writeTracker struct {
-	// One mutex covers both, so a request either finds its result or is found by it.
+	// One mutex covers all, so a request either finds its result or is found by it.
 	mutex   sync.Mutex
 	waiters map[wire.Digest][]writeWaiter
 	recent  resultCache
+	// blockedAccounts have blocked writes, in the order of their turns.
+	blockedAccounts []*account
 
 	sweepTime time.Time // Only HandleTick uses it.
 }
@@ -46,20 +54,23 @@ func (t *writeTracker) initialize() {
 	t.waiters, t.recent = map[wire.Digest][]writeWaiter{}, newResultCache(maxResultCacheBytes)
 }
 
+// findWaiter requires t.mutex. It returns the request's waiters, and the index of the connection's or -1.
+func (t *writeTracker) findWaiter(key waiterKey) (waiters []writeWaiter, index int) {
+	waiters = t.waiters[key.digest]
+	return waiters, slices.IndexFunc(waiters, func(waiter writeWaiter) bool { return waiter.connection == key.connection })
+}
+
 // handleWrite passes a request to the node or replies at once, or returns the reason for a refusal.
 func (c *Connection) handleWrite(waiter writeWaiter, encoded []byte, effects *Effects) error {
 	s := c.server
 	if s.isLeaving.Load() {
+		c.account.waitingWriteCost.Release(waiter.heldCost)
 		return errLeaving
 	}
-	waiter.deadline, waiter.byteCount = effects.Now.Add(writeWaitTimeout), len(encoded)+pendingOverheadBytes
-	if !c.account.waitingWriteBytes.Acquire(waiter.byteCount) {
-		c.chargeRefusedBytes(len(encoded), effects.Now)
-		return fmt.Errorf("%w: the identity or its company has too many writes in progress", ErrOverloaded)
-	}
-	result, isWaiting, err := s.findOrWait(s.node.AdmitRequest(encoded, c.hasCertificateSession, effects.Now), waiter, effects.Now)
+	waiter.deadline = effects.Now.Add(writeWaitTimeout)
+	result, isWaiting, err := s.findOrWait(s.node.AdmitRequest(encoded, c.hasCertificateSession, effects.Now), &waiter, effects.Now)
 	if !isWaiting {
-		c.account.waitingWriteBytes.Release(waiter.byteCount)
+		c.account.waitingWriteCost.Release(waiter.heldCost)
 	}
 	if result.block != nil {
 		return waiter.queueReply(result, effects)
@@ -72,13 +83,16 @@ func (c *Connection) handleWrite(waiter writeWaiter, encoded []byte, effects *Ef
 
 // findOrWait returns the request's result or the reason for a refusal, or else it waits. It passes a request
 // to the node once per connection, and isWaiting reports that it has added waiter.
-func (s *Server) findOrWait(admission node.Admission, waiter writeWaiter, now time.Time) (result executedRequest, isWaiting bool, err error) {
+func (s *Server) findOrWait(admission node.Admission, waiter *writeWaiter, now time.Time) (result executedRequest, isWaiting bool, err error) {
 	// A request that executed before it lost its admission, as one that revokes its own signer does, has a result.
 	if err := admission.Err; err != nil && !errors.Is(err, state.ErrNotAdmitted) && !errors.Is(err, state.ErrPastDeadline) {
 		return result, false, err
 	}
 	t, request, c := &s.writes, admission.Request, waiter.connection
-	s.Counters.WriteCount.Add(uint64(len(request.Writes)))
+	wasBlocked := waiter.heldCost > 0
+	if !wasBlocked {
+		s.Counters.WriteCount.Add(uint64(len(request.Writes)))
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if result, isExecuted := t.recent.find(request.Digest); isExecuted {
@@ -87,18 +101,22 @@ func (s *Server) findOrWait(admission node.Admission, waiter writeWaiter, now ti
 	if admission.Err != nil {
 		return result, false, admission.Err
 	}
-	waiters := t.waiters[request.Digest]
-	if index := slices.IndexFunc(waiters, func(other writeWaiter) bool { return other.connection == c }); index >= 0 {
+	waiters, index := t.findWaiter(waiterKey{digest: request.Digest, connection: c})
+	if index >= 0 {
 		waiters[index].requestID = waiter.requestID
 		return result, false, nil
 	}
-	if err := c.chargeWrites(admission, now); err != nil {
-		return result, false, err
+	// Operators' revocations have their own part of the request queue, which bounds the small ones well enough.
+	isExempt := admission.Signer.Role == pki.RoleOperator && len(request.Encoded) <= maxInlineWriteBytes && request.IsRevocation()
+	if wasBlocked || isExempt || t.acquireQuota(waiter, request, now) {
+		if err := c.chargeWrites(admission, now); err != nil {
+			return result, false, err
+		}
+		if !s.config.Driver.SubmitRequest(admission.RequestReceived) {
+			return result, false, errNotQueued
+		}
 	}
-	if !s.config.Driver.SubmitRequest(admission.RequestReceived) {
-		return result, false, errNotQueued
-	}
-	t.waiters[request.Digest] = append(waiters, waiter)
+	t.waiters[request.Digest] = append(waiters, *waiter)
 	return result, true, nil
 }
 
@@ -141,6 +159,7 @@ func (s *Server) HandleOutcomes(blocks []*node.SignedBlock, refused []*operation
 			waiter.finish(errNotQueued, effects)
 		}
 	}
+	s.unblockWrites()
 }
 
 func (t *writeTracker) takeWaiters(digest wire.Digest) []writeWaiter {
@@ -185,7 +204,9 @@ func (w writeWaiter) finish(refusal error, effects *Effects) {
 	if refusal != nil {
 		w.connection.QueueRefusal(w.requestID, refusal, effects)
 	}
-	w.connection.account.waitingWriteBytes.Release(w.byteCount)
+	if w.connection.account.waitingWriteCost.Release(w.heldCost); w.blockedRequest != nil {
+		w.connection.releaseWeight(maxQueuedFrames)
+	}
 }
 
 func (w writeWaiter) queueReply(result executedRequest, effects *Effects) error {

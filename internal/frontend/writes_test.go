@@ -42,7 +42,7 @@ func TestWaitingWriteReleasesItsQuotaHoweverItEnds(t *testing.T) {
 			client.sendMessage(wrapWrite(request))
 			client.sendMessage(wrapWrite(request))
 			require.Len(t, f.submitted, 1)
-			require.EqualValues(t, len(request.Encoded)+pendingOverheadBytes, client.connection.account.waitingWriteBytes.used.Load())
+			require.EqualValues(t, computeWaitingCost(request), client.connection.account.waitingWriteCost.used.Load())
 			endWrite(client, request)
 			require.Empty(t, client.messages)
 			f.requireIdle()
@@ -59,10 +59,6 @@ func TestWriteBeyondLimitIsRefusedAndHoldsNothing(t *testing.T) {
 	client.requireRefusal(reasonInvalid)
 
 	f.isQueueFull = true
-	client.sendMessage(wrapWrite(request))
-	client.requireRefusal(reasonOverloaded)
-
-	f.isQueueFull, client.connection.account.waitingWriteBytes.Limit = false, 0
 	client.sendMessage(wrapWrite(request))
 	client.requireRefusal(reasonOverloaded)
 	require.Empty(t, f.submitted)
