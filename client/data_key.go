@@ -18,7 +18,7 @@ import (
 
 const (
 	maxCachedDataKeyCount = 1 << 14
-	// sharedFetchTimeout is how long a request waits for another's call to an issuer.
+	// sharedFetchTimeout is how long a request waits for another's call to an issuer, or for its install of a key.
 	sharedFetchTimeout = 250 * time.Millisecond
 )
 
@@ -53,7 +53,7 @@ func (c *dataKeyCache) addKey(name issuerapi.DataKeyName, key envelope.DataKey) 
 	c.keys[name] = key
 }
 
-// startFetch registers the caller as the one that asks the issuer for name, and returns nil. If
+// startFetch registers the caller as the one that asks the issuer for name or installs it, and returns nil. If
 // another has registered, it returns a channel that endFetch closes.
 func (c *dataKeyCache) startFetch(name issuerapi.DataKeyName) <-chan struct{} {
 	c.mutex.Lock()
@@ -72,6 +72,14 @@ func (c *dataKeyCache) endFetch(name issuerapi.DataKeyName) {
 	delete(c.fetches, name)
 }
 
+func waitForFetch(ctx context.Context, done <-chan struct{}) {
+	select {
+	case <-done:
+	case <-time.After(sharedFetchTimeout):
+	case <-ctx.Done():
+	}
+}
+
 // getDataKey lets concurrent requests for a new key share one call to the issuer. They share no
 // failure: another session may have another issuer, or a longer timeout.
 func (s *Session) getDataKey(ctx context.Context, name issuerapi.DataKeyName) (envelope.DataKey, error) {
@@ -82,11 +90,7 @@ func (s *Session) getDataKey(ctx context.Context, name issuerapi.DataKeyName) (e
 	if done := cache.startFetch(name); done == nil {
 		defer cache.endFetch(name)
 	} else {
-		select {
-		case <-done:
-		case <-time.After(sharedFetchTimeout):
-		case <-ctx.Done():
-		}
+		waitForFetch(ctx, done)
 	}
 	keys, err := s.getDataKeys(ctx, []issuerapi.DataKeyName{name})
 	if err != nil {
@@ -164,13 +168,20 @@ func (v initialVersions) observeStatus(namespace string, status *wire.DataKeySta
 
 // prepareWriteKey returns the key that a verified read shows to be current, or a fresh one if that
 // is stale. Even a rejected write shows its ciphertext to every replica, so it always reads (S4).
-func (s *Session) prepareWriteKey(ctx context.Context, namespace string, initial initialVersions) (writeKey, error) {
+func (s *Session) prepareWriteKey(ctx context.Context, namespace string, initial initialVersions, attempt *encryptedTransaction) (writeKey, error) {
 	status, err := s.readDataKeyStatus(ctx, namespace)
 	if err != nil {
 		return writeKey{}, err
 	}
 	isFresh := initial.observeStatus(namespace, status)
 	if status.GetIsStale() && !isFresh {
+		// Only one install can succeed, so the host's other writes wait for the first. One that others wait for never waits.
+		next := issuerapi.DataKeyName{Namespace: namespace, Version: status.GetVersion() + 1}
+		if done := s.client.dataKeys.startFetch(next); done == nil {
+			attempt.awaitedKeys = append(attempt.awaitedKeys, next)
+		} else if len(attempt.awaitedKeys) == 0 {
+			waitForFetch(ctx, done)
+		}
 		record, err := s.readNamespace(ctx, namespace)
 		if err != nil {
 			return writeKey{}, err
@@ -179,6 +190,7 @@ func (s *Session) prepareWriteKey(ctx context.Context, namespace string, initial
 		if isFresh = initial.observeStatus(namespace, status); status.GetIsStale() && !isFresh {
 			return s.generateWriteKey(namespace, record)
 		}
+		attempt.endFetches(s.client.dataKeys) // getDataKey would wait for this attempt itself.
 	}
 	name := issuerapi.DataKeyName{Namespace: namespace, Version: status.GetVersion()}
 	key, err := s.getDataKey(ctx, name)

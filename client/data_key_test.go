@@ -3,6 +3,7 @@ package client_test
 import (
 	"crypto/rand"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -79,6 +80,32 @@ func TestGranteeThatKeepsRevokingCannotStarveWriters(t *testing.T) {
 	writers.Wait()
 	require.LessOrEqual(t, owner.GetClient().GetStatistics().WriteCount-initialCount, uint64(writerCount*maxAttemptCount))
 	c.requireValue(owner, "later")
+}
+
+func TestWritesOfOneHostInstallStaleKeyOnce(t *testing.T) {
+	const writerCount = 16
+	c := startCluster(t)
+	owner := c.openOperator(0)
+	require.NoError(t, owner.Prefetch(c.ctx))
+	var writers sync.WaitGroup
+	for range writerCount {
+		writers.Go(func() {
+			_, err := owner.Put(c.ctx, testKey, []byte("value"))
+			assert.NoError(t, err)
+		})
+	}
+	writers.Wait()
+	require.EqualValues(t, writerCount, owner.GetClient().GetStatistics().WriteCount)
+}
+
+func TestLargeWriteInstallsKeyInAnotherRequest(t *testing.T) {
+	c := startCluster(t)
+	owner, value := c.openOperator(0), strings.Repeat("v", 64<<10)
+	require.EqualValues(t, 1, c.requirePut(owner, value).Version)
+	c.requireValue(c.openOperator(0), value)
+	requests := c.ListExecutedRequests()
+	require.Len(t, requests, 2)
+	require.Less(t, len(requests[0].Encoded), len(value))
 }
 
 func TestRollbackKeepsOnlyExplicitExpiry(t *testing.T) {

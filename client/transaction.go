@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/envelope"
+	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -22,6 +23,9 @@ const (
 	// MaxTransactionBytes bounds a transaction's keys and values, plus about 60 bytes per operation.
 	MaxTransactionBytes = connpool.MaxPayloadBytes
 )
+
+// maxBytesBesideInstall is about the size of an install itself.
+const maxBytesBesideInstall = 8 << 10
 
 // WriteResult is the recorded outcome of a write. When the cluster ordered a write and rejected it,
 // the result accompanies the error, and its Receipt is not nil.
@@ -55,10 +59,12 @@ func (s *Session) Commit(ctx context.Context, operations ...Operation) (WriteRes
 func (s *Session) commitOperations(ctx context.Context, operations []Operation, namespaces []string) (WriteResult, error) {
 	initial := initialVersions{}
 	return retryWhileStale(func() (WriteResult, error) {
-		transaction, err := s.encryptOperations(ctx, operations, namespaces, initial)
-		if err != nil {
+		transaction := &encryptedTransaction{}
+		defer transaction.endFetches(s.client.dataKeys)
+		if err := s.encryptOperations(ctx, transaction, operations, namespaces, initial); err != nil {
 			return WriteResult{}, err
 		}
+		hasOnlyInstalls := transaction.separateInstalls()
 		result, recorded, err := s.submitRequest(ctx, connpool.Payload{Transaction: wire.Encode(&transaction.message), IsData: true})
 		if err != nil {
 			return WriteResult{}, fmt.Errorf("%s: %w", operations[0].key, err)
@@ -74,6 +80,9 @@ func (s *Session) commitOperations(ctx context.Context, operations []Operation, 
 			if key.install != nil {
 				s.client.dataKeys.addKey(key.name, key.key)
 			}
+		}
+		if hasOnlyInstalls {
+			return WriteResult{}, errStaleDataKey
 		}
 		// The step that does an operation's work is its last, so it overwrites the others.
 		result.Versions = make([]uint64, len(operations))
@@ -129,14 +138,43 @@ type encryptedTransaction struct {
 	// sourceIndexes maps each step of message to the caller's operation.
 	sourceIndexes []int
 	keys          []writeKey
+	// awaitedKeys are those for which the attempt has called dataKeyCache.startFetch.
+	awaitedKeys []issuerapi.DataKeyName
+}
+
+func (t *encryptedTransaction) endFetches(cache *dataKeyCache) {
+	for _, name := range t.awaitedKeys {
+		cache.endFetch(name)
+	}
+	t.awaitedKeys = nil
+}
+
+// separateInstalls reduces a large transaction to its installs, if it has any, and reports whether it did. Of the
+// hosts that install a key at once, all but one are rejected, and would have had their values ordered in vain.
+func (t *encryptedTransaction) separateInstalls() bool {
+	if !slices.ContainsFunc(t.keys, func(key writeKey) bool { return key.install != nil }) {
+		return false
+	}
+	installs, otherBytes := &encryptedTransaction{}, 0
+	for index, step := range t.message.Operations {
+		if step.GetInstallDataKey() != nil {
+			installs.appendStep(t.sourceIndexes[index], step)
+		} else {
+			otherBytes += step.SizeVT()
+		}
+	}
+	if otherBytes <= maxBytesBesideInstall {
+		return false
+	}
+	t.message.Operations, t.sourceIndexes = installs.message.Operations, installs.sourceIndexes
+	return true
 }
 
 func (t *encryptedTransaction) appendStep(sourceIndex int, step *wire.Operation) {
 	t.message.Operations, t.sourceIndexes = append(t.message.Operations, step), append(t.sourceIndexes, sourceIndex)
 }
 
-func (s *Session) encryptOperations(ctx context.Context, operations []Operation, namespaces []string, initial initialVersions) (*encryptedTransaction, error) {
-	transaction := &encryptedTransaction{}
+func (s *Session) encryptOperations(ctx context.Context, transaction *encryptedTransaction, operations []Operation, namespaces []string, initial initialVersions) error {
 	for index, step := range operations {
 		if condition := step.buildCondition(); condition != nil {
 			transaction.appendStep(index, condition)
@@ -149,9 +187,9 @@ func (s *Session) encryptOperations(ctx context.Context, operations []Operation,
 		}
 		keyIndex := slices.IndexFunc(transaction.keys, func(key writeKey) bool { return key.name.Namespace == namespaces[index] })
 		if keyIndex < 0 {
-			key, err := s.prepareWriteKey(ctx, namespaces[index], initial)
+			key, err := s.prepareWriteKey(ctx, namespaces[index], initial, transaction)
 			if err != nil {
-				return nil, err
+				return err
 			}
 			if key.install != nil {
 				transaction.appendStep(index, &wire.Operation{Kind: &wire.Operation_InstallDataKey{InstallDataKey: key.install}})
@@ -161,14 +199,14 @@ func (s *Session) encryptOperations(ctx context.Context, operations []Operation,
 		key := &transaction.keys[keyIndex]
 		ciphertext, err := envelope.EncryptValue(rand.Reader, key.key, step.key, step.value)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		transaction.appendStep(index, &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{
 			Key: step.key, Ciphertext: ciphertext, DataKeyVersion: key.name.Version, ExpectedVersion: step.expectedVersion, ExpiresAtNs: step.getExpiryNs(),
 			IsDataKeyFresh: key.isFresh,
 		}}})
 	}
-	return transaction, nil
+	return nil
 }
 
 // submitRequest returns a recorded outcome, whatever its code.
