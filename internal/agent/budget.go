@@ -17,7 +17,7 @@ import (
 // without a body or a value in memory, and in front of no other workload. journal/135-agent-isolation.md
 // has the measurements.
 const (
-	maxWorkloadRequestCount = 64
+	maxWorkloadRequestCount = 256
 	maxWorkloadBytes        = 8 << 20
 	// maxAgentBytes is shared by the reservations of all workloads.
 	maxAgentBytes = 256 << 20
