@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/kvstore"
 	"github.com/rivenmoor/heptad/internal/node"
+	"github.com/rivenmoor/heptad/internal/runtimeconfig"
 	"github.com/rivenmoor/heptad/internal/wal"
 )
 
@@ -23,12 +24,14 @@ type disk struct {
 	store     *kvstore.Store
 	// closeStore may be called early, to end the jobs that wait for disk space.
 	closeStore func() error
+	preloader  sync.WaitGroup
 }
 
 func (d *disk) close() error {
 	var err error
 	if d.store != nil {
 		err = d.closeStore()
+		d.preloader.Wait()
 	}
 	if d.wal != nil {
 		err = errors.Join(err, d.wal.Close())
@@ -78,6 +81,7 @@ func (r *replica) openNodeOnce(settings *config.Replica, dependencies Dependenci
 		return nil, err
 	}
 	d.closeStore = sync.OnceValue(d.store.Close)
+	d.preloader.Go(func() { d.store.PreloadValues(runtimeconfig.GetMemoryBytes() / 2) })
 	nodeConfig.Store = d.store
 	if r.node, err = dependencies.OpenNode(nodeConfig, time.Now()); err != nil {
 		return nil, err

@@ -10,8 +10,8 @@ import (
 // minPercent keeps a live heap that outgrows the headroom from being collected continuously.
 const minPercent = 50
 
-// getMemoryBytes returns the memory of the machine or the process's cgroup, or 0 if it is unknown.
-func getMemoryBytes() uint64 {
+// GetMemoryBytes returns the memory of the machine or the process's cgroup, or 0 if it is unknown.
+func GetMemoryBytes() uint64 {
 	systemBytes, _ := memlimit.FromSystem()
 	if limit, err := memlimit.FromCgroup(); err == nil {
 		return min(limit, systemBytes)

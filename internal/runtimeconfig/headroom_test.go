@@ -25,5 +25,5 @@ func TestCallbackFollowsEveryCollection(t *testing.T) {
 		case <-time.After(time.Millisecond):
 		}
 	}
-	require.LessOrEqual(t, getLiveBytes(), getMemoryBytes())
+	require.LessOrEqual(t, getLiveBytes(), GetMemoryBytes())
 }

@@ -62,7 +62,7 @@ func (p Policy) Apply() {
 		runtime.GOMAXPROCS(count)
 	}
 	if p.hugePageBytes > 0 && !hasHugePages.Swap(true) {
-		allocateHugePages(min(p.hugePageBytes, getMemoryBytes()/4)) // This takes address space only.
+		allocateHugePages(min(p.hugePageBytes, GetMemoryBytes()/4)) // This takes address space only.
 		// Otherwise the runtime would release that range in the background, as the heap grows into it.
 		debug.FreeOSMemory()
 	}

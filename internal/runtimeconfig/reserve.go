@@ -13,7 +13,7 @@ import (
 // can take a millisecond in a virtual machine. If GOGC is set, it only collects garbage.
 func Reserve(byteCount uint64) {
 	runtime.GC()
-	if byteCount = min(byteCount, getMemoryBytes()/8); byteCount == 0 || os.Getenv("GOGC") != "" {
+	if byteCount = min(byteCount, GetMemoryBytes()/8); byteCount == 0 || os.Getenv("GOGC") != "" {
 		return
 	}
 	reserve.mutex.Lock()
@@ -52,7 +52,7 @@ func applyReserve() {
 // SuspendCollections prevents collections until resume is called, unless the process reaches a third of
 // the machine's memory. It has no effect if GOGC is set.
 func SuspendCollections() (resume func()) {
-	memoryBytes := getMemoryBytes()
+	memoryBytes := GetMemoryBytes()
 	if memoryBytes == 0 || os.Getenv("GOGC") != "" {
 		return func() {}
 	}
