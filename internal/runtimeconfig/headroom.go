@@ -7,8 +7,12 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-// minPercent keeps a live heap that outgrows the headroom from being collected continuously.
-const minPercent = 50
+const (
+	// minPercent keeps a live heap that outgrows the headroom from being collected continuously.
+	minPercent = 50
+	// headroomPerScannedByte bounds the cost of marking per allocated byte.
+	headroomPerScannedByte = 10
+)
 
 // GetMemoryBytes returns the memory of the machine or the process's cgroup, or 0 if it is unknown.
 func GetMemoryBytes() uint64 {
@@ -37,7 +41,9 @@ func callAfterEachCollection(adjust func()) {
 }
 
 // computePercent lowers gcPercent so that the heap grows by at most maxHeadroomBytes between collections. A
-// memory limit would not do: it makes collections continuous once the live heap reaches it.
-func (p Policy) computePercent(liveBytes uint64) int {
-	return max(minPercent, int(min(uint64(p.gcPercent), 100*p.maxHeadroomBytes/liveBytes)))
+// memory limit would not do: it makes collections continuous once the live heap reaches it. A heap with few
+// pointers gets less headroom, because collecting it costs less than the page faults of growing it.
+func (p Policy) computePercent(liveBytes, scannedBytes uint64) int {
+	headroomBytes := min(p.maxHeadroomBytes, headroomPerScannedByte*scannedBytes)
+	return max(minPercent, int(min(uint64(p.gcPercent), 100*headroomBytes/liveBytes)))
 }

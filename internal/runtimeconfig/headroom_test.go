@@ -11,7 +11,10 @@ import (
 func TestHeadroomIsBounded(t *testing.T) {
 	policy := Policy{gcPercent: 200, maxHeadroomBytes: 1500}
 	for liveBytes, expectedPercent := range map[uint64]int{1: 200, 750: 200, 1000: 150, 10_000: minPercent} {
-		require.Equal(t, expectedPercent, policy.computePercent(liveBytes), "liveBytes=%d", liveBytes)
+		require.Equal(t, expectedPercent, policy.computePercent(liveBytes, liveBytes), "liveBytes=%d", liveBytes)
+	}
+	for scannedBytes, expectedPercent := range map[uint64]int{1: minPercent, 50: 100, 100: 200} {
+		require.Equal(t, expectedPercent, policy.computePercent(500, scannedBytes), "scannedBytes=%d", scannedBytes)
 	}
 }
 

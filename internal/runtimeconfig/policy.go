@@ -71,7 +71,7 @@ func (p Policy) Apply() {
 	case p.maxHeadroomBytes == 0:
 		debug.SetGCPercent(p.gcPercent)
 	default:
-		callAfterEachCollection(func() { debug.SetGCPercent(p.computePercent(getLiveBytes())) })
+		callAfterEachCollection(func() { debug.SetGCPercent(p.computePercent(getLiveBytes(), readMetric("/gc/scan/total:bytes"))) })
 	}
 }
 
