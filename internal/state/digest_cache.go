@@ -2,8 +2,8 @@ package state
 
 import (
 	"hash/maphash"
-	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// maxDigestKeyBytes makes a slot three cache lines long. Longer keys are not cached.
-	maxDigestKeyBytes = 134
-	// The cache grows with the state, to 96 MiB.
-	digestSlotsPerChunk = 1 << 12
-	maxDigestSlotCount  = 1 << 19
+	// maxDigestKeyBytes makes an entry three cache lines long. Longer keys are not cached.
+	maxDigestKeyBytes = 151
+	// The cache grows with the state, to 108 MiB. Growth empties it, so it takes few and early steps.
+	minDigestSlotCount = 1 << 11
+	maxDigestSlotCount = 1 << 19
 )
 
 // digestCache holds the result digests of successful gets of current versions, which do not depend on the
@@ -26,48 +26,63 @@ const (
 // last change through the newest one that was published with this cache.
 type digestCache struct {
 	slots []digestSlot
+	// entries are assigned to slots in order, so execution touches none of their pages, and reads touch few at a time.
+	entries        []digestEntry
+	usedEntryCount atomic.Uint32
 	// firstSequence is the state with which the cache was first published.
 	firstSequence uint64
 }
 
+// digestSlot guards its entry with its mutex.
 type digestSlot struct {
 	mutex                sync.Mutex
 	invalidationSequence uint64
-	changeSequence       uint64
-	digest               wire.Digest
+	// entryNumber is 0 until the slot has an entry, and then that entry's index plus 1.
+	entryNumber uint32
+	// keyTag is part of the hash of the entry's key, or 0 if the entry is invalid.
+	keyTag uint16
 	// isReferenced gives an entry that was read again a second chance, so that a key that is read once
 	// does not evict a busy one.
 	isReferenced bool
-	// keyLength is 0 in an empty slot.
-	keyLength uint8
-	key       [maxDigestKeyBytes]byte
+}
+
+type digestEntry struct {
+	changeSequence uint64
+	digest         wire.Digest
+	keyLength      uint8
+	key            [maxDigestKeyBytes]byte
 }
 
 // growDigestCache returns previous, which may be nil, unless the state needs a larger cache.
 func growDigestCache(previous *digestCache, database *mvcc.Database, sequence uint64) *digestCache {
-	slotCount := min(digestSlotsPerChunk<<bits.Len(uint(database.GetChunkCount()-1)), maxDigestSlotCount)
+	slotCount := minDigestSlotCount
+	for chunkCount := database.GetChunkCount(); chunkCount > 1 && slotCount < maxDigestSlotCount; chunkCount /= 2 {
+		slotCount *= 4
+	}
 	if previous != nil && len(previous.slots) >= slotCount {
 		return previous
 	}
-	return &digestCache{slots: make([]digestSlot, slotCount), firstSequence: sequence}
+	return &digestCache{slots: make([]digestSlot, slotCount), entries: make([]digestEntry, slotCount), firstSequence: sequence}
 }
 
-func (c *digestCache) getSlot(key string) *digestSlot {
-	return &c.slots[maphash.String(hashSeed, key)&uint64(len(c.slots)-1)]
+func (c *digestCache) getSlot(keyHash uint64) (slot *digestSlot, keyTag uint16) {
+	return &c.slots[keyHash&uint64(len(c.slots)-1)], uint16(keyHash>>48) | 1
 }
-
-func (s *digestSlot) hasKey(key string) bool { return key != "" && string(s.key[:s.keyLength]) == key }
 
 // findDigest returns the entry of key for the state at sequence.
 func (c *digestCache) findDigest(key string, sequence uint64) (digest wire.Digest, changeSequence uint64, isCached bool) {
-	slot := c.getSlot(key)
+	slot, keyTag := c.getSlot(maphash.String(hashSeed, key))
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
-	if !slot.hasKey(key) || sequence < slot.changeSequence {
+	if slot.keyTag != keyTag {
+		return wire.Digest{}, 0, false
+	}
+	entry := &c.entries[slot.entryNumber-1]
+	if string(entry.key[:entry.keyLength]) != key || sequence < entry.changeSequence {
 		return wire.Digest{}, 0, false
 	}
 	slot.isReferenced = true
-	return slot.digest, slot.changeSequence, true
+	return entry.digest, entry.changeSequence, true
 }
 
 // addDigest offers an entry from the state at sequence.
@@ -75,23 +90,27 @@ func (c *digestCache) addDigest(key string, sequence uint64, digest wire.Digest,
 	if len(key) > maxDigestKeyBytes || sequence < c.firstSequence {
 		return
 	}
-	slot := c.getSlot(key)
+	slot, keyTag := c.getSlot(maphash.String(hashSeed, key))
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	if slot.isReferenced {
 		slot.isReferenced = false
 	} else if sequence >= slot.invalidationSequence {
-		slot.keyLength, slot.digest, slot.changeSequence = uint8(copy(slot.key[:], key)), digest, changeSequence
+		if slot.keyTag = keyTag; slot.entryNumber == 0 {
+			slot.entryNumber = c.usedEntryCount.Add(1)
+		}
+		entry := &c.entries[slot.entryNumber-1]
+		entry.keyLength, entry.digest, entry.changeSequence = uint8(copy(entry.key[:], key)), digest, changeSequence
 	}
 }
 
 // invalidateKey precedes the publication of the block at sequence, which may change key.
 func (c *digestCache) invalidateKey(key string, sequence uint64) {
-	slot := c.getSlot(key)
+	slot, keyTag := c.getSlot(maphash.String(hashSeed, key))
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
-	if slot.invalidationSequence = sequence; slot.hasKey(key) {
-		slot.keyLength, slot.isReferenced = 0, false
+	if slot.invalidationSequence = sequence; slot.keyTag == keyTag {
+		slot.keyTag, slot.isReferenced = 0, false
 	}
 }
 

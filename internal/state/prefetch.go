@@ -74,7 +74,7 @@ func peekPutKey(encoded []byte) []byte {
 func (c *digestCache) prefetchSlots(names [][]byte) {
 	var slots [mvcc.MaxPrefetchCount]*digestSlot
 	for index, name := range names {
-		slots[index] = &c.slots[maphash.Bytes(hashSeed, name)&uint64(len(c.slots)-1)]
+		slots[index], _ = c.getSlot(maphash.Bytes(hashSeed, name))
 	}
 	var sum uint64
 	for _, slot := range slots[:len(names)] {
