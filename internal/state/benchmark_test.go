@@ -38,6 +38,7 @@ const (
 	benchmarkSessionCount   = 10_000
 	benchmarkRequestCount   = 300
 	benchmarkQueryCount     = 1 << 18
+	benchmarkFloodKeyCount  = 1 << 15
 	// benchmarkBlockInterval is long so that outcomes and changes expire during the benchmark.
 	benchmarkBlockInterval = 100 * time.Millisecond
 )
@@ -183,12 +184,15 @@ func (f *benchmarkFixture) executeRequests(requests ...*operation.Request) {
 	}
 }
 
-func (f *benchmarkFixture) executePuts(putCount int, drawKeyIndex func() int) {
-	requests := make([]*operation.Request, benchmarkRequestCount)
-	for range putCount/benchmarkRequestCount + 1 {
+func (f *benchmarkFixture) executePuts(putCount, putsPerRequest int, drawKeyIndex func() int) {
+	requests, puts := make([]*operation.Request, max(1, benchmarkRequestCount/putsPerRequest)), make([]*wire.Operation, putsPerRequest)
+	for range putCount/(len(requests)*len(puts)) + 1 {
 		f.now = f.now.Add(benchmarkBlockInterval)
 		for index := range requests {
-			requests[index] = f.buildRequest(f.sessions[f.random.IntN(len(f.sessions))], f.buildRandomPut(drawKeyIndex()))
+			for putIndex := range puts {
+				puts[putIndex] = f.buildRandomPut(drawKeyIndex())
+			}
+			requests[index] = f.buildRequest(f.sessions[f.random.IntN(len(f.sessions))], puts...)
 		}
 		f.executeRequests(requests...)
 	}
@@ -206,11 +210,11 @@ func readProcessCosts(b *testing.B) (writtenBytes, collectionNs float64) {
 }
 
 // benchmarkPuts counts the allocations and collections of building the requests too, and no WAL.
-func (f *benchmarkFixture) benchmarkPuts(b *testing.B, drawKeyIndex func() int) {
+func (f *benchmarkFixture) benchmarkPuts(b *testing.B, putsPerRequest int, drawKeyIndex func() int) {
 	clear(f.durations)
 	b.ReportAllocs()
 	initialBytes, initialCollectionNs := readProcessCosts(b)
-	f.executePuts(b.N, drawKeyIndex)
+	f.executePuts(b.N, putsPerRequest, drawKeyIndex)
 	writtenBytes, collectionNs := readProcessCosts(b)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric((writtenBytes-initialBytes)/float64(b.N), "disk-B/put")
@@ -246,8 +250,11 @@ func BenchmarkMachine(b *testing.B) {
 	runtimeconfig.Replica.Apply()
 	f := newBenchmarkFixture(b)
 	f.durations = map[string]time.Duration{}
-	b.Run("Put", func(b *testing.B) { f.benchmarkPuts(b, f.drawKeyIndex) })
-	b.Run("PutUniform", func(b *testing.B) { f.benchmarkPuts(b, func() int { return f.random.IntN(*benchmarkKeyCount) }) })
+	b.Run("Put", func(b *testing.B) { f.benchmarkPuts(b, 1, f.drawKeyIndex) })
+	b.Run("PutUniform", func(b *testing.B) { f.benchmarkPuts(b, 1, func() int { return f.random.IntN(*benchmarkKeyCount) }) })
+	b.Run("PutInTransactions", func(b *testing.B) {
+		f.benchmarkPuts(b, wire.MaxOperationCount, func() int { return f.random.IntN(benchmarkFloodKeyCount) })
+	})
 	buildRandomGet := func() *wire.Query { return buildGet(f.buildKeyName(f.drawKeyIndex()), 0) }
 	f.benchmarkReads(b, "Get", benchmarkQueryCount, buildRandomGet)
 	f.benchmarkReads(b, "GetUniform", benchmarkQueryCount, func() *wire.Query { return buildGet(f.buildKeyName(f.random.IntN(*benchmarkKeyCount)), 0) })
