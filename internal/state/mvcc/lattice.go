@@ -13,9 +13,6 @@ const (
 	domainLatticeSum wire.Domain = "state-lattice-sum"
 
 	latticeBytes = 2048
-	// laneHighBits selects the top bit of the four 16-bit lanes of a word. Handling that bit apart
-	// keeps carries inside their lanes.
-	laneHighBits = 0x8000_8000_8000_8000
 )
 
 // latticeSum is LtHash16 (Lewi, Kim, Maykov and Weis): 1,024 little-endian 16-bit lanes, each a sum
@@ -51,18 +48,7 @@ func (s *latticeSum) removeRecord(key, value []byte) {
 	s.subtractSum(&element)
 }
 
-func (s *latticeSum) subtractSum(other *latticeSum) {
-	for offset := 0; offset <= latticeBytes-8; offset += 8 {
-		left, right := binary.LittleEndian.Uint64(s[offset:offset+8]), binary.LittleEndian.Uint64(other[offset:offset+8])
-		binary.LittleEndian.PutUint64(s[offset:offset+8], ((left|laneHighBits)-(right&^laneHighBits))^((left^^right)&laneHighBits))
-	}
-}
-
-func (s *latticeSum) addSum(other *latticeSum) {
-	for offset := 0; offset <= latticeBytes-8; offset += 8 {
-		left, right := binary.LittleEndian.Uint64(s[offset:offset+8]), binary.LittleEndian.Uint64(other[offset:offset+8])
-		binary.LittleEndian.PutUint64(s[offset:offset+8], ((left&^laneHighBits)+(right&^laneHighBits))^((left^right)&laneHighBits))
-	}
-}
+func (s *latticeSum) addSum(other *latticeSum)      { addLanes(s, other) }
+func (s *latticeSum) subtractSum(other *latticeSum) { subtractLanes(s, other) }
 
 func (s *latticeSum) computeDigest() wire.Digest { return wire.ComputeDigest(domainLatticeSum, s[:]) }
