@@ -29,7 +29,15 @@ func (w *meteredBatch) setValue(key, value []byte) {
 }
 
 func (w *meteredBatch) setRecord(key []byte, record wire.Encodable) {
-	value := w.batch.Reserve(key, record.SizeVT())
+	w.encodeRecord(key, w.batch.Reserve(key, record.SizeVT()), record)
+}
+
+// insertRecord requires that key is absent.
+func (w *meteredBatch) insertRecord(key []byte, record wire.Encodable) {
+	w.encodeRecord(key, w.batch.ReserveAbsent(key, record.SizeVT()), record)
+}
+
+func (w *meteredBatch) encodeRecord(key, value []byte, record wire.Encodable) {
 	wire.EncodeInto(value, record)
 	w.workCount += computeRecordWork(key, value)
 }

@@ -15,11 +15,13 @@ const (
 
 // retireVersion stores the version that a put has replaced.
 func (e *executor) retireVersion(key *mutableKey, version *wire.VersionRecord) {
-	lengths := key.record.VersionLengths
-	e.saveVersion(key, version)
 	if e.hasOriginalRules {
+		e.saveVersion(key, version)
 		return
 	}
+	// A current version has no record of its own, and no version number is reused.
+	e.writes.insertRecord(e.scratch.buildNumberedKey(tableVersion, key.name, version.Metadata.Version), version)
+	lengths := key.record.VersionLengths
 	length := len(version.Ciphertext) // 0 for a blob.
 	if version.Metadata.DeletionTimeNs != 0 {
 		length = 0 // It may have a timer.

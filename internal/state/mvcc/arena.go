@@ -23,11 +23,13 @@ type entry []byte
 const (
 	previousVersionOffset = 0  // position: the entry that this one supersedes.
 	previousKeyOffset     = 8  // position: see keyIndex.newestKey.
-	keyLengthOffset       = 16 // uint32
+	keyLengthOffset       = 16 // uint32, with insertedFlag
 	valueLengthOffset     = 20 // int32; deletionLength for a deletion.
 	entryHeaderBytes      = 24
 
 	deletionLength = -1
+	// insertedFlag marks a key that is known to be absent below the entry's overlay.
+	insertedFlag = 1 << 31
 )
 
 func (e entry) getPosition(offset int) position {
@@ -39,7 +41,15 @@ func (e entry) setPosition(offset int, target position) {
 }
 
 func (e entry) getKeyEnd() int {
-	return entryHeaderBytes + int(binary.LittleEndian.Uint32(e[keyLengthOffset:]))
+	return entryHeaderBytes + int(binary.LittleEndian.Uint32(e[keyLengthOffset:])&^insertedFlag)
+}
+
+func (e entry) isInserted() bool {
+	return binary.LittleEndian.Uint32(e[keyLengthOffset:])&insertedFlag != 0
+}
+
+func (e entry) markInserted() {
+	binary.LittleEndian.PutUint32(e[keyLengthOffset:], binary.LittleEndian.Uint32(e[keyLengthOffset:])|insertedFlag)
 }
 
 func (e entry) getKey() []byte {

@@ -48,8 +48,18 @@ func (b *Batch) Set(key, value []byte) { copy(b.Reserve(key, len(value)), value)
 
 // Reserve is Set without the copy: the caller fills the returned value before it uses the batch again.
 func (b *Batch) Reserve(key []byte, valueLength int) (value []byte) {
+	return b.addWrite(key, valueLength, false)
+}
+
+// ReserveAbsent is Reserve for a key that must be absent. The checkpoint then looks for no old value, and ignores the
+// key if it is deleted again. That can postpone a split, so all replicas must use this method for the same writes.
+func (b *Batch) ReserveAbsent(key []byte, valueLength int) (value []byte) {
+	return b.addWrite(key, valueLength, true)
+}
+
+func (b *Batch) addWrite(key []byte, valueLength int, isAbsent bool) (value []byte) {
 	b.byteCount += entryHeaderBytes + len(key) + max(valueLength, 0)
-	return b.active.addWrite(key, valueLength)
+	return b.active.addWrite(key, valueLength, isAbsent)
 }
 
 // Delete removes key, if it is present.

@@ -163,10 +163,14 @@ func (b *checkpointBuilder) yieldBatches(yield func([]Write, error) bool) {
 // sortChanges copies the keys next to each other, which spares the sort most cache misses.
 func (b *checkpointBuilder) sortChanges() []Write {
 	changes, keys := make([]Write, 0, b.pending.changes.keyCount), make([]byte, 0, b.pending.changes.keyCount+b.pending.changes.keyByteCount)
-	b.pending.changes.visitChanges(func(key, value []byte) {
+	b.pending.changes.visitChanges(func(change entry) {
+		key, value := change.getKey(), change.getValue()
+		if value == nil && change.isInserted() {
+			return
+		}
 		start := len(keys)
 		keys = append(append(keys, dataPrefix), key...)
-		changes = append(changes, Write{Key: slices.Clip(keys[start:]), Value: value})
+		changes = append(changes, Write{Key: slices.Clip(keys[start:]), Value: value, isInserted: change.isInserted()})
 		b.splitBudget += 2 * int64(computeRecordBytes(key, value))
 		b.addWork(copyKeyNs)
 	})
@@ -190,11 +194,10 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 			b.prefetcher.prefetchChanges(b.previous, changes[index:])
 		}
 		key := change.Key[1:]
-		oldValue, err := b.previous.appendValue(b.oldValueBuffer, hashKey(key), key)
+		oldValue, err := b.readOldValue(change)
 		if err != nil {
 			return err
 		}
-		b.addWork(readRecordNs)
 		byteCount -= computeRecordBytes(key, oldValue)
 		if (oldValue == nil) == (change.Value == nil) && bytes.Equal(oldValue, change.Value) {
 			continue
@@ -223,6 +226,15 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 	b.appendChunk(&chunk{start: entry.start, byteCount: byteCount, sum: &sum, digest: sum.computeDigest()})
 	b.addWork(latticeBytes)
 	return nil
+}
+
+// readOldValue returns a value that is valid until the next call.
+func (b *checkpointBuilder) readOldValue(change Write) ([]byte, error) {
+	if change.isInserted {
+		return nil, nil
+	}
+	b.addWork(readRecordNs)
+	return b.previous.appendValue(b.oldValueBuffer, hashKey(change.Key[1:]), change.Key[1:])
 }
 
 // recordMove takes a replaced record under its Store key.

@@ -89,7 +89,7 @@ func (o *overlay) findChange(keyHash uint64, key []byte, limit position) (value 
 }
 
 // addWrite returns the memory for the value of key, which the caller fills before the next commit or read.
-func (o *overlay) addWrite(key []byte, valueLength int) (value []byte) {
+func (o *overlay) addWrite(key []byte, valueLength int, isAbsent bool) (value []byte) {
 	if 2*o.keyCount >= len(*o.slots.Load()) {
 		o.doubleSlots()
 	}
@@ -97,6 +97,9 @@ func (o *overlay) addWrite(key []byte, valueLength int) (value []byte) {
 	slot, content := o.findSlot(keyHash, key)
 	added := o.appendEntry(key, valueLength)
 	previous := getNewestPosition(content)
+	if previous == 0 && isAbsent || previous != 0 && o.getEntry(previous).isInserted() {
+		added.markInserted()
+	}
 	if previous > o.highestLimit { // No version can see that entry, so a read of an old one passes one entry per commit.
 		previous = o.getEntry(previous).getPosition(previousVersionOffset)
 	}
@@ -144,7 +147,7 @@ func (o *overlay) takeLimit() position {
 }
 
 // visitChanges visits the newest change to each key of a frozen overlay, in no particular order.
-func (o *overlay) visitChanges(visit func(key, value []byte)) {
+func (o *overlay) visitChanges(visit func(change entry)) {
 	const groupSlotCount = 64
 	var group [groupSlotCount]entry
 	for slots := range slices.Chunk(*o.slots.Load(), groupSlotCount) {
@@ -159,7 +162,7 @@ func (o *overlay) visitChanges(visit func(key, value []byte)) {
 		}
 		runtime.KeepAlive(byteSum)
 		for _, change := range changes {
-			visit(change.getKey(), change.getValue())
+			visit(change)
 		}
 	}
 }

@@ -88,7 +88,9 @@ func (p *Prefetcher) prefetchChanges(previous *base, changes []Write) {
 	}
 	runtime.KeepAlive(sum)
 	for _, change := range changes {
-		p.addStoreKey(change.Key)
+		if !change.isInserted {
+			p.addStoreKey(change.Key)
+		}
 	}
 	p.prefetchKeys(version{base: previous})
 }
