@@ -116,8 +116,9 @@ func (r *recordReader) sumInvalidations(companies []string) (sum, revocationSum,
 // accessDecision is the verdict on one identity in one namespace.
 type accessDecision struct {
 	code wire.Code
-	// namespace is set only with CODE_OK.
-	namespace *wire.NamespaceRecord
+	// namespace and permissions, which are all that the identity has there, are set only with CODE_OK.
+	namespace   *wire.NamespaceRecord
+	permissions permission
 	// lastChange is a sequence number since which the verdict has held (R4).
 	lastChange uint64
 }
@@ -130,11 +131,11 @@ func (r *recordReader) authorizeAccess(identity *membership.Identity, name opera
 		if namespace == nil {
 			return accessDecision{code: wire.Code_CODE_NAMESPACE_NOT_FOUND}
 		}
-		return accessDecision{code: wire.Code_CODE_OK, namespace: namespace, lastChange: namespace.CreatedSequence}
+		return accessDecision{code: wire.Code_CODE_OK, namespace: namespace, permissions: permissionAny, lastChange: namespace.CreatedSequence}
 	}
 	if namespace != nil && canHoldGrant(identity.Role) {
-		if sequence, isGranted := access.findSufficientGrant(identity.ID, required); isGranted {
-			return accessDecision{code: wire.Code_CODE_OK, namespace: namespace, lastChange: max(sequence, namespace.UnblockSequence)}
+		if sequence, permissions := access.findSufficientGrant(identity.ID, required); permissions&required != 0 {
+			return accessDecision{code: wire.Code_CODE_OK, namespace: namespace, permissions: permissions, lastChange: max(sequence, namespace.UnblockSequence)}
 		}
 	}
 	return accessDecision{code: wire.Code_CODE_DENIED, lastChange: namespace.GetWithdrawalSequence()}
@@ -144,21 +145,23 @@ func (r *recordReader) isOwnerOperator(identity *membership.Identity, name opera
 	return identity.Role == pki.RoleOperator && r.getCompanyName(identity.Member) == name.Company
 }
 
-// findSufficientGrant returns the sequence number of the oldest grant that gives id the required
-// permission, unless id is blocked. It tries the ID and each of its prefixes that ends with a slash.
-func (a *namespaceAccess) findSufficientGrant(id string, required permission) (sequence uint64, isGranted bool) {
+// findSufficientGrant returns the sequence number of the oldest grant that gives id the required permission, and
+// all permissions of id, which are none if it is blocked. It tries the ID and each of its prefixes that ends with a slash.
+func (a *namespaceAccess) findSufficientGrant(id string, required permission) (sequence uint64, permissions permission) {
 	sequence = math.MaxUint64
 	for principal := id; len(principal) > len(spiffeScheme); principal = principal[:strings.LastIndexByte(principal[:len(principal)-1], '/')+1] {
 		if a.principalLengths>>(len(principal)%64)&1 == 0 {
 			continue
 		}
-		if access := a.principals[principal]; access.isBlocked {
-			return 0, false
-		} else if access.permissions&required != 0 {
-			sequence, isGranted = min(sequence, access.grantSequence), true
+		access := a.principals[principal]
+		if access.isBlocked {
+			return 0, 0
+		}
+		if permissions |= access.permissions; access.permissions&required != 0 {
+			sequence = min(sequence, access.grantSequence)
 		}
 	}
-	return sequence, isGranted
+	return sequence, permissions
 }
 
 func findGrant(namespace *wire.NamespaceRecord, principal string) (index int, isFound bool) {

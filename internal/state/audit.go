@@ -54,7 +54,7 @@ func (e *executor) openAuditChain(company string) *auditChain {
 	chain := &auditChain{lastIndex: head.Index}
 	copy(chain.digest[:], head.Digest)
 	chain.previousDigest = chain.digest
-	chain.run.FirstIndex, chain.run.PreviousDigest, chain.run.Entries = head.Index+1, chain.previousDigest[:], chain.firstEntries[:0]
+	chain.run.FirstIndex, chain.run.PreviousDigest, chain.run.Entries = head.Index+1, chain.previousDigest[:], slices.Grow(chain.firstEntries[:0], e.expectedChainLength)
 	chain.Batch = audit.Batch{Company: company, Run: &chain.run}
 	e.auditChains = append(e.auditChains, chain)
 	return chain

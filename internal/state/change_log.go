@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -21,8 +20,8 @@ type keyChange struct {
 	version         uint64
 	kind            wire.ChangeKind
 	requestIndex    uint32
-	// order is the change's index among all of the block.
-	order int
+	// nextIndex links the changes of a namespace in order. It is 0 in the last.
+	nextIndex uint32
 }
 
 func (c *keyChange) getNamespace() string { return c.key[:c.namespaceLength] }
@@ -31,6 +30,7 @@ func (c *keyChange) getNamespace() string { return c.key[:c.namespaceLength] }
 type changeLogMemory struct {
 	changes           []keyChange
 	changedNamespaces []changedNamespace
+	firstChanges      map[string]uint32
 	changeMessages    []*wire.Change
 	changeRecord      wire.ChangeRecord
 	packedChanges     []byte
@@ -46,15 +46,13 @@ func (e *executor) getChangedKeys() []ChangedKey {
 
 func (e *executor) addChange(key *mutableKey, kind wire.ChangeKind, version uint64) {
 	e.changes = append(e.changes, keyChange{
-		key: key.name, namespaceLength: len(key.parsed.Namespace), version: version, kind: kind, requestIndex: e.requestIndex, order: len(e.changes),
+		key: key.name, namespaceLength: len(key.parsed.Namespace), version: version, kind: kind, requestIndex: e.requestIndex,
 	})
 }
 
 // saveChanges writes packed records with one entry for each namespace that the block changed.
 func (e *executor) saveChanges() {
-	slices.SortFunc(e.changes, func(a, b keyChange) int {
-		return cmp.Or(strings.Compare(a.getNamespace(), b.getNamespace()), a.order-b.order)
-	})
+	e.groupChanges()
 	var keys [][]byte
 	packed := e.packedChanges[:0]
 	savePart := func() {
@@ -62,15 +60,15 @@ func (e *executor) saveChanges() {
 		e.writes.setValue(keys[len(keys)-1], packed)
 		packed = packed[:0]
 	}
-	for remaining := e.changes; len(remaining) > 0; {
-		namespace, record := remaining[0].getNamespace(), e.buildChangeRecord(remaining)
-		remaining = remaining[len(record.Changes):]
+	for index, changed := range e.changedNamespaces {
+		namespace, record := changed.name, e.buildChangeRecord(e.firstChanges[changed.name])
+		delete(e.firstChanges, namespace)
 		recordBytes := record.SizeVT()
 		if isPackedRecordFull(packed, len(namespace)+recordBytes) {
 			savePart()
 		}
 		packed = wire.AppendEncoded(appendPackedName(packed, namespace, recordBytes), record, recordBytes)
-		e.changedNamespaces = append(e.changedNamespaces, changedNamespace{name: namespace, part: uint32(len(keys))})
+		e.changedNamespaces[index].part = uint32(len(keys))
 	}
 	if len(packed) > 0 {
 		savePart()
@@ -79,17 +77,32 @@ func (e *executor) saveChanges() {
 	e.scheduleBlockTimer(e.head.TimeNs+int64(changeLogRetention), timerChangeLog, keys)
 }
 
-// buildChangeRecord returns the leading changes that share a namespace. The next call reuses the record.
-func (e *executor) buildChangeRecord(changes []keyChange) *wire.ChangeRecord {
+// groupChanges links the changes of each namespace, and lists the namespaces in order.
+func (e *executor) groupChanges() {
+	if e.firstChanges == nil {
+		e.firstChanges = map[string]uint32{}
+	}
+	for index := len(e.changes) - 1; index >= 0; index-- {
+		change := &e.changes[index]
+		if change.nextIndex = e.firstChanges[change.getNamespace()]; change.nextIndex == 0 {
+			e.changedNamespaces = append(e.changedNamespaces, changedNamespace{name: change.getNamespace()})
+		}
+		e.firstChanges[change.getNamespace()] = uint32(index)
+	}
+	slices.SortFunc(e.changedNamespaces, func(first, second changedNamespace) int { return strings.Compare(first.name, second.name) })
+}
+
+// buildChangeRecord returns the changes that are linked from index on. The next call reuses the record.
+func (e *executor) buildChangeRecord(index uint32) *wire.ChangeRecord {
 	for _, message := range e.changeRecord.Changes {
 		message.Key = "" // It would keep an earlier block alive.
 	}
 	changeCount := 0
-	for ; changeCount < len(changes) && changes[changeCount].getNamespace() == changes[0].getNamespace(); changeCount++ {
+	for ; changeCount == 0 || index != 0; changeCount, index = changeCount+1, e.changes[index].nextIndex {
 		if changeCount == len(e.changeMessages) {
 			e.changeMessages = append(e.changeMessages, &wire.Change{})
 		}
-		change, message := &changes[changeCount], e.changeMessages[changeCount]
+		change, message := &e.changes[index], e.changeMessages[changeCount]
 		message.Key, message.Kind, message.Version, message.Index = change.key[change.namespaceLength+1:], change.kind, change.version, change.requestIndex
 	}
 	e.changeRecord.Changes = e.changeMessages[:changeCount]

@@ -69,6 +69,7 @@ type executor struct {
 	hasAdmissionChanged  bool
 	accounts             []*companyAccount
 	auditChains          []*auditChain
+	expectedChainLength  int
 	checkpointRequesters []int
 	// freeRevokers holds the public keys that takeFreeRevocation has admitted in this block.
 	freeRevokers []string
@@ -85,7 +86,11 @@ type executor struct {
 type executionMemory struct {
 	ownScratch scratch
 	openedKey  mutableKey
+	singlePut  singlePut
 	prefetcher mvcc.Prefetcher
+	// These describe the current group of requests. A nil signer has no ID.
+	prefetchedSigners [mvcc.MaxPrefetchCount]*membership.Identity
+	prefetchedIDs     [mvcc.MaxPrefetchCount]outcomeID
 	changeLogMemory
 	// outcomeRecord holds the outcomes that are not saved yet.
 	outcomeRecord                   []byte
@@ -99,6 +104,7 @@ type executionMemory struct {
 
 func (m *executionMemory) reset() {
 	m.ownScratch.reset()
+	m.singlePut = singlePut{}
 	m.openedKey, m.changes, m.outcomeRecord = mutableKey{}, resetSlice(m.changes), m.outcomeRecord[:0]
 	m.changedNamespaces = resetSlice(m.changedNamespaces)
 	m.outcomeKeys, m.removedOutcomeKeys = resetSlice(m.outcomeKeys), resetSlice(m.removedOutcomeKeys)
@@ -145,6 +151,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 
 	writeCount := block.GetWriteCount()
 	e.resultBytes.nextBytes, e.auditBytes.nextBytes = writeCount*typicalResultBytes, writeCount*typicalAuditEntryBytes
+	e.expectedChainLength = 3 * writeCount / len(e.members.Members) // Most entries are in two chains.
 
 	e.advanceLogTime(block.BlockHeader)
 	e.upgradeRecords()
@@ -210,8 +217,8 @@ func (e *executor) executeWrites(block *operation.Block) [][]byte {
 	for group := range slices.Chunk(bodies, mvcc.MaxPrefetchCount) {
 		if len(group) > 1 {
 			e.prefetchKeys(group)
-			e.prefetchOutcomes(group)
 		}
+		e.prefetchOutcomes(group)
 		for _, body := range group {
 			e.requestIndex = uint32(len(results))
 			results = append(results, e.executeRequest(body))
@@ -226,7 +233,7 @@ func (e *executor) executeRequest(body *wire.RequestBody) []byte {
 	if err != nil {
 		return encodeUnrecorded(wire.Code_CODE_NOT_ADMITTED)
 	}
-	id, digest := signer.computeOutcomeID(body), computeOperationsDigest(body)
+	id, digest := e.getOutcomeID(signer, body), computeOperationsDigest(body)
 	if outcome := e.findOutcome(e.outcomes, id, e.outcomeRecord); outcome != nil {
 		if outcome.getOperationsDigest() != digest {
 			return encodeUnrecorded(wire.Code_CODE_REQUEST_NUMBER_REUSED)

@@ -63,7 +63,7 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 		e.retireVersion(key, previous)
 		recordVersionGap(record, result.Version, number)
 	}
-	if code := e.pruneVersions(key); code != wire.Code_CODE_OK {
+	if code := e.pruneVersions(key, access.permissions); code != wire.Code_CODE_OK {
 		return code
 	}
 	e.saveKey(key)
@@ -74,11 +74,11 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 
 // pruneVersions follows a put. A writer that may only put prunes nothing, because a few puts would
 // otherwise destroy every earlier version.
-func (e *executor) pruneVersions(key *mutableKey) wire.Code {
+func (e *executor) pruneVersions(key *mutableKey, permissions permission) wire.Code {
 	versionCount, retainedCount := countVersions(key.record), uint64(cmp.Or(key.record.MaxVersions, wire.DefaultMaxVersions))
 	switch {
 	case versionCount <= retainedCount:
-	case e.authorizeAccess(e.signer, key.parsed, permissionWrite).code == wire.Code_CODE_OK:
+	case permissions&permissionWrite != 0:
 		e.removeOldestVersions(key, versionCount-retainedCount)
 	case versionCount > wire.MaxVersionCount:
 		return wire.Code_CODE_TOO_MANY_RETAINED_VERSIONS

@@ -4,20 +4,23 @@ import (
 	"hash/maphash"
 	"runtime"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
-	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+const (
+	cacheLineBytes = 64
+	// The hardware prefetches the rest of a longer transaction while it is hashed.
+	prefetchedTransactionBytes = 5 * cacheLineBytes
+)
+
 // prefetchKeys and prefetchOutcomes load what the writes will probably read into the CPU cache, in the manner
-// of mvcc.Prefetcher. They change nothing.
+// of mvcc.Prefetcher. They change no state.
 func (e *executor) prefetchKeys(bodies []*wire.RequestBody) {
 	var sum byte
 	for _, body := range bodies {
-		if len(body.Transaction) > 0 {
-			sum += body.Transaction[0] + body.Transaction[len(body.Transaction)-1]
+		for offset := 0; offset < min(len(body.Transaction), prefetchedTransactionBytes); offset += cacheLineBytes {
+			sum += body.Transaction[offset]
 		}
 	}
 	runtime.KeepAlive(sum)
@@ -34,7 +37,8 @@ func (e *executor) prefetchKeys(bodies []*wire.RequestBody) {
 }
 
 func (e *executor) prefetchOutcomes(bodies []*wire.RequestBody) {
-	var signers [mvcc.MaxPrefetchCount]*membership.Identity
+	signers := e.prefetchedSigners[:len(bodies)]
+	clear(signers)
 	e.signers.mutex.RLock()
 	for index, body := range bodies {
 		if len(body.SignerKey) == len(signerKey{}) {
@@ -53,19 +57,25 @@ func (e *executor) prefetchOutcomes(bodies []*wire.RequestBody) {
 	ids := group[:0]
 	for index, signer := range signers {
 		if signer != nil {
-			ids = append(ids, admittedSigner{Identity: signer}.computeOutcomeID(bodies[index]))
+			e.prefetchedIDs[index] = admittedSigner{Identity: signer}.computeOutcomeID(bodies[index])
+			ids = append(ids, e.prefetchedIDs[index])
 		}
 	}
 	e.outcomes.prefetchSlots(ids)
 }
 
+// getOutcomeID takes the current request, whose ID prefetchOutcomes has computed unless its signer has changed since.
+func (e *executor) getOutcomeID(signer admittedSigner, body *wire.RequestBody) outcomeID {
+	if index := e.requestIndex % mvcc.MaxPrefetchCount; e.prefetchedSigners[index] == signer.Identity {
+		return e.prefetchedIDs[index]
+	}
+	return signer.computeOutcomeID(body)
+}
+
 // peekPutKey returns the key of an encoded transaction's first operation if that is a put, or else nil.
 func peekPutKey(encoded []byte) []byte {
-	for range 3 { // Transaction.operations, Operation.put and Put.key all have the field number 1.
-		if len(encoded) == 0 || uint64(encoded[0]) != protowire.EncodeTag(1, protowire.BytesType) {
-			return nil
-		}
-		encoded, _ = protowire.ConsumeBytes(encoded[1:])
+	for range 3 {
+		encoded, _ = cutFirstField(encoded)
 	}
 	return encoded[:min(len(encoded), wire.MaxKeyBytes)]
 }

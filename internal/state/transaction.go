@@ -28,31 +28,31 @@ func (e *executor) selectLimitCode(code wire.Code) wire.Code {
 
 // executeTransaction returns a result that is valid until the next call.
 func (e *executor) executeTransaction(encoded []byte) *wire.Result {
-	var transaction wire.Transaction
-	switch err := wire.DecodeUnderRules(encoded, &transaction, e.hasOriginalRules); {
-	case errors.Is(err, wire.ErrDecodedSize), err == nil && len(transaction.Operations) > wire.MaxOperationCount:
+	operations, err := e.singlePut.decodeOperations(encoded, e.hasOriginalRules)
+	switch {
+	case errors.Is(err, wire.ErrDecodedSize), err == nil && len(operations) > wire.MaxOperationCount:
 		return &wire.Result{Code: wire.Code_CODE_LIMIT_EXCEEDED}
-	case err != nil, len(transaction.Operations) == 0:
+	case err != nil, len(operations) == 0:
 		return &wire.Result{Code: wire.Code_CODE_INVALID}
 	}
-	meter, isAllowed := e.startMeter(len(encoded), transaction.Operations)
+	meter, isAllowed := e.startMeter(len(encoded), operations)
 	if isAllowed {
 		defer meter.chargeWork()
-	} else if !e.takeFreeRevocation(transaction.Operations) {
+	} else if !e.takeFreeRevocation(operations) {
 		return &wire.Result{Code: wire.Code_CODE_RATE_LIMITED}
 	}
 	cache, changeCount, hasAdmissionChanged := e.cache, len(e.changes), e.hasAdmissionChanged
 	e.transactionState = transactionState{}
 	savepoint := e.writes.batch.GetSavepoint()
-	for len(e.operationResults) < len(transaction.Operations) {
+	for len(e.operationResults) < len(operations) {
 		e.operationResults = append(e.operationResults, &wire.OperationResult{})
 	}
-	results := e.operationResults[:len(transaction.Operations)]
-	for index, entry := range transaction.Operations {
+	results := e.operationResults[:len(operations)]
+	for index, entry := range operations {
 		*results[index] = wire.OperationResult{}
 		code := e.executeOperation(entry, results[index])
 		if code == wire.Code_CODE_OK {
-			if e.hasOriginalRules || index == len(results)-1 || !isPrincipalChange(transaction.Operations[index+1]) {
+			if e.hasOriginalRules || index == len(results)-1 || !isPrincipalChange(operations[index+1]) {
 				e.saveChangedNamespace()
 			}
 			code = meter.checkLimits(index)
@@ -71,7 +71,8 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 			return failure
 		}
 	}
-	e.auditOperations(transaction.Operations, results)
+	e.auditBytes.nextBytes = max(e.auditBytes.nextBytes, len(operations)*typicalAuditEntryBytes)
+	e.auditOperations(operations, results)
 	e.result = wire.Result{Code: wire.Code_CODE_OK, Operations: results}
 	return &e.result
 }
