@@ -47,13 +47,15 @@ func (r *Recorder) encodeChanges() {
 	batches := r.pendingBatches
 	r.pendingBatches = nil
 	r.pendingMutex.Unlock()
-	runs := map[string]*openRun{}
 	for _, batch := range batches {
-		run := runs[batch.Company]
-		if run == nil || run.FirstIndex+uint64(len(run.Entries)) != batch.Run.FirstIndex {
+		run := r.runs[batch.Company]
+		if run == nil {
+			run = &openRun{}
+			r.runs[batch.Company] = run
+		}
+		if len(run.Entries) == 0 || run.FirstIndex+uint64(len(run.Entries)) != batch.Run.FirstIndex {
 			r.queueRun(batch.Company, run)
-			run = &openRun{AuditRun: wire.AuditRun{FirstIndex: batch.Run.FirstIndex, PreviousDigest: batch.Run.PreviousDigest}}
-			runs[batch.Company] = run
+			run.startAt(batch.Run, 0)
 		}
 		for offset, entry := range batch.Run.Entries {
 			if run.byteCount >= audit.FullFrameBytes {
@@ -63,8 +65,9 @@ func (r *Recorder) encodeChanges() {
 			run.Entries, run.byteCount = append(run.Entries, entry), run.byteCount+len(entry)
 		}
 	}
-	for company, run := range runs {
+	for company, run := range r.runs {
 		r.queueRun(company, run)
+		run.removeEntries()
 	}
 }
 
@@ -77,13 +80,20 @@ func (r *openRun) startAt(source *wire.AuditRun, offset int) {
 	for _, entry := range hashedEntries {
 		digest = audit.ComputeNextDigest(digest, entry)
 	}
-	r.FirstIndex, r.PreviousDigest, r.Entries, r.byteCount = source.FirstIndex+uint64(offset), digest[:], r.Entries[:0], 0
+	r.FirstIndex, r.PreviousDigest = source.FirstIndex+uint64(offset), digest[:]
+	r.removeEntries()
+}
+
+func (r *openRun) removeEntries() {
+	clear(r.Entries)
+	r.Entries, r.byteCount = r.Entries[:0], 0
 }
 
 func (r *Recorder) queueRun(company string, run *openRun) {
-	if run == nil {
+	if len(run.Entries) == 0 {
 		return
 	}
-	frame := Frame{FirstKey: run.FirstIndex, LastKey: run.FirstIndex + uint64(len(run.Entries)) - 1, Content: audit.CompressFrame(wire.Encode(&run.AuditRun))}
+	r.encodedRun = wire.AppendEncoded(r.encodedRun[:0], run, run.SizeVT())
+	frame := Frame{FirstKey: run.FirstIndex, LastKey: run.FirstIndex + uint64(len(run.Entries)) - 1, Content: audit.CompressFrame(r.encodedRun)}
 	r.backlog.addFrame(company, frame)
 }

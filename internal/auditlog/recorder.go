@@ -43,9 +43,11 @@ type Recorder struct {
 	pendingBatches []audit.Batch
 	backlog        *changeBacklog
 
-	// encoderMutex keeps frames in order, and guards readStreams and the spare read buffer.
+	// encoderMutex keeps frames in order, and guards the fields below and the spare read buffer.
 	encoderMutex sync.Mutex
 	readStreams  []*readStream
+	runs         map[string]*openRun
+	encodedRun   []byte
 }
 
 // NewRecorder does not touch the disk.
@@ -56,6 +58,7 @@ func NewRecorder(options Options) *Recorder {
 		changeLog:            newWriter(options, "changes", cmp.Or(options.ChangeLogBytes, defaultLogBytes)),
 		readLog:              newWriter(options, "reads", cmp.Or(options.ReadLogBytes, defaultLogBytes)),
 		hasHalfFullReadShard: make(chan struct{}, 1),
+		runs:                 map[string]*openRun{},
 	}
 	recorder.backlog = newChangeBacklog(options)
 	recorder.changeLog.flush = recorder.backlog.flush

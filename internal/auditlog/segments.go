@@ -59,6 +59,7 @@ type Segments struct {
 	hasNewFile bool
 	// pendingError is a failed writeback or close since the last Sync.
 	pendingError error
+	encoded      []byte
 
 	// mutex guards changes to streams and their segments, and is never held during I/O.
 	mutex   sync.Mutex
@@ -109,8 +110,8 @@ func (s *Segments) addSegment(company string, segment Segment) *segmentStream {
 // Append writes a frame without syncing it, after deleting segments as the budget requires.
 func (s *Segments) Append(company string, frame Frame) error {
 	keyRange := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, frame.FirstKey), frame.LastKey)
-	encoded := diskfile.EncodeEnvelope(auditMagic, diskfile.FormatVersion, append(keyRange, frame.Content...))
-	for s.byteCount > 0 && s.byteCount+int64(len(encoded)) > s.maxBytes {
+	s.encoded = diskfile.EncodeEnvelopeInto(s.encoded, auditMagic, diskfile.FormatVersion, keyRange, frame.Content)
+	for s.byteCount > 0 && s.byteCount+int64(len(s.encoded)) > s.maxBytes {
 		if err := s.deleteOldestSegment(); err != nil {
 			return err
 		}
@@ -119,7 +120,7 @@ func (s *Segments) Append(company string, frame Frame) error {
 	if err != nil {
 		return err
 	}
-	length, err := stream.file.Write(encoded)
+	length, err := stream.file.Write(s.encoded)
 	if length == 0 { // The segment is intact, and a full disk must not gain an empty file per frame.
 		return err
 	}
@@ -194,7 +195,9 @@ func (s *segmentStream) closeFile() error {
 	if s.file == nil {
 		return nil
 	}
-	err := errors.Join(s.syncFile(), s.file.Close())
+	err := s.syncFile()
+	diskfile.DropCachedPages(s.file)
+	err = errors.Join(err, s.file.Close())
 	s.file = nil
 	return err
 }

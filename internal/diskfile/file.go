@@ -46,9 +46,19 @@ func AppendChecksum(data []byte) []byte {
 // EncodeEnvelope returns magic, version, payload length, payload and checksum. Every file starts
 // with an envelope. Its layout is the same in all versions, so a newer file differs from a damaged one.
 func EncodeEnvelope(magic string, version uint32, payload []byte) []byte {
-	output := binary.LittleEndian.AppendUint32([]byte(magic), version)
-	output = binary.LittleEndian.AppendUint32(output, uint32(len(payload)))
-	return AppendChecksum(append(output, payload...))
+	return EncodeEnvelopeInto(nil, magic, version, payload)
+}
+
+// EncodeEnvelopeInto is EncodeEnvelope for a payload in several parts. It overwrites buffer if that is long enough.
+func EncodeEnvelopeInto(buffer []byte, magic string, version uint32, parts ...[]byte) []byte {
+	output := binary.LittleEndian.AppendUint32(append(buffer[:0], magic...), version)
+	lengthOffset := len(output)
+	output = binary.LittleEndian.AppendUint32(output, 0)
+	for _, part := range parts {
+		output = append(output, part...)
+	}
+	binary.LittleEndian.PutUint32(output[lengthOffset:], uint32(len(output)-EnvelopeHeaderBytes))
+	return AppendChecksum(output)
 }
 
 // DecodeEnvelope returns the payload of the envelope at the start of data, and the envelope's length.
