@@ -16,6 +16,8 @@ const (
 	// The cache grows with the state, to 108 MiB. Growth empties it, so it takes few and early steps.
 	minDigestSlotCount = 1 << 11
 	maxDigestSlotCount = 1 << 19
+
+	digestGroupEntryCount = 256
 )
 
 // digestCache holds the result digests of successful gets of current versions, which do not depend on the
@@ -26,8 +28,8 @@ const (
 // last change through the newest one that was published with this cache.
 type digestCache struct {
 	slots []digestSlot
-	// entries are assigned to slots in order, so execution touches none of their pages, and reads touch few at a time.
-	entries        []digestEntry
+	// Entries are allocated as slots need them, because faulting all their memory in at once would stall the replica.
+	entryGroups    []atomic.Pointer[[digestGroupEntryCount]digestEntry]
 	usedEntryCount atomic.Uint32
 	// firstSequence is the state with which the cache was first published.
 	firstSequence uint64
@@ -62,7 +64,23 @@ func growDigestCache(previous *digestCache, database *mvcc.Database, sequence ui
 	if previous != nil && len(previous.slots) >= slotCount {
 		return previous
 	}
-	return &digestCache{slots: make([]digestSlot, slotCount), entries: make([]digestEntry, slotCount), firstSequence: sequence}
+	return &digestCache{
+		slots: make([]digestSlot, slotCount), firstSequence: sequence,
+		entryGroups: make([]atomic.Pointer[[digestGroupEntryCount]digestEntry], slotCount/digestGroupEntryCount),
+	}
+}
+
+// getEntry requires the slot's mutex. It allocates the entry at its first use.
+func (c *digestCache) getEntry(slot *digestSlot) *digestEntry {
+	if slot.entryNumber == 0 {
+		slot.entryNumber = c.usedEntryCount.Add(1)
+	}
+	index := slot.entryNumber - 1
+	group := &c.entryGroups[index/digestGroupEntryCount]
+	if group.Load() == nil {
+		group.CompareAndSwap(nil, new([digestGroupEntryCount]digestEntry))
+	}
+	return &group.Load()[index%digestGroupEntryCount]
 }
 
 func (c *digestCache) getSlot(keyHash uint64) (slot *digestSlot, keyTag uint16) {
@@ -77,7 +95,7 @@ func (c *digestCache) findDigest(key string, sequence uint64) (digest wire.Diges
 	if slot.keyTag != keyTag {
 		return wire.Digest{}, 0, false
 	}
-	entry := &c.entries[slot.entryNumber-1]
+	entry := c.getEntry(slot)
 	if string(entry.key[:entry.keyLength]) != key || sequence < entry.changeSequence {
 		return wire.Digest{}, 0, false
 	}
@@ -96,10 +114,8 @@ func (c *digestCache) addDigest(key string, sequence uint64, digest wire.Digest,
 	if slot.isReferenced {
 		slot.isReferenced = false
 	} else if sequence >= slot.invalidationSequence {
-		if slot.keyTag = keyTag; slot.entryNumber == 0 {
-			slot.entryNumber = c.usedEntryCount.Add(1)
-		}
-		entry := &c.entries[slot.entryNumber-1]
+		entry := c.getEntry(slot)
+		slot.keyTag = keyTag
 		entry.keyLength, entry.digest, entry.changeSequence = uint8(copy(entry.key[:], key)), digest, changeSequence
 	}
 }
