@@ -35,7 +35,7 @@ func copyRange(index keyindex.Tree, start, end []byte) []keyindex.Leaf {
 }
 
 // StageRange implements mvcc.Store. It returns before the range is written, so that the caller verifies the
-// next one meanwhile.
+// next ones meanwhile.
 func (s *Store) StageRange(id wire.Digest, content mvcc.Range) error {
 	return s.startWrite(func() (err error) {
 		s.unstageRange(id, 0)

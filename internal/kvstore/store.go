@@ -3,6 +3,7 @@ package kvstore
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,12 +13,16 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/kvstore/keyindex"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+// maxBackgroundWriteCount staged ranges may wait for the disk, so that verification continues during a sync.
+const maxBackgroundWriteCount = 16
 
 // Options configures a Store.
 type Options struct {
@@ -35,6 +40,7 @@ type Store struct {
 	guard                writeGuard
 	files                storeFiles
 
+	writeSlots *semaphore.Weighted
 	// writeMutex serializes the writes and guards the fields below it.
 	writeMutex sync.Mutex
 	values     valueLog
@@ -69,6 +75,7 @@ func Open(fileSystem vfs.FS, path string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("open state store: %w", err)
 	}
 	s := &Store{corruptionMarkerPath: options.CorruptionMarkerPath, staged: map[wire.Digest]stagedRange{}}
+	s.writeSlots = semaphore.NewWeighted(maxBackgroundWriteCount)
 	s.guard.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s.files = storeFiles{fileSystem: fileSystem, path: path, guard: &s.guard, directory: directory}
 	s.values = valueLog{directory: &s.files, targetFileBytes: defaultValueFileBytes, files: map[uint64]*valueFile{}}
@@ -91,19 +98,29 @@ func (s *Store) recordIfCorrupt(err error) error {
 
 // runWrite makes any error of write final, because write may leave the bookkeeping half updated.
 func (s *Store) runWrite(write func() error) error {
-	s.writeMutex.Lock()
-	return s.runWriteAndUnlock(write)
+	defer s.acquireWriteSlots(maxBackgroundWriteCount)()
+	return s.lockAndWrite(write)
 }
 
-// startWrite is runWrite in the background. Later writes and Close wait for it, and the writes return its error.
+// startWrite is runWrite in the background, in any order with other background writes. Later calls of runWrite
+// wait for it, and later writes return its error.
 func (s *Store) startWrite(write func() error) error {
-	s.writeMutex.Lock()
+	release := s.acquireWriteSlots(1)
 	err := s.guard.getFailure()
-	go func() { _ = s.runWriteAndUnlock(write) }()
+	go func() {
+		defer release()
+		_ = s.lockAndWrite(write)
+	}()
 	return err
 }
 
-func (s *Store) runWriteAndUnlock(write func() error) error {
+func (s *Store) acquireWriteSlots(count int64) (release func()) {
+	_ = s.writeSlots.Acquire(context.Background(), count) // It fails only if the context ends.
+	return func() { s.writeSlots.Release(count) }
+}
+
+func (s *Store) lockAndWrite(write func() error) error {
+	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if err := s.guard.getFailure(); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -41,7 +42,7 @@ func decodeChunk(data []byte, expected *chunk, end []byte) ([]Write, *latticeSum
 	if uint64(len(data)) != expected.byteCount {
 		return nil, nil, fmt.Errorf("%w: chunk has %d bytes, expected %d", ErrInvalidSnapshot, len(data), expected.byteCount)
 	}
-	sum, recordCount := new(latticeSum), 0
+	sum, recordCount, totalKeyBytes := new(latticeSum), 0, 0
 	previousKey := expected.start
 	for rest := data; len(rest) > 0; recordCount++ {
 		key, keyBytes := protowire.ConsumeBytes(rest)
@@ -55,17 +56,18 @@ func decodeChunk(data []byte, expected *chunk, end []byte) ([]Write, *latticeSum
 			return nil, nil, fmt.Errorf("%w: record %d is out of order or out of range", ErrInvalidSnapshot, recordCount)
 		}
 		sum.addRecord(key, value)
-		previousKey, rest = key, rest[keyBytes+valueBytes:]
+		previousKey, rest, totalKeyBytes = key, rest[keyBytes+valueBytes:], totalKeyBytes+len(key)
 	}
 	if sum.computeDigest() != expected.digest {
 		return nil, nil, fmt.Errorf("%w: records do not match the chunk digest", ErrInvalidSnapshot)
 	}
 	// A record can take ten times its encoding, so only verified data is decoded.
-	records := make([]Write, recordCount)
+	records, keys := make([]Write, recordCount), make([]byte, 0, recordCount+totalKeyBytes)
 	for index := range records {
 		key, keyBytes := protowire.ConsumeBytes(data)
 		value, valueBytes := protowire.ConsumeBytes(data[keyBytes:])
-		records[index], data = Write{Key: encodeKey(dataPrefix, key), Value: value}, data[keyBytes+valueBytes:]
+		keys = append(append(keys[len(keys):], dataPrefix), key...)
+		records[index], data = Write{Key: slices.Clip(keys), Value: value}, data[keyBytes+valueBytes:]
 	}
 	return records, sum, nil
 }
