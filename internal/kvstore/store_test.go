@@ -202,14 +202,18 @@ func TestStoreRetriesEveryWriteOnFullDisk(t *testing.T) {
 	}
 }
 
-func TestStoreServesReadsAndClosesOnFullDisk(t *testing.T) {
-	var isFull atomic.Bool
-	directory := openDirectory(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+func newFillableDisk(isFull *atomic.Bool) vfs.FS {
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if isFull.Load() && disktest.NeedsSpace(operation) {
 			return syscall.ENOSPC
 		}
 		return nil
-	})))
+	}))
+}
+
+func TestStoreServesReadsAndClosesOnFullDisk(t *testing.T) {
+	var isFull atomic.Bool
+	directory := openDirectory(t, newFillableDisk(&isFull))
 	store, database := openStore(t, directory)
 	snapshot, err := writeCheckpoint(database, 700)
 	require.NoError(t, err)
@@ -229,6 +233,24 @@ func TestStoreServesReadsAndClosesOnFullDisk(t *testing.T) {
 	isFull.Store(false)
 	store, database = openStore(t, directory)
 	require.EqualValues(t, 1, database.GetSequence())
+	require.NoError(t, store.Close())
+}
+
+func TestStagingContinuesWhileWriteWaitsAndInstallFollowsAllRanges(t *testing.T) {
+	var isFull atomic.Bool
+	store, _ := openStore(t, openDirectory(t, newFillableDisk(&isFull)))
+	isFull.Store(true)
+	var ids []wire.Digest
+	for number := range byte(maxBackgroundWriteCount) {
+		ids = append(ids, wire.Digest{number})
+		records := []mvcc.Write{{Key: []byte{number}, Value: make([]byte, 700)}}
+		require.NoError(t, store.StageRange(ids[number], mvcc.Range{Start: []byte{number}, End: []byte{number + 1}, Records: records}))
+	}
+	isFull.Store(false)
+	require.NoError(t, store.InstallRanges(ids))
+	snapshot, err := store.OpenSnapshot()
+	require.NoError(t, err)
+	require.Len(t, readAllRecords(t, snapshot), len(ids))
 	require.NoError(t, store.Close())
 }
 
