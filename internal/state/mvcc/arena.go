@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"encoding/binary"
+	"runtime"
 	"sync/atomic"
 )
 
@@ -26,6 +27,7 @@ const (
 	keyLengthOffset       = 16 // uint32, with insertedFlag
 	valueLengthOffset     = 20 // int32; deletionLength for a deletion.
 	entryHeaderBytes      = 24
+	typicalKeyEnd         = entryHeaderBytes + 80
 
 	deletionLength = -1
 	// insertedFlag marks a key that is known to be absent below the entry's overlay.
@@ -57,9 +59,6 @@ func (e entry) getKey() []byte {
 	return e[entryHeaderBytes:end:end]
 }
 
-// touchKey loads the cache lines of the header and of a typical key.
-func (e entry) touchKey() byte { return e[0] + e[min(cacheLineBytes, len(e)-1)] }
-
 // getValue returns nil for a deletion.
 func (e entry) getValue() []byte {
 	length := int(int32(binary.LittleEndian.Uint32(e[valueLengthOffset:])))
@@ -82,6 +81,17 @@ type arena struct {
 
 func (a *arena) getEntry(at position) entry {
 	return (*a.blocks.Load())[at>>offsetBits][at&(maxArenaBlockBytes-1):]
+}
+
+// prefetchKeys loads the cache lines of each entry's header and of a typical key. Without other work between the
+// loads, their cache misses overlap.
+func (a *arena) prefetchKeys(positions []position) {
+	var sum byte
+	for _, at := range positions {
+		change := a.getEntry(at)
+		sum += change[0] + change[min(cacheLineBytes, len(change)-1)] + change[min(typicalKeyEnd, len(change)-1)]
+	}
+	runtime.KeepAlive(sum)
 }
 
 // appendEntry returns the entry at the new lastPosition. Its value and its positions are zero.

@@ -2,9 +2,9 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
-	"sort"
 )
 
 // defaultTargetChunkBytes determines the chunk boundaries and thus the state digest, so it is part
@@ -15,7 +15,8 @@ const defaultTargetChunkBytes = 1 << 20
 const (
 	pauseIntervalNs = 250_000
 	sortKeyNs       = 80
-	copyKeyNs       = 200
+	findChunkNs     = 150
+	copyKeyNs       = 100
 	readRecordNs    = 2000
 	hashRecordNs    = 1000 // And one nanosecond per byte.
 )
@@ -27,6 +28,9 @@ const (
 	// minMovedBytes is the length from which writing a value again costs more CPU time than finding its origin.
 	minMovedBytes = 256
 )
+
+// errCommitEnded reports that the store takes no further batch, and has its own error.
+var errCommitEnded = errors.New("the commit has ended")
 
 // PendingCheckpoint is a version that is frozen but not yet durable.
 type PendingCheckpoint struct {
@@ -89,17 +93,22 @@ func (p *PendingCheckpoint) Persist() (*Snapshot, error) {
 type checkpointBuilder struct {
 	pending  *PendingCheckpoint
 	previous *base
-	// workNs is the work since the last pause, and progress the processed fraction of the changes.
-	workNs   int
-	progress float64
+	// workNs is the work since the last pause.
+	workNs                      int
+	changeCount, processedCount int
 
 	// origins holds the moved values, by the address of their first byte in changes.
 	origins map[*byte]*Origin
 
 	chunks []*chunk
 	table  *chunkTable
-	// writes holds the next batch: the changes that have an effect, in key order.
-	writes         []Write
+	// batch holds changes that have an effect, in key order.
+	batch      []Write
+	batchBytes int
+	yield      func([]Write, error) bool
+
+	sorter         writeSorter
+	freeKeyMemory  []byte
 	oldValueBuffer []byte
 	prefetcher     Prefetcher
 	// splitBudget is how many more bytes this checkpoint may rehash in splits that could wait. Evenly
@@ -118,10 +127,10 @@ func (b *checkpointBuilder) getMaxChunkBytes() uint64 { return b.pending.databas
 // isBehind reports that at this pace the checkpoint would not be computed when half of the changes for the next
 // exist. Execution stops if it is not durable when all of them do.
 func (b *checkpointBuilder) isBehind() bool {
-	d := b.pending.database
+	d, progress := b.pending.database, float64(b.processedCount)/float64(max(1, b.changeCount))
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return len(d.current.overlays) > 2 || 2*float64(d.current.limit) > b.progress*float64(b.pending.changes.lastPosition)
+	return len(d.current.overlays) > 2 || 2*float64(d.current.limit) > progress*float64(b.pending.changes.lastPosition)
 }
 
 func (b *checkpointBuilder) addWork(durationNs int) {
@@ -133,48 +142,39 @@ func (b *checkpointBuilder) addWork(durationNs int) {
 
 // yieldBatches implements Commit.Batches, and sets b.table.
 func (b *checkpointBuilder) yieldBatches(yield func([]Write, error) bool) {
-	changes := b.sortChanges()
-	totalCount, chunks := len(changes), b.previous.table.chunks
-	b.writes, b.oldValueBuffer = changes[:0], make([]byte, 0, oldValueBufferBytes)
-	batchBytes := 0
-	for index, entry := range chunks {
-		end := b.previous.table.getEnd(index)
-		changeCount := sort.Search(len(changes), func(index int) bool { return !isBelowEnd(changes[index].Key[1:], end) })
-		for _, change := range changes[:changeCount] {
-			batchBytes += len(change.Key) + len(change.Value)
-		}
-		if err := b.updateChunk(entry, end, changes[:changeCount]); err != nil {
-			yield(nil, err)
-			return
-		}
-		changes = changes[changeCount:]
-		b.progress = 1 - float64(len(changes))/float64(max(1, totalCount))
-		if len(b.writes) > 0 && (batchBytes >= minBatchBytes || index == len(chunks)-1) {
-			if !yield(b.writes, nil) {
-				return
-			}
-			b.writes, batchBytes = b.writes[len(b.writes):], 0
-		}
+	b.yield, b.oldValueBuffer = yield, make([]byte, 0, oldValueBufferBytes)
+	switch err := b.updateChunks(); {
+	case err == nil:
+		b.table = newChunkTable(b.pending.Sequence, b.chunks)
+		yield(b.table.buildMetadataWrites(b.previous.table.chunks), nil)
+	case !errors.Is(err, errCommitEnded):
+		yield(nil, err)
 	}
-	b.table = newChunkTable(b.pending.Sequence, b.chunks)
-	yield(b.table.buildMetadataWrites(chunks), nil)
 }
 
-// sortChanges copies the keys next to each other, which spares the sort most cache misses.
-func (b *checkpointBuilder) sortChanges() []Write {
-	changes, keys := make([]Write, 0, b.pending.changes.keyCount), make([]byte, 0, b.pending.changes.keyCount+b.pending.changes.keyByteCount)
-	b.pending.changes.visitChanges(func(change entry) {
-		key, value := change.getKey(), change.getValue()
-		if value == nil && change.isInserted() {
-			return
+func (b *checkpointBuilder) updateChunks() error {
+	table := b.previous.table
+	for index, positions := range b.partitionChanges() {
+		if err := b.updateChunk(table.chunks[index], table.getEnd(index), b.sortChanges(positions)); err != nil {
+			return err
 		}
-		start := len(keys)
-		keys = append(append(keys, dataPrefix), key...)
-		changes = append(changes, Write{Key: slices.Clip(keys[start:]), Value: value, isInserted: change.isInserted()})
-		b.splitBudget += 2 * int64(computeRecordBytes(key, value))
-		b.addWork(copyKeyNs)
-	})
-	return sortWrites(changes, b.addWork)
+	}
+	return b.flushBatch()
+}
+
+func (b *checkpointBuilder) addToBatch(write Write) error {
+	if b.batch, b.batchBytes = append(b.batch, write), b.batchBytes+len(write.Key)+len(write.Value); b.batchBytes < minBatchBytes {
+		return nil
+	}
+	return b.flushBatch()
+}
+
+func (b *checkpointBuilder) flushBatch() error {
+	if len(b.batch) > 0 && !b.yield(b.batch, nil) {
+		return errCommitEnded
+	}
+	b.batch, b.batchBytes = b.batch[:0], 0
+	return nil
 }
 
 // updateChunk appends the chunks that succeed entry, whose range ends at end, after changes.
@@ -188,12 +188,13 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 		addedByteCount += computeRecordBytes(change.Key[1:], change.Value)
 	}
 	isSplitCertain := addedByteCount > b.getMaxChunkBytes() // The split hashes every record.
-	sum, byteCount, firstWrite := *entry.sum, entry.byteCount+addedByteCount, len(b.writes)
+	sum, byteCount, writes := *entry.sum, entry.byteCount+addedByteCount, changes[:0]
 	for index, change := range changes {
 		if index%MaxPrefetchCount == 0 {
 			b.prefetcher.prefetchChanges(b.previous, changes[index:])
 		}
 		key := change.Key[1:]
+		b.processedCount++
 		oldValue, err := b.readOldValue(change)
 		if err != nil {
 			return err
@@ -205,7 +206,7 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 		if len(change.Value) >= minMovedBytes {
 			change.Origin = b.origins[&change.Value[0]]
 		}
-		b.writes = append(b.writes, change)
+		writes = append(writes, change)
 		b.recordMove(change.Key, oldValue)
 		if oldValue != nil && !isSplitCertain {
 			sum.removeRecord(key, oldValue)
@@ -215,13 +216,16 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 			sum.addRecord(key, change.Value)
 			b.addWork(hashRecordNs + len(change.Value))
 		}
+		if err := b.addToBatch(change); err != nil {
+			return err
+		}
 	}
 	if byteCount > b.getMaxChunkBytes() || (byteCount > b.getSplitBytes() && b.splitBudget > 0) {
 		b.splitBudget -= int64(entry.byteCount)
 		if isSplitCertain {
-			return b.splitChunk(entry.start, end, b.writes[firstWrite:], byteCount, nil)
+			return b.splitChunk(entry.start, end, writes, byteCount, nil)
 		}
-		return b.splitChunk(entry.start, end, b.writes[firstWrite:], byteCount, &sum)
+		return b.splitChunk(entry.start, end, writes, byteCount, &sum)
 	}
 	b.appendChunk(&chunk{start: entry.start, byteCount: byteCount, sum: &sum, digest: sum.computeDigest()})
 	b.addWork(latticeBytes)

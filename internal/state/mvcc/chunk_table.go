@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sort"
 
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -93,6 +94,11 @@ func (t *chunkTable) getEnd(index int) []byte {
 		return nil
 	}
 	return t.chunks[index+1].start
+}
+
+// findChunk returns the index of the chunk whose range holds key.
+func (t *chunkTable) findChunk(key []byte) int {
+	return sort.Search(len(t.chunks)-1, func(index int) bool { return bytes.Compare(t.chunks[index+1].start, key) > 0 })
 }
 
 // computeChunkID identifies a chunk's range and content independently of its table.

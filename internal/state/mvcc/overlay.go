@@ -5,7 +5,6 @@ import (
 	"hash/maphash"
 	"math"
 	"math/bits"
-	"runtime"
 	"slices"
 	"sync/atomic"
 )
@@ -38,7 +37,7 @@ type overlay struct {
 	indexes [math.MaxUint8 + 1]keyIndex
 
 	// These belong to the writer.
-	keyCount, keyByteCount int
+	keyCount int
 	// highestLimit is the highest limit that a version or a scan has.
 	highestLimit position
 	// undoLog holds, for each uncommitted write, the slot content that restores its key.
@@ -108,7 +107,7 @@ func (o *overlay) addWrite(key []byte, valueLength int, isAbsent bool) (value []
 		index := &o.indexes[getFirstByte(key)]
 		added.setPosition(previousKeyOffset, position(index.newestKey.Load()))
 		index.newestKey.Store(uint64(o.lastPosition))
-		o.keyCount, o.keyByteCount = o.keyCount+1, o.keyByteCount+len(key)
+		o.keyCount++
 		content = keyHash | voidFlag | uint64(o.lastPosition)
 	}
 	o.undoLog = append(o.undoLog, content)
@@ -147,22 +146,19 @@ func (o *overlay) takeLimit() position {
 }
 
 // visitChanges visits the newest change to each key of a frozen overlay, in no particular order.
-func (o *overlay) visitChanges(visit func(change entry)) {
-	const groupSlotCount = 64
-	var group [groupSlotCount]entry
+func (o *overlay) visitChanges(visit func(at position, change entry)) {
+	const groupSlotCount = 128
+	var group [groupSlotCount]position
 	for slots := range slices.Chunk(*o.slots.Load(), groupSlotCount) {
-		changes, byteSum := group[:0], byte(0)
+		positions := group[:0]
 		for index := range slots {
 			if at := getNewestPosition(slots[index].Load()); at != 0 {
-				changes = append(changes, o.getEntry(at))
+				positions = append(positions, at)
 			}
 		}
-		for _, change := range changes { // Without other work between the loads, their cache misses overlap.
-			byteSum += change.touchKey()
-		}
-		runtime.KeepAlive(byteSum)
-		for _, change := range changes {
-			visit(change)
+		o.prefetchKeys(positions)
+		for _, at := range positions {
+			visit(at, o.getEntry(at))
 		}
 	}
 }

@@ -15,24 +15,24 @@ const minAbbreviatedSortCount = 8
 // writeSorter sorts integers that hold the next bits of a key above the index of its write, and repeats
 // that for each group of ties. Keys share long prefixes, which a comparison sort would read at every step.
 type writeSorter struct {
-	writes    []Write
-	indexMask uint64
-	addWork   func(durationNs int)
+	writes, sorted []Write
+	items          []uint64
+	indexMask      uint64
+	addWork        func(durationNs int)
 }
 
-// sortWrites returns writes in key order. It reports its progress to addWork.
-func sortWrites(writes []Write, addWork func(durationNs int)) []Write {
-	sorter := writeSorter{writes: writes, indexMask: 1<<bits.Len(uint(len(writes))) - 1, addWork: addWork}
-	items := make([]uint64, len(writes))
-	for index := range items {
-		items[index] = uint64(index)
+// sortWrites returns writes in key order, in memory that the next call reuses. It reports its progress to addWork.
+func (s *writeSorter) sortWrites(writes []Write, addWork func(durationNs int)) []Write {
+	s.writes, s.indexMask, s.addWork = writes, 1<<bits.Len(uint(len(writes)))-1, addWork
+	s.items, s.sorted = slices.Grow(s.items[:0], len(writes)), slices.Grow(s.sorted[:0], len(writes))
+	for index := range writes {
+		s.items = append(s.items, uint64(index))
 	}
-	sorter.sortItems(items, 0)
-	sorted := make([]Write, len(writes))
-	for index, item := range items {
-		sorted[index] = writes[item&sorter.indexMask]
+	s.sortItems(s.items, 0)
+	for _, item := range s.items {
+		s.sorted = append(s.sorted, writes[item&s.indexMask])
 	}
-	return sorted
+	return s.sorted
 }
 
 func (s *writeSorter) getKey(item uint64) []byte { return s.writes[item&s.indexMask].Key }

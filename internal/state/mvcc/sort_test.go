@@ -21,6 +21,6 @@ func TestSortWritesMatchesComparisonSort(t *testing.T) {
 			writes = append(writes, Write{Key: key, Value: key})
 		}
 		expected := slices.SortedFunc(slices.Values(writes), func(first, second Write) int { return bytes.Compare(first.Key, second.Key) })
-		require.Equal(t, append([]Write{}, expected...), sortWrites(writes, func(int) {}))
+		require.Equal(t, expected, new(writeSorter).sortWrites(writes, func(int) {}))
 	})
 }

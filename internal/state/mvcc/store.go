@@ -52,7 +52,7 @@ type MoveFinder func(key, value []byte) (targetKey []byte, start, end int)
 // later ones are computed.
 type Commit struct {
 	// Batches yields non-empty batches in strictly ascending key order. The last may instead precede all others.
-	// An error abandons the commit.
+	// An error abandons the commit. The next batch may overwrite the slice, but not the keys and values.
 	Batches iter.Seq2[[]Write, error]
 	// IsBehind, if not nil, reports that the store should write at full speed.
 	IsBehind func() bool
