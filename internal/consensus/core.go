@@ -90,7 +90,8 @@ type Core struct {
 	statuses []*wire.Status
 	timeout  timeoutState
 	// verificationTime is the longest among the proposals prepared since TakeVerificationTime.
-	verificationTime time.Duration
+	verificationTime    time.Duration
+	isCheckpointLagging bool
 
 	queue    *requestQueue
 	deferral deferralState
@@ -110,6 +111,7 @@ type round struct {
 	newView          *wire.NewView
 	lastProposalTime time.Time
 	lastRequestCount int
+	shares           pipelineShares
 	// proposalIndexes are the WAL records of this replica's latest proposals, oldest first.
 	proposalIndexes []uint64
 	// hasRejectedProposal limits the notices about an invalid proposal to one.

@@ -8,6 +8,9 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// maxSkippedSlotCount bounds the search for a light request behind bulk ones.
+const maxSkippedSlotCount = 256
+
 // sourceGroup and queueSource are the two levels of self-clocked fair queueing. Virtual time counts cost, and
 // the entry that would finish first is served first. So a small request overtakes any number of large ones.
 type sourceGroup struct {
@@ -54,6 +57,7 @@ func (s *queueSource) reserveRoom(entry *queueEntry, now time.Time) bool {
 		return false
 	}
 	owner.ownedCost += entry.cost
+	entry.isLight = owner.ownedCost <= maxLightCost
 	s.flows[entry.identity], s.ownedCost = owner, s.ownedCost+entry.cost
 	return true
 }
@@ -108,18 +112,22 @@ func (e *queueEntry) stopWaiting() {
 	e.slots = nil
 }
 
-func (s *queueSource) getFinishTime() int { return s.startTime + s.slots[0].entry.cost }
+func (s *queueSlot) getFinishTime() int { return s.source.startTime + s.entry.cost }
 
-func (g *sourceGroup) takeNext() *queueEntry {
-	var next *queueSource
+// findNextSlot returns the first of the slots for which shares has room, or nil.
+func (g *sourceGroup) findNextSlot(shares *pipelineShares) (next *queueSlot) {
 	for _, source := range g.sources {
-		if len(source.slots) > 0 && (next == nil || source.getFinishTime() < next.getFinishTime()) {
-			next = source
+		index := slices.IndexFunc(source.slots[:min(len(source.slots), maxSkippedSlotCount)], func(slot *queueSlot) bool { return shares.hasRoomFor(slot.entry) })
+		if index >= 0 && (next == nil || source.slots[index].getFinishTime() < next.getFinishTime()) {
+			next = source.slots[index]
 		}
 	}
-	entry := next.slots[0].entry
-	next.startTime = next.getFinishTime()
-	g.virtualTime = max(g.virtualTime, next.startTime)
-	entry.stopWaiting()
-	return entry
+	return next
+}
+
+func (g *sourceGroup) takeSlot(slot *queueSlot) {
+	// A source that was skipped for lack of room keeps a bounded credit.
+	slot.source.startTime = max(slot.getFinishTime(), g.virtualTime-windowCost)
+	g.virtualTime = max(g.virtualTime, slot.source.startTime)
+	slot.entry.stopWaiting()
 }

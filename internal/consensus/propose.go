@@ -14,6 +14,7 @@ func (c *Core) proposeBlock() {
 		return
 	}
 	c.verifyDeferredSignatures()
+	c.updatePipelineShares()
 	window, canExtend := c.getWindow()
 	if !canExtend || !c.voting.hasPreparedAnchor || !c.hasRoomForChild(window) || !c.isProposalDue(len(window)) || c.isPipelineFull(window) {
 		return
@@ -26,7 +27,7 @@ func (c *Core) proposeBlock() {
 
 		FollowsClockStep: c.Clock.hasRecentlyStepped(),
 	}
-	block := operation.NewBlock(header, c.queue.takeBatch(c.Clock.Now))
+	block := operation.NewBlock(header, c.queue.takeBatch(c.Clock.Now, &c.round.shares))
 	c.storeBlock(block)
 	c.voting.anchor = getBlockReference(block)
 	c.round.lastProposalTime, c.round.lastRequestCount = c.Clock.Now, len(block.Requests)
@@ -46,9 +47,9 @@ func (c *Core) proposeBlock() {
 // Otherwise blocks are spaced, because each costs as much as several writes.
 func (c *Core) isProposalDue(windowLength int) bool {
 	switch {
-	case !c.queue.hasWaitingRequests():
+	case !c.queue.hasWaitingRequests(&c.round.shares):
 		return windowLength == 0 && c.isHeartbeatDue()
-	case c.queue.hasFullBatch():
+	case c.queue.hasFullBatch(&c.round.shares):
 		return true
 	case windowLength == 0 && c.round.lastRequestCount <= 1:
 		return true
@@ -73,15 +74,24 @@ func (c *Core) isHeartbeatDue() bool {
 }
 
 // isPipelineFull keeps a flood in the fair queue, where other requests overtake it, instead of in blocks,
-// where they cannot. A block that a quorum of others has executed delays no receipt, so it does not count.
+// where they cannot.
 func (c *Core) isPipelineFull(window []*operation.Block) bool {
-	room := min(pipelineCost+int(c.timeout.minRoundTrip.Milliseconds())*pipelineCostPerMillisecond, windowCost) - sumCosts(window)
+	room := c.getPipelineCost() - sumCosts(window)
 	if c.backlog.cost < room {
 		return false
 	}
+	return sumCosts(c.backlog.blocks[c.findAnsweredSequence()-c.executedSequence:]) >= room
+}
+
+func (c *Core) getPipelineCost() int {
+	return min(pipelineCost+int(c.timeout.minRoundTrip.Milliseconds())*pipelineCostPerMillisecond, windowCost)
+}
+
+// findAnsweredSequence returns the last committed block that delays no receipt, because this replica or a
+// quorum of others has executed it.
+func (c *Core) findAnsweredSequence() uint64 {
 	executedByOthers := c.FindKthHighest(c.members.GetQuorumSize(), 0, (*wire.Status).GetExecutedSequence)
-	executedCount := min(max(executedByOthers, c.executedSequence), c.head.Sequence) - c.executedSequence
-	return sumCosts(c.backlog.blocks[executedCount:]) >= room
+	return min(max(executedByOthers, c.executedSequence), c.head.Sequence)
 }
 
 // getPipelineInterval gives busy replicas fewer, larger blocks, and lets the window span a commit on a

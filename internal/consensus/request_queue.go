@@ -66,6 +66,7 @@ type requestQueue struct {
 type queueEntry struct {
 	request *operation.Request
 	cost    int
+	isLight bool
 	// owner and identity are charged for the entry. owner is nil if the entry was only forwarded.
 	owner    *queueSource
 	identity string
@@ -138,6 +139,7 @@ func (q *requestQueue) addForwarded(member int, request *operation.Request, send
 	switch entry := q.entries[request.Digest]; {
 	case entry == nil && q.getCommittedSequence(request.Digest) <= senderSequence:
 		entry = &queueEntry{request: request, cost: request.ComputeCost()}
+		entry.isLight = entry.cost <= maxLightCost
 		q.add(entry)
 		source.startWaiting(entry)
 	case entry != nil && entry.isWaiting() && !slices.ContainsFunc(entry.slots, func(slot *queueSlot) bool { return slot.source == source }):
@@ -160,25 +162,40 @@ func (q *requestQueue) remove(entry *queueEntry) {
 	delete(q.entries, entry.request.Digest)
 }
 
-func (q *requestQueue) hasWaitingRequests() bool {
-	return q.writes.waitingCost > 0 || q.commands.waitingCost > 0
+// hasWaitingRequests ignores the requests for which shares has no room.
+func (q *requestQueue) hasWaitingRequests(shares *pipelineShares) bool {
+	return q.commands.waitingCost > 0 || q.writes.findNextSlot(shares) != nil
 }
 
-func (q *requestQueue) hasFullBatch() bool { return q.writes.waitingCost >= operation.FullBlockCost }
+// hasFullBatch judges the room of each source by its last entry, which is bulk if it holds a flood.
+func (q *requestQueue) hasFullBatch(shares *pipelineShares) bool {
+	cost := 0
+	for _, source := range q.writes.sources {
+		if len(source.slots) > 0 {
+			cost += min(source.waitingCost, shares.getRoom(source.slots[len(source.slots)-1].entry))
+		}
+	}
+	return cost >= operation.FullBlockCost
+}
 
 // takeBatch returns the requests of the next block. Commands go first, but while writes wait, never
 // twice in a row or within commandBatchInterval.
-func (q *requestQueue) takeBatch(now time.Time) []*operation.Request {
+func (q *requestQueue) takeBatch(now time.Time, shares *pipelineShares) []*operation.Request {
 	isCommandTurn := !q.wasCommandBatch && now.Sub(q.commandBatchTime) >= commandBatchInterval
-	q.wasCommandBatch = q.commands.waitingCost > 0 && (isCommandTurn || q.writes.waitingCost == 0)
+	q.wasCommandBatch = q.commands.waitingCost > 0 && (isCommandTurn || q.writes.findNextSlot(shares) == nil)
 	group := &q.writes
 	if q.wasCommandBatch {
 		group, q.commandBatchTime = &q.commands, now
 	}
 	var requests []*operation.Request
-	for cost := 0; group.waitingCost > 0 && cost < operation.FullBlockCost; {
-		entry := group.takeNext()
-		requests, cost = append(requests, entry.request), cost+entry.cost
+	for cost := 0; cost < operation.FullBlockCost; {
+		slot := group.findNextSlot(shares)
+		if slot == nil {
+			break
+		}
+		group.takeSlot(slot)
+		shares.chargeEntry(slot.entry, now)
+		requests, cost = append(requests, slot.entry.request), cost+slot.entry.cost
 	}
 	return requests
 }

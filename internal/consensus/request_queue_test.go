@@ -36,7 +36,7 @@ func (f *fixture) fillQueue(signer *membership.Identity) (cost int) {
 }
 
 // becomePrimary starts the view whose primary is the member under test, and returns what it proposes.
-func (f *fixture) becomePrimary() (blocks []*operation.Block) {
+func (f *fixture) becomePrimary() []*operation.Block {
 	f.enterView(self)
 	for _, member := range quorumMembers {
 		f.sendViewChange(member, self, nil)
@@ -44,6 +44,10 @@ func (f *fixture) becomePrimary() (blocks []*operation.Block) {
 	for range 100 {
 		f.advance()
 	}
+	return f.listProposedBlocks()
+}
+
+func (f *fixture) listProposedBlocks() (blocks []*operation.Block) {
 	for _, envelope := range f.outbox.Messages {
 		if proposal := envelope.Message.GetProposal(); proposal != nil && envelope.Member == 0 {
 			block, err := operation.DecodeCommittedBlock(proposal.Block, f.epoch.ClusterID)
@@ -79,7 +83,7 @@ func TestV5SmallWritesAndRevocationsOvertakeFlood(t *testing.T) {
 		require.True(t, f.core.EnqueueRequest(signer, request, nil))
 	}
 	blocks := f.becomePrimary()
-	require.Len(t, blocks, 4, "the primary keeps the rest of the flood in its queue")
+	require.Len(t, blocks, 1, "the primary keeps the rest of the flood in its queue")
 	for signer, request := range overtaking {
 		isProposed := slices.ContainsFunc(blocks[0].Requests[:len(overtaking)], func(other *operation.Request) bool { return other.Digest == request.Digest })
 		require.True(t, isProposed, signer.ID)

@@ -49,6 +49,7 @@ func (c *Core) resetRound() {
 	c.round = round{
 		prepares:    c.newTally(),
 		proposals:   map[uint64]*proposal{},
+		shares:      pipelineShares{costs: map[shareKey]int{}},
 		viewChanges: make([]*wire.ViewChange, len(c.peers)),
 	}
 	// Fetched blocks usually stay, or a fetch that outlasts a view would never finish.

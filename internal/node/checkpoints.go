@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// Execution waits while maxPendingCheckpointCount checkpoints are not durable yet.
-	maxPendingCheckpointCount = 2
+	// Execution waits while maxPendingCheckpointCount checkpoints are not durable yet. From
+	// laggingCheckpointCount on, a primary throttles bulk requests, so that light ones need not wait.
+	maxPendingCheckpointCount = 3
+	laggingCheckpointCount    = 2
 	// recentCheckpointCount checkpoints stay pinned, so that f+1 members state a common one even
 	// though they persist at different times.
 	recentCheckpointCount = 3

@@ -125,6 +125,7 @@ func (n *Node) advance() {
 	n.rotateKeys()
 	n.advanceCatchUp()
 	n.advanceTransfer()
+	n.core.SetCheckpointLag(len(n.checkpoints.pending) >= laggingCheckpointCount)
 	n.core.Advance()
 	n.deferralAllowance.Store(int64(n.core.GetDeferralAllowance()))
 	n.executeNextBatch()

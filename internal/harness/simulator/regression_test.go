@@ -105,7 +105,7 @@ func TestViewChangeFetchesFullWindowOnSlowNetwork(t *testing.T) {
 		return packet.Message.GetCommit() == nil && (packet.To != lagging || packet.Message.GetStatus() != nil)
 	})
 	for range 70 {
-		s.Put(1)
+		s.PutFromIdleClient(1)
 		require.NoError(t, s.RunFor(5*time.Millisecond))
 	}
 	require.NoError(t, s.RunUntil(stepTimeout, func() bool { return highestCommitSequence >= s.GetCommittedSequence()+40 }))

@@ -56,6 +56,28 @@ func transferLargeWrites(t *testing.T, transferTimePerMiB, writeInterval time.Du
 	return s
 }
 
+func TestO1LaggingCheckpointsSlowLargeWritesWithoutStoppingThem(t *testing.T) {
+	options := DefaultOptions(4)
+	options.ValuePaddingBytes, options.LaneLatencies[node.CheckpointLane] = 250<<10, 5*time.Second
+	s := startClusterWithOptions(t, options)
+	measureWrites := func() time.Duration {
+		startTime, writes := s.GetTime(), make([]*Write, 10)
+		for index := range writes {
+			writes[index] = s.PutFromIdleClient(0)
+		}
+		waitUntil(t, s, func() bool { return !slices.ContainsFunc(writes, func(write *Write) bool { return !write.IsDone }) })
+		return s.GetTime().Sub(startTime)
+	}
+	measureWrites()
+	require.Less(t, measureWrites(), 50*time.Millisecond)
+	for s.GetStatus(0).ExecutedSequence < 2*options.CheckpointIntervalBlocks {
+		measureWrites()
+	}
+	require.Zero(t, s.GetStatus(0).CheckpointSequence)
+	require.InDelta(t, 130, measureWrites().Milliseconds(), 60)
+	require.Empty(t, s.GetNotices(node.NoticePrimarySuspected))
+}
+
 func TestV4AllowsTimeToTransferFullBlocks(t *testing.T) {
 	require.Empty(t, transferLargeWrites(t, 250*time.Millisecond, 5*time.Millisecond).GetNotices(node.NoticePrimarySuspected))
 }
