@@ -68,6 +68,8 @@ Every named test passes. "New" marks what this review added.
 
 ## Open at the end of this review
 
+The first two are fixed in [167](167-isolation.md).
+
 - **D7.** Two liars and two disks of 100 ms gave 7 view changes in 60 s, against a limit of 4. One slow commit outlasts the commit latencies, which expire after three times their minimum,
   so the timeout falls from 960 to 100 ms at once. Keeping them for at least 2 s gave none; its effect on T1 was not measured. With disks of 1.5 s there are 6 either way, and a write takes 35 s.
 - **D8.** 96 hosts write 260 KiB each, and all checkpoints take about 400 ms. In one of three seeds the primary fell 56 blocks behind, and was deposed. The original had one

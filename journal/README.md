@@ -103,6 +103,7 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [165-review-of-costs](165-review-of-costs.md) | A review of what one workload or company can cost the others |
 | [164-review-of-verify-once](164-review-of-verify-once.md) | A review of authentication by channel and of the reconnecting fleet |
 | [166-review-of-changed-fault-tests](166-review-of-changed-fault-tests.md) | Review of the changed fault tests, and the causes of flaky ones |
+| [167-isolation](167-isolation.md) | Isolation from a flood: shares of the pipeline, and revocations beyond quotas |
 | [170-frames-of-reads-and-writes](170-frames-of-reads-and-writes.md) | Frames of reads and writes |
 | [171-reconnecting-fleet](171-reconnecting-fleet.md) | A fleet that reconnects into an overload |
 | [172-figures-of-the-new-request-path](172-figures-of-the-new-request-path.md) | Figures of the new request path |

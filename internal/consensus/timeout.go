@@ -11,7 +11,7 @@ import (
 type timeoutState struct {
 	// These three are a quorum's. statedLatency is the sum of the current round trip and the disk latency.
 	statedLatency, diskLatency, minRoundTrip time.Duration
-	ownDiskLatency                           time.Duration
+	ownDiskLatency, maxDiskLatency           time.Duration
 	// commitLatencies holds the latest times from this replica's PREPARE to the commit. They show how
 	// fast the members that do vote are, whatever the others state. Their minimum ignores a single outage.
 	commitLatencies [2]time.Duration
@@ -34,6 +34,12 @@ func (c *Core) updateLatency() {
 	state := &c.timeout
 	getDiskLatency := func(member int) time.Duration {
 		return min(max(time.Duration(c.statuses[member].DiskLatencyNs), 0), maxTimeout)
+	}
+	state.maxDiskLatency = state.ownDiskLatency
+	for member, status := range c.statuses {
+		if status != nil {
+			state.maxDiskLatency = max(state.maxDiskLatency, getDiskLatency(member))
+		}
 	}
 	state.diskLatency = c.selectQuorumLatency(state.ownDiskLatency, getDiskLatency)
 	state.statedLatency = c.selectQuorumLatency(state.ownDiskLatency, func(member int) time.Duration {
@@ -75,10 +81,14 @@ func (c *Core) finishCommitSample() {
 
 // getLatency returns how long a quorum takes for one exchange and one sync. A commit takes two.
 func (c *Core) getLatency() time.Duration {
-	if c.Clock.Now.After(c.timeout.expiryTime) {
-		return c.timeout.statedLatency
+	// If members that state fast disks do not vote, the quorum needs a slower one. The slowest disk counts as
+	// far as the last commit confirms it, so a liar gains nothing by stating one.
+	state := &c.timeout
+	latency := max(state.statedLatency, min(state.maxDiskLatency, state.commitLatencies[1]/2))
+	if c.Clock.Now.After(state.expiryTime) {
+		return latency
 	}
-	return max(c.timeout.statedLatency, slices.Min(c.timeout.commitLatencies[:])/2)
+	return max(latency, slices.Min(state.commitLatencies[:])/2)
 }
 
 // GetBaseTimeout returns how long a correct member may take for a few exchanges and syncs.

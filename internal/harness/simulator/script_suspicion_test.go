@@ -230,3 +230,37 @@ func TestPrimaryPausedInBulkLoadIsReplaced(t *testing.T) {
 	require.NoError(t, s.RunUntil(time.Second, func() bool { return *doneCount == 32 }))
 	require.True(t, slices.ContainsFunc(s.GetNotices(node.NoticePrimarySuspected), func(notice Notice) bool { return notice.Member == 0 }))
 }
+
+// This is TestLiarsCannotLowerTimeout for a minute, in which commit latencies vary and expire.
+func TestLiarsCauseFewViewChangesAtAnyWriteRate(t *testing.T) {
+	for _, diskLatency := range []time.Duration{60 * time.Millisecond, 100 * time.Millisecond} {
+		for _, writeInterval := range []time.Duration{0, 3 * time.Second} {
+			t.Run(fmt.Sprintf("disk_latency=%s,write_interval=%s", diskLatency, writeInterval), func(t *testing.T) {
+				s := startCluster(t, 7, 5, 6)
+				dropMessages(s, func(packet Packet) bool { return packet.From >= 5 && !isMessageKind(packet, "status") })
+				s.SetDiskLatency(3, diskLatency)
+				s.SetDiskLatency(4, diskLatency)
+				require.NoError(t, s.RunFor(5*time.Second))
+				initialView, longest := s.GetStatus(0).View, time.Duration(0)
+				for endTime := s.now + time.Minute; s.now < endTime; require.NoError(t, s.RunFor(writeInterval)) {
+					startTime, write := s.now, s.Put(0)
+					require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
+					longest = max(longest, s.now-startTime)
+				}
+				t.Logf("view_change_count=%d longest_write=%s", s.GetStatus(0).View-initialView, longest)
+				require.Less(t, s.GetStatus(0).View-initialView, uint64(5))
+			})
+		}
+	}
+}
+
+// No replica is faulty, and all have the same distribution of checkpoint times.
+func TestBulkLoadWithSlowCheckpointsDeposesNobody(t *testing.T) {
+	options := DefaultOptions(7)
+	options.Seed, options.ValuePaddingBytes, options.CheckpointIntervalBlocks, options.NetworkLatency = 0, 260<<10, 24, 250*time.Microsecond
+	options.LaneLatencies[node.ExecutionLane], options.LaneLatencies[node.CheckpointLane] = 5*time.Millisecond, 400*time.Millisecond
+	s := startClusterWithOptions(t, options)
+	doneCount := keepWritesActive(s, 96, 900)
+	require.NoError(t, s.RunUntil(time.Minute, func() bool { return *doneCount == 900 }))
+	require.Zero(t, s.GetStatus(0).View)
+}
