@@ -99,11 +99,11 @@ func computeTimeout(latency time.Duration) time.Duration {
 }
 
 // GetTimeout returns how long the primary may take. It is four times longer after each f+1 failed views,
-// because one of those had a correct primary.
+// because one of those had a correct primary, and up to sixteen times if a stated disk latency explains the failures.
 func (c *Core) GetTimeout() time.Duration {
 	timeout := c.GetBaseTimeout()
 	for range c.timeout.failedViewCount / (c.members.GetFaultCount() + 1) {
-		timeout = min(4*timeout, maxTimeout)
+		timeout = min(max(4*timeout, computeTimeout(c.timeout.maxDiskLatency)), 16*timeout, maxTimeout)
 	}
 	return timeout
 }

@@ -74,7 +74,7 @@ func TestO1LaggingCheckpointsSlowLargeWritesWithoutStoppingThem(t *testing.T) {
 		measureWrites()
 	}
 	require.Zero(t, s.GetStatus(0).CheckpointSequence)
-	require.InDelta(t, 130, measureWrites().Milliseconds(), 60)
+	require.InDelta(t, 200, measureWrites().Milliseconds(), 60)
 	require.Empty(t, s.GetNotices(node.NoticePrimarySuspected))
 }
 

@@ -233,7 +233,7 @@ func TestPrimaryPausedInBulkLoadIsReplaced(t *testing.T) {
 
 // This is TestLiarsCannotLowerTimeout for a minute, in which commit latencies vary and expire.
 func TestLiarsCauseFewViewChangesAtAnyWriteRate(t *testing.T) {
-	for _, diskLatency := range []time.Duration{60 * time.Millisecond, 100 * time.Millisecond} {
+	for _, diskLatency := range []time.Duration{60 * time.Millisecond, 100 * time.Millisecond, 1500 * time.Millisecond} {
 		for _, writeInterval := range []time.Duration{0, 3 * time.Second} {
 			t.Run(fmt.Sprintf("disk_latency=%s,write_interval=%s", diskLatency, writeInterval), func(t *testing.T) {
 				s := startCluster(t, 7, 5, 6)
