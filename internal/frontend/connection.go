@@ -142,7 +142,7 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 		job.refusal = fmt.Errorf("%w: %d bytes besides the request, limit %d", ErrInvalidMessage, len(encoded)-len(write), maxWriteEnvelopeBytes)
 	case !job.quota.Acquire(byteCount):
 		if write != nil { // It keeps the weight that blocks its connection, as it would while it waits for its quota.
-			class, inlineEffects = newWrites, nil
+			class, inlineEffects = newBulkWrites, nil
 			break
 		}
 		job.refusal = errTooManyPending
@@ -158,6 +158,8 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 			}
 		case isRepeated: // It must be answered while its floor is in the history.
 			class = admittedReads
+		case len(write) > bytesPerFrame:
+			class, inlineEffects = newBulkWrites, nil
 		case len(write) > maxInlineWriteBytes:
 			inlineEffects = nil
 		}

@@ -18,6 +18,7 @@ const (
 	admittedBulkReads
 	newBulkReads
 	newWrites
+	newBulkWrites
 	// otherRequests are session proofs, statuses and subscriptions.
 	otherRequests
 	jobClassCount
@@ -28,7 +29,7 @@ const timeQuantum = int64(50 * time.Microsecond)
 // A frame is answered by q-1 other members for each relay, so admittedReads gets more than that multiple
 // of newReads. Frames then wait only where they enter, and the members of one frame answer at about the
 // same time, in the same state. Writes get more than new reads, because they pass several queues in turn.
-var classWeights = [jobClassCount]int64{admittedReads: 32, newReads: 4, admittedBulkReads: 2, newBulkReads: 1, newWrites: 24, otherRequests: 8}
+var classWeights = [jobClassCount]int64{admittedReads: 32, newReads: 4, admittedBulkReads: 2, newBulkReads: 1, newWrites: 24, newBulkWrites: 8, otherRequests: 8}
 
 var (
 	companyShare = fairqueue.Share{Quantum: timeQuantum, MaxDebt: 200 * timeQuantum}
@@ -62,7 +63,7 @@ type scheduler struct {
 // bulkLimit keeps one company's bulk jobs on at most half of the workers. Such a job takes milliseconds and
 // cannot be preempted, so a share of time alone would leave the others' jobs neither a worker nor a core.
 type bulkLimit struct {
-	flows     [2]*jobFlow
+	flows     []*jobFlow
 	freeCount int
 }
 
@@ -77,8 +78,10 @@ func (s *scheduler) initialize(config Config) {
 // limitBulkJobs precedes the first job.
 func (s *scheduler) limitBulkJobs(company *companyAccount) {
 	if workerCount := s.idleCount; workerCount > 1 {
-		limit := &bulkLimit{flows: [2]*jobFlow{&company.flows[admittedBulkReads], &company.flows[newBulkReads]}, freeCount: workerCount / 2}
-		s.bulkLimits[limit.flows[0]], s.bulkLimits[limit.flows[1]] = limit, limit
+		limit := &bulkLimit{freeCount: workerCount / 2}
+		for _, class := range []jobClass{admittedBulkReads, newBulkReads, newBulkWrites} {
+			limit.flows, s.bulkLimits[&company.flows[class]] = append(limit.flows, &company.flows[class]), limit
+		}
 	}
 }
 

@@ -182,4 +182,6 @@ func TestBulkJobsOfOneCompanyTakeHalfOfTheWorkers(t *testing.T) {
 		require.True(t, runNextJob(0))
 	}
 	require.Equal(t, []int{3, 3}, []int{fresh.runCount, admitted.runCount})
+	submitJobs(0, newBulkWrites, 1)
+	require.Equal(t, []bool{false, true}, []bool{runNextJob(2), runNextJob(0)})
 }
