@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/channel"
 	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -23,8 +24,8 @@ const (
 	maxFailedAuthentications = 16
 	// maxUnqueuedResumptions cost together about as much as the connection's handshake.
 	maxUnqueuedResumptions = 128
-	// maxInlineWriteBytes keeps a large write from delaying the reads behind it on its connection.
-	maxInlineWriteBytes = 4 << 10
+	// maxInlineBytes keeps a large frame from delaying the messages that its caller delivers next.
+	maxInlineBytes = 4 << 10
 	// A queued request retains its message, but the queue budgets only for the request.
 	maxWriteEnvelopeBytes = 64
 	// A request that waits busyDelay for a worker is answered with is_busy.
@@ -67,7 +68,8 @@ type Connection struct {
 	firstIdentity             *membership.Identity
 	isReserved                bool
 	failedAuthenticationCount int
-	// unqueuedResumptionCount belongs to HandleMessage.
+	// These belong to HandleMessage.
+	batchPacer              quorum.Pacer
 	unqueuedResumptionCount int
 
 	// mutex keeps a binding and an epoch record ahead of the replies that depend on them.
@@ -84,7 +86,10 @@ type Connection struct {
 
 // Accept returns a connection without a session.
 func (s *Server) Accept(sender Sender, exporter channel.Exporter, client Client) *Connection {
-	return &Connection{server: s, sender: sender, client: client, exporter: exporter, relayKey: exporter.DeriveRelayKey(), account: s.accounts.anonymous}
+	return &Connection{
+		server: s, sender: sender, client: client, exporter: exporter, relayKey: exporter.DeriveRelayKey(), account: s.accounts.anonymous,
+		batchPacer: newConnectionPacer(),
+	}
 }
 
 // IsBlocked reports that the driver must neither deliver a message nor call Close until Client.Resume.
@@ -101,7 +106,7 @@ func (c *Connection) GetReadDelay(now time.Time) time.Duration {
 // chargeRefusedBytes slows the connections whose large requests are refused. Receiving those costs CPU
 // before any share applies, so only not reading them bounds it.
 func (c *Connection) chargeRefusedBytes(byteCount int, now time.Time) {
-	if byteCount > maxInlineWriteBytes {
+	if byteCount > maxInlineBytes {
 		reservation := c.account.company.refusedBytes.ReserveN(now, byteCount)
 		c.resumeTime.Store(new(now.Add(min(reservation.DelayFrom(now), maxReadDelay))))
 		if reservation.DelayFrom(now) > maxReadDelay { // The debt must not outlast the flood.
@@ -126,11 +131,11 @@ type messageJob struct {
 // HandleMessage retains encoded. The driver calls it for one message of a connection at a time.
 func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 	job := &messageJob{connection: c, weight: maxQueuedFrames, arrivalTime: effects.Now, quota: &c.account.pendingBytes}
-	class, inlineEffects := otherRequests, effects
+	class := otherRequests
 	if err := wire.DecodeBounded(encoded, &job.message); err != nil {
 		job.refusal = fmt.Errorf("%w: %w", ErrInvalidMessage, err)
 	}
-	if job.refusal == nil && len(encoded) <= maxInlineWriteBytes && c.resumeSessionAtOnce(job.message.RequestId, job.message.GetOpenSession(), effects) {
+	if job.refusal == nil && len(encoded) <= maxInlineBytes && c.resumeSessionAtOnce(job.message.RequestId, job.message.GetOpenSession(), effects) {
 		return
 	}
 	read, write := job.message.GetRead(), job.message.GetWrite()
@@ -142,7 +147,7 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 		job.refusal = fmt.Errorf("%w: %d bytes besides the request, limit %d", ErrInvalidMessage, len(encoded)-len(write), maxWriteEnvelopeBytes)
 	case !job.quota.Acquire(byteCount):
 		if write != nil { // It keeps the weight that blocks its connection, as it would while it waits for its quota.
-			class, inlineEffects = newBulkWrites, nil
+			class = newBulkWrites
 			break
 		}
 		job.refusal = errTooManyPending
@@ -153,22 +158,27 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 		}
 		switch isRepeated := read != nil && c.isRepeatedFrame(read.Number); {
 		case read != nil && read.IsBulk():
-			if class, inlineEffects = newBulkReads, nil; isRepeated {
+			if class = newBulkReads; isRepeated {
 				class = admittedBulkReads
 			}
 		case isRepeated: // It must be answered while its floor is in the history.
 			class = admittedReads
 		case len(write) > bytesPerFrame:
-			class, inlineEffects = newBulkWrites, nil
-		case len(write) > maxInlineWriteBytes:
-			inlineEffects = nil
+			class = newBulkWrites
 		}
 	}
 	if job.refusal != nil {
 		job.message.Body = nil // It is not charged for.
 	}
 	c.queuedWeight.Add(job.weight)
-	c.server.scheduler.submitJob(job, &c.account.flows[class], inlineEffects)
+	switch flow := &c.account.flows[class]; {
+	case job.weight == maxQueuedFrames || read != nil && read.IsBulk() || len(encoded) > maxInlineBytes:
+		c.server.scheduler.submitJob(job, flow, nil)
+	case len(read.GetTickets()) > 0:
+		c.submitRelayedFrame(queuedJob{job: job, flow: flow}, effects)
+	default:
+		c.server.scheduler.submitJob(job, flow, effects)
+	}
 }
 
 func (j *messageJob) run(effects *Effects) {

@@ -228,7 +228,6 @@ type testSender struct {
 }
 
 func (s *testSender) Flush()                {}
-func (s *testSender) FlushLater()           {}
 func (s *testSender) GetQueuedBytes() int   { return s.unreadBytes }
 func (s *testSender) GetBufferedBytes() int { return s.unreadBytes }
 func (s *testSender) Close()                { s.isClosed = true }

@@ -123,7 +123,7 @@ func (j *frameJob) startEvaluation(now time.Time) (*evaluator, error) {
 	// A replica that does not serve may be behind its own promises (C4), so the floor is read only now.
 	executed := s.node.GetExecutedSequence()
 	if j.frame.IncludesResults && c.sender.GetQueuedBytes() > maxUnreadBytes {
-		return nil, fmt.Errorf("%w: the client has over %d bytes of unread replies", ErrOverloaded, maxUnreadBytes)
+		return nil, node.ErrReadHeld
 	}
 	// An answer in a new epoch is as of its barrier or later, which tells the others how far they must follow.
 	sequence := max(c.findFloor(j.frame.Number, executed), j.frame.MinSequence, serving.Epoch.ParentSequence)

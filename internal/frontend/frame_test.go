@@ -90,7 +90,6 @@ func TestRefusedFrameReleasesItsQuota(t *testing.T) {
 		"leaving":         {func(c *testClient, _ *wire.ReadFrame) { c.server.StartLeaving() }, reasonNotServing},
 		"no active key":   {func(c *testClient, _ *wire.ReadFrame) { c.node.serving.ActiveKey = nil }, reasonNotServing},
 		"expired channel": {func(c *testClient, _ *wire.ReadFrame) { c.credentials.NotAfter = c.now.Add(-1) }, reasonNotServing},
-		"unread replies":  {func(c *testClient, _ *wire.ReadFrame) { c.unreadBytes = maxUnreadBytes + 1 }, reasonOverloaded},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -199,4 +198,19 @@ func FuzzHandleMessage(fuzz *testing.F) {
 		f.connectLinks()
 		client.connection.HandleMessage(encoded, f.newEffects())
 	})
+}
+
+func TestFrameIsHeldWhileItsClientHasUnreadReplies(t *testing.T) {
+	f := newFixture(t)
+	client := f.connectClient(f.Companies[0].Operator)
+	client.unreadBytes = maxUnreadBytes + 1
+	client.sendMessage(wrapFrame(client.buildFrame(buildGet())))
+	f.advanceTime(heldFrameTimeout)
+	client.requireRefusal(wire.RefusalReason_REFUSAL_REASON_TIMEOUT)
+	client.sendMessage(wrapFrame(client.buildFrame(buildGet())))
+	require.Empty(t, f.auditedReaders)
+	client.unreadBytes = 0
+	f.advanceTime(TickInterval)
+	require.Contains(t, string(client.receiveAnswers()[0].Results), testValue)
+	f.requireIdle()
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/relay"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -25,6 +26,9 @@ type relayState struct {
 	mutex sync.Mutex
 	core  *relay.Relay
 	links [wire.MaxMemberCount]Sender
+	// batch holds the frames that wait for pacer.
+	batch []queuedJob
+	pacer quorum.Pacer
 	// timerDeadline is that of the pending call of HandleTimer, or zero.
 	timerDeadline time.Time
 }
@@ -51,22 +55,17 @@ func (s *Server) startRelay(job *frameJob, answer *wire.FrameAnswer, effects *Ef
 func (s *Server) unlockRelay(effects *Effects) {
 	state, pending := &s.relay, &effects.relay
 	for _, request := range pending.Requests {
-		switch link := state.links[request.Member]; {
-		case request.Member == s.config.Self:
-			origin := request.Owner.(*frameJob)
-			request.Message.Frame.IncludesResults = true
-			job := &frameJob{connection: origin.connection, frame: request.Message.Frame, readsDigest: origin.readsDigest, request: request.Message, origin: origin}
-			s.scheduler.submitJob(job, job.getAdmittedFlow(), nil)
-		case !request.CanWait:
-			effects.queueMessage(link, request.Message)
-		case link.Queue(request.Message) != nil:
-			link.Close()
-		default:
-			effects.lateSenders = append(effects.lateSenders, link)
+		if request.Member != s.config.Self {
+			effects.queueMessage(state.links[request.Member], request.Message)
+			continue
 		}
+		origin := request.Owner.(*frameJob)
+		request.Message.Frame.IncludesResults = true
+		job := &frameJob{connection: origin.connection, frame: request.Message.Frame, readsDigest: origin.readsDigest, request: request.Message, origin: origin}
+		s.scheduler.submitJob(job, job.getAdmittedFlow(), nil)
 	}
 	// A timer that is too early costs one call, and moving it after every frame would cost more.
-	if deadline := state.core.GetDeadline(); !deadline.IsZero() && (state.timerDeadline.IsZero() || deadline.Before(state.timerDeadline)) {
+	if deadline := state.getDeadline(effects.Now); !deadline.IsZero() && (state.timerDeadline.IsZero() || deadline.Before(state.timerDeadline)) {
 		state.timerDeadline = deadline
 		s.config.Driver.ScheduleTimer(deadline)
 	}
@@ -86,7 +85,7 @@ func (s *Server) HandleTimer(effects *Effects) {
 	s.relay.mutex.Lock()
 	s.relay.timerDeadline = time.Time{}
 	s.relay.core.HandleTimer(effects.Now, &effects.relay)
-	s.unlockRelay(effects)
+	s.unlockRelayAndStartBatch(effects)
 }
 
 // SetRelayLink takes the connection on which this replica relays to another member, or nil when it has ended.

@@ -138,7 +138,7 @@ func TestOnlyCheapJobRunsInlineAndOnlyIfNoneWaits(t *testing.T) {
 	client.queueMessage(wrapFrame(client.buildFrame(buildGet())))
 	client.receiveAnswers()
 	bulk := client.buildBulkFrame(buildGet())
-	for _, expensive := range []*wire.ClientMessage{wrapFrame(bulk), wrapWrite(f.signRequest(key, buildPut(make([]byte, maxInlineWriteBytes))))} {
+	for _, expensive := range []*wire.ClientMessage{wrapFrame(bulk), wrapWrite(f.signRequest(key, buildPut(make([]byte, maxInlineBytes))))} {
 		client.messages = nil
 		client.queueMessage(expensive)
 		client.queueMessage(wrapFrame(client.buildFrame(buildGet())))

@@ -55,7 +55,6 @@ type Driver interface {
 type Sender interface {
 	Queue(messages ...wire.Encodable) error
 	Flush()
-	FlushLater()
 	GetQueuedBytes() int
 	GetBufferedBytes() int
 	Close()
@@ -64,11 +63,10 @@ type Sender interface {
 // Effects holds the time of a call, and collects the connections on which it queued messages.
 type Effects struct {
 	Now time.Time
-	// IsBusy reports that other messages probably wait for a processor. A job then waits for its turn, and
-	// does not keep consensus waiting among them.
-	IsBusy               bool
-	senders, lateSenders []Sender
-	relay                relay.Effects
+	// IsBusy reports that the caller has a backlog of messages. A job then waits for its turn.
+	IsBusy  bool
+	senders []Sender
+	relay   relay.Effects
 	// unfinishedJob is set by a job that needs another turn.
 	unfinishedJob job
 }
@@ -80,12 +78,8 @@ func (e *Effects) Flush(current Sender) {
 			sender.Flush()
 		}
 	}
-	for _, sender := range e.lateSenders {
-		sender.FlushLater()
-	}
 	clear(e.senders)
-	clear(e.lateSenders)
-	e.senders, e.lateSenders = e.senders[:0], e.lateSenders[:0]
+	e.senders = e.senders[:0]
 }
 
 // queueMessage closes a connection whose other end does not read, so that no message is lost silently.
@@ -146,7 +140,7 @@ func NewServer(config Config, now time.Time) *Server {
 	s.scheduler.initialize(config)
 	s.accounts.initialize(&s.scheduler, config.ConnectionLimit)
 	s.writes.initialize()
-	s.relay.core = relay.New(config.Self, now)
+	s.relay.core, s.relay.pacer = relay.New(config.Self, now), newRelayPacer()
 	return s
 }
 

@@ -107,7 +107,7 @@ func (s *Server) findOrWait(admission node.Admission, waiter *writeWaiter, now t
 		return result, false, nil
 	}
 	// Operators' revocations have their own part of the request queue, which bounds the small ones well enough.
-	isExempt := admission.Signer.Role == pki.RoleOperator && len(request.Encoded) <= maxInlineWriteBytes && request.IsRevocation()
+	isExempt := admission.Signer.Role == pki.RoleOperator && len(request.Encoded) <= maxInlineBytes && request.IsRevocation()
 	if wasBlocked || isExempt || t.acquireQuota(waiter, request, now) {
 		if err := c.chargeWrites(admission, now); err != nil {
 			return result, false, err

@@ -85,7 +85,7 @@ func TestSlowAdmissionDelaysNoWriteOfAnotherConnection(t *testing.T) {
 	f := newFixture(t)
 	key := f.Companies[0].Operator
 	slow, other := f.connectClient(key), f.connectClient(key)
-	slow.queueMessage(wrapWrite(f.signRequest(key, buildPut(make([]byte, maxInlineWriteBytes)))))
+	slow.queueMessage(wrapWrite(f.signRequest(key, buildPut(make([]byte, maxInlineBytes)))))
 	f.node.beforeAdmission = func() {
 		other.queueMessage(wrapWrite(f.signRequest(key, buildPut([]byte(testValue)))))
 		require.True(t, f.server.RunNextJob(&Worker{}, f.now))

@@ -47,8 +47,6 @@ type Request struct {
 	Member  int
 	Message *wire.RelayRequest
 	Owner   any
-	// CanWait lets the request share a write with later ones, because a response of the member is due.
-	CanWait bool
 }
 
 // Completion holds all that the client of a frame gets.
@@ -83,14 +81,12 @@ type Relay struct {
 	startTime time.Time
 	// selectors holds two per company: for small frames, and for bulk frames. A client can make correct members
 	// decline or delay its frames, which must not affect other companies. A handle modulo selectorCount is an index.
-	selectors [selectorCount]quorum.Selector
-	// pendingCounts holds each member's unanswered requests for the small frames of all companies.
-	pendingCounts [wire.MaxMemberCount]int
-	connected     quorum.MemberSet
-	rounds        map[uint64]*round
-	lastHandle    uint64
-	timers        timerHeap
-	spareRounds   []*round
+	selectors   [selectorCount]quorum.Selector
+	connected   quorum.MemberSet
+	rounds      map[uint64]*round
+	lastHandle  uint64
+	timers      timerHeap
+	spareRounds []*round
 }
 
 // New returns a relay without connections.
@@ -188,10 +184,6 @@ func (r *Relay) sendRequest(now time.Time, current *round, request quorum.ReadRe
 		ticket := current.tickets[request.Member]
 		parts.ConnectionId, parts.Mac = wire.DecodeRelayTicket(ticket).ConnectionID, ticket[wire.RelayTicketSize-wire.RelayMACSize:]
 		r.selectors[current.handle%selectorCount].RecordRequest(now, request.Member)
-		if !current.Message.IsBulk() {
-			r.pendingCounts[request.Member]++
-		}
-		sent.CanWait = r.pendingCounts[request.Member] > 1 && current.isCheap && !request.IsRepeated && current.lateCount == 0
 	}
 	effects.Requests = append(effects.Requests, sent)
 }
@@ -217,9 +209,6 @@ func (r *Relay) completeRound(now time.Time, current *round, effects *Effects) {
 func (r *Relay) HandleResponse(now time.Time, member int, response *wire.RelayResponse, effects *Effects) {
 	if member != r.self {
 		r.selectors[response.Handle%selectorCount].RecordResponse(now, member)
-		if response.Handle%2 == 0 {
-			r.pendingCounts[member] = max(0, r.pendingCounts[member]-1)
-		}
 		// A member can misstate only its own latency.
 		if latency := now.Sub(r.startTime) - time.Duration(response.SendTimeNs); response.Answer != nil && latency > 0 && response.SendTimeNs >= 0 {
 			r.selectors[response.Handle%selectorCount].RecordLatency(now, member, latency)
@@ -252,7 +241,6 @@ func (r *Relay) HandleConnected(member int) { r.connected.Add(member) }
 // HandleDisconnected reports that no response to an earlier request will come from a member.
 func (r *Relay) HandleDisconnected(now time.Time, member int, effects *Effects) {
 	r.connected.Remove(member)
-	r.pendingCounts[member] = 0
 	for index := range r.selectors {
 		r.selectors[index].RecordDisconnection(member)
 	}

@@ -13,11 +13,12 @@ import (
 // clientConn is the process's side of one client connection. It implements frontend.Client.
 type clientConn struct {
 	*frontend.Connection
-	ctx       context.Context // Ends with the connection.
-	replica   *replica
-	conn      *transport.Conn
-	accepted  *acceptedConn
-	mayResume wakeup
+	ctx             context.Context // Ends with the connection.
+	replica         *replica
+	conn            *transport.Conn
+	accepted        *acceptedConn
+	mayResume       wakeup
+	isAuthenticated bool
 
 	subscriber *subscriber // Nil until the first subscription.
 }
@@ -25,6 +26,7 @@ type clientConn struct {
 func (c *clientConn) Resume() { c.mayResume.signal() }
 
 func (c *clientConn) EndAuthentication() {
+	c.isAuthenticated = true
 	c.conn.SetMaxFrameBytes(wire.MaxClientMessageBytes)
 	c.accepted.endAuthentication()
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/frontend"
@@ -23,8 +22,6 @@ const (
 	// replies. Replies to its earlier requests may still follow, up to maxClientQueuedBytes.
 	clientBackpressureBytes = 256 << 10
 	maxClientQueuedBytes    = 3 * wire.MaxReplicaMessageBytes
-	// A message within busyGap of the end of another connection's had only its own read in between, so it was waiting.
-	busyGap = 10 * time.Microsecond
 	// A blocked connection cannot be pinged. Its client would reconnect, which adds to the overload.
 	blockedPongInterval = time.Second
 )
@@ -41,15 +38,11 @@ type clientServer struct {
 	*replica
 	tlsConfig *tls.Config
 	limiter   transport.HandshakeLimiter
-	// lastMessageEnd is when a message of any connection was last handled, as a duration since startTime.
-	lastMessageEnd atomic.Int64
-	startTime      time.Time
 }
 
 func (r *replica) serveClients(ctx context.Context, listener net.Listener) {
 	server := &clientServer{
 		replica:   r,
-		startTime: time.Now(),
 		tlsConfig: transport.NewServerConfig(transport.ClientProtocol, r.getCertificate),
 		limiter:   transport.NewHandshakeLimiter(getCoreCount() / 2),
 	}
@@ -75,34 +68,42 @@ func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptedCo
 	defer cancel()
 	client := &clientConn{ctx: ctx, replica: s.replica, conn: conn, accepted: accepted, mayResume: newWakeup()}
 	client.Connection = s.frontend.Accept(conn, conn.GetExporterValue(), client)
-	var ownEnd int64
-	for effects := (&frontend.Effects{}); ; conn.WaitForSpace(clientBackpressureBytes) {
-		frame, err := conn.ReadFrame()
-		if err != nil {
-			client.Close()
-			return
-		}
-		effects.Now = time.Now()
-		lastEnd := s.lastMessageEnd.Load()
-		effects.IsBusy = lastEnd != ownEnd && effects.Now.Sub(s.startTime)-time.Duration(lastEnd) < busyGap
-		client.HandleMessage(frame, effects)
-		effects.Flush(conn)
-		ownEnd = int64(time.Since(s.startTime))
-		s.lastMessageEnd.Store(ownEnd)
+	defer context.AfterFunc(ctx, conn.Close)()
+	for ; ; conn.WaitForSpace(clientBackpressureBytes) {
+		err := client.receiveMessages()
 		for client.IsBlocked() {
 			conn.Flush() // Earlier replies need not wait too.
 			select {
 			case <-client.mayResume:
 			case <-time.After(blockedPongInterval):
-				client.QueueMessage(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Pong{Pong: true}}, effects)
-				effects.Flush(nil)
+				client.sendReply(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Pong{Pong: true}}, nil)
 			case <-ctx.Done():
 				return
 			}
 		}
-		if delay := client.GetReadDelay(effects.Now); delay > 0 {
+		if err != nil {
+			client.Close()
+			return
+		}
+		if delay := client.GetReadDelay(time.Now()); delay > 0 {
 			conn.Flush()
 			sleepFor(ctx, delay)
 		}
 	}
+}
+
+// receiveMessages returns when the connection has ended, or may have to wait.
+func (c *clientConn) receiveMessages() error {
+	if c.isAuthenticated {
+		return c.replica.driver.serveMessages(c.conn, func(frame []byte, effects *frontend.Effects) bool {
+			c.HandleMessage(frame, effects)
+			return !c.IsBlocked() && c.GetReadDelay(effects.Now) <= 0 && c.conn.GetQueuedBytes() <= clientBackpressureBytes
+		})
+	}
+	// A stranger gets no part of a poll, and the acceptor must be able to close its socket.
+	frame, err := c.conn.ReadFrame()
+	if err == nil {
+		c.HandleMessage(frame, &frontend.Effects{Now: time.Now()})
+	}
+	return err
 }

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// A busy worker flushes every workerFlushInterval, so that its jobs share their writes.
-	workerFlushInterval = 300 * time.Microsecond
 	// maxOutcomeBatches bounds the outcomes that wait for the reply goroutine.
 	maxOutcomeBatches = 4096
 
@@ -35,21 +33,25 @@ type writeOutcomes struct {
 // frontendDriver gives the front end its goroutines and timers. It implements frontend.Driver.
 type frontendDriver struct {
 	*replica
-	// workerStarts has space for one element per worker.
-	workerStarts chan struct{}
-	outcomes     chan writeOutcomes
-	timer        *time.Timer
+	*workerPool
+	outcomes chan writeOutcomes
 }
 
 // openFrontend requires the node.
-func (r *replica) openFrontend() {
+func (r *replica) openFrontend() error {
 	workerCount := max(1, min(getCoreCount(), runtime.GOMAXPROCS(0)-1)) // Consensus always finds a free processor.
-	r.driver = &frontendDriver{replica: r, workerStarts: make(chan struct{}, workerCount), outcomes: make(chan writeOutcomes, maxOutcomeBatches), timer: time.NewTimer(time.Hour)}
+	pool, err := newWorkerPool(workerCount)
+	if err != nil {
+		return err
+	}
+	r.driver = &frontendDriver{replica: r, workerPool: pool, outcomes: make(chan writeOutcomes, maxOutcomeBatches)}
 	connectionLimit, _ := computeConnectionLimits(r.fileLimit)
 	r.frontend = frontend.NewServer(frontend.Config{
 		Genesis: r.genesis, Self: r.self, Node: r.node, Driver: r.driver, ResumptionKey: r.resumptionKey,
-		WorkerCount: cap(r.driver.workerStarts), RunsJobsInline: true, ConnectionLimit: connectionLimit,
+		WorkerCount: workerCount, RunsJobsInline: true, ConnectionLimit: connectionLimit,
 	}, time.Now())
+	pool.server = r.frontend
+	return nil
 }
 
 func (d *frontendDriver) GetCredentials() *frontend.Credentials {
@@ -59,10 +61,6 @@ func (d *frontendDriver) GetCredentials() *frontend.Credentials {
 func (d *frontendDriver) SubmitRequest(event node.RequestReceived) bool {
 	return d.inbox.pushRequest(event)
 }
-
-func (d *frontendDriver) StartWorker() { d.workerStarts <- struct{}{} }
-
-func (d *frontendDriver) ScheduleTimer(deadline time.Time) { d.timer.Reset(time.Until(deadline)) }
 
 func (d *frontendDriver) RecordRead(now time.Time, reader *membership.Identity, query *wire.Query, answer *wire.ReadAnswer) {
 	d.audit.RecordRead(now, reader, query, answer)
@@ -88,7 +86,7 @@ func (d *frontendDriver) submitOutcomes(blocks []*node.SignedBlock, refused []*o
 func (d *frontendDriver) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	for range cap(d.workerStarts) {
+	for range cap(d.starts) {
 		workers.Go(func() { d.runWorker(ctx) })
 	}
 	workers.Go(func() { d.sendOutcomes(ctx) })
@@ -96,33 +94,11 @@ func (d *frontendDriver) run(ctx context.Context) {
 	defer ticker.Stop()
 	for effects := (&frontend.Effects{}); ; effects.Flush(nil) {
 		select {
-		case <-d.timer.C:
-			effects.Now = time.Now()
-			d.frontend.HandleTimer(effects)
 		case <-ticker.C:
 			effects.Now = time.Now()
 			d.frontend.HandleTick(effects)
 		case <-ctx.Done():
 			return
-		}
-	}
-}
-
-func (d *frontendDriver) runWorker(ctx context.Context) {
-	for worker := (&frontend.Worker{}); ; worker.Flush(nil) {
-		select {
-		case <-d.workerStarts:
-		case <-ctx.Done():
-			return
-		}
-		runtime.Gosched() // Connections that are ready queue their jobs first, so the scheduler orders them.
-		now := time.Now()
-		for flushTime := now; d.frontend.RunNextJob(worker, now) && ctx.Err() == nil; {
-			if now = time.Now(); now.Sub(flushTime) >= workerFlushInterval {
-				worker.Flush(nil)
-				now = time.Now()
-				flushTime = now
-			}
 		}
 	}
 }

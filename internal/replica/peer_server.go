@@ -68,6 +68,7 @@ func (s *peerServer) serveConnection(ctx context.Context, accepted *acceptedConn
 	}
 	accepted.endAuthentication()
 	if isRelay {
+		defer context.AfterFunc(ctx, conn.Close)()
 		s.serveRelayChannel(conn, binding.Member)
 		return
 	}

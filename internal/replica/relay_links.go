@@ -13,8 +13,9 @@ import (
 func (r *replica) serveRelayLink(conn *transport.Conn, member int) error {
 	effects := &frontend.Effects{Now: time.Now()}
 	r.frontend.SetRelayLink(member, conn, effects)
-	err := r.receiveRelayMessages(conn, member, func(frame []byte, effects *frontend.Effects) error {
-		return r.frontend.HandleRelayResponse(member, frame, effects)
+	err := r.driver.serveMessages(conn, func(frame []byte, effects *frontend.Effects) bool {
+		r.recordRelayError(member, r.frontend.HandleRelayResponse(member, frame, effects))
+		return true
 	})
 	effects.Now = time.Now()
 	r.frontend.SetRelayLink(member, nil, effects)
@@ -31,21 +32,17 @@ func (r *replica) serveRelayChannel(conn *transport.Conn, member int) {
 	defer r.relayChannels[member].CompareAndSwap(conn, nil)
 	r.relayLinks.links[member].isReachable.signal()
 	conn.SetMaxFrameBytes(frontend.MaxRelayRequestBytes)
-	_ = r.receiveRelayMessages(conn, member, func(frame []byte, effects *frontend.Effects) error { // The member's dialer reports the cause.
-		defer conn.WaitForSpace(clientBackpressureBytes)
-		return r.frontend.HandleRelayRequest(conn, frame, effects)
-	})
+	handleRequest := func(frame []byte, effects *frontend.Effects) bool {
+		r.recordRelayError(member, r.frontend.HandleRelayRequest(conn, frame, effects))
+		return conn.GetQueuedBytes() <= clientBackpressureBytes
+	}
+	for r.driver.serveMessages(conn, handleRequest) == nil { // The member's dialer reports the cause of the end.
+		conn.WaitForSpace(clientBackpressureBytes)
+	}
 }
 
-func (r *replica) receiveRelayMessages(conn *transport.Conn, member int, handle func(frame []byte, effects *frontend.Effects) error) error {
-	for effects := (&frontend.Effects{}); ; effects.Flush(conn) {
-		frame, err := conn.ReadFrame()
-		if err != nil {
-			return err
-		}
-		effects.Now = time.Now()
-		if err := handle(frame, effects); err != nil {
-			r.monitor.recordRejection(malformedRule, r.members.getName(member), err)
-		}
+func (r *replica) recordRelayError(member int, err error) {
+	if err != nil {
+		r.monitor.recordRejection(malformedRule, r.members.getName(member), err)
 	}
 }

@@ -154,7 +154,9 @@ func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger,
 		return nil
 	}
 	r.credentials.Store(credentials)
-	r.openFrontend()
+	if err := r.openFrontend(); err != nil {
+		return err
+	}
 	return r.listenAndServe(ctx, settings, disk)
 }
 

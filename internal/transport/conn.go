@@ -54,8 +54,6 @@ type Conn struct {
 	takenBytes int
 	isWriting  bool      // One goroutine at a time encrypts and writes.
 	dequeued   sync.Cond // Signaled when the queue shrinks or the connection closes.
-	isBatching bool      // batchTimer will flush.
-	batchTimer *time.Timer
 	keepalive  *time.Timer
 	closeErr   error
 }
@@ -85,7 +83,11 @@ func (c *Conn) start(options Options) {
 func (c *Conn) GetExporterValue() []byte { return c.exporterValue }
 
 // GetRemoteAddress returns the address of the other end.
-func (c *Conn) GetRemoteAddress() net.Addr { return c.socket.RemoteAddr() }
+func (c *Conn) GetRemoteAddress() net.Addr {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.socket.RemoteAddr()
+}
 
 // ReadFrame returns the next message, which the caller owns. An error closes the connection.
 //

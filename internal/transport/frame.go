@@ -30,8 +30,11 @@ type frameReader struct {
 	input         io.Reader // Needs no buffer: crypto/tls holds a whole record.
 	maxFrameBytes int
 	acceptsBulk   bool
-	header        [headerSize]byte
-	bulk          []byte // The fragments so far of an incomplete bulk message.
+	// The current frame has headerLength bytes of its header, and ends when message has messageLength.
+	header                      [headerSize]byte
+	message                     []byte
+	headerLength, messageLength int
+	bulk                        []byte // The fragments so far of an incomplete bulk message.
 	// payloadBytes is the memory of the latest frame, if that has outgrown initialPayloadBytes, until the next readFrame.
 	payloadBytes atomic.Int64
 }
@@ -40,53 +43,66 @@ func newFrameReader(input io.Reader, maxFrameBytes int, acceptsBulk bool) frameR
 	return frameReader{input: input, maxFrameBytes: maxFrameBytes, acceptsBulk: acceptsBulk}
 }
 
-// readFrame returns the next complete message that is not empty. It uses buffer for one that fits.
+// readFrame returns the next complete message that is not empty. It uses buffer for one that fits. After a
+// temporary error of the input, the next call continues the frame.
 func (r *frameReader) readFrame(buffer []byte) ([]byte, error) {
-	r.payloadBytes.Store(0)
+	if r.headerLength < headerSize {
+		r.payloadBytes.Store(0)
+	}
 	for {
-		if _, err := io.ReadFull(r.input, r.header[:]); err != nil {
+		if r.headerLength < headerSize {
+			if err := r.readHeader(buffer); err != nil {
+				return nil, err
+			}
+		}
+		if err := r.readPayload(); err != nil {
 			return nil, err
 		}
-		header := binary.BigEndian.Uint32(r.header[:])
-		kind, length := header&^lengthMask, int(header&lengthMask)
-		var message []byte
-		var err error
-		switch {
-		case kind == kindMessage:
-			message, err = r.appendPayload(buffer[:0], length)
-		case kind == kindBulkFragment && r.acceptsBulk:
-			r.bulk, err = r.appendPayload(r.bulk, length)
-		case kind == kindLastBulkFragment && r.acceptsBulk:
-			message, err = r.appendPayload(r.bulk, length)
-			r.bulk = nil
-		default:
-			err = fmt.Errorf("%w: header=%#08x has an unexpected kind", ErrInvalidFrame, header)
-		}
-		if err != nil || len(message) > 0 {
-			return message, err
+		message := r.message
+		r.message, r.headerLength = nil, 0
+		if binary.BigEndian.Uint32(r.header[:])&^lengthMask == kindBulkFragment {
+			r.bulk = message
+		} else if len(message) > 0 {
+			return message, nil
 		}
 	}
 }
 
-// appendPayload allocates in proportion to the bytes that have arrived, not to the claimed length.
-func (r *frameReader) appendPayload(message []byte, length int) ([]byte, error) {
-	totalLength := len(message) + length
-	if totalLength > r.maxFrameBytes {
-		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrInvalidFrame, totalLength, r.maxFrameBytes)
+func (r *frameReader) readHeader(buffer []byte) error {
+	count, err := io.ReadFull(r.input, r.header[r.headerLength:])
+	if r.headerLength += count; err != nil {
+		return err
 	}
-	for len(message) < totalLength {
-		start := len(message)
-		end := min(totalLength, max(initialPayloadBytes, 8*start))
-		if start == 0 && cap(message) < end {
-			message = make([]byte, end) // Faster than growing.
-		}
-		message = slices.Grow(message[:start], end-start)[:end]
-		if start > 0 {
+	header := binary.BigEndian.Uint32(r.header[:])
+	switch kind := header &^ lengthMask; {
+	case kind == kindMessage:
+		r.message = buffer[:0]
+	case (kind == kindBulkFragment || kind == kindLastBulkFragment) && r.acceptsBulk:
+		r.message, r.bulk = r.bulk, nil
+	default:
+		return fmt.Errorf("%w: header=%#08x has an unexpected kind", ErrInvalidFrame, header)
+	}
+	if r.messageLength = len(r.message) + int(header&lengthMask); r.messageLength > r.maxFrameBytes {
+		return fmt.Errorf("%w: %d bytes, limit %d", ErrInvalidFrame, r.messageLength, r.maxFrameBytes)
+	}
+	return nil
+}
+
+// readPayload allocates in proportion to the bytes that have arrived, not to the claimed length.
+func (r *frameReader) readPayload() error {
+	for len(r.message) < r.messageLength {
+		start := len(r.message)
+		end := min(r.messageLength, max(initialPayloadBytes, 8*start))
+		if start == 0 && cap(r.message) < end {
+			r.message = make([]byte, 0, end) // Faster than growing.
+		} else if start == cap(r.message) {
+			r.message = slices.Grow(r.message, end-start)
 			r.payloadBytes.Store(int64(end))
 		}
-		if _, err := io.ReadFull(r.input, message[start:]); err != nil {
-			return nil, fmt.Errorf("read a frame of %d bytes: %w", length, err)
+		count, err := io.ReadFull(r.input, r.message[start:min(r.messageLength, cap(r.message))])
+		if r.message = r.message[:start+count]; err != nil {
+			return fmt.Errorf("read a message of %d bytes: %w", r.messageLength, err)
 		}
 	}
-	return message, nil
+	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -19,8 +18,6 @@ const (
 	bulkFragmentBytes = 64 << 10
 	// maxPooledBytes keeps the buffers of rare large messages out of the pool.
 	maxPooledBytes = 2 << 20
-
-	maxBatchDelay = time.Millisecond
 )
 
 // Message is what a frame holds: a generated message of package wire, or Encoded.
@@ -155,22 +152,6 @@ func (c *Conn) Flush() {
 	c.flushAndUnlock()
 }
 
-// FlushLater leaves what is queued for the next Flush, which ReadFrame calls after each reply, and waits
-// for it at most maxBatchDelay.
-func (c *Conn) FlushLater() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	switch {
-	case c.isBatching || c.queue.frames == nil:
-		return
-	case c.batchTimer == nil:
-		c.batchTimer = time.AfterFunc(maxBatchDelay, c.Flush)
-	default:
-		c.batchTimer.Reset(maxBatchDelay)
-	}
-	c.isBatching = true
-}
-
 // GetQueuedBytes returns the size of the messages that wait to be sent.
 func (c *Conn) GetQueuedBytes() int {
 	c.mutex.Lock()
@@ -187,10 +168,6 @@ func (c *Conn) GetBufferedBytes() int {
 }
 
 func (c *Conn) flushAndUnlock() {
-	if c.isBatching {
-		c.isBatching = false
-		c.batchTimer.Stop()
-	}
 	if c.isWriting || c.queue.frames == nil || len(c.queue.bulk) > 0 || c.queue.getFrameBytes() > maxDirectWriteBytes {
 		c.startWriter()
 		c.mutex.Unlock()

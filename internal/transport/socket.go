@@ -39,7 +39,8 @@ type socket struct {
 	// remainingKeyBytes is how much more ciphertext may be sent.
 	remainingKeyBytes int64
 
-	raw syscall.RawConn // Nil if Conn has no file descriptor.
+	// These are the methods of syscall.RawConn, or nil if Conn must be used.
+	readRaw, writeRaw func(call func(fd uintptr) bool) error
 	// These closures are kept here so that a call allocates none.
 	readOnce, writeOnce func(fd uintptr) bool
 
@@ -92,7 +93,7 @@ func (s *socket) startBuffering(carriesBulk bool) {
 	if err != nil {
 		return
 	}
-	s.raw = raw
+	s.readRaw, s.writeRaw = raw.Read, raw.Write
 	s.readOnce = func(fd uintptr) bool {
 		for s.readErr = syscall.EINTR; errors.Is(s.readErr, syscall.EINTR); {
 			s.readCount, s.readErr = readWithoutBlocking(fd, s.readBuffer)
@@ -111,11 +112,11 @@ func (s *socket) startBuffering(carriesBulk bool) {
 
 // waitAndRead is Conn.Read after the handshake.
 func (s *socket) waitAndRead(buffer []byte) (int, error) {
-	if s.raw == nil {
+	if s.readRaw == nil {
 		return s.Conn.Read(buffer)
 	}
 	s.readBuffer = buffer
-	switch err := s.raw.Read(s.readOnce); {
+	switch err := s.readRaw(s.readOnce); {
 	case err != nil:
 		return 0, err
 	case s.readErr != nil:
@@ -147,7 +148,7 @@ func (s *socket) tryWriteBuffered() bool {
 	if !s.loadUnsent() {
 		return true
 	}
-	if s.raw == nil || s.raw.Write(s.writeOnce) != nil || s.unsentOffset < len(s.unsent.data) {
+	if s.writeRaw == nil || s.writeRaw(s.writeOnce) != nil || s.unsentOffset < len(s.unsent.data) {
 		return false
 	}
 	s.releaseUnsent()

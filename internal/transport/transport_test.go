@@ -199,18 +199,6 @@ func TestRepliesToOneBatchShareOneWrite(t *testing.T) {
 	require.EqualValues(t, 1, counter.writeCount.Load())
 }
 
-func TestFlushLaterSendsWithoutAnotherFlush(t *testing.T) {
-	client, server := connectPair(t, largeOptions, largeOptions)
-	client.FlushLater() // An empty queue must not suppress the timer of the next call.
-	for range 3 {
-		require.NoError(t, client.Queue(Encoded("request")))
-		require.Equal(t, headerSize+len("request"), client.GetQueuedBytes())
-		client.FlushLater()
-		require.Equal(t, "request", string(requireFrame(t, server)))
-		require.Zero(t, client.GetQueuedBytes())
-	}
-}
-
 func TestFrameIsReadIntoBufferIfItFits(t *testing.T) {
 	client, server := connectPair(t, largeOptions, largeOptions)
 	require.NoError(t, client.Send(Encoded("fits"), Encoded("does not fit")))

@@ -10,8 +10,6 @@ import (
 const (
 	// retransmissionInterval is how often a socket retries data that a blocked path holds up.
 	retransmissionInterval = 20 * time.Millisecond
-	// maxFlushDelay bounds the time between FlushLater and the transmission.
-	maxFlushDelay = 500 * time.Microsecond
 )
 
 var errSocketClosed = errors.New("the connection is closed")
@@ -66,8 +64,6 @@ func (k *socket) GetQueuedBytes() int { return 0 }
 
 // GetBufferedBytes is zero for the same reason.
 func (k *socket) GetBufferedBytes() int { return 0 }
-
-func (k *socket) FlushLater() { k.simulation.scheduleAfter(maxFlushDelay, k.Flush) }
 
 func (k *socket) Flush() {
 	// Queue cannot alter them, because its caller holds locks that alterMessage needs.
