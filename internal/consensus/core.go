@@ -40,9 +40,11 @@ type Config struct {
 	// decides whose statements count, and the caller sets no signer.
 	TrustedMembers *membership.MemberList
 	MaxClockSkew   time.Duration
-	Verifier       *signature.Verifier
-	Clock          *Clock
-	Outbox         *Outbox
+	// CoreCount is the number of the replica's cores, or zero if it is unknown.
+	CoreCount int
+	Verifier  *signature.Verifier
+	Clock     *Clock
+	Outbox    *Outbox
 	// HandleDecision receives decisions in order. Their records are appended but not yet durable.
 	HandleDecision func(Decision)
 	// ReleaseDecisions allows the caller to execute and expose the blocks up to sequence (O5).

@@ -47,6 +47,8 @@ const (
 	// every replica two syncs and about 2q signature checks, so an idle window is not filled with
 	// blocks of one request each.
 	minPipelineInterval = 3 * time.Millisecond
+	// With fewer than pipelineCoreCount cores the interval is longer, so that blocks take the same share of them.
+	pipelineCoreCount = 3
 	// minFetchDelay lets a proposal that another member's PREPARE overtook arrive by itself.
 	minFetchDelay = 3 * time.Millisecond
 )

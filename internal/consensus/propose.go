@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/operation"
@@ -97,5 +98,6 @@ func (c *Core) findAnsweredSequence() uint64 {
 // getPipelineInterval gives busy replicas fewer, larger blocks, and lets the window span a commit on a
 // slow network.
 func (c *Core) getPipelineInterval() time.Duration {
-	return max(minPipelineInterval, min(c.timeout.diskLatency/2, forwardDelay), 4*c.timeout.statedLatency/windowBlockCount)
+	coreCount := min(cmp.Or(c.CoreCount, pipelineCoreCount), pipelineCoreCount)
+	return max(minPipelineInterval*pipelineCoreCount/time.Duration(coreCount), min(c.timeout.diskLatency/2, forwardDelay), 4*c.timeout.statedLatency/windowBlockCount)
 }

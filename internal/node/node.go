@@ -36,7 +36,9 @@ type Config struct {
 	IsDiskDamaged bool
 	// PauseCheckpoint is mvcc.PendingCheckpoint.Pause. It may be nil.
 	PauseCheckpoint func(isBehind bool)
-	Limits          Limits
+	// CoreCount is consensus.Config.CoreCount.
+	CoreCount int
+	Limits    Limits
 }
 
 // Limits are the settings in which replicas may differ.

@@ -56,6 +56,7 @@ func (n *Node) restore(config Config) error {
 	if err := n.resumeConsensus(&replay, config.TrustedMembers); err != nil {
 		return err
 	}
+	n.core.CoreCount = config.CoreCount
 
 	n.recovery.isRecovering = replay.replicaState.GetIsRecovering()
 	n.recovery.keyGeneration = replay.replicaState.GetKeyGeneration()

@@ -46,7 +46,7 @@ func (r *replica) openNode(settings *config.Replica, dependencies Dependencies, 
 	limits.RetainedLogBytes = cmp.Or(int(settings.RetainedLogBytes), limits.RetainedLogBytes)
 	limits.SegmentBytes = cmp.Or(int(settings.SegmentBytes), limits.SegmentBytes)
 	nodeConfig := node.Config{Genesis: r.genesis, Self: r.self, TrustedMembers: r.members.Load(), Verifier: r.verifier, IssuerPosition: issuerPosition, Limits: limits}
-	nodeConfig.PauseCheckpoint = pauseCheckpoint
+	nodeConfig.PauseCheckpoint, nodeConfig.CoreCount = pauseCheckpoint, getCoreCount()
 	d, err := r.openNodeOnce(settings, dependencies, nodeConfig)
 	if !errors.Is(err, diskfile.ErrCorrupt) && !errors.Is(err, node.ErrCorruptLog) {
 		return d, err
