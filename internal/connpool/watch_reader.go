@@ -2,6 +2,7 @@ package connpool
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -111,6 +112,9 @@ func (s *watchSet) readDueWatches() (hasBacklog bool) {
 		throughSequence = max(throughSequence, watch.updateTarget())
 	}
 	s.mutex.Unlock()
+	slices.SortFunc(watches, func(first, second *Watch) int { // Equal neighbours share a page.
+		return cmp.Or(cmp.Compare(first.keyOrPrefix, second.keyOrPrefix), cmp.Compare(first.readCursor.Sequence, second.readCursor.Sequence), cmp.Compare(first.readCursor.Offset, second.readCursor.Offset))
+	})
 	for batch := range slices.Chunk(watches, wire.MaxWatchReadCount) {
 		isTruncated, err := s.readBatch(batch, throughSequence)
 		hasBacklog = hasBacklog || isTruncated
@@ -148,8 +152,12 @@ func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64) (isTrunca
 	}
 	results := answer.Result.WatchResults
 	isTruncated = len(results) < len(watches)
+	var lastPage *wire.ChangePage
 	for index, encoded := range results[:min(len(results), len(watches))] {
 		var result wire.QueryResult
+		if len(encoded) == 0 && lastPage != nil {
+			result.Code, result.Changes = wire.Code_CODE_OK, lastPage
+		}
 		switch err := wire.DecodeBounded(bytes.Clone(encoded), &result); {
 		case err != nil:
 			return false, fmt.Errorf("decode the changes on which a quorum agrees: %w", err)
@@ -158,6 +166,9 @@ func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64) (isTrunca
 		default:
 			s.applyPage(watches[index], result.Changes, throughSequence)
 			isTruncated = isTruncated || result.Changes.GetNext() != nil
+			if result.Changes.GetChangeCount() > 0 {
+				lastPage = result.Changes
+			}
 		}
 	}
 	return isTruncated, nil

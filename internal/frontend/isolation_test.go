@@ -120,6 +120,7 @@ func TestWatchReadTakesTurnsWithOtherCompanies(t *testing.T) {
 		watcher, other := f.connectClient(f.Companies[0].Operator), f.connectClient(f.Companies[1].Operator)
 		watch := &wire.WatchRead{Session: 1, KeyOrPrefix: testNamespace + "/", From: &wire.ChangeCursor{}}
 		read := &wire.Read{ThroughSequence: f.node.GetExecutedSequence(), WatchReads: slices.Repeat([]*wire.WatchRead{watch}, wire.MaxWatchReadCount)}
+		read.WatchReads[wire.MaxWatchReadCount-1] = &wire.WatchRead{Session: 1, KeyOrPrefix: watch.KeyOrPrefix, From: &wire.ChangeCursor{Sequence: 1}}
 		watcher.queueMessage(wrapFrame(watcher.buildFrame(buildGet(), read)))
 		other.queueMessage(wrapFrame(other.buildFrame(buildGet())))
 		for worker := (&Worker{}); len(other.messages) == 0; f.now = f.now.Add(time.Millisecond) {
@@ -133,7 +134,8 @@ func TestWatchReadTakesTurnsWithOtherCompanies(t *testing.T) {
 		require.Contains(t, string(results[0]), testValue)
 		result, err := wire.DecodeQueryResult(results[1])
 		require.NoError(t, err)
-		require.Equal(t, slices.Repeat(result.WatchResults[:1], wire.MaxWatchReadCount), result.WatchResults)
+		require.NotEmpty(t, result.WatchResults[0])
+		require.Equal(t, append(slices.Repeat([][]byte{{}}, wire.MaxWatchReadCount-2), result.WatchResults[0]), result.WatchResults[1:])
 		require.Equal(t, wire.MaxWatchReadCount, counter.changesQueryCount)
 		require.Len(t, f.auditedReaders, 2)
 		f.requireIdle()

@@ -1,8 +1,10 @@
 package frontend
 
 import (
+	"bytes"
 	"fmt"
 
+	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -24,7 +26,12 @@ type watchProgress struct {
 	resultBytes int
 	lastChange  uint64
 	hasReader   bool
+	// lastPage is the last watch whose result is a page with changes.
+	lastPage *wire.WatchRead
 }
+
+// emptyPage is the result of a watch that is authorized and has no changes.
+var emptyPage = wire.Encode(&wire.QueryResult{Code: wire.Code_CODE_OK, Changes: &wire.ChangePage{}})
 
 func (e *evaluator) startWatches(read *wire.Read) (*wire.ReadAnswer, error) {
 	if len(read.WatchReads) > wire.MaxWatchReadCount || read.ThroughSequence > e.sequence {
@@ -47,8 +54,8 @@ func (e *evaluator) continueWatches() (*wire.ReadAnswer, error) {
 			w.result.WatchResults = append(w.result.WatchResults, wire.Encode(&wire.QueryResult{Code: wire.Code_CODE_NOT_ADMITTED}))
 			continue
 		}
-		w.changes.KeyOrPrefix, w.changes.From, w.hasReader = watch.GetKeyOrPrefix(), watch.GetFrom(), true
-		answer, err := e.runQuery(reader, &w.query, 1, true)
+		w.hasReader = true
+		answer, err := e.runWatch(reader, watch)
 		if err != nil {
 			return nil, err
 		}
@@ -67,4 +74,24 @@ func (e *evaluator) continueWatches() (*wire.ReadAnswer, error) {
 		combined.Result = encoded
 	}
 	return combined, nil
+}
+
+// runWatch only authorizes a watch whose page would repeat the last one, and gives it an empty result. A host's
+// watchers of a busy key so cost as much as one.
+func (e *evaluator) runWatch(reader *membership.Identity, watch *wire.WatchRead) (*wire.ReadAnswer, error) {
+	w := e.watches
+	isRepeated := w.lastPage != nil && watch.GetKeyOrPrefix() == w.lastPage.KeyOrPrefix && watch.GetFrom().EqualVT(w.lastPage.From)
+	if w.changes.KeyOrPrefix, w.changes.From = watch.GetKeyOrPrefix(), watch.GetFrom(); isRepeated {
+		w.changes.From = &wire.ChangeCursor{Sequence: e.sequence + 1}
+	}
+	answer, err := e.runQuery(reader, &w.query, 1, true)
+	var result wire.QueryResult
+	switch {
+	case err != nil:
+	case isRepeated && bytes.Equal(answer.Result, emptyPage):
+		answer.Result = []byte{}
+	case len(answer.Result) > len(emptyPage) && result.UnmarshalVTUnsafe(answer.Result) == nil && result.Changes.GetChangeCount() > 0:
+		w.lastPage = watch
+	}
+	return answer, err
 }

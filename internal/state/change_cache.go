@@ -23,7 +23,13 @@ const (
 // that watches a key reads the same records, and a record never changes. Only reads fill the cache.
 type changeCache struct {
 	windows        sync.Map // From namespace to *changeWindow.
+	records        sync.Map // From recordName to []wire.PagedChange, for reads that a window does not cover.
 	addedByteCount atomic.Int64
+}
+
+type recordName struct {
+	namespace string
+	sequence  uint64
 }
 
 type changeWindow struct {
@@ -51,7 +57,21 @@ func (c *changeCache) chargeBytes(byteCount int) {
 	if c.addedByteCount.Add(int64(byteCount)) > maxChangeCacheBytes {
 		c.addedByteCount.Store(0)
 		c.windows.Clear()
+		c.records.Clear()
 	}
+}
+
+// loadRecordChanges decodes a record once for all watchers of a busy key, whose cursors are too far apart for one window.
+func (q *queryEvaluator) loadRecordChanges(namespace string, sequence uint64, value []byte) []wire.PagedChange {
+	if cached, isCached := q.changeCache.records.Load(recordName{namespace, sequence}); isCached {
+		return cached.([]wire.PagedChange)
+	}
+	changes := q.appendRecordChanges(nil, sequence, value)
+	if q.err == nil {
+		q.changeCache.chargeBytes(len(namespace) + len(value) + cachedChangeOverheadBytes*(2+cap(changes)))
+		q.changeCache.records.Store(recordName{strings.Clone(namespace), sequence}, changes)
+	}
+	return changes
 }
 
 // isContiguousWith reports whether the window holds the blocks from sequence on, or can be extended to.
@@ -62,19 +82,20 @@ func (w *changeWindow) isContiguousWith(sequence uint64) bool {
 }
 
 // loadCachedChanges returns a namespace's changes in the blocks from first through last, after it has
-// extended or replaced the window if necessary. It fails if they and the later ones do not fit.
+// extended or replaced the window if necessary. It fails if they precede the window, or do not fit it.
 func (q *queryEvaluator) loadCachedChanges(window *changeWindow, namespace string, first, last uint64) (changes []wire.PagedChange, isCached bool) {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
-	if first < window.first || last >= window.end {
+	if first < window.first {
+		return nil, false
+	}
+	if last >= window.end {
 		next := window.changeRange
-		if first < next.first || first > next.end || next.byteCount > maxChangeWindowBytes/2 {
+		if first > next.end || next.byteCount > maxChangeWindowBytes/2 {
 			next = changeRange{first: first, end: first}
 		}
 		if !q.extendChangeRange(&next, namespace) {
-			if first >= window.first { // Otherwise every later read would repeat the attempt.
-				window.changeRange = changeRange{}
-			}
+			window.changeRange = changeRange{first: next.end, end: next.end} // Otherwise every later read would repeat the attempt.
 			return nil, false
 		}
 		window.changeRange = next

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/rivenmoor/heptad/internal/operation"
@@ -82,12 +83,10 @@ func (q *queryEvaluator) appendMatches(page *wire.ChangePage, filter *changeFilt
 
 // scanChanges fills page from the stored records, within a scanBudget.
 func (q *queryEvaluator) scanChanges(page *wire.ChangePage, filter *changeFilter, namespace string, first, last uint64) {
-	var changes []wire.PagedChange
 	budget, name := scanBudget{}, []byte(filter.name)
 	q.visitChangeRecords(namespace, first, last, func(sequence uint64, value []byte) bool {
 		if bytes.Contains(value, name) { // Most records name only other keys, and need no decoding.
-			changes = q.appendRecordChanges(changes[:0], sequence, value)
-			q.appendMatches(page, filter, changes)
+			q.appendMatches(page, filter, q.loadRecordChanges(namespace, sequence, value))
 		}
 		if page.Next == nil && budget.chargeRecord(len(value)) {
 			page.Next = &wire.ChangeCursor{Sequence: sequence + 1}
@@ -101,6 +100,7 @@ func (q *queryEvaluator) scanChanges(page *wire.ChangePage, filter *changeFilter
 func (q *queryEvaluator) appendRecordChanges(changes []wire.PagedChange, sequence uint64, value []byte) []wire.PagedChange {
 	var record wire.ChangeRecord
 	q.decodeRecord([]byte{tableChange}, bytes.Clone(value), &record)
+	changes = slices.Grow(changes, len(record.Changes))
 	for offset, change := range record.Changes {
 		changes = append(changes, wire.PagedChange{
 			Suffix: change.Key, Sequence: sequence, Offset: uint32(offset), Index: change.Index, Kind: change.Kind, Version: change.Version,

@@ -511,7 +511,7 @@ type QueryResult struct {
 	WrappingKeys  []*Recipient           `protobuf:"bytes,12,rep,name=wrapping_keys,json=wrappingKeys,proto3" json:"wrapping_keys,omitempty"` // The issuer's key, then the recovery key.
 	Commitments   [][]byte               `protobuf:"bytes,13,rep,name=commitments,proto3" json:"commitments,omitempty"`                       // In query order; empty for a version that is absent or denied.
 	Head          *LogPoint              `protobuf:"bytes,15,opt,name=head,proto3" json:"head,omitempty"`
-	WatchResults  [][]byte               `protobuf:"bytes,20,rep,name=watch_results,json=watchResults,proto3" json:"watch_results,omitempty"` // For Read.watch_reads: an encoded QueryResult each.
+	WatchResults  [][]byte               `protobuf:"bytes,20,rep,name=watch_results,json=watchResults,proto3" json:"watch_results,omitempty"` // For Read.watch_reads: an encoded QueryResult each, or none to repeat the last with changes.
 	Quota         *QuotaStatus           `protobuf:"bytes,40,opt,name=quota,proto3" json:"quota,omitempty"`
 	Audit         *AuditAnchor           `protobuf:"bytes,41,opt,name=audit,proto3" json:"audit,omitempty"`
 	Workloads     []*Workload            `protobuf:"bytes,42,rep,name=workloads,proto3" json:"workloads,omitempty"` // With list, of which only next_after is set.
