@@ -124,6 +124,8 @@ type Host struct {
 	lastRequestID uint64
 	lastEpoch     *membership.Epoch // Lets all connections share one decoded record.
 	budget        retryBudget
+	// admissionPhase is drawn at the first overload, so that the hosts of an overloaded cluster take turns.
+	admissionPhase time.Duration
 
 	lastSessionNumber uint32
 	// lastSession proves a new connection, which a replica would close without one.

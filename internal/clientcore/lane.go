@@ -94,9 +94,6 @@ type lane struct {
 
 func (h *Host) startOperation(o *Operation, session *Session, target *lane) {
 	o.session, o.lane, o.startTime, h.lastSession = session, target, h.now, session
-	if target.queue.IsEmpty() {
-		target.overload.blockTime = h.now
-	}
 	target.outstandingCount++
 	target.queuedCount++
 	o.position = o.getFlow().PushBack(o)
@@ -134,7 +131,7 @@ func (h *Host) Cancel(o *Operation) {
 func (h *Host) completeOperation(o *Operation, err error) {
 	if !o.isDone {
 		h.Cancel(o)
-		o.Err, h.effects.Completed = err, append(h.effects.Completed, o)
+		o.Err, o.session.completionTime, h.effects.Completed = err, h.now, append(h.effects.Completed, o)
 	}
 }
 
@@ -203,7 +200,6 @@ func (h *Host) dispatchLane(current *lane) {
 			return
 		}
 		current.frameCount++
-		current.overload.blockTime = h.now
 	}
 }
 

@@ -13,6 +13,10 @@ const (
 	// A stall is not one, because no frame completes during it. One frame suffices if it waited a whole lifetime for CPU.
 	minSlowFrameCount   = 4
 	minOverloadDuration = 300 * time.Millisecond
+	// Frames that are not full and take longer than targetFrameDelay limit the part of each admissionPeriod in
+	// which their lane admits requests. That starts at twice the target, so a brief shortage of CPU causes no refusal.
+	targetFrameDelay = 75 * time.Millisecond
+	admissionPeriod  = time.Second
 
 	// The budget holds retryBurst retries. It gains one per retryInterval, and one per successesPerRetry frames.
 	retryBurst        = 8
@@ -23,8 +27,9 @@ const (
 // overloadDetector decides when a lane refuses new requests. A refusal in the host is free, and one in a
 // replica costs nearly as much as an answer.
 type overloadDetector struct {
-	// blockTime is when the lane last sent a frame or began to queue.
-	blockTime time.Time
+	// frameDelay is that of the frame that completed at frameTime, or zero until it limits admission.
+	frameDelay time.Duration
+	frameTime  time.Time
 	// slowTime is when the first of slowFrameCount slow frames completed.
 	slowTime       time.Time
 	slowFrameCount int
@@ -41,15 +46,18 @@ type overloadDetector struct {
 }
 
 func (d *overloadDetector) isRefusing(now time.Time) bool {
-	return !d.refusalTime.IsZero() && now.Sub(d.refusalTime) < minOverloadDuration
+	return !d.refusalTime.IsZero() && now.Sub(d.refusalTime) < admissionPeriod
 }
 
 // recordFrame takes how much longer than the network needs the frame and its oldest operation took.
 func (d *overloadDetector) recordFrame(now time.Time, frameDelay, operationDelay time.Duration, isFull, isBusy bool, outstandingCount int) {
 	d.wasFrameFull, d.hasFlood, d.wasBusy = isFull || d.hasFlood, false, isBusy
+	if d.frameDelay != 0 || frameDelay > 2*targetFrameDelay {
+		d.frameDelay, d.frameTime = max(frameDelay, targetFrameDelay), now
+	}
 	if operationDelay <= targetWait {
 		if !d.isRefusing(now) {
-			d.slowFrameCount, d.peakCount, d.limit = 0, 0, 0
+			d.slowFrameCount, d.peakCount, d.limit, d.frameDelay = 0, 0, 0, 0
 		}
 		return
 	}
@@ -84,10 +92,10 @@ func (h *Host) checkLoad(current *lane, session *Session) error {
 	if d.limit == 0 && d.slowFrameCount > 0 {
 		d.peakCount = max(d.peakCount, current.outstandingCount+1)
 	}
-	if d.limit == 0 || current.queue.IsEmpty() {
+	if d.limit == 0 {
 		return nil
 	}
-	isRefused := d.wasBusy && d.networkFrameCount == 0 && h.now.Sub(d.blockTime) > targetWait
+	isRefused := d.wasBusy && d.networkFrameCount == 0 && !h.isAdmitting(d) && h.now.Sub(session.completionTime) > congestionDelay
 	if d.wasFrameFull {
 		isGrowing := d.isRefusing(h.now) || current.outstandingCount >= d.limit
 		// A session without a backlog gets into the next frame, unless there are too many like it.
@@ -98,6 +106,19 @@ func (h *Host) checkLoad(current *lane, session *Session) error {
 	}
 	d.refusalTime, d.hasFlood = h.now, d.hasFlood || flow.GetLength() > current.queue.GetLength()
 	return ErrOverloaded
+}
+
+// isAdmitting sheds load in one interval per admissionPeriod. With thousands of hosts, even one frame of each is too
+// long a queue, so each must send none for a part of the time. Refusing at random would only make the frames shorter.
+func (h *Host) isAdmitting(d *overloadDetector) bool {
+	if d.frameDelay == 0 || h.now.Sub(d.frameTime) > admissionPeriod {
+		return true
+	}
+	if h.admissionPhase == 0 {
+		h.admissionPhase = 1 + time.Duration(h.random.Int64N(int64(admissionPeriod)))
+	}
+	ratio := float64(targetFrameDelay) / float64(d.frameDelay)
+	return float64((time.Duration(h.now.UnixNano())+h.admissionPhase)%admissionPeriod) < ratio*ratio*float64(admissionPeriod)
 }
 
 // isStale reports a read that an overloaded lane refuses after all. Serving a backlog first would make the

@@ -49,6 +49,7 @@ type Session struct {
 	flows          [laneKindCount]operationFlow
 	writeLane      *lane
 	hasLargeValues bool
+	completionTime time.Time // Of its last operation.
 	subscriptions  map[uint32]string
 }
 
