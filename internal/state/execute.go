@@ -71,8 +71,6 @@ type executor struct {
 	auditChains          []*auditChain
 	expectedChainLength  int
 	checkpointRequesters []int
-	// freeRevokers holds the public keys that takeFreeRevocation has admitted in this block.
-	freeRevokers []string
 	// These outlive the block, by different times.
 	resultBytes, auditBytes sharedBuffer
 

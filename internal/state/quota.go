@@ -42,6 +42,11 @@ const (
 
 	comparedPrincipalsPerWork = 64
 
+	// In debt, maxFreeRevokerCount operators of a company get one transaction per block each, of up to
+	// maxFreeRevocationCount revocations. A renewed certificate has two fingerprints.
+	maxFreeRevokerCount    = 4
+	maxFreeRevocationCount = 2
+
 	// maxTransactionWork includes the free work, because every other write waits for all of it.
 	maxTransactionWork = 30_000
 
@@ -58,6 +63,8 @@ type companyAccount struct {
 	initialByteCount, initialKeyCount int64
 	// decodingWork is the part of namespaceMemo.workCount that the company's transactions have caused.
 	decodingWork int64
+	// freeRevokers holds the IDs that takeFreeRevocation has admitted in this block.
+	freeRevokers []string
 }
 
 func (r *recordReader) loadUsage(company string) *wire.UsageRecord {
@@ -204,14 +211,16 @@ func (e *executor) startMeter(requestBytes int, operations []*wire.Operation) (m
 	return meter, *meter.refillTimeNs <= e.head.TimeNs+int64(workBurstDuration)
 }
 
-// takeFreeRevocation lets each operator key make one revocation per block while the token bucket is in debt.
-// A stolen operator or issuer key shares that bucket with the operator that revokes it.
-func (e *executor) takeFreeRevocation(operations []*wire.Operation) bool {
-	key := string(e.signer.PublicKey)
-	if e.hasOriginalRules || e.signer.Role != pki.RoleOperator || len(operations) != 1 || operations[0].GetRevoke() == nil || slices.Contains(e.freeRevokers, key) {
+// takeFreeRevocation lets an operator revoke once per block while the token bucket is in debt. A stolen operator
+// or issuer key shares that bucket with the operator that revokes it. It counts IDs, because a thief can renew a key.
+func (m *transactionMeter) takeFreeRevocation() bool {
+	signer, account := m.executor.signer, m.account
+	isRevocation := len(m.operations) <= maxFreeRevocationCount && !slices.ContainsFunc(m.operations, func(entry *wire.Operation) bool { return entry.GetRevoke() == nil })
+	if m.executor.hasOriginalRules || signer.Role != pki.RoleOperator || !isRevocation ||
+		len(account.freeRevokers) == maxFreeRevokerCount || slices.Contains(account.freeRevokers, signer.ID) {
 		return false
 	}
-	e.freeRevokers = append(e.freeRevokers, key)
+	account.freeRevokers = append(account.freeRevokers, signer.ID)
 	return true
 }
 

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -121,30 +122,67 @@ func TestCertificatesOfSignersTakeBoundedSpace(t *testing.T) {
 	require.Equal(t, recordCount+1, f.countRecords(tableSigner), "expired records free their space")
 }
 
+const debtRequestCount = 32
+
+func buildUnusedRevocations(prefix string, count int) (operations []*wire.Operation) {
+	for index := range count {
+		operations = append(operations, buildRevokeID(fmt.Sprintf("spiffe://org1.example/%s-%d", prefix, index)))
+	}
+	return operations
+}
+
+// buildDebtRequests returns debtRequestCount requests that leave the token bucket of signer in debt.
+func (f *fixture) buildDebtRequests(signer pkitest.Key) (requests []*operation.Request) {
+	for index := range debtRequestCount {
+		requests = append(requests, f.signTransaction(signer, buildUnusedRevocations(fmt.Sprint("debt", index), 128)...))
+	}
+	return requests
+}
+
 func TestStolenKeyInDebtCannotPreventItsRevocation(t *testing.T) {
 	for _, role := range []pki.Role{pki.RoleOperator, pki.RoleIssuer} {
 		f := newFixture(t)
 		stolen := f.issueKey(0, role, "stolen")
-		buildRevocations := func(first, count int) (operations []*wire.Operation) {
-			for index := range count {
-				operations = append(operations, buildRevokeID(fmt.Sprintf("spiffe://org1.example/unused-%d", first+index)))
-			}
-			return operations
-		}
-		const floodCount, revocationCount = 32, 128
-		var requests []*operation.Request
-		for index := range floodCount {
-			requests = append(requests, f.signTransaction(stolen, buildRevocations(index*revocationCount, revocationCount)...))
-		}
+		requests := f.buildDebtRequests(stolen)
 		for index := range 2 {
-			requests = append(requests, f.signTransaction(stolen, buildRevocations(floodCount*revocationCount+index, 1)...))
+			requests = append(requests, f.signTransaction(stolen, buildUnusedRevocations(fmt.Sprint("single", index), 1)...))
 		}
 		requests = append(requests, f.signTransaction(f.owner, buildPut(testKey, "value")), f.signTransaction(f.owner, buildRevokeFingerprint(stolen.Identity.Fingerprints[0])))
-		results := f.executeBlock(requests...)[floodCount-1:]
+		results := f.executeBlock(requests...)[debtRequestCount-1:]
 		require.Equal(t, wire.Code_CODE_RATE_LIMITED, results[0].Code)
 		require.Equal(t, role == pki.RoleOperator, results[1].Code == wire.Code_CODE_OK)
 		require.Equal(t, wire.Code_CODE_RATE_LIMITED, results[2].Code, "a key has one free revocation per block")
 		require.Equal(t, wire.Code_CODE_RATE_LIMITED, results[3].Code)
 		require.Equal(t, wire.Code_CODE_OK, results[4].Code)
+	}
+}
+
+// A thief renews one operator's certificate to any number of keys, and a company certifies any number of operators.
+func TestFreeRevocationsAreBoundedPerOperatorAndCompany(t *testing.T) {
+	const keyCount = 100
+	for nameCount, expectedCount := range map[int]int{1: 1, keyCount: maxFreeRevokerCount} {
+		f := newFixture(t)
+		requests := f.buildDebtRequests(f.owner)
+		for index := range keyCount {
+			signer := f.issueKey(0, pki.RoleOperator, fmt.Sprint("stolen", index%nameCount))
+			requests = append(requests, f.signTransaction(signer, buildUnusedRevocations(fmt.Sprint("single", index), 1)...))
+		}
+		results := slices.DeleteFunc(f.executeBlock(requests...)[debtRequestCount:], func(result *wire.Result) bool { return result.Code != wire.Code_CODE_OK })
+		require.Len(t, results, expectedCount, "name_count=%d", nameCount)
+	}
+}
+
+// client.Session.RevokeCertificate revokes a renewed certificate and the first of its series in one transaction.
+func TestRevocationOfRenewedCertificateIsFreeInDebt(t *testing.T) {
+	f := newFixture(t)
+	first, renewed := f.issueKey(0, pki.RoleOperator, "stolen"), f.issueKey(0, pki.RoleOperator, "stolen")
+	revokeFirst := buildRevokeFingerprint(first.Identity.Fingerprints[0])
+	results := f.executeBlock(append(f.buildDebtRequests(renewed),
+		f.signTransaction(f.owner, buildUnusedRevocations("excess", maxFreeRevocationCount+1)...),
+		f.signTransaction(f.owner, revokeFirst, buildPut(testKey, "value")),
+		f.signTransaction(f.owner, buildRevokeFingerprint(renewed.Identity.Fingerprints[0]), revokeFirst),
+	)...)[debtRequestCount:]
+	for index, expectedCode := range []wire.Code{wire.Code_CODE_RATE_LIMITED, wire.Code_CODE_RATE_LIMITED, wire.Code_CODE_OK} {
+		require.Equal(t, expectedCode, results[index].Code, "index=%d", index)
 	}
 }

@@ -38,7 +38,7 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 	meter, isAllowed := e.startMeter(len(encoded), operations)
 	if isAllowed {
 		defer meter.chargeWork()
-	} else if !e.takeFreeRevocation(operations) {
+	} else if !meter.takeFreeRevocation() {
 		return &wire.Result{Code: wire.Code_CODE_RATE_LIMITED}
 	}
 	cache, changeCount, hasAdmissionChanged := e.cache, len(e.changes), e.hasAdmissionChanged
