@@ -82,13 +82,13 @@ func (c *Core) finishCommitSample() {
 // getLatency returns how long a quorum takes for one exchange and one sync. A commit takes two.
 func (c *Core) getLatency() time.Duration {
 	// If members that state fast disks do not vote, the quorum needs a slower one. The slowest disk counts as
-	// far as the last commit confirms it, so a liar gains nothing by stating one.
+	// far as both commit latencies confirm it, so a liar that states one cannot keep the timeout of an outage.
 	state := &c.timeout
-	latency := max(state.statedLatency, min(state.maxDiskLatency, state.commitLatencies[1]/2))
+	latency := slices.Min(state.commitLatencies[:]) / 2
 	if c.Clock.Now.After(state.expiryTime) {
-		return latency
+		latency = min(latency, state.maxDiskLatency)
 	}
-	return max(latency, slices.Min(state.commitLatencies[:])/2)
+	return max(state.statedLatency, latency)
 }
 
 // GetBaseTimeout returns how long a correct member may take for a few exchanges and syncs.

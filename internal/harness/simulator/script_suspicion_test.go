@@ -264,3 +264,24 @@ func TestBulkLoadWithSlowCheckpointsDeposesNobody(t *testing.T) {
 	require.NoError(t, s.RunUntil(time.Minute, func() bool { return *doneCount == 900 }))
 	require.Zero(t, s.GetStatus(0).View)
 }
+
+// An outage delays one commit. The next two primaries then send only statuses, which state slow disks.
+func TestLiarsCannotKeepTimeoutOfOutage(t *testing.T) {
+	liars := []int{0, 1}
+	s := startClusterWithOptions(t, buildLocalOptions(liars...))
+	rewriteStatuses(s, liars, func(_ int, status *wire.Status) { status.RequestedView, status.DiskLatencyNs = 0, int64(time.Minute) })
+	hasOutageBegun := false
+	dropMessages(s, func(packet Packet) bool {
+		if isMessageKind(packet, "commit") && !hasOutageBegun {
+			hasOutageBegun = true
+			for member := range 7 {
+				s.scheduleAfter(0, func() { s.scheduleAfter(3*time.Second, s.Pause(member)) })
+			}
+		}
+		return hasOutageBegun && slices.Contains(liars, packet.From) && !isMessageKind(packet, "status")
+	})
+	requireSavedPut(t, s, 0)
+	write := s.Put(0)
+	require.NoError(t, s.RunUntil(1500*time.Millisecond, func() bool { return write.IsDone }))
+	require.EqualValues(t, len(liars), s.GetStatus(6).View)
+}
