@@ -47,6 +47,8 @@ type queueSlot struct {
 	entry      *queueEntry
 	source     *queueSource
 	finishTime int
+	// forwardTime is when the source's backup forwarded the entry.
+	forwardTime time.Time
 }
 
 // reserveRoom lets an identity take no more than the room that stays free, so one flood fills half of the
@@ -78,7 +80,7 @@ func (s *queueSource) findSlot(slot *queueSlot) int {
 	return index
 }
 
-func (s *queueSource) startWaiting(entry *queueEntry) {
+func (s *queueSource) startWaiting(entry *queueEntry) *queueSlot {
 	if len(s.slots) == 0 {
 		s.startTime = max(s.startTime, s.group.virtualTime) // An idle source saves no credit.
 	}
@@ -94,6 +96,7 @@ func (s *queueSource) startWaiting(entry *queueEntry) {
 	s.slots, entry.slots = slices.Insert(s.slots, s.findSlot(slot), slot), append(entry.slots, slot)
 	s.waitingCost += entry.cost
 	s.group.waitingCost += entry.cost
+	return slot
 }
 
 // stopWaiting also advances the sources' virtual time, so a backup keeps the order that the primary serves.
@@ -117,12 +120,21 @@ func (s *queueSlot) getFinishTime() int { return s.source.startTime + s.entry.co
 // findNextSlot returns the first of the slots for which shares has room, or nil.
 func (g *sourceGroup) findNextSlot(shares *pipelineShares) (next *queueSlot) {
 	for _, source := range g.sources {
-		index := slices.IndexFunc(source.slots[:min(len(source.slots), maxSkippedSlotCount)], func(slot *queueSlot) bool { return shares.hasRoomFor(slot.entry) })
-		if index >= 0 && (next == nil || source.slots[index].getFinishTime() < next.getFinishTime()) {
-			next = source.slots[index]
+		if slot := source.findSlotWithRoom(shares); slot != nil && (next == nil || slot.getFinishTime() < next.getFinishTime()) {
+			next = slot
 		}
 	}
 	return next
+}
+
+// findSlotWithRoom looks up the room once for each run of slots with the same share.
+func (s *queueSource) findSlotWithRoom(shares *pipelineShares) *queueSlot {
+	for index, slot := range s.slots[:min(len(s.slots), maxSkippedSlotCount)] {
+		if (index == 0 || slot.entry.getShareKey() != s.slots[index-1].entry.getShareKey()) && shares.hasRoomFor(slot.entry) {
+			return slot
+		}
+	}
+	return nil
 }
 
 func (g *sourceGroup) takeSlot(slot *queueSlot) {

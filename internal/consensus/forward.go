@@ -46,7 +46,7 @@ func (c *Core) handleForward(member int, committedSequence uint64, requests []*o
 		return
 	}
 	for _, request := range requests {
-		c.queue.addForwarded(member, request, committedSequence)
+		c.queue.addForwarded(member, request, committedSequence, c.Clock.Now)
 	}
 }
 

@@ -90,3 +90,16 @@ func TestO1FloodOfSmallRequestsFillsOnlyItsCompanysShares(t *testing.T) {
 	f.advanceClock(5 * time.Millisecond)
 	f.requireProposedCounts(proposedCount+2, 0)
 }
+
+// BenchmarkAdvanceWithFullShares measures one step of a primary at which the floods of two companies wait for their shares.
+func BenchmarkAdvanceWithFullShares(b *testing.B) {
+	f := newFixture(b)
+	for index := range 2 * 4000 {
+		require.True(b, f.core.EnqueueRequest(buildWorkload(index%2, "flood"), f.buildPuts(1), nil))
+	}
+	f.becomePrimary()
+	f.advanceClock(20 * time.Millisecond)
+	for b.Loop() {
+		f.core.Advance()
+	}
+}

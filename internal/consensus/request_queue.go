@@ -128,7 +128,7 @@ func (q *requestQueue) admit(source *queueSource, identity string, request *oper
 
 // addForwarded skips a request only if the sender has yet to see its commit. If the sender has
 // passed that commit and still times the request, it is ordered again, as a no-op (W2).
-func (q *requestQueue) addForwarded(member int, request *operation.Request, senderSequence uint64) {
+func (q *requestQueue) addForwarded(member int, request *operation.Request, senderSequence uint64, now time.Time) {
 	source := q.getSource(forwardedWrites, member)
 	if request.IsMembershipCommand() {
 		source = q.getSource(forwardedCommands, member)
@@ -141,10 +141,20 @@ func (q *requestQueue) addForwarded(member int, request *operation.Request, send
 		entry = &queueEntry{request: request, cost: request.ComputeCost()}
 		entry.isLight = entry.cost <= maxLightCost
 		q.add(entry)
-		source.startWaiting(entry)
+		source.startWaiting(entry).forwardTime = now
 	case entry != nil && entry.isWaiting() && !slices.ContainsFunc(entry.slots, func(slot *queueSlot) bool { return slot.source == source }):
-		source.startWaiting(entry)
+		source.startWaiting(entry).forwardTime = now
 	}
+}
+
+// hasForwardBefore reports whether a write that a backup forwarded before cutoffTime is still waiting.
+func (q *requestQueue) hasForwardBefore(cutoffTime time.Time) bool {
+	for member := range len(q.sources) / int(sourceKindCount) {
+		if slots := q.getSource(forwardedWrites, member).slots; len(slots) > 0 && slots[0].forwardTime.Before(cutoffTime) {
+			return true
+		}
+	}
+	return false
 }
 
 func (q *requestQueue) add(entry *queueEntry) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/node"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func TestV5OverloadedPrimaryIsNotSuspected(t *testing.T) {
@@ -76,6 +77,29 @@ func TestO1LaggingCheckpointsSlowLargeWritesWithoutStoppingThem(t *testing.T) {
 	require.Zero(t, s.GetStatus(0).CheckpointSequence)
 	require.InDelta(t, 200, measureWrites().Milliseconds(), 60)
 	require.Empty(t, s.GetNotices(node.NoticePrimarySuspected))
+}
+
+// Only the primary's checkpoints lag. Every company writes 4 MiB, and company 0 does so in requests of putCount puts.
+func TestV5ThrottlingPrimaryIsNotSuspectedForLargeRequests(t *testing.T) {
+	for _, putCount := range []int{4, 8} {
+		options := buildLocalOptions()
+		options.ValuePaddingBytes, options.CheckpointIntervalBlocks = 250<<10, 100
+		s := startClusterWithOptions(t, options)
+		primary := s.companies[0].machine.process
+		primary.laneJobs[node.CheckpointLane] = append(primary.laneJobs[node.CheckpointLane], node.Job{}) // It never ends.
+		require.NoError(t, s.RunUntil(time.Minute, func() bool { return s.GetStatus(0).ExecutedSequence >= 2*options.CheckpointIntervalBlocks }))
+		startTime, writes := s.now, []*Write{}
+		for _, owner := range s.companies[:options.MemberCount] {
+			for range 16 / putCount {
+				write := s.startWrite(owner.operator, s.buildTransaction(slices.Repeat([]*wire.Operation{s.buildPut(0, nil)}, putCount)...), nil, longDeadline)
+				write.transaction, writes = nil, append(writes, write) // The model has no grants, so it cannot predict CODE_DENIED.
+			}
+			putCount = 1
+		}
+		waitUntil(t, s, func() bool { return !slices.ContainsFunc(writes, func(write *Write) bool { return !write.IsDone }) })
+		require.Empty(t, s.GetNotices(node.NoticePrimarySuspected))
+		require.Greater(t, s.now-startTime, 500*time.Millisecond, "the primary must still throttle")
+	}
 }
 
 func TestV4AllowsTimeToTransferFullBlocks(t *testing.T) {
