@@ -40,8 +40,8 @@ const (
 type Client interface {
 	// Resume reports that Connection.IsBlocked may now return false.
 	Resume()
-	// EndAuthentication reports the first open session. The connection's reader is blocked meanwhile.
-	EndAuthentication()
+	// EndAuthentication reports the company of the first open session. The connection's reader is blocked meanwhile.
+	EndAuthentication(member int)
 	// HandleRequest takes the messages that need the process: statuses, subscriptions, audit logs and
 	// backups. It returns the reason for a refusal, and is called for one message at a time.
 	HandleRequest(message *wire.ClientMessage, effects *Effects) error

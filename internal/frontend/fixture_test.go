@@ -259,7 +259,7 @@ type testClient struct {
 }
 
 func (c *testClient) Resume()                                           { c.resumeCount++ }
-func (c *testClient) EndAuthentication()                                {}
+func (c *testClient) EndAuthentication(int)                             {}
 func (c *testClient) HandleRequest(*wire.ClientMessage, *Effects) error { return ErrUnavailable }
 func (c *testClient) HandleSessionClosed(uint32)                        {}
 

@@ -25,8 +25,9 @@ type clientConn struct {
 
 func (c *clientConn) Resume() { c.mayResume.signal() }
 
-func (c *clientConn) EndAuthentication() {
+func (c *clientConn) EndAuthentication(member int) {
 	c.isAuthenticated = true
+	c.conn.SetReadGroup(&c.replica.driver.readGroups[member])
 	c.conn.SetMaxFrameBytes(wire.MaxClientMessageBytes)
 	c.accepted.endAuthentication()
 }

@@ -2,11 +2,13 @@ package replica
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/frontend"
 	"github.com/rivenmoor/heptad/internal/transport"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 type workerPool struct {
 	server *frontend.Server
 	poller *transport.Poller
+	// readGroups is by company.
+	readGroups [wire.MaxMemberCount]sync.Mutex
 	// starts has space for one element per worker.
 	starts chan struct{}
 	// timerDeadline is nil unless HandleTimer is scheduled.

@@ -99,6 +99,10 @@ func (p *Poller) serveAdopted(conn *Conn, handle FrameHandler) (isAdopted bool, 
 
 // runTurn requires turnMutex. It returns false if handle did, or if the connection has ended.
 func (s *polledSocket) runTurn(handle FrameHandler, isPolled bool) (canContinue bool) {
+	if group := s.conn.readGroup; group != nil && !isPolled {
+		group.Lock()
+		defer group.Unlock()
+	}
 	for s.turnByteCount, s.isDrained = 0, false; ; {
 		switch frame, err := s.conn.reader.readFrame(nil); {
 		case errors.Is(err, errWouldBlock):

@@ -1,5 +1,7 @@
 package transport
 
+import "sync"
+
 // FrameHandler takes a message, which it owns, and returns false to end Poller.Serve. isPolled reports that it
 // runs inside Poller.Poll, where it must not block, and not on the goroutine that called Serve.
 type FrameHandler func(frame []byte, isPolled bool) (canContinue bool)
@@ -16,3 +18,7 @@ func (p *Poller) Serve(conn *Conn, handle FrameHandler) error {
 		}
 	}
 }
+
+// SetReadGroup makes the connections of a group take turns when Serve reads them outside a poll, so that their
+// large messages together take at most one core. No turn waits for the network. It must precede Serve.
+func (c *Conn) SetReadGroup(group *sync.Mutex) { c.readGroup = group }
