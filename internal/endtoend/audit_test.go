@@ -44,6 +44,13 @@ func listActions(t *testing.T, output string) (actions []string) {
 	return actions
 }
 
+// writeUntilCheckpoints writes as another company, because an idle cluster makes only one block per second.
+func (c *Cluster) writeUntilCheckpoints(t *testing.T, count uint64) {
+	load := StartLoad(t, 1, c.OpenSession(6))
+	c.WaitForCheckpoints(count, AllMembers...)
+	load.Stop()
+}
+
 func (c *Cluster) verifyAudit(content string) CommandResult {
 	path := filepath.Join(c.t.TempDir(), "audit.jsonl")
 	require.NoError(c.t, os.WriteFile(path, []byte(content), 0o600))
@@ -158,7 +165,7 @@ func TestAudit(t *testing.T) {
 	}
 
 	t.Log("the history survives truncation, a crash of all replicas, a rebuilt replica and two forged logs")
-	cluster.WaitForCheckpoints(2, AllMembers...)
+	cluster.writeUntilCheckpoints(t, 2)
 	PutValue(t, operator, "org1/default/before-crash", []byte("value"))
 	cluster.KillReplicas(AllMembers...)
 	cluster.WipeReplicas(2)
@@ -184,7 +191,7 @@ func TestAudit(t *testing.T) {
 	for range 4 {
 		putKeys(t, operator, generateKeys(500, 400))
 	}
-	cluster.WaitForCheckpoints(2, AllMembers...)
+	cluster.writeUntilCheckpoints(t, 2)
 	result := cluster.RunCommand(0, "audit")
 	require.Zero(t, result.ExitStatus, result.Stderr)
 	require.Contains(t, result.Stderr, "no longer hold entries 1 to ")
