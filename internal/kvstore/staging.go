@@ -37,27 +37,52 @@ func copyRange(index keyindex.Tree, start, end []byte) []keyindex.Leaf {
 // StageRange implements mvcc.Store. It returns before the range is written, so that the caller verifies the
 // next ones meanwhile.
 func (s *Store) StageRange(id wire.Digest, content mvcc.Range) error {
-	return s.startWrite(func() (err error) {
-		s.unstageRange(id, 0)
-		var builder keyindex.Builder
-		var reference []byte
-		for _, record := range content.Records {
-			if reference, err = s.values.appendValue(reference[:0], record.Value); err != nil {
-				return err
-			}
-			s.values.addStagedBytes(reference, 1)
-			builder.Add(record.Key, reference)
+	return s.startWrite(func() {
+		var file *valueFile
+		takeFile := func() (err error) {
+			file, err = s.values.takeStagingFile()
+			return err
 		}
-		s.staged[id] = stagedRange{start: content.Start, end: content.End, leaves: builder.Finish()}
-		return nil
+		if s.lockAndWrite(takeFile) != nil {
+			return
+		}
+		initialLength := file.appender.getLength()
+		leaves, err := file.appendRecords(content.Records)
+		byteCount := file.appender.getLength() - initialLength
+		if err == nil && s.values.isFull(file) {
+			err = file.completeFile()
+		}
+		_ = s.lockAndWrite(func() error {
+			s.unstageRange(id, 0)
+			s.staged[id] = stagedRange{start: content.Start, end: content.End, leaves: leaves}
+			if file.stagedBytes += byteCount; file.appender != nil {
+				s.values.idleStagingFiles = append(s.values.idleStagingFiles, file)
+			}
+			return err
+		})
 	})
+}
+
+// appendRecords returns the index of records.
+func (f *valueFile) appendRecords(records []mvcc.Write) (_ []keyindex.Leaf, err error) {
+	var builder keyindex.Builder
+	var reference []byte
+	for _, record := range records {
+		if reference, err = f.appendValue(reference[:0], record.Value); err != nil {
+			return nil, err
+		}
+		builder.Add(record.Key, reference)
+	}
+	return builder.Finish(), nil
 }
 
 // unstageRange forgets a range, if it is staged. Its values become live if liveSign is 1.
 func (s *Store) unstageRange(id wire.Digest, liveSign int64) {
 	visitReferences(keyindex.NewTree(s.staged[id].leaves), nil, nil, func(reference []byte) {
-		s.values.addStagedBytes(reference, -1)
-		s.values.addLiveBytes(reference, liveSign)
+		if location, isInFile := decodeLocation(reference); isInFile {
+			file := s.values.files[location.fileNumber]
+			file.stagedBytes, file.liveBytes = file.stagedBytes-int64(location.length), file.liveBytes+liveSign*int64(location.length)
+		}
 	})
 	delete(s.staged, id)
 }
@@ -65,7 +90,11 @@ func (s *Store) unstageRange(id wire.Digest, liveSign int64) {
 // DiscardRange implements mvcc.Store.
 func (s *Store) DiscardRange(id wire.Digest) error {
 	return s.runWrite(func() error {
-		s.unstageRange(id, 0)
+		if s.unstageRange(id, 0); len(s.staged) == 0 {
+			if err := s.values.completeStagingFiles(); err != nil {
+				return err
+			}
+		}
 		return s.removeUnusedValueFiles()
 	})
 }
@@ -73,6 +102,9 @@ func (s *Store) DiscardRange(id wire.Digest) error {
 // InstallRanges implements mvcc.Store. Its index file holds the whole index.
 func (s *Store) InstallRanges(ids []wire.Digest) error {
 	return s.runWrite(func() error {
+		if err := s.values.completeStagingFiles(); err != nil {
+			return err
+		}
 		ranges := make([]stagedRange, len(ids))
 		for index, id := range ids {
 			content, isStaged := s.staged[id]

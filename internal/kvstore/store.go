@@ -21,8 +21,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// maxBackgroundWriteCount staged ranges may wait for the disk, so that verification continues during a sync.
-const maxBackgroundWriteCount = 16
+// maxBackgroundWriteCount staged ranges are written at a time, each to another file, because the kernel
+// serializes the writes to one.
+const maxBackgroundWriteCount = 4
 
 // Options configures a Store.
 type Options struct {
@@ -40,8 +41,9 @@ type Store struct {
 	guard                writeGuard
 	files                storeFiles
 
+	// A background write holds one of writeSlots, and any other holds all.
 	writeSlots *semaphore.Weighted
-	// writeMutex serializes the writes and guards the fields below it.
+	// writeMutex guards the fields below it.
 	writeMutex sync.Mutex
 	values     valueLog
 	// indexHeaders describes the index files that are needed, oldest first. It is not empty.
@@ -102,14 +104,14 @@ func (s *Store) runWrite(write func() error) error {
 	return s.lockAndWrite(write)
 }
 
-// startWrite is runWrite in the background, in any order with other background writes. Later calls of runWrite
-// wait for it, and later writes return its error.
-func (s *Store) startWrite(write func() error) error {
+// startWrite runs write in the background, beside other such writes but no call of runWrite. write must use
+// lockAndWrite for shared state and for errors, which later writes return.
+func (s *Store) startWrite(write func()) error {
 	release := s.acquireWriteSlots(1)
 	err := s.guard.getFailure()
 	go func() {
 		defer release()
-		_ = s.lockAndWrite(write)
+		write()
 	}()
 	return err
 }
@@ -136,7 +138,7 @@ func (s *Store) IsDiskFull() bool { return s.guard.isWaiting.Load() }
 
 // commitIndex makes index durable through file, publishes it, and removes the files that it obsoletes.
 func (s *Store) commitIndex(index keyindex.Tree, file indexFile) error {
-	if err := s.values.syncValues(); err != nil {
+	if err := s.values.committing.syncValues(); err != nil {
 		return err
 	}
 	if err := s.files.writeIndexFile(file); err != nil {
@@ -181,8 +183,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	_ = s.guard.recordFailure(diskfile.ErrClosed)
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
+	defer s.acquireWriteSlots(maxBackgroundWriteCount)()
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
 	return errors.Join(s.values.closeFiles(), s.files.directory.Close())

@@ -61,9 +61,11 @@ func decodeLocation(reference []byte) (location valueLocation, isInFile bool) {
 
 // valueFile is an envelope followed by values. Only the process that created it appends to it.
 type valueFile struct {
-	file vfs.File
-	// The fields below belong to the store's writer.
-	length int64
+	file   vfs.File
+	number uint64
+	// The fields below belong to the store's writer. appender is nil once the file is complete.
+	appender *fileAppender
+	length   int64
 	// liveBytes counts the values of the newest index, and stagedBytes those of staged ranges.
 	liveBytes, stagedBytes int64
 	// isExpired makes the sweep move the values however many are live.
@@ -97,14 +99,44 @@ func (f *valueFile) readValue(buffer []byte, location valueLocation) ([]byte, er
 	return value, nil
 }
 
+// appendValue appends a reference to value to output. f may be nil if the value is inline.
+func (f *valueFile) appendValue(output, value []byte) ([]byte, error) {
+	if len(value) <= maxInlineValueBytes {
+		return append(append(output, inlineReference), value...), nil
+	}
+	location := valueLocation{checksum: diskfile.ComputeChecksum(value), fileNumber: f.number, offset: uint64(f.appender.getLength()), length: uint64(len(value))}
+	f.appender.appendBytes(value)
+	return location.appendReference(output), f.appender.err
+}
+
+// syncValues does nothing if f is nil.
+func (f *valueFile) syncValues() error {
+	if f == nil {
+		return nil
+	}
+	f.length = f.appender.getLength()
+	return f.appender.syncFile()
+}
+
+// completeFile is syncValues for a file that gets no further value.
+func (f *valueFile) completeFile() error {
+	err := f.syncValues()
+	if f != nil {
+		f.appender = nil
+	}
+	return err
+}
+
 // valueLog is the set of value files. It belongs to the store's writer.
 type valueLog struct {
 	directory       *storeFiles
 	targetFileBytes int64
 	files           map[uint64]*valueFile
 	lastNumber      uint64
-	// appender writes the file lastNumber. It is nil if every file is complete.
-	appender *fileAppender
+	// committing receives the values of commits. It may be nil.
+	committing *valueFile
+	// idleStagingFiles are incomplete, and no staged range is being written to them.
+	idleStagingFiles []*valueFile
 }
 
 // openFile opens an existing file in which the index has liveBytes, up to endOffset.
@@ -116,7 +148,7 @@ func (l *valueLog) openFile(number uint64, liveBytes, endOffset int64) error {
 		return err
 	}
 	disableAccessTime(file)
-	l.files[number] = &valueFile{file: file, liveBytes: liveBytes}
+	l.files[number] = &valueFile{file: file, number: number, liveBytes: liveBytes}
 	info, err := file.Stat()
 	if err != nil {
 		return err
@@ -132,20 +164,22 @@ func (l *valueLog) openFile(number uint64, liveBytes, endOffset int64) error {
 	return err
 }
 
-// appendValue appends a reference to value to output. The value is readable and durable after
-// syncValues. The caller accounts for it with addLiveBytes or addStagedBytes.
-func (l *valueLog) appendValue(output, value []byte) ([]byte, error) {
-	if len(value) <= maxInlineValueBytes {
-		return append(append(output, inlineReference), value...), nil
-	}
-	if l.appender == nil || l.appender.getLength() >= l.targetFileBytes {
-		if err := l.startFile(); err != nil {
+// appendValue appends a reference to a commit's value to output. The value is readable and durable after
+// syncValues. The caller accounts for it with addLiveBytes.
+func (l *valueLog) appendValue(output, value []byte) (_ []byte, err error) {
+	if len(value) > maxInlineValueBytes && (l.committing == nil || l.isFull(l.committing)) {
+		if err := l.committing.completeFile(); err != nil {
+			return nil, err
+		}
+		if l.committing, err = l.createFile(); err != nil {
 			return nil, err
 		}
 	}
-	location := valueLocation{checksum: diskfile.ComputeChecksum(value), fileNumber: l.lastNumber, offset: uint64(l.appender.getLength()), length: uint64(len(value))}
-	l.appender.appendBytes(value)
-	return location.appendReference(output), l.appender.err
+	return l.committing.appendValue(output, value)
+}
+
+func (l *valueLog) isFull(file *valueFile) bool {
+	return file.appender.getLength() >= l.targetFileBytes
 }
 
 // findOrigin returns where a file that is worth keeping already has the value of write.
@@ -160,41 +194,42 @@ func (l *valueLog) findOrigin(index keyindex.Tree, write mvcc.Write) (location v
 	return location, true
 }
 
-func (l *valueLog) startFile() error {
-	if err := l.syncValues(); err != nil {
-		return err
-	}
+func (l *valueLog) createFile() (*valueFile, error) {
 	appender, err := l.directory.createFile(l.lastNumber+1, valueFileSuffix)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	vfs.RandomReadsOption.Apply(appender.file)
 	disableAccessTime(appender.file)
 	l.lastNumber++
-	l.appender, l.files[l.lastNumber] = appender, &valueFile{file: appender.file}
+	l.files[l.lastNumber] = &valueFile{file: appender.file, number: l.lastNumber, appender: appender}
 	appender.appendBytes(diskfile.EncodeEnvelope(valueFileMagic, diskfile.FormatVersion, nil))
-	return l.directory.syncDirectory()
+	return l.files[l.lastNumber], l.directory.syncDirectory()
 }
 
-func (l *valueLog) syncValues() error {
-	if l.appender == nil {
-		return nil
+// takeStagingFile returns a file to which only the caller appends, until it adds the file to idleStagingFiles.
+func (l *valueLog) takeStagingFile() (*valueFile, error) {
+	if len(l.idleStagingFiles) == 0 {
+		return l.createFile()
 	}
-	l.files[l.lastNumber].length = l.appender.getLength()
-	return l.appender.syncFile()
+	file := l.idleStagingFiles[0]
+	l.idleStagingFiles = l.idleStagingFiles[1:]
+	return file, nil
+}
+
+func (l *valueLog) completeStagingFiles() error {
+	for ; len(l.idleStagingFiles) > 0; l.idleStagingFiles = l.idleStagingFiles[1:] {
+		if err := l.idleStagingFiles[0].completeFile(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // addLiveBytes adds sign times the length of a referenced value to its file's count.
 func (l *valueLog) addLiveBytes(reference []byte, sign int64) {
 	if location, isInFile := decodeLocation(reference); isInFile {
 		l.files[location.fileNumber].liveBytes += sign * int64(location.length)
-	}
-}
-
-// addStagedBytes is addLiveBytes for a staged value.
-func (l *valueLog) addStagedBytes(reference []byte, sign int64) {
-	if location, isInFile := decodeLocation(reference); isInFile {
-		l.files[location.fileNumber].stagedBytes += sign * int64(location.length)
 	}
 }
 
@@ -205,26 +240,25 @@ func (l *valueLog) sumLiveBytes() (byteCount int64) {
 	return byteCount
 }
 
-func (l *valueLog) isAppending(number uint64) bool {
-	return l.appender != nil && number == l.lastNumber
-}
-
 // isSparse reports whether a file's values should move, so that it can be removed. A short file, which
 // each restart leaves, counts as one of the target length.
 func (l *valueLog) isSparse(number uint64) bool {
 	file := l.files[number]
-	return file.isExpired || !l.isAppending(number) && 2*(file.liveBytes+file.stagedBytes) < max(file.length, l.targetFileBytes)
+	return file.isExpired || file.appender == nil && 2*(file.liveBytes+file.stagedBytes) < max(file.length, l.targetFileBytes)
 }
 
-// expireFilesWithDeadBytes also completes the newest file if that is one of them.
+// expireFilesWithDeadBytes also completes the file of commits if that is one of them.
 func (l *valueLog) expireFilesWithDeadBytes() error {
-	if err := l.syncValues(); err != nil {
+	if err := l.completeStagingFiles(); err != nil {
 		return err
 	}
-	for number, file := range l.files {
+	if err := l.committing.syncValues(); err != nil {
+		return err
+	}
+	for _, file := range l.files {
 		file.isExpired = file.liveBytes+file.stagedBytes < file.length-valueFileHeaderBytes
-		if file.isExpired && l.isAppending(number) {
-			l.appender = nil
+		if file.isExpired && file == l.committing {
+			file.appender, l.committing = nil, nil
 		}
 	}
 	return nil
@@ -233,7 +267,7 @@ func (l *valueLog) expireFilesWithDeadBytes() error {
 // removeUnusedFiles removes the files that neither a staged range nor a readable index refers to.
 func (l *valueLog) removeUnusedFiles(isReadable func(number uint64) bool) error {
 	for number, file := range l.files {
-		if file.stagedBytes == 0 && !l.isAppending(number) && !isReadable(number) {
+		if file.stagedBytes == 0 && file.appender == nil && !isReadable(number) {
 			delete(l.files, number)
 			if err := errors.Join(file.file.Close(), l.directory.removeFile(number, valueFileSuffix)); err != nil {
 				return err
