@@ -80,15 +80,17 @@ func touchBytes(data []byte) (sum uint64) {
 }
 
 // prefetchChanges prepares the comparison of the leading changes with their values in previous.
-func (p *Prefetcher) prefetchChanges(previous *base, changes []Write) {
+func (p *Prefetcher) prefetchChanges(previous *base, source *overlay, changes []Write) {
 	changes = changes[:min(len(changes), MaxPrefetchCount)]
 	var sum uint64
 	for _, change := range changes {
-		sum += touchBytes(change.Key) + touchBytes(change.Value)
+		if sum += touchBytes(change.Key) + touchBytes(change.Value); change.oldValue > absentValue {
+			sum += touchBytes(source.getEntry(change.oldValue))
+		}
 	}
 	runtime.KeepAlive(sum)
 	for _, change := range changes {
-		if !change.isInserted {
+		if change.oldValue == 0 {
 			p.addStoreKey(change.Key)
 		}
 	}
