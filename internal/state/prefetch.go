@@ -24,16 +24,33 @@ func (e *executor) prefetchKeys(bodies []*wire.RequestBody) {
 		}
 	}
 	runtime.KeepAlive(sum)
-	var group [mvcc.MaxPrefetchCount][]byte
-	names := group[:0]
+	var group [mvcc.MaxPrefetchCount]uint64
+	nameHashes := group[:0]
 	for _, body := range bodies {
 		if name := peekPutKey(body.Transaction); name != nil {
-			names = append(names, name)
-			e.prefetcher.AddKey(tableKey, name)
+			nameHashes = append(nameHashes, e.queueKeyPrefetch(name))
 		}
 	}
 	e.writes.batch.Prefetch(&e.prefetcher)
-	e.digests.prefetchSlots(names)
+	e.digests.prefetchSlots(nameHashes)
+}
+
+// prefetchPuts is prefetchKeys for the leading operations of one transaction.
+func (e *executor) prefetchPuts(operations []*wire.Operation) {
+	var group [mvcc.MaxPrefetchCount]uint64
+	nameHashes := group[:0]
+	for _, entry := range operations[:min(len(operations), len(group))] {
+		if put := entry.GetPut(); put != nil && len(put.Key) <= wire.MaxKeyBytes {
+			nameHashes = append(nameHashes, e.queueKeyPrefetch(e.scratch.buildKey(tableKey, put.Key)[1:]))
+		}
+	}
+	e.writes.batch.Prefetch(&e.prefetcher)
+	e.digests.prefetchSlots(nameHashes)
+}
+
+func (e *executor) queueKeyPrefetch(name []byte) (nameHash uint64) {
+	e.prefetcher.AddKey(tableKey, name)
+	return maphash.Bytes(hashSeed, name)
 }
 
 func (e *executor) prefetchOutcomes(bodies []*wire.RequestBody) {
@@ -81,13 +98,13 @@ func peekPutKey(encoded []byte) []byte {
 }
 
 // prefetchSlots belongs to execution, which is the only writer of the field that it reads.
-func (c *digestCache) prefetchSlots(names [][]byte) {
+func (c *digestCache) prefetchSlots(nameHashes []uint64) {
 	var slots [mvcc.MaxPrefetchCount]*digestSlot
-	for index, name := range names {
-		slots[index], _ = c.getSlot(maphash.Bytes(hashSeed, name))
+	for index, nameHash := range nameHashes {
+		slots[index], _ = c.getSlot(nameHash)
 	}
 	var sum uint64
-	for _, slot := range slots[:len(names)] {
+	for _, slot := range slots[:len(nameHashes)] {
 		sum += slot.invalidationSequence
 	}
 	runtime.KeepAlive(sum)

@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -49,6 +50,9 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 	}
 	results := e.operationResults[:len(operations)]
 	for index, entry := range operations {
+		if index%mvcc.MaxPrefetchCount == 0 && index+1 < len(operations) {
+			e.prefetchPuts(operations[index:])
+		}
 		*results[index] = wire.OperationResult{}
 		code := e.executeOperation(entry, results[index])
 		if code == wire.Code_CODE_OK {
