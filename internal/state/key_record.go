@@ -51,16 +51,9 @@ func applyExpiry(version *wire.VersionRecord, nowNs int64) bool {
 
 // loadKeyRecord returns a record in scratch memory, which is empty unless isStored.
 func (r *recordReader) loadKeyRecord(name string) (record *wire.KeyRecord, isStored bool) {
-	record, value := r.loadKeyRecordAndValue(name)
-	return record, value != nil
-}
-
-func (r *recordReader) loadKeyRecordAndValue(name string) (record *wire.KeyRecord, value []byte) {
 	key, record := r.scratch.buildKey(tableKey, name), r.scratch.allocateKeyRecord()
-	if value = r.getScratchBytes(key); value == nil || !r.decodeKeyRecord(key, value, record) {
-		return record, nil
-	}
-	return record, value
+	value := r.getScratchBytes(key)
+	return record, value != nil && r.decodeKeyRecord(key, value, record)
 }
 
 // decodeKeyRecord puts the current version in scratch memory.
@@ -114,11 +107,10 @@ func (r *recordReader) loadPurgeBucket(key operation.Key) *wire.PurgeRecord {
 
 // mutableKey is a private copy of a key's record. A key that never existed has a tombstone.
 type mutableKey struct {
-	name   string
-	parsed operation.Key
-	record *wire.KeyRecord
-	// storedValue is the encoding from which record was loaded, or nil.
-	storedValue     []byte
+	name            string
+	parsed          operation.Key
+	record          *wire.KeyRecord
+	isStored        bool
 	initialPresence presence
 	// versionLengths is the memory of record.VersionLengths, which otherwise aliases the stored record.
 	versionLengths [maxVersionLengthCount * versionLengthBytes]byte
@@ -129,7 +121,7 @@ func (e *executor) openKey(name string, parsed operation.Key) *mutableKey {
 	e.scratch.reset()
 	key := &e.openedKey
 	*key = mutableKey{name: name, parsed: parsed}
-	if key.record, key.storedValue = e.loadKeyRecordAndValue(name); key.storedValue == nil {
+	if key.record, key.isStored = e.loadKeyRecord(name); !key.isStored {
 		key.record.IsTombstone = true
 	}
 	if applyExpiry(key.record.Current, e.head.TimeNs) {
@@ -153,7 +145,7 @@ func (e *executor) createKeyIfAbsent(key *mutableKey) {
 	if !key.record.IsTombstone {
 		return
 	}
-	if key.storedValue == nil {
+	if !key.isStored {
 		key.record.BaseVersion = e.loadPurgeBucket(key.parsed).GetHighestVersion()
 	}
 	key.record.IsTombstone, key.record.CreatedAtNs = false, e.head.TimeNs
@@ -170,11 +162,7 @@ func (e *executor) saveKey(key *mutableKey) {
 		record.PresenceSequence = e.head.Sequence
 	}
 	e.digests.invalidateKey(key.name, e.head.Sequence)
-	if storeKey := e.scratch.buildKey(tableKey, key.name); e.hasOriginalRules {
-		e.saveRecord(storeKey, record)
-	} else {
-		e.writes.replaceRecord(storeKey, key.storedValue, record)
-	}
+	e.saveRecord(e.scratch.buildKey(tableKey, key.name), record)
 }
 
 // saveVersion stores a version that is not current; saveKey stores the current one.

@@ -32,9 +32,9 @@ func (w *meteredBatch) setRecord(key []byte, record wire.Encodable) {
 	w.encodeRecord(key, w.batch.Reserve(key, record.SizeVT()), record)
 }
 
-// replaceRecord requires the key's current value, which is nil if the key is absent.
-func (w *meteredBatch) replaceRecord(key, currentValue []byte, record wire.Encodable) {
-	w.encodeRecord(key, w.batch.Replace(key, currentValue, record.SizeVT()), record)
+// insertRecord requires that key is absent.
+func (w *meteredBatch) insertRecord(key []byte, record wire.Encodable) {
+	w.encodeRecord(key, w.batch.ReserveAbsent(key, record.SizeVT()), record)
 }
 
 func (w *meteredBatch) encodeRecord(key, value []byte, record wire.Encodable) {

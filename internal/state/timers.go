@@ -193,7 +193,7 @@ func (e *executor) expireVersion(name string, number uint64) {
 // and of lists (R4), and the version numbers that must not be reused.
 func (e *executor) removeTombstone(name string) {
 	key := e.openTimerKey(name)
-	if key.storedValue == nil || !key.record.IsTombstone || key.record.UpdatedAtNs+int64(tombstoneRetention) > e.head.TimeNs {
+	if !key.isStored || !key.record.IsTombstone || key.record.UpdatedAtNs+int64(tombstoneRetention) > e.head.TimeNs {
 		return
 	}
 	e.writes.deleteKey(buildKey(tableKey, name))

@@ -20,7 +20,7 @@ func (e *executor) retireVersion(key *mutableKey, version *wire.VersionRecord) {
 		return
 	}
 	// A current version has no record of its own, and no version number is reused.
-	e.writes.replaceRecord(e.scratch.buildNumberedKey(tableVersion, key.name, version.Metadata.Version), nil, version)
+	e.writes.insertRecord(e.scratch.buildNumberedKey(tableVersion, key.name, version.Metadata.Version), version)
 	lengths := key.record.VersionLengths
 	length := len(version.Ciphertext) // 0 for a blob.
 	if version.Metadata.DeletionTimeNs != 0 {

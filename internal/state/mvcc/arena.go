@@ -24,15 +24,14 @@ type entry []byte
 const (
 	previousVersionOffset = 0  // position: the entry that this one supersedes.
 	previousKeyOffset     = 8  // position: see keyIndex.newestKey.
-	oldValueOffset        = 16 // position: a copy of the key's value below this overlay, absentValue, or 0 if unknown.
-	keyLengthOffset       = 24 // uint32
-	valueLengthOffset     = 28 // int32; deletionLength for a deletion.
-	entryHeaderBytes      = 32
+	keyLengthOffset       = 16 // uint32, with insertedFlag
+	valueLengthOffset     = 20 // int32; deletionLength for a deletion.
+	entryHeaderBytes      = 24
 	typicalKeyEnd         = entryHeaderBytes + 80
 
 	deletionLength = -1
-	// absentValue is in block 0, which has no entry.
-	absentValue position = 1
+	// insertedFlag marks a key that is known to be absent below the entry's overlay.
+	insertedFlag = 1 << 31
 )
 
 func (e entry) getPosition(offset int) position {
@@ -44,7 +43,15 @@ func (e entry) setPosition(offset int, target position) {
 }
 
 func (e entry) getKeyEnd() int {
-	return entryHeaderBytes + int(binary.LittleEndian.Uint32(e[keyLengthOffset:]))
+	return entryHeaderBytes + int(binary.LittleEndian.Uint32(e[keyLengthOffset:])&^insertedFlag)
+}
+
+func (e entry) isInserted() bool {
+	return binary.LittleEndian.Uint32(e[keyLengthOffset:])&insertedFlag != 0
+}
+
+func (e entry) markInserted() {
+	binary.LittleEndian.PutUint32(e[keyLengthOffset:], binary.LittleEndian.Uint32(e[keyLengthOffset:])|insertedFlag)
 }
 
 func (e entry) getKey() []byte {

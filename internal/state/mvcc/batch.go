@@ -5,13 +5,6 @@ import (
 	"slices"
 )
 
-const (
-	// writeOverheadBytes is part of GetByteCount, and so of the replicated rules.
-	writeOverheadBytes = 24
-	// maxRetainedValueRatio bounds the memory of replaced values, which GetByteCount omits.
-	maxRetainedValueRatio = 2
-)
-
 // Batch collects the writes of one commit. It implements Reader and sees its own writes. A batch
 // that is never committed has no effect and needs no cleanup.
 type Batch struct {
@@ -55,19 +48,18 @@ func (b *Batch) Set(key, value []byte) { copy(b.Reserve(key, len(value)), value)
 
 // Reserve is Set without the copy: the caller fills the returned value before it uses the batch again.
 func (b *Batch) Reserve(key []byte, valueLength int) (value []byte) {
-	return b.addWrite(key, valueLength, knownValue{})
+	return b.addWrite(key, valueLength, false)
 }
 
-// Replace is Reserve for a caller that has the key's current value, which is nil if the key is absent. The checkpoint
-// then reads no old value, and ignores a new key that is deleted again. That can postpone a split, so all replicas
-// must use this method for the same writes.
-func (b *Batch) Replace(key, currentValue []byte, valueLength int) (value []byte) {
-	return b.addWrite(key, valueLength, knownValue{value: currentValue, isKnown: len(currentValue) <= maxRetainedValueRatio*valueLength})
+// ReserveAbsent is Reserve for a key that must be absent. The checkpoint then looks for no old value, and ignores the
+// key if it is deleted again. That can postpone a split, so all replicas must use this method for the same writes.
+func (b *Batch) ReserveAbsent(key []byte, valueLength int) (value []byte) {
+	return b.addWrite(key, valueLength, true)
 }
 
-func (b *Batch) addWrite(key []byte, valueLength int, replaced knownValue) (value []byte) {
-	b.byteCount += writeOverheadBytes + len(key) + max(valueLength, 0)
-	return b.active.addWrite(key, valueLength, replaced)
+func (b *Batch) addWrite(key []byte, valueLength int, isAbsent bool) (value []byte) {
+	b.byteCount += entryHeaderBytes + len(key) + max(valueLength, 0)
+	return b.active.addWrite(key, valueLength, isAbsent)
 }
 
 // Delete removes key, if it is present.

@@ -191,7 +191,7 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 	sum, byteCount, writes := *entry.sum, entry.byteCount+addedByteCount, changes[:0]
 	for index, change := range changes {
 		if index%MaxPrefetchCount == 0 {
-			b.prefetcher.prefetchChanges(b.previous, b.pending.changes, changes[index:])
+			b.prefetcher.prefetchChanges(b.previous, changes[index:])
 		}
 		key := change.Key[1:]
 		b.processedCount++
@@ -234,15 +234,11 @@ func (b *checkpointBuilder) updateChunk(entry *chunk, end []byte, changes []Writ
 
 // readOldValue returns a value that is valid until the next call.
 func (b *checkpointBuilder) readOldValue(change Write) ([]byte, error) {
-	switch change.oldValue {
-	case 0:
-		b.addWork(readRecordNs)
-		return b.previous.appendValue(b.oldValueBuffer, hashKey(change.Key[1:]), change.Key[1:])
-	case absentValue:
+	if change.isInserted {
 		return nil, nil
-	default:
-		return b.pending.changes.getEntry(change.oldValue).getValue(), nil
 	}
+	b.addWork(readRecordNs)
+	return b.previous.appendValue(b.oldValueBuffer, hashKey(change.Key[1:]), change.Key[1:])
 }
 
 // recordMove takes a replaced record under its Store key.

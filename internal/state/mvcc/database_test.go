@@ -197,30 +197,28 @@ func TestCheckpointTouchesOnlyChangesAndMergesChunks(t *testing.T) {
 	require.Equal(t, 2, store.records.Len(), "manifest and one lattice sum")
 }
 
-func TestCheckpointReadsNoOldValueThatWriterSupplied(t *testing.T) {
+func TestCheckpointReadsNoOldValueOfAbsentKey(t *testing.T) {
 	store := &observedStore{MemoryStore: NewMemoryStore()}
 	database, reference := openDatabase(t, store), openDatabase(t, NewMemoryStore())
-	stored := []Write{{Key: []byte("old"), Value: []byte("1")}, {Key: []byte("replaced"), Value: []byte("1")}}
+	stored := []Write{{Key: []byte("old"), Value: []byte("1")}}
 	commitCheckpoint(t, database, stored)
 	commitCheckpoint(t, reference, stored)
 	database = openDatabase(t, store)
 
 	batch := database.Begin()
-	batch.Replace([]byte("new"), nil, 0)
+	batch.ReserveAbsent([]byte("new"), 0)
 	batch.Set([]byte("new"), []byte("2"))
-	batch.Replace([]byte("transient"), nil, 0)
+	batch.ReserveAbsent([]byte("transient"), 0)
 	batch.Delete([]byte("transient"))
 	batch.Delete([]byte("old"))
-	batch.Replace([]byte("old"), nil, 0) // The store still has this key.
+	batch.ReserveAbsent([]byte("old"), 0) // The store still has this key.
 	batch.Delete([]byte("old"))
-	batch.Replace([]byte("replaced"), []byte("1"), 1)
-	batch.Delete([]byte("replaced"))
 	batch.Commit(2, 0)
 	store.readCount.Store(0)
 	snapshot := persistCheckpoint(t, database.Freeze())
 	require.EqualValues(t, 1, store.readCount.Load())
 	requireContent(t, model{"new": []byte("2")}, snapshot)
-	require.Equal(t, commitCheckpoint(t, reference, []Write{{Key: []byte("old")}, {Key: []byte("replaced")}, {Key: []byte("new"), Value: []byte("2")}}).Digest, snapshot.Digest)
+	require.Equal(t, commitCheckpoint(t, reference, []Write{{Key: []byte("old")}, {Key: []byte("new"), Value: []byte("2")}}).Digest, snapshot.Digest)
 }
 
 func TestEvenGrowthSpreadsSplitsOverCheckpoints(t *testing.T) {

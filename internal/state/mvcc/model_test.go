@@ -10,11 +10,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-const (
-	testChunkBytes = 64
-	// replacingValueBytes is the length of the values that addWrites writes with Batch.Replace.
-	replacingValueBytes = 21
-)
+const testChunkBytes = 64
 
 type model map[string][]byte
 
@@ -77,13 +73,9 @@ type modelTest struct {
 
 func addWrites(batch *Batch, writes []Write) {
 	for _, write := range writes {
-		switch {
-		case write.Value == nil:
+		if write.Value == nil {
 			batch.Delete(write.Key)
-		case len(write.Value) == replacingValueBytes:
-			currentValue, _ := batch.Get(write.Key) // A MemoryStore does not fail.
-			copy(batch.Replace(write.Key, currentValue, len(write.Value)), write.Value)
-		default:
+		} else {
 			batch.Set(write.Key, write.Value)
 		}
 	}
@@ -100,7 +92,7 @@ func (m *modelTest) appendBlock(t *rapid.T) {
 	for _, key := range rapid.SliceOfN(keyGenerator, 0, 12).Draw(t, "keys") {
 		write := Write{Key: key}
 		delete(block.content, string(key))
-		if size := rapid.SampledFrom([]int{-1, -1, 0, 5, 20, replacingValueBytes, 130}).Draw(t, "size"); size >= 0 {
+		if size := rapid.SampledFrom([]int{-1, -1, 0, 5, 20, 130}).Draw(t, "size"); size >= 0 {
 			write.Value = bytes.Repeat([]byte{byte(len(m.blocks))}, size)
 			block.content[string(key)] = write.Value
 		}

@@ -88,16 +88,17 @@ func (o *overlay) findChange(keyHash uint64, key []byte, limit position) (value 
 }
 
 // addWrite returns the memory for the value of key, which the caller fills before the next commit or read.
-func (o *overlay) addWrite(key []byte, valueLength int, replaced knownValue) (value []byte) {
+func (o *overlay) addWrite(key []byte, valueLength int, isAbsent bool) (value []byte) {
 	if 2*o.keyCount >= len(*o.slots.Load()) {
 		o.doubleSlots()
 	}
 	keyHash := hashKey(key)
 	slot, content := o.findSlot(keyHash, key)
-	previous := getNewestPosition(content)
-	oldValue := o.retainOldValue(previous, replaced)
 	added := o.appendEntry(key, valueLength)
-	added.setPosition(oldValueOffset, oldValue)
+	previous := getNewestPosition(content)
+	if previous == 0 && isAbsent || previous != 0 && o.getEntry(previous).isInserted() {
+		added.markInserted()
+	}
 	if previous > o.highestLimit { // No version can see that entry, so a read of an old one passes one entry per commit.
 		previous = o.getEntry(previous).getPosition(previousVersionOffset)
 	}
@@ -112,26 +113,6 @@ func (o *overlay) addWrite(key []byte, valueLength int, replaced knownValue) (va
 	o.undoLog = append(o.undoLog, content)
 	slot.Store(keyHash | uint64(o.lastPosition))
 	return added.getValue()
-}
-
-// knownValue is a value that need not be read again. It is nil for an absent key.
-type knownValue struct {
-	value   []byte
-	isKnown bool
-}
-
-// retainOldValue returns the field at oldValueOffset for the successor of the entry at previous, which may be 0.
-func (o *overlay) retainOldValue(previous position, replaced knownValue) position {
-	switch {
-	case previous != 0:
-		return o.getEntry(previous).getPosition(oldValueOffset)
-	case !replaced.isKnown:
-		return 0
-	case replaced.value == nil:
-		return absentValue
-	}
-	copy(o.appendEntry(nil, len(replaced.value)).getValue(), replaced.value)
-	return o.lastPosition
 }
 
 func (o *overlay) doubleSlots() {

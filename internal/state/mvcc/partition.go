@@ -11,7 +11,7 @@ func (b *checkpointBuilder) partitionChanges() [][]position {
 	counts := make([]int, len(table.chunks))
 	items := make([]uint64, 0, changes.keyCount) // A chunk index above a position.
 	changes.visitChanges(func(at position, change entry) {
-		if key, value := change.getKey(), change.getValue(); value != nil || change.getPosition(oldValueOffset) != absentValue {
+		if key, value := change.getKey(), change.getValue(); value != nil || !change.isInserted() {
 			index := table.findChunk(key)
 			items = append(items, uint64(index)<<positionBits|uint64(at))
 			counts[index]++
@@ -37,7 +37,7 @@ func (b *checkpointBuilder) sortChanges(positions []position) []Write {
 		source.prefetchKeys(group)
 		for _, at := range group {
 			change := source.getEntry(at)
-			changes = append(changes, Write{Key: b.buildStoreKey(change.getKey()), Value: change.getValue(), oldValue: change.getPosition(oldValueOffset)})
+			changes = append(changes, Write{Key: b.buildStoreKey(change.getKey()), Value: change.getValue(), isInserted: change.isInserted()})
 		}
 		b.addWork(len(group) * copyKeyNs)
 	}

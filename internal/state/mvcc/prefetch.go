@@ -80,17 +80,15 @@ func touchBytes(data []byte) (sum uint64) {
 }
 
 // prefetchChanges prepares the comparison of the leading changes with their values in previous.
-func (p *Prefetcher) prefetchChanges(previous *base, source *overlay, changes []Write) {
+func (p *Prefetcher) prefetchChanges(previous *base, changes []Write) {
 	changes = changes[:min(len(changes), MaxPrefetchCount)]
 	var sum uint64
 	for _, change := range changes {
-		if sum += touchBytes(change.Key) + touchBytes(change.Value); change.oldValue > absentValue {
-			sum += touchBytes(source.getEntry(change.oldValue))
-		}
+		sum += touchBytes(change.Key) + touchBytes(change.Value)
 	}
 	runtime.KeepAlive(sum)
 	for _, change := range changes {
-		if change.oldValue == 0 {
+		if !change.isInserted {
 			p.addStoreKey(change.Key)
 		}
 	}

@@ -33,8 +33,8 @@ type Write struct {
 	Key, Value []byte
 	// Origin, if not nil, lets the store keep the bytes that it already has.
 	Origin *Origin
-	// oldValue is the entry's field at oldValueOffset.
-	oldValue position
+	// isInserted reports that Key is known to be absent from the store.
+	isInserted bool
 }
 
 // Origin states that a value is the bytes from Offset on of the stored value of Key. The same Commit
