@@ -33,3 +33,16 @@ func FuzzParseNames(fuzz *testing.F) {
 		}
 	})
 }
+
+func TestParseKeyChecksEveryByteAtEveryOffset(t *testing.T) {
+	const prefix = "org1/default/"
+	for offset := range 16 {
+		for character := range 256 {
+			name := []byte(prefix + " ~ ~ ~ ~ ~ ~ ~ ~")
+			name[len(prefix)+offset] = byte(character)
+			if _, err := operation.ParseKey(string(name)); character != '/' {
+				require.Equal(t, ' ' <= character && character <= '~', err == nil, "offset=%d character=%d", offset, character)
+			}
+		}
+	}
+}
