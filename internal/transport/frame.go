@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -34,7 +35,10 @@ type frameReader struct {
 	header                      [headerSize]byte
 	message                     []byte
 	headerLength, messageLength int
-	bulk                        []byte // The fragments so far of an incomplete bulk message.
+	// An incomplete bulk message is bulkParts, of bulkPartBytes in total, and then bulk, which collects short fragments.
+	bulkParts     [][]byte
+	bulkPartBytes int
+	bulk          []byte
 	// payloadBytes is the memory of the latest frame, if that has outgrown initialPayloadBytes, until the next readFrame.
 	payloadBytes atomic.Int64
 }
@@ -60,9 +64,15 @@ func (r *frameReader) readFrame(buffer []byte) ([]byte, error) {
 		}
 		message := r.message
 		r.message, r.headerLength = nil, 0
-		if binary.BigEndian.Uint32(r.header[:])&^lengthMask == kindBulkFragment {
+		switch kind := binary.BigEndian.Uint32(r.header[:]) &^ lengthMask; {
+		case kind == kindBulkFragment && len(message) < bulkFragmentBytes:
 			r.bulk = message
-		} else if len(message) > 0 {
+		case kind == kindBulkFragment:
+			r.bulkParts, r.bulkPartBytes = append(r.bulkParts, message), r.bulkPartBytes+len(message)
+		case kind == kindLastBulkFragment && r.bulkParts != nil:
+			message, r.bulkParts, r.bulkPartBytes = bytes.Join(append(r.bulkParts, message), nil), nil, 0
+			return message, nil
+		case len(message) > 0:
 			return message, nil
 		}
 	}
@@ -73,17 +83,17 @@ func (r *frameReader) readHeader(buffer []byte) error {
 	if r.headerLength += count; err != nil {
 		return err
 	}
-	header := binary.BigEndian.Uint32(r.header[:])
+	header, earlierBytes := binary.BigEndian.Uint32(r.header[:]), 0
 	switch kind := header &^ lengthMask; {
 	case kind == kindMessage:
 		r.message = buffer[:0]
 	case (kind == kindBulkFragment || kind == kindLastBulkFragment) && r.acceptsBulk:
-		r.message, r.bulk = r.bulk, nil
+		r.message, r.bulk, earlierBytes = r.bulk, nil, r.bulkPartBytes
 	default:
 		return fmt.Errorf("%w: header=%#08x has an unexpected kind", ErrInvalidFrame, header)
 	}
-	if r.messageLength = len(r.message) + int(header&lengthMask); r.messageLength > r.maxFrameBytes {
-		return fmt.Errorf("%w: %d bytes, limit %d", ErrInvalidFrame, r.messageLength, r.maxFrameBytes)
+	if r.messageLength = len(r.message) + int(header&lengthMask); earlierBytes+r.messageLength > r.maxFrameBytes {
+		return fmt.Errorf("%w: %d bytes, limit %d", ErrInvalidFrame, earlierBytes+r.messageLength, r.maxFrameBytes)
 	}
 	return nil
 }
