@@ -1,7 +1,6 @@
 package operation
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -99,13 +98,6 @@ func parsePath(path string) (Key, error) {
 }
 
 func isPrintableASCII(text string) bool {
-	const eachByte = 0x0101_0101_0101_0101
-	for ; len(text) >= 8; text = text[8:] {
-		// The first byte outside the range sets its high bit in the difference or the sum.
-		if word := binary.LittleEndian.Uint64([]byte(text[:8])); ((word-' '*eachByte)|(word+eachByte))&(0x80*eachByte) != 0 {
-			return false
-		}
-	}
 	for index := range len(text) {
 		if text[index]-' ' > '~'-' ' {
 			return false

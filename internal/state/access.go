@@ -1,7 +1,6 @@
 package state
 
 import (
-	"hash/maphash"
 	"math"
 	"slices"
 	"strings"
@@ -38,7 +37,6 @@ func getPermissions(grant *wire.Grant) (permissions permission) {
 
 // namespaceAccess is a namespace's record, with its recipients' invalidations, and an index of its principals.
 type namespaceAccess struct {
-	name   string
 	record *wire.NamespaceRecord
 	// header is the stored record without its grants and blocks.
 	header       *wire.NamespaceRecord
@@ -67,29 +65,13 @@ func (a *namespaceAccess) getRecord() *wire.NamespaceRecord {
 }
 
 func (r *recordReader) loadCachedNamespace(name string) *namespaceAccess {
-	if r.cache == nil {
-		return r.loadNamespaceEntry(name)
-	}
-	slot := &r.cache.smallNamespaces[maphash.String(hashSeed, name)%namespaceSlotCount]
-	indexed := slot.Load()
-	if indexed != nil && indexed.name == name {
-		return indexed
-	}
-	access := r.loadNamespaceEntry(name)
-	if indexed == nil && access != nil && access.decodingWork < minMemoizedWork && r.err == nil {
-		slot.Store(access)
-	}
-	return access
-}
-
-func (r *recordReader) loadNamespaceEntry(name string) *namespaceAccess {
 	return loadCached(r, r.scratch.buildKey(tableNamespace, name), func(key, value []byte) *namespaceAccess {
 		header := &wire.NamespaceRecord{DataKeyStatus: &wire.DataKeyStatus{}}
 		r.decodeRecord(key, value, header)
 		record := &wire.NamespaceRecord{Grants: header.Grants, BlockedPrincipals: header.BlockedPrincipals}
 		header.Grants, header.BlockedPrincipals = nil, nil
 		access := namespaceAccess{
-			name: string(key[1:]), record: record, header: header, decodingWork: int64(computePrincipalBytes(record) / principalBytesPerWork),
+			record: record, header: header, decodingWork: int64(computePrincipalBytes(record) / principalBytesPerWork),
 			principals: make(map[string]principalAccess, len(record.Grants)+len(record.BlockedPrincipals)),
 		}
 		for _, grant := range record.Grants {

@@ -13,8 +13,6 @@ const (
 	decodedSizeFactor = 4
 	// identityBytes estimates a membership.Identity without its ID.
 	identityBytes = 256
-
-	namespaceSlotCount = 512
 )
 
 // accessCache holds decoded access records: namespaces, companies, revocations and signing keys.
@@ -28,8 +26,6 @@ type accessCache struct {
 	// to the sequence number of its earliest revocation.
 	entries   sync.Map
 	byteCount atomic.Int64
-	// smallNamespaces is a faster index of some entries, by the hash of their names. A slot is set once.
-	smallNamespaces [namespaceSlotCount]atomic.Pointer[namespaceAccess]
 }
 
 // addCacheEntry does nothing for a reader without a cache or after a storage error.
