@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/fairqueue"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // laneKind separates requests that must not wait for each other.
@@ -26,6 +27,8 @@ const (
 	// A window holds one frame per frameSpacing of the round trip, up to maxWindow.
 	frameSpacing = 2 * time.Millisecond
 	maxWindow    = 32
+	// On a wide-area network, frames of small reads are queueSpacingFactor times the members' queueing delay apart.
+	queueSpacingFactor = 2
 	// A frame that takes congestionDelay longer than the network needs has waited in a queue.
 	congestionDelay = 20 * time.Millisecond
 )
@@ -84,6 +87,8 @@ type lane struct {
 	outstandingCount, queuedCount, frameCount int
 	isCongested                               bool
 	overload                                  overloadDetector
+	// sendTime is that of the last frame.
+	sendTime time.Time
 
 	// retries wait for the budget. While isBlocked, so does the whole lane.
 	retries   []*Operation
@@ -176,6 +181,16 @@ func (h *Host) getWindow(current *lane) int {
 	return min(window, maxWindow)
 }
 
+// isFrameDue spaces the frames of small reads on a wide-area network, where the window is too long to make
+// them fill. The spacing grows with the members' queues, so load makes frames larger there too (L1).
+func (h *Host) isFrameDue(current *lane) bool {
+	if current.kind != smallReads || h.roundTrip <= wideAreaRoundTrip || current.frameCount == 0 || current.queuedCount >= wire.MaxFrameLength {
+		return true
+	}
+	queueDelay := max(0, h.selectors[smallReads].GetMedianLatency()-h.roundTrip)
+	return h.isDue(current.sendTime.Add(max(frameSpacing, queueSpacingFactor*queueDelay)))
+}
+
 // dispatchLane sends nothing without a quorum of connections, so the backlog later leaves in full frames.
 func (h *Host) dispatchLane(current *lane) {
 	if !h.hasQuorum(h.getUsableMembers()) {
@@ -191,7 +206,7 @@ func (h *Host) dispatchLane(current *lane) {
 	for !current.isBlocked && current.frameCount < h.getWindow(current) {
 		// A second peek could find the operation abandoned, and leave the frame empty.
 		first := h.peekOperation(current)
-		if first == nil {
+		if first == nil || !h.isFrameDue(current) {
 			return
 		}
 		if current.kind >= commands {
@@ -199,7 +214,7 @@ func (h *Host) dispatchLane(current *lane) {
 		} else if !h.sendReadFrame(current, first) {
 			return
 		}
-		current.frameCount++
+		current.frameCount, current.sendTime = current.frameCount+1, h.now
 	}
 }
 

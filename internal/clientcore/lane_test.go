@@ -57,8 +57,36 @@ func TestWindowCoversWideAreaRoundTrip(t *testing.T) {
 	require.False(t, slices.ContainsFunc(f.listReadFrames(), isRelayed), "a relay would add a hop")
 
 	f = newFixture(t, 10*roundTrip)
-	f.startRepeatedly(100, 0, f.startDefaultGet)
+	f.startRepeatedly(100, 2*time.Millisecond, f.startDefaultGet)
 	require.Len(t, f.listReadFrames(), 32)
+}
+
+func TestBusyHostSpreadsItsWindowOverWideAreaRoundTrip(t *testing.T) {
+	const roundTrip = 50 * time.Millisecond
+	f := newFixture(t, roundTrip)
+	reads := f.startRepeatedly(1000, 200*time.Microsecond, f.startDefaultGet)
+	f.requireSuccess(reads...)
+	require.LessOrEqual(t, findMaxLatency(reads), roundTrip+2*time.Millisecond)
+}
+
+func TestL1QueuesOfMostMembersEnlargeWideAreaFrames(t *testing.T) {
+	const roundTrip, queueDelay, readCount = 50 * time.Millisecond, 20 * time.Millisecond, 100
+	countFrames := func(slowMemberCount int) int {
+		f := newFixture(t, roundTrip)
+		f.getReplyDelay = func(member int, _ *wire.ClientMessage) time.Duration {
+			if member < slowMemberCount {
+				return queueDelay
+			}
+			return 0
+		}
+		for range 2 { // The first pass trains the latency estimates.
+			f.sent = nil
+			f.requireSuccess(f.startRepeatedly(readCount, queueDelay/2, f.startDefaultGet)...)
+		}
+		return len(f.listReadFrames())
+	}
+	require.Equal(t, readCount, countFrames(2))
+	require.Less(t, countFrames(7), readCount*6/10)
 }
 
 func TestP2ReadDoesNotJoinSentFrame(t *testing.T) {

@@ -119,7 +119,8 @@ func runRandomFaults(t *testing.T, random *rand.Rand) {
 	f.runFor(time.Second)
 	f.sent = nil
 	window := int(f.roundTrip/(2*time.Millisecond)) + 1
-	f.startRepeatedly(50, 0, f.startDefaultGet)
+	f.delayReplies(10 * f.roundTrip) // No frame completes while the spaced reads start.
+	f.startRepeatedly(50, f.roundTrip/10, f.startDefaultGet)
 	f.startRepeatedly(50, 0, f.startDefaultWrite)
 	require.Len(t, f.listReadFrames(), window+1)
 	require.Len(t, f.listWriteFrames(), window+3)

@@ -51,6 +51,9 @@ func (s *Selector) GetTimeout() time.Duration {
 	return s.MinTimeout + min(timeoutFactor*s.median, maxTimeout)
 }
 
+// GetMedianLatency returns the recent latency of the median member.
+func (s *Selector) GetMedianLatency() time.Duration { return s.median }
+
 // RecordRequest notes a request that the member must answer or refuse, and returns how many it now has.
 func (s *Selector) RecordRequest(now time.Time, member int) (pendingCount int) {
 	health := s.getHealth(member)
