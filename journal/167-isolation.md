@@ -32,7 +32,7 @@ backups' forwards would otherwise add six shares. Without a light request for a 
 - **Liars that state fast disks and never vote** caused 7 view changes a minute, because measured commit latencies expire. Keeping them for 2 s also helped, but would
   keep an outage's timeout. The timeout now also follows the slowest stated disk, as far as the last commit confirms it: no view change. With disks of
   1.5 s the first write still took 34 s and six views: before any commit, a slow correct member and a liar look the same. So after f+1 failed views the
-  timeout grows up to sixteenfold instead of fourfold if a stated disk explains them: one view change, and 6 to 13 s. A liar gains that factor only after a correct primary has failed.
+  timeout grows up to sixteenfold instead of fourfold if a stated disk explains them: one view change, and 6 to 13 s. A liar gains that factor only after a correct primary has failed. [192](192-review-of-isolation.md) measures that cost, and requires two commits as confirmation.
 - **A bulk load with slow checkpoints** deposed a primary that had fallen 56 blocks behind. The throttle above keeps it from falling behind.
 
 `TestViewChangeFetchesFullWindowOnSlowNetwork` needs 40 uncommitted blocks. Since hosts have windows, its one client produced them only through ten seconds of
