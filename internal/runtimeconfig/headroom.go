@@ -40,10 +40,17 @@ func callAfterEachCollection(adjust func()) {
 	runtime.AddCleanup(new(*byte), func(struct{}) { go callAfterEachCollection(adjust) }, struct{}{})
 }
 
-// computePercent lowers gcPercent so that the heap grows by at most maxHeadroomBytes between collections. A
-// memory limit would not do: it makes collections continuous once the live heap reaches it. A heap with few
-// pointers gets less headroom, because collecting it costs less than the page faults of growing it.
-func (p Policy) computePercent(liveBytes, scannedBytes uint64) int {
-	headroomBytes := min(p.maxHeadroomBytes, headroomPerScannedByte*scannedBytes)
-	return max(minPercent, int(min(uint64(p.gcPercent), 100*headroomBytes/liveBytes)))
+// headroomTuner lowers gcPercent so that the heap grows by at most maxHeadroomBytes between collections. A
+// memory limit would not do: it makes collections continuous once the live heap reaches it.
+type headroomTuner struct {
+	Policy
+	headroomBytes uint64
+}
+
+// updatePercent follows each collection. Faulting a byte in can cost as much as scanning one, so the headroom
+// approaches its limit by one collection's scanned bytes at a time.
+func (t *headroomTuner) updatePercent(liveBytes, scannedBytes uint64) int {
+	t.headroomBytes = max(t.headroomBytes+scannedBytes, headroomPerScannedByte*scannedBytes)
+	t.headroomBytes = min(t.headroomBytes, t.maxHeadroomBytes, liveBytes*uint64(t.gcPercent)/100)
+	return max(minPercent, int(100*t.headroomBytes/liveBytes))
 }

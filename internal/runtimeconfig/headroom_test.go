@@ -11,10 +11,15 @@ import (
 func TestHeadroomIsBounded(t *testing.T) {
 	policy := Policy{gcPercent: 200, maxHeadroomBytes: 1500}
 	for liveBytes, expectedPercent := range map[uint64]int{1: 200, 750: 200, 1000: 150, 10_000: minPercent} {
-		require.Equal(t, expectedPercent, policy.computePercent(liveBytes, liveBytes), "liveBytes=%d", liveBytes)
+		tuner := headroomTuner{Policy: policy}
+		require.Equal(t, expectedPercent, tuner.updatePercent(liveBytes, liveBytes), "liveBytes=%d", liveBytes)
 	}
-	for scannedBytes, expectedPercent := range map[uint64]int{1: minPercent, 50: 100, 100: 200} {
-		require.Equal(t, expectedPercent, policy.computePercent(500, scannedBytes), "scannedBytes=%d", scannedBytes)
+}
+
+func TestHeadroomGrowsByScannedBytes(t *testing.T) {
+	tuner := headroomTuner{Policy: Policy{gcPercent: 200, maxHeadroomBytes: 650}}
+	for _, expectedPercent := range []int{100, 110, 120, 130, 130} {
+		require.Equal(t, expectedPercent, tuner.updatePercent(500, 50))
 	}
 }
 

@@ -71,7 +71,8 @@ func (p Policy) Apply() {
 	case p.maxHeadroomBytes == 0:
 		debug.SetGCPercent(p.gcPercent)
 	default:
-		callAfterEachCollection(func() { debug.SetGCPercent(p.computePercent(getLiveBytes(), readMetric("/gc/scan/total:bytes"))) })
+		tuner := &headroomTuner{Policy: p}
+		callAfterEachCollection(func() { debug.SetGCPercent(tuner.updatePercent(getLiveBytes(), readMetric("/gc/scan/total:bytes"))) })
 	}
 }
 
