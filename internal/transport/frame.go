@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync/atomic"
 )
 
@@ -102,11 +101,14 @@ func (r *frameReader) readHeader(buffer []byte) error {
 func (r *frameReader) readPayload() error {
 	for len(r.message) < r.messageLength {
 		start := len(r.message)
-		end := min(r.messageLength, max(initialPayloadBytes, 8*start))
+		end := r.messageLength
+		for end > max(initialPayloadBytes, 8*start) { // The last step is then the largest, so the others add a seventh.
+			end = (end + 7) / 8
+		}
 		if start == 0 && cap(r.message) < end {
 			r.message = make([]byte, 0, end) // Faster than growing.
 		} else if start == cap(r.message) {
-			r.message = slices.Grow(r.message, end-start)
+			r.message = append(make([]byte, 0, max(end, start+start/4)), r.message...) // A fragment may have successors.
 			r.payloadBytes.Store(int64(end))
 		}
 		count, err := io.ReadFull(r.input, r.message[start:min(r.messageLength, cap(r.message))])
