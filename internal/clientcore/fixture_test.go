@@ -185,10 +185,11 @@ func (f *fixture) listReadFrameLengths() (lengths []int) {
 	return lengths
 }
 
-// listWriteFrames returns the requests in f.sent that went to member 0.
+// listWriteFrames returns the requests in f.sent that went to the first connected member.
 func (f *fixture) listWriteFrames() (requests []*operation.Request) {
+	member := slices.IndexFunc(f.links[:], func(link *testLink) bool { return !link.isClosed })
 	for _, message := range f.sent {
-		if message.member == 0 && message.GetWrite() != nil {
+		if message.member == member && message.GetWrite() != nil {
 			decoded, err := operation.DecodeRequest(message.GetWrite(), f.Genesis.ClusterID, nil)
 			require.NoError(f.t, err)
 			requests = append(requests, decoded)

@@ -191,6 +191,14 @@ func (h *Host) isFrameDue(current *lane) bool {
 	return h.isDue(current.sendTime.Add(max(frameSpacing, queueSpacingFactor*queueDelay)))
 }
 
+// canSendFrame also requires that a frame of key checks or writes holds its share of the lane's operations. Frames tend
+// to complete together, and the next few operations would otherwise each take a frame and leave all later ones to wait.
+func (h *Host) canSendFrame(current *lane) bool {
+	window := h.getWindow(current)
+	hasShare := current.kind < keyChecks || current.queuedCount*window >= current.outstandingCount || current.queuedCount >= wire.MaxFrameLength
+	return current.frameCount == 0 || current.frameCount < window && hasShare
+}
+
 // dispatchLane sends nothing without a quorum of connections, so the backlog later leaves in full frames.
 func (h *Host) dispatchLane(current *lane) {
 	if !h.hasQuorum(h.getUsableMembers()) {
@@ -203,7 +211,7 @@ func (h *Host) dispatchLane(current *lane) {
 		}
 		current.retries, current.isBlocked = nil, false
 	}
-	for !current.isBlocked && current.frameCount < h.getWindow(current) {
+	for !current.isBlocked && h.canSendFrame(current) {
 		// A second peek could find the operation abandoned, and leave the frame empty.
 		first := h.peekOperation(current)
 		if first == nil || !h.isFrameDue(current) {

@@ -23,6 +23,24 @@ func TestRequestsBeyondWindowShareFrames(t *testing.T) {
 	require.Equal(t, []int{1, 1, 1, 1, 256, 256, 84}, f.listWriteFrameLengths())
 }
 
+func TestFrameHoldsItsShareOfTheLane(t *testing.T) {
+	f := newFixture(t, localRoundTrip)
+	writes := f.startRepeatedly(100, 0, f.startDefaultWrite)
+	f.runFor(localRoundTrip)
+	f.sent = nil
+	writes = append(writes, f.startRepeatedly(10, 0, f.startDefaultWrite)...)
+	f.requireSuccess(writes...)
+	require.Equal(t, []int{10}, f.listWriteFrameLengths())
+}
+
+func TestKeyCheckJoinsWaitingGets(t *testing.T) {
+	f := newFixture(t, localRoundTrip)
+	gets := f.startRepeatedly(3, 0, f.startDefaultGet)
+	check := f.startRead(f.session, &wire.Query{Kind: &wire.Query_DataKeyStatus{DataKeyStatus: &wire.DataKeyStatusQuery{Namespace: "org1/default"}}})
+	f.requireSuccess(append(gets, check)...)
+	require.Equal(t, []int{1, 1, 2}, f.listReadFrameLengths())
+}
+
 func TestWindowShrinksWhileFramesAreSlow(t *testing.T) {
 	f := newFixture(t, localRoundTrip)
 	for _, phase := range []struct {

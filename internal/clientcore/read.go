@@ -84,6 +84,10 @@ func (h *Host) StartRead(now time.Time, session *Session, read *Read, isExempt b
 			return err
 		}
 	}
+	// A key check needs no frame of its own if gets are about to leave.
+	if gets := h.lanes[smallReads]; kind == keyChecks && gets.queuedCount > 0 && gets.queuedCount < wire.MaxFrameLength && !gets.isCongested && !gets.isBlocked {
+		kind = smallReads
+	}
 	h.statistics.ReadCount++
 	read.read, read.isRefusable, read.Message.Session = read, !isExempt, session.number
 	h.startOperation(&read.Operation, session, h.lanes[kind])

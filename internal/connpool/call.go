@@ -19,7 +19,7 @@ var (
 )
 
 // runOperation calls start under the pool's mutex, and returns the operation's error. It takes cancel as
-// waitForCompletion does.
+// unlockAndWait does.
 func (s *Session) runOperation(ctx context.Context, operation *clientcore.Operation, start func(now time.Time), cancel func() error) error {
 	pool, owner := s.pool, acquireWaiter(ctx)
 	defer owner.release()
@@ -30,8 +30,7 @@ func (s *Session) runOperation(ctx context.Context, operation *clientcore.Operat
 		return err
 	}
 	start(now)
-	pool.unlockHost(now)
-	if err := pool.waitForCompletion(owner, operation, cancel); err != nil {
+	if err := pool.unlockAndWait(now, owner, cancel); err != nil {
 		return err
 	}
 	return operation.Err

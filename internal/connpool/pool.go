@@ -60,6 +60,9 @@ type Pool struct {
 	timer *time.Timer
 	// timerDeadline is zero unless the timer runs.
 	timerDeadline time.Time
+	// wokenCount callers have a completion and have not run since. hasDeferredStarts is set and cleared under mutex.
+	wokenCount        atomic.Int64
+	hasDeferredStarts atomic.Bool
 }
 
 // NewPool returns a Pool that connects at its first use.
@@ -96,7 +99,9 @@ var effectsPool = sync.Pool{New: func() any { return &clientcore.Effects{} }}
 func (p *Pool) unlockHost(now time.Time) {
 	effects := effectsPool.Get().(*clientcore.Effects)
 	defer effectsPool.Put(effects)
+	p.hasDeferredStarts.Store(false)
 	p.host.TakeEffects(now, effects)
+	effects.Completed = p.countCompletions(effects.Completed)
 	// A timer that is too early costs one call, and moving it after every event would cost more.
 	if deadline := effects.Deadline; deadline.IsZero() && !p.timerDeadline.IsZero() {
 		p.timerDeadline = time.Time{}
@@ -119,7 +124,7 @@ func (p *Pool) unlockHost(now time.Time) {
 		sender.Flush()
 	}
 	for _, completed := range effects.Completed {
-		completed.Owner.(*waiter).completions <- completed
+		completed.Owner.(*waiter).completion <- struct{}{}
 	}
 	for _, hints := range effects.Hints {
 		p.watches.handleHints(hints.Member, hints.Hints)

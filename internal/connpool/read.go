@@ -24,26 +24,55 @@ func (s *Session) Read(ctx context.Context, query *wire.Query) (ReadResult, erro
 	return s.runRead(ctx, &clientcore.Read{Message: wire.Read{Query: query}}, false)
 }
 
+// ReadAll is Read for several queries, which share frames. Each answer may be as of another state.
+func (s *Session) ReadAll(ctx context.Context, queries []*wire.Query) ([]ReadResult, error) {
+	reads, results := make([]*clientcore.Read, len(queries)), make([]ReadResult, len(queries))
+	for index, query := range queries {
+		reads[index] = &clientcore.Read{Message: wire.Read{Query: query}}
+	}
+	err := s.runReads(ctx, false, reads...)
+	for index := 0; index < len(reads) && err == nil; index++ {
+		results[index], err = decodeRead(reads[index])
+	}
+	return results, err
+}
+
 // runRead takes isExempt as clientcore.Host.StartRead does.
 func (s *Session) runRead(ctx context.Context, read *clientcore.Read, isExempt bool) (ReadResult, error) {
+	if err := s.runReads(ctx, isExempt, read); err != nil {
+		return ReadResult{}, err
+	}
+	return decodeRead(read)
+}
+
+// runReads takes at least one read. The host starts all of them or none.
+func (s *Session) runReads(ctx context.Context, isExempt bool, reads ...*clientcore.Read) error {
 	pool, owner := s.pool, acquireWaiter(ctx)
 	defer owner.release()
-	read.Owner = owner
+	owner.pendingCount = len(reads)
 	now := pool.lockHost()
 	err := s.CheckOpen()
-	if err == nil {
-		err = pool.host.StartRead(now, s.core, read, isExempt)
+	for index := 0; index < len(reads) && err == nil; index++ {
+		reads[index].Owner = owner
+		err = pool.host.StartRead(now, s.core, reads[index], isExempt || index > 0)
 	}
 	if err != nil {
 		pool.mutex.Unlock()
-		return ReadResult{}, err
+		return err
 	}
-	pool.unlockHost(now)
-	if err := pool.waitForCompletion(owner, &read.Operation, func() error {
-		return fmt.Errorf("%w: %w (matching replies: %d; %s)", ErrNoQuorum, DescribeContextEnd(ctx), pool.host.CancelRead(read), pool.host.DescribeMembers())
-	}); err != nil {
-		return ReadResult{}, err
-	}
+	return pool.unlockAndWait(now, owner, func() error {
+		matchCount := 0
+		for _, read := range reads {
+			if !read.IsDone() {
+				matchCount = pool.host.CancelRead(read)
+			}
+		}
+		return fmt.Errorf("%w: %w (matching replies: %d; %s)", ErrNoQuorum, DescribeContextEnd(ctx), matchCount, pool.host.DescribeMembers())
+	})
+}
+
+// decodeRead takes a read that has completed.
+func decodeRead(read *clientcore.Read) (ReadResult, error) {
 	if errors.Is(read.Err, clientcore.ErrHistoryChanged) {
 		return ReadResult{}, fmt.Errorf("%w: %w", ErrNoQuorum, read.Err)
 	}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/clientcore"
 )
@@ -12,16 +14,17 @@ import (
 // waiter is the clientcore.Owner of one caller's operations.
 type waiter struct {
 	ctx context.Context
-	// completions has space for all of them.
-	completions chan *clientcore.Operation
+	// The pool's mutex guards pendingCount. When it reaches zero, completion gets an element.
+	pendingCount int
+	completion   chan struct{}
 }
 
-var waiters = sync.Pool{New: func() any { return &waiter{completions: make(chan *clientcore.Operation, 1)} }}
+var waiters = sync.Pool{New: func() any { return &waiter{completion: make(chan struct{}, 1)} }}
 
 // acquireWaiter returns a waiter for one operation.
 func acquireWaiter(ctx context.Context) *waiter {
 	w := waiters.Get().(*waiter)
-	w.ctx = ctx
+	w.ctx, w.pendingCount = ctx, 1
 	return w
 }
 
@@ -32,22 +35,45 @@ func (w *waiter) release() {
 
 func (w *waiter) IsAbandoned() bool { return w.ctx.Err() != nil }
 
-// waitForCompletion returns nil once the operation has completed. If the context ends first, it calls cancel
-// under the pool's mutex and returns its error.
-func (p *Pool) waitForCompletion(w *waiter, operation *clientcore.Operation, cancel func() error) error {
-	select {
-	case <-w.completions:
-		return nil
-	case <-w.ctx.Done():
-	}
-	now := p.lockHost()
-	if operation.IsDone() {
+// unlockAndWait follows the start of the waiter's operations, and returns nil once they have completed. If the context
+// ends first, it calls cancel under the pool's mutex and returns its error.
+//
+// The callers that one frame has woken tend to start their next operations at once, as a put does after its key
+// check. The first few would each take a frame of the window, and leave the others to wait for a whole round trip.
+// So nothing is dispatched for a start while woken callers have yet to run, and the last of them dispatches instead.
+func (p *Pool) unlockAndWait(now time.Time, w *waiter, cancel func() error) error {
+	if p.hasDeferredStarts.Store(true); p.wokenCount.Load() > 0 {
+		p.mutex.Unlock()
+	} else {
 		p.unlockHost(now)
-		<-w.completions
-		return nil
 	}
-	defer p.unlockHost(now)
-	return cancel()
+	select {
+	case <-w.completion:
+	case <-w.ctx.Done():
+		if now = p.lockHost(); w.pendingCount > 0 {
+			defer p.unlockHost(now)
+			return cancel()
+		}
+		p.mutex.Unlock()
+		<-w.completion
+	}
+	if p.wokenCount.Add(-1) == 0 && p.hasDeferredStarts.Load() {
+		p.unlockHost(p.lockHost())
+	}
+	return nil
+}
+
+// countCompletions requires the mutex. It keeps the operations that were the last of their waiters.
+func (p *Pool) countCompletions(completed []*clientcore.Operation) []*clientcore.Operation {
+	if len(completed) > 0 {
+		completed = slices.DeleteFunc(completed, func(operation *clientcore.Operation) bool {
+			w := operation.Owner.(*waiter)
+			w.pendingCount--
+			return w.pendingCount > 0
+		})
+		p.wokenCount.Add(int64(len(completed)))
+	}
+	return completed
 }
 
 // DescribeContextEnd matches the context's own error, and only quotes its cause. That may be the error of

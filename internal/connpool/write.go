@@ -58,8 +58,7 @@ func (s *Session) Write(ctx context.Context, payload Payload) (WriteOutcome, err
 		write.Deadline = deadline.Add(deadlineMargin)
 	}
 	pool.host.StartWrite(now, s.core, write)
-	pool.unlockHost(now)
-	if err := pool.waitForCompletion(owner, &write.Operation, func() error {
+	if err := pool.unlockAndWait(now, owner, func() error {
 		pool.host.Cancel(&write.Operation)
 		kind := ErrNoQuorum
 		if write.WasSent() {
