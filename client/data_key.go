@@ -139,14 +139,52 @@ func (s *Session) readDataKeyStatus(ctx context.Context, namespace string) (*wir
 	if _, err := operation.ParseNamespace(namespace); err != nil {
 		return nil, newInvalidError(err)
 	}
-	answer, err := s.read(ctx, namespace, &wire.Query{Kind: &wire.Query_DataKeyStatus{DataKeyStatus: &wire.DataKeyStatusQuery{Namespace: namespace}}})
+	answer, err := s.read(ctx, namespace, buildDataKeyStatusQuery(namespace))
 	return answer.Result.GetDataKeyStatus(), err
+}
+
+func buildDataKeyStatusQuery(namespace string) *wire.Query {
+	parts := &struct { // One allocation for all.
+		query  wire.Query
+		kind   wire.Query_DataKeyStatus
+		status wire.DataKeyStatusQuery
+	}{status: wire.DataKeyStatusQuery{Namespace: namespace}}
+	parts.query.Kind, parts.kind.DataKeyStatus = &parts.kind, &parts.status
+	return &parts.query
+}
+
+// checkWriteKeys sets the status of each key, all in one round trip. Even a rejected write shows its ciphertext to
+// every replica, so every attempt reads (S4).
+func (s *Session) checkWriteKeys(ctx context.Context, keys []writeKey) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	if err := s.renewer.logInIfExpired(ctx); err != nil {
+		return err
+	}
+	queries := make([]*wire.Query, len(keys))
+	for index := range keys {
+		queries[index] = buildDataKeyStatusQuery(keys[index].name.Namespace)
+	}
+	answers, err := s.replicas.ReadAll(ctx, queries)
+	if err != nil {
+		return convertReadError(err, keys[0].name.Namespace)
+	}
+	for index, answer := range answers {
+		if err := convertCode(answer.Result.Code, keys[index].name.Namespace); err != nil {
+			return err
+		}
+		keys[index].status = answer.Result.GetDataKeyStatus()
+	}
+	return nil
 }
 
 // writeKey is the data key with which one attempt at a transaction encrypts for one namespace.
 type writeKey struct {
 	name issuerapi.DataKeyName
 	key  envelope.DataKey
+	// status is the result of checkWriteKeys.
+	status *wire.DataKeyStatus
 	// install is set for a fresh key, which is valid only if the transaction succeeds.
 	install *wire.InstallDataKey
 	// isFresh reports that the key was installed after the write began.
@@ -166,13 +204,8 @@ func (v initialVersions) observeStatus(namespace string, status *wire.DataKeySta
 	return isKnown && status.GetVersion() > initial
 }
 
-// prepareWriteKey returns the key that a verified read shows to be current, or a fresh one if that
-// is stale. Even a rejected write shows its ciphertext to every replica, so it always reads (S4).
-func (s *Session) prepareWriteKey(ctx context.Context, namespace string, initial initialVersions, attempt *encryptedTransaction) (writeKey, error) {
-	status, err := s.readDataKeyStatus(ctx, namespace)
-	if err != nil {
-		return writeKey{}, err
-	}
+// prepareWriteKey returns the key that status shows to be current, or a fresh one if that is stale.
+func (s *Session) prepareWriteKey(ctx context.Context, namespace string, status *wire.DataKeyStatus, initial initialVersions, attempt *encryptedTransaction) (writeKey, error) {
 	isFresh := initial.observeStatus(namespace, status)
 	if status.GetIsStale() && !isFresh {
 		// Only one install can succeed, so the host's other writes wait for the first. One that others wait for never waits.

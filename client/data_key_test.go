@@ -108,6 +108,35 @@ func TestLargeWriteInstallsKeyInAnotherRequest(t *testing.T) {
 	require.Less(t, len(requests[0].Encoded), len(value))
 }
 
+func TestS4TransactionChecksEachKeyInOneFrame(t *testing.T) {
+	c := startCluster(t)
+	owner, grant := c.openOperator(0), client.Grant{Grantee: "spiffe://org2.example/", Permission: client.PermissionRead}
+	var puts []client.Operation
+	for _, namespace := range []string{"org1/a", "org1/b", "org1/c"} {
+		c.requireWritten(owner.CreateNamespace(c.ctx, namespace, grant))
+		puts = append(puts, client.NewPut(namespace+"/key", []byte("value")))
+	}
+	c.requireWritten(owner.Commit(c.ctx, puts...))
+	c.requireWritten(owner.RevokeGrant(c.ctx, "org1/c", grant.Grantee))
+	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		if request.GetRead().GetIsKeyCheck() {
+			assert.Len(t, replicatest.DecodeReads(request.GetRead()), len(puts))
+		}
+		return reply
+	}, allMembers...)
+	writer, requestCount := c.openSessionWithOptions(0, convertKey(c.Companies[0].Operator), client.Options{HasDirectReads: true}), len(c.ListExecutedRequests())
+	c.requireWritten(writer.Commit(c.ctx, puts...))
+	var transaction wire.Transaction
+	require.NoError(t, transaction.UnmarshalVT(c.ListExecutedRequests()[requestCount].Body.Transaction))
+	var versions []uint64
+	for _, step := range transaction.Operations {
+		if put := step.GetPut(); put != nil {
+			versions = append(versions, put.DataKeyVersion)
+		}
+	}
+	require.Equal(t, []uint64{1, 1, 2}, versions)
+}
+
 func TestRollbackKeepsOnlyExplicitExpiry(t *testing.T) {
 	c := startCluster(t)
 	session, expiryTime := c.openOperator(0), time.Now().Add(time.Minute).UTC()

@@ -142,6 +142,15 @@ type encryptedTransaction struct {
 	awaitedKeys []issuerapi.DataKeyName
 }
 
+func (t *encryptedTransaction) findKey(namespace string) *writeKey {
+	for index := range t.keys {
+		if t.keys[index].name.Namespace == namespace {
+			return &t.keys[index]
+		}
+	}
+	return nil
+}
+
 func (t *encryptedTransaction) endFetches(cache *dataKeyCache) {
 	for _, name := range t.awaitedKeys {
 		cache.endFetch(name)
@@ -176,6 +185,14 @@ func (t *encryptedTransaction) appendStep(sourceIndex int, step *wire.Operation)
 
 func (s *Session) encryptOperations(ctx context.Context, transaction *encryptedTransaction, operations []Operation, namespaces []string, initial initialVersions) error {
 	for index, step := range operations {
+		if step.kind == kindPut && transaction.findKey(namespaces[index]) == nil {
+			transaction.keys = append(transaction.keys, writeKey{name: issuerapi.DataKeyName{Namespace: namespaces[index]}})
+		}
+	}
+	if err := s.checkWriteKeys(ctx, transaction.keys); err != nil {
+		return err
+	}
+	for index, step := range operations {
 		if condition := step.buildCondition(); condition != nil {
 			transaction.appendStep(index, condition)
 		}
@@ -185,18 +202,16 @@ func (s *Session) encryptOperations(ctx context.Context, transaction *encryptedT
 			}
 			continue
 		}
-		keyIndex := slices.IndexFunc(transaction.keys, func(key writeKey) bool { return key.name.Namespace == namespaces[index] })
-		if keyIndex < 0 {
-			key, err := s.prepareWriteKey(ctx, namespaces[index], initial, transaction)
-			if err != nil {
+		key := transaction.findKey(namespaces[index])
+		if key.name.Version == 0 {
+			var err error
+			if *key, err = s.prepareWriteKey(ctx, namespaces[index], key.status, initial, transaction); err != nil {
 				return err
 			}
 			if key.install != nil {
 				transaction.appendStep(index, &wire.Operation{Kind: &wire.Operation_InstallDataKey{InstallDataKey: key.install}})
 			}
-			keyIndex, transaction.keys = len(transaction.keys), append(transaction.keys, key)
 		}
-		key := &transaction.keys[keyIndex]
 		ciphertext, err := envelope.EncryptValue(rand.Reader, key.key, step.key, step.value)
 		if err != nil {
 			return err
