@@ -128,7 +128,7 @@ var requestPathMutations = []mutation{
 	},
 	{
 		name:      "no_window",
-		edits:     []edit{{"internal/clientcore/lane.go", " && current.frameCount < h.getWindow(current)", ""}},
+		edits:     []edit{{"internal/clientcore/lane.go", " && h.canSendFrame(current)", ""}},
 		detectors: []detector{{simulatorPackage, "TestOverloadEndsWithSurge", "the messages in flight grew"}},
 	},
 }
