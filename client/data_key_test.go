@@ -125,7 +125,9 @@ func TestS4TransactionChecksEachKeyInOneFrame(t *testing.T) {
 		return reply
 	}, allMembers...)
 	writer, requestCount := c.openSessionWithOptions(0, convertKey(c.Companies[0].Operator), client.Options{HasDirectReads: true}), len(c.ListExecutedRequests())
-	c.requireWritten(writer.Commit(c.ctx, puts...))
+	// The condition fails the first attempt for good, whichever keys it uses.
+	_, err := writer.Commit(c.ctx, append([]client.Operation{client.NewVersionCondition(testKey, 1)}, puts...)...)
+	require.ErrorIs(t, err, client.ErrConflict)
 	var transaction wire.Transaction
 	require.NoError(t, transaction.UnmarshalVT(c.ListExecutedRequests()[requestCount].Body.Transaction))
 	var versions []uint64
@@ -134,7 +136,7 @@ func TestS4TransactionChecksEachKeyInOneFrame(t *testing.T) {
 			versions = append(versions, put.DataKeyVersion)
 		}
 	}
-	require.Equal(t, []uint64{1, 1, 2}, versions)
+	require.Equal(t, []uint64{1, 1, 2}, versions, "S4 violated: the replicas saw a value under a stale key")
 }
 
 func TestRollbackKeepsOnlyExplicitExpiry(t *testing.T) {

@@ -8,6 +8,11 @@ var requestPathMutations = []mutation{
 		detectors: []detector{{simulatorPackage, "TestR3OneAnswerFewerThanQuorumDecidesNothing", "linearizability at .*P2 violated"}},
 	},
 	{
+		name:      "only_first_data_key_checked",
+		edits:     []edit{{"client/data_key.go", "keys[index].status = answer.Result", "keys[index].status = answers[0].Result"}},
+		detectors: []detector{{"client", "TestS4TransactionChecksEachKeyInOneFrame", "S4 violated"}},
+	},
+	{
 		name:      "result_digest_unchecked",
 		edits:     []edit{{"internal/quorum/read_answer.go", "operation.ComputeResultDigest(result) != statement.GetResultDigest()", "operation.ComputeResultDigest(result) == (wire.Digest{})"}},
 		detectors: []detector{{simulatorPackage, "TestR3ResultMustMatchDigestOfQuorum", "linearizability at .*R3 violated"}},
