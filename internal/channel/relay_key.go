@@ -9,11 +9,14 @@ import (
 )
 
 const (
-	relayKeyDomain wire.Domain = "relay-key"
-	relayIDDomain  wire.Domain = "relay-connection"
+	relayKeyDomain     wire.Domain = "relay-key"
+	relayIDDomain      wire.Domain = "relay-connection"
+	relayedWriteDomain wire.Domain = "relayed-write"
 
-	ticketMACKind = 1
-	answerMACKind = 2
+	ticketMACKind      = 1
+	answerMACKind      = 2
+	writeTicketMACKind = 3
+	signatureMACKind   = 4
 
 	// The pads of RFC 2104, repeated to 64 bits.
 	innerPad = 0x3636363636363636
@@ -45,6 +48,26 @@ func (k *RelayKey) ComputeTicketMAC(frameNumber uint64, readsDigest wire.Digest)
 // ComputeAnswerMAC authenticates an answer to a frame.
 func (k *RelayKey) ComputeAnswerMAC(frameNumber uint64, answer *wire.FrameAnswer) MAC {
 	return k.computeMAC(answerMACKind, frameNumber, answer.ComputeDigest())
+}
+
+// ComputeRelayedDigest returns the digest of an encoded request or of an EXECUTED statement.
+func ComputeRelayedDigest(encoded []byte) wire.Digest {
+	return wire.ComputeDigest(relayedWriteDomain, encoded)
+}
+
+// ComputeWriteTicketMAC authenticates the bytes of a request (W6).
+func (k *RelayKey) ComputeWriteTicketMAC(requestDigest, encodingDigest wire.Digest) MAC {
+	return k.computeMAC(writeTicketMACKind, 0, wire.ComputeDigest(relayedWriteDomain, requestDigest[:], encodingDigest[:]))
+}
+
+// ComputeSignatureMAC makes an EXECUTED signature direct (K6).
+func (k *RelayKey) ComputeSignatureMAC(statementDigest wire.Digest, signature []byte) MAC {
+	return k.computeMAC(signatureMACKind, 0, wire.ComputeDigest(relayedWriteDomain, statementDigest[:], signature))
+}
+
+// IsSameMAC compares in constant time.
+func IsSameMAC(expected MAC, received []byte) bool {
+	return subtle.ConstantTimeCompare(expected[:], received) == 1
 }
 
 // VerifyTicket reports whether the other end sent a frame with this number and these reads.

@@ -137,6 +137,7 @@ type Host struct {
 	companyLanes map[string]*lane
 	reads        readState
 	writeFrames  []*writeFrame
+	writeRelay   writeRelayState
 	callCount    int
 }
 

@@ -77,6 +77,8 @@ type writeAttempt struct {
 	busy                                                           quorum.MemberSet
 	// blamed holds the indexes of the writes that refusals have named.
 	blamed []int
+	// relayed is nil unless the attempt waits for a relay.
+	relayed *relayedAttempt
 }
 
 // CheckWriteLoad returns ErrOverloaded if the session must not begin a write that is not a command.
@@ -154,7 +156,7 @@ func (h *Host) startAttempt(frame *writeFrame) {
 	}
 	frame.attemptInterval = min(2*frame.attemptInterval, maxAttemptInterval)
 	frame.attemptTime, frame.resendTime = h.now.Add(frame.attemptInterval), time.Time{}
-	h.sendAttempt(attempt, h.getUsableMembers())
+	h.sendAttempt(attempt, h.getUsableMembers()&^h.relayAttempt(attempt))
 }
 
 func (h *Host) sendAttempt(attempt *writeAttempt, recipients quorum.MemberSet) {
@@ -309,6 +311,7 @@ func (h *Host) applyOutcome(a *writeAttempt, outcome *quorum.WriteOutcome) {
 		h.statistics.OutvotedWriteReplyCount++
 		h.links[member].counters.OutvotedCount++
 	}
+	h.writeRelay.recordLatency(h.now.Sub(a.frame.sendTime))
 	h.recordFrame(a.frame.lane, a.frame.sendTime, a.frame.startTime, a.frame.isFull, a.busy.GetCount() > h.members.GetFaultCount())
 	for index, write := range a.writes {
 		if write.isDone {
@@ -337,6 +340,8 @@ func (h *Host) advanceWriteFrames() {
 	for _, frame := range h.writeFrames {
 		switch attempt := frame.getLastAttempt(); {
 		case frame.isOver:
+		case attempt.relayed != nil && h.isDue(attempt.relayed.deadline):
+			h.bypassWriteRelay(attempt, true)
 		case !h.now.Before(frame.attemptTime):
 			h.repeatWriteFrame(frame)
 		case frame.resendTime.IsZero() || h.now.Before(frame.resendTime):

@@ -132,12 +132,16 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 		return
 	}
 	read, write := job.message.GetRead(), job.message.GetWrite()
+	maxEnvelopeBytes := maxWriteEnvelopeBytes
+	if relayed := job.message.GetRelayedWrite(); relayed != nil {
+		write, maxEnvelopeBytes = relayed.Request, 2*maxWriteEnvelopeBytes+wire.MaxMemberCount*wire.RelayTicketSize
+	}
 	switch byteCount := len(encoded) + pendingOverheadBytes; {
 	case job.refusal != nil || read == nil && write == nil:
 	case c.firstIdentity == nil:
 		job.refusal = ErrNoSession
-	case write != nil && len(encoded) > len(write)+maxWriteEnvelopeBytes:
-		job.refusal = fmt.Errorf("%w: %d bytes besides the request, limit %d", ErrInvalidMessage, len(encoded)-len(write), maxWriteEnvelopeBytes)
+	case write != nil && len(encoded) > len(write)+maxEnvelopeBytes:
+		job.refusal = fmt.Errorf("%w: %d bytes besides the request, limit %d", ErrInvalidMessage, len(encoded)-len(write), maxEnvelopeBytes)
 	case !job.quota.Acquire(byteCount):
 		job.refusal = errTooManyPending
 		c.chargeRefusedBytes(len(encoded), effects.Now)
@@ -192,6 +196,8 @@ func (j *messageJob) handleBody(effects *Effects) error {
 		frame.start(effects)
 	case *wire.ClientMessage_Write:
 		return c.handleWrite(writeWaiter{connection: c, requestID: requestID, isBusy: isBusy}, body.Write, effects)
+	case *wire.ClientMessage_RelayedWrite:
+		return c.relayWrite(writeWaiter{connection: c, requestID: requestID, isBusy: isBusy}, body.RelayedWrite, effects)
 	case *wire.ClientMessage_OpenSession:
 		err := c.openSession(requestID, body.OpenSession, effects)
 		if err != nil && c.firstIdentity == nil {

@@ -377,3 +377,5 @@ func listRefusals(answer *wire.FrameAnswer) (reasons []wire.RefusalReason) {
 	}
 	return reasons
 }
+
+func (n *machineNode) GetPrimary() int { return 0 }

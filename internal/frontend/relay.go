@@ -11,7 +11,7 @@ import (
 
 // Limits of the messages between a relay and a member.
 const (
-	MaxRelayRequestBytes  = wire.MaxReadFrameBytes + 1<<10
+	MaxRelayRequestBytes  = max(wire.MaxReadFrameBytes, wire.MaxWriteFrameBytes) + 1<<10
 	MaxRelayResponseBytes = wire.MaxFrameLength*(wire.StatementSize+1) + 1<<10
 )
 
@@ -21,7 +21,9 @@ type relayState struct {
 	core  *relay.Relay
 	links [wire.MaxMemberCount]Sender
 	// timerDeadline is that of the pending call of HandleTimer, or zero.
-	timerDeadline time.Time
+	timerDeadline   time.Time
+	writes          map[uint64]*relayedWrite // By handle.
+	lastWriteHandle uint64
 }
 
 // startRelay retains this replica's answer until those of the other members have arrived.
@@ -98,6 +100,10 @@ func (s *Server) HandleRelayResponse(member int, encoded []byte, effects *Effect
 	if err := wire.DecodeBounded(encoded, &parts.RelayResponse); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidMessage, err)
 	}
+	if parts.Signature != nil {
+		s.recordSignature(parts.Handle, member, parts.Signature, effects)
+		return nil
+	}
 	if len(parts.answer.Statements) == 0 {
 		parts.Answer = nil
 	}
@@ -119,6 +125,10 @@ func (s *Server) HandleRelayRequest(channel Sender, encoded []byte, effects *Eff
 	request.Frame, job.request, job.frame, job.channel = &parts.frame, request, &parts.frame, channel
 	if err := wire.DecodeBounded(encoded, request); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidMessage, err)
+	}
+	if request.Write != nil {
+		s.handleWriteTicket(channel, request, effects)
+		return nil
 	}
 	job.frame.IncludesResults, job.readsDigest = false, job.frame.ComputeReadsDigest()
 	s.connectionMutex.RLock()

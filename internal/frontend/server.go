@@ -27,6 +27,7 @@ type Node interface {
 	AdmitRequest(encoded []byte, hasSession func(signer *membership.Identity) bool, now time.Time) node.Admission
 	GetServingState() *node.ServingState
 	GetExecutedSequence() uint64
+	GetPrimary() int
 	Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error)
 }
 
@@ -144,7 +145,7 @@ func NewServer(config Config, now time.Time) *Server {
 	s.scheduler.initialize(config)
 	s.accounts.initialize(&s.scheduler, config.ConnectionLimit)
 	s.writes.initialize()
-	s.relay.core = relay.New(config.Self, now)
+	s.relay.core, s.relay.writes = relay.New(config.Self, now), map[uint64]*relayedWrite{}
 	return s
 }
 
@@ -166,6 +167,7 @@ func (s *Server) CheckServing(serving *node.ServingState, now time.Time) error {
 func (s *Server) HandleTick(effects *Effects) {
 	s.HandleReadStateChange(effects.Now)
 	s.expireWaiters(effects)
+	s.expireRelayedWrites(effects)
 	s.updateRates(effects.Now)
 	s.accounts.removeIdleAccounts()
 }

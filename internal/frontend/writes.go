@@ -29,6 +29,9 @@ type writeWaiter struct {
 	deadline   time.Time
 	// byteCount is held in the account's waitingWriteBytes.
 	byteCount int
+	// handle is zero unless a relay waits. relayChannel is nil if that relay is this replica.
+	handle       uint64
+	relayChannel Sender
 }
 
 // writeTracker matches executed requests with the connections that sent them (W3, W4).
@@ -87,7 +90,12 @@ func (s *Server) findOrWait(admission node.Admission, waiter writeWaiter, now ti
 		return result, false, admission.Err
 	}
 	waiters := t.waiters[request.Digest]
-	if index := slices.IndexFunc(waiters, func(other writeWaiter) bool { return other.connection == c }); index >= 0 {
+	if index := slices.IndexFunc(waiters, func(other writeWaiter) bool {
+		return other.connection == c && (other.handle == 0) == (waiter.handle == 0)
+	}); index >= 0 {
+		if waiter.handle != 0 {
+			return result, false, errTicketUsed
+		}
 		waiters[index].requestID = waiter.requestID
 		return result, false, nil
 	}
@@ -177,13 +185,24 @@ func (s *Server) expireWaiters(effects *Effects) {
 }
 
 func (w writeWaiter) finish(refusal error, effects *Effects) {
-	if refusal != nil {
+	if refusal != nil && w.handle != 0 {
+		w.respondToRelay(&wire.RelayedSignature{}, effects)
+	} else if refusal != nil {
 		w.connection.QueueRefusal(w.requestID, refusal, effects)
 	}
 	w.connection.account.waitingWriteBytes.Release(w.byteCount)
 }
 
 func (w writeWaiter) queueReply(result executedRequest, effects *Effects) error {
-	reply := &wire.WriteReply{Proof: result.block.Results.BuildRangeProof(result.index), Signature: result.block.Signature}
+	if w.handle != 0 {
+		return w.relaySignature(result, effects)
+	}
+	return w.queueClientReply(result, nil, effects)
+}
+
+func (w writeWaiter) queueClientReply(result executedRequest, relayed []*wire.RelayedSignature, effects *Effects) error {
+	reply := &wire.WriteReply{
+		Proof: result.block.Results.BuildRangeProof(result.index), Signature: result.block.Signature, RelayedSignatures: relayed,
+	}
 	return w.connection.queueBoundReply(result.block.Epoch, &wire.ReplicaMessage{RequestId: w.requestID, IsBusy: w.isBusy, Body: &wire.ReplicaMessage_WriteReply{WriteReply: reply}}, effects)
 }

@@ -56,6 +56,9 @@ func (n *Node) Read(reader *membership.Identity, query *wire.Query, sequence uin
 // GetExecutedSequence returns the highest sequence number that Read accepts. It is safe for concurrent use.
 func (n *Node) GetExecutedSequence() uint64 { return n.machine.GetExecutedSequence() }
 
+// GetPrimary returns the primary of the current view. It is safe for concurrent use.
+func (n *Node) GetPrimary() int { return int(n.primary.Load()) }
+
 // VerifyChain verifies a session's certificate chain. It is safe for concurrent use.
 func (n *Node) VerifyChain(chain *wire.CertificateChain, now time.Time, roles ...pki.Role) (*membership.Identity, error) {
 	if serving := n.serving.Load(); serving.Members.Version > serving.Epoch.Version {

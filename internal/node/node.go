@@ -87,6 +87,7 @@ type Node struct {
 	authenticatedRequests operation.RequestCache
 	// deferralAllowance is Core.GetDeferralAllowance at the last step, less what AdmitRequest has used since.
 	deferralAllowance atomic.Int64
+	primary           atomic.Int64
 }
 
 // HandleEvent takes one input. The caller calls TakeEffects after one or more events.
@@ -127,6 +128,7 @@ func (n *Node) advance() {
 	n.advanceTransfer()
 	n.core.Advance()
 	n.deferralAllowance.Store(int64(n.core.GetDeferralAllowance()))
+	n.primary.Store(int64(n.core.GetEpoch().GetPrimary(n.core.GetView())))
 	n.executeNextBatch()
 	n.persistNextCheckpoint()
 	n.sendStatuses()

@@ -83,6 +83,8 @@ func (n *scriptedNode) AdmitRequest(encoded []byte, _ func(*membership.Identity)
 
 func (n *scriptedNode) GetServingState() *node.ServingState { return n.serving.Load() }
 
+func (n *scriptedNode) GetPrimary() int { return 0 }
+
 func (n *scriptedNode) GetExecutedSequence() uint64 { return n.executedSequence.Load() }
 
 func (n *scriptedNode) Read(reader *membership.Identity, query *wire.Query, _ uint64, _ bool) (*wire.ReadAnswer, error) {

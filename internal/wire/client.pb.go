@@ -138,6 +138,7 @@ type ClientMessage struct {
 	//	*ClientMessage_CloseSession
 	//	*ClientMessage_Read
 	//	*ClientMessage_Write
+	//	*ClientMessage_RelayedWrite
 	//	*ClientMessage_Status
 	//	*ClientMessage_Ping
 	//	*ClientMessage_Subscribe
@@ -229,6 +230,15 @@ func (x *ClientMessage) GetWrite() []byte {
 	return nil
 }
 
+func (x *ClientMessage) GetRelayedWrite() *RelayedWrite {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_RelayedWrite); ok {
+			return x.RelayedWrite
+		}
+	}
+	return nil
+}
+
 func (x *ClientMessage) GetStatus() bool {
 	if x != nil {
 		if x, ok := x.Body.(*ClientMessage_Status); ok {
@@ -305,6 +315,10 @@ type ClientMessage_Write struct {
 	Write []byte `protobuf:"bytes,5,opt,name=write,proto3,oneof"`
 }
 
+type ClientMessage_RelayedWrite struct {
+	RelayedWrite *RelayedWrite `protobuf:"bytes,12,opt,name=relayed_write,json=relayedWrite,proto3,oneof"` // One write_reply with other members' signatures, or one Refusal.
+}
+
 type ClientMessage_Status struct {
 	Status bool `protobuf:"varint,6,opt,name=status,proto3,oneof"` // One status_report or Refusal.
 }
@@ -336,6 +350,8 @@ func (*ClientMessage_CloseSession) isClientMessage_Body() {}
 func (*ClientMessage_Read) isClientMessage_Body() {}
 
 func (*ClientMessage_Write) isClientMessage_Body() {}
+
+func (*ClientMessage_RelayedWrite) isClientMessage_Body() {}
 
 func (*ClientMessage_Status) isClientMessage_Body() {}
 
@@ -587,6 +603,136 @@ func (x *ReadFrame) GetIsKeyCheck() bool {
 	return false
 }
 
+// RelayedWrite is a request that the relay passes to the other members.
+type RelayedWrite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"` // An encoded Request.
+	RequestDigest []byte                 `protobuf:"bytes,2,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
+	Tickets       []byte                 `protobuf:"bytes,4,opt,name=tickets,proto3" json:"tickets,omitempty"` // From the host: a concatenation of wire.RelayTicket.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedWrite) Reset() {
+	*x = RelayedWrite{}
+	mi := &file_heptad_v1_client_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedWrite) ProtoMessage() {}
+
+func (x *RelayedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_client_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedWrite.ProtoReflect.Descriptor instead.
+func (*RelayedWrite) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RelayedWrite) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *RelayedWrite) GetRequestDigest() []byte {
+	if x != nil {
+		return x.RequestDigest
+	}
+	return nil
+}
+
+func (x *RelayedWrite) GetTickets() []byte {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
+// RelayedSignature is a member's EXECUTED signature for a host.
+type RelayedSignature struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Member          uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Signature       []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Mac             []byte                 `protobuf:"bytes,3,opt,name=mac,proto3" json:"mac,omitempty"`                                                // Covers the statement and the signature.
+	StatementDigest []byte                 `protobuf:"bytes,4,opt,name=statement_digest,json=statementDigest,proto3" json:"statement_digest,omitempty"` // Only for the relay.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RelayedSignature) Reset() {
+	*x = RelayedSignature{}
+	mi := &file_heptad_v1_client_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedSignature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedSignature) ProtoMessage() {}
+
+func (x *RelayedSignature) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_client_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedSignature.ProtoReflect.Descriptor instead.
+func (*RelayedSignature) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RelayedSignature) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *RelayedSignature) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *RelayedSignature) GetMac() []byte {
+	if x != nil {
+		return x.Mac
+	}
+	return nil
+}
+
+func (x *RelayedSignature) GetStatementDigest() []byte {
+	if x != nil {
+		return x.StatementDigest
+	}
+	return nil
+}
+
 // Read is one query of one session.
 type Read struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -602,7 +748,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_heptad_v1_client_proto_msgTypes[4]
+	mi := &file_heptad_v1_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +760,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[4]
+	mi := &file_heptad_v1_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +773,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Read) GetSession() uint32 {
@@ -674,7 +820,7 @@ type FrameAnswer struct {
 
 func (x *FrameAnswer) Reset() {
 	*x = FrameAnswer{}
-	mi := &file_heptad_v1_client_proto_msgTypes[5]
+	mi := &file_heptad_v1_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +832,7 @@ func (x *FrameAnswer) String() string {
 func (*FrameAnswer) ProtoMessage() {}
 
 func (x *FrameAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[5]
+	mi := &file_heptad_v1_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +845,7 @@ func (x *FrameAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FrameAnswer.ProtoReflect.Descriptor instead.
 func (*FrameAnswer) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FrameAnswer) GetMember() uint32 {
@@ -761,7 +907,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_heptad_v1_client_proto_msgTypes[6]
+	mi := &file_heptad_v1_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +919,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[6]
+	mi := &file_heptad_v1_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +932,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadReply) GetAnswers() []*FrameAnswer {
@@ -805,14 +951,15 @@ type RelayRequest struct {
 	Mac          []byte                 `protobuf:"bytes,4,opt,name=mac,proto3" json:"mac,omitempty"`
 	Frame        *ReadFrame             `protobuf:"bytes,5,opt,name=frame,proto3" json:"frame,omitempty"`
 	// The frame was cheap for the relay, so the member may answer it before it looks at the next request.
-	IsCheap       bool `protobuf:"varint,6,opt,name=is_cheap,json=isCheap,proto3" json:"is_cheap,omitempty"`
+	IsCheap       bool          `protobuf:"varint,6,opt,name=is_cheap,json=isCheap,proto3" json:"is_cheap,omitempty"`
+	Write         *RelayedWrite `protobuf:"bytes,7,opt,name=write,proto3" json:"write,omitempty"` // In place of frame.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_heptad_v1_client_proto_msgTypes[7]
+	mi := &file_heptad_v1_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +971,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[7]
+	mi := &file_heptad_v1_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +984,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RelayRequest) GetHandle() uint64 {
@@ -882,18 +1029,26 @@ func (x *RelayRequest) GetIsCheap() bool {
 	return false
 }
 
+func (x *RelayRequest) GetWrite() *RelayedWrite {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
 type RelayResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Handle        uint64                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
 	SendTimeNs    int64                  `protobuf:"varint,2,opt,name=send_time_ns,json=sendTimeNs,proto3" json:"send_time_ns,omitempty"`
-	Answer        *FrameAnswer           `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"` // Absent if the member declines.
+	Answer        *FrameAnswer           `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`       // Absent if the member declines.
+	Signature     *RelayedSignature      `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"` // Present for every write, and empty if the member declines.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayResponse) Reset() {
 	*x = RelayResponse{}
-	mi := &file_heptad_v1_client_proto_msgTypes[8]
+	mi := &file_heptad_v1_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1060,7 @@ func (x *RelayResponse) String() string {
 func (*RelayResponse) ProtoMessage() {}
 
 func (x *RelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[8]
+	mi := &file_heptad_v1_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1073,7 @@ func (x *RelayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
 func (*RelayResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RelayResponse) GetHandle() uint64 {
@@ -942,6 +1097,13 @@ func (x *RelayResponse) GetAnswer() *FrameAnswer {
 	return nil
 }
 
+func (x *RelayResponse) GetSignature() *RelayedSignature {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // WatchRead is a ChangesQuery of one session. A session that is not open gets CODE_NOT_ADMITTED.
 type WatchRead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -954,7 +1116,7 @@ type WatchRead struct {
 
 func (x *WatchRead) Reset() {
 	*x = WatchRead{}
-	mi := &file_heptad_v1_client_proto_msgTypes[9]
+	mi := &file_heptad_v1_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1128,7 @@ func (x *WatchRead) String() string {
 func (*WatchRead) ProtoMessage() {}
 
 func (x *WatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[9]
+	mi := &file_heptad_v1_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1141,7 @@ func (x *WatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRead.ProtoReflect.Descriptor instead.
 func (*WatchRead) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchRead) GetSession() uint32 {
@@ -1016,7 +1178,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_heptad_v1_client_proto_msgTypes[10]
+	mi := &file_heptad_v1_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1190,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[10]
+	mi := &file_heptad_v1_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1203,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Subscribe) GetSubscription() uint32 {
@@ -1076,7 +1238,7 @@ type Hints struct {
 
 func (x *Hints) Reset() {
 	*x = Hints{}
-	mi := &file_heptad_v1_client_proto_msgTypes[11]
+	mi := &file_heptad_v1_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1250,7 @@ func (x *Hints) String() string {
 func (*Hints) ProtoMessage() {}
 
 func (x *Hints) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[11]
+	mi := &file_heptad_v1_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1263,7 @@ func (x *Hints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hints.ProtoReflect.Descriptor instead.
 func (*Hints) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hints) GetSubscriptions() []uint32 {
@@ -1147,7 +1309,7 @@ type ReplicaMessage struct {
 
 func (x *ReplicaMessage) Reset() {
 	*x = ReplicaMessage{}
-	mi := &file_heptad_v1_client_proto_msgTypes[12]
+	mi := &file_heptad_v1_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1321,7 @@ func (x *ReplicaMessage) String() string {
 func (*ReplicaMessage) ProtoMessage() {}
 
 func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[12]
+	mi := &file_heptad_v1_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1334,7 @@ func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMessage.ProtoReflect.Descriptor instead.
 func (*ReplicaMessage) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaMessage) GetRequestId() uint64 {
@@ -1406,14 +1568,15 @@ type WriteReply struct {
 	Proof *RangeProof            `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The replica's EXECUTED signature, by its active key in the epoch that proof names. That epoch can
 	// be older than the key of the current binding.
-	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signature         []byte              `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	RelayedSignatures []*RelayedSignature `protobuf:"bytes,3,rep,name=relayed_signatures,json=relayedSignatures,proto3" json:"relayed_signatures,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_heptad_v1_client_proto_msgTypes[13]
+	mi := &file_heptad_v1_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1588,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[13]
+	mi := &file_heptad_v1_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1601,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteReply) GetProof() *RangeProof {
@@ -1455,6 +1618,13 @@ func (x *WriteReply) GetSignature() []byte {
 	return nil
 }
 
+func (x *WriteReply) GetRelayedSignatures() []*RelayedSignature {
+	if x != nil {
+		return x.RelayedSignatures
+	}
+	return nil
+}
+
 // Refusal is one replica's unsigned word. It never decides the outcome of a request (W5).
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1467,7 +1637,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_heptad_v1_client_proto_msgTypes[14]
+	mi := &file_heptad_v1_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1649,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[14]
+	mi := &file_heptad_v1_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1662,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Refusal) GetReason() RefusalReason {
@@ -1553,7 +1723,7 @@ type StatusReport struct {
 
 func (x *StatusReport) Reset() {
 	*x = StatusReport{}
-	mi := &file_heptad_v1_client_proto_msgTypes[15]
+	mi := &file_heptad_v1_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1735,7 @@ func (x *StatusReport) String() string {
 func (*StatusReport) ProtoMessage() {}
 
 func (x *StatusReport) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[15]
+	mi := &file_heptad_v1_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1748,7 @@ func (x *StatusReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReport.ProtoReflect.Descriptor instead.
 func (*StatusReport) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatusReport) GetEpoch() uint64 {
@@ -1764,7 +1934,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_heptad_v1_client_proto_msgTypes[16]
+	mi := &file_heptad_v1_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1946,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[16]
+	mi := &file_heptad_v1_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1959,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MemberReport) GetName() string {
@@ -1837,7 +2007,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_heptad_v1_client_proto_msgTypes[17]
+	mi := &file_heptad_v1_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +2019,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[17]
+	mi := &file_heptad_v1_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +2032,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{17}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Counter) GetName() string {
@@ -1883,14 +2053,15 @@ var File_heptad_v1_client_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_client_proto_rawDesc = "" +
 	"\n" +
-	"\x16heptad/v1/client.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x16heptad/v1/backup.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x14heptad/v1/peer.proto\x1a\x15heptad/v1/query.proto\x1a\x17heptad/v1/request.proto\"\xdf\x03\n" +
+	"\x16heptad/v1/client.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x16heptad/v1/backup.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x14heptad/v1/peer.proto\x1a\x15heptad/v1/query.proto\x1a\x17heptad/v1/request.proto\"\x9f\x04\n" +
 	"\rClientMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12;\n" +
 	"\fopen_session\x18\x02 \x01(\v2\x16.heptad.v1.OpenSessionH\x00R\vopenSession\x12%\n" +
 	"\rclose_session\x18\x03 \x01(\rH\x00R\fcloseSession\x12*\n" +
 	"\x04read\x18\x04 \x01(\v2\x14.heptad.v1.ReadFrameH\x00R\x04read\x12\x16\n" +
-	"\x05write\x18\x05 \x01(\fH\x00R\x05write\x12\x18\n" +
+	"\x05write\x18\x05 \x01(\fH\x00R\x05write\x12>\n" +
+	"\rrelayed_write\x18\f \x01(\v2\x17.heptad.v1.RelayedWriteH\x00R\frelayedWrite\x12\x18\n" +
 	"\x06status\x18\x06 \x01(\bH\x00R\x06status\x12\x14\n" +
 	"\x04ping\x18\a \x01(\bH\x00R\x04ping\x124\n" +
 	"\tsubscribe\x18\n" +
@@ -1919,7 +2090,16 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x10includes_results\x18\x05 \x01(\bR\x0fincludesResults\x12\x18\n" +
 	"\atickets\x18\x06 \x01(\fR\atickets\x12 \n" +
 	"\fis_key_check\x18\a \x01(\bR\n" +
-	"isKeyCheck\"\xaa\x01\n" +
+	"isKeyCheck\"i\n" +
+	"\fRelayedWrite\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\x12%\n" +
+	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x18\n" +
+	"\atickets\x18\x04 \x01(\fR\atickets\"\x85\x01\n" +
+	"\x10RelayedSignature\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x10\n" +
+	"\x03mac\x18\x03 \x01(\fR\x03mac\x12)\n" +
+	"\x10statement_digest\x18\x04 \x01(\fR\x0fstatementDigest\"\xaa\x01\n" +
 	"\x04Read\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12&\n" +
 	"\x05query\x18\x02 \x01(\v2\x10.heptad.v1.QueryR\x05query\x125\n" +
@@ -1937,7 +2117,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\aresults\x18\x06 \x01(\fR\aresults\x12\x10\n" +
 	"\x03mac\x18\a \x01(\fR\x03mac\"=\n" +
 	"\tReadReply\x120\n" +
-	"\aanswers\x18\x01 \x03(\v2\x16.heptad.v1.FrameAnswerR\aanswers\"\xc6\x01\n" +
+	"\aanswers\x18\x01 \x03(\v2\x16.heptad.v1.FrameAnswerR\aanswers\"\xf5\x01\n" +
 	"\fRelayRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12 \n" +
 	"\fsend_time_ns\x18\x02 \x01(\x03R\n" +
@@ -1945,12 +2125,14 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\rconnection_id\x18\x03 \x01(\x06R\fconnectionId\x12\x10\n" +
 	"\x03mac\x18\x04 \x01(\fR\x03mac\x12*\n" +
 	"\x05frame\x18\x05 \x01(\v2\x14.heptad.v1.ReadFrameR\x05frame\x12\x19\n" +
-	"\bis_cheap\x18\x06 \x01(\bR\aisCheap\"y\n" +
+	"\bis_cheap\x18\x06 \x01(\bR\aisCheap\x12-\n" +
+	"\x05write\x18\a \x01(\v2\x17.heptad.v1.RelayedWriteR\x05write\"\xb4\x01\n" +
 	"\rRelayResponse\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12 \n" +
 	"\fsend_time_ns\x18\x02 \x01(\x03R\n" +
 	"sendTimeNs\x12.\n" +
-	"\x06answer\x18\x03 \x01(\v2\x16.heptad.v1.FrameAnswerR\x06answer\"v\n" +
+	"\x06answer\x18\x03 \x01(\v2\x16.heptad.v1.FrameAnswerR\x06answer\x129\n" +
+	"\tsignature\x18\x04 \x01(\v2\x1b.heptad.v1.RelayedSignatureR\tsignature\"v\n" +
 	"\tWatchRead\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12\"\n" +
 	"\rkey_or_prefix\x18\x02 \x01(\tR\vkeyOrPrefix\x12+\n" +
@@ -1984,11 +2166,12 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"audit_page\x18( \x01(\v2\x14.heptad.v1.AuditPageH\x00R\tauditPage\x12K\n" +
 	"\x12member_list_update\x18\x0e \x01(\v2\x1b.heptad.v1.MemberListUpdateH\x00R\x10memberListUpdate\x12\x17\n" +
 	"\ais_busy\x18\v \x01(\bR\x06isBusyB\x06\n" +
-	"\x04body\"W\n" +
+	"\x04body\"\xa3\x01\n" +
 	"\n" +
 	"WriteReply\x12+\n" +
 	"\x05proof\x18\x01 \x01(\v2\x15.heptad.v1.RangeProofR\x05proof\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"t\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12J\n" +
+	"\x12relayed_signatures\x18\x03 \x03(\v2\x1b.heptad.v1.RelayedSignatureR\x11relayedSignatures\"t\n" +
 	"\aRefusal\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.heptad.v1.RefusalReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1f\n" +
@@ -2064,75 +2247,81 @@ func file_heptad_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_heptad_v1_client_proto_goTypes = []any{
 	(RefusalReason)(0),        // 0: heptad.v1.RefusalReason
 	(*ClientMessage)(nil),     // 1: heptad.v1.ClientMessage
 	(*OpenSession)(nil),       // 2: heptad.v1.OpenSession
 	(*HostProof)(nil),         // 3: heptad.v1.HostProof
 	(*ReadFrame)(nil),         // 4: heptad.v1.ReadFrame
-	(*Read)(nil),              // 5: heptad.v1.Read
-	(*FrameAnswer)(nil),       // 6: heptad.v1.FrameAnswer
-	(*ReadReply)(nil),         // 7: heptad.v1.ReadReply
-	(*RelayRequest)(nil),      // 8: heptad.v1.RelayRequest
-	(*RelayResponse)(nil),     // 9: heptad.v1.RelayResponse
-	(*WatchRead)(nil),         // 10: heptad.v1.WatchRead
-	(*Subscribe)(nil),         // 11: heptad.v1.Subscribe
-	(*Hints)(nil),             // 12: heptad.v1.Hints
-	(*ReplicaMessage)(nil),    // 13: heptad.v1.ReplicaMessage
-	(*WriteReply)(nil),        // 14: heptad.v1.WriteReply
-	(*Refusal)(nil),           // 15: heptad.v1.Refusal
-	(*StatusReport)(nil),      // 16: heptad.v1.StatusReport
-	(*MemberReport)(nil),      // 17: heptad.v1.MemberReport
-	(*Counter)(nil),           // 18: heptad.v1.Counter
-	(*BackupFetch)(nil),       // 19: heptad.v1.BackupFetch
-	(*AuditFetch)(nil),        // 20: heptad.v1.AuditFetch
-	(*CertificateChain)(nil),  // 21: heptad.v1.CertificateChain
-	(*Query)(nil),             // 22: heptad.v1.Query
-	(*ChangeCursor)(nil),      // 23: heptad.v1.ChangeCursor
-	(*Binding)(nil),           // 24: heptad.v1.Binding
-	(*BackupPart)(nil),        // 25: heptad.v1.BackupPart
-	(*AuditPage)(nil),         // 26: heptad.v1.AuditPage
-	(*MemberListUpdate)(nil),  // 27: heptad.v1.MemberListUpdate
-	(*RangeProof)(nil),        // 28: heptad.v1.RangeProof
-	(*EquivocationProof)(nil), // 29: heptad.v1.EquivocationProof
-	(*MemberKeys)(nil),        // 30: heptad.v1.MemberKeys
+	(*RelayedWrite)(nil),      // 5: heptad.v1.RelayedWrite
+	(*RelayedSignature)(nil),  // 6: heptad.v1.RelayedSignature
+	(*Read)(nil),              // 7: heptad.v1.Read
+	(*FrameAnswer)(nil),       // 8: heptad.v1.FrameAnswer
+	(*ReadReply)(nil),         // 9: heptad.v1.ReadReply
+	(*RelayRequest)(nil),      // 10: heptad.v1.RelayRequest
+	(*RelayResponse)(nil),     // 11: heptad.v1.RelayResponse
+	(*WatchRead)(nil),         // 12: heptad.v1.WatchRead
+	(*Subscribe)(nil),         // 13: heptad.v1.Subscribe
+	(*Hints)(nil),             // 14: heptad.v1.Hints
+	(*ReplicaMessage)(nil),    // 15: heptad.v1.ReplicaMessage
+	(*WriteReply)(nil),        // 16: heptad.v1.WriteReply
+	(*Refusal)(nil),           // 17: heptad.v1.Refusal
+	(*StatusReport)(nil),      // 18: heptad.v1.StatusReport
+	(*MemberReport)(nil),      // 19: heptad.v1.MemberReport
+	(*Counter)(nil),           // 20: heptad.v1.Counter
+	(*BackupFetch)(nil),       // 21: heptad.v1.BackupFetch
+	(*AuditFetch)(nil),        // 22: heptad.v1.AuditFetch
+	(*CertificateChain)(nil),  // 23: heptad.v1.CertificateChain
+	(*Query)(nil),             // 24: heptad.v1.Query
+	(*ChangeCursor)(nil),      // 25: heptad.v1.ChangeCursor
+	(*Binding)(nil),           // 26: heptad.v1.Binding
+	(*BackupPart)(nil),        // 27: heptad.v1.BackupPart
+	(*AuditPage)(nil),         // 28: heptad.v1.AuditPage
+	(*MemberListUpdate)(nil),  // 29: heptad.v1.MemberListUpdate
+	(*RangeProof)(nil),        // 30: heptad.v1.RangeProof
+	(*EquivocationProof)(nil), // 31: heptad.v1.EquivocationProof
+	(*MemberKeys)(nil),        // 32: heptad.v1.MemberKeys
 }
 var file_heptad_v1_client_proto_depIdxs = []int32{
 	2,  // 0: heptad.v1.ClientMessage.open_session:type_name -> heptad.v1.OpenSession
 	4,  // 1: heptad.v1.ClientMessage.read:type_name -> heptad.v1.ReadFrame
-	11, // 2: heptad.v1.ClientMessage.subscribe:type_name -> heptad.v1.Subscribe
-	19, // 3: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
-	20, // 4: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
-	21, // 5: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
-	3,  // 6: heptad.v1.OpenSession.host:type_name -> heptad.v1.HostProof
-	22, // 7: heptad.v1.Read.query:type_name -> heptad.v1.Query
-	10, // 8: heptad.v1.Read.watch_reads:type_name -> heptad.v1.WatchRead
-	6,  // 9: heptad.v1.ReadReply.answers:type_name -> heptad.v1.FrameAnswer
-	4,  // 10: heptad.v1.RelayRequest.frame:type_name -> heptad.v1.ReadFrame
-	6,  // 11: heptad.v1.RelayResponse.answer:type_name -> heptad.v1.FrameAnswer
-	23, // 12: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
-	24, // 13: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
-	24, // 14: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
-	7,  // 15: heptad.v1.ReplicaMessage.read_reply:type_name -> heptad.v1.ReadReply
-	14, // 16: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
-	15, // 17: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
-	16, // 18: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
-	12, // 19: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
-	25, // 20: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
-	26, // 21: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
-	27, // 22: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
-	28, // 23: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
-	0,  // 24: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
-	17, // 25: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
-	18, // 26: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
-	29, // 27: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
-	30, // 28: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	5,  // 2: heptad.v1.ClientMessage.relayed_write:type_name -> heptad.v1.RelayedWrite
+	13, // 3: heptad.v1.ClientMessage.subscribe:type_name -> heptad.v1.Subscribe
+	21, // 4: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
+	22, // 5: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
+	23, // 6: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
+	3,  // 7: heptad.v1.OpenSession.host:type_name -> heptad.v1.HostProof
+	24, // 8: heptad.v1.Read.query:type_name -> heptad.v1.Query
+	12, // 9: heptad.v1.Read.watch_reads:type_name -> heptad.v1.WatchRead
+	8,  // 10: heptad.v1.ReadReply.answers:type_name -> heptad.v1.FrameAnswer
+	4,  // 11: heptad.v1.RelayRequest.frame:type_name -> heptad.v1.ReadFrame
+	5,  // 12: heptad.v1.RelayRequest.write:type_name -> heptad.v1.RelayedWrite
+	8,  // 13: heptad.v1.RelayResponse.answer:type_name -> heptad.v1.FrameAnswer
+	6,  // 14: heptad.v1.RelayResponse.signature:type_name -> heptad.v1.RelayedSignature
+	25, // 15: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
+	26, // 16: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
+	26, // 17: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
+	9,  // 18: heptad.v1.ReplicaMessage.read_reply:type_name -> heptad.v1.ReadReply
+	16, // 19: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
+	17, // 20: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
+	18, // 21: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
+	14, // 22: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
+	27, // 23: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
+	28, // 24: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
+	29, // 25: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
+	30, // 26: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
+	6,  // 27: heptad.v1.WriteReply.relayed_signatures:type_name -> heptad.v1.RelayedSignature
+	0,  // 28: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
+	19, // 29: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
+	20, // 30: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
+	31, // 31: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
+	32, // 32: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_client_proto_init() }
@@ -2152,6 +2341,7 @@ func file_heptad_v1_client_proto_init() {
 		(*ClientMessage_CloseSession)(nil),
 		(*ClientMessage_Read)(nil),
 		(*ClientMessage_Write)(nil),
+		(*ClientMessage_RelayedWrite)(nil),
 		(*ClientMessage_Status)(nil),
 		(*ClientMessage_Ping)(nil),
 		(*ClientMessage_Subscribe)(nil),
@@ -2159,7 +2349,7 @@ func file_heptad_v1_client_proto_init() {
 		(*ClientMessage_BackupFetch)(nil),
 		(*ClientMessage_AuditFetch)(nil),
 	}
-	file_heptad_v1_client_proto_msgTypes[12].OneofWrappers = []any{
+	file_heptad_v1_client_proto_msgTypes[14].OneofWrappers = []any{
 		(*ReplicaMessage_Binding)(nil),
 		(*ReplicaMessage_NextBinding)(nil),
 		(*ReplicaMessage_Epoch)(nil),
@@ -2180,7 +2370,7 @@ func file_heptad_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_client_proto_rawDesc), len(file_heptad_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
