@@ -192,7 +192,7 @@ func (a *writeAttempt) handleReply(h *Host, l *link, message *wire.ReplicaMessag
 	if err != nil {
 		a.recordFailure(l.member, getRefusal(err))
 	} else {
-		l.lastErr = nil
+		l.lastErr, h.writeRelay.primary = nil, int(min(reply.GetPrimary(), wire.MaxMemberCount))
 		rejected, err := a.collector.HandleReply(l.member, l.conn.findEpoch(reply.GetProof().GetExecuted().GetEpochDigest()), reply)
 		h.recordRejection(h.links[rejected], err)
 		if a.replied.Add(l.member); message.IsBusy {

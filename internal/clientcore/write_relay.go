@@ -16,6 +16,8 @@ const (
 )
 
 type writeRelayState struct {
+	// primary is the hint of the latest reply.
+	primary int
 	latency time.Duration
 	// After a relay has failed, the host sends its writes to every member until directTime.
 	directTime time.Time
@@ -44,6 +46,9 @@ func (h *Host) relayAttempt(attempt *writeAttempt) quorum.MemberSet {
 	}
 	var buffer [wire.MaxMemberCount]int
 	relay := h.rankMembers(smallReads, buffer[:0])[0]
+	if open.Has(state.primary) && h.links[state.primary].roundTrip <= h.links[relay].roundTrip+relayTolerance {
+		relay = state.primary
+	}
 	if !open.Has(relay) {
 		return 0
 	}

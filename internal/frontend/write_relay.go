@@ -38,7 +38,8 @@ func (c *Connection) relayWrite(client writeWaiter, message *wire.RelayedWrite, 
 	if !c.account.waitingWriteBytes.Acquire(client.byteCount) {
 		return errTooManyPending
 	}
-	primary, whole := s.node.GetPrimary(), &wire.RelayedWrite{Request: message.Request, RequestDigest: message.RequestDigest}
+	primary, encodingDigest := s.node.GetPrimary(), channel.ComputeRelayedDigest(message.Request)
+	whole, digests := &wire.RelayedWrite{Request: message.Request, RequestDigest: message.RequestDigest}, &wire.RelayedWrite{RequestDigest: message.RequestDigest, EncodingDigest: encodingDigest[:]}
 	write := &relayedWrite{client: client, pending: 1 << s.config.Self, signatures: make([]*wire.RelayedSignature, 0, len(message.Tickets)/wire.RelayTicketSize)}
 	state.mutex.Lock()
 	state.lastWriteHandle++
@@ -51,18 +52,33 @@ func (c *Connection) relayWrite(client writeWaiter, message *wire.RelayedWrite, 
 		}
 		write.pending.Add(member)
 		request.ConnectionId, request.Mac, request.Write = wire.DecodeRelayTicket(ticket).ConnectionID, ticket[wire.RelayTicketSize-wire.RelayMACSize:], whole
+		if member != primary {
+			request.Write = digests
+		}
 		switch link := state.links[member]; {
 		case member == primary:
 			effects.queueMessage(link, request)
 		case link.Queue(request) != nil:
 			link.Close()
-		default:
+		case primary != s.config.Self:
 			effects.lateSenders = append(effects.lateSenders, link)
 		}
 	}
 	state.mutex.Unlock()
 	(&ticketJob{waiter: writeWaiter{connection: c, handle: request.Handle}, request: message.Request}).run(effects)
 	return nil
+}
+
+// FlushWriteTickets follows each proposal, so that the tickets of a block share one write per member.
+func (s *Server) FlushWriteTickets() {
+	s.relay.mutex.Lock()
+	links, hasWrites := s.relay.links, len(s.relay.writes) > 0
+	s.relay.mutex.Unlock()
+	for _, link := range links {
+		if link != nil && hasWrites {
+			link.Flush()
+		}
+	}
 }
 
 // ticketJob admits a request that came with a ticket.
@@ -88,10 +104,18 @@ func (s *Server) handleWriteTicket(relayChannel Sender, request *wire.RelayReque
 	s.connectionMutex.RUnlock()
 	waiter, encoded := writeWaiter{connection: c, handle: request.Handle, relayChannel: relayChannel}, request.Write.Request
 	requestDigest, _ := wire.ParseDigest(request.Write.RequestDigest) // A malformed digest fails the MAC.
+	var encodingDigest wire.Digest
+	if copy(encodingDigest[:], request.Write.EncodingDigest); len(encoded) > 0 {
+		encodingDigest = channel.ComputeRelayedDigest(encoded)
+	}
 	switch byteCount := len(encoded) + pendingOverheadBytes; {
 	case c == nil || request.Handle == 0:
-	case !channel.IsSameMAC(c.relayKey.ComputeWriteTicketMAC(requestDigest, channel.ComputeRelayedDigest(encoded)), request.Mac):
+	case !channel.IsSameMAC(c.relayKey.ComputeWriteTicketMAC(requestDigest, encodingDigest), request.Mac):
 		s.Counters.InvalidTicketCount.Add(1)
+	case len(encoded) == 0:
+		if s.waitForDigest(waiter, requestDigest, effects) {
+			return
+		}
 	case c.account.pendingBytes.Acquire(byteCount):
 		inlineEffects := effects
 		if len(encoded) > maxInlineWriteBytes {
@@ -101,6 +125,28 @@ func (s *Server) handleWriteTicket(relayChannel Sender, request *wire.RelayReque
 		return
 	}
 	waiter.respondToRelay(&wire.RelayedSignature{}, effects)
+}
+
+// waitForDigest waits for a request that this replica gets only in a proposal. It returns false without a response.
+func (s *Server) waitForDigest(waiter writeWaiter, digest wire.Digest, effects *Effects) bool {
+	t, c := &s.writes, waiter.connection
+	waiter.deadline, waiter.byteCount = effects.Now.Add(writeWaitTimeout), pendingOverheadBytes
+	if !c.account.waitingWriteBytes.Acquire(waiter.byteCount) {
+		return false
+	}
+	t.mutex.Lock()
+	result, isExecuted := t.recent.find(digest)
+	isRepeated := slices.ContainsFunc(t.waiters[digest], func(other writeWaiter) bool { return other.connection == c && other.handle != 0 })
+	if !isExecuted && !isRepeated {
+		t.waiters[digest] = append(t.waiters[digest], waiter)
+	}
+	t.mutex.Unlock()
+	if isExecuted {
+		waiter.finish(waiter.queueReply(result, effects), effects)
+	} else if isRepeated {
+		waiter.finish(errTicketUsed, effects)
+	}
+	return true
 }
 
 // relaySignature returns an error if the relay has no response yet.

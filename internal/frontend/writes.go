@@ -202,7 +202,7 @@ func (w writeWaiter) queueReply(result executedRequest, effects *Effects) error 
 
 func (w writeWaiter) queueClientReply(result executedRequest, relayed []*wire.RelayedSignature, effects *Effects) error {
 	reply := &wire.WriteReply{
-		Proof: result.block.Results.BuildRangeProof(result.index), Signature: result.block.Signature, RelayedSignatures: relayed,
+		Proof: result.block.Results.BuildRangeProof(result.index), Signature: result.block.Signature, RelayedSignatures: relayed, Primary: uint32(w.connection.server.node.GetPrimary()),
 	}
 	return w.connection.queueBoundReply(result.block.Epoch, &wire.ReplicaMessage{RequestId: w.requestID, IsBusy: w.isBusy, Body: &wire.ReplicaMessage_WriteReply{WriteReply: reply}}, effects)
 }

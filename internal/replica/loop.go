@@ -3,8 +3,10 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/consensus"
 	"github.com/rivenmoor/heptad/internal/node"
 )
 
@@ -60,6 +62,9 @@ func (r *replica) applyEffects(effects *node.Effects) {
 		r.frontend.HandleReadStateChange(time.Now())
 	}
 	r.links.sendMessages(effects.Messages)
+	if slices.ContainsFunc(effects.Messages, func(sent consensus.Envelope) bool { return sent.Message.GetProposal() != nil }) {
+		r.frontend.FlushWriteTickets()
+	}
 
 	if effects.Position != nil {
 		r.position.Store(effects.Position)

@@ -605,12 +605,13 @@ func (x *ReadFrame) GetIsKeyCheck() bool {
 
 // RelayedWrite is a request that the relay passes to the other members.
 type RelayedWrite struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"` // An encoded Request.
-	RequestDigest []byte                 `protobuf:"bytes,2,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
-	Tickets       []byte                 `protobuf:"bytes,4,opt,name=tickets,proto3" json:"tickets,omitempty"` // From the host: a concatenation of wire.RelayTicket.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Request        []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"` // An encoded Request. A relay omits it for a member that will get it in a proposal.
+	RequestDigest  []byte                 `protobuf:"bytes,2,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
+	EncodingDigest []byte                 `protobuf:"bytes,3,opt,name=encoding_digest,json=encodingDigest,proto3" json:"encoding_digest,omitempty"` // Of request, if that is omitted.
+	Tickets        []byte                 `protobuf:"bytes,4,opt,name=tickets,proto3" json:"tickets,omitempty"`                                     // From the host: a concatenation of wire.RelayTicket.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RelayedWrite) Reset() {
@@ -653,6 +654,13 @@ func (x *RelayedWrite) GetRequest() []byte {
 func (x *RelayedWrite) GetRequestDigest() []byte {
 	if x != nil {
 		return x.RequestDigest
+	}
+	return nil
+}
+
+func (x *RelayedWrite) GetEncodingDigest() []byte {
+	if x != nil {
+		return x.EncodingDigest
 	}
 	return nil
 }
@@ -1570,6 +1578,7 @@ type WriteReply struct {
 	// be older than the key of the current binding.
 	Signature         []byte              `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	RelayedSignatures []*RelayedSignature `protobuf:"bytes,3,rep,name=relayed_signatures,json=relayedSignatures,proto3" json:"relayed_signatures,omitempty"`
+	Primary           uint32              `protobuf:"varint,4,opt,name=primary,proto3" json:"primary,omitempty"` // A hint for the choice of a relay.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1623,6 +1632,13 @@ func (x *WriteReply) GetRelayedSignatures() []*RelayedSignature {
 		return x.RelayedSignatures
 	}
 	return nil
+}
+
+func (x *WriteReply) GetPrimary() uint32 {
+	if x != nil {
+		return x.Primary
+	}
+	return 0
 }
 
 // Refusal is one replica's unsigned word. It never decides the outcome of a request (W5).
@@ -2090,10 +2106,11 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x10includes_results\x18\x05 \x01(\bR\x0fincludesResults\x12\x18\n" +
 	"\atickets\x18\x06 \x01(\fR\atickets\x12 \n" +
 	"\fis_key_check\x18\a \x01(\bR\n" +
-	"isKeyCheck\"i\n" +
+	"isKeyCheck\"\x92\x01\n" +
 	"\fRelayedWrite\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12%\n" +
-	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12\x18\n" +
+	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\x12'\n" +
+	"\x0fencoding_digest\x18\x03 \x01(\fR\x0eencodingDigest\x12\x18\n" +
 	"\atickets\x18\x04 \x01(\fR\atickets\"\x85\x01\n" +
 	"\x10RelayedSignature\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
@@ -2166,12 +2183,13 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"audit_page\x18( \x01(\v2\x14.heptad.v1.AuditPageH\x00R\tauditPage\x12K\n" +
 	"\x12member_list_update\x18\x0e \x01(\v2\x1b.heptad.v1.MemberListUpdateH\x00R\x10memberListUpdate\x12\x17\n" +
 	"\ais_busy\x18\v \x01(\bR\x06isBusyB\x06\n" +
-	"\x04body\"\xa3\x01\n" +
+	"\x04body\"\xbd\x01\n" +
 	"\n" +
 	"WriteReply\x12+\n" +
 	"\x05proof\x18\x01 \x01(\v2\x15.heptad.v1.RangeProofR\x05proof\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12J\n" +
-	"\x12relayed_signatures\x18\x03 \x03(\v2\x1b.heptad.v1.RelayedSignatureR\x11relayedSignatures\"t\n" +
+	"\x12relayed_signatures\x18\x03 \x03(\v2\x1b.heptad.v1.RelayedSignatureR\x11relayedSignatures\x12\x18\n" +
+	"\aprimary\x18\x04 \x01(\rR\aprimary\"t\n" +
 	"\aRefusal\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.heptad.v1.RefusalReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1f\n" +

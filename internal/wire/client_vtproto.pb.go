@@ -250,6 +250,11 @@ func (m *RelayedWrite) CloneVT() *RelayedWrite {
 		copy(tmpBytes, rhs)
 		r.RequestDigest = tmpBytes
 	}
+	if rhs := m.EncodingDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EncodingDigest = tmpBytes
+	}
 	if rhs := m.Tickets; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -653,6 +658,7 @@ func (m *WriteReply) CloneVT() *WriteReply {
 	}
 	r := new(WriteReply)
 	r.Proof = m.Proof.CloneVT()
+	r.Primary = m.Primary
 	if rhs := m.Signature; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1165,6 +1171,9 @@ func (this *RelayedWrite) EqualVT(that *RelayedWrite) bool {
 		return false
 	}
 	if string(this.RequestDigest) != string(that.RequestDigest) {
+		return false
+	}
+	if string(this.EncodingDigest) != string(that.EncodingDigest) {
 		return false
 	}
 	if string(this.Tickets) != string(that.Tickets) {
@@ -1832,6 +1841,9 @@ func (this *WriteReply) EqualVT(that *WriteReply) bool {
 				return false
 			}
 		}
+	}
+	if this.Primary != that.Primary {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2538,6 +2550,13 @@ func (m *RelayedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tickets)))
 		i--
 		dAtA[i] = 0x22
+	}
+	if len(m.EncodingDigest) > 0 {
+		i -= len(m.EncodingDigest)
+		copy(dAtA[i:], m.EncodingDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EncodingDigest)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if len(m.RequestDigest) > 0 {
 		i -= len(m.RequestDigest)
@@ -3456,6 +3475,11 @@ func (m *WriteReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Primary != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Primary))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.RelayedSignatures) > 0 {
 		for iNdEx := len(m.RelayedSignatures) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RelayedSignatures[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4131,6 +4155,10 @@ func (m *RelayedWrite) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.EncodingDigest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	l = len(m.Tickets)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4552,6 +4580,9 @@ func (m *WriteReply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Primary != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Primary))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5821,6 +5852,40 @@ func (m *RelayedWrite) UnmarshalVT(dAtA []byte) error {
 			m.RequestDigest = append(m.RequestDigest[:0], dAtA[iNdEx:postIndex]...)
 			if m.RequestDigest == nil {
 				m.RequestDigest = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EncodingDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EncodingDigest = append(m.EncodingDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.EncodingDigest == nil {
+				m.EncodingDigest = []byte{}
 			}
 			iNdEx = postIndex
 		case 4:
@@ -8122,6 +8187,25 @@ func (m *WriteReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Primary", wireType)
+			}
+			m.Primary = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Primary |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10208,6 +10292,37 @@ func (m *RelayedWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RequestDigest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EncodingDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EncodingDigest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
@@ -12481,6 +12596,25 @@ func (m *WriteReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Primary", wireType)
+			}
+			m.Primary = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Primary |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
