@@ -124,6 +124,7 @@ type Host struct {
 	lastRequestID uint64
 	lastEpoch     *membership.Epoch // Lets all connections share one decoded record.
 	budget        retryBudget
+	credits       creditState
 
 	lastSessionNumber uint32
 	// lastSession proves a new connection, which a replica would close without one.

@@ -26,12 +26,9 @@ const (
 	// A window holds one frame per frameSpacing of the round trip, up to maxWindow.
 	frameSpacing = 2 * time.Millisecond
 	maxWindow    = 32
-	// A frame that takes congestionDelay longer than the network needs has waited in a queue.
-	congestionDelay = 20 * time.Millisecond
+	// The replies to maxBulkWindow frames fit the replica's send queue.
+	maxBulkWindow = 4
 )
-
-// spareFrames widens a window while its frames are fast, so that a light load never waits.
-var spareFrames = [laneKindCount]int{smallReads: 1, bulkReads: 3, keyChecks: 1, commands: 3, companyWrites: 3}
 
 // getSizeClass returns the lane of reads whose selector and frame numbers a lane of reads uses.
 func (k laneKind) getSizeClass() laneKind {
@@ -82,8 +79,9 @@ type lane struct {
 	queue operationFlow
 	// outstandingCount covers the operations that wait and those in frames.
 	outstandingCount, queuedCount, frameCount int
-	isCongested                               bool
-	overload                                  overloadDetector
+	// sendTime is that of the latest frame.
+	sendTime time.Time
+	overload overloadDetector
 
 	// retries wait for the budget. While isBlocked, so does the whole lane.
 	retries   []*Operation
@@ -169,12 +167,9 @@ func (o *Operation) takeOperation(byteCount int) {
 }
 
 func (h *Host) getWindow(current *lane) int {
-	window := 1 + int(h.roundTrip/frameSpacing)
-	if !current.isCongested {
-		window += spareFrames[current.kind]
-	}
-	if current.kind == bulkReads { // Their replies must fit the replica's send queue.
-		return min(window, 1+spareFrames[bulkReads])
+	window := h.getCreditCount(current) + int(h.roundTrip/frameSpacing)
+	if current.kind == bulkReads {
+		return min(window, maxBulkWindow)
 	}
 	return min(window, maxWindow)
 }
@@ -194,7 +189,7 @@ func (h *Host) dispatchLane(current *lane) {
 	for !current.isBlocked && current.frameCount < h.getWindow(current) {
 		// A second peek could find the operation abandoned, and leave the frame empty.
 		first := h.peekOperation(current)
-		if first == nil {
+		if first == nil || !h.isCreditValid(current) {
 			return
 		}
 		if current.kind >= commands {
@@ -203,7 +198,7 @@ func (h *Host) dispatchLane(current *lane) {
 			return
 		}
 		current.frameCount++
-		current.overload.blockTime = h.now
+		current.sendTime, current.overload.blockTime = h.now, h.now
 	}
 }
 
@@ -211,7 +206,7 @@ func (h *Host) dispatchLane(current *lane) {
 func (h *Host) recordFrame(current *lane, sendTime, startTime time.Time, isFull, isBusy bool) {
 	// A write takes up to four round trips.
 	floor := 4 * h.roundTrip
-	current.isCongested, current.isBlocked, current.isProbing = h.now.Sub(sendTime) > floor+congestionDelay, false, false
+	current.isBlocked, current.isProbing = false, false
 	current.overload.recordFrame(h.now, h.now.Sub(sendTime)-floor, h.now.Sub(startTime)-floor, isFull, isBusy, current.outstandingCount)
 	h.budget.recordSuccess()
 	current.overload.countNetworkFrame()

@@ -93,6 +93,8 @@ type link struct {
 	roundTrip time.Duration
 	// ticketTime, while it lies ahead, keeps the member out of relayed frames.
 	ticketTime time.Time
+	// creditCount is the member's latest grant, or zero.
+	creditCount int
 	// lastErr is the member's last failure, for error messages.
 	lastErr  error
 	counters MemberCounters

@@ -129,6 +129,9 @@ func (f *readFrame) handleReply(h *Host, l *link, message *wire.ReplicaMessage, 
 		h.recordRoundTrip(l, h.now.Sub(f.sendTime))
 		f.selector.RecordLatency(h.now, l.member, h.now.Sub(f.sendTime))
 	}
+	if err == nil {
+		h.recordCredits(l, message, f.relay != noRelay)
+	}
 	if f.relay != noRelay {
 		h.handleRelayedAnswers(f, l, answers)
 		return
@@ -397,7 +400,7 @@ func (h *Host) advanceReadFrames() {
 		}
 	}
 	state.frames = slices.DeleteFunc(state.frames, func(frame *readFrame) bool {
-		if frame.isOver && len(state.spareFrames) <= spareFrames[smallReads] {
+		if frame.isOver && len(state.spareFrames) <= h.credits.readCount {
 			clear(frame.reads)
 			frame.round.ReadTally.Start(h.members, 0) // Drops the answers.
 			state.spareFrames = append(state.spareFrames, frame)
@@ -412,7 +415,7 @@ func (h *Host) replaceRelay(frame *readFrame) {
 	h.countLateMembers(1 << frame.relay)
 	frame.selector.RecordLatency(h.now, frame.relay, h.now.Sub(frame.sendTime))
 	frame.selector.Penalize(h.now, frame.relay)
-	frame.lane.isCongested, frame.lane.isProbing = true, true
+	h.credits.readCount, frame.lane.isProbing = 1, true
 	h.releaseReads(frame, func(o *Operation) {
 		h.statistics.WidenedReadCount++
 		o.returnToQueue()

@@ -191,6 +191,7 @@ func (a *writeAttempt) handleReply(h *Host, l *link, message *wire.ReplicaMessag
 		a.recordFailure(l.member, getRefusal(err))
 	} else {
 		l.lastErr = nil
+		h.recordCredits(l, message, false)
 		rejected, err := a.collector.HandleReply(l.member, l.conn.findEpoch(reply.GetProof().GetExecuted().GetEpochDigest()), reply)
 		h.recordRejection(h.links[rejected], err)
 		if a.replied.Add(l.member); message.IsBusy {

@@ -187,7 +187,7 @@ func (j *messageJob) handleBody(effects *Effects) error {
 	c, requestID, isBusy := j.connection, j.message.RequestId, effects.Now.Sub(j.arrivalTime) > busyDelay
 	switch body := j.message.Body.(type) {
 	case *wire.ClientMessage_Read:
-		frame := &frameJob{connection: c, frame: body.Read, requestID: requestID, isBusy: isBusy, byteCount: j.byteCount}
+		frame := &frameJob{connection: c, frame: body.Read, requestID: requestID, isBusy: isBusy, arrivalTime: j.arrivalTime, byteCount: j.byteCount}
 		j.byteCount = 0
 		frame.start(effects)
 	case *wire.ClientMessage_Write:

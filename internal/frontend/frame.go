@@ -40,10 +40,11 @@ type frameJob struct {
 	// byteCount is held in the account's pendingBytes until the frame is answered.
 	byteCount int
 	// A client's frame has requestID. A relay's has request, and channel unless the relay is this replica.
-	requestID uint64
-	isBusy    bool
-	request   *wire.RelayRequest
-	channel   Sender
+	requestID   uint64
+	isBusy      bool
+	arrivalTime time.Time
+	request     *wire.RelayRequest
+	channel     Sender
 
 	// evaluator is nil except between the turns of an evaluation.
 	evaluator  *evaluator
@@ -210,7 +211,10 @@ func (j *frameJob) replyToClient(answers []*wire.FrameAnswer, err error, effects
 			reply wire.ReadReply
 		}{}
 		parts.RequestId, parts.Body, parts.body.ReadReply, parts.reply.Answers = j.requestID, &parts.body, &parts.reply, answers
-		parts.IsBusy = j.isBusy
+		if parts.IsBusy = j.isBusy; len(j.frame.Tickets) > 0 && !j.frame.IsBulk() && !j.frame.IsKeyCheck {
+			c.server.credits.recordDelay(effects.Now, effects.Now.Sub(j.arrivalTime))
+		}
+		c.server.credits.grantCredits(&parts.ReplicaMessage)
 		err = c.queueBoundReply(j.epoch, &parts.ReplicaMessage, effects)
 	}
 	if err != nil {

@@ -131,6 +131,7 @@ type Server struct {
 	held              heldFrames
 	writes            writeTracker
 	relay             relayState
+	credits           creditPool
 
 	connectionMutex sync.RWMutex
 	// connections holds the authenticated ones, by the ID in their tickets.
@@ -167,5 +168,6 @@ func (s *Server) HandleTick(effects *Effects) {
 	s.HandleReadStateChange(effects.Now)
 	s.expireWaiters(effects)
 	s.updateRates(effects.Now)
+	s.credits.restoreIdleCredits(effects.Now)
 	s.accounts.removeIdleAccounts()
 }

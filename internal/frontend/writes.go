@@ -185,5 +185,7 @@ func (w writeWaiter) finish(refusal error, effects *Effects) {
 
 func (w writeWaiter) queueReply(result executedRequest, effects *Effects) error {
 	reply := &wire.WriteReply{Proof: result.block.Results.BuildRangeProof(result.index), Signature: result.block.Signature}
-	return w.connection.queueBoundReply(result.block.Epoch, &wire.ReplicaMessage{RequestId: w.requestID, IsBusy: w.isBusy, Body: &wire.ReplicaMessage_WriteReply{WriteReply: reply}}, effects)
+	message := &wire.ReplicaMessage{RequestId: w.requestID, IsBusy: w.isBusy, Body: &wire.ReplicaMessage_WriteReply{WriteReply: reply}}
+	w.connection.server.credits.grantCredits(message)
+	return w.connection.queueBoundReply(result.block.Epoch, message, effects)
 }

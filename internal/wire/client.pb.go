@@ -1140,9 +1140,15 @@ type ReplicaMessage struct {
 	Body isReplicaMessage_Body `protobuf_oneof:"body"`
 	// With a read_reply or write_reply: the request waited for the replica's CPU. That tells an overload, which
 	// refusals relieve, from a slow network or disk.
-	IsBusy        bool `protobuf:"varint,11,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsBusy bool `protobuf:"varint,11,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	// With a read_reply or write_reply: the frames per lane that the host may have in flight, besides those that
+	// cover its round trip.
+	CreditCount uint32 `protobuf:"varint,16,opt,name=credit_count,json=creditCount,proto3" json:"credit_count,omitempty"`
+	// With a read_reply: the minimum interval between the host's frames of reads that are not full. It grants
+	// less than one frame per host.
+	CreditIntervalUs uint32 `protobuf:"varint,17,opt,name=credit_interval_us,json=creditIntervalUs,proto3" json:"credit_interval_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaMessage) Reset() {
@@ -1311,6 +1317,20 @@ func (x *ReplicaMessage) GetIsBusy() bool {
 		return x.IsBusy
 	}
 	return false
+}
+
+func (x *ReplicaMessage) GetCreditCount() uint32 {
+	if x != nil {
+		return x.CreditCount
+	}
+	return 0
+}
+
+func (x *ReplicaMessage) GetCreditIntervalUs() uint32 {
+	if x != nil {
+		return x.CreditIntervalUs
+	}
+	return 0
 }
 
 type isReplicaMessage_Body interface {
@@ -1961,7 +1981,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\rkey_or_prefix\x18\x03 \x01(\tR\vkeyOrPrefix\"K\n" +
 	"\x05Hints\x12$\n" +
 	"\rsubscriptions\x18\x01 \x03(\rR\rsubscriptions\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xdd\x05\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xae\x06\n" +
 	"\x0eReplicaMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -1983,7 +2003,9 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\n" +
 	"audit_page\x18( \x01(\v2\x14.heptad.v1.AuditPageH\x00R\tauditPage\x12K\n" +
 	"\x12member_list_update\x18\x0e \x01(\v2\x1b.heptad.v1.MemberListUpdateH\x00R\x10memberListUpdate\x12\x17\n" +
-	"\ais_busy\x18\v \x01(\bR\x06isBusyB\x06\n" +
+	"\ais_busy\x18\v \x01(\bR\x06isBusy\x12!\n" +
+	"\fcredit_count\x18\x10 \x01(\rR\vcreditCount\x12,\n" +
+	"\x12credit_interval_us\x18\x11 \x01(\rR\x10creditIntervalUsB\x06\n" +
 	"\x04body\"W\n" +
 	"\n" +
 	"WriteReply\x12+\n" +

@@ -434,6 +434,8 @@ func (m *ReplicaMessage) CloneVT() *ReplicaMessage {
 	r := new(ReplicaMessage)
 	r.RequestId = m.RequestId
 	r.IsBusy = m.IsBusy
+	r.CreditCount = m.CreditCount
+	r.CreditIntervalUs = m.CreditIntervalUs
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isReplicaMessage_Body }).CloneVT()
 	}
@@ -1326,6 +1328,12 @@ func (this *ReplicaMessage) EqualVT(that *ReplicaMessage) bool {
 		return false
 	}
 	if this.IsBusy != that.IsBusy {
+		return false
+	}
+	if this.CreditCount != that.CreditCount {
+		return false
+	}
+	if this.CreditIntervalUs != that.CreditIntervalUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2835,6 +2843,20 @@ func (m *ReplicaMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.CreditIntervalUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreditIntervalUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.CreditCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreditCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsBusy {
 		i--
 		if m.IsBusy {
@@ -3966,6 +3988,12 @@ func (m *ReplicaMessage) SizeVT() (n int) {
 	}
 	if m.IsBusy {
 		n += 2
+	}
+	if m.CreditCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreditCount))
+	}
+	if m.CreditIntervalUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreditIntervalUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7028,6 +7056,44 @@ func (m *ReplicaMessage) UnmarshalVT(dAtA []byte) error {
 			copy(v, dAtA[iNdEx:postIndex])
 			m.Body = &ReplicaMessage_ResumptionToken{ResumptionToken: v}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreditCount", wireType)
+			}
+			m.CreditCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreditCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreditIntervalUs", wireType)
+			}
+			m.CreditIntervalUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreditIntervalUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AuditPage", wireType)
@@ -10936,6 +11002,44 @@ func (m *ReplicaMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			v := dAtA[iNdEx:postIndex]
 			m.Body = &ReplicaMessage_ResumptionToken{ResumptionToken: v}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreditCount", wireType)
+			}
+			m.CreditCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreditCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreditIntervalUs", wireType)
+			}
+			m.CreditIntervalUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreditIntervalUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AuditPage", wireType)
