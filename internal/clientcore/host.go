@@ -153,7 +153,7 @@ func NewHost(config Config) *Host {
 	}
 	h.setMembers(config.Members)
 	voters := config.Members.GetVoters()
-	h.reads.homeRelay, h.reads.spareRelay = voters[h.random.IntN(len(voters))], voters[h.random.IntN(len(voters))]
+	h.reads.nextRelay = voters[h.random.IntN(len(voters))]
 	return h
 }
 

@@ -56,11 +56,10 @@ type readState struct {
 	frames []*readFrame
 	// lastNumbers counts the frames of each lane of reads.
 	lastNumbers [bulkReads + 1]uint64
-	// homeRelay is the host's relay whenever that member is healthy, so hosts stay spread evenly. The
-	// others follow from spareRelay, so that the hosts of a failed relay do not all move to the same one.
-	homeRelay, spareRelay int
-	probeTime             time.Time
-	relayedFrameCount     int
+	// nextRelay is the member from which the search for the next frame's relay starts.
+	nextRelay         int
+	probeTime         time.Time
+	relayedFrameCount int
 	// After more than f relayed frames in a row have failed, the host reads directly until directTime.
 	relayFailureCount int
 	directTime        time.Time
@@ -117,14 +116,11 @@ func (h *Host) rankMembers(kind laneKind, order []int) []int {
 		}
 	}
 	for member := range near.All() {
-		if h.links[member].roundTrip > nearest+relayTolerance {
+		if h.links[member].roundTrip > nearest+relayTolerance || selector.IsClearlySlower(member) {
 			near.Remove(member)
 		}
 	}
-	if home := h.reads.homeRelay; near.Has(home) {
-		order, near, usable = append(order, home), near&^(1<<home), usable&^(1<<home)
-	}
-	return selector.RankMembers(selector.RankMembers(order, h.now, near, h.reads.spareRelay), h.now, usable&^near, h.reads.spareRelay)
+	return selector.RankMembers(selector.RankMembers(order, h.now, near, h.reads.nextRelay), h.now, usable&^near, h.reads.nextRelay)
 }
 
 // sendReadFrame takes the result of peekOperation. It returns false if every relay still owes an answer: another
@@ -155,7 +151,7 @@ func (h *Host) sendReadFrame(source *lane, first *Operation) bool {
 		return true
 	}
 	state.relayedFrameCount++
-	frame.relay = order[0]
+	frame.relay, state.nextRelay = order[0], (order[0]+1)%len(h.links)
 	frame.message.IncludesResults, frame.message.Tickets = true, h.appendTickets(frame, open)
 	h.sendFrameRequest(frame, h.links[frame.relay])
 	return true
