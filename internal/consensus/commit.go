@@ -42,6 +42,9 @@ func (c *Core) lockBlocks() {
 		c.Outbox.RunAfterSync(func() {
 			if vote.Ballot.Epoch == c.epoch.Number {
 				c.commits.add(vote)
+				if chain, status := c.traceChain(getBallotBlock(vote.Ballot)); status == chainHeld && c.HandleLock != nil {
+					c.HandleLock(chain)
+				}
 			}
 		})
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	Outbox         *Outbox
 	// HandleDecision receives decisions in order. Their records are appended but not yet durable.
 	HandleDecision func(Decision)
+	// HandleLock receives the uncommitted blocks up to a lock that has become durable.
+	HandleLock func([]*operation.Block)
 	// ReleaseDecisions allows the caller to execute and expose the blocks up to sequence (O5).
 	ReleaseDecisions func(sequence uint64)
 }

@@ -19,6 +19,9 @@ type executionState struct {
 	head state.Head
 	// committed holds the blocks that are not executed yet. Those up to committedLog.releasedSequence can be.
 	committed []*operation.Block
+	// tentative follows head and is executed; queued follows that and is locked or released.
+	tentative []executedBlock
+	queued    []*operation.Block
 	// jobStartTime is zero while the execution lane is idle.
 	jobStartTime time.Time
 	// waitStartTime is zero unless execution waits for a checkpoint.
@@ -41,7 +44,8 @@ func (n *Node) releaseDecisions(sequence uint64) {
 }
 
 func (n *Node) executeNextBatch() {
-	ready := n.execution.committed[:n.log.releasedSequence-n.execution.head.Sequence]
+	n.confirmExecutions()
+	ready := n.execution.queued
 	if len(ready) == 0 || !n.execution.jobStartTime.IsZero() {
 		return
 	}
@@ -69,13 +73,20 @@ func (n *Node) executeNextBatch() {
 				break
 			}
 		}
-		return func() { n.finishBatch(batch) }, nil
+		return func() {
+			n.reporter.observeDiskLatency(n.clock.Now.Sub(n.execution.jobStartTime))
+			n.execution.jobStartTime = time.Time{}
+			n.execution.queued, n.execution.tentative = n.execution.queued[len(batch):], append(n.execution.tentative, batch...)
+			for _, executed := range batch {
+				n.signResults(executed.results)
+			}
+			n.effects.HasReadStateChanged = true
+			n.confirmExecutions()
+		}, nil
 	})
 }
 
 func (n *Node) finishBatch(batch []executedBlock) {
-	n.reporter.observeDiskLatency(n.clock.Now.Sub(n.execution.jobStartTime))
-	n.execution.jobStartTime = time.Time{}
 	clear(n.execution.committed[:len(batch)])
 	n.execution.committed = n.execution.committed[len(batch):]
 	n.effects.HasReadStateChanged = true
@@ -89,7 +100,6 @@ func (n *Node) finishBatch(batch []executedBlock) {
 		if wasBehind {
 			n.updateVoting()
 		}
-		n.signResults(executed.results)
 		if executed.results != nil {
 			n.reporter.activityTime = n.clock.Now
 		}

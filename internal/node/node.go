@@ -83,6 +83,7 @@ type Node struct {
 	// memberListSteps leads to the member list of the started epoch.
 	memberListSteps []*wire.MemberListStep
 
+	decidedSequence       atomic.Uint64
 	serving               atomic.Pointer[ServingState]
 	authenticatedRequests operation.RequestCache
 	// deferralAllowance is Core.GetDeferralAllowance at the last step, less what AdmitRequest has used since.

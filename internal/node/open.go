@@ -111,6 +111,7 @@ func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.Mem
 		Outbox:           n.outbox,
 		HandleDecision:   n.handleDecision,
 		ReleaseDecisions: n.releaseDecisions,
+		HandleLock:       n.handleLock,
 	}, durable)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrCorruptLog, err)
