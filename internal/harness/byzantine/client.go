@@ -5,18 +5,22 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/channel"
-	"github.com/rivenmoor/heptad/internal/harness/workload"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+// AnsweredDetail is the name in Outcome.Details of a client's replies that are not refusals.
+const AnsweredDetail = "answered"
 
 const (
 	requestLifetime = time.Minute
@@ -26,14 +30,20 @@ const (
 
 // ClientConfig describes a misbehaving client. Its certificate is valid.
 type ClientConfig struct {
-	// Mode is one of workload.ByzantineClientModes.
+	// Mode is one of workload.ByzantineClientModes or workload.RawFloodModes.
 	Mode    string
 	Genesis *membership.Genesis
-	// Company is the member index of the operator whose credential Operator is.
-	Company  int
-	Operator membership.Credential
-	// Primary is the member that the mode skip_primary omits.
+	// Company is the member index of Credential.
+	Company    int
+	Credential membership.Credential
+	// Primary is the member that a write to the backups omits.
 	Primary int
+	// A raw flood gets ReadKey and lists ListedNamespace.
+	ReadKey, ListedNamespace string
+	// Index distinguishes the clients of one flood.
+	Index int
+	// StartBarrier, if not nil, delays the first round.
+	StartBarrier *sync.WaitGroup
 }
 
 // Client sends requests on connections of its own, without the rules of the client library.
@@ -48,6 +58,7 @@ type Client struct {
 	// epoch is the latest record that any replica has sent.
 	epoch atomic.Pointer[membership.Epoch]
 
+	ctx               context.Context // Ends with stopSending.
 	stopSending       context.CancelFunc
 	sender, receivers sync.WaitGroup
 
@@ -68,27 +79,33 @@ type requestKey struct {
 func StartClient(ctx context.Context, config ClientConfig) (*Client, error) {
 	behavior, isKnown := clientBehaviors[config.Mode]
 	if !isKnown {
-		return nil, fmt.Errorf("mode is %q, expected one of %q", config.Mode, workload.ByzantineClientModes)
+		return nil, fmt.Errorf("mode is %q, expected one of %q", config.Mode, slices.Sorted(maps.Keys(clientBehaviors)))
 	}
 	c := &Client{
 		ClientConfig: config, activation: newActivation(config.Mode), sessionID: newSessionID(), hostKey: signature.NewEd25519Signer(signature.GenerateKey(rand.Reader)),
 		conflictingRequests: map[requestKey]*operation.Request{}, acceptedRequests: map[uint64]wire.Digest{},
 	}
-	ctx, c.stopSending = context.WithCancel(ctx)
+	c.ctx, c.stopSending = context.WithCancel(ctx)
 	c.epoch.Store(config.Genesis.Epoch)
 	for member := range config.Genesis.Epoch.Members {
-		if err := c.connectMember(ctx, member); err != nil {
+		conn, err := c.connectMember(member)
+		if err != nil {
 			_, stopErr := c.Stop()
 			return nil, errors.Join(err, stopErr)
 		}
+		c.conns = append(c.conns, conn)
+		c.receivers.Go(func() { c.receiveReplies(member, conn) })
 	}
 	c.sender.Go(func() {
+		if c.StartBarrier != nil {
+			c.StartBarrier.Wait()
+		}
 		ticker := time.NewTicker(behavior.interval)
 		defer ticker.Stop()
 		for round := uint64(1); ; round++ {
 			behavior.sendRound(c, round)
 			select {
-			case <-ctx.Done():
+			case <-c.ctx.Done():
 				return
 			case <-ticker.C:
 			}
@@ -97,19 +114,22 @@ func StartClient(ctx context.Context, config ClientConfig) (*Client, error) {
 	return c, nil
 }
 
-func (c *Client) connectMember(ctx context.Context, member int) error {
+// connectMember sends a session proof, and does not wait for its reply.
+func (c *Client) connectMember(member int) (*transport.Conn, error) {
 	members := c.Genesis.Epoch.MemberList
-	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, controlTimeout)
 	defer cancel()
 	conn, err := transport.Dial(ctx, members.Members[member].ClientAddress, transport.NewClientConfig(transport.ClientProtocol, members, member),
 		transport.Options{MaxFrameBytes: wire.MaxReplicaMessageBytes, MaxQueuedBytes: 4 * maxUnsentBytes})
 	if err != nil {
-		return fmt.Errorf("connect to member %d: %w", member, err)
+		return nil, fmt.Errorf("connect to member %d: %w", member, err)
 	}
-	c.conns = append(c.conns, conn)
-	c.receivers.Go(func() { c.receiveReplies(member, conn) })
-	session := channel.Exporter(conn.GetExporterValue()).SignSession(c.Genesis.ClusterID, 0, c.Operator, c.hostKey)
-	return conn.Send(&wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: session}})
+	return conn, conn.Send(c.signSession(conn))
+}
+
+func (c *Client) signSession(conn *transport.Conn) *wire.ClientMessage {
+	session := channel.Exporter(conn.GetExporterValue()).SignSession(c.Genesis.ClusterID, 0, c.Credential, c.hostKey)
+	return &wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: session}}
 }
 
 // Stop ends the client. The outcome's details count the replicas' replies by result code and refusal
@@ -125,9 +145,9 @@ func (c *Client) Stop() (Outcome, error) {
 }
 
 func (c *Client) signRequest(number uint64, body *wire.RequestBody) *operation.Request {
-	body.SignerChain, body.SessionId, body.RequestNumber = c.Operator.Chain, c.sessionID, number
+	body.SignerChain, body.SessionId, body.RequestNumber = c.Credential.Chain, c.sessionID, number
 	body.DeadlineNs = time.Now().Add(requestLifetime).UnixNano()
-	return operation.SignRequest(c.Genesis.ClusterID, c.Operator.Signer, body)
+	return operation.SignRequest(c.Genesis.ClusterID, c.Credential.Signer, body)
 }
 
 // sendRequest sends request to one member, under the request number as its request ID. It counts no
@@ -156,10 +176,24 @@ func (c *Client) receiveReplies(member int, conn *transport.Conn) {
 			c.countReply(body.Refusal.GetReason().String())
 		case *wire.ReplicaMessage_WriteReply:
 			c.handleWriteReply(requestKey{member: member, number: message.RequestId}, body.WriteReply.GetProof())
+		case *wire.ReplicaMessage_Pong, *wire.ReplicaMessage_StatusReport:
+			c.countReply(AnsweredDetail)
 		case *wire.ReplicaMessage_ReadReply:
+			c.countReadReply(body.ReadReply)
 			for _, answer := range body.ReadReply.GetAnswers() {
 				c.executedSequence.Store(answer.Sequence)
 			}
+		}
+	}
+}
+
+// countReadReply judges a frame by its first read.
+func (c *Client) countReadReply(reply *wire.ReadReply) {
+	if answers := reply.GetAnswers(); len(answers) > 0 && answers[0].GetStatementCount() > 0 {
+		if refusal := answers[0].GetStatement(0).GetRefusal(); refusal != wire.RefusalReason_REFUSAL_REASON_UNSPECIFIED {
+			c.countReply(refusal.String())
+		} else {
+			c.countReply(AnsweredDetail)
 		}
 	}
 }
@@ -169,6 +203,7 @@ func (c *Client) handleWriteReply(key requestKey, proof *wire.RangeProof) {
 	if len(proof.GetResults()) == 0 || result.UnmarshalVT(proof.Results[0]) != nil {
 		return
 	}
+	c.countReply(AnsweredDetail)
 	c.countReply(result.Code.String())
 	c.replyMutex.Lock()
 	defer c.replyMutex.Unlock()

@@ -38,6 +38,14 @@ var clientBehaviors = map[string]clientBehavior{
 	workload.ReadFlood:           {500 * time.Millisecond, (*Client).sendFutureReads},
 	workload.SkipPrimary:         {10 * time.Millisecond, (*Client).sendToBackups},
 	workload.ConflictingRequests: {10 * time.Millisecond, (*Client).sendConflictingRequests},
+
+	workload.RawReads:         {rawFloodInterval, (*Client).sendSmallFrames},
+	workload.RawMarkedReads:   {rawFloodInterval, (*Client).sendMarkedFrames},
+	workload.RawLists:         {rawFloodInterval, (*Client).sendUnmarkedLists},
+	workload.RawWrites:        {rawFloodInterval, (*Client).sendSmallWrites},
+	workload.RawInvalidWrites: {rawFloodInterval, (*Client).sendInvalidWrites},
+	workload.RawControl:       {rawFloodInterval, (*Client).sendControlMessages},
+	workload.RawHandshakes:    {rawFloodInterval, (*Client).repeatHandshakes},
 }
 
 func newSessionID() []byte { return []byte(rand.Text()[:operation.SessionIDSize]) }
@@ -104,7 +112,10 @@ func (c *Client) sendFutureReads(round uint64) {
 }
 
 func (c *Client) sendToBackups(round uint64) {
-	request := c.signMetadataUpdate(round, "skip")
+	c.broadcastToBackups(c.signMetadataUpdate(round, "skip"))
+}
+
+func (c *Client) broadcastToBackups(request *operation.Request) {
 	for member := range c.conns {
 		if member != c.Primary {
 			c.sendRequest(member, request)

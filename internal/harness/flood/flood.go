@@ -1,5 +1,5 @@
-// Package flood overloads a cluster with one kind of request, through the public client. Each client
-// has its own flow control, so many clients together are limited only by the replicas.
+// Package flood overloads a cluster with one kind of request, through the public client or without it. Each
+// public client has its own flow control, so many together are limited only by the replicas.
 package flood
 
 import (
@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,9 @@ type Config struct {
 	ClientCount     int
 	// Namespace receives the writes and the reads, and ListedNamespace the lists.
 	Namespace, ListedNamespace string
+	// Genesis is encoded. These are for byzantine.ClientConfig.
+	Genesis          []byte
+	Company, Primary int
 }
 
 // Task is the flood of one process.
@@ -83,6 +87,9 @@ func runFlood(ctx context.Context, config Config) (_ map[string]int, err error) 
 			return nil, err
 		}
 		f.credentials = append(f.credentials, credential)
+	}
+	if slices.Contains(workload.RawFloodModes, config.Mode) {
+		return f.runRawClients(ctx)
 	}
 	sessions := make([]*client.Session, config.ClientCount)
 	for index := range sessions {

@@ -65,7 +65,7 @@ func (s *system) startByzantineClient(ctx context.Context, company int, mode str
 	if s.byzantineClients == nil {
 		s.byzantineClients = map[int]*byzantine.Client{}
 	}
-	s.byzantineClients[company], err = byzantine.StartClient(ctx, byzantine.ClientConfig{Mode: mode, Genesis: s.cluster.Genesis, Company: company, Operator: operator, Primary: primary})
+	s.byzantineClients[company], err = byzantine.StartClient(ctx, byzantine.ClientConfig{Mode: mode, Genesis: s.cluster.Genesis, Company: company, Credential: operator, Primary: primary})
 	return err
 }
 

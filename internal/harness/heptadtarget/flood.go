@@ -80,12 +80,16 @@ func (s *system) prepareFlood(company *devcluster.Company, workloadCount int) (c
 	name, operator := "flood-"+strings.ToLower(rand.Text()[:8]), s.operators[company.Index]
 	config = flood.Config{
 		TrustPath: company.TrustPath, IssuerAddress: company.IssuerAddress, CredentialPaths: make([]string, workloadCount),
-		Namespace: company.Name + "/" + name, ListedNamespace: s.namespaces[0],
+		Namespace: company.Name + "/" + name, ListedNamespace: s.namespaces[0], Genesis: s.cluster.Genesis.Encoded, Company: company.Index,
 	}
 	ids = make([]string, workloadCount)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		_, err := operator.CreateNamespace(ctx, config.Namespace, client.Grant{Grantee: "spiffe://" + company.TrustDomain + "/", Permission: client.PermissionReadWrite})
+		return err
+	})
+	group.Go(func() (err error) {
+		config.Primary, err = s.GetPrimary(ctx)
 		return err
 	})
 	for index := range ids {

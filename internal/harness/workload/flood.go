@@ -21,10 +21,21 @@ const (
 	LargeReads    = "large_reads"
 	SmallReads    = "small_reads"
 	LeakedClients = "leaked_clients"
+
+	RawReads         = "raw_reads"
+	RawMarkedReads   = "raw_marked_reads"
+	RawLists         = "raw_lists"
+	RawWrites        = "raw_writes"
+	RawInvalidWrites = "raw_invalid_writes"
+	RawControl       = "raw_control"
+	RawHandshakes    = "raw_handshakes"
 )
 
+// RawFloodModes lists the modes of ClientFlood that bypass the client library.
+var RawFloodModes = []string{RawReads, RawMarkedReads, RawLists, RawWrites, RawInvalidWrites, RawControl, RawHandshakes}
+
 // FloodModes lists the modes of ClientFlood.
-var FloodModes = []string{Transactions, LargePuts, SmallPuts, Lists, LargeReads, SmallReads, LeakedClients}
+var FloodModes = append([]string{Transactions, LargePuts, SmallPuts, Lists, LargeReads, SmallReads, LeakedClients}, RawFloodModes...)
 
 const (
 	maxFloodClientCount   = 16_000
