@@ -100,9 +100,6 @@ func (f *Flow[Item]) Peek() (Item, Position) {
 	}
 }
 
-// GetParent returns nil for a root.
-func (f *Flow[Item]) GetParent() *Flow[Item] { return f.parent }
-
 // Charge adds the cost of a served item to the flow and its ancestors.
 func (f *Flow[Item]) Charge(cost int64) {
 	for ; f.parent != nil; f = f.parent {

@@ -28,8 +28,11 @@ const (
 	maxRelayedBytesPerIdentity = 1 << 20
 )
 
-// quotas bounds the memory of an identity, or of a company's workloads or operators.
-type quotas struct{ sessions, pendingBytes, waitingWriteCost, relayedBytes, bufferedBytes, subscriptionBytes Quota }
+// quotas bounds the memory and time of an identity, or of a company's workloads or operators.
+type quotas struct {
+	sessions, pendingBytes, waitingWriteCost, relayedBytes, bufferedBytes, subscriptionBytes Quota
+	workerTime                                                                               timeBudget
+}
 
 // account pays for the connections whose first session has one identity. Hosts are free to create, so
 // they have no share of their own.
@@ -71,7 +74,7 @@ func (i *accountIndex) initialize(jobs *scheduler, connectionLimit int) {
 	for index := range i.companies {
 		company := &i.companies[index]
 		for class := range company.flows {
-			company.flows[class].Attach(&jobs.classes[class], companyShare)
+			company.flows[class].attachFlow(&jobs.classes[class], companyShare)
 		}
 		jobs.limitBulkJobs(company)
 		for _, group := range []*quotas{&company.workloads, &company.operators} {
@@ -94,7 +97,8 @@ func newAccount(id string, company *companyAccount, role pki.Role) *account {
 	}
 	created := &account{id: id, company: company}
 	for class := range created.flows {
-		created.flows[class].Attach(&company.flows[class], identityShare)
+		created.flows[class].attachFlow(&company.flows[class], identityShare)
+		created.flows[class].identityBudget, created.flows[class].companyBudget = &created.workerTime, &group.workerTime
 	}
 	created.sessions = Quota{Limit: maxSessionsPerIdentity, Parent: &group.sessions}
 	created.pendingBytes = Quota{Limit: maxPendingBytesPerIdentity, Parent: &group.pendingBytes}

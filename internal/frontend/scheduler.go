@@ -7,7 +7,16 @@ import (
 	"github.com/rivenmoor/heptad/internal/fairqueue"
 )
 
-// jobClass is the first level of the scheduler. Below it are the companies, and then their identities.
+// The levels of the scheduler are tier, class, company and identity. A job is in excessTier if its identity or
+// company has exhausted its timeBudget.
+const (
+	regularTier = iota
+	excessTier
+	tierCount
+)
+
+var tierWeights = [tierCount]int64{regularTier: 32, excessTier: 4}
+
 type jobClass int
 
 const (
@@ -42,22 +51,37 @@ type job interface{ run(effects *Effects) }
 type queuedJob struct {
 	job
 	flow *jobFlow
+	tier int
 }
 
-type jobFlow = fairqueue.Flow[queuedJob]
+type jobQueue = fairqueue.Flow[queuedJob]
+
+// jobFlow holds the jobs of one class: all of them, a company's or an identity's.
+type jobFlow struct {
+	tiers [tierCount]jobQueue
+	// bulkLimit is nil for a class without one. Only an identity's flow has budgets.
+	bulkLimit                     *bulkLimit
+	identityBudget, companyBudget *timeBudget
+}
+
+func (f *jobFlow) attachFlow(parent *jobFlow, share fairqueue.Share) {
+	f.bulkLimit = parent.bulkLimit
+	for tier := range f.tiers {
+		f.tiers[tier].Attach(&parent.tiers[tier], share)
+	}
+}
 
 // scheduler runs at most WorkerCount jobs at once, and gives each class, company and identity its share
 // of their time. The jobs that wait are data and not runnable goroutines, so consensus never queues behind them.
 type scheduler struct {
 	driver         Driver
 	runsJobsInline bool
+	workerCount    int
 
 	mutex     sync.Mutex
-	root      jobFlow
+	root      jobQueue
 	classes   [jobClassCount]jobFlow
 	idleCount int
-	// bulkLimits is keyed by the companies' flows of the bulk classes.
-	bulkLimits map[*jobFlow]*bulkLimit
 }
 
 // bulkLimit keeps one company's bulk jobs on at most half of the workers. Such a job takes milliseconds and
@@ -69,28 +93,34 @@ type bulkLimit struct {
 
 func (s *scheduler) initialize(config Config) {
 	s.driver, s.runsJobsInline, s.idleCount = config.Driver, config.RunsJobsInline, config.WorkerCount
-	s.bulkLimits = map[*jobFlow]*bulkLimit{}
+	s.workerCount = config.WorkerCount
+	allJobs := &jobFlow{}
+	for tier, weight := range tierWeights {
+		allJobs.tiers[tier].Attach(&s.root, fairqueue.Share{Quantum: weight * timeQuantum, MaxDebt: companyShare.MaxDebt})
+	}
 	for class := range s.classes {
-		s.classes[class].Attach(&s.root, fairqueue.Share{Quantum: classWeights[class] * timeQuantum, MaxDebt: companyShare.MaxDebt})
+		s.classes[class].attachFlow(allJobs, fairqueue.Share{Quantum: classWeights[class] * timeQuantum, MaxDebt: companyShare.MaxDebt})
 	}
 }
 
-// limitBulkJobs precedes the first job.
+// limitBulkJobs precedes the company's first account.
 func (s *scheduler) limitBulkJobs(company *companyAccount) {
-	if workerCount := s.idleCount; workerCount > 1 {
-		limit := &bulkLimit{freeCount: workerCount / 2}
+	if s.workerCount > 1 {
+		limit := &bulkLimit{freeCount: s.workerCount / 2}
 		for _, class := range []jobClass{admittedBulkReads, newBulkReads, newBulkWrites} {
-			limit.flows, s.bulkLimits[&company.flows[class]] = append(limit.flows, &company.flows[class]), limit
+			limit.flows, company.flows[class].bulkLimit = append(limit.flows, &company.flows[class]), limit
 		}
 	}
 }
 
-// addRunningCount takes an identity's flow, and 1 when a job of it starts or -1 when one ends.
-func (s *scheduler) addRunningCount(flow *jobFlow, count int) {
-	if limit := s.bulkLimits[flow.GetParent()]; limit != nil {
+// addRunningCount takes 1 when a job of the flow starts, or -1 when one ends.
+func (f *jobFlow) addRunningCount(count int) {
+	if limit := f.bulkLimit; limit != nil {
 		limit.freeCount -= count
 		for _, limited := range limit.flows {
-			limited.SetPaused(limit.freeCount == 0)
+			for tier := range limited.tiers {
+				limited.tiers[tier].SetPaused(limit.freeCount == 0)
+			}
 		}
 	}
 }
@@ -106,12 +136,16 @@ func (s *scheduler) submitJob(submitted job, flow *jobFlow, effects *Effects) {
 		s.mutex.Unlock()
 		submitted.run(effects)
 		s.mutex.Lock()
-		requeueUnfinishedJob(flow, effects)
+		requeueUnfinishedJob(flow, regularTier, effects)
 		if hasWorker = !s.root.IsEmpty(); !hasWorker {
 			s.idleCount++
 		}
 	} else {
-		flow.PushBack(queuedJob{job: submitted, flow: flow})
+		tier := regularTier
+		if flow.tiers[regularTier].IsEmpty() && !flow.tiers[excessTier].IsEmpty() {
+			tier = excessTier
+		}
+		flow.tiers[tier].PushBack(queuedJob{job: submitted, flow: flow, tier: tier})
 	}
 	s.mutex.Unlock()
 	if hasWorker {
@@ -121,10 +155,35 @@ func (s *scheduler) submitJob(submitted job, flow *jobFlow, effects *Effects) {
 
 // requeueUnfinishedJob requires the scheduler's mutex. The job stays ahead of its flow's others, so a flow
 // holds the partial results of at most one job per worker.
-func requeueUnfinishedJob(flow *jobFlow, effects *Effects) {
+func requeueUnfinishedJob(flow *jobFlow, tier int, effects *Effects) {
 	if effects.unfinishedJob != nil {
-		flow.PushFront(queuedJob{job: effects.unfinishedJob, flow: flow})
+		flow.tiers[tier].PushFront(queuedJob{job: effects.unfinishedJob, flow: flow, tier: tier})
 		effects.unfinishedJob = nil
+	}
+}
+
+// takeNextJob requires a waiting job. A job's tier is decided only at its turn, or a backlog would all pass on
+// one budget. It follows its flow's earlier jobs into excessTier, so it overtakes none.
+func (s *scheduler) takeNextJob(now time.Time) queuedJob {
+	for {
+		next, position := s.root.Peek()
+		flow := next.flow
+		flow.tiers[next.tier].Remove(position)
+		if next.tier == excessTier || flow.tiers[excessTier].IsEmpty() && !flow.identityBudget.isExhausted(now) && !flow.companyBudget.isExhausted(now) {
+			return next
+		}
+		next.tier = excessTier
+		flow.tiers[excessTier].PushBack(next)
+	}
+}
+
+// chargeJob spares the company's budget a job of excessTier, so that one identity cannot exhaust it.
+func (s *scheduler) chargeJob(flow *jobFlow, tier int, duration time.Duration, now time.Time) {
+	duration = min(max(1, duration), time.Duration(companyShare.MaxDebt))
+	flow.tiers[tier].Charge(int64(duration))
+	duration /= time.Duration(s.workerCount)
+	if flow.identityBudget.chargeTime(duration*identityBudgetDivisor, now); tier == regularTier {
+		flow.companyBudget.chargeTime(duration*companyBudgetDivisor, now)
 	}
 }
 
@@ -132,6 +191,7 @@ func requeueUnfinishedJob(flow *jobFlow, effects *Effects) {
 type Worker struct {
 	Effects
 	lastFlow  *jobFlow
+	lastTier  int
 	startTime time.Time
 }
 
@@ -140,9 +200,9 @@ type Worker struct {
 func (s *Server) RunNextJob(worker *Worker, now time.Time) bool {
 	s.scheduler.mutex.Lock()
 	if worker.lastFlow != nil {
-		requeueUnfinishedJob(worker.lastFlow, &worker.Effects)
-		worker.lastFlow.Charge(max(1, int64(now.Sub(worker.startTime))))
-		s.scheduler.addRunningCount(worker.lastFlow, -1)
+		requeueUnfinishedJob(worker.lastFlow, worker.lastTier, &worker.Effects)
+		s.scheduler.chargeJob(worker.lastFlow, worker.lastTier, now.Sub(worker.startTime), now)
+		worker.lastFlow.addRunningCount(-1)
 	}
 	if s.scheduler.root.IsEmpty() {
 		s.scheduler.idleCount++
@@ -150,11 +210,10 @@ func (s *Server) RunNextJob(worker *Worker, now time.Time) bool {
 		worker.lastFlow = nil
 		return false
 	}
-	next, position := s.scheduler.root.Peek()
-	next.flow.Remove(position)
-	s.scheduler.addRunningCount(next.flow, 1)
+	next := s.scheduler.takeNextJob(now)
+	next.flow.addRunningCount(1)
 	s.scheduler.mutex.Unlock()
-	worker.lastFlow, worker.startTime, worker.Now = next.flow, now, now
+	worker.lastFlow, worker.lastTier, worker.startTime, worker.Now = next.flow, next.tier, now, now
 	next.run(&worker.Effects)
 	return true
 }

@@ -72,6 +72,37 @@ func TestCompaniesAndThenIdentitiesShareTimeEqually(t *testing.T) {
 	})
 }
 
+func TestFloodInEveryClassLeavesMostTimeToOthers(t *testing.T) {
+	for name, test := range map[string]struct {
+		identityCount, firstOtherMember int
+		expectedShare                   float64
+	}{"workload": {1, 0, 0.75}, "company": {32, 1, 0.5}} {
+		for _, depth := range []int{1, 100} {
+			f := newFixture(t)
+			var flooders, readers []*testClient
+			for index := range test.identityCount {
+				flooders = append(flooders, f.connectClient(f.issueWorkload(0, fmt.Sprint("flood", index))))
+			}
+			for index := 4 * test.firstOtherMember; index < 4*len(f.Companies); index++ {
+				readers = append(readers, f.connectClient(f.issueWorkload(index/4, fmt.Sprint("app", index))))
+			}
+			for _, flooder := range flooders {
+				for class := range jobClassCount {
+					flooder.startLoad(class, time.Millisecond, depth)
+				}
+			}
+			var others []*endlessJob
+			for _, reader := range readers {
+				others = append(others, reader.startLoad(newReads, 20*time.Microsecond, 1))
+			}
+			f.requireShares(nil)
+			for _, load := range others {
+				require.Greater(t, load.usedTime.Seconds(), test.expectedShare/float64(len(others)), "flood of a %s, depth=%d", name, depth)
+			}
+		}
+	}
+}
+
 func TestBacklogOfOneClassDelaysNoOtherOfSameIdentity(t *testing.T) {
 	queueRelayRequest := func(c *testClient, frame *wire.ReadFrame) {
 		require.NoError(t, c.server.HandleRelayRequest(&c.testSender, wire.Encode(c.buildRelayRequest(frame)), c.newEffects()))
