@@ -36,3 +36,15 @@ func TestSuiteJudgesFloodAndThrottle(t *testing.T) {
 	require.Positive(t, result.Faults[0].Details["answered"])
 	require.Positive(t, result.Faults[1].Details["stopped_ms"])
 }
+
+// A flood without an answer is a violation.
+func TestRawFloodIsAnsweredAndRefused(t *testing.T) {
+	directory := t.TempDir()
+	_, err := executeCommand(t, "suite", "../../workloads/suites/isolation.json", "--cases", "^raw-marked-reads", "--patch", smallFloodPatch,
+		"--output-directory", directory, "--", "--heptad-binary", buildProduct(t))
+	require.ErrorIs(t, err, command.ErrUnmetExpectation)
+	result, err := report.Load(filepath.Join(directory, "raw-marked-reads.many-clients.json"))
+	require.NoError(t, err)
+	require.Empty(t, result.Violations)
+	require.Positive(t, result.Faults[0].Details["refusal_reason_invalid"])
+}

@@ -38,9 +38,10 @@ type quotas struct {
 // they have no share of their own.
 type account struct {
 	quotas
-	flows   [jobClassCount]jobFlow
-	id      string
-	company *companyAccount
+	flows     [jobClassCount]jobFlow
+	id        string
+	company   *companyAccount
+	pacedTime *timeBudget
 	// accountIndex.mutex guards connectionCount.
 	connectionCount int
 	// writeTracker.mutex guards blockedWrites, which is in order of arrival.
@@ -50,9 +51,10 @@ type account struct {
 type companyAccount struct {
 	flows [jobClassCount]jobFlow
 	// Workloads cannot exhaust the memory of the operators who would revoke them.
-	workloads, operators quotas
-	refusedBytes         *rate.Limiter
-	reservedCount        int // Its connections that count against its own part of the limit.
+	workloads, operators                 quotas
+	pacedWorkloadTime, pacedOperatorTime timeBudget
+	refusedBytes                         *rate.Limiter
+	reservedCount                        int // Its connections that count against its own part of the limit.
 }
 
 // accountIndex shares out the connections. Half are reserved for the companies in equal parts, and the
@@ -91,11 +93,11 @@ func (i *accountIndex) initialize(jobs *scheduler, connectionLimit int) {
 }
 
 func newAccount(id string, company *companyAccount, role pki.Role) *account {
-	group := &company.operators
+	group, pacedTime := &company.operators, &company.pacedOperatorTime
 	if role == pki.RoleWorkload {
-		group = &company.workloads
+		group, pacedTime = &company.workloads, &company.pacedWorkloadTime
 	}
-	created := &account{id: id, company: company}
+	created := &account{id: id, company: company, pacedTime: pacedTime}
 	for class := range created.flows {
 		created.flows[class].attachFlow(&company.flows[class], identityShare)
 		created.flows[class].identityBudget, created.flows[class].companyBudget = &created.workerTime, &group.workerTime

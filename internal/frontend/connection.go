@@ -32,8 +32,6 @@ const (
 	busyDelay = 5 * time.Millisecond
 	// A message counts as one more frame of the window per bytesPerFrame.
 	bytesPerFrame = 64 << 10
-	// maxReadDelay is below the time after which a client gives up on a silent connection.
-	maxReadDelay = 3 * time.Second
 )
 
 // Client is the driver's side of a client connection.
@@ -58,8 +56,9 @@ type Connection struct {
 
 	// queuedWeight counts the messages that wait for a worker. One that must precede the next counts as maxQueuedFrames.
 	queuedWeight atomic.Int32
-	// resumeTime is nil until a large request of the connection is refused.
+	// resumeTime is nil until the connection's first read delay.
 	resumeTime atomic.Pointer[time.Time]
+	pacing     pacingState
 	// memberListVersion is the latest that the client has stated or was sent (R7).
 	memberListVersion atomic.Uint64
 
@@ -88,32 +87,12 @@ type Connection struct {
 func (s *Server) Accept(sender Sender, exporter channel.Exporter, client Client) *Connection {
 	return &Connection{
 		server: s, sender: sender, client: client, exporter: exporter, relayKey: exporter.DeriveRelayKey(), account: s.accounts.anonymous,
-		batchPacer: newConnectionPacer(),
+		batchPacer: newConnectionPacer(), pacing: pacingState{allowance: newPacingAllowance()},
 	}
 }
 
 // IsBlocked reports that the driver must neither deliver a message nor call Close until Client.Resume.
 func (c *Connection) IsBlocked() bool { return c.queuedWeight.Load() >= maxQueuedFrames }
-
-// GetReadDelay returns how long the driver must wait before it reads the next message; zero or less if it need not.
-func (c *Connection) GetReadDelay(now time.Time) time.Duration {
-	if resumeTime := c.resumeTime.Load(); resumeTime != nil {
-		return resumeTime.Sub(now)
-	}
-	return 0
-}
-
-// chargeRefusedBytes slows the connections whose large requests are refused. Receiving those costs CPU
-// before any share applies, so only not reading them bounds it.
-func (c *Connection) chargeRefusedBytes(byteCount int, now time.Time) {
-	if byteCount > maxInlineBytes {
-		reservation := c.account.company.refusedBytes.ReserveN(now, byteCount)
-		c.resumeTime.Store(new(now.Add(min(reservation.DelayFrom(now), maxReadDelay))))
-		if reservation.DelayFrom(now) > maxReadDelay { // The debt must not outlast the flood.
-			reservation.CancelAt(now)
-		}
-	}
-}
 
 // messageJob is one message of a client.
 type messageJob struct {
@@ -122,6 +101,7 @@ type messageJob struct {
 	// refusal, if set, is the whole reply. A refusal waits its turn too, so that it cannot be had faster than an answer.
 	refusal     error
 	weight      int32
+	isPaced     bool
 	arrivalTime time.Time
 	// quota holds byteCount until the job has run, unless the job takes that over.
 	quota     *Quota
@@ -170,6 +150,10 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 	if job.refusal != nil {
 		job.message.Body = nil // It is not charged for.
 	}
+	if read == nil && write == nil && len(encoded) > bytesPerFrame { // It is padded or undecodable.
+		c.chargeRefusedBytes(len(encoded), effects.Now)
+	}
+	c.pacing.recordArrival()
 	c.queuedWeight.Add(job.weight)
 	switch flow := &c.account.flows[class]; {
 	case job.weight == maxQueuedFrames || read != nil && read.IsBulk() || len(encoded) > maxInlineBytes:
@@ -183,13 +167,18 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 
 func (j *messageJob) run(effects *Effects) {
 	c, err := j.connection, j.refusal
+	j.isPaced = c.pacing.overrunCount.Load() > 0 || j.message.GetRead() == nil && j.message.GetWrite() == nil
 	if err == nil {
 		err = j.handleBody(effects)
+	}
+	if j.isPaced {
+		effects.pacedConnection = c
 	}
 	if errors.Is(err, state.ErrAdmissionUnfinished) {
 		effects.unfinishedJob = j
 		return
 	}
+	c.pacing.recordCompletion()
 	if err != nil {
 		c.QueueRefusal(j.message.RequestId, err, effects)
 	}
@@ -213,13 +202,15 @@ func (j *messageJob) handleBody(effects *Effects) error {
 	c, requestID, isBusy := j.connection, j.message.RequestId, effects.Now.Sub(j.arrivalTime) > busyDelay
 	switch body := j.message.Body.(type) {
 	case *wire.ClientMessage_Read:
-		frame := &frameJob{connection: c, frame: body.Read, requestID: requestID, isBusy: isBusy, byteCount: j.byteCount}
-		j.byteCount = 0
+		frame := &frameJob{connection: c, frame: body.Read, requestID: requestID, isBusy: isBusy, isPaced: j.isPaced, byteCount: j.byteCount}
+		j.byteCount, j.isPaced = 0, false
 		frame.start(effects)
 	case *wire.ClientMessage_Write:
 		return c.handleWrite(writeWaiter{connection: c, requestID: requestID, isBusy: isBusy}, body.Write, effects)
 	case *wire.ClientMessage_OpenSession:
+		sessionCount := len(c.sessions)
 		err := c.openSession(requestID, body.OpenSession, effects)
+		j.isPaced = len(c.sessions) <= sessionCount
 		if err != nil && c.firstIdentity == nil {
 			c.failedAuthenticationCount++
 		}
@@ -234,7 +225,10 @@ func (j *messageJob) handleBody(effects *Effects) error {
 		if c.firstIdentity == nil {
 			return ErrNoSession
 		}
-		return c.client.HandleRequest(&j.message, effects)
+		subscriptionBytes := c.account.subscriptionBytes.used.Load()
+		err := c.client.HandleRequest(&j.message, effects)
+		j.isPaced = c.account.subscriptionBytes.used.Load() == subscriptionBytes
+		return err
 	}
 	return nil
 }

@@ -40,10 +40,10 @@ type frameJob struct {
 	// byteCount is held in the account's pendingBytes until the frame is answered.
 	byteCount int
 	// A client's frame has requestID. A relay's has request, and channel unless the relay is this replica.
-	requestID uint64
-	isBusy    bool
-	request   *wire.RelayRequest
-	channel   Sender
+	requestID       uint64
+	isBusy, isPaced bool
+	request         *wire.RelayRequest
+	channel         Sender
 
 	// evaluator is nil except between the turns of an evaluation.
 	evaluator  *evaluator
@@ -78,6 +78,9 @@ func (j *frameJob) run(effects *Effects) {
 	s := j.connection.server
 	generation := s.held.generation.Load() // Before the attempt, so that no change is missed.
 	answer, err := j.computeAnswer(effects.Now)
+	if j.isPaced && !errors.Is(err, node.ErrReadHeld) { // A quota bounds the held frames, which pay when they are evaluated.
+		effects.pacedConnection = j.connection
+	}
 	if errors.Is(err, errTurnEnded) {
 		effects.unfinishedJob = j
 		return

@@ -40,7 +40,7 @@ func (s *Server) startRelay(job *frameJob, answer *wire.FrameAnswer, effects *Ef
 		return
 	}
 	job.byteCount += len(answer.Results)
-	if !job.connection.account.relayedBytes.Acquire(job.getRelayedBytes()) {
+	if job.isPaced && job.connection.GetReadDelay(effects.Now) > 0 || !job.connection.account.relayedBytes.Acquire(job.getRelayedBytes()) {
 		job.replyToClient([]*wire.FrameAnswer{answer}, nil, effects) // The client asks the others directly.
 		return
 	}

@@ -178,12 +178,16 @@ func (s *scheduler) takeNextJob(now time.Time) queuedJob {
 }
 
 // chargeJob spares the company's budget a job of excessTier, so that one identity cannot exhaust it.
-func (s *scheduler) chargeJob(flow *jobFlow, tier int, duration time.Duration, now time.Time) {
-	duration = min(max(1, duration), time.Duration(companyShare.MaxDebt))
+func (s *scheduler) chargeJob(worker *Worker, now time.Time) {
+	flow, tier, duration := worker.lastFlow, worker.lastTier, min(max(1, now.Sub(worker.startTime)), time.Duration(companyShare.MaxDebt))
+	if worker.pacedConnection != nil {
+		worker.pacedConnection.chargePacedMessage(duration, now)
+		worker.pacedConnection = nil
+	}
 	flow.tiers[tier].Charge(int64(duration))
 	duration /= time.Duration(s.workerCount)
-	if flow.identityBudget.chargeTime(duration*identityBudgetDivisor, now); tier == regularTier {
-		flow.companyBudget.chargeTime(duration*companyBudgetDivisor, now)
+	if flow.identityBudget.chargeTime(duration*identityBudgetDivisor, budgetWindow, now); tier == regularTier {
+		flow.companyBudget.chargeTime(duration*companyBudgetDivisor, budgetWindow, now)
 	}
 }
 
@@ -201,7 +205,7 @@ func (s *Server) RunNextJob(worker *Worker, now time.Time) bool {
 	s.scheduler.mutex.Lock()
 	if worker.lastFlow != nil {
 		requeueUnfinishedJob(worker.lastFlow, worker.lastTier, &worker.Effects)
-		s.scheduler.chargeJob(worker.lastFlow, worker.lastTier, now.Sub(worker.startTime), now)
+		s.scheduler.chargeJob(worker, now)
 		worker.lastFlow.addRunningCount(-1)
 	}
 	if s.scheduler.root.IsEmpty() {

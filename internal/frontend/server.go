@@ -69,6 +69,8 @@ type Effects struct {
 	relay   relay.Effects
 	// unfinishedJob is set by a job that needs another turn.
 	unfinishedJob job
+	// pacedConnection is set by the job of a paced message.
+	pacedConnection *Connection
 }
 
 // Flush sends what was queued. It skips current, which may be nil, because its reader flushes it by itself.

@@ -7,7 +7,7 @@ import "time"
 const (
 	identityBudgetDivisor = 8
 	companyBudgetDivisor  = 3
-	// An unused budget accumulates for budgetWindow, and a debt lasts at most as long.
+	// An unused budget accumulates for budgetWindow.
 	budgetWindow = 100 * time.Millisecond
 )
 
@@ -20,6 +20,6 @@ type timeBudget struct {
 func (b *timeBudget) isExhausted(now time.Time) bool { return b.fullTime.Sub(now) > budgetWindow }
 
 // chargeTime takes what the bucket gains in refillTime.
-func (b *timeBudget) chargeTime(refillTime time.Duration, now time.Time) {
-	b.fullTime = now.Add(min(max(0, b.fullTime.Sub(now))+refillTime, 2*budgetWindow))
+func (b *timeBudget) chargeTime(refillTime, maxDebt time.Duration, now time.Time) {
+	b.fullTime = now.Add(min(max(0, b.fullTime.Sub(now))+refillTime, budgetWindow+maxDebt))
 }

@@ -16,6 +16,8 @@ const (
 	workerPollInterval = time.Millisecond
 	// A poll runs jobs itself for maxInlineDuration. Later ones wait for their turn, on any worker.
 	maxInlineDuration = 200 * time.Microsecond
+	// A message that is read within maxPipelineGap of the previous one's return was already buffered.
+	maxPipelineGap = 20 * time.Microsecond
 )
 
 // workerPool runs the front end's jobs and its timer, and reads its connections. One idle worker waits in the
@@ -114,10 +116,13 @@ func (p *workerPool) pollConnections(getTimeout func() time.Duration) {
 // serveMessages is transport.Poller.Serve for the front end. handle must not block.
 func (p *workerPool) serveMessages(conn *transport.Conn, handle func(frame []byte, effects *frontend.Effects) (canContinue bool)) error {
 	var ownEffects frontend.Effects
+	var returnTime time.Time
 	return p.poller.Serve(conn, func(frame []byte, isPolled bool) bool {
 		now := time.Now()
 		if !isPolled {
-			ownEffects.Now = now
+			// A job that runs here is not charged, so a pipelined message must wait for its turn.
+			ownEffects.Now, ownEffects.IsBusy = now, now.Sub(returnTime) < maxPipelineGap
+			defer func() { returnTime = time.Now() }()
 			defer ownEffects.Flush(conn)
 			return handle(frame, &ownEffects)
 		}

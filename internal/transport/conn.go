@@ -69,6 +69,7 @@ func (c *Conn) start(options Options) {
 	}
 	c.options = options
 	c.reader = newFrameReader(c.tls, options.MaxFrameBytes, options.MaxBulkBytes > 0)
+	c.reader.refusesKeepalives = options.IdleTimeout == 0 && options.KeepaliveInterval == 0
 	c.dequeued.L = &c.mutex
 	c.socket.reader = c
 	c.socket.startBuffering(options.MaxBulkBytes > 0)

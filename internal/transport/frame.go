@@ -30,6 +30,8 @@ type frameReader struct {
 	input         io.Reader // Needs no buffer: crypto/tls holds a whole record.
 	maxFrameBytes int
 	acceptsBulk   bool
+	// refusesKeepalives bounds the work of one readFrame, which would skip any number of them.
+	refusesKeepalives bool
 	// The current frame has headerLength bytes of its header, and ends when message has messageLength.
 	header                      [headerSize]byte
 	message                     []byte
@@ -84,7 +86,7 @@ func (r *frameReader) readHeader(buffer []byte) error {
 	}
 	header, earlierBytes := binary.BigEndian.Uint32(r.header[:]), 0
 	switch kind := header &^ lengthMask; {
-	case kind == kindMessage:
+	case kind == kindMessage && (header != 0 || !r.refusesKeepalives):
 		r.message = buffer[:0]
 	case (kind == kindBulkFragment || kind == kindLastBulkFragment) && r.acceptsBulk:
 		r.message, r.bulk, earlierBytes = r.bulk, nil, r.bulkPartBytes

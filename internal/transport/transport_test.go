@@ -231,6 +231,13 @@ func TestIdleTimeoutNeedsSilence(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }
 
+func TestUnexpectedKeepaliveEndsConnection(t *testing.T) {
+	client, server := connectPair(t, Options{}, Options{MaxFrameBytes: 16})
+	require.NoError(t, client.Send(Encoded(nil), Encoded("message")))
+	_, err := server.ReadFrame()
+	require.ErrorIs(t, err, ErrInvalidFrame)
+}
+
 func buildFrame(header uint32, payload string) []byte {
 	return append(binary.BigEndian.AppendUint32(nil, header), payload...)
 }
