@@ -1,6 +1,10 @@
 package clientcore
 
-import "time"
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/quorum"
+)
 
 // A member's slow answer is evidence of an overload for evidenceLifetime. The host renews the evidence after
 // half of that, so its refusals do not pause during an overload.
@@ -29,6 +33,11 @@ func (h *Host) includesCorrectMember(isSelected func(*link) bool) bool {
 
 func (h *Host) isCorrectMemberBusy() bool {
 	return h.includesCorrectMember(func(l *link) bool { return h.now.Sub(l.busyTime) < evidenceLifetime })
+}
+
+// isCorrectMemberSilent reports that another relay would probably be as late, and only get another copy.
+func (h *Host) isCorrectMemberSilent(selector *quorum.Selector) bool {
+	return h.includesCorrectMember(func(l *link) bool { return selector.IsSilent(h.now, l.member) })
 }
 
 // confirmBusyRelay reports whether the frame counts as busy (L2). A Byzantine relay must not cause refusals, so

@@ -49,6 +49,11 @@ func (d *overloadDetector) isRefusing(now time.Time) bool {
 	return !d.refusalTime.IsZero() && now.Sub(d.refusalTime) < admissionPeriod
 }
 
+// hasRecentlyRefused covers the pauses of a host whose requests come in bursts, which must not each detect the overload again.
+func (d *overloadDetector) hasRecentlyRefused(now time.Time) bool {
+	return !d.refusalTime.IsZero() && now.Sub(d.refusalTime) < evidenceLifetime
+}
+
 // recordFrame takes how much longer than the network needs the frame and its oldest operation took.
 func (d *overloadDetector) recordFrame(now time.Time, frameDelay, operationDelay time.Duration, isFull, isBusy bool, outstandingCount int) {
 	d.wasFrameFull, d.hasFlood, d.wasBusy = isFull || d.hasFlood, false, isBusy
@@ -57,7 +62,10 @@ func (d *overloadDetector) recordFrame(now time.Time, frameDelay, operationDelay
 	}
 	if operationDelay <= targetWait {
 		if !d.isRefusing(now) {
-			d.slowFrameCount, d.peakCount, d.limit, d.frameDelay = 0, 0, 0, 0
+			d.frameDelay = 0
+		}
+		if !d.hasRecentlyRefused(now) {
+			d.slowFrameCount, d.peakCount, d.limit = 0, 0, 0
 		}
 		return
 	}
@@ -95,7 +103,7 @@ func (h *Host) checkLoad(current *lane, session *Session) error {
 	if d.limit == 0 {
 		return nil
 	}
-	isRefused := d.wasBusy && d.networkFrameCount == 0 && !h.isAdmitting(d) && h.now.Sub(session.completionTime) > congestionDelay
+	isRefused := d.wasBusy && d.networkFrameCount == 0 && !h.isAdmitting(d) && !h.isInLoop(session)
 	if d.wasFrameFull {
 		isGrowing := d.isRefusing(h.now) || current.outstandingCount >= d.limit
 		// A session without a backlog gets into the next frame, unless there are too many like it.
@@ -104,21 +112,27 @@ func (h *Host) checkLoad(current *lane, session *Session) error {
 	if !isRefused {
 		return nil
 	}
-	d.refusalTime, d.hasFlood = h.now, d.hasFlood || flow.GetLength() > current.queue.GetLength()
+	d.refusalTime, session.refusalTime, d.hasFlood = h.now, h.now, d.hasFlood || d.wasFrameFull && flow.GetLength() > current.queue.GetLength()
 	return ErrOverloaded
+}
+
+// isInLoop reports a session that starts its requests only when earlier ones complete.
+func (h *Host) isInLoop(session *Session) bool {
+	return h.now.Sub(session.completionTime) <= congestionDelay && h.now.Sub(session.refusalTime) > admissionPeriod
 }
 
 // isAdmitting sheds load in one interval per admissionPeriod. With thousands of hosts, even one frame of each is too
 // long a queue, so each must send none for a part of the time. Refusing at random would only make the frames shorter.
 func (h *Host) isAdmitting(d *overloadDetector) bool {
-	if d.frameDelay == 0 || h.now.Sub(d.frameTime) > admissionPeriod {
+	if d.frameDelay == 0 || h.now.Sub(d.frameTime) > admissionPeriod*3/2 {
 		return true
 	}
 	if h.admissionPhase == 0 {
 		h.admissionPhase = 1 + time.Duration(h.random.Int64N(int64(admissionPeriod)))
 	}
 	ratio := float64(targetFrameDelay) / float64(d.frameDelay)
-	return float64((time.Duration(h.now.UnixNano())+h.admissionPhase)%admissionPeriod) < ratio*ratio*float64(admissionPeriod)
+	// The least interval lets each host measure again at its own time. After a pause, all would return together.
+	return (time.Duration(h.now.UnixNano())+h.admissionPhase)%admissionPeriod < max(targetFrameDelay, time.Duration(ratio*ratio*float64(admissionPeriod)))
 }
 
 // isStale reports a read that an overloaded lane refuses after all. Serving a backlog first would make the

@@ -150,3 +150,22 @@ func TestRetryBudgetBoundsTrafficAndRefillsWithTime(t *testing.T) {
 		require.Less(t, f.now.Sub(recoveryTime), 2*time.Second)
 	})
 }
+
+func TestSlowFramesThatAreNotFullLimitAdmissionToOneInterval(t *testing.T) {
+	const interval, readsPerSecond = 5 * time.Millisecond, 200
+	for delay, expectedShare := range map[time.Duration]float64{140 * time.Millisecond: 1, 160 * time.Millisecond: 0.22, 290 * time.Millisecond: 0.075} {
+		f := newFixture(t, localRoundTrip)
+		f.delayReplies(delay)
+		reads := f.startRepeatedly(8*readsPerSecond, interval, f.startDefaultGet)[5*readsPerSecond:]
+		require.InDelta(t, expectedShare, float64(len(listAdmitted(t, reads)))/float64(len(reads)), 0.02, "delay=%s", delay)
+		intervals := slices.CompactFunc(reads, func(first, second *request) bool { return (first.err == nil) == (second.err == nil) })
+		require.LessOrEqual(t, len(intervals), 2*3+1, "delay=%s", delay)
+	}
+}
+
+func TestFrameIsCopiedToAtMostFOtherRelaysWhileAllAreSilent(t *testing.T) {
+	f := newFixture(t, localRoundTrip)
+	f.delayReplies(500 * time.Millisecond)
+	f.requireSuccess(f.startDefaultGet())
+	require.Len(t, f.listReadFrames(), 3)
+}

@@ -148,7 +148,7 @@ func (h *Host) sendReadFrame(source *lane, first *Operation) bool {
 	if !isDirect && h.awaitsProofs(frame) {
 		h.shortenReadFrame(frame)
 	}
-	isProbe := source.kind == smallReads && !source.overload.isRefusing(h.now) && (!h.now.Before(state.probeTime) || state.relayedFrameCount >= probeFrameCount)
+	isProbe := source.kind == smallReads && !source.overload.hasRecentlyRefused(h.now) && (!h.now.Before(state.probeTime) || state.relayedFrameCount >= probeFrameCount)
 	frame.round.Start(h.members, len(frame.reads), order, ^quorum.MemberSet(0))
 	// A session that a quorum has not accepted yet follows its proofs on the members' own connections.
 	if isDirect || needsDirect || isProbe || !h.hasQuorum(open) || !open.Has(order[0]) {

@@ -391,10 +391,12 @@ func (h *Host) advanceReadFrames() {
 			}
 			h.retryReads(frame)
 			h.endReadFrame(frame)
-		case frame.relay == noRelay:
+		case frame.relay == noRelay || h.isCorrectMemberSilent(frame.selector):
 			frame.timeout *= 2
 			frame.deadline = h.now.Add(min(frame.timeout, frame.expiryTime.Sub(h.now)))
-			h.advanceDirectFrame(frame, true)
+			if frame.relay == noRelay {
+				h.advanceDirectFrame(frame, true)
+			}
 		default:
 			h.replaceRelay(frame)
 		}

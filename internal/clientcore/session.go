@@ -49,8 +49,9 @@ type Session struct {
 	flows          [laneKindCount]operationFlow
 	writeLane      *lane
 	hasLargeValues bool
-	completionTime time.Time // Of its last operation.
-	subscriptions  map[uint32]string
+	// completionTime and refusalTime are those of its last such operations.
+	completionTime, refusalTime time.Time
+	subscriptions               map[uint32]string
 }
 
 // NewSession returns a session that proves its certificate on each connection at its first use.

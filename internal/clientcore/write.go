@@ -199,6 +199,9 @@ func (a *writeAttempt) handleReply(h *Host, l *link, message *wire.ReplicaMessag
 		h.recordRejection(h.links[rejected], err)
 		if a.replied.Add(l.member); message.IsBusy {
 			a.busy.Add(l.member)
+			if h.hasWaitedInQueue(frame.sendTime) {
+				l.busyTime = h.now
+			}
 		}
 	}
 	if outcome := a.collector.GetOutcome(); outcome != nil {
