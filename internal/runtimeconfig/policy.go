@@ -21,7 +21,7 @@ type Policy struct {
 	hugePageBytes uint64
 	// maxHeadroomBytes, if not zero, bounds the heap's growth between collections.
 	maxHeadroomBytes uint64
-	// extraProcessorCount is added to GOMAXPROCS, at most doubling it. The runtime polls the network only on
+	// extraProcessorCount is added to GOMAXPROCS, at most doubling it, or tripling it on one core. The runtime polls the network only on
 	// an idle processor, so a read otherwise waits whenever all run signatures, execution or a sync. The
 	// kernel instead preempts those for the thread that wakes (journal/77-read-latency.md).
 	extraProcessorCount int
@@ -48,7 +48,7 @@ var (
 func (p Policy) computeProcessorCount(coreCount, defaultCount int) int {
 	count := defaultCount
 	if defaultCount == coreCount { // A lower default comes from a CPU quota, which more threads would exhaust early.
-		count += min(coreCount, p.extraProcessorCount)
+		count += min(max(2, coreCount), p.extraProcessorCount)
 	}
 	return min(count, cmp.Or(p.maxProcessorCount, count))
 }

@@ -23,7 +23,7 @@ func TestPolicyAppliesBeforeSubcommandUnlessGOGCIsSet(t *testing.T) {
 }
 
 func TestReplicaProcessorCount(t *testing.T) {
-	for _, test := range []struct{ coreCount, defaultCount, expectedCount int }{{1, 1, 2}, {3, 3, 6}, {32, 32, 8}, {32, 2, 2}, {32, 16, 8}} {
+	for _, test := range []struct{ coreCount, defaultCount, expectedCount int }{{1, 1, 3}, {3, 3, 6}, {32, 32, 8}, {32, 2, 2}, {32, 16, 8}} {
 		require.Equal(t, test.expectedCount, Replica.computeProcessorCount(test.coreCount, test.defaultCount), "%+v", test)
 	}
 }
