@@ -42,9 +42,11 @@ type Config struct {
 	MaxClockSkew   time.Duration
 	// CoreCount is the number of the replica's cores, or zero if it is unknown.
 	CoreCount int
-	Verifier  *signature.Verifier
-	Clock     *Clock
-	Outbox    *Outbox
+	// IsSaturated, if not nil, reports that client requests have lately taken all of the replica's CPU.
+	IsSaturated func() bool
+	Verifier    *signature.Verifier
+	Clock       *Clock
+	Outbox      *Outbox
 	// HandleDecision receives decisions in order. Their records are appended but not yet durable.
 	HandleDecision func(Decision)
 	// ReleaseDecisions allows the caller to execute and expose the blocks up to sequence (O5).

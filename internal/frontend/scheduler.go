@@ -38,11 +38,11 @@ const timeQuantum = int64(50 * time.Microsecond)
 // A frame is answered by q-1 other members for each relay, so admittedReads gets more than that multiple
 // of newReads. Frames then wait only where they enter, and the members of one frame answer at about the
 // same time, in the same state. Writes get more than new reads, because they pass several queues in turn.
-var classWeights = [jobClassCount]int64{admittedReads: 32, newReads: 4, admittedBulkReads: 2, newBulkReads: 1, newWrites: 24, newBulkWrites: 8, otherRequests: 8}
+var classWeights = [jobClassCount]int64{admittedReads: 64, newReads: 4, admittedBulkReads: 6, newBulkReads: 1, newWrites: 24, newBulkWrites: 8, otherRequests: 8}
 
 var (
 	companyShare = fairqueue.Share{Quantum: timeQuantum, MaxDebt: 200 * timeQuantum}
-	// A job's time includes its preemptions. With thousands of identities a turn is long, so none misses more than two.
+	// A job's time includes its page faults. With thousands of identities a turn is long, so none misses more than two.
 	identityShare = fairqueue.Share{Quantum: 10 * timeQuantum, MaxDebt: 20 * timeQuantum}
 )
 
@@ -179,7 +179,7 @@ func (s *scheduler) takeNextJob(now time.Time) queuedJob {
 
 // chargeJob spares the company's budget a job of excessTier, so that one identity cannot exhaust it.
 func (s *scheduler) chargeJob(worker *Worker, now time.Time) {
-	flow, tier, duration := worker.lastFlow, worker.lastTier, min(max(1, now.Sub(worker.startTime)), time.Duration(companyShare.MaxDebt))
+	flow, tier, duration := worker.lastFlow, worker.lastTier, min(max(1, now.Sub(worker.startTime)-worker.UnchargedTime), time.Duration(companyShare.MaxDebt))
 	if worker.pacedConnection != nil {
 		worker.pacedConnection.chargePacedMessage(duration, now)
 		worker.pacedConnection = nil
@@ -194,9 +194,11 @@ func (s *scheduler) chargeJob(worker *Worker, now time.Time) {
 // Worker holds the state of one worker between calls of RunNextJob.
 type Worker struct {
 	Effects
-	lastFlow  *jobFlow
-	lastTier  int
-	startTime time.Time
+	// UnchargedTime is the part of the time since the last RunNextJob that its job did not use.
+	UnchargedTime time.Duration
+	lastFlow      *jobFlow
+	lastTier      int
+	startTime     time.Time
 }
 
 // RunNextJob charges the time since its previous call to that call's job, and runs the next one. It returns
@@ -217,7 +219,7 @@ func (s *Server) RunNextJob(worker *Worker, now time.Time) bool {
 	next := s.scheduler.takeNextJob(now)
 	next.flow.addRunningCount(1)
 	s.scheduler.mutex.Unlock()
-	worker.lastFlow, worker.lastTier, worker.startTime, worker.Now = next.flow, next.tier, now, now
+	worker.lastFlow, worker.lastTier, worker.startTime, worker.Now, worker.UnchargedTime = next.flow, next.tier, now, now, 0
 	next.run(&worker.Effects)
 	return true
 }

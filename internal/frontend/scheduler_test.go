@@ -56,6 +56,18 @@ func TestClassesShareTimeByWeight(t *testing.T) {
 	f.requireShares(weights)
 }
 
+func TestPreemptedTimeIsNotCharged(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.connectClient(f.issueWorkload(0, "app")), f.connectClient(f.issueWorkload(1, "app"))
+	preempted, other := first.startLoad(newReads, 100*time.Microsecond, 10), second.startLoad(newReads, 100*time.Microsecond, 10)
+	for worker := (&Worker{}); other.usedTime < time.Second; {
+		if require.True(t, f.server.RunNextJob(worker, f.now)); worker.lastFlow == preempted.flow {
+			worker.UnchargedTime, f.now = time.Millisecond, f.now.Add(time.Millisecond)
+		}
+	}
+	require.InEpsilon(t, other.usedTime, preempted.usedTime, 0.1)
+}
+
 func TestCompaniesAndThenIdentitiesShareTimeEqually(t *testing.T) {
 	f := newFixture(t)
 	var clients []*testClient

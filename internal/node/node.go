@@ -36,9 +36,10 @@ type Config struct {
 	IsDiskDamaged bool
 	// PauseCheckpoint is mvcc.PendingCheckpoint.Pause. It may be nil.
 	PauseCheckpoint func(isBehind bool)
-	// CoreCount is consensus.Config.CoreCount.
-	CoreCount int
-	Limits    Limits
+	// CoreCount and IsSaturated are those of consensus.Config.
+	CoreCount   int
+	IsSaturated func() bool
+	Limits      Limits
 }
 
 // Limits are the settings in which replicas may differ.

@@ -56,7 +56,7 @@ func (n *Node) restore(config Config) error {
 	if err := n.resumeConsensus(&replay, config.TrustedMembers); err != nil {
 		return err
 	}
-	n.core.CoreCount = config.CoreCount
+	n.core.CoreCount, n.core.IsSaturated = config.CoreCount, config.IsSaturated
 
 	n.recovery.isRecovering = replay.replicaState.GetIsRecovering()
 	n.recovery.keyGeneration = replay.replicaState.GetKeyGeneration()

@@ -47,6 +47,7 @@ func (r *replica) openNode(settings *config.Replica, dependencies Dependencies, 
 	limits.SegmentBytes = cmp.Or(int(settings.SegmentBytes), limits.SegmentBytes)
 	nodeConfig := node.Config{Genesis: r.genesis, Self: r.self, TrustedMembers: r.members.Load(), Verifier: r.verifier, IssuerPosition: issuerPosition, Limits: limits}
 	nodeConfig.PauseCheckpoint, nodeConfig.CoreCount = pauseCheckpoint, getCoreCount()
+	nodeConfig.IsSaturated = func() bool { return r.driver != nil && r.driver.isSaturated(time.Now()) }
 	d, err := r.openNodeOnce(settings, dependencies, nodeConfig)
 	if !errors.Is(err, diskfile.ErrCorrupt) && !errors.Is(err, node.ErrCorruptLog) {
 		return d, err

@@ -13,11 +13,15 @@ import (
 
 const (
 	// A busy worker flushes and polls every workerPollInterval, so that its jobs share their system calls.
-	workerPollInterval = time.Millisecond
+	workerPollInterval = 2 * time.Millisecond
 	// A poll runs jobs itself for maxInlineDuration. Later ones wait for their turn, on any worker.
 	maxInlineDuration = 200 * time.Microsecond
 	// A message that is read within maxPipelineGap of the previous one's return was already buffered.
 	maxPipelineGap = 20 * time.Microsecond
+	// A replica is saturated once no worker has been idle for minSaturationTime. That lasts for as long again, up to
+	// maxSaturationHoldTime, because the primary's backlog is the longest.
+	maxSaturationHoldTime = time.Second
+	minSaturationTime     = 20 * time.Millisecond
 )
 
 // workerPool runs the front end's jobs and its timer, and reads its connections. One idle worker waits in the
@@ -31,6 +35,9 @@ type workerPool struct {
 	starts chan struct{}
 	// timerDeadline is nil unless HandleTimer is scheduled.
 	timerDeadline atomic.Pointer[time.Time]
+	// busyTime is when the last idle worker left the poller, or nil while one is there.
+	busyTime          atomic.Pointer[time.Time]
+	saturationEndTime atomic.Pointer[time.Time]
 
 	// The worker that has taken the element of pollToken owns the other fields.
 	pollToken   chan struct{}
@@ -43,6 +50,7 @@ func newWorkerPool(workerCount int) (*workerPool, error) {
 	poller, err := transport.NewPoller()
 	pool := &workerPool{poller: poller, starts: make(chan struct{}, workerCount), pollToken: make(chan struct{}, 1)}
 	pool.pollToken <- struct{}{}
+	pool.saturationEndTime.Store(&time.Time{})
 	return pool, err
 }
 
@@ -74,9 +82,11 @@ func (p *workerPool) runWorker(ctx context.Context) {
 		case <-p.starts:
 			p.runJobs(ctx, worker)
 		case <-p.pollToken:
+			p.recordIdleWorker(time.Now())
 			for isIdle() {
 				p.pollConnections(getTimeout)
 			}
+			p.busyTime.Store(new(time.Now()))
 			p.pollToken <- struct{}{}
 		case <-ctx.Done():
 			return
@@ -84,11 +94,28 @@ func (p *workerPool) runWorker(ctx context.Context) {
 	}
 }
 
+func (p *workerPool) recordIdleWorker(now time.Time) {
+	if busyTime := p.busyTime.Load(); busyTime != nil && now.Sub(*busyTime) > minSaturationTime {
+		if endTime := now.Add(min(now.Sub(*busyTime), maxSaturationHoldTime)); endTime.After(*p.saturationEndTime.Load()) {
+			p.saturationEndTime.Store(&endTime)
+		}
+	}
+	p.busyTime.Store(nil)
+}
+
+func (p *workerPool) isSaturated(now time.Time) bool {
+	busyTime := p.busyTime.Load()
+	return busyTime != nil && now.Sub(*busyTime) > minSaturationTime || now.Before(*p.saturationEndTime.Load())
+}
+
 func (p *workerPool) runJobs(ctx context.Context, worker *frontend.Worker) {
 	defer worker.Flush(nil)
-	now := time.Now()
-	for pollTime := now; p.server.RunNextJob(worker, now) && ctx.Err() == nil; {
-		if now = time.Now(); now.Sub(pollTime) < workerPollInterval {
+	clock := newThreadClock()
+	for now, pollTime := clock.wallTime, clock.wallTime; p.server.RunNextJob(worker, now) && ctx.Err() == nil; {
+		if now = time.Now(); now.Sub(worker.Now) > maxInlineDuration {
+			worker.UnchargedTime = clock.takePreemptedTime()
+		}
+		if now.Sub(pollTime) < workerPollInterval {
 			continue
 		}
 		worker.Flush(nil)
@@ -98,8 +125,9 @@ func (p *workerPool) runJobs(ctx context.Context, worker *frontend.Worker) {
 			p.pollToken <- struct{}{}
 		default:
 		}
-		now = time.Now()
-		pollTime = now
+		clock = newThreadClock()
+		worker.UnchargedTime += clock.wallTime.Sub(now)
+		now, pollTime = clock.wallTime, clock.wallTime
 	}
 }
 

@@ -32,6 +32,9 @@ type Options struct {
 	ClientCount, SessionCount int
 	HasDirectReads            bool
 	CPUCosts                  CPUCosts
+	// CoreCount and IsSaturated are those of every node.Config.
+	CoreCount   int
+	IsSaturated bool
 	// OperationInterval is the mean pause between one client's reads, and half that between its writes.
 	OperationInterval time.Duration
 	ValuePaddingBytes int

@@ -61,6 +61,8 @@ func (s *Simulation) openProcess(target *machine) {
 		TrustedMembers: target.trustedMembers,
 		Store:          target.disk.store,
 		Verifier:       s.verifier,
+		CoreCount:      s.options.CoreCount,
+		IsSaturated:    func() bool { return s.options.IsSaturated },
 		Keys:           slices.Clone(target.disk.keys),
 		IssuerPosition: target.company.issuerPosition,
 		IsDiskDamaged:  target.disk.isCorrupt,

@@ -112,3 +112,38 @@ func TestV5AllowsTimeToTransferWholePipeline(t *testing.T) {
 	require.Empty(t, transferLargeWrites(t, 170*time.Millisecond, 0).GetNotices(node.NoticePrimarySuspected))
 	transferLargeWrites(t, 250*time.Millisecond, 0)
 }
+
+// countMessagesOfWrites starts a write every millisecond, and counts the proposals and the forwarded requests.
+func countMessagesOfWrites(t *testing.T, options Options, proposalDelay time.Duration) (proposalCount, forwardCount int) {
+	s := startClusterWithOptions(t, options)
+	s.AddFilter(func(packet Packet) bool {
+		if forwardCount += len(packet.Message.GetForward().GetRequests()); packet.Message.GetProposal() == nil {
+			return true
+		}
+		proposalCount++
+		s.scheduleAfter(proposalDelay, func() { s.Inject(packet) })
+		return false
+	})
+	for range 45 {
+		s.PutFromIdleClient(0)
+		require.NoError(t, s.RunFor(time.Millisecond))
+	}
+	return proposalCount, forwardCount
+}
+
+func TestV5SaturatedBackupWaitsLongerForPrimary(t *testing.T) {
+	for _, isSaturated := range []bool{false, true} {
+		options := buildLocalOptions()
+		options.IsSaturated = isSaturated
+		_, forwardCount := countMessagesOfWrites(t, options, 60*time.Millisecond)
+		require.Equal(t, isSaturated, forwardCount == 0, "forward_count=%d", forwardCount)
+	}
+}
+
+func TestPrimaryWithOneCoreProposesFewerBlocks(t *testing.T) {
+	options := buildLocalOptions()
+	defaultCount, _ := countMessagesOfWrites(t, options, 0)
+	options.CoreCount = 1
+	proposalCount, _ := countMessagesOfWrites(t, options, 0)
+	require.Less(t, proposalCount, defaultCount*2/3)
+}
