@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -30,6 +32,8 @@ const (
 
 // ErrInvalidRequest reports a request that is malformed or whose signature is wrong.
 var ErrInvalidRequest = errors.New("invalid request")
+
+var requestBodyField = (&wire.Request{}).ProtoReflect().Descriptor().Fields().ByName("body").Number()
 
 var errWrongSignature = fmt.Errorf("%w: wrong signature", ErrInvalidRequest)
 
@@ -70,10 +74,13 @@ func SignRequest(clusterID wire.Digest, signer signature.Signer, body *wire.Requ
 	body.FormatVersion = wire.FormatVersion
 	body.ClusterId = clusterID[:]
 	body.SignerKey = signer.GetPublicKey()
-	message := &wire.Request{Body: wire.Encode(body)}
-	bodyDigest := wire.ComputeDigest(requestBodyDomain, message.Body)
-	message.Signature = signer.Sign(wire.BuildSignedBytes(requestDomain, clusterID, bodyDigest[:]))
-	return newSingleRequest(body, wire.Encode(message), wire.ComputeDigest(requestDomain, bodyDigest[:], message.Signature))
+	// The body is the request's first field. It may be large, so it is encoded where it stays.
+	bodyBytes := body.SizeVT()
+	encoded := protowire.AppendTag(make([]byte, 0, bodyBytes+minSignedWriteBytes), requestBodyField, protowire.BytesType)
+	encoded = wire.AppendEncoded(protowire.AppendVarint(encoded, uint64(bodyBytes)), body, bodyBytes)
+	bodyDigest := wire.ComputeDigest(requestBodyDomain, encoded[len(encoded)-bodyBytes:])
+	message := &wire.Request{Signature: signer.Sign(wire.BuildSignedBytes(requestDomain, clusterID, bodyDigest[:]))}
+	return newSingleRequest(body, wire.AppendEncoded(encoded, message, message.SizeVT()), wire.ComputeDigest(requestDomain, bodyDigest[:], message.Signature))
 }
 
 // DecodeRequest decodes a request and verifies its signature. The result aliases encoded.
