@@ -43,3 +43,6 @@ One 8-core VM, four replicas of one core, 2,200 other op/s. Puts answered in 8 s
 
 **The others wait longer**, because the flood now uses the cores that it left idle. The primary spent as much time on receiving forwarded copies as on its clients,
 and 22% of a replica's time went to clearing the growing buffers of large frames.
+
+With fewer allocations for those frames, and with each company's share of the pipeline, which were measured only together, 128 hosts got 246, 265 and 172 answers, and
+the others' put p50 was 60, 45 and 103 ms.
