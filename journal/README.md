@@ -107,6 +107,9 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [170-frames-of-reads-and-writes](170-frames-of-reads-and-writes.md) | Frames of reads and writes |
 | [171-reconnecting-fleet](171-reconnecting-fleet.md) | A fleet that reconnects into an overload |
 | [172-figures-of-the-new-request-path](172-figures-of-the-new-request-path.md) | Figures of the new request path |
+| [178-page-faults](178-page-faults.md) | Page faults, and the dips of a saturated run |
+| [179-checkpoints-by-chunk](179-checkpoints-by-chunk.md) | The cost of a put in execution and checkpoints, a third time |
+| [180-parallel-staging](180-parallel-staging.md) | The time to restore a wiped replica, again |
 | [192-review-of-isolation](192-review-of-isolation.md) | A review of the shares of the pipeline, the timeout and free revocations |
 | [182-many-hosts-with-large-writes](182-many-hosts-with-large-writes.md) | Many hosts with large writes |
 | [183-filling-frames-of-writes](183-filling-frames-of-writes.md) | Filling frames of writes |
