@@ -26,12 +26,14 @@ const (
 	maxSubscriptionBytesPerIdentity = 32 << 20
 	// maxRelayedBytesPerIdentity bounds what precedes the frames of others on each relay link.
 	maxRelayedBytesPerIdentity = 1 << 20
+	// maxBlockedWriteBytesPerIdentity covers the writes that exceed pendingBytes or waitingWriteCost.
+	maxBlockedWriteBytesPerIdentity = 256 << 20
 )
 
 // quotas bounds the memory and time of an identity, or of a company's workloads or operators.
 type quotas struct {
-	sessions, pendingBytes, waitingWriteCost, relayedBytes, bufferedBytes, subscriptionBytes Quota
-	workerTime                                                                               timeBudget
+	sessions, pendingBytes, waitingWriteCost, blockedWriteBytes, relayedBytes, bufferedBytes, subscriptionBytes Quota
+	workerTime                                                                                                  timeBudget
 }
 
 // account pays for the connections whose first session has one identity. Hosts are free to create, so
@@ -83,6 +85,7 @@ func (i *accountIndex) initialize(jobs *scheduler, connectionLimit int) {
 			group.sessions.Limit = 2 * maxSessionsPerIdentity
 			group.pendingBytes.Limit = identitiesPerQuota * maxPendingBytesPerIdentity
 			group.waitingWriteCost.Limit = 2 * maxWaitingWriteCostPerIdentity
+			group.blockedWriteBytes.Limit = 2 * maxBlockedWriteBytesPerIdentity
 			group.relayedBytes.Limit = 2 * maxRelayedBytesPerIdentity
 			group.bufferedBytes.Limit = 2 * maxBufferedBytesPerIdentity
 			group.subscriptionBytes.Limit = 2 * maxSubscriptionBytesPerIdentity
@@ -105,6 +108,7 @@ func newAccount(id string, company *companyAccount, role pki.Role) *account {
 	created.sessions = Quota{Limit: maxSessionsPerIdentity, Parent: &group.sessions}
 	created.pendingBytes = Quota{Limit: maxPendingBytesPerIdentity, Parent: &group.pendingBytes}
 	created.waitingWriteCost = Quota{Limit: maxWaitingWriteCostPerIdentity, Parent: &group.waitingWriteCost}
+	created.blockedWriteBytes = Quota{Limit: maxBlockedWriteBytesPerIdentity, Parent: &group.blockedWriteBytes}
 	created.relayedBytes = Quota{Limit: maxRelayedBytesPerIdentity, Parent: &group.relayedBytes}
 	created.bufferedBytes = Quota{Limit: maxBufferedBytesPerIdentity, Parent: &group.bufferedBytes}
 	created.subscriptionBytes = Quota{Limit: maxSubscriptionBytesPerIdentity, Parent: &group.subscriptionBytes}
@@ -154,7 +158,7 @@ func (i *accountIndex) releaseConnection(owner *account, isReserved bool) {
 
 // removeIfIdle keeps an account while it holds memory, so that reconnecting gives no identity new quotas.
 func (i *accountIndex) removeIfIdle(owner *account) {
-	if owner.pendingBytes.used.Load() == 0 && owner.waitingWriteCost.used.Load() == 0 {
+	if owner.pendingBytes.used.Load() == 0 && owner.waitingWriteCost.used.Load() == 0 && owner.blockedWriteBytes.used.Load() == 0 {
 		delete(i.accounts, owner.id)
 		delete(i.unconnected, owner.id)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -135,4 +136,27 @@ func TestOperatorRevokesWhileRateIsExhausted(t *testing.T) {
 	revoke := &wire.Revoke{Target: &wire.Revoke_Id{Id: "spiffe://org1.example/stolen"}}
 	client.sendMessage(wrapWrite(f.signRequest(operator, &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: revoke}})))
 	require.Len(t, f.submitted, 1)
+}
+
+func TestOnlySmallRevocationOfOperatorIsExemptFromRate(t *testing.T) {
+	f := newFixture(t)
+	operator, workload := f.Companies[0].Operator, f.enrollReader("app")
+	buildRevoke := func(id string) *wire.Operation {
+		return &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{Target: &wire.Revoke_Id{Id: id}}}}
+	}
+	client, exhausted := f.connectClient(operator), rate.NewLimiter(1, 1)
+	require.True(t, exhausted.AllowN(f.now, 1))
+	f.server.rates.companies[0].operators.Store(exhausted)
+	var exemptNames []string
+	for name, request := range map[string]*operation.Request{
+		"large":    f.signRequest(operator, buildRevoke(string(make([]byte, 1<<20)))),
+		"workload": f.signRequest(workload, buildRevoke(workload.Identity.ID)),
+	} {
+		if client.sendMessage(wrapWrite(request)); len(client.messages) == 0 {
+			exemptNames = append(exemptNames, name)
+		} else {
+			client.requireRefusal(reasonRateLimited)
+		}
+	}
+	require.Empty(t, exemptNames)
 }

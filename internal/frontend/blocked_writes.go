@@ -12,14 +12,17 @@ import (
 // A write that exceeds its account's quota is blocked: it waits for the quota, and its connection is not read
 // meanwhile. If it were refused, each replica would refuse another subset of the writes, and few would collect
 // q replies. A blocked write is a waiter like any other, so it is answered as soon as it executes, whichever
-// replica passed it to the primary. Its memory is that of the message which the connection's reader could hold.
+// replica passed it to the primary. blockedWriteBytes bounds its memory, which closing its connection would not free.
 
-// acquireQuota requires t.mutex. It blocks the waiter if it returns false.
-func (t *writeTracker) acquireQuota(waiter *writeWaiter, request *operation.Request, now time.Time) bool {
+// acquireQuota requires t.mutex. It blocks the waiter if it returns false and no error.
+func (t *writeTracker) acquireQuota(waiter *writeWaiter, request *operation.Request, now time.Time) (isAcquired bool, err error) {
 	owner, cost := waiter.connection.account, computeWaitingCost(request)
 	if len(owner.blockedWrites) == 0 && owner.waitingWriteCost.Acquire(cost) {
 		waiter.heldCost = cost
-		return true
+		return true, nil
+	}
+	if !owner.blockedWriteBytes.Acquire(len(request.Encoded)) {
+		return false, errTooManyPending
 	}
 	if len(owner.blockedWrites) == 0 {
 		t.blockedAccounts = append(t.blockedAccounts, owner)
@@ -28,7 +31,7 @@ func (t *writeTracker) acquireQuota(waiter *writeWaiter, request *operation.Requ
 	waiter.blockedRequest, waiter.isBusy = request, true
 	waiter.connection.server.shortage.recordRefusal(now)
 	waiter.connection.queuedWeight.Add(maxQueuedFrames)
-	return false
+	return false, nil
 }
 
 func computeWaitingCost(request *operation.Request) int {
@@ -71,6 +74,7 @@ func (t *writeTracker) unblockOldestWrite(owner *account) *unblockedWriteJob {
 		if job.waiter.heldCost = computeWaitingCost(job.waiter.blockedRequest); !owner.waitingWriteCost.Acquire(job.waiter.heldCost) {
 			return nil
 		}
+		owner.blockedWriteBytes.Release(len(job.waiter.blockedRequest.Encoded))
 		if t.waiters[key.digest] = slices.Delete(waiters, index, index+1); len(waiters) == 1 {
 			delete(t.waiters, key.digest)
 		}

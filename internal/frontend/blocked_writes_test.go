@@ -105,3 +105,38 @@ func TestOperatorsRevocationIsNotBlocked(t *testing.T) {
 	f.fillWriteQuota(operator).sendMessage(wrapWrite(f.signRequest(operator, &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: revoke}})))
 	require.Len(t, f.submitted, 2)
 }
+
+// The transport no longer counts a message once it has begun to read the next, and closing a connection frees no write.
+func TestBlockedWritesOfOneIdentityHoldBoundedMemory(t *testing.T) {
+	const connectionCount, maxBytes = 350, 256 << 20
+	f := newFixture(t)
+	key := f.enrollReader("flooder")
+	f.fillWriteQuota(key)
+	request := f.signRequest(key, buildPut(make([]byte, 900<<10)))
+	retainedBytes := 0
+	for _, client := range f.leakConnections(key, connectionCount) {
+		if client.sendMessage(wrapWrite(request)); client.connection.IsBlocked() {
+			retainedBytes += len(request.Encoded)
+		} else {
+			client.requireRefusal(reasonOverloaded)
+		}
+	}
+	require.InDelta(t, maxBytes, retainedBytes, 2*float64(len(request.Encoded)))
+	require.True(t, f.sendWrite(f.enrollReader("other")).connection.IsBlocked(), "another identity's write must still wait")
+	f.advanceTime(writeWaitTimeout + writeSweepInterval)
+	f.requireIdle()
+}
+
+func TestWritesBeyondPendingBytesHoldBoundedMemory(t *testing.T) {
+	const connectionCount, maxBytes = 350, 256<<20 + maxPendingBytesPerIdentity
+	f := newFixture(t)
+	key := f.enrollReader("flooder")
+	request := f.signRequest(key, buildPut(make([]byte, 900<<10)))
+	for _, client := range f.leakConnections(key, connectionCount) {
+		client.queueMessage(wrapWrite(request))
+	}
+	f.runJobs()
+	require.InDelta(t, maxBytes, int(f.server.Counters.WriteCount.Load())*len(request.Encoded), 3*float64(len(request.Encoded)))
+	f.advanceTime(writeWaitTimeout + writeSweepInterval)
+	f.requireIdle()
+}

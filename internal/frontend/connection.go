@@ -38,8 +38,8 @@ const (
 type Client interface {
 	// Resume reports that Connection.IsBlocked may now return false.
 	Resume()
-	// EndAuthentication reports the company of the first open session. The connection's reader is blocked meanwhile.
-	EndAuthentication(member int)
+	// EndAuthentication reports the identity of the first open session. The connection's reader is blocked meanwhile.
+	EndAuthentication(identity *membership.Identity)
 	// HandleRequest takes the messages that need the process: statuses, subscriptions, audit logs and
 	// backups. It returns the reason for a refusal, and is called for one message at a time.
 	HandleRequest(message *wire.ClientMessage, effects *Effects) error
@@ -126,8 +126,9 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 	case write != nil && len(encoded) > len(write)+maxWriteEnvelopeBytes:
 		job.refusal = fmt.Errorf("%w: %d bytes besides the request, limit %d", ErrInvalidMessage, len(encoded)-len(write), maxWriteEnvelopeBytes)
 	case !job.quota.Acquire(byteCount):
-		if write != nil { // It keeps the weight that blocks its connection, as it would while it waits for its quota.
-			class = newBulkWrites
+		// A write keeps the weight that blocks its connection, as it would while it waits for its quota.
+		if blockedBytes := &c.account.blockedWriteBytes; write != nil && blockedBytes.Acquire(byteCount) {
+			job.quota, job.byteCount, class = blockedBytes, byteCount, newBulkWrites
 			break
 		}
 		job.refusal = errTooManyPending
@@ -211,7 +212,7 @@ func (j *messageJob) handleBody(effects *Effects) error {
 		sessionCount := len(c.sessions)
 		err := c.openSession(requestID, body.OpenSession, effects)
 		j.isPaced = len(c.sessions) <= sessionCount
-		if err != nil && c.firstIdentity == nil {
+		if err != nil && c.firstIdentity == nil && !errors.Is(err, errRevokedAccountHolder) { // A correct host may have any number of those.
 			c.failedAuthenticationCount++
 		}
 		return err

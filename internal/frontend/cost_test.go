@@ -194,3 +194,18 @@ func TestUnreadRepliesAreBoundedPerIdentityAndCompany(t *testing.T) {
 	}
 	require.False(t, other.isClosed || neighbor.isClosed)
 }
+
+// A host that reconnects proves its sessions with watches in a fixed order.
+func TestRevokedSessionsDoNotKeepTheirHostFromReconnecting(t *testing.T) {
+	f := newFixture(t)
+	revoked, admitted := f.enrollReader("revoked"), f.enrollReader("admitted")
+	f.revokeWorkload(revoked)
+	f.server.shortage.recordRefusal(f.now)
+	host := f.acceptClient()
+	for session := range uint32(maxFailedAuthentications) {
+		require.Equal(t, wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED, host.openSession(2+session, revoked))
+	}
+	require.False(t, host.isClosed)
+	require.Equal(t, reasonNone, host.openSession(1, admitted))
+	host.requireValue()
+}

@@ -19,6 +19,8 @@ const (
 	revocationCheckInterval = time.Second
 )
 
+var errRevokedAccountHolder = fmt.Errorf("%w: %w", ErrSessionNotAdmitted, state.ErrRevoked)
+
 // closeBufferingConnections closes the connections with the largest buffers until each quota holds the rest.
 // A client makes the transport allocate without any request in progress, so no refusal could bound that.
 func (s *Server) closeBufferingConnections() {
@@ -70,7 +72,7 @@ func (s *Server) checkAccountHolder(identity *membership.Identity, now time.Time
 		return nil
 	}
 	if isRevoked, _ := s.isReaderRevoked(identity); isRevoked { // After an error, a later tick checks again.
-		return fmt.Errorf("%w: %w", ErrSessionNotAdmitted, state.ErrRevoked)
+		return errRevokedAccountHolder
 	}
 	return nil
 }

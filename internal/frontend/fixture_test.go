@@ -212,6 +212,7 @@ func (f *fixture) requireIdle() {
 		for _, group := range []*quotas{&company.workloads, &company.operators} {
 			require.Zero(f.t, group.pendingBytes.used.Load(), "pending bytes of member %d", index)
 			require.Zero(f.t, group.relayedBytes.used.Load(), "relayed bytes of member %d", index)
+			require.Zero(f.t, group.blockedWriteBytes.used.Load(), "blocked writes of member %d", index)
 			require.Zero(f.t, group.waitingWriteCost.used.Load(), "waiting writes of member %d", index)
 		}
 	}
@@ -259,7 +260,7 @@ type testClient struct {
 }
 
 func (c *testClient) Resume()                                           { c.resumeCount++ }
-func (c *testClient) EndAuthentication(int)                             {}
+func (c *testClient) EndAuthentication(*membership.Identity)            {}
 func (c *testClient) HandleRequest(*wire.ClientMessage, *Effects) error { return ErrUnavailable }
 func (c *testClient) HandleSessionClosed(uint32)                        {}
 

@@ -137,7 +137,7 @@ func (c *Connection) joinAccount(identity *membership.Identity) error {
 	}
 	c.account, c.isReserved, c.firstIdentity, c.sessions = owner, isReserved, identity, map[uint32]*membership.Identity{}
 	c.sessionCounts, c.certificateCounts = map[string]int{}, map[wire.Digest]int{}
-	c.client.EndAuthentication(c.firstIdentity.Member)
+	c.client.EndAuthentication(identity)
 	s.connectionMutex.Lock()
 	defer s.connectionMutex.Unlock()
 	if id := c.relayKey.ConnectionID; s.connections[id] == nil {

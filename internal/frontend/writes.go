@@ -19,6 +19,8 @@ import (
 const (
 	writeWaitTimeout   = 10 * time.Second
 	writeSweepInterval = time.Second
+	// maxExemptRevocationBytes fits a few revocations beside the longest chain.
+	maxExemptRevocationBytes = wire.MaxChainLength*wire.MaxCertificateBytes + 2<<10
 )
 
 var errNotQueued = fmt.Errorf("%w: the request queue is full or not ready", ErrOverloaded)
@@ -107,8 +109,13 @@ func (s *Server) findOrWait(admission node.Admission, waiter *writeWaiter, now t
 		return result, false, nil
 	}
 	// Operators' revocations have their own part of the request queue, which bounds the small ones well enough.
-	isExempt := admission.Signer.Role == pki.RoleOperator && len(request.Encoded) <= maxInlineBytes && request.IsRevocation()
-	if wasBlocked || isExempt || t.acquireQuota(waiter, request, now) {
+	canSubmit := wasBlocked || isExemptRevocation(admission)
+	if !canSubmit {
+		if canSubmit, err = t.acquireQuota(waiter, request, now); err != nil {
+			return result, false, err
+		}
+	}
+	if canSubmit {
 		if err := c.chargeWrites(admission, now); err != nil {
 			return result, false, err
 		}
@@ -118,6 +125,10 @@ func (s *Server) findOrWait(admission node.Admission, waiter *writeWaiter, now t
 	}
 	t.waiters[request.Digest] = append(waiters, *waiter)
 	return result, true, nil
+}
+
+func isExemptRevocation(admission node.Admission) bool {
+	return admission.Signer.Role == pki.RoleOperator && len(admission.Request.Encoded) <= maxExemptRevocationBytes && admission.Request.IsRevocation()
 }
 
 // chargeWrites charges an admitted request to its signer. Any replica can replay a request, so without the
@@ -134,7 +145,7 @@ func (c *Connection) chargeWrites(admission node.Admission, now time.Time) error
 		}
 	}
 	// A stolen key that exhausts the operators' rate must not keep them from revoking it.
-	if payer.Role == pki.RoleOperator && admission.Request.IsRevocation() {
+	if payer.Role == pki.RoleOperator && isExemptRevocation(admission) {
 		return nil
 	}
 	return c.server.ChargeRequest(payer, len(admission.Request.Writes), now)
@@ -205,6 +216,7 @@ func (w writeWaiter) finish(refusal error, effects *Effects) {
 		w.connection.QueueRefusal(w.requestID, refusal, effects)
 	}
 	if w.connection.account.waitingWriteCost.Release(w.heldCost); w.blockedRequest != nil {
+		w.connection.account.blockedWriteBytes.Release(len(w.blockedRequest.Encoded))
 		w.connection.releaseWeight(maxQueuedFrames)
 	}
 }

@@ -49,7 +49,7 @@ func (r *Request) ComputeCost() int {
 // IsRevocation reports whether the request is one write that only withdraws access, so that it may
 // overtake other writes.
 func (r *Request) IsRevocation() bool {
-	isRevocation := !r.IsMembershipCommand() && !r.IsFrame()
+	isRevocation := !r.IsMembershipCommand() && !r.IsFrame() && len(r.Body.Transaction) > 0
 	visitOperations(r.Body.Transaction, func(kind protowire.Number, _ []byte) {
 		isRevocation = isRevocation && (kind == revokeField || kind == setBlockField || kind == removeGrantField)
 	})

@@ -39,4 +39,5 @@ func TestOnlyWriteThatWithdrawsAccessIsRevocation(t *testing.T) {
 	}
 	require.True(t, isRevocation(revoke, revoke))
 	require.False(t, isRevocation(revoke, put))
+	require.False(t, isRevocation())
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/frontend"
+	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -25,9 +27,13 @@ type clientConn struct {
 
 func (c *clientConn) Resume() { c.mayResume.signal() }
 
-func (c *clientConn) EndAuthentication(member int) {
+func (c *clientConn) EndAuthentication(identity *membership.Identity) {
 	c.isAuthenticated = true
-	c.conn.SetReadGroup(&c.replica.driver.readGroups[member])
+	groups := &c.replica.driver.operatorReadGroups
+	if identity.Role == pki.RoleWorkload {
+		groups = &c.replica.driver.workloadReadGroups
+	}
+	c.conn.SetReadGroup(&groups[identity.Member])
 	c.conn.SetMaxFrameBytes(wire.MaxClientMessageBytes)
 	c.accepted.endAuthentication()
 }

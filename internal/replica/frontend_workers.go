@@ -29,8 +29,8 @@ const (
 type workerPool struct {
 	server *frontend.Server
 	poller *transport.Poller
-	// readGroups is by company.
-	readGroups [wire.MaxMemberCount]sync.Mutex
+	// These are by company. Workloads cannot delay the operators who would revoke them.
+	workloadReadGroups, operatorReadGroups [wire.MaxMemberCount]sync.Mutex
 	// starts has space for one element per worker.
 	starts chan struct{}
 	// timerDeadline is nil unless HandleTimer is scheduled.

@@ -58,3 +58,12 @@ func TestIncompleteMessagesOfOneIdentityHoldBoundedMemory(t *testing.T) {
 	require.Eventually(t, func() bool { return f.monitor.clientConnectionCount.Load() == 1+maxBytes/wire.MaxRequestBytes }, testTimeout, pollInterval)
 	other.requirePong()
 }
+
+// A connection waits for its read group whenever it resumes, as it does after its first session.
+func TestOperatorDoesNotWaitForReadGroupOfWorkloads(t *testing.T) {
+	f := startFixture(t, testFileLimit)
+	group := &f.driver.workloadReadGroups[1]
+	group.Lock()
+	defer group.Unlock()
+	f.dialBoundClient().requirePong()
+}

@@ -151,7 +151,7 @@ func (p *process) acceptClient(host *client) (*socket, channel.Exporter) {
 
 func (c *clientConnection) Resume() { c.socket.readMessages() }
 
-func (c *clientConnection) EndAuthentication(int) {}
+func (c *clientConnection) EndAuthentication(*membership.Identity) {}
 
 func (c *clientConnection) HandleSessionClosed(uint32) {}
 
