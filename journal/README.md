@@ -113,3 +113,4 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [192-review-of-isolation](192-review-of-isolation.md) | A review of the shares of the pipeline, the timeout and free revocations |
 | [182-many-hosts-with-large-writes](182-many-hosts-with-large-writes.md) | Many hosts with large writes |
 | [183-filling-frames-of-writes](183-filling-frames-of-writes.md) | Filling frames of writes |
+| [184-writes-of-every-size-and-interface](184-writes-of-every-size-and-interface.md) | Writes of every size and interface |
