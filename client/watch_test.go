@@ -14,7 +14,8 @@ import (
 func answerWatchReads(result *wire.QueryResult) replicatest.Script {
 	return replicatest.EditResults(func(read *wire.Read, combined *wire.QueryResult) bool {
 		if read.Query == nil {
-			combined.Code, combined.WatchResults = wire.Code_CODE_OK, [][]byte{wire.Encode(result)}
+			combined.Code, combined.WatchResults = wire.Code_CODE_OK, make([][]byte, len(read.WatchReads))
+			combined.WatchResults[0] = wire.Encode(result)
 		} else {
 			combined.Code, combined.Changes = wire.Code_CODE_OK, &wire.ChangePage{Next: &wire.ChangeCursor{Sequence: 2}}
 		}
@@ -90,5 +91,25 @@ func TestCursorTextRoundTrips(t *testing.T) {
 	require.Equal(t, "1042.7", cursor.String())
 	for _, text := range []string{"", "1042", "0.0", "1.-1", "1.2.3", "1.4294967296"} {
 		require.ErrorIs(t, cursor.UnmarshalText([]byte(text)), client.ErrInvalid, text)
+	}
+}
+
+func TestR6EmptyWatchResultRepeatsLastPage(t *testing.T) {
+	c := startCluster(t)
+	session := c.openOperator(0)
+	var watchers [2]*client.Watcher
+	for index := range watchers {
+		var err error
+		watchers[index], err = session.Watch(c.ctx, testKey, client.WatchOptions{})
+		require.NoError(t, err)
+	}
+	page := &wire.ChangePage{}
+	page.AppendChange(wire.PagedChange{Kind: wire.ChangeKind_CHANGE_KIND_PUT, Version: 1, Sequence: 1})
+	c.requirePut(session, "value")
+	c.SetScript(answerWatchReads(&wire.QueryResult{Code: wire.Code_CODE_OK, Changes: page}), allMembers...)
+	for _, watcher := range watchers {
+		changes, err := watcher.Next(c.ctx)
+		require.NoError(t, err)
+		require.Equal(t, []client.Change{{Key: testKey, Kind: client.ChangePut, Version: 1, Sequence: 1, Cursor: client.Cursor{Sequence: 1, Offset: 1}}}, changes)
 	}
 }

@@ -99,5 +99,9 @@ func (c *Core) findAnsweredSequence() uint64 {
 // slow network.
 func (c *Core) getPipelineInterval() time.Duration {
 	coreCount := min(cmp.Or(c.CoreCount, pipelineCoreCount), pipelineCoreCount)
-	return max(minPipelineInterval*pipelineCoreCount/time.Duration(coreCount), min(c.timeout.diskLatency/2, forwardDelay), 4*c.timeout.statedLatency/windowBlockCount)
+	extraInterval := minPipelineInterval*pipelineCoreCount/time.Duration(coreCount) - minPipelineInterval
+	if extraInterval > 0 && c.IsSaturated != nil && c.IsSaturated() {
+		extraInterval *= 2
+	}
+	return max(minPipelineInterval+extraInterval, min(c.timeout.diskLatency/2, forwardDelay), 4*c.timeout.statedLatency/windowBlockCount)
 }

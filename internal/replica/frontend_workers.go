@@ -18,7 +18,7 @@ const (
 	maxInlineDuration = 200 * time.Microsecond
 	// A message that is read within maxPipelineGap of the previous one's return was already buffered.
 	maxPipelineGap = 20 * time.Microsecond
-	// A replica is saturated once no worker has been idle for minSaturationTime. That lasts for as long again, up to
+	// A replica is saturated once no worker has been idle for minSaturationTime. That lasts four times as long again, up to
 	// maxSaturationHoldTime, because the primary's backlog is the longest.
 	maxSaturationHoldTime = time.Second
 	minSaturationTime     = 20 * time.Millisecond
@@ -96,7 +96,7 @@ func (p *workerPool) runWorker(ctx context.Context) {
 
 func (p *workerPool) recordIdleWorker(now time.Time) {
 	if busyTime := p.busyTime.Load(); busyTime != nil && now.Sub(*busyTime) > minSaturationTime {
-		if endTime := now.Add(min(now.Sub(*busyTime), maxSaturationHoldTime)); endTime.After(*p.saturationEndTime.Load()) {
+		if endTime := now.Add(min(4*now.Sub(*busyTime), maxSaturationHoldTime)); endTime.After(*p.saturationEndTime.Load()) {
 			p.saturationEndTime.Store(&endTime)
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestSaturationOutlastsItsCauseByItsDuration(t *testing.T) {
-	for busyDuration, holdTime := range map[time.Duration]time.Duration{minSaturationTime: 0, 50 * time.Millisecond: 50 * time.Millisecond, time.Minute: maxSaturationHoldTime} {
+func TestSaturationOutlastsItsCauseInProportion(t *testing.T) {
+	for busyDuration, holdTime := range map[time.Duration]time.Duration{minSaturationTime: 0, 50 * time.Millisecond: 200 * time.Millisecond, time.Minute: maxSaturationHoldTime} {
 		pool, err := newWorkerPool(1)
 		require.NoError(t, err)
 		now := time.Now()

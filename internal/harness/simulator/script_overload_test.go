@@ -146,4 +146,7 @@ func TestPrimaryWithOneCoreProposesFewerBlocks(t *testing.T) {
 	options.CoreCount = 1
 	proposalCount, _ := countMessagesOfWrites(t, options, 0)
 	require.Less(t, proposalCount, defaultCount*2/3)
+	options.IsSaturated = true
+	saturatedCount, _ := countMessagesOfWrites(t, options, 0)
+	require.Less(t, saturatedCount, proposalCount)
 }
