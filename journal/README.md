@@ -110,6 +110,9 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [178-page-faults](178-page-faults.md) | Page faults, and the dips of a saturated run |
 | [179-checkpoints-by-chunk](179-checkpoints-by-chunk.md) | The cost of a put in execution and checkpoints, a third time |
 | [180-parallel-staging](180-parallel-staging.md) | The time to restore a wiped replica, again |
+| [173-poller-and-relay-batches](173-poller-and-relay-batches.md) | One poller for client connections, and batches in the relay |
+| [174-overload-of-many-hosts](174-overload-of-many-hosts.md) | An overload of many hosts |
+| [175-watchers-of-a-busy-key](175-watchers-of-a-busy-key.md) | Watchers of a busy key |
 | [192-review-of-isolation](192-review-of-isolation.md) | A review of the shares of the pipeline, the timeout and free revocations |
 | [182-many-hosts-with-large-writes](182-many-hosts-with-large-writes.md) | Many hosts with large writes |
 | [183-filling-frames-of-writes](183-filling-frames-of-writes.md) | Filling frames of writes |
