@@ -89,6 +89,7 @@ func (d *frontendDriver) run(ctx context.Context) {
 	for range cap(d.starts) {
 		workers.Go(func() { d.runWorker(ctx) })
 	}
+	workers.Go(func() { d.runFallbackPolls(ctx) })
 	workers.Go(func() { d.sendOutcomes(ctx) })
 	ticker := time.NewTicker(frontend.TickInterval)
 	defer ticker.Stop()

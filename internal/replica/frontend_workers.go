@@ -39,7 +39,7 @@ type workerPool struct {
 	busyTime          atomic.Pointer[time.Time]
 	saturationEndTime atomic.Pointer[time.Time]
 
-	// The worker that has taken the element of pollToken owns the other fields.
+	// The goroutine that has taken the element of pollToken owns the other fields.
 	pollToken   chan struct{}
 	pollEffects frontend.Effects
 	// pollTime is that of the current poll's first message, or zero.
@@ -119,15 +119,27 @@ func (p *workerPool) runJobs(ctx context.Context, worker *frontend.Worker) {
 			continue
 		}
 		worker.Flush(nil)
-		select {
-		case <-p.pollToken:
-			p.pollConnections(func() time.Duration { return 0 })
-			p.pollToken <- struct{}{}
-		default:
-		}
+		p.tryPollConnections()
 		clock = newThreadClock()
 		worker.UnchargedTime += clock.wallTime.Sub(now)
 		now, pollTime = clock.wallTime, clock.wallTime
+	}
+}
+
+// runFallbackPolls keeps keepalives and pongs flowing while every worker is blocked in a job, as on a slow disk.
+func (p *workerPool) runFallbackPolls(ctx context.Context) {
+	for sleepFor(ctx, frontend.TickInterval) {
+		p.tryPollConnections()
+	}
+}
+
+// tryPollConnections polls without waiting, unless another goroutine is polling.
+func (p *workerPool) tryPollConnections() {
+	select {
+	case <-p.pollToken:
+		p.pollConnections(func() time.Duration { return 0 })
+		p.pollToken <- struct{}{}
+	default:
 	}
 }
 

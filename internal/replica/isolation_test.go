@@ -67,3 +67,24 @@ func TestOperatorDoesNotWaitForReadGroupOfWorkloads(t *testing.T) {
 	defer group.Unlock()
 	f.dialBoundClient().requirePong()
 }
+
+// Without pongs every client would reconnect, and without keepalives every relay link would end.
+func TestConnectionsAreReadWhileEveryWorkerIsBlocked(t *testing.T) {
+	f := startFixture(t, 20_000)
+	other := f.dialBoundClient()
+	var blockers []*testClient
+	for range cap(f.driver.starts) {
+		blockers = append(blockers, f.dialBoundClient())
+	}
+	started, released := make(chan struct{}), make(chan struct{})
+	defer close(released)
+	f.script.beforeDenial.Store(new(func() {
+		started <- struct{}{}
+		<-released
+	}))
+	for _, blocker := range blockers {
+		blocker.sendSubscription(1, 1, deniedKey)
+		<-started
+	}
+	other.requirePong()
+}

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"bytes"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -33,4 +35,35 @@ func TestLargeMessageWaitsForItsReadGroupAndSmallOneDoesNot(t *testing.T) {
 	require.Never(t, func() bool { return len(polledSizes) > 0 }, 100*time.Millisecond, time.Millisecond)
 	group.Unlock()
 	require.Equal(t, 4*maxBytesPerTurn, <-polledSizes)
+}
+
+// Each connection is closed during its traffic, by either end, so that the next ones reuse its descriptor.
+func TestReusedDescriptorCarriesOnlyItsOwnMessages(t *testing.T) {
+	var group sync.Mutex
+	poller := startPoller(t)
+	t.Run("connections", func(t *testing.T) {
+		for clientIndex := range 4 {
+			t.Run(strconv.Itoa(clientIndex), func(t *testing.T) {
+				t.Parallel()
+				for round := range 30 {
+					client, server := connectPair(t, largeOptions, largeOptions)
+					server.SetReadGroup(&group)
+					result := startEchoServer(poller, server)
+					message := Encoded(bytes.Repeat([]byte{byte(clientIndex), byte(round)}, 1<<(round%18)))
+					require.NoError(t, client.Send(message, message))
+					for range round % 9 {
+						require.NoError(t, client.Send(message))
+						require.True(t, bytes.Equal(message, requireFrame(t, client)))
+					}
+					[]*Conn{client, server}[round%2].Close()
+					require.Error(t, <-result)
+				}
+			})
+		}
+	})
+	require.Eventually(t, func() bool {
+		poller.mutex.Lock()
+		defer poller.mutex.Unlock()
+		return len(poller.sockets) == 0
+	}, time.Minute, time.Millisecond)
 }
