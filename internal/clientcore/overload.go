@@ -14,9 +14,12 @@ const (
 	minSlowFrameCount   = 4
 	minOverloadDuration = 300 * time.Millisecond
 	// Frames that are not full and take longer than targetFrameDelay limit the part of each admissionPeriod in
-	// which their lane admits requests. That starts at twice the target, so a brief shortage of CPU causes no refusal.
-	targetFrameDelay = 75 * time.Millisecond
-	admissionPeriod  = time.Second
+	// which their lane admits requests. That starts at twice the target after minShortageDuration above it, so a
+	// checkpoint causes no refusal, and at once at maxFrameDelay.
+	targetFrameDelay    = 75 * time.Millisecond
+	admissionPeriod     = time.Second
+	minShortageDuration = 2 * time.Second
+	maxFrameDelay       = 500 * time.Millisecond
 
 	// The budget holds retryBurst retries. It gains one per retryInterval, and one per successesPerRetry frames.
 	retryBurst        = 8
@@ -30,6 +33,8 @@ type overloadDetector struct {
 	// frameDelay is that of the frame that completed at frameTime, or zero until it limits admission.
 	frameDelay time.Duration
 	frameTime  time.Time
+	// shortageTime is since when every frame has exceeded targetFrameDelay, or zero.
+	shortageTime time.Time
 	// slowTime is when the first of slowFrameCount slow frames completed.
 	slowTime       time.Time
 	slowFrameCount int
@@ -57,7 +62,13 @@ func (d *overloadDetector) hasRecentlyRefused(now time.Time) bool {
 // recordFrame takes how much longer than the network needs the frame and its oldest operation took.
 func (d *overloadDetector) recordFrame(now time.Time, frameDelay, operationDelay time.Duration, isFull, isBusy bool, outstandingCount int) {
 	d.wasFrameFull, d.hasFlood, d.wasBusy = isFull || d.hasFlood, false, isBusy
-	if d.frameDelay != 0 || frameDelay > 2*targetFrameDelay {
+	if frameDelay <= targetFrameDelay {
+		d.shortageTime = time.Time{}
+	} else if d.shortageTime.IsZero() {
+		d.shortageTime = now
+	}
+	isLasting := now.Sub(d.shortageTime) >= minShortageDuration || d.hasRecentlyRefused(now)
+	if d.frameDelay != 0 || frameDelay > maxFrameDelay || frameDelay > 2*targetFrameDelay && isLasting {
 		d.frameDelay, d.frameTime = max(frameDelay, targetFrameDelay), now
 	}
 	if operationDelay <= targetWait {
