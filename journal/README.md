@@ -117,3 +117,4 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [182-many-hosts-with-large-writes](182-many-hosts-with-large-writes.md) | Many hosts with large writes |
 | [183-filling-frames-of-writes](183-filling-frames-of-writes.md) | Filling frames of writes |
 | [184-writes-of-every-size-and-interface](184-writes-of-every-size-and-interface.md) | Writes of every size and interface |
+| [193-floods-without-the-client-library](193-floods-without-the-client-library.md) | Floods without the client library: budgets of time, and paced reading |
