@@ -233,5 +233,5 @@ func (h *Host) recordFrame(current *lane, sendTime, startTime time.Time, isFull,
 	current.isCongested, current.isBlocked, current.isProbing = h.hasWaitedInQueue(sendTime), false, false
 	current.overload.recordFrame(h.now, h.now.Sub(sendTime)-floor, h.now.Sub(startTime)-floor, isFull, isBusy, current.outstandingCount)
 	h.budget.recordSuccess()
-	current.overload.countNetworkFrame()
+	current.overload.countNetworkFrame(h.now.Sub(sendTime) - floor)
 }

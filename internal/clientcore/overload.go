@@ -161,13 +161,13 @@ func (h *Host) isBacklogged(current *lane, flow *operationFlow) bool {
 
 // countNetworkFrame follows recordFrame. A replica with spare capacity is also busy now and then, which
 // must not turn a slow network into an overload.
-func (d *overloadDetector) countNetworkFrame() {
+func (d *overloadDetector) countNetworkFrame(frameDelay time.Duration) {
 	switch {
 	case d.slowFrameCount == 0:
 		d.networkFrameCount = 0
 	case d.wasBusy:
 		d.networkFrameCount = max(0, d.networkFrameCount-1)
-	default:
+	case frameDelay > targetFrameDelay:
 		d.networkFrameCount = min(minSlowFrameCount, d.networkFrameCount+1)
 	}
 }

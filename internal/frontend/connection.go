@@ -24,6 +24,8 @@ const (
 	maxFailedAuthentications = 16
 	// maxUnqueuedResumptions cost together about as much as the connection's handshake.
 	maxUnqueuedResumptions = 128
+	// Each queued resumption allows resumptionsPerTurn more, which cost together less than one full proof.
+	resumptionsPerTurn = 8
 	// maxInlineBytes keeps a large frame from delaying the messages that its caller delivers next.
 	maxInlineBytes = 4 << 10
 	// A queued request retains its message, but the queue budgets only for the request.

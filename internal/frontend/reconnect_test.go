@@ -29,6 +29,10 @@ func TestOnlyFirstResumedSessionsSkipTheQueue(t *testing.T) {
 		require.False(t, isQueued(client, token))
 	}
 	require.True(t, isQueued(client, token))
+	for range resumptionsPerTurn {
+		require.False(t, isQueued(client, token))
+	}
+	require.True(t, isQueued(client, token))
 	require.True(t, isQueued(f.acceptClient(), token), "the first session of a connection")
 	client = f.connectClient(key)
 	require.True(t, isQueued(client, token[1:]))

@@ -102,6 +102,7 @@ func (c *Connection) authenticateSession(message *wire.OpenSession, now time.Tim
 	// The list is loaded first, so that a token never names a later one than its chain was verified under.
 	s, members := c.server, c.server.node.GetServingState().Members
 	if identity := c.resumeSession(members, message, now); identity != nil {
+		c.unqueuedResumptionCount = min(c.unqueuedResumptionCount, maxUnqueuedResumptions-resumptionsPerTurn)
 		return identity, nil, nil
 	}
 	identity, err = c.exporter.VerifySession(s.config.Genesis.ClusterID, s.node, s.sessionSignatures, message, now)
