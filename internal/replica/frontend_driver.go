@@ -90,6 +90,9 @@ func (d *frontendDriver) run(ctx context.Context) {
 		workers.Go(func() { d.runWorker(ctx) })
 	}
 	workers.Go(func() { d.runFallbackPolls(ctx) })
+	if d.relayPoller != &d.messagePoller {
+		workers.Go(func() { d.relayPoller.pollUntilDone(ctx) })
+	}
 	workers.Go(func() { d.sendOutcomes(ctx) })
 	ticker := time.NewTicker(frontend.TickInterval)
 	defer ticker.Stop()

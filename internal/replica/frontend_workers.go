@@ -14,10 +14,6 @@ import (
 const (
 	// A busy worker flushes and polls every workerPollInterval, so that its jobs share their system calls.
 	workerPollInterval = 2 * time.Millisecond
-	// A poll runs jobs itself for maxInlineDuration. Later ones wait for their turn, on any worker.
-	maxInlineDuration = 200 * time.Microsecond
-	// A message that is read within maxPipelineGap of the previous one's return was already buffered.
-	maxPipelineGap = 20 * time.Microsecond
 	// A replica is saturated once no worker has been idle for minSaturationTime. That lasts four times as long again, up to
 	// maxSaturationHoldTime, because the primary's backlog is the longest.
 	maxSaturationHoldTime = time.Second
@@ -28,7 +24,9 @@ const (
 // poller and runs what arrives, so a light load wakes one thread. If none is idle, the busy ones poll between jobs.
 type workerPool struct {
 	server *frontend.Server
-	poller *transport.Poller
+	// relayPoller reads the relay links. With several workers it has a goroutine of its own, because one thread
+	// cannot make all the system calls of the normal load.
+	relayPoller *messagePoller
 	// These are by company. Workloads cannot delay the operators who would revoke them.
 	workloadReadGroups, operatorReadGroups [wire.MaxMemberCount]sync.Mutex
 	// starts has space for one element per worker.
@@ -39,16 +37,18 @@ type workerPool struct {
 	busyTime          atomic.Pointer[time.Time]
 	saturationEndTime atomic.Pointer[time.Time]
 
-	// The goroutine that has taken the element of pollToken owns the other fields.
-	pollToken   chan struct{}
-	pollEffects frontend.Effects
-	// pollTime is that of the current poll's first message, or zero.
-	pollTime time.Time
+	// The goroutine that has taken the element of pollToken polls the client connections.
+	pollToken chan struct{}
+	messagePoller
 }
 
 func newWorkerPool(workerCount int) (*workerPool, error) {
 	poller, err := transport.NewPoller()
-	pool := &workerPool{poller: poller, starts: make(chan struct{}, workerCount), pollToken: make(chan struct{}, 1)}
+	pool := &workerPool{messagePoller: messagePoller{poller: poller, inlineDuration: maxInlineDuration}, starts: make(chan struct{}, workerCount), pollToken: make(chan struct{}, 1)}
+	if pool.relayPoller = &pool.messagePoller; workerCount > 1 && err == nil {
+		pool.relayPoller = &messagePoller{inlineDuration: maxRelayInlineDuration}
+		pool.relayPoller.poller, err = transport.NewPoller()
+	}
 	pool.pollToken <- struct{}{}
 	pool.saturationEndTime.Store(&time.Time{})
 	return pool, err
@@ -144,32 +144,10 @@ func (p *workerPool) tryPollConnections() {
 }
 
 func (p *workerPool) pollConnections(getTimeout func() time.Duration) {
-	p.pollTime, p.pollEffects.IsBusy = time.Time{}, false
-	p.poller.Poll(getTimeout)
+	p.pollMessages(getTimeout)
 	if deadline := p.timerDeadline.Load(); deadline != nil && time.Until(*deadline) <= 0 && p.timerDeadline.CompareAndSwap(deadline, nil) {
 		p.pollEffects.Now = time.Now()
 		p.server.HandleTimer(&p.pollEffects)
 	}
 	p.pollEffects.Flush(nil)
-}
-
-// serveMessages is transport.Poller.Serve for the front end. handle must not block.
-func (p *workerPool) serveMessages(conn *transport.Conn, handle func(frame []byte, effects *frontend.Effects) (canContinue bool)) error {
-	var ownEffects frontend.Effects
-	var returnTime time.Time
-	return p.poller.Serve(conn, func(frame []byte, isPolled bool) bool {
-		now := time.Now()
-		if !isPolled {
-			// A job that runs here is not charged, so a pipelined message must wait for its turn.
-			ownEffects.Now, ownEffects.IsBusy = now, now.Sub(returnTime) < maxPipelineGap
-			defer func() { returnTime = time.Now() }()
-			defer ownEffects.Flush(conn)
-			return handle(frame, &ownEffects)
-		}
-		if p.pollTime.IsZero() {
-			p.pollTime = now
-		}
-		p.pollEffects.Now, p.pollEffects.IsBusy = now, now.Sub(p.pollTime) > maxInlineDuration
-		return handle(frame, &p.pollEffects)
-	})
 }

@@ -13,7 +13,7 @@ import (
 func (r *replica) serveRelayLink(conn *transport.Conn, member int) error {
 	effects := &frontend.Effects{Now: time.Now()}
 	r.frontend.SetRelayLink(member, conn, effects)
-	err := r.driver.serveMessages(conn, func(frame []byte, effects *frontend.Effects) bool {
+	err := r.driver.relayPoller.serveMessages(conn, func(frame []byte, effects *frontend.Effects) bool {
 		r.recordRelayError(member, r.frontend.HandleRelayResponse(member, frame, effects))
 		return true
 	})
@@ -36,7 +36,7 @@ func (r *replica) serveRelayChannel(conn *transport.Conn, member int) {
 		r.recordRelayError(member, r.frontend.HandleRelayRequest(conn, frame, effects))
 		return conn.GetQueuedBytes() <= clientBackpressureBytes
 	}
-	for r.driver.serveMessages(conn, handleRequest) == nil { // The member's dialer reports the cause of the end.
+	for r.driver.relayPoller.serveMessages(conn, handleRequest) == nil { // The member's dialer reports the cause of the end.
 		conn.WaitForSpace(clientBackpressureBytes)
 	}
 }
