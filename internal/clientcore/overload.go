@@ -118,7 +118,7 @@ func (h *Host) checkLoad(current *lane, session *Session) error {
 	if d.wasFrameFull {
 		isGrowing := d.isRefusing(h.now) || current.outstandingCount >= d.limit
 		// A session without a backlog gets into the next frame, unless there are too many like it.
-		isRefused = isGrowing && (!flow.IsEmpty() && h.isBacklogged(current, flow) || current.queue.GetLength() >= wire.MaxFrameLength/2)
+		isRefused = isRefused && !flow.IsEmpty() || isGrowing && (!flow.IsEmpty() && h.isBacklogged(current, flow) || current.queue.GetLength() >= wire.MaxFrameLength/2)
 	}
 	if !isRefused {
 		return nil
