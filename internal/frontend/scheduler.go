@@ -38,7 +38,7 @@ const timeQuantum = int64(50 * time.Microsecond)
 // A frame is answered by q-1 other members for each relay, so admittedReads gets more than that multiple
 // of newReads. Frames then wait only where they enter, and the members of one frame answer at about the
 // same time, in the same state. Writes get more than new reads, because they pass several queues in turn.
-var classWeights = [jobClassCount]int64{admittedReads: 64, newReads: 8, admittedBulkReads: 12, newBulkReads: 1, newWrites: 40, newBulkWrites: 8, otherRequests: 8}
+var classWeights = [jobClassCount]int64{admittedReads: 64, newReads: 8, admittedBulkReads: 24, newBulkReads: 3, newWrites: 40, newBulkWrites: 8, otherRequests: 8}
 
 var (
 	companyShare = fairqueue.Share{Quantum: timeQuantum, MaxDebt: 200 * timeQuantum}
