@@ -13,6 +13,11 @@ const (
 	domainLatticeSum wire.Domain = "state-lattice-sum"
 
 	latticeBytes = 2048
+	// laneHighBits selects the top bit of the four 16-bit lanes of a word. Handling that bit apart
+	// keeps carries inside their lanes.
+	laneHighBits = 0x8000_8000_8000_8000
+	// unrolledBytes is the step of the loops over a sum, which the compiler does not unroll.
+	unrolledBytes = 32
 )
 
 // latticeSum is LtHash16 (Lewi, Kim, Maykov and Weis): 1,024 little-endian 16-bit lanes, each a sum
@@ -48,7 +53,34 @@ func (s *latticeSum) removeRecord(key, value []byte) {
 	s.subtractSum(&element)
 }
 
-func (s *latticeSum) addSum(other *latticeSum)      { addLanes(s, other) }
-func (s *latticeSum) subtractSum(other *latticeSum) { subtractLanes(s, other) }
+func (s *latticeSum) addSum(other *latticeSum) {
+	for offset := 0; offset <= latticeBytes-unrolledBytes; offset += unrolledBytes {
+		left, right := (*[unrolledBytes]byte)(s[offset:offset+unrolledBytes]), (*[unrolledBytes]byte)(other[offset:offset+unrolledBytes])
+		addWord(left[:], right[:])
+		addWord(left[8:], right[8:])
+		addWord(left[16:], right[16:])
+		addWord(left[24:], right[24:])
+	}
+}
+
+func (s *latticeSum) subtractSum(other *latticeSum) {
+	for offset := 0; offset <= latticeBytes-unrolledBytes; offset += unrolledBytes {
+		left, right := (*[unrolledBytes]byte)(s[offset:offset+unrolledBytes]), (*[unrolledBytes]byte)(other[offset:offset+unrolledBytes])
+		subtractWord(left[:], right[:])
+		subtractWord(left[8:], right[8:])
+		subtractWord(left[16:], right[16:])
+		subtractWord(left[24:], right[24:])
+	}
+}
+
+func addWord(sum, other []byte) {
+	left, right := binary.LittleEndian.Uint64(sum), binary.LittleEndian.Uint64(other)
+	binary.LittleEndian.PutUint64(sum, ((left&^laneHighBits)+(right&^laneHighBits))^((left^right)&laneHighBits))
+}
+
+func subtractWord(sum, other []byte) {
+	left, right := binary.LittleEndian.Uint64(sum), binary.LittleEndian.Uint64(other)
+	binary.LittleEndian.PutUint64(sum, ((left|laneHighBits)-(right&^laneHighBits))^((left^^right)&laneHighBits))
+}
 
 func (s *latticeSum) computeDigest() wire.Digest { return wire.ComputeDigest(domainLatticeSum, s[:]) }
