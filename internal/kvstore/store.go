@@ -134,7 +134,7 @@ func (s *Store) lockAndWrite(write func() error) error {
 }
 
 // IsDiskFull reports whether a write is waiting for disk space, or for a file descriptor.
-func (s *Store) IsDiskFull() bool { return s.guard.isWaiting.Load() }
+func (s *Store) IsDiskFull() bool { return s.guard.waitingCount.Load() > 0 }
 
 // commitIndex makes index durable through file, publishes it, and removes the files that it obsoletes.
 func (s *Store) commitIndex(index keyindex.Tree, file indexFile) error {

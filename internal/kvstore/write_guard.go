@@ -15,9 +15,9 @@ const writeRetryInterval = 50 * time.Millisecond
 // writeGuard applies C6 to the state store: a write waits for disk space, and after any other
 // failure no write is attempted, so the files stay as after a crash.
 type writeGuard struct {
-	logger    *slog.Logger
-	isWaiting atomic.Bool
-	failure   atomic.Pointer[error]
+	logger       *slog.Logger
+	waitingCount atomic.Int32
+	failure      atomic.Pointer[error]
 }
 
 // recordFailure keeps the first failure and returns it.
@@ -36,13 +36,15 @@ func (g *writeGuard) getFailure() error {
 // retryWrite repeats write, which is idempotent, includes no sync and returns a classified error,
 // while the disk is full or the process is out of file descriptors.
 func (g *writeGuard) retryWrite(write func() error) error {
-	defer g.isWaiting.Store(false)
-	for ; g.getFailure() == nil; time.Sleep(writeRetryInterval) {
+	for isWaiting := false; g.getFailure() == nil; time.Sleep(writeRetryInterval) {
 		err := write()
 		if !errors.Is(err, diskfile.ErrDiskFull) && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
 			return err
 		}
-		if !g.isWaiting.Swap(true) {
+		if !isWaiting {
+			isWaiting = true
+			g.waitingCount.Add(1)
+			defer g.waitingCount.Add(-1)
 			g.logger.Warn("the state store waits for disk space or a file descriptor", "error", err)
 		}
 	}
