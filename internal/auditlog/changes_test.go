@@ -142,3 +142,17 @@ func TestSyncedChangesSurviveFailureOfEveryOperation(t *testing.T) {
 		})
 	}
 }
+
+func TestReusedBuffersDoNotAlterQueuedFrames(t *testing.T) {
+	disk, chain := vfs.NewCrashableMem(), testChain{}
+	recorder := newTestRecorder(disk)
+	for _, entryCounts := range [][]int{{1200}, {1}, {}, {3, 700, 1}, {2}} { // No writer runs yet, so every frame stays queued.
+		chain.recordEntries(recorder, entryCounts...)
+		other := &wire.AuditRun{FirstIndex: chain.index, PreviousDigest: make([]byte, len(chain.digest)), Entries: [][]byte{[]byte("other")}}
+		recorder.RecordChanges([]audit.Batch{{Company: "org2", Run: other}})
+		recorder.encodeChanges()
+	}
+	defer recorder.Start()()
+	require.NoError(t, recorder.SyncChanges(t.Context()))
+	chain.requireEntriesAfterPowerLoss(t, disk)
+}

@@ -1,12 +1,24 @@
 package state
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+// nonCanonicalPutFields holds a varint above 64 bits, a field number above 32 bits, a padded tag, a repeated
+// field, an unknown field, a group and a wrong wire type.
+var nonCanonicalPutFields = []string{
+	"\x18\x81\x80\x80\x80\x80\x80\x80\x80\x80\x02", "\x98\x80\x80\x80\x80\x01\x01", "\x98\x00\x01", "\x12\x01x", "\x78\x01", "\x7b\x7c", "\x08\x01",
+}
+
+func encodePutWithFields(put *wire.Put, fields string) (transaction []byte) {
+	return protowire.AppendBytes([]byte{0x0a}, protowire.AppendBytes([]byte{0x0a}, append(wire.Encode(put), fields...)))
+}
 
 func FuzzSinglePutMatchesGeneratedDecoder(fuzz *testing.F) {
 	put := wrapPut(&wire.Put{Key: "org1/default/a", Ciphertext: []byte("ciphertext")})
@@ -15,7 +27,12 @@ func FuzzSinglePutMatchesGeneratedDecoder(fuzz *testing.F) {
 		fuzz.Add(encoded)
 		fuzz.Add(encoded[:len(encoded)/2])
 	}
-	fuzz.Add([]byte{0x0a, 4, 0x0a, 0, 0x12, 0}) // A later field of the operation replaces the put.
+	fuzz.Add([]byte{0x0a, 4, 0x0a, 0, 0x12, 0})                                                                // A later field of the operation replaces the put.
+	for _, fields := range append(nonCanonicalPutFields, strings.Repeat("\x20\x00", wire.MaxRequestBytes/2)) { // The last has the largest decoded size.
+		for _, ciphertextBytes := range []int{1, 2000} { // Only a long encoding has its decoded size checked.
+			fuzz.Add(encodePutWithFields(&wire.Put{Ciphertext: make([]byte, ciphertextBytes)}, fields))
+		}
+	}
 	earlier := wire.Encode(&wire.Transaction{Operations: []*wire.Operation{wrapPut(&wire.Put{Key: "earlier", ExpectedVersion: new(uint64(1))})}})
 	fuzz.Fuzz(func(t *testing.T, encoded []byte) {
 		var memory singlePut
