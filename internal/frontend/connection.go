@@ -175,7 +175,7 @@ func (j *messageJob) run(effects *Effects) {
 		err = j.handleBody(effects)
 	}
 	if j.isPaced {
-		effects.pacedConnection = c
+		effects.pacedConnection, effects.pacedBudget = c, c.account.pacedTime
 	}
 	if errors.Is(err, state.ErrAdmissionUnfinished) {
 		effects.unfinishedJob = j

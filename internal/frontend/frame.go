@@ -79,7 +79,7 @@ func (j *frameJob) run(effects *Effects) {
 	generation := s.held.generation.Load() // Before the attempt, so that no change is missed.
 	answer, err := j.computeAnswer(effects.Now)
 	if j.isPaced && !errors.Is(err, node.ErrReadHeld) { // A quota bounds the held frames, which pay when they are evaluated.
-		effects.pacedConnection = j.connection
+		effects.pacedConnection, effects.pacedBudget = j.connection, j.connection.account.pacedTime
 	}
 	if errors.Is(err, errTurnEnded) {
 		effects.unfinishedJob = j

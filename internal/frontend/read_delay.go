@@ -51,15 +51,23 @@ func (c *Connection) GetReadDelay(now time.Time) time.Duration {
 	return 0
 }
 
+// extendReadDelay keeps a later resumeTime, so that a charge to one budget cannot cancel the delay of the other.
+func (c *Connection) extendReadDelay(resumeTime time.Time) {
+	for {
+		if previous := c.resumeTime.Load(); previous != nil && previous.After(resumeTime) || c.resumeTime.CompareAndSwap(previous, &resumeTime) {
+			return
+		}
+	}
+}
+
 // chargePacedMessage requires the scheduler's mutex. Each connection waits for the debt at its own charge, so
 // they resume one after another.
-func (c *Connection) chargePacedMessage(duration time.Duration, now time.Time) {
-	budget := c.account.pacedTime
+func (c *Connection) chargePacedMessage(budget *timeBudget, duration time.Duration, now time.Time) {
 	budget.chargeTime((duration+messageOverhead)*pacedBudgetDivisor/time.Duration(c.server.config.WorkerCount), maxReadDelay, now)
 	if c.pacing.allowance.GetDelay(now) <= 0 {
 		c.pacing.allowance.RecordEvent(now)
 	} else if budget.isExhausted(now) {
-		c.resumeTime.Store(new(budget.fullTime.Add(-budgetWindow)))
+		c.extendReadDelay(budget.fullTime.Add(-budgetWindow))
 	}
 }
 
@@ -67,7 +75,7 @@ func (c *Connection) chargePacedMessage(duration time.Duration, now time.Time) {
 func (c *Connection) chargeRefusedBytes(byteCount int, now time.Time) {
 	if byteCount > maxInlineBytes {
 		reservation := c.account.company.refusedBytes.ReserveN(now, byteCount)
-		c.resumeTime.Store(new(now.Add(min(reservation.DelayFrom(now), maxReadDelay))))
+		c.extendReadDelay(now.Add(min(reservation.DelayFrom(now), maxReadDelay)))
 		if reservation.DelayFrom(now) > maxReadDelay { // The debt must not outlast the flood.
 			reservation.CancelAt(now)
 		}

@@ -90,3 +90,28 @@ func TestFrameOfDelayedConnectionIsNotRelayed(t *testing.T) {
 	f.runJobs()
 	require.Less(t, len(links[1].messages), maxQueuedFrames/2)
 }
+
+func TestRefusedWriteDoesNotShortenReadDelay(t *testing.T) {
+	f := newFixture(t)
+	client := f.connectClient(f.issueWorkload(0, "flood"))
+	f.countDeliveredMessages(buildSmallFrame, maxQueuedFrames)
+	for client.connection.GetReadDelay(f.now) <= 0 {
+		client.sendMessage(buildPing(client))
+	}
+	expected := client.connection.GetReadDelay(f.now)
+	client.sendMessage(&wire.ClientMessage{Body: &wire.ClientMessage_Write{Write: make([]byte, maxInlineBytes+1)}})
+	require.Equal(t, expected, client.connection.GetReadDelay(f.now))
+}
+
+// A worker charges a job after the connection has resumed, when another worker may already have opened its first session.
+func TestPingBeforeFirstSessionIsChargedToAnonymousAccount(t *testing.T) {
+	f := newFixture(t)
+	client, lateWorker := f.acceptClient(), &Worker{}
+	client.queueMessage(buildPing(client))
+	require.True(t, f.server.RunNextJob(lateWorker, f.now))
+	client.queueMessage(client.buildOpenSession(1, f.Companies[0].Operator))
+	require.True(t, f.server.RunNextJob(&Worker{}, f.now))
+	require.False(t, f.server.RunNextJob(lateWorker, f.now))
+	require.Zero(t, client.connection.account.pacedTime.fullTime)
+	require.NotZero(t, f.server.accounts.anonymous.pacedTime.fullTime)
+}

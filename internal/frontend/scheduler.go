@@ -181,7 +181,7 @@ func (s *scheduler) takeNextJob(now time.Time) queuedJob {
 func (s *scheduler) chargeJob(worker *Worker, now time.Time) {
 	flow, tier, duration := worker.lastFlow, worker.lastTier, min(max(1, now.Sub(worker.startTime)-worker.UnchargedTime), time.Duration(companyShare.MaxDebt))
 	if worker.pacedConnection != nil {
-		worker.pacedConnection.chargePacedMessage(duration, now)
+		worker.pacedConnection.chargePacedMessage(worker.pacedBudget, duration, now)
 		worker.pacedConnection = nil
 	}
 	flow.tiers[tier].Charge(int64(duration))

@@ -69,8 +69,9 @@ type Effects struct {
 	relay   relay.Effects
 	// unfinishedJob is set by a job that needs another turn.
 	unfinishedJob job
-	// pacedConnection is set by the job of a paced message.
+	// The job of a paced message sets these. The connection's account may change before the job is charged.
 	pacedConnection *Connection
+	pacedBudget     *timeBudget
 }
 
 // Flush sends what was queued. It skips current, which may be nil, because its reader flushes it by itself.

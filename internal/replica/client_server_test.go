@@ -276,6 +276,9 @@ func TestSlowReaderDelaysNobodyElseAndLosesNothing(t *testing.T) {
 	requestIDs := map[uint64]bool{}
 	for range readCount + 1 {
 		message := slow.receiveMessage()
+		for message.GetPong() { // A blocked connection gets one per blockedPongInterval.
+			message = slow.receiveMessage()
+		}
 		require.Nil(t, message.GetRefusal())
 		requestIDs[message.RequestId] = true
 	}
