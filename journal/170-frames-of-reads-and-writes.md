@@ -71,7 +71,6 @@ Before [171](171-reconnecting-fleet.md), with a surge of 12 s:
 
 ## Not built or not measured
 
-- Credits from the replica in place of the fixed window. One relay per host was compared only with v0.1.0 as a whole.
-- Writes through the relay, and the EXECUTED signature with COMMIT.
+- Built later and rejected: [writes through a relay](186-writes-through-a-relay.md), [credits and a rotating relay](187-credits-and-rotating-relays.md), and [EXECUTED with COMMIT](188-executed-with-commit.md).
 - A relay that paces its frames. It is the likeliest gain for 1,000 hosts, where system calls are a quarter of the profile.
 - The latency of a lone request against v0.1.0.

@@ -118,3 +118,6 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [183-filling-frames-of-writes](183-filling-frames-of-writes.md) | Filling frames of writes |
 | [184-writes-of-every-size-and-interface](184-writes-of-every-size-and-interface.md) | Writes of every size and interface |
 | [193-floods-without-the-client-library](193-floods-without-the-client-library.md) | Floods without the client library: budgets of time, and paced reading |
+| [186-writes-through-a-relay](186-writes-through-a-relay.md) | Writes to every replica, or through a relay |
+| [187-credits-and-rotating-relays](187-credits-and-rotating-relays.md) | Credits from the replicas, and a rotating relay |
+| [188-executed-with-commit](188-executed-with-commit.md) | EXECUTED after the decision, or with COMMIT |
