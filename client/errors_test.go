@@ -17,7 +17,7 @@ import (
 func TestAppliedWriteDoesNotMatchErrRejected(t *testing.T) {
 	const newKey = "org1/default/new"
 	c := startCluster(t)
-	session := c.openOperator(0)
+	session, other := c.openOperator(0), c.openOperator(0) // After a slow write, one host would send only one frame at a time.
 	c.requirePut(session, "value")
 	executions := make(chan struct{}, 1)
 	isNewKeyWrite := func(body *wire.RequestBody) bool { return bytes.Contains(body.Transaction, []byte(newKey)) }
@@ -31,7 +31,7 @@ func TestAppliedWriteDoesNotMatchErrRejected(t *testing.T) {
 	group, groupContext := errgroup.WithContext(c.ctx)
 	group.Go(func() error {
 		<-executions
-		_, err := session.CompareAndSwap(groupContext, testKey, 0, nil)
+		_, err := other.CompareAndSwap(groupContext, testKey, 0, nil)
 		return err
 	})
 	_, err := session.CompareAndSwap(groupContext, newKey, 0, nil)

@@ -121,3 +121,4 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [186-writes-through-a-relay](186-writes-through-a-relay.md) | Writes to every replica, or through a relay |
 | [187-credits-and-rotating-relays](187-credits-and-rotating-relays.md) | Credits from the replicas, and a rotating relay |
 | [188-executed-with-commit](188-executed-with-commit.md) | EXECUTED after the decision, or with COMMIT |
+| [194-review-of-the-poller-and-blocked-writes](194-review-of-the-poller-and-blocked-writes.md) | A review of the poller, blocked writes and repeated watch pages |
