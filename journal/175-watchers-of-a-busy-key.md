@@ -8,7 +8,8 @@ CPU decoded change records: the cache's window holds about one second of such a 
 - A host sorts its watches. One with the name and cursor of the last page is only authorized, and gets an empty result, which repeats the page.
 
 With both, and [173](173-poller-and-relay-batches.md), reads reached 1.36 of saturation and all were on time afterwards. They were not measured apart. With 1,000 hosts each
-watcher has its own host, and some of their reads timed out, so the weight of admitted bulk reads rose from 2 to 12.
+watcher has its own host, and a read of 1,000 changes took 900 ms at weights of 12 and 1 for admitted and new bulk reads. The backlog grew, and 92% were on
+time afterwards. At 24 and 3 it took 310 ms, and 99.9% were.
 
 ## Safety argument
 
