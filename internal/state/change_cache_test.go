@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -58,4 +60,28 @@ func TestChangeCacheIsEmptiedAtItsLimit(t *testing.T) {
 	require.Same(t, window, cache.getWindow(testNamespace))
 	cache.chargeBytes(maxChangeCacheBytes)
 	require.NotSame(t, window, cache.getWindow(testNamespace))
+}
+
+func TestConcurrentChangePagesEqualThoseOfEmptyCache(t *testing.T) {
+	f, random := newFixture(t), rand.New(rand.NewPCG(3, 4))
+	for range 100 { // This is more than one window.
+		f.applyOperations(buildOperations(200, func(int) *wire.Operation { return buildPut(fmt.Sprint(testPrefix, random.IntN(400)), "x") })...)
+	}
+	var readers errgroup.Group
+	start, stranger := make(chan struct{}), f.Companies[1].Operator
+	for range 300 {
+		reader, sequence := drawElement(random, f.owner, f.owner, stranger), f.machine.GetHead().Sequence-random.Uint64N(10)
+		cursor := &wire.ChangeCursor{Sequence: sequence - random.Uint64N(90>>random.IntN(6)), Offset: random.Uint32N(200)}
+		query := buildChangesQuery(testPrefix+drawElement(random, "", fmt.Sprint(random.IntN(400))), cursor, random.Uint32N(20))
+		f.machine.changeCache.chargeBytes(maxChangeCacheBytes + 1)
+		_, expected := f.readAt(reader, query, sequence)
+		readers.Go(func() error {
+			<-start
+			actual, err := f.machine.Read(reader.Identity, query, sequence)
+			assert.Equal(t, expected, actual, "sequence=%d query=%v", sequence, query)
+			return err
+		})
+	}
+	close(start)
+	require.NoError(t, readers.Wait())
 }
