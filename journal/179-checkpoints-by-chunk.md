@@ -14,13 +14,15 @@ The two sides of a row ran at the same time, three times; only figures within a 
 
 | Change | Step | Single puts, Zipf | Transactions |
 |---|---|---|---|
-| Add lattice elements with SSE2 | Checkpoint | 9.8 to 9.4 | 12.6 to 12.0 |
+| Add lattice elements with SSE2 (assembly, removed in [195](195-review-of-execution-and-storage.md)) | Checkpoint | 9.8 to 9.4 | 12.6 to 12.0 |
 | A version's record is known to be new: no lookup, and no work if it is pruned in the same interval | Checkpoint | 9.4 to 8.1 | 12.0 to 11.9 |
 | Partition the changes by chunk; sort, hash and write each part while it is in the CPU cache | Checkpoint | 7.3 to 6.6 | 9.1 to 6.9 |
 | Compute the outcome's ID and the access once, decode a single put without allocating, and group the change log without sorting it | Execution | 9.1 to 8.3 | 6.4 to 6.1 |
 | Overlap the cache misses of a transaction's puts | Execution | | 4.9 to 4.1 |
 
-No result changes. The second row can postpone a chunk's split, so blocks of the original rules do not use it.
+All later figures here include the first row, and are about 0.7 µs higher without it.
+
+No result changes. The second row can postpone a chunk's split, which changes the state digest, so blocks of the original rules do not use it.
 
 ## The last attempts
 

@@ -15,7 +15,7 @@ The host's load varied, so only figures within a row compare. The full load on s
 
 | Change | Seconds until the replica is healthy: before | After |
 |---|---|---|
-| The changes of [178](178-page-faults.md), and SSE2 | 13.8, 11.7 | 15.5, 13.9 |
+| The changes of [178](178-page-faults.md), and SSE2 (since [removed](195-review-of-execution-and-storage.md); all later rows include it) | 13.8, 11.7 | 15.5, 13.9 |
 | A queue of 16 verified chunks | 15.5, 13.9 | 11.6, 11.3 |
 | Instead, four chunks at a time, each to another file. The kernel serializes the writes to one file, with their page faults | 7.5, 14.5, 10.4 | 6.4, 11.0, 8.4 |
 | Join a message's fragments once. Growing it for each had allocated 7.4 GB for a snapshot of 1.5 GB | 8.5, 9.4, 9.2 | 8.0, 8.6, 9.3 |

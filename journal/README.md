@@ -122,3 +122,4 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [187-credits-and-rotating-relays](187-credits-and-rotating-relays.md) | Credits from the replicas, and a rotating relay |
 | [188-executed-with-commit](188-executed-with-commit.md) | EXECUTED after the decision, or with COMMIT |
 | [194-review-of-the-poller-and-blocked-writes](194-review-of-the-poller-and-blocked-writes.md) | A review of the poller, blocked writes and repeated watch pages |
+| [195-review-of-execution-and-storage](195-review-of-execution-and-storage.md) | A review of the faster execution, checkpoints and staging |
