@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync/atomic"
-	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -29,9 +28,6 @@ type Policy struct {
 	// maxProcessorCount, if not zero, bounds GOMAXPROCS. A thread that runs out of work searches every processor,
 	// and a collection takes all idle ones (journal/124-runtime-settings.md).
 	maxProcessorCount int
-	// timeSlice, if not zero, replaces the kernel's 3 ms, for which a collection or a checkpoint could keep
-	// the thread that reads all connections from its core.
-	timeSlice time.Duration
 }
 
 // The policies.
@@ -42,7 +38,7 @@ var (
 	// BulkCommand suits a live heap that grows with the input, which ShortCommand would multiply by nine.
 	BulkCommand = Policy{gcPercent: 50}
 	// Replica suits a live heap that is bounded by caches. At the default, a tenth of the CPU goes to marking.
-	Replica = Policy{gcPercent: 200, hugePageBytes: 3 << 30, maxHeadroomBytes: 1 << 30, extraProcessorCount: 3, maxProcessorCount: 8, timeSlice: 200 * time.Microsecond}
+	Replica = Policy{gcPercent: 200, hugePageBytes: 3 << 30, maxHeadroomBytes: 1 << 30, extraProcessorCount: 3, maxProcessorCount: 8}
 	// Tool is the default of the harness's commands.
 	Tool = Policy{gcPercent: 400}
 	// Generator makes collections rare. All hosts share the process, so each collection delays them all.
@@ -64,9 +60,6 @@ var hasHugePages atomic.Bool
 func (p Policy) Apply() {
 	if count := p.computeProcessorCount(runtime.NumCPU(), runtime.GOMAXPROCS(0)); count != runtime.GOMAXPROCS(0) && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(count)
-	}
-	if p.timeSlice > 0 {
-		setTimeSlice(p.timeSlice)
 	}
 	if p.hugePageBytes > 0 && !hasHugePages.Swap(true) {
 		allocateHugePages(min(p.hugePageBytes, GetMemoryBytes()/4)) // This takes address space only.
