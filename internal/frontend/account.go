@@ -80,7 +80,7 @@ func (i *accountIndex) initialize(jobs *scheduler, connectionLimit int) {
 		for class := range company.flows {
 			company.flows[class].attachFlow(&jobs.classes[class], companyShare)
 		}
-		jobs.limitBulkJobs(company)
+		jobs.limitWorkers(company)
 		for _, group := range []*quotas{&company.workloads, &company.operators} {
 			group.sessions.Limit = 2 * maxSessionsPerIdentity
 			group.pendingBytes.Limit = identitiesPerQuota * maxPendingBytesPerIdentity

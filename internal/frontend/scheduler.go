@@ -59,13 +59,13 @@ type jobQueue = fairqueue.Flow[queuedJob]
 // jobFlow holds the jobs of one class: all of them, a company's or an identity's.
 type jobFlow struct {
 	tiers [tierCount]jobQueue
-	// bulkLimit is nil for a class without one. Only an identity's flow has budgets.
-	bulkLimit                     *bulkLimit
+	// workerLimits is nil for a tier without one. Only an identity's flow has budgets.
+	workerLimits                  [tierCount]*workerLimit
 	identityBudget, companyBudget *timeBudget
 }
 
 func (f *jobFlow) attachFlow(parent *jobFlow, share fairqueue.Share) {
-	f.bulkLimit = parent.bulkLimit
+	f.workerLimits = parent.workerLimits
 	for tier := range f.tiers {
 		f.tiers[tier].Attach(&parent.tiers[tier], share)
 	}
@@ -84,10 +84,10 @@ type scheduler struct {
 	idleCount int
 }
 
-// bulkLimit keeps one company's bulk jobs on at most half of the workers. Such a job takes milliseconds and
-// cannot be preempted, so a share of time alone would leave the others' jobs neither a worker nor a core.
-type bulkLimit struct {
-	flows     []*jobFlow
+// workerLimit keeps one company's bulk jobs, or its other jobs of excessTier, on a part of the workers. A job can take
+// milliseconds and is not preempted, so a share of time alone would leave the others' jobs neither a worker nor a core.
+type workerLimit struct {
+	queues    []*jobQueue
 	freeCount int
 }
 
@@ -103,24 +103,31 @@ func (s *scheduler) initialize(config Config) {
 	}
 }
 
-// limitBulkJobs precedes the company's first account.
-func (s *scheduler) limitBulkJobs(company *companyAccount) {
-	if s.workerCount > 1 {
-		limit := &bulkLimit{freeCount: s.workerCount / 2}
-		for _, class := range []jobClass{admittedBulkReads, newBulkReads, newBulkWrites} {
-			limit.flows, company.flows[class].bulkLimit = append(limit.flows, &company.flows[class]), limit
+// limitWorkers precedes the company's first account.
+func (s *scheduler) limitWorkers(company *companyAccount) {
+	if s.workerCount == 1 {
+		return
+	}
+	bulk, excess := &workerLimit{freeCount: s.workerCount / 2}, &workerLimit{freeCount: max(1, s.workerCount/companyBudgetDivisor)}
+	for class := range jobClassCount {
+		flow := &company.flows[class]
+		if flow.workerLimits[excessTier] = excess; class == admittedBulkReads || class == newBulkReads || class == newBulkWrites {
+			flow.workerLimits = [tierCount]*workerLimit{bulk, bulk}
+		}
+		for tier, limit := range flow.workerLimits {
+			if limit != nil {
+				limit.queues = append(limit.queues, &flow.tiers[tier])
+			}
 		}
 	}
 }
 
 // addRunningCount takes 1 when a job of the flow starts, or -1 when one ends.
-func (f *jobFlow) addRunningCount(count int) {
-	if limit := f.bulkLimit; limit != nil {
+func (f *jobFlow) addRunningCount(tier, count int) {
+	if limit := f.workerLimits[tier]; limit != nil {
 		limit.freeCount -= count
-		for _, limited := range limit.flows {
-			for tier := range limited.tiers {
-				limited.tiers[tier].SetPaused(limit.freeCount == 0)
-			}
+		for _, queue := range limit.queues {
+			queue.SetPaused(limit.freeCount == 0)
 		}
 	}
 }
@@ -162,19 +169,20 @@ func requeueUnfinishedJob(flow *jobFlow, tier int, effects *Effects) {
 	}
 }
 
-// takeNextJob requires a waiting job. A job's tier is decided only at its turn, or a backlog would all pass on
+// takeNextJob returns false if none may run. A job's tier is decided only at its turn, or a backlog would all pass on
 // one budget. It follows its flow's earlier jobs into excessTier, so it overtakes none.
-func (s *scheduler) takeNextJob(now time.Time) queuedJob {
-	for {
+func (s *scheduler) takeNextJob(now time.Time) (queuedJob, bool) {
+	for !s.root.IsEmpty() {
 		next, position := s.root.Peek()
 		flow := next.flow
 		flow.tiers[next.tier].Remove(position)
 		if next.tier == excessTier || flow.tiers[excessTier].IsEmpty() && !flow.identityBudget.isExhausted(now) && !flow.companyBudget.isExhausted(now) {
-			return next
+			return next, true
 		}
 		next.tier = excessTier
 		flow.tiers[excessTier].PushBack(next)
 	}
+	return queuedJob{}, false
 }
 
 // chargeJob spares the company's budget a job of excessTier, so that one identity cannot exhaust it.
@@ -208,16 +216,16 @@ func (s *Server) RunNextJob(worker *Worker, now time.Time) bool {
 	if worker.lastFlow != nil {
 		requeueUnfinishedJob(worker.lastFlow, worker.lastTier, &worker.Effects)
 		s.scheduler.chargeJob(worker, now)
-		worker.lastFlow.addRunningCount(-1)
+		worker.lastFlow.addRunningCount(worker.lastTier, -1)
 	}
-	if s.scheduler.root.IsEmpty() {
+	next, hasJob := s.scheduler.takeNextJob(now)
+	if !hasJob {
 		s.scheduler.idleCount++
 		s.scheduler.mutex.Unlock()
 		worker.lastFlow = nil
 		return false
 	}
-	next := s.scheduler.takeNextJob(now)
-	next.flow.addRunningCount(1)
+	next.flow.addRunningCount(next.tier, 1)
 	s.scheduler.mutex.Unlock()
 	worker.lastFlow, worker.lastTier, worker.startTime, worker.Now, worker.UnchargedTime = next.flow, next.tier, now, now, 0
 	next.run(&worker.Effects)

@@ -228,3 +228,22 @@ func TestBulkJobsOfOneCompanyTakeHalfOfTheWorkers(t *testing.T) {
 	submitJobs(0, newBulkWrites, 1)
 	require.Equal(t, []bool{false, true}, []bool{runNextJob(2), runNextJob(0)})
 }
+
+func TestJobsBeyondTheirBudgetTakeAThirdOfTheWorkers(t *testing.T) {
+	config, now := newFixture(t).server.config, time.Unix(1, 0)
+	config.WorkerCount, config.Driver = 3, idleDriver{}
+	server := NewServer(config, now)
+	flooder, neighbor := newAccount("", &server.accounts.companies[0], pki.RoleWorkload), newAccount("", &server.accounts.companies[0], pki.RoleWorkload)
+	flooder.flows[newReads].identityBudget.chargeTime(time.Hour, time.Hour, now)
+	flood, other := &countingJob{}, &countingJob{}
+	for range 3 {
+		server.scheduler.submitJob(flood, &flooder.flows[newReads], nil)
+	}
+	var workers [2]Worker
+	require.True(t, server.RunNextJob(&workers[0], now))
+	require.False(t, server.RunNextJob(&workers[1], now))
+	server.scheduler.submitJob(other, &neighbor.flows[newReads], nil)
+	require.True(t, server.RunNextJob(&workers[1], now))
+	require.True(t, server.RunNextJob(&workers[0], now))
+	require.Equal(t, []int{2, 1}, []int{flood.runCount, other.runCount})
+}
