@@ -1,10 +1,25 @@
 package runtimeconfig
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 // allocateHugePages returns a slice whose address range keeps the advice after the slice is collected.
 func allocateHugePages(byteCount uint64) []byte {
 	pages := make([]byte, byteCount)
 	_ = unix.Madvise(pages, unix.MADV_HUGEPAGE)
 	return pages
+}
+
+// reserveHugePages asks for huge pages in the next byteCount bytes of heap, and returns their address.
+// It takes address space only.
+func reserveHugePages(byteCount uint64) uintptr {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(allocateHugePages(byteCount))))
+}
+
+// populatePages takes the page faults of a range without changing its content. It affects only speed.
+func populatePages(address uintptr, byteCount uint64) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, uintptr(byteCount), unix.MADV_POPULATE_WRITE)
 }

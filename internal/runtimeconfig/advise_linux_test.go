@@ -8,13 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAllocateHugePagesMarksTheRange(t *testing.T) {
+func TestReserveHugePagesMarksTheRange(t *testing.T) {
 	isAdvised := func() bool {
 		mappings, err := os.ReadFile("/proc/self/smaps")
 		require.NoError(t, err)
 		return regexp.MustCompile(`VmFlags:.* hg`).Match(mappings)
 	}
 	_, err := os.Stat("/sys/kernel/mm/transparent_hugepage")
-	allocateHugePages(64 << 20)
+	reserveHugePages(64 << 20)
 	require.Equal(t, err == nil, isAdvised())
 }

@@ -2,16 +2,23 @@ package runtimeconfig
 
 import (
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 const (
+	// The headroom doubles after collections closer than minCollectionInterval, and halves after ones
+	// further apart than maxCollectionInterval. A collection takes about 100 ms, so at this spacing it
+	// touches under 1% of the requests.
+	minCollectionInterval = 10 * time.Second
+	maxCollectionInterval = time.Minute
 	// minPercent keeps a live heap that outgrows the headroom from being collected continuously.
 	minPercent = 50
-	// headroomPerScannedByte bounds the cost of marking per allocated byte.
-	headroomPerScannedByte = 10
+	// populateStepBytes bounds the time for which one call locks the process's mappings.
+	populateStepBytes = 2 << 20
 )
 
 // GetMemoryBytes returns the memory of the machine or the process's cgroup, or 0 if it is unknown.
@@ -40,17 +47,40 @@ func callAfterEachCollection(adjust func()) {
 	runtime.AddCleanup(new(*byte), func(struct{}) { go callAfterEachCollection(adjust) }, struct{}{})
 }
 
-// headroomTuner lowers gcPercent so that the heap grows by at most maxHeadroomBytes between collections. A
-// memory limit would not do: it makes collections continuous once the live heap reaches it.
-type headroomTuner struct {
-	Policy
-	headroomBytes uint64
+// headroom is the growth of the heap between two collections. It follows the allocation rate, so a busy
+// process collects rarely and an idle one stays small. A memory limit would not do: it makes collections
+// continuous once the live heap reaches it.
+type headroom struct {
+	// basePercent of the live heap is the least headroom, and maxBytes the most. Only the base may
+	// exceed maxSpareBytes, which suits the machine's memory.
+	basePercent             int
+	maxBytes, maxSpareBytes uint64
+	byteCount               uint64
 }
 
-// updatePercent follows each collection. Faulting a byte in can cost as much as scanning one, so the headroom
-// approaches its limit by one collection's scanned bytes at a time.
-func (t *headroomTuner) updatePercent(liveBytes, scannedBytes uint64) int {
-	t.headroomBytes = max(t.headroomBytes+scannedBytes, headroomPerScannedByte*scannedBytes)
-	t.headroomBytes = min(t.headroomBytes, t.maxHeadroomBytes, liveBytes*uint64(t.gcPercent)/100)
-	return max(minPercent, int(100*t.headroomBytes/liveBytes))
+// computePercent takes the outcome of a collection, and returns the percentage for the next.
+func (h *headroom) computePercent(liveBytes uint64, interval time.Duration) int {
+	if interval < minCollectionInterval {
+		h.byteCount *= 2
+	} else if interval > maxCollectionInterval {
+		h.byteCount /= 2
+	}
+	h.byteCount = min(h.maxBytes, max(min(h.byteCount, h.maxSpareBytes), liveBytes*uint64(h.basePercent)/100))
+	return max(minPercent, int(100*h.byteCount/liveBytes))
+}
+
+// follow adjusts the collector for the rest of the process's life. The runtime fills the range at
+// address from its start, so follow takes the page faults of a larger heap there, ahead of the requests:
+// one fault can take 8 ms in a virtual machine.
+func (h *headroom) follow(address uintptr, rangeBytes uint64) {
+	collectionTime, populatedBytes := time.Now(), uint64(0)
+	callAfterEachCollection(func() {
+		debug.SetGCPercent(h.computePercent(getLiveBytes(), time.Since(collectionTime)))
+		collectionTime = time.Now()
+		goalBytes := min(readMetric("/gc/heap/goal:bytes"), rangeBytes)
+		populatedBytes = min(populatedBytes, goalBytes/populateStepBytes*populateStepBytes) // The runtime releases the rest.
+		for ; populatedBytes+populateStepBytes <= goalBytes; populatedBytes += populateStepBytes {
+			populatePages(address+uintptr(populatedBytes), populateStepBytes)
+		}
+	})
 }

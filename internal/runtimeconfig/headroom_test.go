@@ -8,18 +8,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestHeadroomIsBounded(t *testing.T) {
-	policy := Policy{gcPercent: 200, maxHeadroomBytes: 1500}
-	for liveBytes, expectedPercent := range map[uint64]int{1: 200, 750: 200, 1000: 150, 10_000: minPercent} {
-		tuner := headroomTuner{Policy: policy}
-		require.Equal(t, expectedPercent, tuner.updatePercent(liveBytes, liveBytes), "liveBytes=%d", liveBytes)
-	}
-}
-
-func TestHeadroomGrowsByScannedBytes(t *testing.T) {
-	tuner := headroomTuner{Policy: Policy{gcPercent: 200, maxHeadroomBytes: 650}}
-	for _, expectedPercent := range []int{100, 110, 120, 130, 130} {
-		require.Equal(t, expectedPercent, tuner.updatePercent(500, 50))
+func TestHeadroomFollowsCollectionIntervalWithinItsBounds(t *testing.T) {
+	state := headroom{basePercent: 200, maxBytes: 1500, maxSpareBytes: 1000}
+	for index, step := range []struct {
+		liveBytes       uint64
+		interval        time.Duration
+		expectedPercent int
+	}{
+		{100, time.Second, 200}, {100, time.Second, 400}, {100, 30 * time.Second, 400}, {100, time.Second, 800}, {100, time.Second, 1000},
+		{100, time.Hour, 500}, {100, time.Hour, 250}, {100, time.Hour, 200},
+		{600, time.Hour, 200}, {1000, time.Second, 150}, {10_000, time.Second, minPercent},
+	} {
+		require.Equal(t, step.expectedPercent, state.computePercent(step.liveBytes, step.interval), "index=%d", index)
 	}
 }
 

@@ -61,8 +61,12 @@ func (p Policy) Apply() {
 	if count := p.computeProcessorCount(runtime.NumCPU(), runtime.GOMAXPROCS(0)); count != runtime.GOMAXPROCS(0) && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(count)
 	}
+	var address uintptr
+	var memoryBytes uint64
 	if p.hugePageBytes > 0 && !hasHugePages.Swap(true) {
-		allocateHugePages(min(p.hugePageBytes, GetMemoryBytes()/4)) // This takes address space only.
+		memoryBytes = GetMemoryBytes()
+		p.hugePageBytes = min(p.hugePageBytes, memoryBytes/4)
+		address = reserveHugePages(p.hugePageBytes)
 		// Otherwise the runtime would release that range in the background, as the heap grows into it.
 		debug.FreeOSMemory()
 	}
@@ -71,8 +75,7 @@ func (p Policy) Apply() {
 	case p.maxHeadroomBytes == 0:
 		debug.SetGCPercent(p.gcPercent)
 	default:
-		tuner := &headroomTuner{Policy: p}
-		callAfterEachCollection(func() { debug.SetGCPercent(tuner.updatePercent(getLiveBytes(), readMetric("/gc/scan/total:bytes"))) })
+		(&headroom{basePercent: p.gcPercent, maxBytes: p.maxHeadroomBytes, maxSpareBytes: memoryBytes / 16}).follow(address, p.hugePageBytes)
 	}
 }
 
