@@ -47,6 +47,7 @@ type evaluator struct {
 	now            time.Time
 	charges        rateCharges
 	admittedReader *membership.Identity
+	isInline       bool
 	turnWatchCount int
 	turnStartWork  int64
 
@@ -77,7 +78,8 @@ func (c *Connection) startEvaluation(frame *wire.ReadFrame, epoch *membership.Ep
 }
 
 // runTurn returns the answer, errTurnEnded, or node.ErrReadHeld if the epoch is ending.
-func (e *evaluator) runTurn(now time.Time) (*wire.FrameAnswer, error) {
+func (e *evaluator) runTurn(now time.Time, isInline bool) (*wire.FrameAnswer, error) {
+	e.isInline = isInline
 	e.now, e.admittedReader, e.turnWatchCount, e.turnStartWork = now, nil, 0, e.workCount
 	defer e.charges.settle(now)
 	s, answer := e.connection.server, e.answer
@@ -136,6 +138,8 @@ func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidMessage, err)
 	case (read.Query == nil) == (len(read.WatchReads) == 0):
 		return nil, fmt.Errorf("%w: expected either a query or watch_reads", ErrInvalidMessage)
+	case e.isInline && read.Query.GetGet() == nil && read.Query.GetDataKeyStatus() == nil: // It may be costly, whatever the frame's mark.
+		return nil, errTurnEnded
 	}
 	initialBytes := e.usedBytes
 	if e.usedBytes += operation.ComputeReservedBytes(read); read.Query == nil {

@@ -14,6 +14,8 @@ import (
 const (
 	// A busy worker flushes and polls every workerPollInterval, so that its jobs share their system calls.
 	workerPollInterval = 2 * time.Millisecond
+	// A job that took minPreemptedDuration may have been preempted, which only a system call can tell.
+	minPreemptedDuration = 200 * time.Microsecond
 	// A replica is saturated once no worker has been idle for minSaturationTime. That lasts four times as long again, up to
 	// maxSaturationHoldTime, because the primary's backlog is the longest.
 	maxSaturationHoldTime = time.Second
@@ -44,9 +46,9 @@ type workerPool struct {
 
 func newWorkerPool(workerCount int) (*workerPool, error) {
 	poller, err := transport.NewPoller()
-	pool := &workerPool{messagePoller: messagePoller{poller: poller, inlineDuration: maxInlineDuration}, starts: make(chan struct{}, workerCount), pollToken: make(chan struct{}, 1)}
+	pool := &workerPool{messagePoller: messagePoller{poller: poller}, starts: make(chan struct{}, workerCount), pollToken: make(chan struct{}, 1)}
 	if pool.relayPoller = &pool.messagePoller; workerCount > 1 && err == nil {
-		pool.relayPoller = &messagePoller{inlineDuration: maxRelayInlineDuration}
+		pool.relayPoller = &messagePoller{}
 		pool.relayPoller.poller, err = transport.NewPoller()
 	}
 	pool.pollToken <- struct{}{}
@@ -112,7 +114,7 @@ func (p *workerPool) runJobs(ctx context.Context, worker *frontend.Worker) {
 	defer worker.Flush(nil)
 	clock := newThreadClock()
 	for now, pollTime := clock.wallTime, clock.wallTime; p.server.RunNextJob(worker, now) && ctx.Err() == nil; {
-		if now = time.Now(); now.Sub(worker.Now) > maxInlineDuration {
+		if now = time.Now(); now.Sub(worker.Now) > minPreemptedDuration {
 			worker.UnchargedTime = clock.takePreemptedTime()
 		}
 		if now.Sub(pollTime) < workerPollInterval {

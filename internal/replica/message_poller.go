@@ -10,18 +10,15 @@ import (
 
 const (
 	// A poll runs jobs itself for maxInlineDuration. Later ones wait for their turn, on any worker.
-	maxInlineDuration = 200 * time.Microsecond
-	// A poll of the relay links alone runs only cheap jobs that their relay has already charged for.
-	maxRelayInlineDuration = time.Millisecond
+	maxInlineDuration = workerPollInterval
 	// A message that is read within maxPipelineGap of the previous one's return was already buffered.
 	maxPipelineGap = 20 * time.Microsecond
 )
 
 // messagePoller passes the messages of many connections to the front end. One goroutine at a time polls it.
 type messagePoller struct {
-	poller         *transport.Poller
-	inlineDuration time.Duration
-	pollEffects    frontend.Effects
+	poller      *transport.Poller
+	pollEffects frontend.Effects
 	// pollTime is that of the current poll's first message, or zero.
 	pollTime time.Time
 }
@@ -62,7 +59,7 @@ func (p *messagePoller) serveMessages(conn *transport.Conn, handle func(frame []
 		if p.pollTime.IsZero() {
 			p.pollTime = now
 		}
-		p.pollEffects.Now, p.pollEffects.IsBusy = now, now.Sub(p.pollTime) > p.inlineDuration
+		p.pollEffects.Now, p.pollEffects.IsBusy = now, now.Sub(p.pollTime) > maxInlineDuration
 		return handle(frame, &p.pollEffects)
 	})
 }
