@@ -209,3 +209,16 @@ func TestRevokedSessionsDoNotKeepTheirHostFromReconnecting(t *testing.T) {
 	require.Equal(t, reasonNone, host.openSession(1, admitted))
 	host.requireValue()
 }
+
+func TestOnlyCheapQueriesRunInTheConnectionsReader(t *testing.T) {
+	f := newFixture(t, func(config *Config) { config.RunsJobsInline = true })
+	client := f.connectClient(f.Companies[0].Operator)
+	f.auditedReaders = nil
+	client.queueMessage(wrapFrame(client.buildFrame(
+		&wire.Read{Session: 1, Query: &wire.Query{Kind: &wire.Query_Get{Get: &wire.GetQuery{Key: testKey}}}},
+		&wire.Read{Session: 1, Query: &wire.Query{Kind: &wire.Query_Metadata{Metadata: &wire.MetadataQuery{Key: testKey}}}},
+	)))
+	require.Len(t, f.auditedReaders, 1)
+	f.runJobs()
+	require.Len(t, f.auditedReaders, 2)
+}
