@@ -146,7 +146,11 @@ func (p *workerPool) tryPollConnections() {
 }
 
 func (p *workerPool) pollConnections(getTimeout func() time.Duration) {
-	p.pollMessages(getTimeout)
+	inlineDuration := maxInlineDuration
+	if p.isSaturated(time.Now()) {
+		inlineDuration = saturatedInlineDuration
+	}
+	p.pollMessages(getTimeout, inlineDuration)
 	if deadline := p.timerDeadline.Load(); deadline != nil && time.Until(*deadline) <= 0 && p.timerDeadline.CompareAndSwap(deadline, nil) {
 		p.pollEffects.Now = time.Now()
 		p.server.HandleTimer(&p.pollEffects)

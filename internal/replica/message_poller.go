@@ -11,6 +11,8 @@ import (
 const (
 	// A poll runs jobs itself for maxInlineDuration. Later ones wait for their turn, on any worker.
 	maxInlineDuration = workerPollInterval
+	// On a saturated replica, a backlog must wait in the scheduler, which reports it to the hosts, and not in the kernel.
+	saturatedInlineDuration = maxInlineDuration / 10
 	// A message that is read within maxPipelineGap of the previous one's return was already buffered.
 	maxPipelineGap = 20 * time.Microsecond
 )
@@ -20,12 +22,13 @@ type messagePoller struct {
 	poller      *transport.Poller
 	pollEffects frontend.Effects
 	// pollTime is that of the current poll's first message, or zero.
-	pollTime time.Time
+	pollTime       time.Time
+	inlineDuration time.Duration
 }
 
 // pollMessages leaves pollEffects for the caller to flush.
-func (p *messagePoller) pollMessages(getTimeout func() time.Duration) {
-	p.pollTime, p.pollEffects.IsBusy = time.Time{}, false
+func (p *messagePoller) pollMessages(getTimeout func() time.Duration, inlineDuration time.Duration) {
+	p.pollTime, p.pollEffects.IsBusy, p.inlineDuration = time.Time{}, false, inlineDuration
 	p.poller.Poll(getTimeout)
 }
 
@@ -38,7 +41,7 @@ func (p *messagePoller) pollUntilDone(ctx context.Context) {
 		return time.Hour
 	}
 	for ctx.Err() == nil {
-		p.pollMessages(getTimeout)
+		p.pollMessages(getTimeout, maxInlineDuration)
 		p.pollEffects.Flush(nil)
 	}
 }
@@ -59,7 +62,7 @@ func (p *messagePoller) serveMessages(conn *transport.Conn, handle func(frame []
 		if p.pollTime.IsZero() {
 			p.pollTime = now
 		}
-		p.pollEffects.Now, p.pollEffects.IsBusy = now, now.Sub(p.pollTime) > maxInlineDuration
+		p.pollEffects.Now, p.pollEffects.IsBusy = now, now.Sub(p.pollTime) > p.inlineDuration
 		return handle(frame, &p.pollEffects)
 	})
 }
