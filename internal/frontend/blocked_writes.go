@@ -28,7 +28,7 @@ func (t *writeTracker) acquireQuota(waiter *writeWaiter, request *operation.Requ
 		t.blockedAccounts = append(t.blockedAccounts, owner)
 	}
 	owner.blockedWrites = append(owner.blockedWrites, waiterKey{digest: request.Digest, connection: waiter.connection})
-	waiter.blockedRequest, waiter.isBusy = request, true
+	waiter.blockedRequest, waiter.blockedCost, waiter.isBusy = request, cost, true
 	waiter.connection.server.shortage.recordRefusal(now)
 	waiter.connection.queuedWeight.Add(maxQueuedFrames)
 	return false, nil
@@ -71,7 +71,7 @@ func (t *writeTracker) unblockOldestWrite(owner *account) *unblockedWriteJob {
 			continue
 		}
 		job := &unblockedWriteJob{waiter: waiters[index]}
-		if job.waiter.heldCost = computeWaitingCost(job.waiter.blockedRequest); !owner.waitingWriteCost.Acquire(job.waiter.heldCost) {
+		if job.waiter.heldCost = job.waiter.blockedCost; !owner.waitingWriteCost.Acquire(job.waiter.heldCost) {
 			return nil
 		}
 		owner.blockedWriteBytes.Release(len(job.waiter.blockedRequest.Encoded))

@@ -30,9 +30,9 @@ type writeWaiter struct {
 	requestID  uint64
 	isBusy     bool
 	deadline   time.Time
-	// heldCost is held in the account's waitingWriteCost. Until that has space, blockedRequest is set instead.
-	heldCost       int
-	blockedRequest *operation.Request
+	// heldCost is held in the account's waitingWriteCost. Until that has space, blockedRequest and its cost are set instead.
+	heldCost, blockedCost int
+	blockedRequest        *operation.Request
 }
 
 type waiterKey struct {
