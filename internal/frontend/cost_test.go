@@ -32,6 +32,9 @@ func TestCostlyReadsOfUnmarkedFrameTakeTurns(t *testing.T) {
 			client.queueMessage(wrapFrame(client.buildFrame(slices.Repeat([]*wire.Read{{Session: 1, Query: query}}, 12)...)))
 			worker := &Worker{}
 			require.True(t, f.server.RunNextJob(worker, f.now))
+			require.Empty(t, f.auditedReaders)
+			require.True(t, f.server.RunNextJob(worker, f.now))
+			require.Same(t, &client.connection.account.flows[newBulkReads], worker.lastFlow)
 			require.Positive(t, len(f.auditedReaders))
 			require.LessOrEqual(t, len(f.auditedReaders), 2, "queries of 1,000 records in one job")
 			f.isWorkerStarted = f.server.RunNextJob(worker, f.now)

@@ -29,6 +29,9 @@ const (
 // errTurnEnded reports an evaluation that must be continued in a later job.
 var errTurnEnded = errors.New("the evaluation has used its turn")
 
+// errNeedsBulkClass reports a query that may be costly, in a frame that its client has not marked as bulk.
+var errNeedsBulkClass = fmt.Errorf("%w: the rest is a bulk job", errTurnEnded)
+
 // evaluator holds the state of one evaluation, and buffers that the next one reuses.
 type evaluator struct {
 	connection *Connection
@@ -40,6 +43,7 @@ type evaluator struct {
 	usedBytes  int
 	workCount  int64
 	hasWatches bool
+	isBulk     bool
 	// watches is the read in progress, if it is one of watches.
 	watches *watchProgress
 
@@ -47,7 +51,6 @@ type evaluator struct {
 	now            time.Time
 	charges        rateCharges
 	admittedReader *membership.Identity
-	isInline       bool
 	turnWatchCount int
 	turnStartWork  int64
 
@@ -61,7 +64,7 @@ var evaluators = sync.Pool{New: func() any { return &evaluator{} }}
 // startEvaluation prepares to answer each selected read as of sequence.
 func (c *Connection) startEvaluation(frame *wire.ReadFrame, epoch *membership.Epoch, sequence uint64) (e *evaluator, err error) {
 	e = evaluators.Get().(*evaluator)
-	e.connection, e.frame, e.epoch, e.sequence = c, frame, epoch, sequence
+	e.connection, e.frame, e.epoch, e.sequence, e.isBulk = c, frame, epoch, sequence, frame.IsBulk()
 	count := 0
 	if e.reads, err = wire.SplitPacked(e.reads, frame.Reads); err == nil {
 		count, err = wire.CountSelected(frame.Selection, len(e.reads))
@@ -78,8 +81,7 @@ func (c *Connection) startEvaluation(frame *wire.ReadFrame, epoch *membership.Ep
 }
 
 // runTurn returns the answer, errTurnEnded, or node.ErrReadHeld if the epoch is ending.
-func (e *evaluator) runTurn(now time.Time, isInline bool) (*wire.FrameAnswer, error) {
-	e.isInline = isInline
+func (e *evaluator) runTurn(now time.Time) (*wire.FrameAnswer, error) {
 	e.now, e.admittedReader, e.turnWatchCount, e.turnStartWork = now, nil, 0, e.workCount
 	defer e.charges.settle(now)
 	s, answer := e.connection.server, e.answer
@@ -138,8 +140,9 @@ func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidMessage, err)
 	case (read.Query == nil) == (len(read.WatchReads) == 0):
 		return nil, fmt.Errorf("%w: expected either a query or watch_reads", ErrInvalidMessage)
-	case e.isInline && read.Query.GetGet() == nil && read.Query.GetDataKeyStatus() == nil: // It may be costly, whatever the frame's mark.
-		return nil, errTurnEnded
+	case !e.isBulk && read.Query.GetGet() == nil && read.Query.GetDataKeyStatus() == nil && read.Query.GetHead() == nil:
+		e.isBulk = true
+		return nil, errNeedsBulkClass
 	}
 	initialBytes := e.usedBytes
 	if e.usedBytes += operation.ComputeReservedBytes(read); read.Query == nil {

@@ -77,9 +77,13 @@ func (j *frameJob) start(effects *Effects) {
 func (j *frameJob) run(effects *Effects) {
 	s := j.connection.server
 	generation := s.held.generation.Load() // Before the attempt, so that no change is missed.
-	answer, err := j.computeAnswer(effects.Now, effects.isInline)
+	answer, err := j.computeAnswer(effects.Now)
 	if j.isPaced && !errors.Is(err, node.ErrReadHeld) { // A quota bounds the held frames, which pay when they are evaluated.
 		effects.pacedConnection, effects.pacedBudget = j.connection, j.connection.account.pacedTime
+	}
+	if errors.Is(err, errNeedsBulkClass) {
+		s.scheduler.submitJob(j, &j.connection.account.flows[newBulkReads], nil)
+		return
 	}
 	if errors.Is(err, errTurnEnded) {
 		effects.unfinishedJob = j
@@ -98,13 +102,13 @@ func (j *frameJob) run(effects *Effects) {
 	j.finish(answer, err, effects)
 }
 
-func (j *frameJob) computeAnswer(now time.Time, isInline bool) (answer *wire.FrameAnswer, err error) {
+func (j *frameJob) computeAnswer(now time.Time) (answer *wire.FrameAnswer, err error) {
 	if j.evaluator == nil {
 		if j.evaluator, err = j.startEvaluation(now); err != nil {
 			return nil, err
 		}
 	}
-	if answer, err = j.evaluator.runTurn(now, isInline); !errors.Is(err, errTurnEnded) {
+	if answer, err = j.evaluator.runTurn(now); !errors.Is(err, errTurnEnded) {
 		j.isCostly = j.evaluator.hasWatches || j.evaluator.workCount > maxCheapWork
 		j.evaluator.release()
 		j.evaluator = nil

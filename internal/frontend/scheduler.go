@@ -141,10 +141,7 @@ func (s *scheduler) submitJob(submitted job, flow *jobFlow, effects *Effects) {
 	}
 	if hasWorker && effects != nil && !effects.IsBusy && s.runsJobsInline && s.root.IsEmpty() {
 		s.mutex.Unlock()
-		wasInline := effects.isInline
-		effects.isInline = true
 		submitted.run(effects)
-		effects.isInline = wasInline
 		s.mutex.Lock()
 		requeueUnfinishedJob(flow, regularTier, effects)
 		if hasWorker = !s.root.IsEmpty(); !hasWorker {

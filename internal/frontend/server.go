@@ -69,8 +69,6 @@ type Effects struct {
 	relay   relay.Effects
 	// unfinishedJob is set by a job that needs another turn.
 	unfinishedJob job
-	// isInline is set while a job runs on the goroutine that submitted it, where it is not charged.
-	isInline bool
 	// The job of a paced message sets these. The connection's account may change before the job is charged.
 	pacedConnection *Connection
 	pacedBudget     *timeBudget
