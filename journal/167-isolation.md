@@ -37,3 +37,16 @@ backups' forwards would otherwise add six shares. Without a light request for a 
 
 `TestViewChangeFetchesFullWindowOnSlowNetwork` needs 40 uncommitted blocks. Since hosts have windows, its one client produced them only through ten seconds of
 retries, and a change of timers left it short. It now uses one client per write; its assertions are the same.
+
+## At full size
+
+`make bench-isolation` on an idle 32-core machine, single runs; the others' get p99 and put p99 in ms. Each finding came from one of these runs.
+
+| Case | Before | Cause and change |
+|---|---|---|
+| Large puts from 128 clients (four replicas of 2 cores) | 148, 288 | 128 readers each received 1 MiB at once, outside every share. A company's large messages now take turns, and its large writes are bulk jobs: 61, 173 there, with 1.4 cores stolen |
+| Transactions from a company | 52, 93; 44, 102 | Each executed block recomputed the cost of 32 blocked transactions under the mutex that every write's admission needs, and the poller waited for it. The cost is now kept |
+| Lists in frames not marked as bulk | 90, 100; 42, 111 | Keeping jobs beyond their budget on one worker, and costly queries out of the poller, did not suffice: pacing keeps the flood within its budget, so probably its bursts took all workers. The first costly query now moves its frame to the bulk class |
+| Handshakes | | Without the burst of 16 slots, a reconnecting fleet on one core got 0.28 of saturation instead of 0.87. With it the flood is harmless on three cores, so it stays |
+
+[196](196-figures-after-the-isolation-work.md) has the results of all cases.
