@@ -54,7 +54,7 @@ func (c *Checker) checkResumption(verdict *Verdict) {
 	outages := slices.Collect(c.selectEvents(outageKinds...))
 	for index, outage := range outages {
 		window := &history.Event{Start: outage.End, End: outage.End + resumptionTimeout}
-		isInterrupted := index+1 < len(outages) && outages[index+1].Start < window.End
+		isInterrupted := index+1 < len(outages) && outages[index+1].Start < window.End && outages[index+1].End >= window.Start
 		for _, kind := range requestKinds {
 			hasResumed := map[bool]bool{}
 			for event := range c.selectEvents(kind) {
