@@ -123,3 +123,7 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [188-executed-with-commit](188-executed-with-commit.md) | EXECUTED after the decision, or with COMMIT |
 | [194-review-of-the-poller-and-blocked-writes](194-review-of-the-poller-and-blocked-writes.md) | A review of the poller, blocked writes and repeated watch pages |
 | [195-review-of-execution-and-storage](195-review-of-execution-and-storage.md) | A review of the faster execution, checkpoints and staging |
+| [169-slow-disks-power-loss-and-partitions](169-slow-disks-power-loss-and-partitions.md) | Slow disks, power loss and partitions on separate machines |
+| [189-four-sites-and-lone-requests](189-four-sites-and-lone-requests.md) | Spacing frames on a wide-area network, and lone requests against v0.1.0 |
+| [190-independent-check-of-the-second-request-path](190-independent-check-of-the-second-request-path.md) | The independent check of the second request path, on separate machines |
+| [191-thirty-minutes-on-eight-cores](191-thirty-minutes-on-eight-cores.md) | Thirty minutes without a fault, on 8 cores |
