@@ -96,34 +96,36 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [157-tests-of-the-second-request-path](157-tests-of-the-second-request-path.md) | Tests of the replica's side of the second request path |
 | [158-naming-the-liar](158-naming-the-liar.md) | Naming a lying member |
 | [160-second-review](160-second-review.md) | A second review of execution, peer messages and revocation |
-| [168-a-shorter-manual](168-a-shorter-manual.md) | A shorter manual |
 | [161-review-of-the-request-path](161-review-of-the-request-path.md) | A review of the request path |
 | [162-verify-once](162-verify-once.md) | A backup's channel stands in for a request's signature |
 | [163-commit-signatures-and-block-spacing](163-commit-signatures-and-block-spacing.md) | COMMIT signatures and the spacing of blocks: both unchanged |
-| [165-review-of-costs](165-review-of-costs.md) | A review of what one workload or company can cost the others |
 | [164-review-of-verify-once](164-review-of-verify-once.md) | A review of authentication by channel and of the reconnecting fleet |
+| [165-review-of-costs](165-review-of-costs.md) | A review of what one workload or company can cost the others |
 | [166-review-of-changed-fault-tests](166-review-of-changed-fault-tests.md) | Review of the changed fault tests, and the causes of flaky ones |
 | [167-isolation](167-isolation.md) | Isolation from a flood: shares of the pipeline, and revocations beyond quotas |
+| [168-a-shorter-manual](168-a-shorter-manual.md) | A shorter manual |
+| [169-slow-disks-power-loss-and-partitions](169-slow-disks-power-loss-and-partitions.md) | Slow disks, power loss and partitions on separate machines |
 | [170-frames-of-reads-and-writes](170-frames-of-reads-and-writes.md) | Frames of reads and writes |
 | [171-reconnecting-fleet](171-reconnecting-fleet.md) | A fleet that reconnects into an overload |
 | [172-figures-of-the-new-request-path](172-figures-of-the-new-request-path.md) | Figures of the new request path |
-| [178-page-faults](178-page-faults.md) | Page faults, and the dips of a saturated run |
-| [179-checkpoints-by-chunk](179-checkpoints-by-chunk.md) | The cost of a put in execution and checkpoints, a third time |
-| [180-parallel-staging](180-parallel-staging.md) | The time to restore a wiped replica, again |
 | [173-poller-and-relay-batches](173-poller-and-relay-batches.md) | One poller for client connections, and batches in the relay |
 | [174-overload-of-many-hosts](174-overload-of-many-hosts.md) | An overload of many hosts |
 | [175-watchers-of-a-busy-key](175-watchers-of-a-busy-key.md) | Watchers of a busy key |
-| [192-review-of-isolation](192-review-of-isolation.md) | A review of the shares of the pipeline, the timeout and free revocations |
+| [176-tail-at-the-normal-load](176-tail-at-the-normal-load.md) | Why reads at the normal load are slower than in v0.1.0 |
+| [178-page-faults](178-page-faults.md) | Page faults, and the dips of a saturated run |
+| [179-checkpoints-by-chunk](179-checkpoints-by-chunk.md) | The cost of a put in execution and checkpoints, a third time |
+| [180-parallel-staging](180-parallel-staging.md) | The time to restore a wiped replica, again |
 | [182-many-hosts-with-large-writes](182-many-hosts-with-large-writes.md) | Many hosts with large writes |
 | [183-filling-frames-of-writes](183-filling-frames-of-writes.md) | Filling frames of writes |
 | [184-writes-of-every-size-and-interface](184-writes-of-every-size-and-interface.md) | Writes of every size and interface |
-| [193-floods-without-the-client-library](193-floods-without-the-client-library.md) | Floods without the client library: budgets of time, and paced reading |
 | [186-writes-through-a-relay](186-writes-through-a-relay.md) | Writes to every replica, or through a relay |
 | [187-credits-and-rotating-relays](187-credits-and-rotating-relays.md) | Credits from the replicas, and a rotating relay |
 | [188-executed-with-commit](188-executed-with-commit.md) | EXECUTED after the decision, or with COMMIT |
-| [194-review-of-the-poller-and-blocked-writes](194-review-of-the-poller-and-blocked-writes.md) | A review of the poller, blocked writes and repeated watch pages |
-| [195-review-of-execution-and-storage](195-review-of-execution-and-storage.md) | A review of the faster execution, checkpoints and staging |
-| [169-slow-disks-power-loss-and-partitions](169-slow-disks-power-loss-and-partitions.md) | Slow disks, power loss and partitions on separate machines |
 | [189-four-sites-and-lone-requests](189-four-sites-and-lone-requests.md) | Spacing frames on a wide-area network, and lone requests against v0.1.0 |
 | [190-independent-check-of-the-second-request-path](190-independent-check-of-the-second-request-path.md) | The independent check of the second request path, on separate machines |
 | [191-thirty-minutes-on-eight-cores](191-thirty-minutes-on-eight-cores.md) | Thirty minutes without a fault, on 8 cores |
+| [192-review-of-isolation](192-review-of-isolation.md) | A review of the shares of the pipeline, the timeout and free revocations |
+| [193-floods-without-the-client-library](193-floods-without-the-client-library.md) | Floods without the client library: budgets of time, and paced reading |
+| [194-review-of-the-poller-and-blocked-writes](194-review-of-the-poller-and-blocked-writes.md) | A review of the poller, blocked writes and repeated watch pages |
+| [195-review-of-execution-and-storage](195-review-of-execution-and-storage.md) | A review of the faster execution, checkpoints and staging |
+| [196-figures-after-the-isolation-work](196-figures-after-the-isolation-work.md) | Figures after the work on isolation and overload |
