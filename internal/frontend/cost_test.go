@@ -222,6 +222,8 @@ func TestOnlyCheapQueriesRunInTheConnectionsReader(t *testing.T) {
 		&wire.Read{Session: 1, Query: &wire.Query{Kind: &wire.Query_Metadata{Metadata: &wire.MetadataQuery{Key: testKey}}}},
 	)))
 	require.Len(t, f.auditedReaders, 1)
+	require.True(t, client.connection.IsBlocked())
 	f.runJobs()
 	require.Len(t, f.auditedReaders, 2)
+	require.False(t, client.connection.IsBlocked())
 }

@@ -46,10 +46,11 @@ type frameJob struct {
 	channel         Sender
 
 	// evaluator is nil except between the turns of an evaluation.
-	evaluator  *evaluator
-	isCostly   bool // Of the latest evaluation.
-	hasUse     bool
-	expiryTime time.Time // Zero until the frame is held.
+	evaluator        *evaluator
+	isCostly         bool // Of the latest evaluation.
+	hasUse           bool
+	blocksConnection bool
+	expiryTime       time.Time // Zero until the frame is held.
 	// epoch is that of the latest answer. For a relayed frame, relayState.mutex guards it.
 	epoch *membership.Epoch
 	// origin is the client's frame, if this replica's relay asks itself again.
@@ -74,7 +75,20 @@ func (j *frameJob) start(effects *Effects) {
 	j.run(effects)
 }
 
+// moveToBulkClass blocks a client's connection until the job's next turn, because the frame has already left its window.
+func (j *frameJob) moveToBulkClass() {
+	c := j.connection
+	if j.blocksConnection = j.request == nil; j.blocksConnection {
+		c.queuedWeight.Add(maxQueuedFrames)
+	}
+	c.server.scheduler.submitJob(j, &c.account.flows[newBulkReads], nil)
+}
+
 func (j *frameJob) run(effects *Effects) {
+	if j.blocksConnection {
+		j.blocksConnection = false
+		j.connection.releaseWeight(maxQueuedFrames)
+	}
 	s := j.connection.server
 	generation := s.held.generation.Load() // Before the attempt, so that no change is missed.
 	answer, err := j.computeAnswer(effects.Now)
@@ -82,7 +96,7 @@ func (j *frameJob) run(effects *Effects) {
 		effects.pacedConnection, effects.pacedBudget = j.connection, j.connection.account.pacedTime
 	}
 	if errors.Is(err, errNeedsBulkClass) {
-		s.scheduler.submitJob(j, &j.connection.account.flows[newBulkReads], nil)
+		j.moveToBulkClass()
 		return
 	}
 	if errors.Is(err, errTurnEnded) {
