@@ -35,6 +35,9 @@ whose commit was not run again, so **the gains of 178 to 184 are not confirmed a
 | `bench-fleet`, five times the writes | All on time from 2 s after it. In the surge 16% of the writes were refused, and reads took 59 / 390 |
 | `bench-fleet`, reconnect at three times the reads with rotations | All on time from its end. In the surge 0.4% were refused |
 | `bench-rewrite`, near 666a984 | 1,244,840 of 2,000,000 keys in 60 s, with 99.87% of the reads on time; 2.74 cores |
+| `two-down`, steal 0.05 | 2.24 cores and 1,946 MiB; no error. **96.8% on time, reads 3.4 / 179**, where v0.1.0 had 99.95% and 1.0 / 11. Reads are later than writes, in episodes of a second or two. The cause was not examined; the hosts' retry budget and the weight of new reads are candidates |
+| `rotation`, steal 0.3 | No handshake or error; 3 late reads; revocations in 8 and 12 ms |
+| `recovery`, steal 0.2 | Two paused primaries: a stall of 439 ms, on time after 2.5 s. 40,000 sessions answered 1.2 s after a reconnect. On time 4.8 s after a restart of all, with 4,749 refusals. A wiped replica is healthy after 9.8 s |
 
 ## Overload (T12)
 
@@ -73,3 +76,5 @@ At 9b724c7, with at most 0.2 cores stolen. The others saw no error and no view c
 | 9,700 leaked clients | 6, 13, 10 | | | |
 
 The two misses were run again after [their fixes](167-isolation.md#at-full-size): a company's transactions gave 16, 37, 83 with 2.0 cores stolen, and the lists **49**, 52, 38 with 3.7.
+Three runs without steal then gave the lists a get p99 of 84, 91 and 278: a frame that moved to the bulk class had left its connection's window, so nothing slowed the sender.
+Since 6024f25 it blocks its connection: **42, 29 and 28**, with a put p99 of 52, 40 and 41.
