@@ -60,6 +60,9 @@ Pairs are reads and writes. Misses are bold.
 v0.1.0's saturation was 31 to 44 with 1,000 hosts and 46 to 63 with 16, on another day. With four replicas and 1,000 hosts on one day, v0.1.0 reached 38 and 39, and
 commits near 666a984 24 to 38. So **saturation with 1,000 hosts is probably lower than v0.1.0's**.
 
+A weight of 56 instead of 40 for new writes gave, with 1,000 hosts and at most 0.3 cores stolen: plain 1.36, 1.25; reconnect 1.14, 1.30; hot key 1.19, **0.88** and 1.20, 0.91.
+Those cases passed with 16 hosts. It is not adopted yet, because T13 and `two-down` were not run with it.
+
 ## Isolation (T13)
 
 At 9b724c7, with at most 0.2 cores stolen. The others saw no error and no view change. Get p99, put p99 and the revocation, in ms:
