@@ -295,7 +295,8 @@ func (c *Connection) QueueMessage(message *wire.ReplicaMessage, effects *Effects
 
 // QueueRefusal queues the reason for which a request gets no other reply.
 func (c *Connection) QueueRefusal(requestID uint64, cause error, effects *Effects) {
-	if errors.Is(cause, ErrOverloaded) {
+	// Closing a connection frees nothing in the request queue, which also refuses writes after every start.
+	if errors.Is(cause, ErrOverloaded) && !errors.Is(cause, errNotQueued) {
 		c.server.shortage.recordRefusal(effects.Now)
 	}
 	refusal := buildRefusal(cause)

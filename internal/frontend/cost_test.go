@@ -227,3 +227,11 @@ func TestOnlyCheapQueriesRunInTheConnectionsReader(t *testing.T) {
 	require.Len(t, f.auditedReaders, 2)
 	require.False(t, client.connection.IsBlocked())
 }
+
+func TestRefusalByTheRequestQueueStartsNoShortage(t *testing.T) {
+	f := newFixture(t)
+	revoked := f.enrollReader("revoked")
+	f.revokeWorkload(revoked)
+	f.connectClient(f.Companies[0].Operator).connection.QueueRefusal(1, errNotQueued, &Effects{Now: f.now})
+	require.Equal(t, reasonNone, f.acceptClient().openSession(1, revoked))
+}
