@@ -10,20 +10,22 @@ import (
 	"github.com/rivenmoor/heptad/internal/transport"
 )
 
-const firstClientProtocol transport.Protocol = "heptad-client/1"
+var releasedClientProtocols = []transport.Protocol{"heptad-client/1", "heptad-client/2"}
 
-func TestClientOfFirstProtocolVersionGetsVersionError(t *testing.T) {
+func TestClientsOfReleasedProtocolVersionsGetVersionError(t *testing.T) {
 	members := startCluster(t).Genesis.Epoch.MemberList
-	_, err := transport.Dial(t.Context(), members.Members[0].ClientAddress, transport.NewClientConfig(firstClientProtocol, members, 0), transport.Options{})
-	// That client does not translate a TLS alert, so the error must come from its check of the negotiated protocol.
-	require.ErrorContains(t, err, `does not speak this protocol version: got "", expected "heptad-client/1"`)
+	for _, protocol := range releasedClientProtocols {
+		_, err := transport.Dial(t.Context(), members.Members[0].ClientAddress, transport.NewClientConfig(protocol, members, 0), transport.Options{})
+		// The first client does not translate a TLS alert, so the error must come from its check of the negotiated protocol.
+		require.ErrorContains(t, err, `does not speak this protocol version: got "", expected "`+string(protocol))
+	}
 }
 
-func TestReplicasOfFirstProtocolVersionCauseVersionError(t *testing.T) {
+func TestReplicasOfReleasedProtocolVersionsCauseVersionError(t *testing.T) {
 	c := startCluster(t)
 	listener, key := listenOnLoopback(t), c.Replicas[0].ChannelKey
 	defer listener.Close()
-	config := &tls.Config{NextProtos: []string{string(firstClientProtocol)}, Certificates: []tls.Certificate{*transport.NewCertificate(key.PrivateKey, key.Chain)}}
+	config := &tls.Config{NextProtos: []string{string(releasedClientProtocols[0]), string(releasedClientProtocols[1])}, Certificates: []tls.Certificate{*transport.NewCertificate(key.PrivateKey, key.Chain)}}
 	c.goroutines.Go(func() {
 		for tcp, err := listener.Accept(); err == nil; tcp, err = listener.Accept() {
 			_ = tls.Server(tcp, config).HandshakeContext(c.ctx)

@@ -187,10 +187,10 @@ func (c *Core) isValidChild(block *operation.Block, parentTime int64) bool {
 		c.rejectProposal("O2", fmt.Errorf("block %d is not a child of the last prepared block", block.Sequence))
 		return false
 	}
-	// Only a view's tip and its ancestors can have the original rules, and they do not pass here. So no
+	// Only a view's tip and its ancestors can have earlier rules, and they do not pass here. So no
 	// such block follows one with the current rules.
-	if block.HasOriginalRules {
-		c.rejectProposal("O3", fmt.Errorf("block %d has rules_revision=0, expected %d", block.Sequence, wire.BlockRulesRevision))
+	if block.GetRulesRevision() != wire.BlockRulesRevision {
+		c.rejectProposal("O3", fmt.Errorf("block %d has rules_revision=%d, expected %d", block.Sequence, block.GetRulesRevision(), wire.BlockRulesRevision))
 		return false
 	}
 	// Other backups may have accepted the request on their own channels (W6), so the block is kept: it can

@@ -23,8 +23,22 @@ type BlockHeader struct {
 	// HasOriginalRules marks a block of rules revision 0. Its outcomes may have been confirmed, so it
 	// executes under the rules that held when it was proposed.
 	HasOriginalRules bool
+	// HasRevision1Rules marks a block of rules revision 1 in the same way.
+	HasRevision1Rules bool
 	// FollowsClockStep reports that the primary's wall clock has recently stepped (O8).
 	FollowsClockStep bool
+}
+
+// GetRulesRevision returns the revision of the rules that execute the block.
+func (h BlockHeader) GetRulesRevision() uint32 {
+	switch {
+	case h.HasOriginalRules:
+		return 0
+	case h.HasRevision1Rules:
+		return 1
+	default:
+		return wire.BlockRulesRevision
+	}
 }
 
 // IsExecutableIn reports whether the block may be committed and executed in epoch. Replicas with the
@@ -68,10 +82,8 @@ func NewBlock(header BlockHeader, requests []*Request) *Block {
 		TimeNs:        header.Time,
 		Requests:      make([][]byte, len(requests)),
 
+		RulesRevision:    header.GetRulesRevision(),
 		FollowsClockStep: header.FollowsClockStep,
-	}
-	if !header.HasOriginalRules {
-		message.RulesRevision = wire.BlockRulesRevision
 	}
 	for index, request := range requests {
 		message.Requests[index] = request.Encoded
@@ -120,7 +132,7 @@ func parseBlock(encoded []byte, clusterID wire.Digest, authenticated *RequestCac
 	block := &Block{
 		BlockHeader: BlockHeader{
 			Epoch: message.Epoch, Sequence: message.Sequence, Parent: parent, Time: message.TimeNs,
-			HasOriginalRules: message.RulesRevision == 0, FollowsClockStep: message.FollowsClockStep,
+			HasOriginalRules: message.RulesRevision == 0, HasRevision1Rules: message.RulesRevision == 1, FollowsClockStep: message.FollowsClockStep,
 		},
 		Requests: make([]*Request, len(message.Requests)),
 		Encoded:  encoded,

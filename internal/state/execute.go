@@ -144,7 +144,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	record := parent.record.CloneVT()
 	record.Sequence, record.BlockEpoch, record.BlockDigest = block.Sequence, parent.head.Epoch.Number, bytes.Clone(block.Digest[:])
 	e := m.newExecutor(parent.head.Epoch, parent.chains, parent.cache, record)
-	e.hasOriginalRules = block.HasOriginalRules
+	e.hasOriginalRules, e.predatesRevision2 = block.HasOriginalRules, block.GetRulesRevision() < 2
 	e.derivedState, e.digests = parent.derivedState, growDigestCache(parent.digests, m.database, block.Sequence)
 
 	writeCount := block.GetWriteCount()
@@ -152,7 +152,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	e.expectedChainLength = 3 * writeCount / len(e.members.Members) // Most entries are in two chains.
 
 	e.advanceLogTime(block.BlockHeader)
-	e.upgradeRecords()
+	e.upgradeRecords(block.GetRulesRevision())
 	e.fireTimers()
 	e.removeDiscardedVersions(time.Duration(record.TimeNs - parent.record.TimeNs))
 	results := e.executeWrites(block)

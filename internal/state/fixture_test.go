@@ -36,8 +36,8 @@ type fixture struct {
 	owner         pkitest.Key
 	now           time.Time
 	requestNumber uint64
-	// hasOriginalRules applies to the blocks that the fixture builds.
-	hasOriginalRules bool
+	// These apply to the blocks that the fixture builds.
+	hasOriginalRules, hasRevision1Rules bool
 	// observeBlock, if set, receives each executed block.
 	observeBlock func(block *operation.Block, execution *Execution, checkpoint *mvcc.Snapshot)
 }
@@ -88,7 +88,8 @@ func (f *fixture) signTransaction(signer pkitest.Key, operations ...*wire.Operat
 func (f *fixture) buildBlock(requests ...*operation.Request) *operation.Block {
 	head := f.machine.GetHead()
 	return operation.NewBlock(operation.BlockHeader{
-		Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: f.now.UnixNano(), HasOriginalRules: f.hasOriginalRules,
+		Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: f.now.UnixNano(),
+		HasOriginalRules: f.hasOriginalRules, HasRevision1Rules: f.hasRevision1Rules,
 	}, requests)
 }
 

@@ -27,8 +27,10 @@ type recordReader struct {
 	namespaces *namespaceMemo
 	// hasOriginalRules is the executing block's operation.BlockHeader.HasOriginalRules.
 	hasOriginalRules bool
-	scratch          *scratch
-	err              error
+	// predatesRevision2 is set while a block of rules revision 0 or 1 executes.
+	predatesRevision2 bool
+	scratch           *scratch
+	err               error
 }
 
 func (r *recordReader) setError(err error) {

@@ -7,15 +7,15 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// upgradeRecords precedes the first block of the current rules. It ends the access that only the original ones gave.
-func (e *executor) upgradeRecords() {
-	if e.hasOriginalRules || e.head.RulesRevision != 0 {
-		return
+// upgradeRecords precedes the first block of a rules revision. It repairs the records that only earlier ones could write.
+func (e *executor) upgradeRecords(revision uint32) {
+	previous := e.head.RulesRevision
+	e.head.RulesRevision = max(previous, revision)
+	if previous < 1 && revision >= 1 {
+		e.removeBlockedRecipients()
+		e.removePrivilegedSigners()
+		e.removeUnverifiableApprovals()
 	}
-	e.head.RulesRevision = wire.BlockRulesRevision
-	e.removeBlockedRecipients()
-	e.removePrivilegedSigners()
-	e.removeUnverifiableApprovals()
 }
 
 // removePrivilegedSigners makes each signer under a CA, other than a workload, send its chain again. Any CA could

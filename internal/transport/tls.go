@@ -25,8 +25,8 @@ type Protocol string
 
 // Protocols.
 const (
-	ClientProtocol Protocol = "heptad-client/2"
-	PeerProtocol   Protocol = "heptad-peer/2"
+	ClientProtocol Protocol = "heptad-client/3"
+	PeerProtocol   Protocol = "heptad-peer/3"
 	IssuerProtocol Protocol = "heptad-issuer/1"
 )
 

@@ -4,7 +4,7 @@ package wire
 const FormatVersion = 1
 
 // BlockRulesRevision names the execution rules of the blocks that this build proposes.
-const BlockRulesRevision = 1
+const BlockRulesRevision = 2
 
 // MaxProtocolVersion is the highest version of the replicated rules that this build implements. A
 // cluster starts at 1, and q companies switch on a later one (M9).

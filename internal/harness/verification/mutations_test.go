@@ -102,7 +102,7 @@ var protocolMutations = []mutation{
 	},
 	{
 		name:      "new_block_with_original_rules_prepared",
-		edits:     []edit{{"internal/consensus/prepare.go", "if block.HasOriginalRules {", "if false {"}},
+		edits:     []edit{{"internal/consensus/prepare.go", "if block.GetRulesRevision() != wire.BlockRulesRevision {", "if false {"}},
 		detectors: []detector{{simulatorPackage, "TestVariedProposalsStopNoCorrectReplica", "it has the original rules"}},
 	},
 	{
