@@ -27,6 +27,8 @@ type VersionInfo struct {
 	// IsDeleted reports a soft delete or an expiry.
 	IsDeleted   bool `json:"is_deleted"`
 	IsDestroyed bool `json:"is_destroyed"`
+	// ImportID is from Operation.WithImportID on the put, or on the last delete or undelete that changed the version.
+	ImportID uint64 `json:"import_id,omitzero"`
 }
 
 // KeyMetadata is a key's settings and history.
@@ -99,6 +101,9 @@ func (u *MetadataUpdate) validate() error {
 	if u.DeleteVersionAfter != nil && *u.DeleteVersionAfter < 0 {
 		return fmt.Errorf("delete_version_after=%s is negative", *u.DeleteVersionAfter)
 	}
+	if u.DeleteVersionAfter != nil && *u.DeleteVersionAfter > wire.MaxVersionLifetime {
+		return fmt.Errorf("delete_version_after=%s, limit %s", *u.DeleteVersionAfter, wire.MaxVersionLifetime)
+	}
 	if entryCount := max(len(u.SetCustomMetadata), len(u.RemoveCustomMetadata)); entryCount > wire.MaxMetadataEntryCount {
 		return fmt.Errorf("%d custom metadata entries, limit %d", entryCount, wire.MaxMetadataEntryCount)
 	}
@@ -128,7 +133,7 @@ func convertVersion(version *wire.VersionMetadata) VersionInfo {
 	info := VersionInfo{
 		Version: version.GetVersion(), Sequence: version.GetSequence(), Index: version.GetIndex(),
 		CreatedAt: convertLogTime(version.GetCreatedAtNs()), DeletionTime: convertLogTime(version.GetDeletionTimeNs()),
-		IsDeleted: version.GetIsDeleted(), IsDestroyed: version.GetIsDestroyed(),
+		IsDeleted: version.GetIsDeleted(), IsDestroyed: version.GetIsDestroyed(), ImportID: version.GetImportId(),
 	}
 	if !info.IsDeleted && !info.IsDestroyed && !version.GetHasDefaultExpiry() {
 		info.ExplicitExpiry = info.DeletionTime

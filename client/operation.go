@@ -31,7 +31,11 @@ type Operation struct {
 	update          *MetadataUpdate
 	expectedVersion *uint64
 	hasValue        *bool
-	expiryTime      time.Time
+	// conditionVersion is the version to which hasValue refers, or 0 for the current one.
+	conditionVersion uint64
+	expiryTime       time.Time
+	hasDefaultExpiry bool
+	importID         uint64
 }
 
 // NewPut returns an operation that stores a new version of key.
@@ -81,7 +85,20 @@ func (o Operation) WithExpectedVersion(version uint64) Operation {
 // WithExpiry returns a copy of a put whose version is deleted when log time reaches expiryTime. The
 // zero time applies the key's DeleteVersionAfter.
 func (o Operation) WithExpiry(expiryTime time.Time) Operation {
-	o.expiryTime = expiryTime
+	o.expiryTime, o.hasDefaultExpiry = expiryTime, false
+	return o
+}
+
+// WithDefaultExpiry returns a copy of a put or an undelete whose versions are deleted at expiryTime, or never if that
+// is zero. The time counts as a result of DeleteVersionAfter: an undelete restarts it, and no later version inherits it.
+func (o Operation) WithDefaultExpiry(expiryTime time.Time) Operation {
+	o.expiryTime, o.hasDefaultExpiry = expiryTime, true
+	return o
+}
+
+// WithImportID returns a copy of a put, a delete or an undelete that sets VersionInfo.ImportID.
+func (o Operation) WithImportID(importID uint64) Operation {
+	o.importID = importID
 	return o
 }
 
@@ -91,12 +108,18 @@ func (o *Operation) validate() error {
 		return fmt.Errorf("the value has %d bytes, limit %d", len(o.value), MaxValueBytes)
 	case slices.Contains(o.versions, 0):
 		return errors.New("version=0, expected at least 1")
+	case o.importID != 0 && o.kind != kindPut && o.kind != kindDelete && o.kind != kindUndelete:
+		return errors.New("only a put, a delete or an undelete can have an import ID")
+	case o.hasDefaultExpiry && o.kind != kindPut && o.kind != kindUndelete:
+		return errors.New("only a put or an undelete can have a default expiry time")
 	case o.update != nil && o.expiryTime.IsZero():
 		return o.update.validate()
 	case o.expiryTime.IsZero():
 		return nil
-	case o.kind != kindPut:
+	case o.kind != kindPut && !o.hasDefaultExpiry:
 		return errors.New("only a put can have an expiry time")
+	case time.Until(o.expiryTime) > wire.MaxVersionLifetime:
+		return fmt.Errorf("expiry time %s is more than %d days ahead", o.expiryTime.Format(time.RFC3339), wire.MaxVersionLifetime/(24*time.Hour))
 	case !o.expiryTime.After(time.Unix(0, 0)) || o.expiryTime.After(time.Unix(0, math.MaxInt64)):
 		return fmt.Errorf("expiry time %s, expected a time between the years 1970 and 2262", o.expiryTime.Format(time.RFC3339))
 	}
@@ -115,12 +138,15 @@ func (o *Operation) buildCondition() *wire.Operation {
 	if o.kind == kindPut || o.expectedVersion == nil && o.hasValue == nil {
 		return nil
 	}
-	return &wire.Operation{Kind: &wire.Operation_Condition{Condition: &wire.Condition{Key: o.key, ExpectedVersion: o.expectedVersion, HasValue: o.hasValue}}}
+	return &wire.Operation{Kind: &wire.Operation_Condition{Condition: &wire.Condition{Key: o.key, ExpectedVersion: o.expectedVersion, HasValue: o.hasValue, Version: o.conditionVersion}}}
 }
 
 // buildUnencryptedStep is for every kind but a put and a condition.
 func (o *Operation) buildUnencryptedStep() *wire.Operation {
-	selection := &wire.VersionSelection{Key: o.key, Versions: o.versions}
+	selection := &wire.VersionSelection{Key: o.key, Versions: o.versions, ImportId: o.importID}
+	if o.hasDefaultExpiry {
+		selection.DefaultExpiryNs = new(o.getExpiryNs())
+	}
 	switch o.kind {
 	case kindUndelete:
 		return &wire.Operation{Kind: &wire.Operation_Undelete{Undelete: selection}}

@@ -218,7 +218,7 @@ func (s *Session) encryptOperations(ctx context.Context, transaction *encryptedT
 		}
 		transaction.appendStep(index, &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{
 			Key: step.key, Ciphertext: ciphertext, DataKeyVersion: key.name.Version, ExpectedVersion: step.expectedVersion, ExpiresAtNs: step.getExpiryNs(),
-			IsDataKeyFresh: key.isFresh,
+			IsDataKeyFresh: key.isFresh, HasDefaultExpiry: step.hasDefaultExpiry, ImportId: step.importID,
 		}}})
 	}
 	return nil

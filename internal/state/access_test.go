@@ -133,11 +133,7 @@ func TestInstallNeedsExactlyTheRecipients(t *testing.T) {
 	f := newFixture(t)
 	writer := f.issueKey(1, pki.RoleWorkload, "app")
 	grant := f.buildGrant("org2", writer.Identity.ID, permissionWrite)
-	withoutWraps := grant.CloneVT()
-	withoutWraps.GetSetGrant().Wraps = nil
-	f.requireWrite(wire.Code_CODE_STALE_DATA_KEY, f.owner, withoutWraps)
 	f.applyOperations(grant)
-	f.requireWrite(wire.Code_CODE_DENIED, writer, f.buildInstall(writer, testNamespace))
 
 	f.applyOperations(buildSetBlock("spiffe://org3.example/", true))
 	for _, modify := range []func(install *wire.InstallDataKey){

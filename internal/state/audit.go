@@ -96,7 +96,7 @@ func (e *executor) saveAuditChains() (batches []audit.Batch) {
 func (e *executor) auditOperations(operations []*wire.Operation, results []*wire.OperationResult) {
 	signerCompany := e.getCompanyName(e.signer.Member)
 	for index, step := range operations {
-		if results[index].IsUnchanged || step.GetCondition() != nil {
+		if results[index].IsUnchanged || step.GetCondition() != nil || step.GetSpendToken() != nil {
 			continue
 		}
 		entry := &e.auditEntry

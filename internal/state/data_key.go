@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -23,8 +24,8 @@ func (e *executor) executeInstallDataKey(install *wire.InstallDataKey, result *w
 		!coversRecipients(install.Wraps, version, name.Company, access.namespace.RecipientCompanies) {
 		return wire.Code_CODE_STALE_DATA_KEY
 	}
-	// Replicas cannot check a wrap, so a writer gets no chance to replace a good key with a bad one.
-	if !status.IsStale && !e.isOwnerOperator(e.signer, name) {
+	// Replicas cannot check a wrap, so a writer that finds a bad one must be able to replace another author's key.
+	if !status.IsStale && !e.isOwnerOperator(e.signer, name) && (e.predatesRevision2 || e.loadDataKey(name.Namespace, status.Version).Author == e.signer.ID) {
 		return wire.Code_CODE_DENIED
 	}
 	for _, wrap := range install.Wraps {
@@ -129,9 +130,17 @@ func (e *executor) saveRecipientWraps(namespace string, wraps []*wire.KeyWrap, c
 	return wire.Code_CODE_OK
 }
 
+// saveOriginalWrap keeps the repairs of a company that was a recipient before.
 func (e *executor) saveOriginalWrap(namespace string, wrap *wire.KeyWrap) {
-	e.addUsage(audit.GetOwner(namespace), computeRecordBytes(namespace)+len(wrap.Ciphertext), 0)
-	e.saveRecord(buildWrapsKey(namespace, wrap.DataKeyVersion, wrap.Company, wrap.IsRecovery), &wire.WrapsRecord{Wraps: []*wire.KeyWrap{e.attributeWrap(wrap)}})
+	key, record := buildWrapsKey(namespace, wrap.DataKeyVersion, wrap.Company, wrap.IsRecovery), &wire.WrapsRecord{}
+	if !e.predatesRevision2 && e.loadRecord(key, record) {
+		e.addUsage(audit.GetOwner(namespace), len(wrap.Ciphertext)-len(record.Wraps[0].Ciphertext), 0)
+		record.Wraps[0] = e.attributeWrap(wrap)
+	} else {
+		e.addUsage(audit.GetOwner(namespace), computeRecordBytes(namespace)+len(wrap.Ciphertext), 0)
+		record.Wraps = []*wire.KeyWrap{e.attributeWrap(wrap)}
+	}
+	e.saveRecord(key, record)
 }
 
 // attributeWrap returns wrap without unknown fields, and with the signer as its author.
@@ -142,16 +151,23 @@ func (e *executor) attributeWrap(wrap *wire.KeyWrap) *wire.KeyWrap {
 // executeRepairWraps never replaces another company's wrap: that would let one grantee destroy
 // every copy of a data key.
 func (e *executor) executeRepairWraps(repair *wire.RepairWraps) wire.Code {
-	if _, err := operation.ParseNamespace(repair.Namespace); err != nil || len(repair.Wraps) == 0 || !areWrapSizesValid(repair.Wraps) {
+	if e.predatesRevision2 {
+		repair = &wire.RepairWraps{Namespace: repair.Namespace, Wraps: repair.Wraps}
+	}
+	name, err := operation.ParseNamespace(repair.Namespace)
+	if err != nil || len(repair.Wraps)+len(repair.CompletedCompanies) == 0 || !areWrapSizesValid(repair.Wraps) {
 		return wire.Code_CODE_INVALID
 	}
-	if len(repair.Wraps) > wire.MaxPageCount {
+	if len(repair.Wraps) > wire.MaxPageCount || len(repair.CompletedCompanies) > wire.MaxMemberCount {
 		return wire.Code_CODE_LIMIT_EXCEEDED
 	}
 	namespace := e.loadNamespace(repair.Namespace)
 	author, recipients := e.getCompanyName(e.signer.Member), namespace.GetRecipientCompanies()
 	if !canActForCompany(e.signer.Role) || !slices.Contains(recipients, author) {
 		return wire.Code_CODE_DENIED
+	}
+	if repair.AccessVersion != 0 && repair.AccessVersion != namespace.AccessVersion {
+		return wire.Code_CODE_STALE_DATA_KEY
 	}
 	for _, wrap := range repair.Wraps {
 		key, record := buildWrapsKey(repair.Namespace, wrap.DataKeyVersion, wrap.Company, wrap.IsRecovery), &wire.WrapsRecord{}
@@ -165,6 +181,10 @@ func (e *executor) executeRepairWraps(repair *wire.RepairWraps) wire.Code {
 			e.saveOriginalWrap(repair.Namespace, wrap) // The company's first grant omitted this version.
 			continue
 		}
+		// An equal repair of another company does not count: that company could replace it.
+		if !e.predatesRevision2 && bytes.Equal(record.Wraps[0].Ciphertext, wrap.Ciphertext) {
+			continue
+		}
 		previousBytes := record.SizeVT()
 		if index := slices.Index(record.RepairingCompanies, author); index >= 0 {
 			record.Wraps[index+1] = e.attributeWrap(wrap)
@@ -174,6 +194,10 @@ func (e *executor) executeRepairWraps(repair *wire.RepairWraps) wire.Code {
 		e.addUsage(author, record.SizeVT()-previousBytes, 0)
 		e.saveRecord(key, record)
 	}
-	e.saveNamespace(repair.Namespace, namespace.CloneVT()) // Advances the last change of reads of the wraps.
+	record := namespace.CloneVT()
+	if e.isOwnerOperator(e.signer, name) {
+		record.IncompleteRecipients = slices.DeleteFunc(record.IncompleteRecipients, func(company string) bool { return slices.Contains(repair.CompletedCompanies, company) })
+	}
+	e.saveNamespace(repair.Namespace, record) // Advances the last change of reads of the wraps.
 	return wire.Code_CODE_OK
 }

@@ -114,11 +114,12 @@ func resetSlice[T any](elements []T) []T {
 	return elements[:0]
 }
 
+// newExecutor selects rules revision 1, so that a genesis and a restore keep the digests of that release.
 func (m *Machine) newExecutor(epoch *membership.Epoch, chains *membership.ChainCache, cache *accessCache, head *wire.HeadRecord) *executor {
 	m.memory.reset()
 	writes := &meteredBatch{batch: m.database.Begin()}
 	return &executor{
-		recordReader:    recordReader{source: writes, members: epoch.MemberList, cache: cache, namespaces: &namespaceMemo{}, scratch: &m.memory.ownScratch},
+		recordReader:    recordReader{source: writes, members: epoch.MemberList, cache: cache, namespaces: &namespaceMemo{}, scratch: &m.memory.ownScratch, predatesRevision2: true},
 		executionMemory: &m.memory,
 		writes:          writes,
 		chains:          chains,

@@ -10,13 +10,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const (
-	// maxInlineBytes is the largest ciphertext in a key's own record. A larger one costs its reads a
-	// second lookup, but lists do not scan it and the next put does not copy it.
-	maxInlineBytes = 2 << 10
-	// maxVersionLifetime keeps expiry times far from overflow.
-	maxVersionLifetime = 100 * 365 * 24 * time.Hour
-)
+// maxInlineBytes is the largest ciphertext in a key's own record. A larger one costs its reads a
+// second lookup, but lists do not scan it and the next put does not copy it.
+const maxInlineBytes = 2 << 10
 
 func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.Code {
 	key, access := e.openAuthorizedKey(put.Key, permissionPut)
@@ -37,8 +33,16 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 	case put.ExpectedVersion != nil && *put.ExpectedVersion != result.Version:
 		return wire.Code_CODE_CONFLICT
 	}
-	e.postponePurge(key, put.ExpiresAtNs)
+	hasDefaultExpiry := put.HasDefaultExpiry && !e.predatesRevision2
+	if hasDefaultExpiry {
+		e.setPurgeTime(key, 0)
+	} else {
+		e.postponePurge(key, put.ExpiresAtNs)
+	}
 	e.createKeyIfAbsent(key)
+	if record.Current == nil && !e.predatesRevision2 {
+		record.BaseVersion = max(record.BaseVersion, e.versionFloor)
+	}
 	number := max(result.Version, record.BaseVersion, e.versionFloor) + 1
 	version := e.scratch.allocateVersion()
 	version.Ciphertext = put.Ciphertext
@@ -54,7 +58,12 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 		version.Ciphertext, version.HasBlob, version.BlobBytes = nil, true, uint32(len(put.Ciphertext))
 	}
 	e.addUsage(key.parsed.Company, computeRecordBytes(key.name)+len(put.Ciphertext), 0)
-	e.scheduleExpiry(key, version, put.ExpiresAtNs)
+	e.setImportID(version, put.ImportId)
+	if hasDefaultExpiry {
+		e.setExpiry(key, version, put.ExpiresAtNs, true)
+	} else {
+		e.scheduleExpiry(key, version, put.ExpiresAtNs)
+	}
 	previous := record.Current
 	record.Current = version
 	if previous == nil {
@@ -70,6 +79,12 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 	e.addChange(key, wire.ChangeKind_CHANGE_KIND_PUT, number)
 	result.Version = number
 	return wire.Code_CODE_OK
+}
+
+func (e *executor) setImportID(version *wire.VersionRecord, importID uint64) {
+	if !e.predatesRevision2 {
+		version.Metadata.ImportId = importID
+	}
 }
 
 // pruneVersions follows a put. A writer that may only put prunes nothing, because a few puts would
@@ -107,7 +122,7 @@ func (e *executor) changeVersions(selection *wire.VersionSelection, kind wire.Ch
 	if e.selectedVersionCount += len(numbers); e.selectedVersionCount > wire.MaxSelectedVersionCount {
 		return e.selectLimitCode(wire.Code_CODE_TOO_MANY_SELECTED_VERSIONS)
 	}
-	if slices.Contains(numbers, 0) {
+	if slices.Contains(numbers, 0) || !e.predatesRevision2 && selection.DefaultExpiryNs != nil && (*selection.DefaultExpiryNs < 0 || kind != wire.ChangeKind_CHANGE_KIND_UNDELETE) {
 		return wire.Code_CODE_INVALID
 	}
 	if len(numbers) == 0 {
@@ -118,6 +133,9 @@ func (e *executor) changeVersions(selection *wire.VersionSelection, kind wire.Ch
 		version := e.loadVersion(key.name, key.record, number)
 		applyExpiry(version, e.head.TimeNs)
 		if version != nil && change(key, version) {
+			if kind != wire.ChangeKind_CHANGE_KIND_DESTROY {
+				e.setImportID(version, selection.ImportId)
+			}
 			e.saveVersion(key, version)
 			e.addChange(key, kind, version.Metadata.Version)
 			result.IsUnchanged = false
@@ -141,10 +159,27 @@ func (e *executor) deleteVersion(key *mutableKey, version *wire.VersionRecord) b
 	return true
 }
 
+func (e *executor) executeUndelete(selection *wire.VersionSelection, result *wire.OperationResult) wire.Code {
+	if selection.DefaultExpiryNs == nil || e.predatesRevision2 {
+		return e.changeVersions(selection, wire.ChangeKind_CHANGE_KIND_UNDELETE, e.undeleteVersion, result)
+	}
+	return e.changeVersions(selection, wire.ChangeKind_CHANGE_KIND_UNDELETE, func(key *mutableKey, version *wire.VersionRecord) bool {
+		if version.Metadata.IsDestroyed {
+			return false
+		}
+		e.cancelExpiry(key, version)
+		e.setPurgeTime(key, 0)
+		version.Metadata.IsDeleted, version.SuspendedExpiryNs = false, 0
+		e.setExpiry(key, version, *selection.DefaultExpiryNs, true)
+		return true
+	}, result)
+}
+
 // undeleteVersion keeps an explicit expiry that lies ahead. Otherwise it applies the key's setting anew,
 // as Vault does also for a version that has not expired yet.
 func (e *executor) undeleteVersion(key *mutableKey, version *wire.VersionRecord) bool {
-	if !version.Metadata.IsDeleted && !version.Metadata.HasDefaultExpiry || version.Metadata.IsDestroyed {
+	gainsExpiry := !e.predatesRevision2 && version.Metadata.DeletionTimeNs == 0 && key.record.DeleteVersionAfterNs != 0
+	if !version.Metadata.IsDeleted && !version.Metadata.HasDefaultExpiry && !gainsExpiry || version.Metadata.IsDestroyed {
 		return false
 	}
 	e.cancelExpiry(key, version)
@@ -201,8 +236,13 @@ func (e *executor) executeCondition(condition *wire.Condition, result *wire.Oper
 		return access.code
 	}
 	result.Version = getCurrentVersion(key.record)
+	version := key.record.Current
+	if !e.predatesRevision2 {
+		version = e.loadVersion(key.name, key.record, condition.Version)
+		applyExpiry(version, e.head.TimeNs)
+	}
 	if condition.ExpectedVersion != nil && *condition.ExpectedVersion != result.Version ||
-		condition.HasValue != nil && *condition.HasValue != hasValue(key.record.Current) {
+		condition.HasValue != nil && *condition.HasValue != hasValue(version) {
 		return wire.Code_CODE_CONFLICT
 	}
 	return wire.Code_CODE_OK
@@ -213,7 +253,7 @@ func (e *executor) executeUpdateMetadata(update *wire.UpdateMetadata, result *wi
 	if key == nil {
 		return access.code
 	}
-	if lifetime := time.Duration(update.GetDeleteVersionAfterNs()); lifetime < 0 || lifetime > maxVersionLifetime {
+	if lifetime := time.Duration(update.GetDeleteVersionAfterNs()); lifetime < 0 || lifetime > wire.MaxVersionLifetime {
 		return wire.Code_CODE_INVALID
 	}
 	if update.GetMaxVersions() > wire.MaxVersionCount {

@@ -70,13 +70,15 @@ func (r *recordReader) decodeKeyRecord(key, value []byte, record *wire.KeyRecord
 // memory. Number 0 selects the current one.
 func (r *recordReader) loadVersion(name string, record *wire.KeyRecord, number uint64) *wire.VersionRecord {
 	current := getCurrentVersion(record)
-	if number == 0 || number == current {
-		return record.Current
+	version := record.Current
+	if number != 0 && number != current {
+		if number < record.OldestVersion || number > current || isInVersionGap(record, number) {
+			return nil
+		}
+		version = r.loadEarlierVersion(name, number)
 	}
-	if number < record.OldestVersion || number > current || isInVersionGap(record, number) {
-		return nil
-	}
-	return r.loadEarlierVersion(name, number)
+	r.classifyExpiry(record, version)
+	return version
 }
 
 // loadEarlierVersion requires a version that is stored and not current.
@@ -124,6 +126,7 @@ func (e *executor) openKey(name string, parsed operation.Key) *mutableKey {
 	if key.record, key.isStored = e.loadKeyRecord(name); !key.isStored {
 		key.record.IsTombstone = true
 	}
+	e.classifyExpiry(key.record, key.record.Current) // Before an operation changes the settings.
 	if applyExpiry(key.record.Current, e.head.TimeNs) {
 		key.record.PresenceSequence = e.head.Sequence
 	}

@@ -11,6 +11,7 @@ import (
 // numbers are big-endian, so they sort.
 const (
 	tableAudit      = 'A' // company, and optionally an index: AuditAnchor
+	tableSpentToken = 'S' // company, token ID: the digest of the enrolled key
 	tableUsage      = 'U' // company: UsageRecord
 	tableWorkload   = 'W' // SPIFFE ID: WorkloadRecord
 	tableBlob       = 'b' // key, version: a ciphertext above maxInlineBytes

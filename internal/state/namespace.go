@@ -33,6 +33,7 @@ func (e *executor) saveNewNamespace(name, company string) {
 func (e *executor) saveNamespace(name string, record *wire.NamespaceRecord) {
 	e.addNamespaceUsage(name, record)
 	record.ChangeSequence = e.head.Sequence
+	record.IncompleteRecipients = slices.DeleteFunc(record.IncompleteRecipients, func(company string) bool { return !slices.Contains(record.RecipientCompanies, company) })
 	record.InvalidationSum, record.RevocationSum, _ = e.sumInvalidations(record.RecipientCompanies)
 	e.saveAccessRecord(buildKey(tableNamespace, name), record)
 	e.namespaces.invalidateEntry(name)

@@ -178,7 +178,7 @@ func computeMetadataBytes(record *wire.KeyRecord) (byteCount int) {
 // on the cache, which differs between replicas.
 func computeRecordWork(key, value []byte) int64 {
 	switch key[0] {
-	case tableKey, tableVersion, tableBlob, tableWraps, tableDataKey, tableTimer, tablePurge, tableDiscard, tableWorkload:
+	case tableKey, tableVersion, tableBlob, tableWraps, tableDataKey, tableTimer, tablePurge, tableDiscard, tableWorkload, tableSpentToken:
 		return 1 + int64(len(key)+len(value))/recordBytesPerWork
 	default:
 		return 0
@@ -239,7 +239,7 @@ func (m *transactionMeter) checkLimits(operationIndex int) wire.Code {
 		return wire.Code_CODE_TOO_MUCH_WORK
 	}
 	if operationIndex == len(m.operations)-1 && slices.ContainsFunc(m.executor.accounts, (*companyAccount).hasGrownAboveQuota) &&
-		slices.ContainsFunc(m.operations, isLimitedByQuota) {
+		slices.ContainsFunc(m.operations, m.executor.isLimitedByQuota) {
 		return wire.Code_CODE_QUOTA_EXCEEDED
 	}
 	return wire.Code_CODE_OK
@@ -251,8 +251,11 @@ func (a *companyAccount) hasGrownAboveQuota() bool {
 		record.KeyCount > max(a.initialKeyCount, int64(getMaxKeys(record.Quota)))
 }
 
-// isLimitedByQuota exempts the operations that add bytes in order to withdraw access.
-func isLimitedByQuota(entry *wire.Operation) bool {
+// isLimitedByQuota exempts the operations that add bytes in order to withdraw access, or to keep existing values readable.
+func (e *executor) isLimitedByQuota(entry *wire.Operation) bool {
+	if !e.predatesRevision2 && (entry.GetRepairWraps() != nil || entry.GetSpendToken() != nil) {
+		return false
+	}
 	return entry.GetRevoke() == nil && entry.GetSetBlock() == nil && entry.GetRemoveGrant() == nil
 }
 

@@ -36,9 +36,9 @@ func (q *queryEvaluator) readNamespace(query *wire.NamespaceQuery) *wire.QueryRe
 	return result
 }
 
-func (q *queryEvaluator) loadDataKey(namespace string, version uint64) *wire.DataKey {
+func (r *recordReader) loadDataKey(namespace string, version uint64) *wire.DataKey {
 	dataKey := &wire.DataKey{}
-	q.loadRequiredRecord(buildNumberedKey(tableDataKey, namespace, version), dataKey)
+	r.loadRequiredRecord(buildNumberedKey(tableDataKey, namespace, version), dataKey)
 	return dataKey
 }
 

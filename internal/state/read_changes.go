@@ -18,7 +18,11 @@ func (q *queryEvaluator) readChanges(query *wire.ChangesQuery) *wire.QueryResult
 	head := q.getHeadRecord()
 	if query.IsStart {
 		q.observeChange(head.Sequence)
-		return &wire.QueryResult{Code: wire.Code_CODE_OK, Changes: &wire.ChangePage{Next: &wire.ChangeCursor{Sequence: head.Sequence + 1}, StartTimeNs: head.TimeNs}}
+		page := &wire.ChangePage{Next: &wire.ChangeCursor{Sequence: head.Sequence + 1}, StartTimeNs: head.TimeNs}
+		if len(head.TimerCursor) > 0 && getTimerTime(head.TimerCursor) <= head.TimeNs {
+			page.DueTimerTimeNs = max(1, getTimerTime(head.TimerCursor))
+		}
+		return &wire.QueryResult{Code: wire.Code_CODE_OK, Changes: page}
 	}
 	first, last := query.From.GetSequence(), head.Sequence
 	if head.ChangeLogHorizon != 0 && first <= head.ChangeLogHorizon {

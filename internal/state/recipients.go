@@ -30,7 +30,7 @@ func (e *executor) shouldReceiveKeys(name string, record *wire.NamespaceRecord, 
 }
 
 // updateRecipient follows every change of a grant or block in the member's trust domain. A company that
-// becomes a recipient needs wraps. One that ceases to be has lost access, so the data key is stale already.
+// becomes a recipient needs wraps, now or later. One that ceases to be has lost access, so the data key is stale already.
 func (e *executor) updateRecipient(name string, record *wire.NamespaceRecord, member int, wraps []*wire.KeyWrap) wire.Code {
 	company := e.getCompanyName(member)
 	index, isRecipient := slices.BinarySearch(record.RecipientCompanies, company)
@@ -42,6 +42,11 @@ func (e *executor) updateRecipient(name string, record *wire.NamespaceRecord, me
 		return wire.Code_CODE_OK
 	default:
 		record.RecipientCompanies = slices.Insert(record.RecipientCompanies, index, company)
+		if len(wraps) == 0 && record.DataKeyStatus.Version > 0 && !e.predatesRevision2 {
+			record.DataKeyStatus.IsStale = true // The company has no wrap of the current key.
+			record.IncompleteRecipients = slices.Compact(slices.Sorted(slices.Values(append(record.IncompleteRecipients, company))))
+			return wire.Code_CODE_OK
+		}
 		return e.saveRecipientWraps(name, wraps, company, record.DataKeyStatus.Version)
 	}
 }

@@ -60,8 +60,10 @@ func TestBlockedCompanyBecomesRecipientOnlyByUnblockWithWraps(t *testing.T) {
 	f.requireRecipient(false)
 
 	unblock := buildSetBlock(org2Prefix, false)
+	wraps := f.buildGrant("org2", org2Prefix, permissionRead).GetSetGrant().Wraps
+	unblock.GetSetBlock().Wraps = wraps[:1]
 	f.requireWrite(wire.Code_CODE_STALE_DATA_KEY, f.owner, unblock)
-	unblock.GetSetBlock().Wraps = f.buildGrant("org2", org2Prefix, permissionRead).GetSetGrant().Wraps
+	unblock.GetSetBlock().Wraps = wraps
 	f.applyOperations(unblock)
 	f.requireRead(wire.Code_CODE_OK, f.issueKey(1, pki.RoleIssuer, ""), buildWrapsQuery(f.issueKey(1, pki.RoleWorkload, "app")))
 	f.requireRecipient(true)

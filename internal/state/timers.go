@@ -139,9 +139,16 @@ func buildExpiryKey(key *mutableKey, version *wire.VersionRecord) []byte {
 // scheduleExpiry sets a version's expiry time. An expiresAtNs of 0 applies the key's setting.
 func (e *executor) scheduleExpiry(key *mutableKey, version *wire.VersionRecord, expiresAtNs int64) {
 	isDefault := expiresAtNs == 0 && key.record.DeleteVersionAfterNs != 0
-	if version.Metadata.HasDefaultExpiry = isDefault && !e.hasOriginalRules; isDefault {
+	if isDefault {
 		expiresAtNs = e.head.TimeNs + key.record.DeleteVersionAfterNs
 	}
+	e.setExpiry(key, version, expiresAtNs, isDefault)
+}
+
+// setExpiry is scheduleExpiry without the key's setting: an expiresAtNs of 0 means never.
+func (e *executor) setExpiry(key *mutableKey, version *wire.VersionRecord, expiresAtNs int64, isDefault bool) {
+	version.Metadata.HasDefaultExpiry = expiresAtNs != 0 && isDefault && !e.hasOriginalRules
+	version.HasExplicitExpiry = expiresAtNs != 0 && !isDefault && !e.predatesRevision2
 	if version.Metadata.DeletionTimeNs = expiresAtNs; expiresAtNs != 0 {
 		e.scheduleTimer(buildExpiryKey(key, version), nil)
 	}

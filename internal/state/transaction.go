@@ -69,7 +69,7 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 			}
 			e.cache, e.changes, e.hasAdmissionChanged = cache, e.changes[:changeCount], hasAdmissionChanged
 			failure := &wire.Result{Code: code, FailedOperationIndex: uint32(index)}
-			if code == wire.Code_CODE_CONFLICT {
+			if code == wire.Code_CODE_CONFLICT || code == wire.Code_CODE_CAS_REQUIRED && !e.predatesRevision2 {
 				failure.Operations = results[index : index+1]
 			}
 			return failure
@@ -92,7 +92,7 @@ func (e *executor) executeOperation(entry *wire.Operation, result *wire.Operatio
 	case *wire.Operation_Delete:
 		return e.changeVersions(kind.Delete, wire.ChangeKind_CHANGE_KIND_DELETE, e.deleteVersion, result)
 	case *wire.Operation_Undelete:
-		return e.changeVersions(kind.Undelete, wire.ChangeKind_CHANGE_KIND_UNDELETE, e.undeleteVersion, result)
+		return e.executeUndelete(kind.Undelete, result)
 	case *wire.Operation_Destroy:
 		return e.changeVersions(kind.Destroy, wire.ChangeKind_CHANGE_KIND_DESTROY, e.destroyVersion, result)
 	case *wire.Operation_Purge:
@@ -119,6 +119,8 @@ func (e *executor) executeOperation(entry *wire.Operation, result *wire.Operatio
 		return e.executePublishWrappingKeys(kind.PublishWrappingKeys)
 	case *wire.Operation_RegisterWorkload:
 		return e.executeRegisterWorkload(kind.RegisterWorkload, result)
+	case *wire.Operation_SpendToken:
+		return e.executeSpendToken(kind.SpendToken, result)
 	default:
 		return wire.Code_CODE_INVALID
 	}

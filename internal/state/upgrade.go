@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -42,5 +43,31 @@ func (e *executor) removeUnverifiableApprovals() {
 		record := shared.CloneVT()
 		record.Approvals = approvals
 		e.saveMembership(record)
+	}
+}
+
+// classifyExpiry marks an expiry that has no kind. The original rules recorded none, and revision 1 only the default
+// one. A default expiry is a setting added to a block's time, whose nanoseconds no client could have predicted.
+func (r *recordReader) classifyExpiry(record *wire.KeyRecord, version *wire.VersionRecord) {
+	metadata := version.GetMetadata()
+	if r.predatesRevision2 || metadata.GetDeletionTimeNs() == 0 || metadata.HasDefaultExpiry || version.HasExplicitExpiry {
+		return
+	}
+	expiresAtNs := metadata.DeletionTimeNs
+	if metadata.IsDeleted {
+		expiresAtNs = version.SuspendedExpiryNs
+	}
+	if expiresAtNs == 0 {
+		return
+	}
+	isDefault := false
+	for _, startNs := range []int64{metadata.CreatedAtNs, record.UpdatedAtNs} { // The latter after an undelete.
+		lifetimeNs := expiresAtNs - startNs
+		// A setting that has changed since is unknown, but was in all likelihood a number of seconds.
+		isSetting := lifetimeNs == record.DeleteVersionAfterNs || lifetimeNs%int64(time.Second) == 0 && startNs%int64(time.Second) != 0
+		isDefault = isDefault || lifetimeNs > 0 && isSetting && record.PurgeTimeNs == 0
+	}
+	if metadata.HasDefaultExpiry, version.HasExplicitExpiry = isDefault, !isDefault; isDefault {
+		version.SuspendedExpiryNs = 0
 	}
 }

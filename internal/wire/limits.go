@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 // FormatVersion is the version of every signed, hashed or stored message in this package.
 const FormatVersion = 1
 
@@ -83,6 +85,8 @@ const (
 
 	DefaultMaxVersions = 10
 	MaxVersionCount    = 1000
+	// MaxVersionLifetime keeps expiry times far from overflow.
+	MaxVersionLifetime = 100 * 365 * 24 * time.Hour
 
 	MaxMetadataEntryCount = 64
 	MaxMetadataNameBytes  = 128

@@ -205,6 +205,7 @@ type Operation struct {
 	//	*Operation_Revoke
 	//	*Operation_PublishWrappingKeys
 	//	*Operation_RegisterWorkload
+	//	*Operation_SpendToken
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -391,6 +392,15 @@ func (x *Operation) GetRegisterWorkload() *RegisterWorkload {
 	return nil
 }
 
+func (x *Operation) GetSpendToken() *SpendToken {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SpendToken); ok {
+			return x.SpendToken
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -464,6 +474,10 @@ type Operation_RegisterWorkload struct {
 	RegisterWorkload *RegisterWorkload `protobuf:"bytes,16,opt,name=register_workload,json=registerWorkload,proto3,oneof"`
 }
 
+type Operation_SpendToken struct {
+	SpendToken *SpendToken `protobuf:"bytes,17,opt,name=spend_token,json=spendToken,proto3,oneof"` // Needs the issuer.
+}
+
 func (*Operation_Put) isOperation_Kind() {}
 
 func (*Operation_Delete) isOperation_Kind() {}
@@ -496,6 +510,8 @@ func (*Operation_PublishWrappingKeys) isOperation_Kind() {}
 
 func (*Operation_RegisterWorkload) isOperation_Kind() {}
 
+func (*Operation_SpendToken) isOperation_Kind() {}
+
 // Put adds a version. Version numbers start at 1 and are never reused, even after a purge.
 type Put struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -508,8 +524,11 @@ type Put struct {
 	ExpiresAtNs int64 `protobuf:"varint,5,opt,name=expires_at_ns,json=expiresAtNs,proto3" json:"expires_at_ns,omitempty"`
 	// The data key was installed after the write began, so whatever made it stale since is concurrent (S4).
 	IsDataKeyFresh bool `protobuf:"varint,6,opt,name=is_data_key_fresh,json=isDataKeyFresh,proto3" json:"is_data_key_fresh,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// expires_at_ns, where 0 then means never, counts as a result of delete_version_after_ns and not as explicit.
+	HasDefaultExpiry bool   `protobuf:"varint,7,opt,name=has_default_expiry,json=hasDefaultExpiry,proto3" json:"has_default_expiry,omitempty"`
+	ImportId         uint64 `protobuf:"varint,8,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"` // Opaque; stored with the version.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Put) Reset() {
@@ -584,13 +603,30 @@ func (x *Put) GetIsDataKeyFresh() bool {
 	return false
 }
 
+func (x *Put) GetHasDefaultExpiry() bool {
+	if x != nil {
+		return x.HasDefaultExpiry
+	}
+	return false
+}
+
+func (x *Put) GetImportId() uint64 {
+	if x != nil {
+		return x.ImportId
+	}
+	return 0
+}
+
 // VersionSelection names versions of one key. A key or version that does not exist is ignored.
 type VersionSelection struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Versions      []uint64               `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"` // Empty selects the current version.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Key      string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Versions []uint64               `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"` // Empty selects the current version.
+	// Only in an undelete: each version, deleted or not, gets this default expiry time, where 0 means never.
+	DefaultExpiryNs *int64 `protobuf:"varint,3,opt,name=default_expiry_ns,json=defaultExpiryNs,proto3,oneof" json:"default_expiry_ns,omitempty"`
+	ImportId        uint64 `protobuf:"varint,4,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"` // Replaces that of each version that a delete or an undelete changes.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VersionSelection) Reset() {
@@ -635,6 +671,20 @@ func (x *VersionSelection) GetVersions() []uint64 {
 		return x.Versions
 	}
 	return nil
+}
+
+func (x *VersionSelection) GetDefaultExpiryNs() int64 {
+	if x != nil && x.DefaultExpiryNs != nil {
+		return *x.DefaultExpiryNs
+	}
+	return 0
+}
+
+func (x *VersionSelection) GetImportId() uint64 {
+	if x != nil {
+		return x.ImportId
+	}
+	return 0
 }
 
 // Purge removes a key with all its versions and metadata. A key that does not exist is ignored.
@@ -834,7 +884,8 @@ type Condition struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Key             string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	ExpectedVersion *uint64                `protobuf:"varint,2,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"` // As in Put.
-	HasValue        *bool                  `protobuf:"varint,3,opt,name=has_value,json=hasValue,proto3,oneof" json:"has_value,omitempty"`                      // Whether a get of the current version returns CODE_OK.
+	HasValue        *bool                  `protobuf:"varint,3,opt,name=has_value,json=hasValue,proto3,oneof" json:"has_value,omitempty"`                      // Whether a get of version returns CODE_OK.
+	Version         uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`                                              // 0 selects the current version.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -888,6 +939,13 @@ func (x *Condition) GetHasValue() bool {
 		return *x.HasValue
 	}
 	return false
+}
+
+func (x *Condition) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // CreateNamespace creates a namespace with access version 1, no grant and no data key, or fails with
@@ -1014,7 +1072,8 @@ type SetGrant struct {
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Grant     *Grant                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
 	// If the principal's company becomes a recipient: wraps to its issuer for ascending data key
-	// versions that end with the current one, or CODE_STALE_DATA_KEY. Otherwise ignored.
+	// versions that end with the current one, or CODE_STALE_DATA_KEY. Otherwise ignored. Without wraps,
+	// the data key becomes stale, and the company is an incomplete recipient until RepairWraps completes it.
 	Wraps         []*KeyWrap `protobuf:"bytes,3,rep,name=wraps,proto3" json:"wraps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1273,7 +1332,8 @@ func (x *KeyWrap) GetAuthor() string {
 }
 
 // InstallDataKey adds a data key version (S4). It fails with CODE_STALE_DATA_KEY unless every field
-// matches the namespace. A writer may install when the key is stale, the owner's operators always.
+// matches the namespace. A writer may install when the key is stale or has another author, the owner's
+// operators always.
 type InstallDataKey struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Namespace       string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -1354,11 +1414,15 @@ func (x *InstallDataKey) GetWraps() []*KeyWrap {
 // repairs by the signer's company, which must be a recipient. It also supplies the versions that
 // a first grant omitted.
 type RepairWraps struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Wraps         []*KeyWrap             `protobuf:"bytes,2,rep,name=wraps,proto3" json:"wraps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Wraps     []*KeyWrap             `protobuf:"bytes,2,rep,name=wraps,proto3" json:"wraps,omitempty"`
+	// The access version at which the recipients' wrapping keys were read, or CODE_STALE_DATA_KEY. 0 skips the check.
+	AccessVersion uint64 `protobuf:"varint,3,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
+	// Incomplete recipients that now have all their wraps. Ignored unless the signer is an operator of the owner.
+	CompletedCompanies []string `protobuf:"bytes,4,rep,name=completed_companies,json=completedCompanies,proto3" json:"completed_companies,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RepairWraps) Reset() {
@@ -1401,6 +1465,20 @@ func (x *RepairWraps) GetNamespace() string {
 func (x *RepairWraps) GetWraps() []*KeyWrap {
 	if x != nil {
 		return x.Wraps
+	}
+	return nil
+}
+
+func (x *RepairWraps) GetAccessVersion() uint64 {
+	if x != nil {
+		return x.AccessVersion
+	}
+	return 0
+}
+
+func (x *RepairWraps) GetCompletedCompanies() []string {
+	if x != nil {
+		return x.CompletedCompanies
 	}
 	return nil
 }
@@ -1589,6 +1667,60 @@ func (x *RegisterWorkload) GetId() string {
 	return ""
 }
 
+// SpendToken binds an enrollment token of the signer's company to one key. It does not fail the
+// transaction: the result's version is 1 if the token is bound to key_digest, and otherwise 0.
+type SpendToken struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TokenId       []byte                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`       // The expiry time, big-endian, then a nonce of 16 bytes.
+	KeyDigest     []byte                 `protobuf:"bytes,2,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"` // 32 bytes.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpendToken) Reset() {
+	*x = SpendToken{}
+	mi := &file_heptad_v1_operation_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpendToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpendToken) ProtoMessage() {}
+
+func (x *SpendToken) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_operation_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpendToken.ProtoReflect.Descriptor instead.
+func (*SpendToken) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SpendToken) GetTokenId() []byte {
+	if x != nil {
+		return x.TokenId
+	}
+	return nil
+}
+
+func (x *SpendToken) GetKeyDigest() []byte {
+	if x != nil {
+		return x.KeyDigest
+	}
+	return nil
+}
+
 // OperationResult is the outcome of one operation. A successful transaction has one per operation.
 // CODE_CONFLICT on a key has a single one, with the key's current version.
 type OperationResult struct {
@@ -1603,7 +1735,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[19]
+	mi := &file_heptad_v1_operation_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1747,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[19]
+	mi := &file_heptad_v1_operation_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1760,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{19}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OperationResult) GetVersion() uint64 {
@@ -1665,7 +1797,7 @@ type MembershipCommand struct {
 
 func (x *MembershipCommand) Reset() {
 	*x = MembershipCommand{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[20]
+	mi := &file_heptad_v1_operation_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1809,7 @@ func (x *MembershipCommand) String() string {
 func (*MembershipCommand) ProtoMessage() {}
 
 func (x *MembershipCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[20]
+	mi := &file_heptad_v1_operation_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1822,7 @@ func (x *MembershipCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipCommand.ProtoReflect.Descriptor instead.
 func (*MembershipCommand) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{20}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MembershipCommand) GetKind() isMembershipCommand_Kind {
@@ -1822,7 +1954,7 @@ type InstallKeys struct {
 
 func (x *InstallKeys) Reset() {
 	*x = InstallKeys{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[21]
+	mi := &file_heptad_v1_operation_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1966,7 @@ func (x *InstallKeys) String() string {
 func (*InstallKeys) ProtoMessage() {}
 
 func (x *InstallKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[21]
+	mi := &file_heptad_v1_operation_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1979,7 @@ func (x *InstallKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallKeys.ProtoReflect.Descriptor instead.
 func (*InstallKeys) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{21}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *InstallKeys) GetGeneration() uint64 {
@@ -1883,7 +2015,7 @@ type RevokeKey struct {
 
 func (x *RevokeKey) Reset() {
 	*x = RevokeKey{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[22]
+	mi := &file_heptad_v1_operation_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +2027,7 @@ func (x *RevokeKey) String() string {
 func (*RevokeKey) ProtoMessage() {}
 
 func (x *RevokeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[22]
+	mi := &file_heptad_v1_operation_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2040,7 @@ func (x *RevokeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKey.ProtoReflect.Descriptor instead.
 func (*RevokeKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{22}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevokeKey) GetMember() uint32 {
@@ -1939,7 +2071,7 @@ type Suspend struct {
 
 func (x *Suspend) Reset() {
 	*x = Suspend{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[23]
+	mi := &file_heptad_v1_operation_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2083,7 @@ func (x *Suspend) String() string {
 func (*Suspend) ProtoMessage() {}
 
 func (x *Suspend) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[23]
+	mi := &file_heptad_v1_operation_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2096,7 @@ func (x *Suspend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspend.ProtoReflect.Descriptor instead.
 func (*Suspend) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{23}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Suspend) GetMember() uint32 {
@@ -1997,7 +2129,7 @@ type RequestRotation struct {
 
 func (x *RequestRotation) Reset() {
 	*x = RequestRotation{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[24]
+	mi := &file_heptad_v1_operation_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2141,7 @@ func (x *RequestRotation) String() string {
 func (*RequestRotation) ProtoMessage() {}
 
 func (x *RequestRotation) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[24]
+	mi := &file_heptad_v1_operation_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2154,7 @@ func (x *RequestRotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRotation.ProtoReflect.Descriptor instead.
 func (*RequestRotation) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{24}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{25}
 }
 
 var File_heptad_v1_operation_proto protoreflect.FileDescriptor
@@ -2033,7 +2165,7 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\vTransaction\x124\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x14.heptad.v1.OperationR\n" +
-	"operations\"\xc9\a\n" +
+	"operations\"\x83\b\n" +
 	"\tOperation\x12\"\n" +
 	"\x03put\x18\x01 \x01(\v2\x0e.heptad.v1.PutH\x00R\x03put\x125\n" +
 	"\x06delete\x18\x02 \x01(\v2\x1b.heptad.v1.VersionSelectionH\x00R\x06delete\x129\n" +
@@ -2051,8 +2183,10 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\frepair_wraps\x18\r \x01(\v2\x16.heptad.v1.RepairWrapsH\x00R\vrepairWraps\x12+\n" +
 	"\x06revoke\x18\x0e \x01(\v2\x11.heptad.v1.RevokeH\x00R\x06revoke\x12T\n" +
 	"\x15publish_wrapping_keys\x18\x0f \x01(\v2\x1e.heptad.v1.PublishWrappingKeysH\x00R\x13publishWrappingKeys\x12J\n" +
-	"\x11register_workload\x18\x10 \x01(\v2\x1b.heptad.v1.RegisterWorkloadH\x00R\x10registerWorkloadB\x06\n" +
-	"\x04kind\"\xf5\x01\n" +
+	"\x11register_workload\x18\x10 \x01(\v2\x1b.heptad.v1.RegisterWorkloadH\x00R\x10registerWorkload\x128\n" +
+	"\vspend_token\x18\x11 \x01(\v2\x15.heptad.v1.SpendTokenH\x00R\n" +
+	"spendTokenB\x06\n" +
+	"\x04kind\"\xc0\x02\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
 	"\n" +
@@ -2061,11 +2195,16 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x10data_key_version\x18\x03 \x01(\x04R\x0edataKeyVersion\x12.\n" +
 	"\x10expected_version\x18\x04 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\"\n" +
 	"\rexpires_at_ns\x18\x05 \x01(\x03R\vexpiresAtNs\x12)\n" +
-	"\x11is_data_key_fresh\x18\x06 \x01(\bR\x0eisDataKeyFreshB\x13\n" +
-	"\x11_expected_version\"@\n" +
+	"\x11is_data_key_fresh\x18\x06 \x01(\bR\x0eisDataKeyFresh\x12,\n" +
+	"\x12has_default_expiry\x18\a \x01(\bR\x10hasDefaultExpiry\x12\x1b\n" +
+	"\timport_id\x18\b \x01(\x04R\bimportIdB\x13\n" +
+	"\x11_expected_version\"\xa4\x01\n" +
 	"\x10VersionSelection\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
-	"\bversions\x18\x02 \x03(\x04R\bversions\"\x19\n" +
+	"\bversions\x18\x02 \x03(\x04R\bversions\x12/\n" +
+	"\x11default_expiry_ns\x18\x03 \x01(\x03H\x00R\x0fdefaultExpiryNs\x88\x01\x01\x12\x1b\n" +
+	"\timport_id\x18\x04 \x01(\x04R\bimportIdB\x14\n" +
+	"\x12_default_expiry_ns\"\x19\n" +
 	"\x05Purge\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"9\n" +
 	"\rMetadataEntry\x12\x12\n" +
@@ -2081,11 +2220,12 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x13set_custom_metadata\x18\a \x03(\v2\x18.heptad.v1.MetadataEntryR\x11setCustomMetadataB\x0f\n" +
 	"\r_max_versionsB\x0f\n" +
 	"\r_cas_requiredB\x1a\n" +
-	"\x18_delete_version_after_ns\"\x92\x01\n" +
+	"\x18_delete_version_after_ns\"\xac\x01\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x10expected_version\x18\x02 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12 \n" +
-	"\thas_value\x18\x03 \x01(\bH\x01R\bhasValue\x88\x01\x01B\x13\n" +
+	"\thas_value\x18\x03 \x01(\bH\x01R\bhasValue\x88\x01\x01\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversionB\x13\n" +
 	"\x11_expected_versionB\f\n" +
 	"\n" +
 	"_has_value\"/\n" +
@@ -2125,10 +2265,12 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x04 \x01(\fR\n" +
 	"commitment\x12(\n" +
-	"\x05wraps\x18\x05 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\"U\n" +
+	"\x05wraps\x18\x05 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\"\xad\x01\n" +
 	"\vRepairWraps\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12(\n" +
-	"\x05wraps\x18\x02 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\"H\n" +
+	"\x05wraps\x18\x02 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\x12%\n" +
+	"\x0eaccess_version\x18\x03 \x01(\x04R\raccessVersion\x12/\n" +
+	"\x13completed_companies\x18\x04 \x03(\tR\x12completedCompanies\"H\n" +
 	"\x06Revoke\x12\"\n" +
 	"\vfingerprint\x18\x01 \x01(\fH\x00R\vfingerprint\x12\x10\n" +
 	"\x02id\x18\x02 \x01(\tH\x00R\x02idB\b\n" +
@@ -2138,7 +2280,12 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"issuer_key\x18\x01 \x01(\v2\x16.heptad.v1.WrappingKeyR\tissuerKey\x129\n" +
 	"\frecovery_key\x18\x02 \x01(\v2\x16.heptad.v1.WrappingKeyR\vrecoveryKey\"\"\n" +
 	"\x10RegisterWorkload\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"N\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"F\n" +
+	"\n" +
+	"SpendToken\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\fR\atokenId\x12\x1d\n" +
+	"\n" +
+	"key_digest\x18\x02 \x01(\fR\tkeyDigest\"N\n" +
 	"\x0fOperationResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fis_unchanged\x18\x02 \x01(\bR\visUnchanged\"\xa3\x03\n" +
@@ -2209,7 +2356,7 @@ func file_heptad_v1_operation_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_operation_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_operation_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_heptad_v1_operation_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_heptad_v1_operation_proto_goTypes = []any{
 	(Code)(0),                   // 0: heptad.v1.Code
 	(*Transaction)(nil),         // 1: heptad.v1.Transaction
@@ -2231,16 +2378,17 @@ var file_heptad_v1_operation_proto_goTypes = []any{
 	(*Revoke)(nil),              // 17: heptad.v1.Revoke
 	(*PublishWrappingKeys)(nil), // 18: heptad.v1.PublishWrappingKeys
 	(*RegisterWorkload)(nil),    // 19: heptad.v1.RegisterWorkload
-	(*OperationResult)(nil),     // 20: heptad.v1.OperationResult
-	(*MembershipCommand)(nil),   // 21: heptad.v1.MembershipCommand
-	(*InstallKeys)(nil),         // 22: heptad.v1.InstallKeys
-	(*RevokeKey)(nil),           // 23: heptad.v1.RevokeKey
-	(*Suspend)(nil),             // 24: heptad.v1.Suspend
-	(*RequestRotation)(nil),     // 25: heptad.v1.RequestRotation
-	(*WrappingKey)(nil),         // 26: heptad.v1.WrappingKey
-	(*Approve)(nil),             // 27: heptad.v1.Approve
-	(*PendingApproval)(nil),     // 28: heptad.v1.PendingApproval
-	(*CertificateChain)(nil),    // 29: heptad.v1.CertificateChain
+	(*SpendToken)(nil),          // 20: heptad.v1.SpendToken
+	(*OperationResult)(nil),     // 21: heptad.v1.OperationResult
+	(*MembershipCommand)(nil),   // 22: heptad.v1.MembershipCommand
+	(*InstallKeys)(nil),         // 23: heptad.v1.InstallKeys
+	(*RevokeKey)(nil),           // 24: heptad.v1.RevokeKey
+	(*Suspend)(nil),             // 25: heptad.v1.Suspend
+	(*RequestRotation)(nil),     // 26: heptad.v1.RequestRotation
+	(*WrappingKey)(nil),         // 27: heptad.v1.WrappingKey
+	(*Approve)(nil),             // 28: heptad.v1.Approve
+	(*PendingApproval)(nil),     // 29: heptad.v1.PendingApproval
+	(*CertificateChain)(nil),    // 30: heptad.v1.CertificateChain
 }
 var file_heptad_v1_operation_proto_depIdxs = []int32{
 	2,  // 0: heptad.v1.Transaction.operations:type_name -> heptad.v1.Operation
@@ -2260,26 +2408,27 @@ var file_heptad_v1_operation_proto_depIdxs = []int32{
 	17, // 14: heptad.v1.Operation.revoke:type_name -> heptad.v1.Revoke
 	18, // 15: heptad.v1.Operation.publish_wrapping_keys:type_name -> heptad.v1.PublishWrappingKeys
 	19, // 16: heptad.v1.Operation.register_workload:type_name -> heptad.v1.RegisterWorkload
-	6,  // 17: heptad.v1.UpdateMetadata.set_custom_metadata:type_name -> heptad.v1.MetadataEntry
-	10, // 18: heptad.v1.SetGrant.grant:type_name -> heptad.v1.Grant
-	14, // 19: heptad.v1.SetGrant.wraps:type_name -> heptad.v1.KeyWrap
-	14, // 20: heptad.v1.SetBlock.wraps:type_name -> heptad.v1.KeyWrap
-	14, // 21: heptad.v1.InstallDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	14, // 22: heptad.v1.RepairWraps.wraps:type_name -> heptad.v1.KeyWrap
-	26, // 23: heptad.v1.PublishWrappingKeys.issuer_key:type_name -> heptad.v1.WrappingKey
-	26, // 24: heptad.v1.PublishWrappingKeys.recovery_key:type_name -> heptad.v1.WrappingKey
-	22, // 25: heptad.v1.MembershipCommand.install_keys:type_name -> heptad.v1.InstallKeys
-	23, // 26: heptad.v1.MembershipCommand.revoke_key:type_name -> heptad.v1.RevokeKey
-	24, // 27: heptad.v1.MembershipCommand.suspend:type_name -> heptad.v1.Suspend
-	25, // 28: heptad.v1.MembershipCommand.request_rotation:type_name -> heptad.v1.RequestRotation
-	27, // 29: heptad.v1.MembershipCommand.approve:type_name -> heptad.v1.Approve
-	28, // 30: heptad.v1.MembershipCommand.withdraw:type_name -> heptad.v1.PendingApproval
-	29, // 31: heptad.v1.InstallKeys.standby_chain:type_name -> heptad.v1.CertificateChain
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	20, // 17: heptad.v1.Operation.spend_token:type_name -> heptad.v1.SpendToken
+	6,  // 18: heptad.v1.UpdateMetadata.set_custom_metadata:type_name -> heptad.v1.MetadataEntry
+	10, // 19: heptad.v1.SetGrant.grant:type_name -> heptad.v1.Grant
+	14, // 20: heptad.v1.SetGrant.wraps:type_name -> heptad.v1.KeyWrap
+	14, // 21: heptad.v1.SetBlock.wraps:type_name -> heptad.v1.KeyWrap
+	14, // 22: heptad.v1.InstallDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	14, // 23: heptad.v1.RepairWraps.wraps:type_name -> heptad.v1.KeyWrap
+	27, // 24: heptad.v1.PublishWrappingKeys.issuer_key:type_name -> heptad.v1.WrappingKey
+	27, // 25: heptad.v1.PublishWrappingKeys.recovery_key:type_name -> heptad.v1.WrappingKey
+	23, // 26: heptad.v1.MembershipCommand.install_keys:type_name -> heptad.v1.InstallKeys
+	24, // 27: heptad.v1.MembershipCommand.revoke_key:type_name -> heptad.v1.RevokeKey
+	25, // 28: heptad.v1.MembershipCommand.suspend:type_name -> heptad.v1.Suspend
+	26, // 29: heptad.v1.MembershipCommand.request_rotation:type_name -> heptad.v1.RequestRotation
+	28, // 30: heptad.v1.MembershipCommand.approve:type_name -> heptad.v1.Approve
+	29, // 31: heptad.v1.MembershipCommand.withdraw:type_name -> heptad.v1.PendingApproval
+	30, // 32: heptad.v1.InstallKeys.standby_chain:type_name -> heptad.v1.CertificateChain
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_operation_proto_init() }
@@ -2306,15 +2455,17 @@ func file_heptad_v1_operation_proto_init() {
 		(*Operation_Revoke)(nil),
 		(*Operation_PublishWrappingKeys)(nil),
 		(*Operation_RegisterWorkload)(nil),
+		(*Operation_SpendToken)(nil),
 	}
 	file_heptad_v1_operation_proto_msgTypes[2].OneofWrappers = []any{}
+	file_heptad_v1_operation_proto_msgTypes[3].OneofWrappers = []any{}
 	file_heptad_v1_operation_proto_msgTypes[6].OneofWrappers = []any{}
 	file_heptad_v1_operation_proto_msgTypes[7].OneofWrappers = []any{}
 	file_heptad_v1_operation_proto_msgTypes[16].OneofWrappers = []any{
 		(*Revoke_Fingerprint)(nil),
 		(*Revoke_Id)(nil),
 	}
-	file_heptad_v1_operation_proto_msgTypes[20].OneofWrappers = []any{
+	file_heptad_v1_operation_proto_msgTypes[21].OneofWrappers = []any{
 		(*MembershipCommand_InstallKeys)(nil),
 		(*MembershipCommand_RevokeKey)(nil),
 		(*MembershipCommand_Suspend)(nil),
@@ -2329,7 +2480,7 @@ func file_heptad_v1_operation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_operation_proto_rawDesc), len(file_heptad_v1_operation_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -897,6 +897,7 @@ type VersionMetadata struct {
 	IsDeleted        bool   `protobuf:"varint,7,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`                  // Soft-deleted or expired.
 	IsDestroyed      bool   `protobuf:"varint,8,opt,name=is_destroyed,json=isDestroyed,proto3" json:"is_destroyed,omitempty"`
 	HasDefaultExpiry bool   `protobuf:"varint,9,opt,name=has_default_expiry,json=hasDefaultExpiry,proto3" json:"has_default_expiry,omitempty"` // The expiry time comes from delete_version_after_ns, and not from the put.
+	ImportId         uint64 `protobuf:"varint,10,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`                          // Of the put, or of the last delete or undelete that changed the version.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -992,6 +993,13 @@ func (x *VersionMetadata) GetHasDefaultExpiry() bool {
 		return x.HasDefaultExpiry
 	}
 	return false
+}
+
+func (x *VersionMetadata) GetImportId() uint64 {
+	if x != nil {
+		return x.ImportId
+	}
+	return 0
 }
 
 // KeyValue is the answer for one key.
@@ -1575,7 +1583,7 @@ func (x *ChangeCursor) GetOffset() uint32 {
 // Change is an entry of a stored ChangeRecord.
 type Change struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"` // Empty repeats that of the previous entry.
 	Kind          ChangeKind             `protobuf:"varint,2,opt,name=kind,proto3,enum=heptad.v1.ChangeKind" json:"kind,omitempty"`
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"` // The version affected; the current one for a purge or a metadata update.
 	Index         uint32                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`     // Of the request in its block.
@@ -1652,10 +1660,12 @@ type ChangePage struct {
 	Suffixes []string `protobuf:"bytes,3,rep,name=suffixes,proto3" json:"suffixes,omitempty"`
 	// Set if the page ended early. Otherwise it is complete up to the lower of through_sequence and
 	// the sequence number that was read.
-	Next          *ChangeCursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
-	StartTimeNs   int64         `protobuf:"varint,5,opt,name=start_time_ns,json=startTimeNs,proto3" json:"start_time_ns,omitempty"` // For is_start.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Next        *ChangeCursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	StartTimeNs int64         `protobuf:"varint,5,opt,name=start_time_ns,json=startTimeNs,proto3" json:"start_time_ns,omitempty"` // For is_start.
+	// For is_start, unless 0: expiries from this time through start_time_ns may be missing from the change log.
+	DueTimerTimeNs int64 `protobuf:"varint,6,opt,name=due_timer_time_ns,json=dueTimerTimeNs,proto3" json:"due_timer_time_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangePage) Reset() {
@@ -1719,6 +1729,13 @@ func (x *ChangePage) GetNext() *ChangeCursor {
 func (x *ChangePage) GetStartTimeNs() int64 {
 	if x != nil {
 		return x.StartTimeNs
+	}
+	return 0
+}
+
+func (x *ChangePage) GetDueTimerTimeNs() int64 {
+	if x != nil {
+		return x.DueTimerTimeNs
 	}
 	return 0
 }
@@ -2970,7 +2987,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"8\n" +
 	"\rMultiGetQuery\x12'\n" +
-	"\x04gets\x18\x01 \x03(\v2\x13.heptad.v1.GetQueryR\x04gets\"\xc5\x02\n" +
+	"\x04gets\x18\x01 \x03(\v2\x13.heptad.v1.GetQueryR\x04gets\"\xe2\x02\n" +
 	"\x0fVersionMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -2981,7 +2998,9 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"is_deleted\x18\a \x01(\bR\tisDeleted\x12!\n" +
 	"\fis_destroyed\x18\b \x01(\bR\visDestroyed\x12,\n" +
-	"\x12has_default_expiry\x18\t \x01(\bR\x10hasDefaultExpiry\"\xe0\x02\n" +
+	"\x12has_default_expiry\x18\t \x01(\bR\x10hasDefaultExpiry\x12\x1b\n" +
+	"\timport_id\x18\n" +
+	" \x01(\x04R\bimportId\"\xe0\x02\n" +
 	"\bKeyValue\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x124\n" +
 	"\aversion\x18\x02 \x01(\v2\x1a.heptad.v1.VersionMetadataR\aversion\x12\x1e\n" +
@@ -3034,14 +3053,15 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.heptad.v1.ChangeKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\rR\x05index\"\xb6\x01\n" +
+	"\x05index\x18\x05 \x01(\rR\x05index\"\xe1\x01\n" +
 	"\n" +
 	"ChangePage\x12\x18\n" +
 	"\anumbers\x18\x01 \x01(\fR\anumbers\x12!\n" +
 	"\fchange_count\x18\x04 \x01(\rR\vchangeCount\x12\x1a\n" +
 	"\bsuffixes\x18\x03 \x03(\tR\bsuffixes\x12+\n" +
 	"\x04next\x18\x02 \x01(\v2\x17.heptad.v1.ChangeCursorR\x04next\x12\"\n" +
-	"\rstart_time_ns\x18\x05 \x01(\x03R\vstartTimeNs\"2\n" +
+	"\rstart_time_ns\x18\x05 \x01(\x03R\vstartTimeNs\x12)\n" +
+	"\x11due_timer_time_ns\x18\x06 \x01(\x03R\x0edueTimerTimeNs\"2\n" +
 	"\x12DataKeyStatusQuery\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"d\n" +
 	"\rDataKeyStatus\x12\x18\n" +

@@ -384,6 +384,7 @@ func (m *VersionMetadata) CloneVT() *VersionMetadata {
 	r.IsDeleted = m.IsDeleted
 	r.IsDestroyed = m.IsDestroyed
 	r.HasDefaultExpiry = m.HasDefaultExpiry
+	r.ImportId = m.ImportId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -615,6 +616,7 @@ func (m *ChangePage) CloneVT() *ChangePage {
 	r.ChangeCount = m.ChangeCount
 	r.Next = m.Next.CloneVT()
 	r.StartTimeNs = m.StartTimeNs
+	r.DueTimerTimeNs = m.DueTimerTimeNs
 	if rhs := m.Numbers; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1857,6 +1859,9 @@ func (this *VersionMetadata) EqualVT(that *VersionMetadata) bool {
 	if this.HasDefaultExpiry != that.HasDefaultExpiry {
 		return false
 	}
+	if this.ImportId != that.ImportId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2201,6 +2206,9 @@ func (this *ChangePage) EqualVT(that *ChangePage) bool {
 		return false
 	}
 	if this.StartTimeNs != that.StartTimeNs {
+		return false
+	}
+	if this.DueTimerTimeNs != that.DueTimerTimeNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3697,6 +3705,11 @@ func (m *VersionMetadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ImportId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportId))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.HasDefaultExpiry {
 		i--
 		if m.HasDefaultExpiry {
@@ -4354,6 +4367,11 @@ func (m *ChangePage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DueTimerTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueTimerTimeNs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.StartTimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTimeNs))
@@ -5962,6 +5980,9 @@ func (m *VersionMetadata) SizeVT() (n int) {
 	if m.HasDefaultExpiry {
 		n += 2
 	}
+	if m.ImportId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ImportId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6221,6 +6242,9 @@ func (m *ChangePage) SizeVT() (n int) {
 	}
 	if m.StartTimeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartTimeNs))
+	}
+	if m.DueTimerTimeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DueTimerTimeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8895,6 +8919,25 @@ func (m *VersionMetadata) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDefaultExpiry = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportId", wireType)
+			}
+			m.ImportId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10498,6 +10541,25 @@ func (m *ChangePage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueTimerTimeNs", wireType)
+			}
+			m.DueTimerTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DueTimerTimeNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15291,6 +15353,25 @@ func (m *VersionMetadata) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasDefaultExpiry = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportId", wireType)
+			}
+			m.ImportId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16928,6 +17009,25 @@ func (m *ChangePage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueTimerTimeNs", wireType)
+			}
+			m.DueTimerTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DueTimerTimeNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -550,6 +550,7 @@ type VersionRecord struct {
 	Ciphertext        []byte                 `protobuf:"bytes,2,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
 	HasBlob           bool                   `protobuf:"varint,3,opt,name=has_blob,json=hasBlob,proto3" json:"has_blob,omitempty"`                                 // The ciphertext is a record of its own.
 	SuspendedExpiryNs int64                  `protobuf:"varint,4,opt,name=suspended_expiry_ns,json=suspendedExpiryNs,proto3" json:"suspended_expiry_ns,omitempty"` // While the version is deleted: the explicit expiry time that it had.
+	HasExplicitExpiry bool                   `protobuf:"varint,5,opt,name=has_explicit_expiry,json=hasExplicitExpiry,proto3" json:"has_explicit_expiry,omitempty"` // Rules revisions 0 and 1 did not record this.
 	BlobBytes         uint32                 `protobuf:"varint,10,opt,name=blob_bytes,json=blobBytes,proto3" json:"blob_bytes,omitempty"`                          // The length of that record.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -613,6 +614,13 @@ func (x *VersionRecord) GetSuspendedExpiryNs() int64 {
 	return 0
 }
 
+func (x *VersionRecord) GetHasExplicitExpiry() bool {
+	if x != nil {
+		return x.HasExplicitExpiry
+	}
+	return false
+}
+
 func (x *VersionRecord) GetBlobBytes() uint32 {
 	if x != nil {
 		return x.BlobBytes
@@ -674,7 +682,7 @@ func (x *PurgeRecord) GetHighestVersion() uint64 {
 }
 
 // ChangeRecord holds one block's changes in one namespace, with names relative to the namespace and
-// without positions.
+// without positions. The records of consecutive parts continue each other.
 type ChangeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Changes       []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -782,13 +790,14 @@ type NamespaceRecord struct {
 	RecipientCompanies []string               `protobuf:"bytes,7,rep,name=recipient_companies,json=recipientCompanies,proto3" json:"recipient_companies,omitempty"` // Sorted; includes the owner.
 	// Each invalidation by a recipient since invalidation_sum was taken adds 1 to access_version and
 	// makes the key stale, so that a revocation need not rewrite every namespace.
-	InvalidationSum uint64         `protobuf:"varint,8,opt,name=invalidation_sum,json=invalidationSum,proto3" json:"invalidation_sum,omitempty"`
-	AccessVersion   uint64         `protobuf:"varint,9,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
-	DataKeyStatus   *DataKeyStatus `protobuf:"bytes,10,opt,name=data_key_status,json=dataKeyStatus,proto3" json:"data_key_status,omitempty"`
-	RevocationSum   uint64         `protobuf:"varint,12,opt,name=revocation_sum,json=revocationSum,proto3" json:"revocation_sum,omitempty"`         // The part of invalidation_sum that leaves access_version as it is.
-	HasPurgeRecords bool           `protobuf:"varint,11,opt,name=has_purge_records,json=hasPurgeRecords,proto3" json:"has_purge_records,omitempty"` // False spares each new or absent key a lookup.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	InvalidationSum      uint64         `protobuf:"varint,8,opt,name=invalidation_sum,json=invalidationSum,proto3" json:"invalidation_sum,omitempty"`
+	AccessVersion        uint64         `protobuf:"varint,9,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
+	DataKeyStatus        *DataKeyStatus `protobuf:"bytes,10,opt,name=data_key_status,json=dataKeyStatus,proto3" json:"data_key_status,omitempty"`
+	RevocationSum        uint64         `protobuf:"varint,12,opt,name=revocation_sum,json=revocationSum,proto3" json:"revocation_sum,omitempty"`                     // The part of invalidation_sum that leaves access_version as it is.
+	HasPurgeRecords      bool           `protobuf:"varint,11,opt,name=has_purge_records,json=hasPurgeRecords,proto3" json:"has_purge_records,omitempty"`             // False spares each new or absent key a lookup.
+	IncompleteRecipients []string       `protobuf:"bytes,13,rep,name=incomplete_recipients,json=incompleteRecipients,proto3" json:"incomplete_recipients,omitempty"` // Sorted. They may lack wraps of earlier data key versions.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NamespaceRecord) Reset() {
@@ -903,6 +912,13 @@ func (x *NamespaceRecord) GetHasPurgeRecords() bool {
 		return x.HasPurgeRecords
 	}
 	return false
+}
+
+func (x *NamespaceRecord) GetIncompleteRecipients() []string {
+	if x != nil {
+		return x.IncompleteRecipients
+	}
+	return nil
 }
 
 // WrapsRecord holds the wraps of one data key version to one recipient: the original, then repairs.
@@ -1518,14 +1534,15 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"VersionGap\x12)\n" +
 	"\x10previous_version\x18\x01 \x01(\x04R\x0fpreviousVersion\x12!\n" +
-	"\fnext_version\x18\x02 \x01(\x04R\vnextVersion\"\xd1\x01\n" +
+	"\fnext_version\x18\x02 \x01(\x04R\vnextVersion\"\x81\x02\n" +
 	"\rVersionRecord\x126\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x1a.heptad.v1.VersionMetadataR\bmetadata\x12\x1e\n" +
 	"\n" +
 	"ciphertext\x18\x02 \x01(\fR\n" +
 	"ciphertext\x12\x19\n" +
 	"\bhas_blob\x18\x03 \x01(\bR\ahasBlob\x12.\n" +
-	"\x13suspended_expiry_ns\x18\x04 \x01(\x03R\x11suspendedExpiryNs\x12\x1d\n" +
+	"\x13suspended_expiry_ns\x18\x04 \x01(\x03R\x11suspendedExpiryNs\x12.\n" +
+	"\x13has_explicit_expiry\x18\x05 \x01(\bR\x11hasExplicitExpiry\x12\x1d\n" +
 	"\n" +
 	"blob_bytes\x18\n" +
 	" \x01(\rR\tblobBytes\"R\n" +
@@ -1536,7 +1553,7 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x03(\v2\x11.heptad.v1.ChangeR\achanges\"Q\n" +
 	"\vGrantRecord\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.heptad.v1.GrantR\x05grant\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xb8\x04\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xed\x04\n" +
 	"\x0fNamespaceRecord\x12)\n" +
 	"\x10created_sequence\x18\x01 \x01(\x04R\x0fcreatedSequence\x12'\n" +
 	"\x0fchange_sequence\x18\x02 \x01(\x04R\x0echangeSequence\x12/\n" +
@@ -1550,7 +1567,8 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x0fdata_key_status\x18\n" +
 	" \x01(\v2\x18.heptad.v1.DataKeyStatusR\rdataKeyStatus\x12%\n" +
 	"\x0erevocation_sum\x18\f \x01(\x04R\rrevocationSum\x12*\n" +
-	"\x11has_purge_records\x18\v \x01(\bR\x0fhasPurgeRecords\"h\n" +
+	"\x11has_purge_records\x18\v \x01(\bR\x0fhasPurgeRecords\x123\n" +
+	"\x15incomplete_recipients\x18\r \x03(\tR\x14incompleteRecipients\"h\n" +
 	"\vWrapsRecord\x12(\n" +
 	"\x05wraps\x18\x01 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\x12/\n" +
 	"\x13repairing_companies\x18\x02 \x03(\tR\x12repairingCompanies\"\xcd\x02\n" +

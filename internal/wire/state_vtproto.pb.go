@@ -182,6 +182,7 @@ func (m *VersionRecord) CloneVT() *VersionRecord {
 	r.Metadata = m.Metadata.CloneVT()
 	r.HasBlob = m.HasBlob
 	r.SuspendedExpiryNs = m.SuspendedExpiryNs
+	r.HasExplicitExpiry = m.HasExplicitExpiry
 	r.BlobBytes = m.BlobBytes
 	if rhs := m.Ciphertext; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -288,6 +289,11 @@ func (m *NamespaceRecord) CloneVT() *NamespaceRecord {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RecipientCompanies = tmpContainer
+	}
+	if rhs := m.IncompleteRecipients; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.IncompleteRecipients = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -770,6 +776,9 @@ func (this *VersionRecord) EqualVT(that *VersionRecord) bool {
 	if this.SuspendedExpiryNs != that.SuspendedExpiryNs {
 		return false
 	}
+	if this.HasExplicitExpiry != that.HasExplicitExpiry {
+		return false
+	}
 	if this.BlobBytes != that.BlobBytes {
 		return false
 	}
@@ -927,6 +936,15 @@ func (this *NamespaceRecord) EqualVT(that *NamespaceRecord) bool {
 	}
 	if this.RevocationSum != that.RevocationSum {
 		return false
+	}
+	if len(this.IncompleteRecipients) != len(that.IncompleteRecipients) {
+		return false
+	}
+	for i, vx := range this.IncompleteRecipients {
+		vy := that.IncompleteRecipients[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1695,6 +1713,16 @@ func (m *VersionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
+	if m.HasExplicitExpiry {
+		i--
+		if m.HasExplicitExpiry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.SuspendedExpiryNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspendedExpiryNs))
 		i--
@@ -1895,6 +1923,15 @@ func (m *NamespaceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.IncompleteRecipients) > 0 {
+		for iNdEx := len(m.IncompleteRecipients) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.IncompleteRecipients[iNdEx])
+			copy(dAtA[i:], m.IncompleteRecipients[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IncompleteRecipients[iNdEx])))
+			i--
+			dAtA[i] = 0x6a
+		}
 	}
 	if m.RevocationSum != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationSum))
@@ -2723,6 +2760,9 @@ func (m *VersionRecord) SizeVT() (n int) {
 	if m.SuspendedExpiryNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SuspendedExpiryNs))
 	}
+	if m.HasExplicitExpiry {
+		n += 2
+	}
 	if m.BlobBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlobBytes))
 	}
@@ -2830,6 +2870,12 @@ func (m *NamespaceRecord) SizeVT() (n int) {
 	}
 	if m.RevocationSum != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationSum))
+	}
+	if len(m.IncompleteRecipients) > 0 {
+		for _, s := range m.IncompleteRecipients {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4358,6 +4404,26 @@ func (m *VersionRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExplicitExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExplicitExpiry = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BlobBytes", wireType)
@@ -4995,6 +5061,38 @@ func (m *NamespaceRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteRecipients", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IncompleteRecipients = append(m.IncompleteRecipients, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7632,6 +7730,26 @@ func (m *VersionRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExplicitExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExplicitExpiry = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BlobBytes", wireType)
@@ -8277,6 +8395,42 @@ func (m *NamespaceRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteRecipients", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.IncompleteRecipients = append(m.IncompleteRecipients, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
