@@ -55,10 +55,10 @@ func (i *changeIndex) findFirst(locations []changeLocation, sequence uint64) int
 	return index
 }
 
-// changedNamespace names the part of a block's changes that holds those of one namespace.
+// changedNamespace names the parts of a block's changes that hold those of one namespace.
 type changedNamespace struct {
-	name string
-	part uint32
+	name                 string
+	firstPart, partCount uint32
 }
 
 // addBlock precedes the publication of the block's state.
@@ -66,8 +66,11 @@ func (i *changeIndex) addBlock(sequence uint64, namespaces []changedNamespace) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	for _, namespace := range namespaces {
-		// The map would keep the name, and with it the block.
-		i.locations[strings.Clone(namespace.name)] = append(i.locations[namespace.name], i.buildLocation(sequence, namespace.part))
+		locations := i.locations[namespace.name]
+		for offset := range namespace.partCount {
+			locations = append(locations, i.buildLocation(sequence, namespace.firstPart+offset))
+		}
+		i.locations[strings.Clone(namespace.name)] = locations // The map would keep the name, and with it the block.
 	}
 }
 

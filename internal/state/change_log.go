@@ -1,11 +1,18 @@
 package state
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+// maxChangeEntryBytes ends a namespace's entry in one part, because a snapshot cannot split a record into chunks.
+// It is part of the replicated rules.
+const maxChangeEntryBytes = 256 << 10
 
 // ChangedKey names a key and a block that changed it.
 type ChangedKey struct {
@@ -50,7 +57,7 @@ func (e *executor) addChange(key *mutableKey, kind wire.ChangeKind, version uint
 	})
 }
 
-// saveChanges writes packed records with one entry for each namespace that the block changed.
+// saveChanges writes packed records with an entry, in one or more consecutive parts, for each namespace that the block changed.
 func (e *executor) saveChanges() {
 	e.groupChanges()
 	var keys [][]byte
@@ -60,15 +67,18 @@ func (e *executor) saveChanges() {
 		e.writes.setValue(keys[len(keys)-1], packed)
 		packed = packed[:0]
 	}
-	for index, changed := range e.changedNamespaces {
-		namespace, record := changed.name, e.buildChangeRecord(e.firstChanges[changed.name])
-		delete(e.firstChanges, namespace)
-		recordBytes := record.SizeVT()
-		if isPackedRecordFull(packed, len(namespace)+recordBytes) {
-			savePart()
+	for index := range e.changedNamespaces {
+		changed := &e.changedNamespaces[index]
+		for changes := e.buildChangeMessages(e.firstChanges[changed.name]); len(changes) > 0; changed.partCount++ {
+			var recordBytes int
+			changes, recordBytes = e.fillChangeRecord(changes)
+			if changed.partCount > 0 || isPackedRecordFull(packed, len(changed.name)+recordBytes) {
+				savePart()
+			}
+			packed = wire.AppendEncoded(appendPackedName(packed, changed.name, recordBytes), &e.changeRecord, recordBytes)
+			changed.firstPart = uint32(len(keys)) - changed.partCount
 		}
-		packed = wire.AppendEncoded(appendPackedName(packed, namespace, recordBytes), record, recordBytes)
-		e.changedNamespaces[index].part = uint32(len(keys))
+		delete(e.firstChanges, changed.name)
 	}
 	if len(packed) > 0 {
 		savePart()
@@ -92,19 +102,47 @@ func (e *executor) groupChanges() {
 	slices.SortFunc(e.changedNamespaces, func(first, second changedNamespace) int { return strings.Compare(first.name, second.name) })
 }
 
-// buildChangeRecord returns the changes that are linked from index on. The next call reuses the record.
-func (e *executor) buildChangeRecord(index uint32) *wire.ChangeRecord {
-	for _, message := range e.changeRecord.Changes {
+// buildChangeMessages returns the changes that are linked from index on. The next call reuses them.
+func (e *executor) buildChangeMessages(index uint32) []*wire.Change {
+	for _, message := range e.changeMessages {
 		message.Key = "" // It would keep an earlier block alive.
 	}
-	changeCount := 0
-	for ; changeCount == 0 || index != 0; changeCount, index = changeCount+1, e.changes[index].nextIndex {
-		if changeCount == len(e.changeMessages) {
-			e.changeMessages = append(e.changeMessages, &wire.Change{})
+	messages, previousKey := e.changeMessages[:0], ""
+	for ; len(messages) == 0 || index != 0; index = e.changes[index].nextIndex {
+		if messages = slices.Grow(messages, 1)[:len(messages)+1]; messages[len(messages)-1] == nil {
+			messages[len(messages)-1] = &wire.Change{}
 		}
-		change, message := &e.changes[index], e.changeMessages[changeCount]
-		message.Key, message.Kind, message.Version, message.Index = change.key[change.namespaceLength+1:], change.kind, change.version, change.requestIndex
+		change, message := &e.changes[index], messages[len(messages)-1]
+		message.Kind, message.Version, message.Index = change.kind, change.version, change.requestIndex
+		// An operation names its key once for thousands of versions, and its quota assumes that the log does too.
+		if change.key != previousKey || e.predatesRevision2 {
+			message.Key, previousKey = change.key[change.namespaceLength+1:], change.key
+		}
 	}
-	e.changeRecord.Changes = e.changeMessages[:changeCount]
-	return &e.changeRecord
+	e.changeMessages = messages
+	return messages
+}
+
+// fillChangeRecord moves the changes of one part to e.changeRecord.
+func (e *executor) fillChangeRecord(changes []*wire.Change) (rest []*wire.Change, recordBytes int) {
+	changeCount := 0
+	for ; changeCount < len(changes) && (recordBytes < maxChangeEntryBytes || e.predatesRevision2); changeCount++ {
+		recordBytes += protowire.SizeTag(1) + protowire.SizeBytes(changes[changeCount].SizeVT())
+	}
+	e.changeRecord.Changes = changes[:changeCount]
+	return changes[changeCount:], recordBytes
+}
+
+// removeOversizedChanges is part of the upgrade. Earlier rules stored all changes of a block and a namespace in one record.
+// It raises the horizon, so a cursor before that block gets an error and not a gap.
+func (e *executor) removeOversizedChanges() {
+	const maxRecordBytes = wire.MaxReplicaMessageBytes / 2
+	e.scanRange([]byte{tableChange}, []byte{tableChange + 1}, func(key, value []byte) bool {
+		if len(value) > maxRecordBytes {
+			e.writes.deleteKey(key)
+			e.head.ChangeLogHorizon = max(e.head.ChangeLogHorizon, binary.BigEndian.Uint64(key[1:]))
+			e.head.BytesSinceCheckpoint += uint64(len(value))
+		}
+		return true
+	})
 }

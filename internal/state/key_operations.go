@@ -127,6 +127,8 @@ func (e *executor) changeVersions(selection *wire.VersionSelection, kind wire.Ch
 	}
 	if len(numbers) == 0 {
 		numbers = []uint64{0}
+	} else if !e.predatesRevision2 {
+		numbers = removeRepeatedNumbers(numbers)
 	}
 	result.Version, result.IsUnchanged = getCurrentVersion(key.record), true
 	for _, number := range numbers {
@@ -145,6 +147,16 @@ func (e *executor) changeVersions(selection *wire.VersionSelection, kind wire.Ch
 		e.saveKey(key)
 	}
 	return wire.Code_CODE_OK
+}
+
+// removeRepeatedNumbers keeps the order, and does not modify numbers.
+func removeRepeatedNumbers(numbers []uint64) []uint64 {
+	isSeen := make(map[uint64]bool, len(numbers))
+	return slices.DeleteFunc(slices.Clone(numbers), func(number uint64) bool {
+		isRepeated := isSeen[number]
+		isSeen[number] = true
+		return isRepeated
+	})
 }
 
 func (e *executor) deleteVersion(key *mutableKey, version *wire.VersionRecord) bool {

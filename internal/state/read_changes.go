@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 
@@ -105,9 +106,11 @@ func (q *queryEvaluator) appendRecordChanges(changes []wire.PagedChange, sequenc
 	var record wire.ChangeRecord
 	q.decodeRecord([]byte{tableChange}, bytes.Clone(value), &record)
 	changes = slices.Grow(changes, len(record.Changes))
+	name := ""
 	for offset, change := range record.Changes {
+		name = cmp.Or(change.Key, name)
 		changes = append(changes, wire.PagedChange{
-			Suffix: change.Key, Sequence: sequence, Offset: uint32(offset), Index: change.Index, Kind: change.Kind, Version: change.Version,
+			Suffix: name, Sequence: sequence, Offset: uint32(offset), Index: change.Index, Kind: change.Kind, Version: change.Version,
 		})
 	}
 	return changes
@@ -129,16 +132,25 @@ func (q *queryEvaluator) visitChangeRecords(namespace string, first, last uint64
 	if first > last {
 		return
 	}
-	var key []byte
-	buffer := q.scratch.allocateBuffer()
-	for _, location := range q.listChangeLocations(namespace, first, last) {
+	var key, earlierParts []byte
+	buffer, locations := q.scratch.allocateBuffer(), q.listChangeLocations(namespace, first, last)
+	for index, location := range locations {
 		sequence, part := q.changeIndex.splitLocation(location)
 		key = buildChangeKey(key[:0], sequence, part)
 		value := q.findPackedEntry(q.appendBytes(buffer, key), namespace)
 		if value == nil {
 			q.reportMissingRecord(key)
+			return
 		}
-		if value == nil || !visit(sequence, value) {
+		// Concatenated encodings decode as one record.
+		if index+1 < len(locations) && locations[index+1] == location+1 {
+			earlierParts = append(earlierParts, value...)
+			continue
+		}
+		if earlierParts != nil {
+			value, earlierParts = append(earlierParts, value...), nil
+		}
+		if !visit(sequence, value) {
 			return
 		}
 	}

@@ -17,6 +17,9 @@ func (e *executor) upgradeRecords(revision uint32) {
 		e.removePrivilegedSigners()
 		e.removeUnverifiableApprovals()
 	}
+	if previous < 2 && revision >= 2 {
+		e.removeOversizedChanges()
+	}
 }
 
 // removePrivilegedSigners makes each signer under a CA, other than a workload, send its chain again. Any CA could
