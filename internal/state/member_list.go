@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strings"
 
@@ -69,6 +70,18 @@ func (e *executor) prepareEntry(next *membership.MemberList, entry *wire.Company
 	if issuerKey == nil || recoveryKey == nil || e.getBytes(buildRevocationKey(company, replacedRoot, root[:])) != nil {
 		return nil
 	}
+	if index := e.members.FindMember(company); index >= 0 && e.members.GetRootFingerprint(index) == root && !e.predatesRevision2 {
+		// The description of a company that returns may predate the replacement of its keys.
+		record := e.loadCompany(company)
+		selectKey := func(key *wire.WrappingKey, identity *membership.Identity, current *wire.WrappingKey) *wire.WrappingKey {
+			if current != nil && (!canReplaceWrappingKey(key, identity, current) || e.hasRevokedFingerprint(company, identity)) {
+				return nil
+			}
+			return key
+		}
+		issuerKey, recoveryKey = selectKey(issuerKey, issuer, record.GetIssuerKey()), selectKey(recoveryKey, recovery, record.GetRecoveryKey())
+		return func() { e.invalidateDataKeys(company, issuerKey, recoveryKey) }
+	}
 	return func() {
 		// Whoever stole the previous root sees the proposal, and could otherwise defeat it by revoking its keys.
 		for _, fingerprint := range []wire.Digest{root, issuer.Fingerprints[0], recovery.Fingerprints[0]} {
@@ -78,6 +91,13 @@ func (e *executor) prepareEntry(next *membership.MemberList, entry *wire.Company
 		}
 		e.invalidateDataKeys(company, issuerKey, recoveryKey) // Also drops the cache of those revocations.
 	}
+}
+
+// hasRevokedFingerprint differs from findRevocation in that it ignores the company's standing.
+func (e *executor) hasRevokedFingerprint(company string, identity *membership.Identity) bool {
+	return slices.ContainsFunc(identity.Fingerprints, func(fingerprint wire.Digest) bool {
+		return e.getBytes(buildRevocationKey(company, revokedFingerprint, fingerprint[:])) != nil
+	})
 }
 
 // buildNextKeys drops the keys of the members that next removes or gives another root.
@@ -128,12 +148,21 @@ func (e *executor) updateCompany(record *wire.MembershipRecord, previous *member
 }
 
 // removeForeignGrants takes a company out of every namespace of another company (S4).
-func (e *executor) removeForeignGrants(member int) {
+func (e *executor) removeForeignGrants(member int) { e.removeGrantsBefore(member, math.MaxUint64) }
+
+// removeGrantsBefore removes a company's grants in other companies' namespaces that were given before a block.
+func (e *executor) removeGrantsBefore(member int, sequence uint64) {
 	company, domainPrefix := e.getCompanyName(member), spiffeScheme+e.members.Members[member].TrustDomain+"/"
+	isEnded := func(grant *wire.GrantRecord) bool {
+		return grant.Sequence < sequence && strings.HasPrefix(grant.Grant.GetPrincipal(), domainPrefix)
+	}
 	var names []string
 	e.scanRange([]byte{tableNamespace}, []byte{tableNamespace + 1}, func(key, value []byte) bool {
 		var record wire.NamespaceRecord
-		if name := string(key[1:]); e.decodeRecord(key, value, &record) && slices.Contains(record.RecipientCompanies, company) && !strings.HasPrefix(name, company+"/") {
+		e.decodeRecord(key, value, &record)
+		// A company whose grants are all blocked is no recipient.
+		isAffected := e.predatesRevision2 && slices.Contains(record.RecipientCompanies, company) || !e.predatesRevision2 && slices.ContainsFunc(record.Grants, isEnded)
+		if name := string(key[1:]); isAffected && !strings.HasPrefix(name, company+"/") {
 			names = append(names, name)
 		}
 		return true
@@ -143,9 +172,30 @@ func (e *executor) removeForeignGrants(member int) {
 		if record == nil {
 			return // A storage error, which fails the block.
 		}
-		record.Grants = slices.DeleteFunc(record.Grants, func(grant *wire.GrantRecord) bool { return strings.HasPrefix(grant.Grant.GetPrincipal(), domainPrefix) })
-		record.RecipientCompanies = slices.DeleteFunc(record.RecipientCompanies, func(other string) bool { return other == company })
+		record.Grants = slices.DeleteFunc(record.Grants, isEnded)
+		if e.predatesRevision2 || !e.shouldReceiveKeys(name, record, member) {
+			record.RecipientCompanies = slices.DeleteFunc(record.RecipientCompanies, func(other string) bool { return other == company })
+		}
 		e.saveAccessChange(name, record, true, &wire.OperationResult{})
+	}
+}
+
+// removeGrantsOfRemovedCompanies is part of the upgrade. Under revision 1, a removal skipped the grants of a blocked
+// company. Only earlier member lists show the removal of one that has returned.
+func (e *executor) removeGrantsOfRemovedCompanies() {
+	removalSequences := make([]uint64, e.members.GetMemberCount())
+	e.scanRange([]byte{tableMemberList}, []byte{tableMemberList + 1}, func(key, value []byte) bool {
+		var list wire.MemberList
+		e.decodeRecord(key, value, &list)
+		for member, entry := range list.Members {
+			removalSequences[member] = max(removalSequences[member], entry.RemovalSequence)
+		}
+		return true
+	})
+	for member, sequence := range removalSequences {
+		if sequence != 0 {
+			e.removeGrantsBefore(member, sequence)
+		}
 	}
 }
 
