@@ -20,6 +20,7 @@ func (e *executor) upgradeRecords(revision uint32) {
 	if previous < 2 && revision >= 2 {
 		e.removeOversizedChanges()
 		e.removeGrantsOfRemovedCompanies()
+		e.registerSigners()
 	}
 }
 

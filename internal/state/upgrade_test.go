@@ -43,3 +43,14 @@ func TestStepAfterUpgradeHoldsOnlyApprovalsThatClientsVerify(t *testing.T) {
 	_, err = f.Genesis.Epoch.VerifyStep(f.Genesis.ClusterID, steps[0])
 	require.NoError(t, err)
 }
+
+func TestUpgradeListsIdentitiesThatWroteUnderOriginalRules(t *testing.T) {
+	f, _ := newOriginalFixture(t)
+	app := f.issueKey(0, pki.RoleWorkload, "app")
+	f.requireWrite(wire.Code_CODE_DENIED, app, buildDelete(testKey))
+	f.hasOriginalRules = false
+	f.executeBlock()
+	workloads := f.readAsOwner(buildWorkloadsQuery("spiffe://org1.example/", "")).Workloads
+	require.Len(t, workloads, 1)
+	require.Equal(t, app.Identity.ID, workloads[0].Id)
+}

@@ -45,6 +45,18 @@ func (e *executor) registerIdentity(identity *membership.Identity) (isAdded bool
 	return true
 }
 
+// registerSigners is part of the upgrade. The original rules registered no identity, and a known signer's writes do not.
+func (e *executor) registerSigners() {
+	e.scanRange([]byte{tableSigner}, []byte{tableSigner + 1}, func(key, value []byte) bool {
+		var record wire.SignerRecord
+		e.decodeRecord(key, value, &record)
+		if identity := e.members.DecodeIdentity(&record, nil); identity != nil {
+			e.registerIdentity(identity)
+		}
+		return true
+	})
+}
+
 func (q *queryEvaluator) listWorkloads(query *wire.WorkloadListQuery) *wire.QueryResult {
 	company, prefix := q.getCompanyName(q.reader.Member), query.GetIdPrefix()
 	if q.reader.Role != pki.RoleOperator || !strings.HasPrefix(prefix, spiffeScheme+q.members.Members[q.reader.Member].TrustDomain+"/") {
