@@ -9,9 +9,13 @@ import (
 )
 
 // ClusterChange is a change that takes effect when q companies have approved it. Companies that build
-// it from the same arguments approve the same proposal.
+// it from the same arguments approve the same proposal. That of a Proposal may also be a suspension or its lift,
+// which need f+1.
 type ClusterChange struct {
 	encoded []byte
+	// These are set instead for a suspension or its lift.
+	suspendedCompany string
+	isLift           bool
 }
 
 func newClusterChange(message *wire.ClusterChange) ClusterChange {
@@ -81,6 +85,12 @@ func (c ClusterChange) decode() *wire.ClusterChange {
 
 // String describes the change. It shows a root by the SHA-256 digest of its certificate.
 func (c ClusterChange) String() string {
+	if c.isLift {
+		return "lift the suspension of " + c.suspendedCompany
+	}
+	if c.suspendedCompany != "" {
+		return "suspend " + c.suspendedCompany
+	}
 	describeEntry := func(member *wire.Member) string {
 		return fmt.Sprintf("trust_domain=%s client_address=%s peer_address=%s root=%s", member.GetTrustDomain(), member.GetClientAddress(), member.GetPeerAddress(), formatRootDigest(member))
 	}

@@ -49,7 +49,7 @@ func (s *Session) SuspendMember(ctx context.Context, company string) (Approval, 
 	return s.sendSuspend(ctx, company, false)
 }
 
-// LiftSuspension undoes SuspendMember, under the same rule.
+// LiftSuspension undoes SuspendMember, under the same rule. Before that is decided, it withdraws the company's approval.
 func (s *Session) LiftSuspension(ctx context.Context, company string) (Approval, error) {
 	return s.sendSuspend(ctx, company, true)
 }

@@ -41,14 +41,21 @@ type Member struct {
 
 // Proposal is a change that some companies have approved. Any decision voids all proposals.
 type Proposal struct {
-	ID          string        `json:"id"`
-	Description string        `json:"description"`
-	Approvers   []string      `json:"approvers"`
-	Change      ClusterChange `json:"-"`
+	ID          string   `json:"id"`
+	Description string   `json:"description"`
+	Approvers   []string `json:"approvers"`
+	// RequiredApprovalCount is q, or f+1 for a suspension or its lift.
+	RequiredApprovalCount int           `json:"required_approval_count"`
+	Change                ClusterChange `json:"-"`
 }
 
 // GetID returns the ID of the change's proposal.
-func (c ClusterChange) GetID() string { return membership.ComputeProposalID(c.encoded) }
+func (c ClusterChange) GetID() string {
+	if c.suspendedCompany != "" {
+		return membership.ComputeProposalID(append([]byte{0}, c.String()...)) // No encoded change starts with a zero.
+	}
+	return membership.ComputeProposalID(c.encoded)
+}
 
 func (s *Session) readMembership(ctx context.Context) (connpool.ReadResult, error) {
 	return s.read(ctx, "membership", &wire.Query{Kind: &wire.Query_Membership{Membership: &wire.MembershipQuery{}}})
@@ -69,14 +76,14 @@ func (s *Session) GetGovernance(ctx context.Context) (Governance, error) {
 		})
 	}
 	for _, approval := range state.GetApprovals() {
+		change, requiredCount := ClusterChange{encoded: approval.Change}, members.GetQuorumSize()
 		if len(approval.Change) == 0 {
-			continue
+			change, requiredCount = ClusterChange{suspendedCompany: members.Members[approval.Member].Name, isLift: approval.IsLift}, members.GetFaultCount()+1
 		}
-		change := ClusterChange{encoded: approval.Change}
 		index := findProposal(governance.Proposals, change.GetID())
 		if index < 0 {
 			index = len(governance.Proposals)
-			governance.Proposals = append(governance.Proposals, Proposal{ID: change.GetID(), Description: change.String(), Change: change})
+			governance.Proposals = append(governance.Proposals, Proposal{ID: change.GetID(), Description: change.String(), RequiredApprovalCount: requiredCount, Change: change})
 		}
 		governance.Proposals[index].Approvers = append(governance.Proposals[index].Approvers, members.Members[approval.Approver].Name)
 	}
@@ -104,6 +111,9 @@ func (s *Session) GetProposal(ctx context.Context, id string) (Proposal, error) 
 // has yet. It needs an operator. The approval counts until the next decision, while the operator's
 // certificate stays valid.
 func (s *Session) ApproveChange(ctx context.Context, change ClusterChange) (Approval, error) {
+	if change.suspendedCompany != "" {
+		return s.sendSuspend(ctx, change.suspendedCompany, change.isLift)
+	}
 	answer, err := s.readMembership(ctx)
 	if err != nil {
 		return Approval{}, err
@@ -154,10 +164,17 @@ func (s *Session) checkChange(ctx context.Context, members *membership.MemberLis
 
 // WithdrawApproval removes the approval of the session's company, or returns ErrNotFound.
 func (s *Session) WithdrawApproval(ctx context.Context, change ClusterChange) (WriteResult, error) {
-	if len(change.encoded) == 0 {
+	withdrawn := &wire.PendingApproval{Change: change.encoded, IsLift: change.isLift}
+	if change.suspendedCompany != "" {
+		member, err := s.client.trust.findMember(change.suspendedCompany)
+		if err != nil {
+			return WriteResult{}, err
+		}
+		withdrawn.Member = uint32(member)
+	} else if len(change.encoded) == 0 {
 		return WriteResult{}, fmt.Errorf("%w: the change is empty", ErrInvalid)
 	}
-	command := &wire.MembershipCommand{Kind: &wire.MembershipCommand_Withdraw{Withdraw: &wire.PendingApproval{Change: change.encoded}}}
+	command := &wire.MembershipCommand{Kind: &wire.MembershipCommand_Withdraw{Withdraw: withdrawn}}
 	approval, err := s.sendCommand(ctx, fmt.Sprintf("approval of proposal %s by %s", change.GetID(), s.company), command)
 	return approval.WriteResult, err
 }

@@ -21,7 +21,7 @@ or "heptad proposal approve" with the ID that it prints.`
 )
 
 func newProposalCommand() *cobra.Command {
-	return newGroupCommand("proposal", "List, approve and withdraw changes that need q companies",
+	return newGroupCommand("proposal", "List, approve and withdraw changes that need several companies",
 		newListProposalsCommand(), newApproveCommand(), newWithdrawCommand(), newSetQuotaCommand(), newProtocolCommand())
 }
 
@@ -78,7 +78,7 @@ func newListProposalsCommand() *cobra.Command {
 		lines := []string{fmt.Sprintf("Pending proposals: %d", len(governance.Proposals))}
 		for _, proposal := range governance.Proposals {
 			lines = append(lines, fmt.Sprintf("%s  %s\n  %d of %d approvals: %s",
-				proposal.ID, proposal.Description, len(proposal.Approvers), governance.QuorumSize, strings.Join(proposal.Approvers, ", ")))
+				proposal.ID, proposal.Description, len(proposal.Approvers), proposal.RequiredApprovalCount, strings.Join(proposal.Approvers, ", ")))
 		}
 		return call.printResult(governance.Proposals, "%s", strings.Join(lines, "\n"))
 	})

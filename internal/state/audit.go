@@ -199,7 +199,10 @@ func (e *executor) auditCommand(encoded []byte, result *wire.Result) {
 	case *wire.MembershipCommand_Approve:
 		describeProposal(entry, kind.Approve.Change)
 	case *wire.MembershipCommand_Withdraw:
-		describeProposal(entry, kind.Withdraw.GetChange())
+		if describeProposal(entry, kind.Withdraw.GetChange()); len(kind.Withdraw.GetChange()) == 0 && !e.predatesRevision2 {
+			entry.Target = e.getCompanyName(int(kind.Withdraw.GetMember()))
+			entry.Detail += fmt.Sprintf(" change=suspend is_lift=%t", kind.Withdraw.GetIsLift())
+		}
 	case *wire.MembershipCommand_RequestRotation, *wire.MembershipCommand_RequestCheckpoint:
 		entry.Target = e.getCompanyName(e.signer.Member)
 	}

@@ -201,7 +201,8 @@ func (e *executor) executeSuspend(record *wire.MembershipRecord, suspend *wire.S
 	case suspend.DecisionCounter != record.DecisionCounter:
 		return wire.Code_CODE_CONFLICT
 	case status.IsSuspendedByApproval == !suspend.IsLift:
-		result.IsUnchanged = true
+		// The company takes back its approval of the opposite.
+		result.IsUnchanged = e.predatesRevision2 || e.executeWithdraw(record, &wire.PendingApproval{Member: suspend.Member, IsLift: !suspend.IsLift}) != wire.Code_CODE_OK
 		return wire.Code_CODE_OK
 	default:
 		approvalCount := len(e.addApproval(record, &wire.PendingApproval{Member: suspend.Member, IsLift: suspend.IsLift}, nil))
