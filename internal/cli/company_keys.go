@@ -60,7 +60,8 @@ func newCreateRootCommand() *cobra.Command {
 		Short: "Generate a root that replaces a lost or stolen one",
 		Long: `Generate a new root and recovery key, and all credentials under them, in a separate directory. Once q
 companies have run "heptad member replace-root" on its company.json, copy its files over your company's,
-run "heptad member list", restart the issuer and the replica, and run "heptad company rewrap".`,
+run "heptad member list", restart the issuer and the replica, and run "heptad company rewrap". The new
+recovery key has a name of its own. Keep the earlier ones, which open the existing data keys and backups.`,
 		Example: "  heptad company create-root --dir org3 --output org3-new",
 		Args:    cobra.NoArgs,
 	}

@@ -163,7 +163,8 @@ func openCompany(directory, rootPath string, now time.Time) (*companyBuilder, *w
 	if !bytes.Equal(root.Certificate.Raw, description.Member.RootCertificate) {
 		return nil, nil, fmt.Errorf("%w: %s is not the root of %s", ErrInvalidOptions, rootPath, description.Member.Name)
 	}
-	return &companyBuilder{directory: directory, now: now, root: root}, description, nil
+	builder := &companyBuilder{directory: directory, now: now, root: root}
+	return builder, description, os.MkdirAll(builder.getPath(keyDirectory), config.PrivateDirectoryMode) // All keys may be lost.
 }
 
 // createCredentials signs with the root, so that the operator can still act after revoking the

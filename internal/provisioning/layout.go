@@ -12,6 +12,9 @@ const (
 	ClientConfigFile  = "client.toml"
 	ReplicaConfigFile = "replica.toml"
 	IssuerConfigFile  = "issuer.toml"
+	// For a restore, the operator copies the trust files that the servers keep current to these names.
+	ReplicaTrustCopyFile = "replica-trust.toml"
+	IssuerTrustCopyFile  = "issuer-trust.toml"
 
 	ReplicaDataDirectory = "replica"
 	IssuerDataDirectory  = "issuer"
@@ -26,7 +29,10 @@ const (
 	// No process reads OfflineDirectory. Its owner moves it to offline storage.
 	OfflineDirectory = "offline"
 	RootFile         = OfflineDirectory + "/root.pem"
-	RecoveryKeyFile  = OfflineDirectory + "/recovery-wrapping-key.pem"
+	RecoveryKeyFile  = recoveryKeyPrefix + ".pem"
+	// RecoveryKeyPattern also matches the recovery keys of later roots.
+	RecoveryKeyPattern = recoveryKeyPrefix + "*.pem"
+	recoveryKeyPrefix  = OfflineDirectory + "/recovery-wrapping-key"
 )
 
 // stagedSigningKeyFiles hold the genesis signing keys until JoinCluster moves them to the replica.

@@ -40,7 +40,9 @@ func CreateRoot(directory, outputDirectory string, now time.Time) error {
 	if keys.IssuerWrappingKey, err = builder.certifyWrappingKey(pki.RoleIssuer, keys.IssuerWrappingKey.GetPublicKey()); err != nil {
 		return err
 	}
-	if keys.RecoveryWrappingKey, err = builder.createWrappingKey(pki.RoleRecovery, RecoveryKeyFile); err != nil {
+	// Only the previous recovery key opens the existing data keys and backups, so no copy of this one may replace it.
+	recoveryKeyFile := fmt.Sprintf("%s-%.16s.pem", recoveryKeyPrefix, pki.ComputeFingerprint(builder.root.Certificate).String())
+	if keys.RecoveryWrappingKey, err = builder.createWrappingKey(pki.RoleRecovery, recoveryKeyFile); err != nil {
 		return err
 	}
 	return errors.Join(config.SaveKeyPair(builder.getPath(RootFile), builder.root.GetKeyPair()), config.SaveDescription(builder.getPath(DescriptionFile), description))

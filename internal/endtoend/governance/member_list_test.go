@@ -2,6 +2,7 @@ package governance_test
 
 import (
 	"context"
+	"io/fs"
 	"net"
 	"net/http"
 	"os"
@@ -145,8 +146,11 @@ func (c *cluster) replaceRoot(member int) {
 	c.RequireCommand(member, "company", "create-root", "--dir", company.Directory, "--output", outputDirectory)
 	c.decide("member", "replace-root", filepath.Join(outputDirectory, provisioning.DescriptionFile))
 	requireDenied(t, previousOperator, key)
+	recoveryKeyFiles, err := fs.Glob(os.DirFS(outputDirectory), provisioning.RecoveryKeyPattern)
+	require.NoError(t, err)
+	require.Len(t, recoveryKeyFiles, 1)
 	for _, name := range []string{
-		provisioning.DescriptionFile, provisioning.RootFile, provisioning.RecoveryKeyFile, provisioning.OperatorFile,
+		provisioning.DescriptionFile, provisioning.RootFile, recoveryKeyFiles[0], provisioning.OperatorFile,
 		provisioning.IssuerAuthorityFile, provisioning.EnrollmentFile, provisioning.EnrollmentCertificateFile,
 	} {
 		copyFile(t, filepath.Join(outputDirectory, name), c.getPath(member, name))
@@ -155,7 +159,7 @@ func (c *cluster) replaceRoot(member int) {
 	c.restartCompany(member)
 	c.waitUntilVoting(member)
 	c.RequireCommand(member, "company", "rewrap")
-	c.RequireCommand(member, "company", "rewrap", "--recovery-key", c.getPath(member, provisioning.RecoveryKeyFile))
+	c.RequireCommand(member, "company", "rewrap", "--recovery-key", c.getPath(member, recoveryKeyFiles[0]))
 	endtoend.RequireValue(t, c.OpenSession(member), key, []byte("value"))
 	endtoend.PutValue(t, c.OpenSession(member), key, []byte("next value"))
 }

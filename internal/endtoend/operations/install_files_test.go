@@ -1,0 +1,58 @@
+package operations_test
+
+import (
+	"crypto/rand"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/envelope"
+	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/provisioning"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// installIssuerFiles runs install-files on a company directory that has only trust and wrappingKey.
+func installIssuerFiles(t *testing.T, outputDirectory string, trust *config.Trust, wrappingKey []byte) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "keys"), 0o700))
+	for _, name := range []string{provisioning.IssuerConfigFile, provisioning.GenesisFile, provisioning.IssuerAuthorityFile, provisioning.EnrollmentCertificateFile} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, provisioning.IssuerWrappingKeyFile), wrappingKey, 0o600))
+	require.NoError(t, config.SaveTrust(filepath.Join(directory, provisioning.TrustFile), trust))
+	output, err := exec.CommandContext(t.Context(), filepath.Join(repositoryRoot, "deploy/install-files"), "issuer", directory, outputDirectory).CombinedOutput()
+	require.NoError(t, err, string(output))
+}
+
+func TestInstallFilesKeepsLaterMemberListAndEarlierWrappingKey(t *testing.T) {
+	first, err := config.LoadTrust(filepath.Join(repositoryRoot, "internal/backup/testdata/format-1/trust.toml"))
+	require.NoError(t, err)
+	members, err := membership.DecodeMemberList(wire.Encode(&wire.MemberList{
+		FormatVersion: wire.FormatVersion, Members: first.Members.Members, Version: 1, EarlierDigests: [][]byte{first.Members.Digest[:]},
+	}))
+	require.NoError(t, err)
+	later, restored := &config.Trust{ClusterID: first.ClusterID, Members: members}, &config.Trust{ClusterID: wire.Digest{1}, Members: first.Members}
+	var keys [2][]byte
+	for index := range keys {
+		key, err := envelope.NewPrivateWrappingKey(rand.Reader)
+		require.NoError(t, err)
+		keys[index] = key.Encode()
+	}
+	outputDirectory := t.TempDir()
+	installIssuerFiles(t, outputDirectory, first, keys[0])
+	for _, step := range []struct{ installed, expected *config.Trust }{{later, later}, {first, later}, {restored, restored}} {
+		installIssuerFiles(t, outputDirectory, step.installed, keys[1])
+		actual, err := config.LoadTrust(filepath.Join(outputDirectory, provisioning.TrustFile))
+		require.NoError(t, err)
+		require.Equal(t, step.expected.ClusterID, actual.ClusterID)
+		require.Equal(t, step.expected.Members.Digest, actual.Members.Digest)
+		actualKeys, err := os.ReadFile(filepath.Join(outputDirectory, provisioning.IssuerWrappingKeyFile))
+		require.NoError(t, err)
+		require.Equal(t, string(keys[1])+string(keys[0]), string(actualKeys))
+	}
+}

@@ -1,0 +1,38 @@
+package provisioning
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/config"
+)
+
+func TestRecoveryKeysOfAllRootsHaveDistinctNames(t *testing.T) {
+	directories := []string{t.TempDir(), filepath.Join(t.TempDir(), "second"), filepath.Join(t.TempDir(), "third")}
+	require.NoError(t, CreateCompany(directories[0], newOptions("org1"), time.Now()))
+	var allNames []string
+	for index, directory := range directories {
+		if index > 0 {
+			require.NoError(t, CreateRoot(directories[index-1], directory, time.Now()))
+		}
+		names, err := fs.Glob(os.DirFS(directory), RecoveryKeyPattern)
+		require.NoError(t, err)
+		require.Len(t, names, 1)
+		require.NotContains(t, allNames, names[0])
+		allNames = append(allNames, names[0])
+	}
+}
+
+func TestReissueNeedsNoKeyDirectory(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, CreateCompany(directory, newOptions("org1"), time.Now()))
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, keyDirectory)))
+	require.NoError(t, ReissueCredentials(directory, filepath.Join(directory, RootFile), time.Now()))
+	_, err := config.LoadAuthority(filepath.Join(directory, IssuerAuthorityFile))
+	require.NoError(t, err)
+}
