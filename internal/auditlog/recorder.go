@@ -17,7 +17,13 @@ import (
 const (
 	defaultLogBytes = 1 << 30
 	encodeInterval  = 250 * time.Millisecond
+
+	changeLogName = "changes"
+	readLogName   = "reads"
 )
+
+// IsLogName reports whether an entry of Options.Directory is one of the two logs.
+func IsLogName(name string) bool { return name == changeLogName || name == readLogName }
 
 // Options configures a Recorder.
 type Options struct {
@@ -55,8 +61,8 @@ func NewRecorder(options Options) *Recorder {
 	recorder := &Recorder{
 		startTime:            time.Now(),
 		getCompanies:         options.GetCompanies,
-		changeLog:            newWriter(options, "changes", cmp.Or(options.ChangeLogBytes, defaultLogBytes)),
-		readLog:              newWriter(options, "reads", cmp.Or(options.ReadLogBytes, defaultLogBytes)),
+		changeLog:            newWriter(options, changeLogName, cmp.Or(options.ChangeLogBytes, defaultLogBytes)),
+		readLog:              newWriter(options, readLogName, cmp.Or(options.ReadLogBytes, defaultLogBytes)),
 		hasHalfFullReadShard: make(chan struct{}, 1),
 		runs:                 map[string]*openRun{},
 	}

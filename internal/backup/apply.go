@@ -1,19 +1,20 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rivenmoor/heptad/internal/auditlog"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/datadir"
 	"github.com/rivenmoor/heptad/internal/kvstore"
@@ -23,29 +24,40 @@ import (
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 
-// Apply moves the company's stopped replica and issuer to the restored cluster of genesis. Without
-// sourcePath, which only a company that has not approved may omit, the replica gets an empty disk.
+// archivePrefix and a time name the data of the previous cluster.
+const archivePrefix = "before-restore-"
+
+// ApplyOptions says how a company applies a restore.
+type ApplyOptions struct {
+	// SourcePath may be empty unless the company holds the keys of an approval. The replica then gets an empty disk.
+	SourcePath string
+	// IsDryRun builds the replica's data and discards it.
+	IsDryRun bool
+}
+
+// Apply moves the company's stopped replica and issuer to the restored cluster of genesis.
 // The previous data is renamed, never deleted. An interrupted call can be repeated.
-func (c *Company) Apply(ctx context.Context, genesis *membership.Genesis, sourcePath string, now time.Time, progress Progress) error {
-	// Once the genesis file is replaced the replica may have voted, and must never get its keys again (C5).
-	if c.genesis.ClusterID != genesis.ClusterID {
-		if err := c.replaceData(ctx, genesis, sourcePath, now, progress); err != nil {
-			return err
-		}
-	}
-	for _, name := range provisioning.RestoreSigningKeyFiles {
-		if err := os.Remove(filepath.Join(c.directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
+func (c *Company) Apply(ctx context.Context, genesis *membership.Genesis, options ApplyOptions, now time.Time, progress Progress) error {
 	issuer, err := config.LoadIssuer(filepath.Join(c.directory, provisioning.IssuerConfigFile))
 	if err != nil {
+		return err
+	}
+	// Once the genesis file is replaced the replica may have voted, and must never get its keys again (C5).
+	if c.genesis.ClusterID != genesis.ClusterID {
+		if err := c.replaceData(ctx, genesis, issuer, options, now, progress); err != nil {
+			return err
+		}
+	}
+	if options.IsDryRun {
+		return nil
+	}
+	if err := provisioning.RemoveRestoreFiles(c.directory); err != nil {
 		return err
 	}
 	if err := config.WriteFile(issuer.GenesisFile, genesis.Encoded, config.PublicFileMode); err != nil {
 		return err
 	}
-	for _, path := range []string{cmp.Or(issuer.TrustFile, c.getTrustPath()), c.getTrustPath()} {
+	for _, path := range []string{cmp.Or(issuer.TrustFile, c.getTrustPath()), filepath.Join(c.directory, provisioning.TrustFile), c.getTrustPath()} {
 		if stored, err := config.LoadTrust(path); err == nil && stored.ClusterID == genesis.ClusterID {
 			continue
 		}
@@ -56,31 +68,31 @@ func (c *Company) Apply(ctx context.Context, genesis *membership.Genesis, source
 	return nil
 }
 
-func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, sourcePath string, now time.Time, progress Progress) (err error) {
+func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, issuer *config.Issuer, options ApplyOptions, now time.Time, progress Progress) (err error) {
+	dataPath, plan := c.replica.DataDirectory, genesis.Restore.Plan
+	if err := errors.Join(datadir.CheckUnlocked(vfs.Default, dataPath), datadir.CheckUnlocked(vfs.Default, issuer.DataDirectory)); err != nil {
+		return fmt.Errorf("stop the replica and the issuer first: %w", err)
+	}
+	if plan.Members.Version > c.trust.Members.Version {
+		// The disk may confirm the plan's list. Otherwise checkPlan says what to do.
+		_ = c.useOwnDisk(false, func(*diskState) error { return nil })
+	}
 	var source *File
-	if sourcePath != "" {
-		if source, err = c.OpenSource(sourcePath); err != nil {
+	if options.SourcePath != "" {
+		if source, err = c.OpenSource(options.SourcePath); err != nil {
 			return err
 		}
 		defer source.Close()
 	}
-	if err := c.checkPlan(genesis.Restore.Plan, source); err != nil {
+	if err := c.checkPlan(plan, source); err != nil {
 		return err
 	}
-	keys, err := c.loadApprovedKeys(genesis.Restore)
+	keys, err := c.loadApprovedKeys(genesis.Restore, source != nil)
 	if err != nil {
 		return err
 	}
-	if len(keys) > 0 && source == nil {
-		return fmt.Errorf("%w: an approver must pass --source, because the cluster starts from the approvers' disks", membership.ErrInvalidRestore)
-	}
-	issuer, err := config.LoadIssuer(filepath.Join(c.directory, provisioning.IssuerConfigFile))
-	if err != nil {
-		return err
-	}
-	dataPath := c.replica.DataDirectory
-	if err := errors.Join(datadir.CheckUnlocked(vfs.Default, dataPath), datadir.CheckUnlocked(vfs.Default, issuer.DataDirectory)); err != nil {
-		return fmt.Errorf("stop the replica and the issuer first: %w", err)
+	if options.IsDryRun && checkAbsent(dataPath) == nil {
+		defer func() { err = errors.Join(err, os.RemoveAll(dataPath)) }()
 	}
 	stagingPath := filepath.Join(dataPath, "restore-staging")
 	if err := os.RemoveAll(stagingPath); err != nil {
@@ -96,29 +108,32 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 		if source == nil {
 			return nil
 		}
-		return source.restoreInto(ctx, store, genesis, progress)
+		if err := source.copyInto(ctx, store, c.genesis, progress); err != nil {
+			return err
+		}
+		return state.ApplyRestore(store, genesis)
 	})
-	if err != nil {
+	if err != nil || options.IsDryRun {
 		return err
 	}
-	return c.switchCluster(genesis, issuer, stagingPath, ".before-restore-"+now.UTC().Format("20060102T150405.000Z"))
+	return c.switchCluster(genesis, issuer, stagingPath, archivePrefix+now.UTC().Format("20060102T150405.000Z"))
 }
 
 // switchCluster archives everything that belongs to the previous cluster: the replica's data, its audit
 // logs, and the issuer's WAL position and tokens. Its last step replaces the genesis file.
-func (c *Company) switchCluster(genesis *membership.Genesis, issuer *config.Issuer, stagingPath, suffix string) error {
-	dataPath := c.replica.DataDirectory
-	if err := errors.Join(config.WriteFile(c.replica.GenesisFile+suffix, c.genesis.Encoded, config.PublicFileMode), config.SaveTrust(c.getTrustPath()+suffix, c.trust)); err != nil {
+func (c *Company) switchCluster(genesis *membership.Genesis, issuer *config.Issuer, stagingPath, archiveName string) error {
+	dataPath, suffix := c.replica.DataDirectory, "."+archiveName
+	// A repetition can no longer read the member list from the disk.
+	err := errors.Join(config.UpdateTrust(c.getTrustPath(), c.trust), config.SaveTrust(c.getTrustPath()+suffix, c.trust),
+		config.WriteFile(c.replica.GenesisFile+suffix, c.genesis.Encoded, config.PublicFileMode))
+	if err != nil {
 		return err
 	}
-	for _, path := range []string{issuer.DataDirectory, c.replica.GetAuditDirectory()} {
-		err := os.Rename(path, path+suffix)
-		if err == nil {
-			err = errors.Join(os.Mkdir(path, config.PrivateDirectoryMode), config.SyncDirectory(filepath.Dir(path)))
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	if err := archiveEntries(issuer.DataDirectory, archiveName, func(name string) bool { return name != "lost+found" }); err != nil {
+		return err
+	}
+	if err := archiveEntries(c.replica.GetAuditDirectory(), archiveName, auditlog.IsLogName); err != nil {
+		return err
 	}
 	if err := datadir.ReplaceDirectory(vfs.Default, dataPath, stagingPath, filepath.Join(dataPath, "current"+suffix)); err != nil {
 		return err
@@ -126,32 +141,73 @@ func (c *Company) switchCluster(genesis *membership.Genesis, issuer *config.Issu
 	return config.WriteFile(c.replica.GenesisFile, genesis.Encoded, config.PublicFileMode)
 }
 
-// loadApprovedKeys returns the private keys of the company's approval, or none if it has not approved.
-// It fails if restore leaves out that approval, and with it the revocations that the company knows.
-func (c *Company) loadApprovedKeys(restore *membership.Restore) (keys []datadir.SigningKey, err error) {
-	member := restore.Plan.Members.FindMember(c.replica.Company)
-	if member < 0 {
-		return nil, fmt.Errorf("%w: %s is not in the plan's member list", membership.ErrInvalidRestore, c.replica.Company)
+// archiveEntries moves the selected entries of a directory into its subdirectory archiveName. The
+// directory itself may be a mount point or a symbolic link, so it stays.
+func archiveEntries(path, archiveName string, isSelected func(name string) bool) error {
+	entries, err := os.ReadDir(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	publicKeys := [2][]byte{restore.Keys[member].GetActiveKey(), restore.Keys[member].GetStandbyKey()}
-	for index, name := range provisioning.RestoreSigningKeyFiles {
-		path := filepath.Join(c.directory, name)
-		pair, err := config.LoadKeyPair(path)
-		if errors.Is(err, fs.ErrNotExist) && publicKeys[index] == nil {
-			continue
-		} else if err != nil {
-			return nil, fmt.Errorf("load a signing key of the approval of %s: %w", c.replica.Company, err)
-		}
-		privateKey, isEd25519 := pair.PrivateKey.(ed25519.PrivateKey)
-		if !isEd25519 || !bytes.Equal(privateKey[ed25519.SeedSize:], publicKeys[index]) {
-			return nil, fmt.Errorf("%w: the approvals do not include the latest one of %s, whose key is in %s", membership.ErrInvalidRestore, c.replica.Company, path)
-		}
-		keys = append(keys, datadir.SigningKey{PrivateKey: privateKey, Chain: pair.Chain})
+	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
+		return strings.HasPrefix(entry.Name(), archivePrefix) || !isSelected(entry.Name())
+	})
+	if len(entries) == 0 {
+		return nil
 	}
-	return keys, nil
+	archivePath := filepath.Join(path, archiveName)
+	if err := os.Mkdir(archivePath, config.PrivateDirectoryMode); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if err := os.Rename(filepath.Join(path, entry.Name()), filepath.Join(archivePath, entry.Name())); err != nil {
+			return err
+		}
+	}
+	return errors.Join(config.SyncDirectory(archivePath), config.SyncDirectory(path))
 }
 
-func (f *File) restoreInto(ctx context.Context, store mvcc.Store, genesis *membership.Genesis, progress Progress) error {
+// loadApprovedKeys returns the private keys of the company's approval, or none if its replica is to install
+// keys later. It fails if restore leaves out the company's latest approval, and with it what the company knows.
+func (c *Company) loadApprovedKeys(restore *membership.Restore, hasSource bool) (keys []datadir.SigningKey, err error) {
+	company := c.replica.Company
+	member := restore.Plan.Members.FindMember(company)
+	if member < 0 {
+		return nil, fmt.Errorf("%w: %s is not in the plan's member list", membership.ErrInvalidRestore, company)
+	}
+	latestPath := provisioning.BuildRestoreApprovalPath(c.directory, restore.Plan)
+	if encoded, err := config.ReadBoundedFile(latestPath, membership.MaxApprovalBytes); err == nil {
+		if _, latest, err := restore.Plan.VerifyApproval(encoded); err != nil || !latest.EqualVT(restore.Approvals[member]) {
+			return nil, fmt.Errorf("%w: the approvals do not include the latest one of %s, which is %s: delete that file to apply without it",
+				membership.ErrInvalidRestore, company, latestPath)
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if restore.Approvals[member] == nil {
+		return nil, nil
+	}
+	keys, err = provisioning.LoadRestoreSigningKeys(c.directory, restore.Keys[member])
+	switch isLost := errors.Is(err, fs.ErrNotExist); {
+	case isLost && !hasSource:
+		return nil, nil
+	case isLost:
+		return nil, fmt.Errorf("%w: %w: approve again before anyone applies, or, if %d other approvers start the cluster, apply without --source",
+			membership.ErrInvalidRestore, err, restore.Plan.Members.GetQuorumSize())
+	case err == nil && !hasSource:
+		return nil, fmt.Errorf("%w: an approver must pass --source, because the cluster starts from the approvers' disks", membership.ErrInvalidRestore)
+	}
+	return keys, err
+}
+
+// copyInto makes the file's state, after its locked blocks, the checkpoint of an empty store.
+func (f *File) copyInto(ctx context.Context, store mvcc.Store, genesis *membership.Genesis, progress Progress) error {
+	if err := f.copyChunks(ctx, store, progress); err != nil {
+		return err
+	}
+	return state.AdvanceCheckpoint(store, genesis, f.history.lockedBlocks)
+}
+
+func (f *File) copyChunks(ctx context.Context, store mvcc.Store, progress Progress) error {
 	database, err := mvcc.Open(store)
 	if err != nil {
 		return err
@@ -166,9 +222,8 @@ func (f *File) restoreInto(ctx context.Context, store mvcc.Store, genesis *membe
 		return err
 	}
 	snapshot, err := restore.Finish()
-	if err != nil {
-		return err
+	if err == nil {
+		snapshot.Release()
 	}
-	snapshot.Release()
-	return state.ApplyRestore(database, genesis)
+	return err
 }

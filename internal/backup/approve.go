@@ -1,15 +1,18 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/datadir"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/provisioning"
 	"github.com/rivenmoor/heptad/internal/state"
@@ -24,53 +27,12 @@ const (
 	minMicrosecondsPerVersion = 10
 )
 
-// OpenSource opens a backup or an export of the company's cluster.
-func (c *Company) OpenSource(path string) (*File, error) {
-	source, err := Open(path, c.trust)
-	if err == nil && !c.trust.Members.Includes(source.summary.Members) {
-		err = fmt.Errorf("%w: %s has member list version %d, which %s does not include: obtain a current trust file",
-			membership.ErrInvalidRestore, path, source.summary.Members.Version, c.getTrustPath())
-		return nil, errors.Join(err, source.Close())
-	}
-	return source, err
-}
-
-// BuildPlan returns the plan to restore source under the latest member list that the company knows.
-func (c *Company) BuildPlan(source *File, now time.Time) (*membership.RestorePlan, error) {
-	originID := c.genesis.GetOriginID()
-	return membership.DecodeRestorePlan(wire.Encode(&wire.RestorePlan{
-		FormatVersion: wire.FormatVersion, PreviousClusterId: c.genesis.ClusterID[:], OriginClusterId: originID[:],
-		MemberList: c.trust.Members.Encoded, Parameters: c.genesis.Message.Parameters,
-		Sequence: source.Sequence, StateDigest: source.manifest.Digest[:], TimeNs: now.UnixNano(),
-	}))
-}
-
-// checkPlan requires that the company would have built the same plan, so a plan can neither bring
-// back a member that this company knows to be removed, nor name a list of its own.
-func (c *Company) checkPlan(plan *membership.RestorePlan, source *File) error {
-	switch {
-	case plan.PreviousID != c.genesis.ClusterID:
-		return fmt.Errorf("%w: the plan is for cluster %s, expected %s", membership.ErrInvalidRestore, plan.PreviousID, c.genesis.ClusterID)
-	case plan.Members.Digest != c.trust.Members.Digest:
-		return fmt.Errorf("%w: the plan has member list version %d with digest %s, but %s has version %d with digest %s",
-			membership.ErrInvalidRestore, plan.Members.Version, plan.Members.Digest, c.getTrustPath(), c.trust.Members.Version, c.trust.Members.Digest)
-	case source == nil:
-		return nil
-	}
-	expected, err := c.BuildPlan(source, time.Unix(0, plan.TimeNs))
-	if err == nil && !bytes.Equal(expected.Encoded, plan.Encoded) {
-		return fmt.Errorf("%w: the plan, for sequence=%d state_digest=%x, does not match the source, with sequence=%d state_digest=%s, or the cluster's parameters",
-			membership.ErrInvalidRestore, plan.Sequence, plan.StateDigest, source.Sequence, source.StateDigest)
-	}
-	return err
-}
-
-// ApprovalOptions says how a company approves, and where it knows revocations from.
+// ApprovalOptions says how a company approves, and where it knows withdrawals of trust from.
 type ApprovalOptions struct {
-	RootPath string
+	RootPath, SourcePath, OutputPath string
 	// AcceptedDigest must be the state digest of a source that has no certificate.
 	AcceptedDigest string
-	// SkipsOwnDisk leaves out the revocations in the replica's data directory.
+	// SkipsOwnDisk leaves out the replica's data directory.
 	SkipsOwnDisk bool
 	// KnownPaths are further backups or exports.
 	KnownPaths []string
@@ -78,39 +40,71 @@ type ApprovalOptions struct {
 	Revocations []*wire.KnownRevocation
 }
 
-// Approval is a company's signed approval.
+// Approval describes a company's signed approval.
 type Approval struct {
-	Company string
-	Encoded []byte
-	// Revocations are those that the source lacks.
-	Revocations []*wire.KnownRevocation
+	Body   *wire.RestoreApprovalBody
+	Source Info
 	// LatestSequence is the highest that the company's disk and files hold.
 	LatestSequence uint64
 }
 
-// Approve verifies source against plan and signs the plan with the company's root.
-func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, source *File, options ApprovalOptions, now time.Time, progress Progress) (*Approval, error) {
-	if err := c.checkPlan(plan, source); err != nil {
-		return nil, err
-	}
+// Approve verifies the source against plan, signs the plan with the company's root, and writes the approval.
+func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, options ApprovalOptions, now time.Time, progress Progress) (*Approval, error) {
 	if err := checkPlanTime(time.Unix(0, plan.TimeNs), now, c.genesis); err != nil {
 		return nil, err
 	}
-	if len(source.Signers) == 0 && options.AcceptedDigest != source.StateDigest {
-		return nil, fmt.Errorf("%w: no quorum certifies the source; confirm it with the other survivors, then pass --accept-uncertified %s", membership.ErrInvalidRestore, source.StateDigest)
+	if !plan.KeepsWithdrawals() {
+		return nil, fmt.Errorf("%w: an earlier release wrote the plan, which would lose withdrawals of trust: write a new plan", membership.ErrInvalidRestore)
 	}
-	approval, err := c.collectRevocations(source, options)
+	if err := checkReplaceable(options.OutputPath, "an approval of "+c.replica.Company, c.isOwnApproval); err != nil {
+		return nil, err
+	}
+	approval := &Approval{Body: &wire.RestoreApprovalBody{}}
+	err := c.useOwnDisk(options.SkipsOwnDisk, func(disk *diskState) error {
+		source, err := c.OpenSource(options.SourcePath)
+		if err != nil {
+			return err
+		}
+		defer source.Close()
+		if err := errors.Join(c.checkPlan(plan, source), disk.checkLockedBlocks(source)); err != nil {
+			return err
+		}
+		if len(source.Signers) == 0 && options.AcceptedDigest != source.StateDigest {
+			return fmt.Errorf("%w: no quorum certifies the source; confirm it with the other survivors, then pass --accept-uncertified %s", membership.ErrInvalidRestore, source.StateDigest)
+		}
+		if err := source.VerifyChunks(ctx, progress); err != nil {
+			return err
+		}
+		approval.Source = source.Info
+		return c.useLockedState(ctx, source, func(reader mvcc.Reader) error { return c.collectWithdrawals(ctx, approval, reader, disk, options) })
+	})
 	if err != nil {
 		return nil, err
 	}
-	if err := source.VerifyChunks(ctx, progress); err != nil {
+	encoded, err := provisioning.SignRestoreApproval(c.directory, options.RootPath, plan, approval.Body)
+	if err != nil {
 		return nil, err
 	}
-	if approval.Encoded, err = provisioning.SignRestoreApproval(c.directory, options.RootPath, plan, approval.Revocations); err != nil {
+	if err := config.WriteFile(options.OutputPath, encoded, config.PublicFileMode); err != nil {
 		return nil, err
 	}
-	_, _, err = plan.VerifyApproval(approval.Encoded)
-	return approval, err
+	return approval, config.WriteFile(provisioning.BuildRestoreApprovalPath(c.directory, plan), encoded, config.PublicFileMode)
+}
+
+func (c *Company) isOwnApproval(content []byte) bool {
+	approval, body := &wire.RestoreApproval{}, &wire.RestoreApprovalBody{}
+	return wire.DecodeVersioned(content, approval) == nil && wire.DecodeBounded(approval.Body, body) == nil && body.Company == c.replica.Company
+}
+
+// checkReplaceable fails if path exists and is not an earlier output of the same kind, so that no command replaces a key or a backup.
+func checkReplaceable(path, expectedKind string, isExpectedKind func(content []byte) bool) error {
+	if checkAbsent(path) == nil {
+		return nil
+	}
+	if content, err := config.ReadBoundedFile(path, membership.MaxApprovalBytes); err != nil || !isExpectedKind(content) {
+		return fmt.Errorf("%w: %s, which is not %s", fs.ErrExist, path, expectedKind)
+	}
+	return nil
 }
 
 // checkPlanTime guards the floor of version numbers, which the plan's time sets. A restored cluster
@@ -129,42 +123,68 @@ func checkPlanTime(planTime, now time.Time, previous *membership.Genesis) error 
 	return nil
 }
 
-func (c *Company) collectRevocations(source *File, options ApprovalOptions) (*Approval, error) {
-	approval, isListed := &Approval{Company: c.replica.Company}, map[string]bool{}
-	addRevocations := func(revocations []*wire.KnownRevocation) {
-		for _, revocation := range revocations {
-			if name := FormatRevocation(revocation); !isListed[name] {
-				isListed[name], approval.Revocations = true, append(approval.Revocations, revocation)
-			}
+// collectWithdrawals adds to approval what source lacks. disk may be nil.
+func (c *Company) collectWithdrawals(ctx context.Context, approval *Approval, source mvcc.Reader, disk *diskState, options ApprovalOptions) error {
+	body := approval.Body
+	addState := func(known mvcc.Reader) error {
+		withdrawals, err := state.ListWithdrawals(source, known, c.trust.Members)
+		if err == nil {
+			proto.Merge(body, withdrawals)
 		}
-	}
-	addState := func(reader mvcc.Reader, sequence uint64) error {
-		revocations, err := state.ListRevocations(reader)
-		addRevocations(revocations)
-		approval.LatestSequence = max(approval.LatestSequence, sequence)
 		return err
 	}
-	if err := addState(source.getReader(), source.Sequence); err != nil {
-		return nil, err
-	}
-	approval.Revocations = nil
-	if !options.SkipsOwnDisk {
-		err := c.useDiskState(mvcc.Latest, func(snapshot *mvcc.Snapshot) error { return addState(snapshot, snapshot.Sequence) })
-		if err != nil && !errors.Is(err, datadir.ErrEmptyDirectory) {
-			return nil, fmt.Errorf("read the revocations in data_directory (stop the replica; --skip-own-disk skips a damaged one): %w", err)
+	if disk != nil {
+		if err := state.AdvanceCheckpoint(disk.store, c.genesis, disk.history.lockedBlocks); err != nil {
+			return err
 		}
+		if err := useCheckpoint(disk.store, func(snapshot *mvcc.Snapshot) error { return addState(snapshot) }); err != nil {
+			return err
+		}
+		approval.LatestSequence = disk.history.getLastSequence()
 	}
 	for _, path := range options.KnownPaths {
 		known, err := c.OpenSource(path)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if err := errors.Join(addState(known.getReader(), known.Sequence), known.Close()); err != nil {
-			return nil, err
+		if err := errors.Join(c.useLockedState(ctx, known, addState), known.Close()); err != nil {
+			return err
 		}
+		approval.LatestSequence = max(approval.LatestSequence, known.history.getLastSequence())
 	}
-	addRevocations(options.Revocations)
-	return approval, nil
+	body.Revocations = removeDuplicates(append(body.Revocations, options.Revocations...))
+	body.AccessWithdrawals, body.Suspensions, body.WrappingKeys = removeDuplicates(body.AccessWithdrawals), removeDuplicates(body.Suspensions), removeDuplicates(body.WrappingKeys)
+	return nil
+}
+
+func removeDuplicates[T interface{ MarshalVT() ([]byte, error) }](messages []T) []T {
+	isListed := map[string]bool{}
+	return slices.DeleteFunc(messages, func(message T) bool {
+		encoded := string(wire.Encode(message))
+		isDuplicate := isListed[encoded]
+		isListed[encoded] = true
+		return isDuplicate
+	})
+}
+
+// FormatWithdrawals describes each withdrawal of trust in an approval, except its revocations.
+func FormatWithdrawals(body *wire.RestoreApprovalBody) (descriptions []string) {
+	for _, withdrawal := range body.GetAccessWithdrawals() {
+		action := "grant removed"
+		if withdrawal.IsBlock {
+			action = "blocked"
+		} else if withdrawal.CanRead || withdrawal.CanWrite || withdrawal.CanPut {
+			action = fmt.Sprintf("grant limited to read=%t write=%t put=%t", withdrawal.CanRead, withdrawal.CanWrite, withdrawal.CanPut)
+		}
+		descriptions = append(descriptions, fmt.Sprintf("%s: %q in %q", action, withdrawal.Principal, withdrawal.Namespace))
+	}
+	for _, suspension := range body.GetSuspensions() {
+		descriptions = append(descriptions, fmt.Sprintf("suspended unless it approves: %q by_owner=%t", suspension.Company, suspension.IsByOwner))
+	}
+	for _, key := range body.GetWrappingKeys() {
+		descriptions = append(descriptions, fmt.Sprintf("wrapping key replaced: %q is_recovery=%t", key.Company, key.IsRecovery))
+	}
+	return descriptions
 }
 
 // FormatRevocation returns a SPIFFE ID, or COMPANY:FINGERPRINT.

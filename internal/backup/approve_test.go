@@ -37,7 +37,7 @@ func TestPlanForAnotherStateIsNotApproved(t *testing.T) {
 	source, err := f.OpenSource(f.backupPath)
 	require.NoError(t, err)
 	defer source.Close()
-	original, err := f.BuildPlan(source, source.Time)
+	original, err := membership.DecodeRestorePlan(wire.Encode(f.buildPlan(source, source.Time)))
 	require.NoError(t, err)
 	require.NoError(t, f.checkPlan(original, source))
 	for name, alter := range map[string]func(*wire.RestorePlan){

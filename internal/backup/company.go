@@ -16,6 +16,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/provisioning"
+	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -37,8 +38,31 @@ func LoadCompany(directory string) (company *Company, err error) {
 	if company.genesis, err = config.LoadGenesis(company.replica.GenesisFile); err != nil {
 		return nil, err
 	}
-	company.trust, err = config.LoadTrust(company.getTrustPath())
-	return company, err
+	if company.trust, err = config.LoadTrust(company.getTrustPath()); err != nil {
+		return nil, err
+	}
+	for _, name := range []string{provisioning.TrustFile, provisioning.ReplicaTrustCopyFile, provisioning.IssuerTrustCopyFile} {
+		path := filepath.Join(directory, name)
+		trust, err := config.LoadTrust(path)
+		if err == nil && trust.ClusterID == company.trust.ClusterID {
+			err = company.adoptMembers(trust.Members, path)
+		}
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return company, nil
+}
+
+// adoptMembers keeps the later of the known member list and the one at path.
+func (c *Company) adoptMembers(members *membership.MemberList, path string) error {
+	if members.Includes(c.trust.Members) {
+		c.trust.Members = members
+	} else if !c.trust.Members.Includes(members) {
+		return fmt.Errorf("%w: member list version %d in %s conflicts with version %d, which this company knows too",
+			membership.ErrInvalidRestore, members.Version, path, c.trust.Members.Version)
+	}
+	return nil
 }
 
 func (c *Company) getTrustPath() string {
@@ -49,20 +73,52 @@ func (c *Company) getTrustPath() string {
 }
 
 // Export writes the stopped replica's state to a new file without a certificate: its checkpoint plus
-// the decisions in its WAL up to sequence, which may be mvcc.Latest.
+// the decisions in its WAL up to sequence. With mvcc.Latest, the file also holds the locked blocks.
 func (c *Company) Export(ctx context.Context, path string, sequence uint64, progress Progress) (info Info, err error) {
 	if err := checkAbsent(path); err != nil {
 		return Info{}, err
 	}
-	err = c.useDiskState(sequence, func(snapshot *mvcc.Snapshot) (err error) {
-		info, err = writeFile(ctx, path, &wire.BackupHeader{Manifest: snapshot.ReadManifest()}, c.trust, snapshot.ReadChunk, progress)
-		return err
+	err = c.useDiskState(sequence, func(disk *diskState) error {
+		return useCheckpoint(disk.store, func(snapshot *mvcc.Snapshot) (err error) {
+			info, err = writeFile(ctx, path, &wire.BackupHeader{Manifest: snapshot.ReadManifest(), Tail: disk.Tail}, c.trust, snapshot.ReadChunk, progress)
+			return err
+		})
 	})
 	return info, err
 }
 
+// diskState is a replayed clone of the data directory. The checkpoint of store is its last decision.
+type diskState struct {
+	*node.DiskHistory
+	history history
+	store   mvcc.Store
+}
+
+// useOwnDisk adopts the member list on the company's disk. It passes nil if that is skipped or empty.
+func (c *Company) useOwnDisk(isSkipped bool, use func(*diskState) error) error {
+	if isSkipped {
+		return use(nil)
+	}
+	isRead := false
+	err := c.useDiskState(mvcc.Latest, func(disk *diskState) error {
+		if err := c.adoptMembers(disk.history.Members, c.replica.DataDirectory); err != nil {
+			return err
+		}
+		isRead = true
+		return use(disk)
+	})
+	switch {
+	case isRead:
+		return err
+	case errors.Is(err, datadir.ErrEmptyDirectory):
+		return use(nil)
+	default:
+		return fmt.Errorf("read data_directory (stop the replica; --skip-own-disk skips a damaged one): %w", err)
+	}
+}
+
 // useDiskState replays a clone of the data directory, so the original stays as it is.
-func (c *Company) useDiskState(sequence uint64, use func(*mvcc.Snapshot) error) (err error) {
+func (c *Company) useDiskState(sequence uint64, use func(*diskState) error) (err error) {
 	path := c.replica.DataDirectory
 	clonePath, err := os.MkdirTemp(path, "replay-")
 	if errors.Is(err, os.ErrNotExist) {
@@ -82,15 +138,53 @@ func (c *Company) useDiskState(sequence uint64, use func(*mvcc.Snapshot) error) 
 		if err := wal.Close(); err != nil {
 			return err
 		}
-		snapshot, err := node.ReplayDisk(c.genesis, store, records, sequence)
-		if err != nil {
+		disk := &diskState{store: store}
+		if disk.DiskHistory, err = node.ReplayDisk(c.genesis, store, records, sequence); err != nil {
 			return err
 		}
-		if snapshot == nil {
-			return fmt.Errorf("%w: %s", datadir.ErrEmptyDirectory, path)
+		err = useCheckpoint(store, func(snapshot *mvcc.Snapshot) error {
+			summary, err := state.ReadSummary(snapshot)
+			if err == nil {
+				disk.history, err = verifyHistory(summary, disk.Tail)
+			}
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
 		}
-		defer snapshot.Release()
-		return use(snapshot)
+		return use(disk)
+	})
+}
+
+func useCheckpoint(store mvcc.Store, use func(*mvcc.Snapshot) error) error {
+	database, err := mvcc.Open(store)
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	snapshot := database.OpenDurableSnapshot()
+	if snapshot == nil {
+		return datadir.ErrEmptyDirectory
+	}
+	defer snapshot.Release()
+	return use(snapshot)
+}
+
+// useLockedState passes the file's state after its locked blocks, for which it may need a temporary copy.
+func (c *Company) useLockedState(ctx context.Context, file *File, use func(mvcc.Reader) error) (err error) {
+	if file.history.findLastLockedWrite() == nil {
+		return use(file.getReader())
+	}
+	path, err := os.MkdirTemp(c.directory, "replay-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(path)) }()
+	return c.useStore(path, c.genesis, func(_ *datadir.Directory, store *kvstore.Store) error {
+		if err := file.copyInto(ctx, store, c.genesis, nil); err != nil {
+			return err
+		}
+		return useCheckpoint(store, func(snapshot *mvcc.Snapshot) error { return use(snapshot) })
 	})
 }
 

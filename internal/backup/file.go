@@ -50,6 +50,10 @@ type Info struct {
 	ByteCount   int64     `json:"byte_count"`
 	// Signers is empty for the export of one replica's disk.
 	Signers []string `json:"signers"`
+	// LockedSequence is the last of the locked blocks that an export holds after its state, or 0.
+	LockedSequence uint64 `json:"locked_sequence,omitempty"`
+	// LockView is the view of those blocks' lock.
+	LockView uint64 `json:"lock_view,omitempty"`
 }
 
 // File is an open backup whose header is verified. Each chunk is verified when it is read.
@@ -59,7 +63,7 @@ type File struct {
 	manifest *mvcc.Manifest
 	// offsets holds the start of each chunk, then the file's length.
 	offsets []int64
-	summary state.Summary
+	history history
 }
 
 // Open opens a backup of the trusted cluster, and verifies its certificate if it has one.
@@ -78,6 +82,9 @@ func Open(path string, trust *config.Trust) (*File, error) {
 // Close closes the file.
 func (f *File) Close() error { return f.file.Close() }
 
+// GetPath returns the path that Open was given.
+func (f *File) GetPath() string { return f.file.Name() }
+
 func (f *File) verifyHeader(trust *config.Trust) error {
 	status, err := f.file.Stat()
 	if err != nil {
@@ -93,7 +100,7 @@ func (f *File) verifyHeader(trust *config.Trust) error {
 	if status.Size() != f.ByteCount {
 		return fmt.Errorf("the file has %d bytes, expected %d", status.Size(), f.ByteCount)
 	}
-	return f.verifySummary(trust)
+	return f.verifySummary(header, trust)
 }
 
 func encodeHeader(header *wire.BackupHeader) []byte {
@@ -149,15 +156,23 @@ func (f *File) acceptHeader(header *wire.BackupHeader, headerBytes int, trust *c
 	return nil
 }
 
-func (f *File) verifySummary(trust *config.Trust) (err error) {
-	if f.summary, err = state.ReadSummary(f.getReader()); err != nil {
+func (f *File) verifySummary(header *wire.BackupHeader, trust *config.Trust) error {
+	summary, err := state.ReadSummary(f.getReader())
+	switch {
+	case err != nil:
 		return err
+	case summary.ClusterID != trust.ClusterID:
+		return fmt.Errorf("it belongs to cluster %s, expected %s", summary.ClusterID, trust.ClusterID)
+	case summary.Sequence != f.Sequence:
+		return fmt.Errorf("its state has sequence %d, but its manifest has %d", summary.Sequence, f.Sequence)
+	case header.Certificate != nil && header.Tail != nil:
+		return errors.New("it has both a checkpoint's certificate and locked blocks")
 	}
-	if f.summary.ClusterID != trust.ClusterID {
-		return fmt.Errorf("it belongs to cluster %s, expected %s", f.summary.ClusterID, trust.ClusterID)
+	f.history, err = verifyHistory(summary, header.Tail)
+	if f.Time = summary.Time.UTC(); len(f.history.lockedBlocks) > 0 {
+		f.LockedSequence, f.LockView = f.history.getLastSequence(), f.history.view
 	}
-	f.Time = f.summary.Time.UTC()
-	return nil
+	return err
 }
 
 func (f *File) getReader() mvcc.Reader { return f.manifest.NewReader(f.readChunk) }
@@ -203,6 +218,9 @@ func (f *File) VerifyChunks(ctx context.Context, progress Progress) error {
 // writeFile verifies what it writes. The file, of mode 0600, appears only when it is complete and durable.
 func writeFile(ctx context.Context, path string, header *wire.BackupHeader, trust *config.Trust, readChunk func(index int) ([]byte, error), progress Progress) (_ Info, err error) {
 	f, encodedHeader := &File{}, encodeHeader(header)
+	if header.SizeVT() > maxHeaderBytes {
+		return Info{}, fmt.Errorf("%w: the header has %d bytes, limit %d", ErrInvalidBackup, header.SizeVT(), maxHeaderBytes)
+	}
 	if err := f.acceptHeader(header, len(encodedHeader), trust); err != nil {
 		return Info{}, fmt.Errorf("%w: %w", ErrInvalidBackup, err)
 	}
@@ -227,7 +245,7 @@ func writeFile(ctx context.Context, path string, header *wire.BackupHeader, trus
 	if err != nil {
 		return Info{}, err
 	}
-	if err := errors.Join(f.verifySummary(trust), f.file.Sync(), checkAbsent(path)); err != nil {
+	if err := errors.Join(f.verifySummary(header, trust), f.file.Sync(), checkAbsent(path)); err != nil {
 		return Info{}, err
 	}
 	if err := os.Rename(f.file.Name(), path); err != nil {

@@ -113,7 +113,7 @@ func FuzzRestorePlanAndApproval(fuzz *testing.F) {
 	f := loadFixture(fuzz, wire.FormatVersion)
 	source, err := f.OpenSource(f.backupPath)
 	require.NoError(fuzz, err)
-	seed, err := f.BuildPlan(source, source.Time)
+	seed, err := membership.DecodeRestorePlan(wire.Encode(f.buildPlan(source, source.Time)))
 	require.NoError(fuzz, err)
 	require.NoError(fuzz, source.Close())
 	body := wire.Encode(&wire.RestoreApprovalBody{Company: "org1"})

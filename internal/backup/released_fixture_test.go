@@ -65,6 +65,7 @@ func TestReleasedWALReplaysToItsResultsAndDigest(t *testing.T) {
 		machine, err := state.Open(store, f.genesis)
 		require.NoError(t, err)
 		defer machine.GetDatabase().Close()
+		var pending []*mvcc.PendingCheckpoint
 		for _, record := range records {
 			if record.GetBlock() == nil {
 				continue
@@ -76,17 +77,23 @@ func TestReleasedWALReplaysToItsResultsAndDigest(t *testing.T) {
 			}
 			execution, err := machine.Execute(block)
 			require.NoError(t, err)
+			if execution.Checkpoint != nil {
+				pending = append(pending, execution.Checkpoint)
+			}
 			for _, encoded := range execution.Results {
 				result := &wire.Result{}
 				require.NoError(t, result.UnmarshalVT(encoded))
 				actual = append(actual, fmt.Sprintf("%d %s %x", block.Sequence, result.Code, encoded))
 			}
 		}
+		require.NoError(t, machine.PersistHead(pending))
+		snapshot := machine.GetDatabase().OpenDurableSnapshot()
+		defer snapshot.Release()
+		require.Equal(t, f.expected.Disk.StateDigest, snapshot.Digest.String())
 		return wal.Close()
 	}))
 	require.Equal(t, f.expected.Results, actual)
-	require.Equal(t, f.expected.Disk.Sequence, info.Sequence)
-	require.Equal(t, f.expected.Disk.StateDigest, info.StateDigest)
+	require.Equal(t, f.expected.Disk.Sequence, info.LockedSequence, "the WAL's last block has a lock and no decision")
 }
 
 func TestReleasedBackupAndReceiptVerify(t *testing.T) {

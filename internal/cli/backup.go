@@ -41,8 +41,12 @@ func (i *invocation) printBackup(info backup.Info, verb string) error {
 	if len(info.Signers) > 0 {
 		signers = "certified by " + strings.Join(info.Signers, ", ")
 	}
-	return i.printResult(info, "%s %s: sequence %d of %s, %d bytes, %s\ncluster ID:   %s\nstate digest: %s",
-		verb, i.arguments[0], info.Sequence, info.Time.Format(time.RFC3339), info.ByteCount, signers, info.ClusterID, info.StateDigest)
+	lockLine := ""
+	if info.LockedSequence != 0 {
+		lockLine = fmt.Sprintf("\nlocked:       the blocks up to sequence %d, in view %d", info.LockedSequence, info.LockView)
+	}
+	return i.printResult(info, "%s %s: sequence %d of %s, %d bytes, %s\ncluster ID:   %s\nstate digest: %s%s",
+		verb, i.arguments[0], info.Sequence, info.Time.Format(time.RFC3339), info.ByteCount, signers, info.ClusterID, info.StateDigest, lockLine)
 }
 
 func newCreateBackupCommand() *cobra.Command {
@@ -133,12 +137,13 @@ func newExportBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export FILE",
 		Short: "Write a stopped replica's state as the source of a restore",
-		Long: `Replay the stopped replica's checkpoint and WAL, and write the result to FILE. No quorum certifies it.
-Replicas that export the same sequence number get the same state digest. The data directory is not changed.`,
+		Long: `Replay the stopped replica's checkpoint and WAL to the last decision, and write that state to FILE. No quorum
+certifies it. Replicas that export the same sequence number get the same state digest. FILE also holds the
+later blocks that the replica has locked, which may be saved writes. The data directory is not changed.`,
 		Example: "  heptad backup export survivor.backup --dir org1",
 		Args:    cobra.ExactArgs(1),
 	}
-	sequence := command.Flags().Uint64("sequence", 0, "stop at this sequence `NUMBER` (default: the last decision in the WAL)")
+	sequence := command.Flags().Uint64("sequence", 0, "stop at this decided sequence `NUMBER`, and leave out the locked blocks")
 	return newCompanyDirectoryCommand(command, func(call *invocation, company *backup.Company) error {
 		info, err := company.Export(command.Context(), call.arguments[0], cmp.Or(*sequence, mvcc.Latest), newByteProgress("exporting"))
 		if err != nil {

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	sourceUsage = "the backup or export `FILE` to restore"
-	planUsage   = "the plan's `FILE`"
+	sourceUsage      = "the backup or export `FILE` to restore"
+	skipOwnDiskUsage = "do not read the replica's data directory, if it is damaged"
+	planUsage        = "the plan's `FILE`"
 )
 
 // restoreRecord is the JSON form of a step of a restore.
@@ -26,17 +27,29 @@ type restoreRecord struct {
 	NumberFloor uint64 `json:"number_floor"`
 	// Revocations holds, by approver, the revocations that the source lacks.
 	Revocations map[string][]string `json:"revocations,omitempty"`
-	ClusterID   string              `json:"cluster_id,omitempty"`
+	// Withdrawals holds, by approver, the other withdrawals of trust that the source lacks.
+	Withdrawals map[string][]string `json:"withdrawals,omitempty"`
+	// Source is the file that `restore plan` has selected.
+	Source    string `json:"source,omitempty"`
+	ClusterID string `json:"cluster_id,omitempty"`
 }
 
 func newRestoreRecord(plan *membership.RestorePlan) restoreRecord {
-	return restoreRecord{PlanDigest: plan.Digest.String(), Sequence: plan.Sequence, NumberFloor: plan.GetNumberFloor(), Revocations: map[string][]string{}}
+	return restoreRecord{
+		PlanDigest: plan.Digest.String(), Sequence: plan.Sequence, NumberFloor: plan.GetNumberFloor(),
+		Revocations: map[string][]string{}, Withdrawals: map[string][]string{},
+	}
 }
 
-// addRevocations returns their lines of text.
-func (r restoreRecord) addRevocations(approver string, revocations []*wire.KnownRevocation) (text string) {
+// addWithdrawals returns the lines of text for an approval, which may be nil.
+func (r restoreRecord) addWithdrawals(approval *wire.RestoreApprovalBody) (text string) {
 	var lines strings.Builder
-	for _, revocation := range revocations {
+	approver := approval.GetCompany()
+	for _, description := range backup.FormatWithdrawals(approval) {
+		r.Withdrawals[approver] = append(r.Withdrawals[approver], description)
+		fmt.Fprintf(&lines, "Withdrawn, as %s knows: %s\n", approver, description)
+	}
+	for _, revocation := range approval.GetRevocations() {
 		name := backup.FormatRevocation(revocation)
 		r.Revocations[approver] = append(r.Revocations[approver], name)
 		fmt.Fprintf(&lines, "Revoked, as %s knows: %q\n", approver, name)
@@ -51,29 +64,29 @@ func newRestoreCommand() *cobra.Command {
 
 func newPlanRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "plan",
-		Short:   "Write the plan that the companies approve",
-		Example: "  heptad restore plan --dir org1 --source monday.backup --output plan.bin",
+		Use:   "plan",
+		Short: "Write the plan that the companies approve",
+		Long: `Select the source that holds every saved write that any of the sources holds, and write the plan to restore it
+under the latest member list in the company's trust files and on its stopped replica's disk.`,
+		Example: "  heptad restore plan --dir org1 --source monday.backup --output plan.bin\n  heptad restore plan --dir org1 --source org6.backup --source org7.backup --output plan.bin",
 		Args:    cobra.NoArgs,
 	}
-	var sourcePath, outputPath string
-	addRequiredFlag(command, &sourcePath, "source", sourceUsage)
+	var outputPath string
+	sourcePaths := command.Flags().StringArray("source", nil, "a backup or export `FILE`; required and repeatable")
 	addRequiredFlag(command, &outputPath, "output", planUsage)
+	skipsOwnDisk := command.Flags().Bool("skip-own-disk", false, skipOwnDiskUsage)
 	return newCompanyDirectoryCommand(command, func(call *invocation, company *backup.Company) error {
-		source, err := company.OpenSource(sourcePath)
+		if len(*sourcePaths) == 0 {
+			return newUsageError("--source is required")
+		}
+		plan, source, err := company.WritePlan(outputPath, *sourcePaths, *skipsOwnDisk, time.Now())
 		if err != nil {
 			return err
 		}
-		defer source.Close()
-		plan, err := company.BuildPlan(source, time.Now())
-		if err != nil {
-			return err
-		}
-		if err := config.WriteFile(outputPath, plan.Encoded, config.PublicFileMode); err != nil {
-			return err
-		}
-		return call.printResult(newRestoreRecord(plan), "Plan %s restores to sequence %d of %s. Later writes are lost. It needs %d approvals.",
-			plan.Digest, plan.Sequence, source.Time.Format(time.RFC3339), plan.Members.GetQuorumSize())
+		record := newRestoreRecord(plan)
+		record.Source = source.GetPath()
+		return call.printResult(record, "Plan %s restores %s to sequence %d of %s, with member list version %d. Later writes are lost. It needs %d approvals.",
+			plan.Digest, record.Source, plan.Sequence, source.Time.Format(time.RFC3339), plan.Members.Version, plan.Members.GetQuorumSize())
 	})
 }
 
@@ -82,21 +95,21 @@ func newApproveRestoreCommand() *cobra.Command {
 		Use:   "approve",
 		Short: "Sign a plan with the company's root",
 		Long: `Verify the source, generate the replica's next signing keys, and sign the plan with the company's root.
-The approval is public. It carries every revocation that the source lacks and that is on the stopped
-replica's disk, in a --known file or given with --revoke. It replaces any earlier approval of the company.`,
+The approval is public. It carries every revocation, removed grant, block, suspension and replaced wrapping key
+that the source lacks and that is on the stopped replica's disk, in a --known file or given with --revoke.`,
 		Example: "  heptad restore approve --dir org1 --root offline/root.pem --plan plan.bin --source monday.backup --output org1.approval",
 		Args:    cobra.NoArgs,
 	}
-	var planPath, sourcePath, outputPath string
+	var planPath string
 	var options backup.ApprovalOptions
 	addRequiredFlag(command, &options.RootPath, "root", "the company's root `FILE`")
 	addRequiredFlag(command, &planPath, "plan", planUsage)
-	addRequiredFlag(command, &sourcePath, "source", sourceUsage)
-	addRequiredFlag(command, &outputPath, "output", "the approval's `FILE`")
+	addRequiredFlag(command, &options.SourcePath, "source", sourceUsage)
+	addRequiredFlag(command, &options.OutputPath, "output", "the approval's `FILE`")
 	flags := command.Flags()
 	flags.StringVar(&options.AcceptedDigest, "accept-uncertified", "", "accept an export with this state `DIGEST`")
-	flags.BoolVar(&options.SkipsOwnDisk, "skip-own-disk", false, "do not read revocations from the replica's data directory")
-	flags.StringArrayVar(&options.KnownPaths, "known", nil, "another backup or export `FILE` to take revocations from; repeatable")
+	flags.BoolVar(&options.SkipsOwnDisk, "skip-own-disk", false, skipOwnDiskUsage)
+	flags.StringArrayVar(&options.KnownPaths, "known", nil, "another backup or export `FILE` to take withdrawals of trust from; repeatable")
 	revoked := flags.StringArray("revoke", nil, "a revoked `IDENTITY`: a SPIFFE ID or COMPANY:FINGERPRINT; repeatable")
 	return newCompanyDirectoryCommand(command, func(call *invocation, company *backup.Company) error {
 		plan, err := config.LoadFile(planPath, membership.DecodeRestorePlan)
@@ -110,16 +123,8 @@ replica's disk, in a --known file or given with --revoke. It replaces any earlie
 			}
 			options.Revocations = append(options.Revocations, revocation)
 		}
-		source, err := company.OpenSource(sourcePath)
+		approval, err := company.Approve(command.Context(), plan, options, time.Now(), newByteProgress("verifying"))
 		if err != nil {
-			return err
-		}
-		defer source.Close()
-		approval, err := company.Approve(command.Context(), plan, source, options, time.Now(), newByteProgress("verifying"))
-		if err != nil {
-			return err
-		}
-		if err := config.WriteFile(outputPath, approval.Encoded, config.PublicFileMode); err != nil {
 			return err
 		}
 		if approval.LatestSequence > plan.Sequence {
@@ -127,7 +132,7 @@ replica's disk, in a --known file or given with --revoke. It replaces any earlie
 		}
 		record := newRestoreRecord(plan)
 		return call.printResult(record, "%sApproved plan %s, which restores to sequence %d of %s.",
-			record.addRevocations(approval.Company, approval.Revocations), plan.Digest, plan.Sequence, source.Time.Format(time.RFC3339))
+			record.addWithdrawals(approval.Body), plan.Digest, plan.Sequence, approval.Source.Time.Format(time.RFC3339))
 	})
 }
 
@@ -143,8 +148,9 @@ has not approved may omit --source, and its replica then fetches a snapshot. The
 	}
 	var planPath string
 	addRequiredFlag(command, &planPath, "plan", planUsage)
-	sourcePath := command.Flags().String("source", "", sourceUsage)
-	isDryRun := command.Flags().Bool("dry-run", false, "only print the cluster ID and the approvals' revocations")
+	var options backup.ApplyOptions
+	command.Flags().StringVar(&options.SourcePath, "source", "", sourceUsage)
+	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "make every check and print the result, but replace nothing")
 	return newCompanyDirectoryCommand(command, func(call *invocation, company *backup.Company) error {
 		plan, err := config.LoadFile(planPath, membership.DecodeRestorePlan)
 		if err != nil {
@@ -152,7 +158,7 @@ has not approved may omit --source, and its replica then fetches a snapshot. The
 		}
 		approvals := make([][]byte, len(call.arguments))
 		for index, path := range call.arguments {
-			if approvals[index], err = config.ReadFile(path); err != nil {
+			if approvals[index], err = config.ReadBoundedFile(path, membership.MaxApprovalBytes); err != nil {
 				return err
 			}
 			if _, _, err := plan.VerifyApproval(approvals[index]); err != nil {
@@ -163,18 +169,20 @@ has not approved may omit --source, and its replica then fetches a snapshot. The
 		if err != nil {
 			return err
 		}
-		verb := "Would restore"
-		if !*isDryRun {
-			if err := company.Apply(command.Context(), genesis, *sourcePath, time.Now(), newByteProgress("restoring")); err != nil {
-				return err
-			}
-			verb = "Restored"
+		if err := company.Apply(command.Context(), genesis, options, time.Now(), newByteProgress("restoring")); err != nil {
+			return err
 		}
-		record, revocationLines := newRestoreRecord(plan), ""
+		verb := "Restored"
+		if options.IsDryRun {
+			verb = "Would restore"
+		}
+		record, withdrawalLines := newRestoreRecord(plan), ""
 		record.ClusterID = genesis.ClusterID.String()
 		for _, approval := range genesis.Restore.Approvals {
-			revocationLines += record.addRevocations(approval.GetCompany(), approval.GetRevocations())
+			withdrawalLines += record.addWithdrawals(approval)
 		}
-		return call.printResult(record, "%s%s to sequence %d. New versions continue above %d.\ncluster ID: %s", revocationLines, verb, plan.Sequence, record.NumberFloor, record.ClusterID)
+		return call.printResult(record, "%s%s to sequence %d. New versions continue above %d.\n"+
+			"If this company has replaced a wrapping key or its root since then, repeat `heptad company publish-keys` and `rewrap` once the cluster serves.\ncluster ID: %s",
+			withdrawalLines, verb, plan.Sequence, record.NumberFloor, record.ClusterID)
 	})
 }

@@ -20,23 +20,26 @@ const (
 	PublicFileMode       os.FileMode = 0o644
 	PrivateDirectoryMode os.FileMode = 0o700
 
-	// maxFileBytes exceeds the genesis record of the largest cluster with the largest chains.
+	// maxFileBytes exceeds the first genesis record of the largest cluster with the largest chains.
 	maxFileBytes = 8 << 20
 )
 
-// ReadFile reads a configuration, key or genesis file, whose size is bounded.
-func ReadFile(path string) ([]byte, error) {
+// ReadFile reads a configuration or key file, whose size is bounded.
+func ReadFile(path string) ([]byte, error) { return ReadBoundedFile(path, maxFileBytes) }
+
+// ReadBoundedFile fails if the file is larger than maxBytes.
+func ReadBoundedFile(path string, maxBytes int) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	content, err := io.ReadAll(io.LimitReader(file, int64(maxBytes)+1))
 	if err != nil {
 		return nil, err
 	}
-	if len(content) > maxFileBytes {
-		return nil, fmt.Errorf("%w: %s is larger than %d bytes", ErrInvalid, path, maxFileBytes)
+	if len(content) > maxBytes {
+		return nil, fmt.Errorf("%w: %s is larger than %d bytes", ErrInvalid, path, maxBytes)
 	}
 	return content, nil
 }
@@ -49,8 +52,12 @@ func DecodeText(content []byte) ([]byte, error) {
 
 // LoadFile reads a file and decodes it. A decoding error names the path and matches ErrInvalid.
 func LoadFile[T any](path string, decode func(content []byte) (T, error)) (T, error) {
+	return loadBoundedFile(path, maxFileBytes, decode)
+}
+
+func loadBoundedFile[T any](path string, maxBytes int, decode func(content []byte) (T, error)) (T, error) {
 	var zero T
-	content, err := ReadFile(path)
+	content, err := ReadBoundedFile(path, maxBytes)
 	if err != nil {
 		return zero, err
 	}
@@ -82,7 +89,7 @@ func SyncDirectory(path string) error {
 
 // LoadGenesis reads a genesis file, which holds an encoded wire.Genesis.
 func LoadGenesis(path string) (*membership.Genesis, error) {
-	return LoadFile(path, membership.DecodeGenesis)
+	return loadBoundedFile(path, membership.MaxGenesisBytes, membership.DecodeGenesis)
 }
 
 // LoadKeyPair reads a PEM file with a private key and its certificate chain.

@@ -16,6 +16,15 @@ import (
 const (
 	restorePlanDomain     wire.Domain = "restore-plan"
 	restoreApprovalDomain wire.Domain = "restore-approval"
+
+	// RestoreRulesRevision is that of a new plan. An earlier plan keeps its rules, and so its first state digest.
+	RestoreRulesRevision = 2
+	// MaxApprovalBytes holds 50,000 revocations of the longest IDs.
+	MaxApprovalBytes = 32 << 20
+	// MaxGenesisBytes bounds a genesis record, which in a restored cluster holds the approvals.
+	MaxGenesisBytes = 256 << 20
+	// maxKnownWrappingKeyCount bounds the chains that one approval makes a restore verify.
+	maxKnownWrappingKeyCount = 1024
 )
 
 // ErrInvalidRestore reports a restore plan or approval that must not be applied.
@@ -52,6 +61,9 @@ func (r *Restore) GetNumberFloor() uint64 {
 // GetNumberFloor is Restore.GetNumberFloor.
 func (p *RestorePlan) GetNumberFloor() uint64 { return uint64(p.TimeNs / int64(time.Microsecond)) }
 
+// KeepsWithdrawals reports whether the restore applies more of the approvals' withdrawals of trust than revocations.
+func (p *RestorePlan) KeepsWithdrawals() bool { return p.RulesRevision >= 2 }
+
 // GetOriginID returns the cluster ID before any restore.
 func (g *Genesis) GetOriginID() wire.Digest {
 	if g.Restore == nil {
@@ -73,6 +85,9 @@ func DecodeRestorePlan(encoded []byte) (*RestorePlan, error) {
 	if err := errors.Join(previousErr, originErr, membersErr); err != nil {
 		return nil, fmt.Errorf("%w: plan: %w", ErrInvalidRestore, err)
 	}
+	if plan.RulesRevision > RestoreRulesRevision {
+		return nil, fmt.Errorf("%w: plan: rules_revision=%d, highest supported %d", ErrInvalidRestore, plan.RulesRevision, RestoreRulesRevision)
+	}
 	if plan.TimeNs <= 0 || plan.GetNumberFloor() <= plan.Sequence {
 		return nil, fmt.Errorf("%w: plan: time_ns=%d gives no floor above sequence=%d", ErrInvalidRestore, plan.TimeNs, plan.Sequence)
 	}
@@ -91,6 +106,9 @@ func (p *RestorePlan) SignApproval(body *wire.RestoreApprovalBody, root signatur
 
 // VerifyApproval returns the voter whose root signed an encoded wire.RestoreApproval of this plan.
 func (p *RestorePlan) VerifyApproval(encoded []byte) (member int, body *wire.RestoreApprovalBody, err error) {
+	if len(encoded) > MaxApprovalBytes {
+		return 0, nil, fmt.Errorf("%w: the approval has %d bytes, limit %d: restore from a later source", ErrInvalidRestore, len(encoded), MaxApprovalBytes)
+	}
 	approval, body := &wire.RestoreApproval{}, &wire.RestoreApprovalBody{}
 	if err := errors.Join(wire.DecodeVersioned(encoded, approval), wire.DecodeBounded(approval.Body, body)); err != nil {
 		return 0, nil, fmt.Errorf("%w: approval: %w", ErrInvalidRestore, err)
@@ -108,6 +126,9 @@ func (p *RestorePlan) VerifyApproval(encoded []byte) (member int, body *wire.Res
 	}
 	if index := slices.IndexFunc(body.Revocations, func(revocation *wire.KnownRevocation) bool { return !p.isRevocable(revocation) }); index >= 0 {
 		return 0, nil, fmt.Errorf("%w: revocation %d of approver %s names no identity of its company, or a root in force", ErrInvalidRestore, index, body.Company)
+	}
+	if len(body.WrappingKeys) > maxKnownWrappingKeyCount {
+		return 0, nil, fmt.Errorf("%w: approver %s lists %d wrapping keys, limit %d", ErrInvalidRestore, body.Company, len(body.WrappingKeys), maxKnownWrappingKeyCount)
 	}
 	return member, body, nil
 }
@@ -130,6 +151,9 @@ func BuildRestoredGenesis(plan *RestorePlan, approvals [][]byte) (*Genesis, erro
 	encoded, _, err := plan.assembleGenesis(approvals)
 	if err != nil {
 		return nil, err
+	}
+	if len(encoded) > MaxGenesisBytes {
+		return nil, fmt.Errorf("%w: the approvals make a genesis record of %d bytes, limit %d: restore from a later source", ErrInvalidRestore, len(encoded), MaxGenesisBytes)
 	}
 	return DecodeGenesis(encoded)
 }

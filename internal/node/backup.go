@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -106,18 +108,25 @@ func (r *RequestedCheckpoints) AcquireSnapshot(sequence uint64, now time.Time) (
 	return r.snapshot.Retain(), nil
 }
 
-// ReplayDisk executes the WAL's decisions and locked blocks up to lastSequence, which may be mvcc.Latest, and returns
-// the result as a checkpoint, or nil if there is no block. No replica may use store afterwards,
-// because the other members do not have that checkpoint.
-func ReplayDisk(genesis *membership.Genesis, store mvcc.Store, records []*wire.Record, lastSequence uint64) (*mvcc.Snapshot, error) {
+// DiskHistory describes the log of a replayed disk.
+type DiskHistory struct {
+	// Tail is nil if the replay has a lastSequence, or if the WAL has no certificate of the state's epoch.
+	Tail *wire.LogTail
+	// DecidedDigests holds the last decided block and those of its ancestors that the WAL names.
+	DecidedDigests map[wire.Digest]bool
+}
+
+// ReplayDisk executes the WAL's decisions up to lastSequence, which may be mvcc.Latest, and makes the
+// result the checkpoint of store. No replica may use store afterwards, because the other members do
+// not have that checkpoint.
+func ReplayDisk(genesis *membership.Genesis, store mvcc.Store, records []*wire.Record, lastSequence uint64) (*DiskHistory, error) {
 	machine, err := state.Open(store, genesis)
 	if err != nil {
 		return nil, err
 	}
-	n, database := &Node{genesis: genesis, machine: machine}, machine.GetDatabase()
-	defer database.Close()
-	persistedSequence := machine.GetHead().Sequence
-	replay := walReplay{node: n, blocksByDigest: map[wire.Digest]*operation.Block{}}
+	defer machine.GetDatabase().Close()
+	n, persistedSequence := &Node{genesis: genesis, machine: machine}, machine.GetHead().Sequence
+	replay, parents := walReplay{node: n, blocksByDigest: map[wire.Digest]*operation.Block{}}, map[wire.Digest]wire.Digest{}
 	for _, record := range records {
 		if machine.GetHead().Sequence >= lastSequence {
 			break
@@ -125,48 +134,50 @@ func ReplayDisk(genesis *membership.Genesis, store mvcc.Store, records []*wire.R
 		if err := replay.applyRecord(replay.limitDecision(record, lastSequence)); err != nil {
 			return nil, fmt.Errorf("replay WAL record %d: %w", record.Index, err)
 		}
-	}
-	if err := replay.executeLockedBlocks(lastSequence); err != nil {
-		return nil, err
-	}
-	pending, sequence := n.checkpoints.pending, machine.GetHead().Sequence
-	if lastSequence != mvcc.Latest && sequence != lastSequence {
-		return nil, fmt.Errorf("the disk cannot reproduce sequence %d: its checkpoint is at %d and its replay ends at %d", lastSequence, persistedSequence, sequence)
-	}
-	if len(pending) > 0 {
-		persistedSequence = pending[len(pending)-1].Sequence
-	}
-	if sequence > persistedSequence {
-		pending = append(pending, database.Freeze())
-	}
-	for _, checkpoint := range pending {
-		snapshot, err := checkpoint.Persist()
-		if err != nil {
-			return nil, err
+		if record.GetBlock() != nil {
+			block := replay.blocks[len(replay.blocks)-1]
+			parents[block.Digest] = block.Parent
 		}
-		snapshot.Release()
 	}
-	return database.OpenDurableSnapshot(), nil
+	head, history := machine.GetHead(), &DiskHistory{DecidedDigests: map[wire.Digest]bool{}}
+	if lastSequence == mvcc.Latest {
+		history.Tail = replay.findTail(records)
+	} else if head.Sequence != lastSequence {
+		return nil, fmt.Errorf("the disk cannot reproduce sequence %d: its checkpoint is at %d and its last decision at %d", lastSequence, persistedSequence, head.Sequence)
+	}
+	for digest, isKnown := head.Digest, true; isKnown; digest, isKnown = parents[digest] {
+		history.DecidedDigests[digest] = true
+	}
+	return history, machine.PersistHead(n.checkpoints.pending)
 }
 
-// executeLockedBlocks continues from the last decision toward the lock, because the replica may have
-// replied for those blocks before their decision was durable. It never does for membership commands (O5).
-func (r *walReplay) executeLockedBlocks(lastSequence uint64) error {
-	var digest wire.Digest
-	copy(digest[:], r.lock.GetBallot().GetDigest())
-	for _, block := range r.traceChain(digest) {
-		head := r.node.machine.GetHead()
-		if block.Sequence <= head.Sequence {
+// findTail returns the highest certificate that is at or below the head, or leads to it through logged
+// blocks. The replica may have replied for locked blocks before their decision was durable (O5), but not
+// if a later view has a certificate without them.
+func (r *walReplay) findTail(records []*wire.Record) (tail *wire.LogTail) {
+	head := r.node.machine.GetHead()
+	for _, record := range slices.Backward(records) {
+		certificate := cmp.Or(record.GetLock(), record.GetCommit())
+		ballot, highest := certificate.GetBallot(), tail.GetCertificate().GetBallot()
+		if ballot == nil || ballot.Epoch != head.Epoch.Number ||
+			highest != nil && cmp.Or(cmp.Compare(ballot.View, highest.View), cmp.Compare(ballot.Sequence, highest.Sequence)) <= 0 {
 			continue
 		}
-		if block.Parent != head.Digest || !block.IsExecutableIn(head.Epoch.Number) || block.Sequence > lastSequence || block.HasMembershipCommands() {
-			break
+		candidate := &wire.LogTail{Certificate: certificate}
+		if ballot.Sequence > head.Sequence {
+			var digest wire.Digest
+			copy(digest[:], ballot.Digest)
+			chain := slices.DeleteFunc(r.traceChain(digest), func(block *operation.Block) bool { return block.Sequence <= head.Sequence })
+			if len(chain) == 0 || chain[0].Parent != head.Digest {
+				continue
+			}
+			for _, block := range chain {
+				candidate.Blocks = append(candidate.Blocks, block.Encoded)
+			}
 		}
-		if err := r.executeBlock(block); err != nil {
-			return err
-		}
+		tail = candidate
 	}
-	return nil
+	return tail
 }
 
 // limitDecision replaces a decision beyond lastSequence by one for its ancestor at lastSequence.

@@ -143,7 +143,7 @@ func JoinCluster(directory string, genesis *membership.Genesis) error {
 // checkUnjoined fails if directory has joined another cluster.
 func checkUnjoined(directory string, genesis *membership.Genesis) error {
 	path := filepath.Join(directory, GenesisFile)
-	switch existing, err := config.ReadFile(path); {
+	switch existing, err := config.ReadBoundedFile(path, membership.MaxGenesisBytes); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err == nil && !bytes.Equal(existing, genesis.Encoded):

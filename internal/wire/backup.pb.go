@@ -235,6 +235,7 @@ type BackupHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Manifest      []byte                 `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`       // Encoded SnapshotManifest.
 	Certificate   *CheckpointCertificate `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"` // Absent in the export of one replica's disk.
+	Tail          *LogTail               `protobuf:"bytes,3,opt,name=tail,proto3" json:"tail,omitempty"`               // Only in an export.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +284,67 @@ func (x *BackupHeader) GetCertificate() *CheckpointCertificate {
 	return nil
 }
 
+func (x *BackupHeader) GetTail() *LogTail {
+	if x != nil {
+		return x.Tail
+	}
+	return nil
+}
+
+// LogTail is what a replica's WAL holds beyond its last decision.
+type LogTail struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest lock or decision of the state's epoch, by view and then by sequence number.
+	Certificate   *Certificate `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Blocks        [][]byte     `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"` // From the state's successor to the block of that lock.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogTail) Reset() {
+	*x = LogTail{}
+	mi := &file_heptad_v1_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogTail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogTail) ProtoMessage() {}
+
+func (x *LogTail) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogTail.ProtoReflect.Descriptor instead.
+func (*LogTail) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LogTail) GetCertificate() *Certificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *LogTail) GetBlocks() [][]byte {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
 // RestorePlan names the state from which a new cluster starts.
 type RestorePlan struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -291,16 +353,18 @@ type RestorePlan struct {
 	OriginClusterId   []byte                 `protobuf:"bytes,3,opt,name=origin_cluster_id,json=originClusterId,proto3" json:"origin_cluster_id,omitempty"` // The cluster ID before any restore, to which data keys stay bound.
 	MemberList        []byte                 `protobuf:"bytes,4,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`                  // Encoded MemberList: the latest of the previous cluster.
 	Parameters        *Parameters            `protobuf:"bytes,5,opt,name=parameters,proto3" json:"parameters,omitempty"`
-	Sequence          uint64                 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	StateDigest       []byte                 `protobuf:"bytes,7,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
-	TimeNs            int64                  `protobuf:"varint,8,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"` // In microseconds, also the floor of new version and sequence numbers.
+	Sequence          uint64                 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`                                             // Includes the locked blocks.
+	StateDigest       []byte                 `protobuf:"bytes,7,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`                     // Before the locked blocks.
+	TimeNs            int64                  `protobuf:"varint,8,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`                                   // In microseconds, also the floor of new version and sequence numbers.
+	LockedBlockDigest []byte                 `protobuf:"bytes,9,opt,name=locked_block_digest,json=lockedBlockDigest,proto3" json:"locked_block_digest,omitempty"` // Of the last locked block that is executed on the state, if any.
+	RulesRevision     uint32                 `protobuf:"varint,10,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`             // Of the restore itself. Below 2, it ignores an approval's fields from 4 on.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RestorePlan) Reset() {
 	*x = RestorePlan{}
-	mi := &file_heptad_v1_backup_proto_msgTypes[4]
+	mi := &file_heptad_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +376,7 @@ func (x *RestorePlan) String() string {
 func (*RestorePlan) ProtoMessage() {}
 
 func (x *RestorePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_backup_proto_msgTypes[4]
+	mi := &file_heptad_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +389,7 @@ func (x *RestorePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePlan.ProtoReflect.Descriptor instead.
 func (*RestorePlan) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestorePlan) GetFormatVersion() uint32 {
@@ -384,6 +448,20 @@ func (x *RestorePlan) GetTimeNs() int64 {
 	return 0
 }
 
+func (x *RestorePlan) GetLockedBlockDigest() []byte {
+	if x != nil {
+		return x.LockedBlockDigest
+	}
+	return nil
+}
+
+func (x *RestorePlan) GetRulesRevision() uint32 {
+	if x != nil {
+		return x.RulesRevision
+	}
+	return 0
+}
+
 // RestoreApproval is one company's consent to a RestorePlan.
 type RestoreApproval struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -396,7 +474,7 @@ type RestoreApproval struct {
 
 func (x *RestoreApproval) Reset() {
 	*x = RestoreApproval{}
-	mi := &file_heptad_v1_backup_proto_msgTypes[5]
+	mi := &file_heptad_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +486,7 @@ func (x *RestoreApproval) String() string {
 func (*RestoreApproval) ProtoMessage() {}
 
 func (x *RestoreApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_backup_proto_msgTypes[5]
+	mi := &file_heptad_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +499,7 @@ func (x *RestoreApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreApproval.ProtoReflect.Descriptor instead.
 func (*RestoreApproval) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RestoreApproval) GetFormatVersion() uint32 {
@@ -446,17 +524,21 @@ func (x *RestoreApproval) GetSignature() []byte {
 }
 
 type RestoreApprovalBody struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Company       string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
-	Keys          *GenesisMember         `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`               // New signing keys, and the company's present wrapping keys.
-	Revocations   []*KnownRevocation     `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"` // Those that the plan's state lacks.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Company string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
+	Keys    *GenesisMember         `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"` // New signing keys, and the company's present wrapping keys.
+	// The withdrawals of trust that the plan's state lacks.
+	Revocations       []*KnownRevocation       `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	AccessWithdrawals []*KnownAccessWithdrawal `protobuf:"bytes,4,rep,name=access_withdrawals,json=accessWithdrawals,proto3" json:"access_withdrawals,omitempty"`
+	Suspensions       []*KnownSuspension       `protobuf:"bytes,5,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
+	WrappingKeys      []*KnownWrappingKey      `protobuf:"bytes,6,rep,name=wrapping_keys,json=wrappingKeys,proto3" json:"wrapping_keys,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RestoreApprovalBody) Reset() {
 	*x = RestoreApprovalBody{}
-	mi := &file_heptad_v1_backup_proto_msgTypes[6]
+	mi := &file_heptad_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +550,7 @@ func (x *RestoreApprovalBody) String() string {
 func (*RestoreApprovalBody) ProtoMessage() {}
 
 func (x *RestoreApprovalBody) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_backup_proto_msgTypes[6]
+	mi := &file_heptad_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +563,7 @@ func (x *RestoreApprovalBody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreApprovalBody.ProtoReflect.Descriptor instead.
 func (*RestoreApprovalBody) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RestoreApprovalBody) GetCompany() string {
@@ -505,6 +587,225 @@ func (x *RestoreApprovalBody) GetRevocations() []*KnownRevocation {
 	return nil
 }
 
+func (x *RestoreApprovalBody) GetAccessWithdrawals() []*KnownAccessWithdrawal {
+	if x != nil {
+		return x.AccessWithdrawals
+	}
+	return nil
+}
+
+func (x *RestoreApprovalBody) GetSuspensions() []*KnownSuspension {
+	if x != nil {
+		return x.Suspensions
+	}
+	return nil
+}
+
+func (x *RestoreApprovalBody) GetWrappingKeys() []*KnownWrappingKey {
+	if x != nil {
+		return x.WrappingKeys
+	}
+	return nil
+}
+
+// KnownAccessWithdrawal is a block, or else limits the principal's grant to the permissions that it names.
+type KnownAccessWithdrawal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Principal     string                 `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
+	IsBlock       bool                   `protobuf:"varint,3,opt,name=is_block,json=isBlock,proto3" json:"is_block,omitempty"`
+	CanRead       bool                   `protobuf:"varint,4,opt,name=can_read,json=canRead,proto3" json:"can_read,omitempty"`
+	CanWrite      bool                   `protobuf:"varint,5,opt,name=can_write,json=canWrite,proto3" json:"can_write,omitempty"`
+	CanPut        bool                   `protobuf:"varint,6,opt,name=can_put,json=canPut,proto3" json:"can_put,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownAccessWithdrawal) Reset() {
+	*x = KnownAccessWithdrawal{}
+	mi := &file_heptad_v1_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownAccessWithdrawal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownAccessWithdrawal) ProtoMessage() {}
+
+func (x *KnownAccessWithdrawal) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownAccessWithdrawal.ProtoReflect.Descriptor instead.
+func (*KnownAccessWithdrawal) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *KnownAccessWithdrawal) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *KnownAccessWithdrawal) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *KnownAccessWithdrawal) GetIsBlock() bool {
+	if x != nil {
+		return x.IsBlock
+	}
+	return false
+}
+
+func (x *KnownAccessWithdrawal) GetCanRead() bool {
+	if x != nil {
+		return x.CanRead
+	}
+	return false
+}
+
+func (x *KnownAccessWithdrawal) GetCanWrite() bool {
+	if x != nil {
+		return x.CanWrite
+	}
+	return false
+}
+
+func (x *KnownAccessWithdrawal) GetCanPut() bool {
+	if x != nil {
+		return x.CanPut
+	}
+	return false
+}
+
+type KnownSuspension struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Company       string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
+	IsByOwner     bool                   `protobuf:"varint,2,opt,name=is_by_owner,json=isByOwner,proto3" json:"is_by_owner,omitempty"` // Otherwise by f+1 companies.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownSuspension) Reset() {
+	*x = KnownSuspension{}
+	mi := &file_heptad_v1_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownSuspension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownSuspension) ProtoMessage() {}
+
+func (x *KnownSuspension) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownSuspension.ProtoReflect.Descriptor instead.
+func (*KnownSuspension) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *KnownSuspension) GetCompany() string {
+	if x != nil {
+		return x.Company
+	}
+	return ""
+}
+
+func (x *KnownSuspension) GetIsByOwner() bool {
+	if x != nil {
+		return x.IsByOwner
+	}
+	return false
+}
+
+// KnownWrappingKey is a key that a company published.
+type KnownWrappingKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Company       string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
+	IsRecovery    bool                   `protobuf:"varint,2,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	Key           *WrappingKey           `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownWrappingKey) Reset() {
+	*x = KnownWrappingKey{}
+	mi := &file_heptad_v1_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownWrappingKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownWrappingKey) ProtoMessage() {}
+
+func (x *KnownWrappingKey) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownWrappingKey.ProtoReflect.Descriptor instead.
+func (*KnownWrappingKey) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *KnownWrappingKey) GetCompany() string {
+	if x != nil {
+		return x.Company
+	}
+	return ""
+}
+
+func (x *KnownWrappingKey) GetIsRecovery() bool {
+	if x != nil {
+		return x.IsRecovery
+	}
+	return false
+}
+
+func (x *KnownWrappingKey) GetKey() *WrappingKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 // KnownRevocation has either a fingerprint or an ID.
 type KnownRevocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -517,7 +818,7 @@ type KnownRevocation struct {
 
 func (x *KnownRevocation) Reset() {
 	*x = KnownRevocation{}
-	mi := &file_heptad_v1_backup_proto_msgTypes[7]
+	mi := &file_heptad_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +830,7 @@ func (x *KnownRevocation) String() string {
 func (*KnownRevocation) ProtoMessage() {}
 
 func (x *KnownRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_backup_proto_msgTypes[7]
+	mi := &file_heptad_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +843,7 @@ func (x *KnownRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRevocation.ProtoReflect.Descriptor instead.
 func (*KnownRevocation) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KnownRevocation) GetCompany() string {
@@ -570,7 +871,7 @@ var File_heptad_v1_backup_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x16heptad/v1/backup.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\"e\n" +
+	"\x16heptad/v1/backup.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\x1a\x14heptad/v1/peer.proto\"e\n" +
 	"\vBackupFetch\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
@@ -590,10 +891,14 @@ const file_heptad_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x03 \x03(\v2\x1a.heptad.v1.MemberSignatureR\n" +
 	"signatures\x123\n" +
-	"\x06chains\x18\x04 \x03(\v2\x1b.heptad.v1.CertificateChainR\x06chains\"n\n" +
+	"\x06chains\x18\x04 \x03(\v2\x1b.heptad.v1.CertificateChainR\x06chains\"\x96\x01\n" +
 	"\fBackupHeader\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12B\n" +
-	"\vcertificate\x18\x02 \x01(\v2 .heptad.v1.CheckpointCertificateR\vcertificate\"\xc0\x02\n" +
+	"\vcertificate\x18\x02 \x01(\v2 .heptad.v1.CheckpointCertificateR\vcertificate\x12&\n" +
+	"\x04tail\x18\x03 \x01(\v2\x12.heptad.v1.LogTailR\x04tail\"[\n" +
+	"\aLogTail\x128\n" +
+	"\vcertificate\x18\x01 \x01(\v2\x16.heptad.v1.CertificateR\vcertificate\x12\x16\n" +
+	"\x06blocks\x18\x02 \x03(\fR\x06blocks\"\x97\x03\n" +
 	"\vRestorePlan\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x13previous_cluster_id\x18\x02 \x01(\fR\x11previousClusterId\x12*\n" +
@@ -605,15 +910,36 @@ const file_heptad_v1_backup_proto_rawDesc = "" +
 	"parameters\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12!\n" +
 	"\fstate_digest\x18\a \x01(\fR\vstateDigest\x12\x17\n" +
-	"\atime_ns\x18\b \x01(\x03R\x06timeNs\"j\n" +
+	"\atime_ns\x18\b \x01(\x03R\x06timeNs\x12.\n" +
+	"\x13locked_block_digest\x18\t \x01(\fR\x11lockedBlockDigest\x12%\n" +
+	"\x0erules_revision\x18\n" +
+	" \x01(\rR\rrulesRevision\"j\n" +
 	"\x0fRestoreApproval\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x9b\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xec\x02\n" +
 	"\x13RestoreApprovalBody\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12,\n" +
 	"\x04keys\x18\x02 \x01(\v2\x18.heptad.v1.GenesisMemberR\x04keys\x12<\n" +
-	"\vrevocations\x18\x03 \x03(\v2\x1a.heptad.v1.KnownRevocationR\vrevocations\"]\n" +
+	"\vrevocations\x18\x03 \x03(\v2\x1a.heptad.v1.KnownRevocationR\vrevocations\x12O\n" +
+	"\x12access_withdrawals\x18\x04 \x03(\v2 .heptad.v1.KnownAccessWithdrawalR\x11accessWithdrawals\x12<\n" +
+	"\vsuspensions\x18\x05 \x03(\v2\x1a.heptad.v1.KnownSuspensionR\vsuspensions\x12@\n" +
+	"\rwrapping_keys\x18\x06 \x03(\v2\x1b.heptad.v1.KnownWrappingKeyR\fwrappingKeys\"\xbf\x01\n" +
+	"\x15KnownAccessWithdrawal\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1c\n" +
+	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x19\n" +
+	"\bis_block\x18\x03 \x01(\bR\aisBlock\x12\x19\n" +
+	"\bcan_read\x18\x04 \x01(\bR\acanRead\x12\x1b\n" +
+	"\tcan_write\x18\x05 \x01(\bR\bcanWrite\x12\x17\n" +
+	"\acan_put\x18\x06 \x01(\bR\x06canPut\"K\n" +
+	"\x0fKnownSuspension\x12\x18\n" +
+	"\acompany\x18\x01 \x01(\tR\acompany\x12\x1e\n" +
+	"\vis_by_owner\x18\x02 \x01(\bR\tisByOwner\"w\n" +
+	"\x10KnownWrappingKey\x12\x18\n" +
+	"\acompany\x18\x01 \x01(\tR\acompany\x12\x1f\n" +
+	"\vis_recovery\x18\x02 \x01(\bR\n" +
+	"isRecovery\x12(\n" +
+	"\x03key\x18\x03 \x01(\v2\x16.heptad.v1.WrappingKeyR\x03key\"]\n" +
 	"\x0fKnownRevocation\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x0e\n" +
@@ -631,34 +957,46 @@ func file_heptad_v1_backup_proto_rawDescGZIP() []byte {
 	return file_heptad_v1_backup_proto_rawDescData
 }
 
-var file_heptad_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_heptad_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_heptad_v1_backup_proto_goTypes = []any{
 	(*BackupFetch)(nil),           // 0: heptad.v1.BackupFetch
 	(*BackupPart)(nil),            // 1: heptad.v1.BackupPart
 	(*CheckpointCertificate)(nil), // 2: heptad.v1.CheckpointCertificate
 	(*BackupHeader)(nil),          // 3: heptad.v1.BackupHeader
-	(*RestorePlan)(nil),           // 4: heptad.v1.RestorePlan
-	(*RestoreApproval)(nil),       // 5: heptad.v1.RestoreApproval
-	(*RestoreApprovalBody)(nil),   // 6: heptad.v1.RestoreApprovalBody
-	(*KnownRevocation)(nil),       // 7: heptad.v1.KnownRevocation
-	(*CertificateChain)(nil),      // 8: heptad.v1.CertificateChain
-	(*MemberSignature)(nil),       // 9: heptad.v1.MemberSignature
-	(*Parameters)(nil),            // 10: heptad.v1.Parameters
-	(*GenesisMember)(nil),         // 11: heptad.v1.GenesisMember
+	(*LogTail)(nil),               // 4: heptad.v1.LogTail
+	(*RestorePlan)(nil),           // 5: heptad.v1.RestorePlan
+	(*RestoreApproval)(nil),       // 6: heptad.v1.RestoreApproval
+	(*RestoreApprovalBody)(nil),   // 7: heptad.v1.RestoreApprovalBody
+	(*KnownAccessWithdrawal)(nil), // 8: heptad.v1.KnownAccessWithdrawal
+	(*KnownSuspension)(nil),       // 9: heptad.v1.KnownSuspension
+	(*KnownWrappingKey)(nil),      // 10: heptad.v1.KnownWrappingKey
+	(*KnownRevocation)(nil),       // 11: heptad.v1.KnownRevocation
+	(*CertificateChain)(nil),      // 12: heptad.v1.CertificateChain
+	(*MemberSignature)(nil),       // 13: heptad.v1.MemberSignature
+	(*Certificate)(nil),           // 14: heptad.v1.Certificate
+	(*Parameters)(nil),            // 15: heptad.v1.Parameters
+	(*GenesisMember)(nil),         // 16: heptad.v1.GenesisMember
+	(*WrappingKey)(nil),           // 17: heptad.v1.WrappingKey
 }
 var file_heptad_v1_backup_proto_depIdxs = []int32{
-	8,  // 0: heptad.v1.BackupPart.chain:type_name -> heptad.v1.CertificateChain
-	9,  // 1: heptad.v1.CheckpointCertificate.signatures:type_name -> heptad.v1.MemberSignature
-	8,  // 2: heptad.v1.CheckpointCertificate.chains:type_name -> heptad.v1.CertificateChain
+	12, // 0: heptad.v1.BackupPart.chain:type_name -> heptad.v1.CertificateChain
+	13, // 1: heptad.v1.CheckpointCertificate.signatures:type_name -> heptad.v1.MemberSignature
+	12, // 2: heptad.v1.CheckpointCertificate.chains:type_name -> heptad.v1.CertificateChain
 	2,  // 3: heptad.v1.BackupHeader.certificate:type_name -> heptad.v1.CheckpointCertificate
-	10, // 4: heptad.v1.RestorePlan.parameters:type_name -> heptad.v1.Parameters
-	11, // 5: heptad.v1.RestoreApprovalBody.keys:type_name -> heptad.v1.GenesisMember
-	7,  // 6: heptad.v1.RestoreApprovalBody.revocations:type_name -> heptad.v1.KnownRevocation
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	4,  // 4: heptad.v1.BackupHeader.tail:type_name -> heptad.v1.LogTail
+	14, // 5: heptad.v1.LogTail.certificate:type_name -> heptad.v1.Certificate
+	15, // 6: heptad.v1.RestorePlan.parameters:type_name -> heptad.v1.Parameters
+	16, // 7: heptad.v1.RestoreApprovalBody.keys:type_name -> heptad.v1.GenesisMember
+	11, // 8: heptad.v1.RestoreApprovalBody.revocations:type_name -> heptad.v1.KnownRevocation
+	8,  // 9: heptad.v1.RestoreApprovalBody.access_withdrawals:type_name -> heptad.v1.KnownAccessWithdrawal
+	9,  // 10: heptad.v1.RestoreApprovalBody.suspensions:type_name -> heptad.v1.KnownSuspension
+	10, // 11: heptad.v1.RestoreApprovalBody.wrapping_keys:type_name -> heptad.v1.KnownWrappingKey
+	17, // 12: heptad.v1.KnownWrappingKey.key:type_name -> heptad.v1.WrappingKey
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_backup_proto_init() }
@@ -667,6 +1005,7 @@ func file_heptad_v1_backup_proto_init() {
 		return
 	}
 	file_heptad_v1_member_list_proto_init()
+	file_heptad_v1_peer_proto_init()
 	file_heptad_v1_backup_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -674,7 +1013,7 @@ func file_heptad_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_backup_proto_rawDesc), len(file_heptad_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,6 +32,7 @@ type restoreResult struct {
 	Sequence    uint64 `json:"sequence"`
 	NumberFloor uint64 `json:"number_floor"`
 	ClusterID   string `json:"cluster_id"`
+	Source      string `json:"source"`
 }
 
 func (d *drill) getPath(format string, arguments ...any) string {
@@ -181,11 +182,18 @@ func TestRestoreAfterFiveDisksAreDestroyed(t *testing.T) {
 	saved = append(saved[1:], endtoend.PutValue(t, session, "org1/default/last", []byte("only in the WAL")))
 	sequence := d.waitForSurvivors(session)
 	d.destroyDisks()
-	source = d.getPath("survivor.backup")
-	export := runForJSON[backup.Info](d, 5, "backup", "export", source, "--dir", d.Companies[5].Directory, "--sequence", fmt.Sprint(sequence))
-	require.Equal(t, export, runForJSON[backup.Info](d, 6, "backup", "export", d.getPath("other.backup"), "--dir", d.Companies[6].Directory, "--sequence", fmt.Sprint(sequence)))
+	exports, planCommand := map[string]backup.Info{}, []string{"restore", "plan", "--dir", d.Companies[5].Directory, "--output", d.getPath("plan.bin")}
+	for _, member := range []int{5, 6} {
+		path := d.getPath("%d.backup", member)
+		exports[path], planCommand = runForJSON[backup.Info](d, member, "backup", "export", path, "--dir", d.Companies[member].Directory), append(planCommand, "--source", path)
+	}
+	decidedSequence := fmt.Sprint(min(exports[d.getPath("5.backup")].Sequence, exports[d.getPath("6.backup")].Sequence))
+	require.Equal(t,
+		runForJSON[backup.Info](d, 5, "backup", "export", d.getPath("check.backup"), "--dir", d.Companies[5].Directory, "--sequence", decidedSequence),
+		runForJSON[backup.Info](d, 6, "backup", "export", d.getPath("other.backup"), "--dir", d.Companies[6].Directory, "--sequence", decidedSequence))
+	source = runForJSON[restoreResult](d, 5, planCommand...).Source
+	export := exports[source]
 	d.requireRefusal("no certificate", 0, "backup", "verify", source)
-	d.RequireCommand(5, "restore", "plan", "--dir", d.Companies[5].Directory, "--source", source, "--output", d.getPath("plan.bin"))
 	d.requireRefusal("--accept-uncertified", 1, d.buildApproveCommand(1, source)...)
 	for member := 1; member <= 6; member++ {
 		d.RequireCommand(member, d.buildApproveCommand(member, source, "--accept-uncertified", export.StateDigest)...)
@@ -193,7 +201,8 @@ func TestRestoreAfterFiveDisksAreDestroyed(t *testing.T) {
 	d.requireRefusal("has not signed this approval", 1, d.buildApplyCommand(1, source, 0, 1, 2, 3, 4)...)
 	d.requireRefusal("do not include the latest one of org7", 6, d.buildApplyCommand(6, source, 1, 2, 3, 4, 5)...)
 	second := d.applyAndStart(source, 0, 1, 2, 3, 4, 5, 6)
-	require.Equal(t, sequence, second.Sequence)
+	require.Equal(t, max(export.Sequence, export.LockedSequence), second.Sequence)
+	require.GreaterOrEqual(t, second.Sequence, sequence)
 	require.Greater(t, second.NumberFloor, first.NumberFloor+1000)
 	endtoend.RequireSavedWrites(t, d.OpenSession(0), saved)
 	d.distributeTrust(revokedOnDisk)

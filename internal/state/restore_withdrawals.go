@@ -1,0 +1,122 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// ListRevocations returns the revocations in source, in a canonical order.
+func ListRevocations(source mvcc.Reader) (revocations []*wire.KnownRevocation, err error) {
+	err = source.Scan([]byte{tableRevocation}, []byte{tableRevocation + 1}, func(key, _ []byte) bool {
+		company, target, _ := bytes.Cut(key[1:], []byte{0})
+		if id, isID := bytes.CutPrefix(target, []byte{revokedID}); isID {
+			revocations = append(revocations, &wire.KnownRevocation{Company: string(company), Id: string(id)})
+		} else if fingerprint, isFingerprint := bytes.CutPrefix(target, []byte{revokedFingerprint}); isFingerprint {
+			revocations = append(revocations, &wire.KnownRevocation{Company: string(company), Fingerprint: bytes.Clone(fingerprint)})
+		}
+		return true
+	})
+	return revocations, err
+}
+
+// ListWithdrawals returns, as the fields of an approval, the withdrawals of trust that known holds and
+// source lacks. known may be the earlier state. members includes the member lists of both.
+func ListWithdrawals(source, known mvcc.Reader, members *membership.MemberList) (*wire.RestoreApprovalBody, error) {
+	summary, err := ReadSummary(known)
+	if err != nil {
+		return nil, err
+	}
+	sourceRevocations, sourceErr := ListRevocations(source)
+	knownRevocations, knownErr := ListRevocations(known)
+	if err := errors.Join(sourceErr, knownErr); err != nil {
+		return nil, err
+	}
+	body, isInSource := &wire.RestoreApprovalBody{}, map[string]bool{}
+	for _, revocation := range sourceRevocations {
+		isInSource[string(wire.Encode(revocation))] = true
+	}
+	for _, revocation := range knownRevocations {
+		// A later root has voided the certificates of the known one, whose thief may have revoked that later root.
+		member := summary.Members.FindMember(revocation.Company)
+		isVoid := revocation.Id == "" && member >= 0 && members.GetRootFingerprint(member) != summary.Members.GetRootFingerprint(member)
+		if !isVoid && !isInSource[string(wire.Encode(revocation))] {
+			body.Revocations = append(body.Revocations, revocation)
+		}
+	}
+	sourceRecords, knownRecords := &recordReader{source: source}, &recordReader{source: known, members: summary.Members}
+	body.AccessWithdrawals = listAccessWithdrawals(sourceRecords, knownRecords)
+	body.Suspensions = listSuspensions(sourceRecords, knownRecords)
+	body.WrappingKeys = listPublishedKeys(sourceRecords, knownRecords)
+	return body, errors.Join(sourceRecords.err, knownRecords.err)
+}
+
+// listAccessWithdrawals tells a withdrawal from a grant or an unblock that known has not seen by their sequence numbers.
+func listAccessWithdrawals(source, known *recordReader) (withdrawals []*wire.KnownAccessWithdrawal) {
+	source.scanRange([]byte{tableNamespace}, []byte{tableNamespace + 1}, func(key, value []byte) bool {
+		name, before, after := string(key[1:]), &wire.NamespaceRecord{}, &wire.NamespaceRecord{}
+		if !source.decodeRecord(key, bytes.Clone(value), before) || !known.loadRecord(key, after) {
+			return source.err == nil && known.err == nil
+		}
+		for _, grant := range before.Grants {
+			principal, remaining := grant.Grant.GetPrincipal(), &wire.Grant{}
+			if index, isFound := findGrant(after, principal); isFound {
+				remaining = after.Grants[index].Grant
+			}
+			if after.WithdrawalSequence > grant.Sequence && getPermissions(grant.Grant)&^getPermissions(remaining) != 0 {
+				withdrawals = append(withdrawals, &wire.KnownAccessWithdrawal{
+					Namespace: name, Principal: principal, CanRead: remaining.GetCanRead(), CanWrite: remaining.GetCanWrite(), CanPut: remaining.GetCanPut(),
+				})
+			}
+		}
+		for _, principal := range after.BlockedPrincipals {
+			if _, isInSource := slices.BinarySearch(before.BlockedPrincipals, principal); !isInSource && after.WithdrawalSequence > before.UnblockSequence {
+				withdrawals = append(withdrawals, &wire.KnownAccessWithdrawal{Namespace: name, Principal: principal, IsBlock: true})
+			}
+		}
+		return true
+	})
+	return withdrawals
+}
+
+func listSuspensions(source, known *recordReader) (suspensions []*wire.KnownSuspension) {
+	before, after := &wire.MembershipRecord{}, &wire.MembershipRecord{}
+	if !source.loadRequiredRecord(buildMembershipKey(), before) || !known.loadRequiredRecord(buildMembershipKey(), after) ||
+		after.ChangeSequence <= before.ChangeSequence || len(after.Members) != known.members.GetMemberCount() {
+		return nil
+	}
+	for member, status := range after.Members {
+		var earlier *wire.MemberState
+		if member < len(before.Members) {
+			earlier = before.Members[member]
+		}
+		if status.IsSuspendedByOwner && !earlier.GetIsSuspendedByOwner() {
+			suspensions = append(suspensions, &wire.KnownSuspension{Company: known.getCompanyName(member), IsByOwner: true})
+		}
+		if status.IsSuspendedByApproval && !earlier.GetIsSuspendedByApproval() {
+			suspensions = append(suspensions, &wire.KnownSuspension{Company: known.getCompanyName(member)})
+		}
+	}
+	return suspensions
+}
+
+func listPublishedKeys(source, known *recordReader) (keys []*wire.KnownWrappingKey) {
+	for _, member := range known.members.Members {
+		key, before, after := buildKey(tableCompany, member.Name), &wire.CompanyRecord{}, &wire.CompanyRecord{}
+		source.loadRecord(key, before)
+		if !known.loadRecord(key, after) || after.InvalidationSequence <= before.InvalidationSequence {
+			continue
+		}
+		if after.IssuerKey != nil && !after.IssuerKey.EqualVT(before.IssuerKey) {
+			keys = append(keys, &wire.KnownWrappingKey{Company: member.Name, Key: after.IssuerKey})
+		}
+		if after.RecoveryKey != nil && !after.RecoveryKey.EqualVT(before.RecoveryKey) {
+			keys = append(keys, &wire.KnownWrappingKey{Company: member.Name, IsRecovery: true, Key: after.RecoveryKey})
+		}
+	}
+	return keys
+}
