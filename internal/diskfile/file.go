@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -88,8 +89,24 @@ func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
 		return nil, err
 	}
 	data := make([]byte, info.Size())
-	_, err = io.ReadFull(file, data)
-	return data, err
+	return data, ReadAt(file, data, 0)
+}
+
+// ReadAt fills data from offset. It returns ErrCorrupt if the disk keeps reporting EIO, as it does for a bad sector
+// or a failed checksum of the file system. If the whole volume has failed, nothing can be moved aside either.
+func ReadAt(file io.ReaderAt, data []byte, offset int64) error {
+	const attemptCount, retryDelay = 5, 200 * time.Millisecond
+	for attempt := 1; len(data) > 0; attempt++ {
+		_, err := file.ReadAt(data, offset)
+		if !errors.Is(err, syscall.EIO) {
+			return err
+		}
+		if attempt == attemptCount {
+			return fmt.Errorf("%w: %d reads failed: %w", ErrCorrupt, attemptCount, err)
+		}
+		time.Sleep(retryDelay)
+	}
+	return nil
 }
 
 // OpenPrivateFile opens or creates a file with mode 0600. vfs.FS takes no mode; until the mode is

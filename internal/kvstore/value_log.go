@@ -79,7 +79,7 @@ func (f *valueFile) readSpan(buffer []byte, span valueLocation) ([]byte, error) 
 		data = make([]byte, span.length)
 	}
 	data = data[:span.length]
-	if _, err := f.file.ReadAt(data, int64(span.offset)); errors.Is(err, io.EOF) {
+	if err := diskfile.ReadAt(f.file, data, int64(span.offset)); errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%w: value file %d is truncated: offset=%d length=%d", diskfile.ErrCorrupt, span.fileNumber, span.offset, span.length)
 	} else if err != nil {
 		return nil, fmt.Errorf("read value file %d: %w", span.fileNumber, err)
@@ -157,7 +157,7 @@ func (l *valueLog) openFile(number uint64, liveBytes, endOffset int64) error {
 		return fmt.Errorf("%w: the file has %d bytes, expected at least %d", diskfile.ErrCorrupt, info.Size(), endOffset)
 	}
 	header := make([]byte, valueFileHeaderBytes)
-	if _, err := file.ReadAt(header, 0); err != nil {
+	if err := diskfile.ReadAt(file, header, 0); err != nil {
 		return err
 	}
 	_, _, err = diskfile.DecodeEnvelope(valueFileMagic, header)

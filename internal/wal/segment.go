@@ -83,6 +83,8 @@ type segmentContent struct {
 	records []*wire.Record
 	// endOffset is the end of the last valid frame.
 	endOffset int
+	// unmarkedFrame is the last valid frame if no header follows it, so that its sync may have failed.
+	unmarkedFrame []byte
 }
 
 func decodeSegment(data []byte, firstIndex uint64) (segmentContent, error) {
@@ -102,7 +104,11 @@ func decodeSegment(data []byte, firstIndex uint64) (segmentContent, error) {
 		if content.records, err = decodeRecords(content.records, payload, firstIndex); err != nil {
 			return segmentContent{}, fmt.Errorf("frame at offset %d: %w", offset, err)
 		}
-		offset += frameHeaderBytes + len(payload)
+		content.unmarkedFrame = data[offset:][:frameHeaderBytes+len(payload)]
+		offset += len(content.unmarkedFrame)
+	}
+	if startsWithFrameHeader(data[offset:], content.salt) {
+		content.unmarkedFrame = nil
 	}
 	// A segment gets its name only after its first frame is synced.
 	if len(content.records) == 0 || containsFrameHeader(data[min(offset+1, len(data)):], content.salt) {

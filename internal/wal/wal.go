@@ -114,7 +114,8 @@ func (w *WAL) listFiles() error {
 }
 
 // resumeSegment reopens the last segment. A killed process may have left its name or its last frame
-// in the page cache only, so both are synced.
+// in the page cache only, so both are synced. After a failed sync Linux keeps that frame in clean pages,
+// which no later sync writes, so it is first written again.
 func (w *WAL) resumeSegment(content segmentContent) (err error) {
 	if w.active, err = openSegmentWriter(w.fileSystem, w.getSegmentPath(w.firstIndexes[len(w.firstIndexes)-1])); err != nil {
 		return err
@@ -122,6 +123,9 @@ func (w *WAL) resumeSegment(content segmentContent) (err error) {
 	w.active.salt = content.salt
 	if err := diskfile.SyncDirectory(w.fileSystem, w.path); err != nil {
 		return err
+	}
+	if _, err := w.active.file.WriteAt(content.unmarkedFrame, int64(content.endOffset-len(content.unmarkedFrame))); err != nil {
+		return diskfile.ClassifyWriteError(err)
 	}
 	return w.active.syncUpTo(int64(content.endOffset))
 }
