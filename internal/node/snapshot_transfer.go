@@ -28,7 +28,7 @@ const (
 type snapshotTransfer struct {
 	sequence uint64
 	digest   wire.Digest
-	// restore is nil until the manifest has arrived.
+	// restore is set by the job that stores the manifest. Only later jobs use it.
 	restore *mvcc.Restore
 	// missingParts are not requested yet.
 	missingParts []uint32
@@ -112,12 +112,14 @@ func (n *Node) advanceTransfer() {
 
 // abortTransfer keeps the stored chunks, which the next transfer reuses where they still match.
 func (n *Node) abortTransfer() {
-	if restore := n.transfer.restore; restore != nil {
-		n.startJob(TransferLane, func() (func(), error) {
-			restore.Abort()
-			return func() {}, nil
-		})
-	}
+	transfer := n.transfer
+	// On this lane, the job follows that of the manifest, whose restore pins a checkpoint.
+	n.startJob(TransferLane, func() (func(), error) {
+		if transfer.restore != nil {
+			transfer.restore.Abort()
+		}
+		return func() {}, nil
+	})
 	n.transfer = nil
 }
 
@@ -159,15 +161,15 @@ func (n *Node) handleSnapshotResponse(member int, response *wire.SnapshotRespons
 	if index < 0 {
 		return
 	}
-	request, restore, database := transfer.requests[index], transfer.restore, n.machine.GetDatabase()
+	request, database := transfer.requests[index], n.machine.GetDatabase()
 	request.isStoring = true
 	n.startJob(TransferLane, func() (func(), error) {
 		var missingChunks []int
 		var err error
 		if request.part != manifestPart {
-			err = restore.AddChunk(int(request.part)-1, response.Data)
-		} else if restore, err = database.BeginRestore(transfer.digest, response.Data); err == nil {
-			missingChunks = restore.GetMissingChunks()
+			err = transfer.restore.AddChunk(int(request.part)-1, response.Data)
+		} else if transfer.restore, err = database.BeginRestore(transfer.digest, response.Data); err == nil {
+			missingChunks = transfer.restore.GetMissingChunks()
 		}
 		switch {
 		case errors.Is(err, mvcc.ErrInvalidSnapshot):
@@ -180,7 +182,7 @@ func (n *Node) handleSnapshotResponse(member int, response *wire.SnapshotRespons
 		}
 		return func() {
 			transfer.removeRequest(request)
-			transfer.restore, transfer.progressTime = restore, n.clock.Now
+			transfer.progressTime = n.clock.Now
 			for _, chunk := range missingChunks {
 				transfer.missingParts = append(transfer.missingParts, uint32(chunk)+1)
 			}

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidwall/btree"
 
@@ -21,6 +22,8 @@ type MemoryStore struct {
 	records    *tree
 	staged     map[wire.Digest]Range
 	writeError error
+	// OpenSnapshotCount counts the snapshots that are not released, for which a store on disk keeps files.
+	OpenSnapshotCount atomic.Int64
 }
 
 // NewMemoryStore returns an empty MemoryStore.
@@ -46,7 +49,8 @@ func (s *MemoryStore) SetWriteError(err error) {
 func (s *MemoryStore) OpenSnapshot() (StoreSnapshot, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return memorySnapshot{s.records.Copy()}, nil
+	s.OpenSnapshotCount.Add(1)
+	return memorySnapshot{records: s.records.Copy(), store: s}, nil
 }
 
 // ApplyCommit implements Store.
@@ -123,6 +127,7 @@ func (s *MemoryStore) InstallRanges(ids []wire.Digest) error {
 
 type memorySnapshot struct {
 	records *tree
+	store   *MemoryStore
 }
 
 func (s memorySnapshot) Get(key []byte) ([]byte, error) {
@@ -137,7 +142,7 @@ func (s memorySnapshot) Scan(start, end []byte, visit func(key, value []byte) bo
 	return nil
 }
 
-func (memorySnapshot) Release() {}
+func (s memorySnapshot) Release() { s.store.OpenSnapshotCount.Add(-1) }
 
 func ascendRange(records *tree, start, end []byte, visit func(key string, value []byte) bool) {
 	records.Ascend(string(start), func(key string, value []byte) bool {
