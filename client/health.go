@@ -30,6 +30,8 @@ type MemberHealth struct {
 	IsFetchingSnapshot bool          `json:"is_fetching_snapshot"`
 	IsLeaving          bool          `json:"is_leaving"`
 	IsDiskFull         bool          `json:"is_disk_full"`
+	// IsStalled reports that the member has executed no block for 5 s, as with a hung disk or without a quorum.
+	IsStalled bool `json:"is_stalled"`
 	// ConnectedPeers lists the companies whose replicas have a bound channel to this one, except removed ones.
 	ConnectedPeers []string `json:"connected_peers,omitempty"`
 
@@ -62,7 +64,7 @@ func (s *ClusterStatus) addHealth(clusterID wire.Digest, members *membership.Mem
 		health.Lag = max(s.Sequence, report.ExecutedSequence) - report.ExecutedSequence
 		health.CertificateTimeLeft, health.ClockSkew = time.Unix(0, report.CertificateNotAfterNs).Sub(wallTime), wallTime.Sub(answer.ArrivalTime)
 		health.IsIssuerReachable, health.IsFetchingSnapshot = report.IsIssuerReachable, report.IsFetchingSnapshot
-		health.IsLeaving, health.IsDiskFull = report.IsLeaving, report.IsDiskFull
+		health.IsLeaving, health.IsDiskFull, health.IsStalled = report.IsLeaving, report.IsDiskFull, report.IsStalled
 		for peer, entry := range report.Members[:min(len(report.Members), len(answers))] {
 			if peer != index && entry.GetIsConnected() && !members.IsRemoved(peer) {
 				health.ConnectedPeers = append(health.ConnectedPeers, s.Members[peer].Company)
@@ -92,24 +94,39 @@ func (s *ClusterStatus) addHealth(clusterID wire.Digest, members *membership.Mem
 	s.addEquivocations(clusterID, members, answers)
 }
 
-// addEquivocations ignores a proof that does not verify, such as one under a root that was replaced.
+// addEquivocations ignores a proof that does not verify, such as one under a root that was replaced. The thief of
+// a retired key can sign one too, so f+1 voters must report one: a correct voter stores it only while the key is in force.
 func (s *ClusterStatus) addEquivocations(clusterID wire.Digest, members *membership.MemberList, answers []connpool.MemberStatus) {
-	isChecked := map[string]bool{}
-	for _, answer := range answers {
+	type verdict struct {
+		consensus.Equivocation
+		err error
+	}
+	verdicts, reporters := map[string]verdict{}, make([]map[int]bool, len(s.Members))
+	latest := make([]*Equivocation, len(s.Members))
+	for reporter, answer := range answers {
 		proofs := answer.Report.GetEquivocationProofs()
 		for _, proof := range proofs[:min(len(proofs), len(answers))] {
 			encoded := wire.Encode(proof)
-			if isChecked[string(encoded)] {
+			shown, isChecked := verdicts[string(encoded)]
+			if !isChecked {
+				shown.Equivocation, shown.err = consensus.VerifyEquivocationProof(clusterID, members, proof)
+				verdicts[string(encoded)] = shown
+			}
+			if shown.err != nil || shown.Member >= len(s.Members) || !members.IsVoter(reporter) {
 				continue
 			}
-			isChecked[string(encoded)] = true
-			shown, err := consensus.VerifyEquivocationProof(clusterID, members, proof)
-			if err != nil || shown.Member >= len(s.Members) {
-				continue
+			if reporters[shown.Member] == nil {
+				reporters[shown.Member] = map[int]bool{}
 			}
-			if accused := &s.Members[shown.Member]; accused.Equivocation == nil || accused.Equivocation.View < shown.View {
-				accused.Equivocation = &Equivocation{Epoch: shown.Epoch, View: shown.View, PublicKey: hex.EncodeToString(shown.PublicKey), Proof: encoded}
+			reporters[shown.Member][reporter] = true
+			if known := latest[shown.Member]; known == nil || known.View < shown.View {
+				latest[shown.Member] = &Equivocation{Epoch: shown.Epoch, View: shown.View, PublicKey: hex.EncodeToString(shown.PublicKey), Proof: encoded}
 			}
+		}
+	}
+	for member, proof := range latest {
+		if proof != nil && len(reporters[member]) > members.GetFaultCount() {
+			s.Members[member].Equivocation = proof
 		}
 	}
 }
@@ -125,6 +142,8 @@ func (m *MemberStatus) CheckHealthy() error {
 		return errors.New("not serving")
 	case m.IsDiskFull:
 		return errors.New("disk is full")
+	case m.IsStalled:
+		return errors.New("executes no blocks")
 	case m.Lag > wire.MaxHealthyLag:
 		return fmt.Errorf("lags by %d blocks", m.Lag)
 	}

@@ -14,6 +14,7 @@ func TestCheckSafeToStop(t *testing.T) {
 		"org2: stopping":                     func(member *MemberStatus) { member.IsLeaving = true },
 		"org2: not serving":                  func(member *MemberStatus) { member.IsServing = false },
 		"org2: disk is full":                 func(member *MemberStatus) { member.IsDiskFull = true },
+		"org2: executes no blocks":           func(member *MemberStatus) { member.IsStalled = true },
 		"org2: lags by 257 blocks":           func(member *MemberStatus) { member.Lag = 257 },
 		"org2: connected to 1 healthy peers": func(member *MemberStatus) { member.ConnectedPeers = []string{"org1", "org3"} },
 		"2 healthy voters remain":            func(member *MemberStatus) { member.Standing = "candidate" },

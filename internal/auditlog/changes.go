@@ -21,10 +21,17 @@ func (r *Recorder) RecordChanges(batches []audit.Batch) {
 
 // SyncChanges makes all recorded changes durable, in the change log or else in the spool, and fails only
 // when ctx ends. It must succeed before a checkpoint is written, because a restart executes only the later
-// blocks again.
-func (r *Recorder) SyncChanges(ctx context.Context) error {
+// blocks again. reportFailure receives each failed write of the spool.
+func (r *Recorder) SyncChanges(ctx context.Context, reportFailure func(error)) error {
 	r.encodeChanges()
-	for r.changeLog.waitForQueue(ctx, true) != nil && (ctx.Err() != nil || r.backlog.spillFrames() != nil) {
+	for r.changeLog.waitForQueue(ctx, true) != nil {
+		if ctx.Err() == nil {
+			err := r.backlog.spillFrames()
+			if err == nil {
+				return nil
+			}
+			reportFailure(err)
+		}
 		select {
 		case <-time.After(encodeInterval):
 		case <-ctx.Done():

@@ -67,7 +67,7 @@ func TestSyncedChangesSurvivePowerLoss(t *testing.T) {
 	defer recorder.Start()()
 	// The second batch spans several frames, the first of which it shares with the first batch.
 	chain.recordEntries(recorder, 10, 2000, 10)
-	require.NoError(t, recorder.SyncChanges(t.Context()))
+	require.NoError(t, recorder.SyncChanges(t.Context(), func(error) {}))
 	chain.requireEntriesAfterPowerLoss(t, disk)
 }
 
@@ -83,19 +83,19 @@ func TestSyncChangesWaitsWhileAllDisksAreFull(t *testing.T) {
 		})))
 		defer recorder.Start()()
 		chain.recordEntries(recorder, 10)
-		require.NoError(t, recorder.SyncChanges(t.Context()))
+		require.NoError(t, recorder.SyncChanges(t.Context(), func(error) {}))
 		savedChain := chain
 
 		isFull.Store(true)
 		chain.recordEntries(recorder, 2000)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		require.ErrorIs(t, recorder.SyncChanges(ctx), context.DeadlineExceeded)
+		require.ErrorIs(t, recorder.SyncChanges(ctx, func(error) {}), context.DeadlineExceeded)
 		require.Contains(t, recorder.ListAlarms()[0], "cannot be written")
 		savedChain.requireEntries(t, recorder)
 
 		isFull.Store(false)
-		require.NoError(t, recorder.SyncChanges(t.Context()))
+		require.NoError(t, recorder.SyncChanges(t.Context(), func(error) {}))
 		chain.requireEntriesAfterPowerLoss(t, disk)
 		require.Empty(t, recorder.ListAlarms())
 	})
@@ -113,7 +113,7 @@ func TestChangesAreSpooledWhileAuditDiskIsStuck(t *testing.T) {
 		defer recorder.Start()()
 		for range 3 {
 			chain.recordEntries(recorder, 1000)
-			require.NoError(t, recorder.SyncChanges(t.Context()))
+			require.NoError(t, recorder.SyncChanges(t.Context(), func(error) {}))
 			chain.requireEntriesAfterPowerLoss(t, disk)
 		}
 		close(isRepaired)
@@ -135,7 +135,7 @@ func TestSyncedChangesSurviveFailureOfEveryOperation(t *testing.T) {
 			defer recorder.Start()()
 			for range 3 {
 				chain.recordEntries(recorder, 600)
-				require.NoError(t, recorder.SyncChanges(t.Context()))
+				require.NoError(t, recorder.SyncChanges(t.Context(), func(error) {}))
 				chain.requireEntriesAfterPowerLoss(t, disk)
 			}
 			hasTriggered = injector.HasTriggered()
@@ -153,6 +153,6 @@ func TestReusedBuffersDoNotAlterQueuedFrames(t *testing.T) {
 		recorder.encodeChanges()
 	}
 	defer recorder.Start()()
-	require.NoError(t, recorder.SyncChanges(t.Context()))
+	require.NoError(t, recorder.SyncChanges(t.Context(), func(error) {}))
 	chain.requireEntriesAfterPowerLoss(t, disk)
 }

@@ -34,7 +34,7 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the epoch, view, primary and the state of every replica",
 		Long: `Ask every replica for its state. Each row is that replica's own statement; the summary is the
-highest that f+1 members state. The exit status is 6 if fewer than a quorum are serving.
+highest that f+1 members state. The exit status is 6 if fewer than a quorum are serving and execute blocks.
 With a quorum, the command also compares the replicas' answers to a few reads, and names each member
 whose answer is provably false. A proof of equivocation is shown only after its signatures are verified.`,
 		Example: "  heptad status\n  heptad status --json",
@@ -52,8 +52,21 @@ whose answer is provably false. A proof of equivocation is shown only after its 
 			return addHint(fmt.Errorf("%w: fewer than %d of %d replicas are serving", client.ErrNoQuorum, status.QuorumSize, status.VoterCount),
 				"Start the replicas that are unreachable, or check the network path to them.")
 		}
+		if count := countProgressingVoters(status); count < status.QuorumSize {
+			return addHint(fmt.Errorf("%w: %d of %d replicas execute blocks, expected %d", client.ErrNoQuorum, count, status.VoterCount, status.QuorumSize),
+				"Check the disks of the stalled replicas, and the links between the replicas.")
+		}
 		return nil
 	})
+}
+
+func countProgressingVoters(status client.ClusterStatus) (count int) {
+	for _, member := range status.Members {
+		if member.Standing == client.StandingVoter && member.IsServing && !member.IsStalled {
+			count++
+		}
+	}
+	return count
 }
 
 func buildStatusRecord(ctx context.Context, session *client.Session, status client.ClusterStatus) statusRecord {
@@ -135,6 +148,8 @@ func describeState(member memberStatusRecord) string {
 		return "fetching snapshot"
 	case member.IsRecovering:
 		return "recovering"
+	case member.IsServing && member.IsStalled:
+		return "stalled"
 	case member.IsServing:
 		return "serving"
 	case member.CertificateTimeLeft < 0:

@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/operation"
+)
 
 func (c *Core) isFarAhead(timeNs, referenceNs int64) bool {
 	return time.Unix(0, timeNs).Sub(time.Unix(0, referenceNs)) > c.MaxClockSkew
@@ -31,4 +35,18 @@ func (c *Core) isBlockTimePlausible(blockTime, parentTime int64) bool {
 		latestTime += c.getRewindLead()
 	}
 	return !c.isFarAhead(now, blockTime) && !c.isFarAhead(blockTime, latestTime) && (blockTime >= parentTime || c.shouldRewind(parentTime, now))
+}
+
+// hasOverdueWrite reports whether a block would execute a write whose client may already have concluded from a read
+// that it failed (W7). A block with a plausible time has none.
+func (c *Core) hasOverdueWrite(block *operation.Block) bool {
+	now := c.Clock.GetWallTime().UnixNano()
+	for _, request := range block.Requests {
+		for _, write := range request.Writes {
+			if deadline := write.Body.DeadlineNs; deadline >= block.Time && c.isFarAhead(now, deadline) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -25,9 +25,11 @@ func (c *Core) lockBlocks() {
 		if (lockRank{view: entry.view, sequence: entry.block.Sequence}).compare(getLockRank(c.lock)) <= 0 {
 			continue
 		}
-		if chain, status := c.traceChain(entry.block); status != chainHeld || c.hasEnded && len(chain) > 0 {
+		chain, status := c.traceChain(entry.block)
+		if status != chainHeld || c.hasEnded && len(chain) > 0 {
 			continue
 		}
+		c.saveBlocks(chain) // The replica need not have prepared them, and may reply once the lock is durable (O5).
 		c.lock = c.buildCertificate(wire.Phase_PHASE_PREPARE, entry)
 		votes = append(votes, c.signBallot(c.buildBallot(wire.Phase_PHASE_COMMIT, entry.view, entry.block)))
 	}

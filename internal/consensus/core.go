@@ -47,6 +47,8 @@ type Config struct {
 	Verifier    *signature.Verifier
 	Clock       *Clock
 	Outbox      *Outbox
+	// HandlePrepare, if not nil, receives each block before the replica's vote for it can be sent.
+	HandlePrepare func(*operation.Block)
 	// HandleDecision receives decisions in order. Their records are appended but not yet durable.
 	HandleDecision func(Decision)
 	// ReleaseDecisions allows the caller to execute and expose the blocks up to sequence (O5).
@@ -96,6 +98,7 @@ type Core struct {
 	// verificationTime is the longest among the proposals prepared since TakeVerificationTime.
 	verificationTime    time.Duration
 	isCheckpointLagging bool
+	arePreparesPaused   bool
 
 	queue    *requestQueue
 	deferral deferralState

@@ -49,8 +49,8 @@ func (c *Core) adoptMembers() {
 	}
 	c.queue.addSources(len(c.peers))
 	c.Outbox.recipients = nil
+	c.countStatuses()
 	for member := range c.peers {
-		c.countStatus(member)
 		if member != c.Self && !c.members.IsRemoved(member) {
 			c.Outbox.recipients = append(c.Outbox.recipients, member)
 		}

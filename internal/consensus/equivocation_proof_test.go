@@ -39,6 +39,7 @@ func TestProofOfConflictingNewViews(t *testing.T) {
 func TestProofOfConflictingProposalsAccusesOnlyTheirSigner(t *testing.T) {
 	f := newFixtureWithTip(t)
 	first, second := f.buildBlock(f.parent), f.buildBlock(f.parent, f.buildRequest(1))
+	f.enterView(0)
 	f.sendProposal(0, first)
 	f.sendProposal(0, second)
 	valid := f.requireValidProof(0, 0)
@@ -64,4 +65,15 @@ func TestProofOfConflictingProposalsAccusesOnlyTheirSigner(t *testing.T) {
 	}
 	_, err := consensus.VerifyEquivocationProof(wire.Digest{1}, f.epoch.MemberList, valid)
 	require.ErrorIs(t, err, consensus.ErrInvalidProof)
+}
+
+func TestReplicaThatMayLagStoresNoProof(t *testing.T) {
+	f := newFixtureWithTip(t)
+	f.enterView(0)
+	f.sendStatus(&wire.Status{Epoch: f.epoch.Number + 1}, 0, 3)
+	f.sendProposal(0, f.buildBlock(f.parent))
+	f.sendProposal(0, f.buildBlock(f.parent, f.buildRequest(1)))
+	notices := f.listNotices(consensus.NoticeEquivocation)
+	require.Len(t, notices, 1)
+	require.Nil(t, notices[0].Proof)
 }

@@ -42,7 +42,7 @@ func (c *Core) EnqueueReplicaCommand(member int, request *operation.Request) {
 // handleForward queues forwarded requests without an admission check: the backup times them, so
 // the primary must order them even if its own state would refuse them.
 func (c *Core) handleForward(member int, committedSequence uint64, requests []*operation.Request) {
-	if !c.isPrimary() || !c.members.IsVoter(member) {
+	if !c.isPrimary() || !c.IsCounted(member) {
 		return
 	}
 	for _, request := range requests {

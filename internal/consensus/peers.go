@@ -45,7 +45,9 @@ func (c *Core) ForgetMember(member int, isDisconnected bool) {
 	c.round.prepares.removeMember(member)
 	c.round.viewChanges[member] = nil
 	c.commits.removeMember(member)
-	c.countStatus(member)
+	// The member's next process may not hold the keys that this one asked to install (C5).
+	c.queue.removeOwnedBy(c.queue.getSource(replicaCommands, member))
+	c.countStatuses()
 }
 
 // HandleStatus replaces a member's direct statements. roundTrip is a new sample, or zero.
@@ -59,19 +61,33 @@ func (c *Core) HandleStatus(member int, status *wire.Status, roundTrip time.Dura
 		sender.minRoundTrip = min(cmp.Or(sender.minRoundTrip, roundTrip), roundTrip)
 		sender.roundTrips = append(sender.roundTrips[max(0, len(sender.roundTrips)+1-roundTripSampleCount):], roundTrip)
 	}
-	c.countStatus(member)
+	c.countStatuses()
 	c.resendMissingMessages(member)
 }
 
 // IsCounted reports whether a member's statements count toward thresholds (K3).
 func (c *Core) IsCounted(member int) bool {
-	return c.members.IsVoter(member) && !c.epoch.IsSuspended(member)
+	return c.members.IsVoter(member) && (!c.epoch.IsSuspended(member) || c.isEpochSuperseded())
 }
 
-func (c *Core) countStatus(member int) {
-	c.statuses[member] = c.peers[member].status
-	if !c.IsCounted(member) {
-		c.statuses[member] = nil
+// isEpochSuperseded reports that a correct member has started a later epoch. This epoch's suspensions may
+// have been lifted since, and the remaining members may be too few to confirm the block that did so.
+func (c *Core) isEpochSuperseded() bool {
+	count := 0
+	for member := range c.peers {
+		if c.members.IsVoter(member) && c.peers[member].status.GetEpoch() > c.epoch.Number {
+			count++
+		}
+	}
+	return count > c.members.GetFaultCount()
+}
+
+func (c *Core) countStatuses() {
+	for member := range c.peers {
+		c.statuses[member] = c.peers[member].status
+		if !c.IsCounted(member) {
+			c.statuses[member] = nil
+		}
 	}
 	c.updateLatency()
 }

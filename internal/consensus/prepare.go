@@ -161,8 +161,14 @@ func (c *Core) getWindow() ([]*operation.Block, bool) {
 	return window, c.signer != nil && status == chainHeld && (!c.hasEnded || len(window) == 0)
 }
 
+// SetPreparesPaused takes whether the replica might be unable to execute a further block (C6).
+func (c *Core) SetPreparesPaused(isPaused bool) { c.arePreparesPaused = isPaused }
+
 // hasRoomForChild reports whether a block may follow window now (O1, O3).
 func (c *Core) hasRoomForChild(window []*operation.Block) bool {
+	if c.arePreparesPaused {
+		return false
+	}
 	if len(window) == 0 {
 		return c.isEpochOpen()
 	}
@@ -208,7 +214,7 @@ func (c *Core) isValidChild(block *operation.Block, parentTime int64) bool {
 		return false
 	}
 	isVouched := c.round.prepares.getCount(tallyKey{view: c.voting.view, block: getBlockReference(block)}) > c.epoch.GetFaultCount()
-	if !isVouched && !c.isBlockTimePlausible(block.Time, parentTime) {
+	if !c.isBlockTimePlausible(block.Time, parentTime) && (!isVouched || c.hasOverdueWrite(block)) {
 		// The local clock may be the wrong one, so the others first get the time to prepare the block.
 		if c.Clock.IsDue(c.round.proposals[block.Sequence].arrivalTime.Add(c.GetBaseTimeout())) {
 			c.suspectPrimary("O8", "it proposed a block whose time is not accepted")
@@ -248,6 +254,9 @@ func (c *Core) saveAnchor(blocks []*operation.Block) {
 	c.saveBlocks(blocks)
 	for _, block := range blocks {
 		c.queue.markProposed(block)
+		if c.HandlePrepare != nil {
+			c.HandlePrepare(block)
+		}
 	}
 	c.voting.hasPreparedAnchor = true
 	c.voting.highestSequence = max(c.voting.highestSequence, c.voting.anchor.Sequence)

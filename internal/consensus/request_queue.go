@@ -172,6 +172,24 @@ func (q *requestQueue) remove(entry *queueEntry) {
 	delete(q.entries, entry.request.Digest)
 }
 
+func (q *requestQueue) removeOwnedBy(source *queueSource) {
+	if source.ownedCost == 0 {
+		return
+	}
+	for _, entry := range q.listEntries() {
+		if entry.owner == source {
+			q.remove(entry)
+		}
+	}
+}
+
+// listEntries returns the entries in order of arrival.
+func (q *requestQueue) listEntries() []*queueEntry {
+	return slices.SortedFunc(maps.Values(q.entries), func(first, second *queueEntry) int {
+		return cmp.Compare(first.arrivalIndex, second.arrivalIndex)
+	})
+}
+
 // hasWaitingRequests ignores the requests for which shares has no room.
 func (q *requestQueue) hasWaitingRequests(shares *pipelineShares) bool {
 	return q.commands.waitingCost > 0 || q.writes.findNextSlot(shares) != nil
@@ -247,9 +265,7 @@ func (q *requestQueue) removeExpired(clock *Clock) {
 // requeueAll makes the proposed requests wait again, in order of arrival, because a new epoch or view
 // voids the uncommitted proposals. A new view also drops what was forwarded to the previous primary.
 func (q *requestQueue) requeueAll(isNewView bool) {
-	entries := slices.SortedFunc(maps.Values(q.entries), func(first, second *queueEntry) int {
-		return cmp.Compare(first.arrivalIndex, second.arrivalIndex)
-	})
+	entries := q.listEntries()
 	for _, entry := range entries {
 		if entry.isWaiting() && !isNewView {
 			continue

@@ -73,7 +73,7 @@ func (c *Core) measureElapsed() time.Duration {
 	}
 	step = time.Duration(float64(step) * float64(minTimeout) / float64(c.GetTimeout()))
 	switch {
-	case c.signer == nil || c.isPaused || c.isBacklogFull():
+	case c.signer == nil || c.isPaused || c.isBacklogFull() || c.arePreparesPaused:
 		step = 0
 	case monitor.isBusy:
 		step /= time.Duration(c.members.GetVoterCount() + 1)
@@ -177,9 +177,23 @@ func (c *Core) handleEquivocation(member int, proof *wire.Equivocation) {
 func (c *Core) reportEquivocation(proof ...*wire.PeerMessage) {
 	c.monitor.hasEquivocated = true
 	c.Outbox.Notify(NoticeEquivocation, c.getPrimary(), "V4", fmt.Sprintf("it signed conflicting proposals in epoch=%d view=%d", c.epoch.Number, c.voting.view))
-	notice := &c.Outbox.Notices[len(c.Outbox.Notices)-1]
-	notice.Proof, notice.SignerKey = buildEquivocationProof(proof), string(c.epoch.GetActiveKey(c.getPrimary()))
+	// A replica that lags may take a retired key, which anyone may have stolen, for the primary's.
+	if !c.hasEnded && c.isEpochCurrent() {
+		notice := &c.Outbox.Notices[len(c.Outbox.Notices)-1]
+		notice.Proof, notice.SignerKey = buildEquivocationProof(proof), string(c.epoch.GetActiveKey(c.getPrimary()))
+	}
 	for _, message := range proof {
 		c.Outbox.broadcastAfterSync(message)
 	}
+}
+
+// isEpochCurrent reports that q members, this replica included, state no later epoch.
+func (c *Core) isEpochCurrent() bool {
+	count := 1
+	for _, status := range c.statuses {
+		if status != nil && status.Epoch <= c.epoch.Number {
+			count++
+		}
+	}
+	return count >= c.members.GetQuorumSize()
 }

@@ -170,6 +170,9 @@ func (e *evaluator) runQuery(reader *membership.Identity, query *wire.Query, cos
 	if !charge.hasTokens() {
 		return nil, ErrRateLimited
 	}
+	if err := s.node.GetServingState().PreparedWrites.CheckRead(reader, query, e.now); err != nil {
+		return nil, err
+	}
 	answer, err := s.node.Read(reader, query, e.sequence, includesResult)
 	e.workCount += answer.GetNamespaceWork()
 	if e.usedBytes += int(answer.GetEvaluatedBytes()); err != nil {

@@ -6,15 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
-	// Execution waits while maxPendingCheckpointCount checkpoints are not durable yet. From
+	// The replica prepares no block while fullCheckpointCount checkpoints are not durable yet. Execution waits only
+	// from maxPendingCheckpointCount, so that a quorum reaches the last committed block and can answer reads. From
 	// laggingCheckpointCount on, a primary throttles bulk requests, so that light ones need not wait.
-	maxPendingCheckpointCount = 3
+	maxPendingCheckpointCount = 5
+	fullCheckpointCount       = 3
 	laggingCheckpointCount    = 2
 	// recentCheckpointCount checkpoints stay pinned, so that f+1 members state a common one even
 	// though they persist at different times.
@@ -75,6 +78,15 @@ func (c *checkpointState) buildStatements() []*wire.Checkpoint {
 	}
 	slices.SortFunc(statements, func(first, second *wire.Checkpoint) int { return cmp.Compare(first.Sequence, second.Sequence) })
 	return statements
+}
+
+func (n *Node) applyCheckpointLag() {
+	count, execution := len(n.checkpoints.pending), &n.execution
+	n.core.SetCheckpointLag(count >= laggingCheckpointCount)
+	n.core.SetPreparesPaused(count >= fullCheckpointCount)
+	if execution.waitStartTime = cmp.Or(execution.waitStartTime, n.clock.Now); count < fullCheckpointCount {
+		execution.waitStartTime = time.Time{}
+	}
 }
 
 // persistNextCheckpoint overwrites the durable checkpoint only after that one's digest is in the WAL.

@@ -40,7 +40,7 @@ func (n *Node) Read(reader *membership.Identity, query *wire.Query, sequence uin
 		return nil, ErrReadHeld
 	case err != nil:
 		return nil, err
-	case answer.Epoch.Number != serving.Epoch.Number:
+	case answer.Epoch.Number != serving.Epoch.Number || !serving.IsMemberListConfirmed:
 		return nil, ErrReadHeld
 	}
 	reply := &struct { // One allocation for both.

@@ -212,10 +212,13 @@ type ServingState struct {
 	// Members lists the replicas to connect to: Epoch's member list, or Config.TrustedMembers while
 	// that is later.
 	Members *membership.MemberList
-	// MemberListSteps leads from the genesis member list to that of Epoch (R7).
+	// IsMemberListConfirmed reports that Members has committed a block, and so may be saved (R7).
+	IsMemberListConfirmed bool
+	// MemberListSteps leads from the genesis member list to that of Epoch, as far as the lists are confirmed.
 	MemberListSteps []*wire.MemberListStep
-	// RequestedCheckpoints is the same in every ServingState of a node.
+	// These two are the same in every ServingState of a node.
 	RequestedCheckpoints *RequestedCheckpoints
+	PreparedWrites       *PreparedWrites
 	// ActiveKey binds client channels (R3). It is nil while the replica must not answer.
 	ActiveKey *SigningKey
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -21,8 +20,10 @@ type executionState struct {
 	committed []*operation.Block
 	// jobStartTime is zero while the execution lane is idle.
 	jobStartTime time.Time
-	// waitStartTime is zero unless execution waits for a checkpoint.
+	// waitStartTime is zero unless votes wait for a checkpoint.
 	waitStartTime time.Time
+	// progressTime is when the replica started, or last executed a block while it could vote for another.
+	progressTime time.Time
 }
 
 type executedBlock struct {
@@ -42,14 +43,10 @@ func (n *Node) releaseDecisions(sequence uint64) {
 
 func (n *Node) executeNextBatch() {
 	ready := n.execution.committed[:n.log.releasedSequence-n.execution.head.Sequence]
-	if len(ready) == 0 || !n.execution.jobStartTime.IsZero() {
+	if len(ready) == 0 || !n.execution.jobStartTime.IsZero() || len(n.checkpoints.pending) >= maxPendingCheckpointCount {
 		return
 	}
-	if len(n.checkpoints.pending) >= maxPendingCheckpointCount {
-		n.execution.waitStartTime = cmp.Or(n.execution.waitStartTime, n.clock.Now)
-		return
-	}
-	n.execution.jobStartTime, n.execution.waitStartTime = n.clock.Now, time.Time{}
+	n.execution.jobStartTime = n.clock.Now
 	machine, epochDigest := n.machine, n.getEpoch().Digest
 	n.startJob(ExecutionLane, func() (func(), error) {
 		var batch []executedBlock
@@ -76,6 +73,9 @@ func (n *Node) executeNextBatch() {
 func (n *Node) finishBatch(batch []executedBlock) {
 	n.reporter.observeDiskLatency(n.clock.Now.Sub(n.execution.jobStartTime))
 	n.execution.jobStartTime = time.Time{}
+	if n.execution.waitStartTime.IsZero() {
+		n.execution.progressTime = n.clock.Now
+	}
 	clear(n.execution.committed[:len(batch)])
 	n.execution.committed = n.execution.committed[len(batch):]
 	n.effects.HasReadStateChanged = true

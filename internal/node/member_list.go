@@ -15,16 +15,32 @@ type listStatement struct {
 	base, next *membership.MemberList
 }
 
+// confirmMemberList releases a list to clients, peers and the trust file once it has committed a block (R7).
+// Before that, a replica that starts on it may need the voters of the previous list to catch up.
+func (n *Node) confirmMemberList() {
+	steps, version := n.memberListSteps, n.confirmedListVersion
+	for version < uint64(len(steps)) && steps[version].Sequence < max(n.execution.head.Sequence, n.getConfirmedSequence()) {
+		version++
+	}
+	if version > n.confirmedListVersion {
+		n.confirmedListVersion = version
+		n.updateVoting()
+	}
+}
+
+func (n *Node) getConfirmedSteps() []*wire.MemberListStep {
+	return n.memberListSteps[:min(n.confirmedListVersion, uint64(len(n.memberListSteps)))]
+}
+
 // sendMemberListStep gives a lagging member the step that follows its list (R7): the remaining members
-// of that list may be too few to confirm a block or a checkpoint. It waits until the next list has
-// committed a block. Before that, the receiver may need the voters of its old list to catch up.
+// of that list may be too few to confirm a block or a checkpoint.
 func (n *Node) sendMemberListStep(member int, status *wire.Status) {
 	receiver, version := n.peers[member], status.MemberListVersion
-	if version >= uint64(len(n.memberListSteps)) || n.clock.Now.Sub(receiver.stepSendTime) < stepResendInterval {
+	if version >= uint64(len(n.getConfirmedSteps())) || n.clock.Now.Sub(receiver.stepSendTime) < stepResendInterval {
 		return
 	}
 	step := n.memberListSteps[version]
-	if step.Sequence < max(n.execution.head.Sequence, n.getConfirmedSequence()) && step.Sequence <= n.getServableSequence(member) {
+	if step.Sequence <= n.getServableSequence(member) {
 		receiver.stepSendTime = n.clock.Now
 		n.outbox.Send(member, &wire.PeerMessage{Body: &wire.PeerMessage_NextMemberList{NextMemberList: &wire.NextMemberList{BaseVersion: version, Step: step}}})
 	}
@@ -54,6 +70,7 @@ func (n *Node) handleListStatement(member int, statement listStatement) {
 	}
 	if chosen := quorum.ChooseMemberList(n.members, statements, n.clock.GetWallTime()); chosen != n.members {
 		n.core.SetTrustedMembers(chosen)
+		n.confirmedListVersion = chosen.Version
 		clear(n.catchUp.confirmations) // They were counted under the previous list.
 		n.adoptMembers()
 		n.updateVoting()

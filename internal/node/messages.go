@@ -107,7 +107,7 @@ func (e MessageReceived) applyTo(n *Node) {
 	}
 	// Two members may consider each other's bindings lapsed, so this report needs none.
 	if message.GetBindingLapsed() {
-		n.effects.MustRebind = true
+		n.handleLapseReport(member)
 		return
 	}
 	if !n.checkBound(member) {
@@ -117,7 +117,7 @@ func (e MessageReceived) applyTo(n *Node) {
 	case *wire.PeerMessage_Status:
 		n.handleStatus(member, body.Status)
 	case *wire.PeerMessage_OwnRequest:
-		if request := message.Requests[0]; request.IsMembershipCommand() && !n.members.IsRemoved(member) {
+		if request := message.Requests[0]; request.IsMembershipCommand() && !n.isExcluded(member) {
 			n.core.EnqueueReplicaCommand(member, request)
 		}
 	case *wire.PeerMessage_NextMemberList:

@@ -74,6 +74,7 @@ type Node struct {
 	execution   executionState
 	checkpoints checkpointState
 	backups     RequestedCheckpoints
+	prepared    PreparedWrites
 	keys        keyring
 	recovery    recoveryState
 	peers       []*peer
@@ -85,6 +86,8 @@ type Node struct {
 	members *membership.MemberList
 	// memberListSteps leads to the member list of the started epoch.
 	memberListSteps []*wire.MemberListStep
+	// confirmedListVersion is that of the latest member list that is known to have committed a block.
+	confirmedListVersion uint64
 
 	serving               atomic.Pointer[ServingState]
 	authenticatedRequests operation.RequestCache
@@ -124,13 +127,15 @@ func (n *Node) advance() {
 		n.core.StartEpoch(n.execution.head.Epoch)
 		n.adoptEpoch()
 	}
+	n.confirmMemberList()
 	n.checkSynchronized()
 	n.rotateKeys()
 	n.advanceCatchUp()
 	n.advanceTransfer()
-	n.core.SetCheckpointLag(len(n.checkpoints.pending) >= laggingCheckpointCount)
+	n.applyCheckpointLag()
 	n.core.Advance()
 	n.deferralAllowance.Store(int64(n.core.GetDeferralAllowance()))
+	n.prepared.removeDecided(n.getEpoch().Number, n.execution.head.Sequence)
 	n.executeNextBatch()
 	n.persistNextCheckpoint()
 	n.sendStatuses()

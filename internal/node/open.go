@@ -34,6 +34,9 @@ func Open(config Config, now time.Time) (*Node, error) {
 		keys:      keyring{keys: slices.Clone(config.Keys)},
 	}
 	n.checkpoints.pause = config.PauseCheckpoint
+	if config.TrustedMembers != nil {
+		n.confirmedListVersion = config.TrustedMembers.Version
+	}
 	if err := n.restore(config); err != nil {
 		n.Close()
 		return nil, err
@@ -77,7 +80,7 @@ func (n *Node) restore(config Config) error {
 
 func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.MemberList) error {
 	head := n.machine.GetHead()
-	n.execution.head = head
+	n.execution.head, n.execution.progressTime = head, n.clock.Now
 	n.log.releasedSequence = head.Sequence
 	if n.log.getLast() != getReference(head) {
 		n.log.reset(getReference(head))
@@ -97,19 +100,22 @@ func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.Mem
 		Voting:   replay.voting,
 		Lock:     replay.lock,
 	}
+	n.prepared.maxClockSkew = time.Duration(n.genesis.Message.Parameters.MaxClockSkewNs)
 	for _, block := range replay.blocks {
 		if block.Sequence > head.Sequence {
 			durable.Blocks = append(durable.Blocks, block)
+			n.prepared.addBlock(block)
 		}
 	}
 	n.outbox = consensus.NewOutbox(replay.lastIndex)
 	n.core, err = consensus.NewCore(consensus.Config{
 		Self:             n.self,
 		TrustedMembers:   trustedMembers,
-		MaxClockSkew:     time.Duration(n.genesis.Message.Parameters.MaxClockSkewNs),
+		MaxClockSkew:     n.prepared.maxClockSkew,
 		Verifier:         n.verifier,
 		Clock:            &n.clock,
 		Outbox:           n.outbox,
+		HandlePrepare:    n.prepared.addBlock,
 		HandleDecision:   n.handleDecision,
 		ReleaseDecisions: n.releaseDecisions,
 	}, durable)

@@ -13,7 +13,11 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const lapseReportInterval = 250 * time.Millisecond
+const (
+	lapseReportInterval = 250 * time.Millisecond
+	// suspendedRenewalInterval still lets a suspended member follow the log to its lift.
+	suspendedRenewalInterval = time.Minute
+)
 
 var errNotBound = errors.New("the channel is not bound")
 
@@ -23,6 +27,8 @@ type peer struct {
 	binding         *membership.Binding
 	lapseCause      error
 	lapseReportTime time.Time
+	// renewalTime is when the member's report last made this replica renew its own binding.
+	renewalTime time.Time
 
 	// firstExecutedSequence is from the member's first status since this replica started, or from a later one
 	// that is lower (C4).
@@ -141,4 +147,18 @@ func (n *Node) checkBound(member int) bool {
 		n.outbox.Send(member, &wire.PeerMessage{Body: &wire.PeerMessage_BindingLapsed{BindingLapsed: true}})
 	}
 	return false
+}
+
+// isExcluded reports whether a member is suspended or removed.
+func (n *Node) isExcluded(member int) bool {
+	return n.members.IsRemoved(member) || n.getEpoch().IsSuspended(member)
+}
+
+// handleLapseReport asks for new channel keys, with which every client connection must be bound again.
+func (n *Node) handleLapseReport(member int) {
+	sender := n.peers[member]
+	if n.members.IsRemoved(member) || n.isExcluded(member) && n.clock.Now.Sub(sender.renewalTime) < suspendedRenewalInterval {
+		return
+	}
+	sender.renewalTime, n.effects.MustRebind = n.clock.Now, true
 }

@@ -19,6 +19,9 @@ type recoveryState struct {
 	durableGeneration uint64
 	canReportPosition bool
 
+	// isEndUnsynced reports that a restart would resume the recovery that has just ended.
+	isEndUnsynced bool
+
 	isSynchronized bool
 	// freshKeys were created by this process during the current recovery. Keys on the disk do not
 	// qualify: the disk may be a copy from before those keys voted.
@@ -50,8 +53,7 @@ func (n *Node) adoptEpoch() {
 	n.adoptMembers()
 	recovery, own := &n.recovery, n.getEpoch().GetMemberKeys(n.self)
 	if recovery.isRecovering && findKey(recovery.freshKeys, own.ActiveKey) != nil {
-		recovery.isRecovering, recovery.freshKeys = false, nil
-		n.outbox.Notify(NoticeRecoveryFinished, n.self, "C5", fmt.Sprintf("epoch=%d", n.getEpoch().Number))
+		recovery.isRecovering, recovery.isEndUnsynced, recovery.freshKeys = false, true, nil
 	}
 	for _, publicKey := range [][]byte{own.ActiveKey, own.StandbyKey} {
 		if len(publicKey) > 0 && findKey(n.keys.keys, publicKey) == nil {
@@ -64,6 +66,11 @@ func (n *Node) adoptEpoch() {
 		n.saveReplicaState()
 		n.outbox.RunAfterSync(func() {
 			recovery.durableGeneration, recovery.canReportPosition = own.Generation, !recovery.isRecovering
+			if recovery.isEndUnsynced && !recovery.isRecovering && recovery.keyGeneration == own.Generation {
+				recovery.isEndUnsynced = false
+				n.outbox.Notify(NoticeRecoveryFinished, n.self, "C5", fmt.Sprintf("epoch=%d", n.getEpoch().Number))
+				n.updateVoting()
+			}
 		})
 	}
 	n.loadRotationRequest()
@@ -108,7 +115,8 @@ func (n *Node) isUpToDate() bool {
 
 // updateVoting is the only place that lets the replica sign with its active key.
 func (n *Node) updateVoting() {
-	serving := &ServingState{Epoch: n.getEpoch(), Members: n.core.GetMembers(), MemberListSteps: n.memberListSteps, RequestedCheckpoints: &n.backups}
+	serving := &ServingState{Epoch: n.getEpoch(), Members: n.core.GetMembers(), MemberListSteps: n.getConfirmedSteps(), RequestedCheckpoints: &n.backups, PreparedWrites: &n.prepared}
+	serving.IsMemberListConfirmed = n.confirmedListVersion >= serving.Members.Version
 	var signer signature.Signer
 	if key := findKey(n.keys.keys, serving.Epoch.GetActiveKey(n.self)); key != nil && n.isUpToDate() && !n.isAwaitingReplacement() {
 		if signer = key.Signer; !n.core.IsBehindRestoredLock() {
@@ -142,7 +150,8 @@ func (n *Node) isDistrusted(publicKey []byte) bool {
 	return containsKey(n.recovery.distrustedKeys, publicKey)
 }
 
-// isAwaitingReplacement reports that the replica cannot vote until the others order new keys for it.
+// isAwaitingReplacement reports that the replica cannot vote until the others have ordered new keys for it,
+// and it has synced that.
 func (n *Node) isAwaitingReplacement() bool {
-	return n.recovery.isRecovering || n.isDistrusted(n.getEpoch().GetActiveKey(n.self))
+	return n.recovery.isRecovering || n.recovery.isEndUnsynced || n.isDistrusted(n.getEpoch().GetActiveKey(n.self))
 }

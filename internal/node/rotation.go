@@ -69,7 +69,15 @@ func (n *Node) loadRotationRequest() {
 
 // isKeyOld uses log time, so a replica that is cut off generates no keys that it cannot install.
 func (n *Node) isKeyOld(key *SigningKey) bool {
-	return n.execution.head.Time >= key.NotAfter.UnixNano()-n.genesis.Message.Parameters.RotationIntervalNs
+	installTime := time.Unix(0, n.keys.memberStates[n.self].GetKeysInstalledAtNs())
+	renewalTime := ComputeRenewalTime(installTime, key.NotAfter, time.Duration(n.genesis.Message.Parameters.RotationIntervalNs))
+	return n.execution.head.Time >= renewalTime.UnixNano()
+}
+
+// ComputeRenewalTime returns when to replace a key: one rotation interval before it expires. The CA's own expiry
+// shortens each successor too, so a key is first used for a quarter of its time.
+func ComputeRenewalTime(firstUseTime, notAfter time.Time, rotationInterval time.Duration) time.Time {
+	return notAfter.Add(-min(rotationInterval, max(0, notAfter.Sub(firstUseTime))/4*3))
 }
 
 // isInstallable reports whether a key's certificate is valid now or soon. One from an issuer
@@ -84,7 +92,7 @@ func (n *Node) needsNewKeys() bool {
 	epoch := n.getEpoch()
 	own := epoch.GetMemberKeys(n.self)
 	isCurrent := n.isUpToDate() && epoch.Number == n.execution.head.Epoch.Number
-	if !isCurrent || own.IsSuspended || epoch.IsRemoved(n.self) {
+	if !isCurrent || own.IsSuspended || epoch.IsRemoved(n.self) || n.recovery.isEndUnsynced && !n.recovery.isRecovering {
 		return false
 	}
 	activeKey := n.serving.Load().ActiveKey
@@ -100,6 +108,9 @@ func (n *Node) rotateKeys() {
 	}
 	generation := n.getEpoch().GetMemberKeys(n.self).Generation
 	if pending := keys.pending; pending != nil && pending.Active.Generation == generation+1 && n.isInstallable(&pending.Active) {
+		if n.recovery.isRecovering && !n.hasVotingQuorum() {
+			return
+		}
 		// A repeat is useful only if the cluster has ordered something since the last one.
 		if keys.submitTime.IsZero() || keys.submitSequence != n.execution.head.Sequence && n.clock.IsDue(keys.submitTime.Add(max(minInstallInterval, n.core.GetTimeout()))) {
 			n.submitInstallKeys(generation)
@@ -114,6 +125,12 @@ func (n *Node) rotateKeys() {
 		keys.isAwaitingKeys, keys.requestTime, keys.pending = true, n.clock.Now, nil
 		n.effects.KeyRequest = &KeyRequest{Generation: generation + 1}
 	}
+}
+
+// hasVotingQuorum reports whether the others can order a recovering replica's keys without it. If not, its
+// command could wait until the right disk is back, which lacks those keys. So at most f such commands wait (C5).
+func (n *Node) hasVotingQuorum() bool {
+	return n.countMembers(func(status *wire.Status) bool { return status.IsSynchronized && !status.IsRecovering }) >= n.members.GetQuorumSize()
 }
 
 func (n *Node) submitInstallKeys(generation uint64) {

@@ -12,6 +12,8 @@ import (
 const (
 	statusInterval = 50 * time.Millisecond
 	idleDelay      = time.Second
+	// stallTimeout exceeds the second between an idle cluster's blocks, plus a commit on slow disks.
+	stallTimeout = 5 * time.Second
 	// minStatusSpacing bounds the statuses that peers can cause between periodic ones.
 	minStatusSpacing = 250 * time.Microsecond
 )
@@ -40,7 +42,7 @@ func (n *Node) measureDiskLatency() {
 	if len(n.wal.unsynced) > 0 {
 		n.reporter.observeDiskLatency(n.clock.Now.Sub(n.wal.unsynced[0].appendTime))
 	}
-	if startTime := cmp.Or(n.execution.jobStartTime, n.execution.waitStartTime); !startTime.IsZero() {
+	if startTime := cmp.Or(n.execution.waitStartTime, n.execution.jobStartTime); !startTime.IsZero() {
 		n.reporter.observeDiskLatency(n.clock.Now.Sub(startTime))
 	}
 	n.core.SetDiskLatency(n.reporter.diskLatency)
@@ -157,6 +159,9 @@ type Status struct {
 
 	IsRecovering bool
 	IsVoting     bool
+	// IsStalled reports that the replica has executed no block for stallTimeout. Even an idle cluster commits blocks,
+	// and each needs a sync, a quorum and room for checkpoints, so this covers every cause.
+	IsStalled bool
 	// IsFetchingSnapshot reports a state transfer in progress.
 	IsFetchingSnapshot bool
 
@@ -193,6 +198,7 @@ func (n *Node) GetStatus(now time.Time) Status {
 		CheckpointSequence: n.checkpoints.getLatestSequence(),
 		IsRecovering:       n.isAwaitingReplacement(),
 		IsVoting:           n.serving.Load().ActiveKey != nil,
+		IsStalled:          now.Sub(n.execution.progressTime) > stallTimeout,
 		IsFetchingSnapshot: n.transfer != nil,
 		MemberStates:       n.keys.memberStates,
 		QueuedRequestCount: n.core.GetQueuedRequestCount(),

@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/frontend"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/transport"
@@ -31,6 +32,7 @@ type channelCredentials struct {
 	frontend.Credentials
 	certificate *tls.Certificate
 	notBefore   time.Time
+	issueTime   time.Time
 }
 
 // computeRenewalDelay returns how long after now the credentials need no renewal. Credentials that are
@@ -40,7 +42,7 @@ func (c *channelCredentials) computeRenewalDelay(now time.Time, rotationInterval
 	if now.Before(c.notBefore) {
 		return 0
 	}
-	return c.NotAfter.Sub(now) - rotationInterval
+	return node.ComputeRenewalTime(c.issueTime, c.NotAfter, rotationInterval).Sub(now)
 }
 
 func (r *replica) getCertificate() *tls.Certificate { return r.credentials.Load().certificate }
@@ -103,6 +105,7 @@ func (r *replica) obtainCredentials(ctx context.Context) (credentials *channelCr
 			Credentials: frontend.Credentials{Channel: certified.Credential, PeerSigning: signing.Credential, NotAfter: certified.Identity.NotAfter},
 			certificate: transport.NewCertificate(privateKey, certified.Chain),
 			notBefore:   signing.Identity.NotBefore,
+			issueTime:   time.Now(),
 		}
 		return nil
 	})

@@ -22,3 +22,9 @@ func TestCredentialsAreRenewedWhenOldOrNotYetValid(t *testing.T) {
 		require.Equal(t, expectedDelay, credentials.computeRenewalDelay(issueTime.Add(clockOffset), rotationInterval), "clock_offset=%v", clockOffset)
 	}
 }
+
+func TestCredentialsThatTheCAShortenedAreNotRenewedAtOnce(t *testing.T) {
+	issueTime := time.Date(2030, time.January, 1, 12, 0, 0, 0, time.UTC)
+	credentials := &channelCredentials{issueTime: issueTime, Credentials: frontend.Credentials{NotAfter: issueTime.Add(8 * time.Minute)}}
+	require.Equal(t, 2*time.Minute, credentials.computeRenewalDelay(issueTime, 15*time.Minute))
+}

@@ -13,7 +13,10 @@ import (
 // diskFullPeriod exceeds retryDelay, so the condition lasts while a write is being retried.
 const diskFullPeriod = time.Second
 
-var errStarting = errors.New("the replica is waiting for its issuer or opening its disk")
+var (
+	errStarting = errors.New("the replica is waiting for its issuer or opening its disk")
+	errStalled  = errors.New("the replica executes no blocks: its disk, or the quorum, makes no progress")
+)
 
 func (r *replica) checkServing(now time.Time) error {
 	if r.isLeaving.Load() {
@@ -51,6 +54,8 @@ func (r *replica) checkReadiness(ctx context.Context) error {
 		return errors.New("the disk is full")
 	case peerCount+1 < status.Epoch.GetQuorumSize():
 		return fmt.Errorf("%d voting peers are connected, expected at least %d", peerCount, status.Epoch.GetQuorumSize()-1)
+	case status.IsStalled:
+		return errStalled
 	case lag > wire.MaxHealthyLag:
 		return fmt.Errorf("the replica lags by %d blocks, expected at most %d", lag, wire.MaxHealthyLag)
 	}
@@ -98,7 +103,7 @@ func (r *replica) addHealth(report *wire.StatusReport, status node.Status, now t
 	}
 	report.IsIssuerReachable, report.IsLeaving, report.IsDiskFull = r.isIssuerReachable.Load(), r.isLeaving.Load(), r.isDiskFull(now)
 	report.IsFetchingSnapshot, report.EquivocationProofs = status.IsFetchingSnapshot, r.proofs.listProofs()
-	report.LogTimeNs = status.LogTime.UnixNano()
+	report.LogTimeNs, report.IsStalled = status.LogTime.UnixNano(), status.IsStalled
 	if err := r.checkLogTime(status, now); err != nil {
 		report.Alarms = append(report.Alarms, err.Error())
 	}

@@ -81,11 +81,15 @@ func (r *replica) applyEffects(effects *node.Effects) {
 func (r *replica) runLane(ctx context.Context, lane *workQueue[node.Job]) {
 	for jobs := lane.takeAll(ctx); jobs != nil; jobs = lane.takeAll(ctx) {
 		for index := 0; index < len(jobs) && ctx.Err() == nil; index++ {
-			if jobs[index].Lane == node.CheckpointLane && r.audit.SyncChanges(ctx) != nil {
+			if jobs[index].Lane == node.CheckpointLane && r.audit.SyncChanges(ctx, r.recordSpoolFailure) != nil {
 				return
 			}
 			r.inbox.pushLocal(jobs[index].Run())
 			jobs[index] = node.Job{}
 		}
 	}
+}
+
+func (r *replica) recordSpoolFailure(err error) {
+	r.monitor.recordDiskFailure("cannot write the audit spool, so checkpoints wait", err)
 }

@@ -13,11 +13,15 @@ import (
 // memberTracker holds the member list that the process uses for its sockets. Only the node loop replaces it.
 type memberTracker struct {
 	atomic.Pointer[membership.MemberList]
-	isUnsaved wakeup
+	// confirmed is the list for the trust file. It is nil until there is a later one than at the start.
+	confirmed atomic.Pointer[membership.MemberList]
+	// confirmedVersion belongs to the node loop.
+	confirmedVersion uint64
+	isUnsaved        wakeup
 }
 
 func newMemberTracker(members *membership.MemberList) *memberTracker {
-	tracker := &memberTracker{isUnsaved: newWakeup()}
+	tracker := &memberTracker{confirmedVersion: members.Version, isUnsaved: newWakeup()}
 	tracker.Store(members)
 	return tracker
 }
@@ -32,12 +36,17 @@ func (t *memberTracker) getName(member int) string {
 
 // followMembers adopts the node's member list.
 func (r *replica) followMembers() {
-	members := r.node.GetServingState().Members
+	serving := r.node.GetServingState()
+	members := serving.Members
+	if serving.IsMemberListConfirmed && members.Version > r.members.confirmedVersion {
+		r.members.confirmedVersion = members.Version
+		r.members.confirmed.Store(members)
+		r.members.isUnsaved.signal()
+	}
 	if members.Version <= r.members.Load().Version {
 		return
 	}
 	r.members.Store(members)
-	r.members.isUnsaved.signal()
 	r.links.hasNewMembers.signal()
 	r.relayLinks.hasNewMembers.signal()
 	r.monitor.logLimited(slog.LevelInfo, "member list changed", "version", members.Version, "voter_count", members.GetVoterCount())
@@ -55,7 +64,7 @@ func (r *replica) persistMembers(ctx context.Context, trustPath string) {
 		case <-ctx.Done():
 			return
 		}
-		if err := config.UpdateTrust(trustPath, config.NewTrust(r.genesis, r.members.Load())); err != nil {
+		if err := config.UpdateTrust(trustPath, config.NewTrust(r.genesis, r.members.confirmed.Load())); err != nil {
 			r.monitor.logWarning("cannot save the member list in trust_file", "error", err)
 		}
 	}

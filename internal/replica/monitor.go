@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -40,7 +42,7 @@ type monitor struct {
 
 	handshakeCount        atomic.Uint64
 	clientConnectionCount atomic.Int64
-	// diskFullTimeNs is when a write of the WAL or of a key last found no space.
+	// diskFullTimeNs is when a write of the WAL, a key or the audit spool last found no space.
 	diskFullTimeNs atomic.Int64
 	instruments
 
@@ -134,6 +136,15 @@ func (m *monitor) recordRefusal(reason wire.RefusalReason, cause error) {
 	if reason == wire.RefusalReason_REFUSAL_REASON_INTERNAL_ERROR {
 		m.logWarning("a client request failed", "error", cause)
 	}
+}
+
+// recordDiskFailure records a failed write to the data directory that will be repeated.
+func (m *monitor) recordDiskFailure(message string, cause error) {
+	if errors.Is(cause, diskfile.ErrDiskFull) || diskfile.IsDiskFull(cause) {
+		m.incrementCounter("disk.full")
+		m.diskFullTimeNs.Store(time.Now().UnixNano())
+	}
+	m.logWarning(message, "error", cause)
 }
 
 func (m *monitor) recordFailedHandshake(cause error) {

@@ -104,9 +104,7 @@ func (r *replica) retryDiskOperation(ctx context.Context, failureMessage string,
 		if !errors.Is(err, diskfile.ErrDiskFull) {
 			return fmt.Errorf("%s: %w", failureMessage, err)
 		}
-		r.monitor.incrementCounter("disk.full")
-		r.monitor.diskFullTimeNs.Store(time.Now().UnixNano())
-		r.monitor.logWarning(failureMessage, "error", err)
+		r.monitor.recordDiskFailure(failureMessage, err)
 		if !sleepFor(ctx, retryDelay) {
 			return nil
 		}

@@ -176,7 +176,7 @@ func (f *benchmarkFixture) executeRequests(requests ...*operation.Request) {
 	require.Equal(f, wire.Code_CODE_OK, result.Code)
 	f.recorder.RecordChanges(execution.AuditBatches)
 	if execution.Checkpoint != nil {
-		require.NoError(f, f.recorder.SyncChanges(context.Background()))
+		require.NoError(f, f.recorder.SyncChanges(context.Background(), func(error) {}))
 		var snapshot *mvcc.Snapshot
 		f.measureStep("persist", func() { snapshot, err = execution.Checkpoint.Persist() })
 		require.NoError(f, err)

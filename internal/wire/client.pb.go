@@ -1547,6 +1547,7 @@ type StatusReport struct {
 	IsDiskFull            bool                 `protobuf:"varint,55,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	EquivocationProofs    []*EquivocationProof `protobuf:"bytes,56,rep,name=equivocation_proofs,json=equivocationProofs,proto3" json:"equivocation_proofs,omitempty"` // At most one per member.
 	LogTimeNs             int64                `protobuf:"varint,57,opt,name=log_time_ns,json=logTimeNs,proto3" json:"log_time_ns,omitempty"`                         // Of the last executed block.
+	IsStalled             bool                 `protobuf:"varint,58,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`                           // It has executed no block for several seconds.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -1747,6 +1748,13 @@ func (x *StatusReport) GetLogTimeNs() int64 {
 		return x.LogTimeNs
 	}
 	return 0
+}
+
+func (x *StatusReport) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
 }
 
 // MemberReport is what the reporting replica knows about one member.
@@ -1993,7 +2001,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.heptad.v1.RefusalReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1f\n" +
 	"\vwrite_index\x18\x03 \x01(\rR\n" +
-	"writeIndex\"\xf9\a\n" +
+	"writeIndex\"\x98\b\n" +
 	"\fStatusReport\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04view\x18\x03 \x01(\x04R\x04view\x12-\n" +
@@ -2023,7 +2031,9 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\fis_disk_full\x187 \x01(\bR\n" +
 	"isDiskFull\x12M\n" +
 	"\x13equivocation_proofs\x188 \x03(\v2\x1c.heptad.v1.EquivocationProofR\x12equivocationProofs\x12\x1e\n" +
-	"\vlog_time_ns\x189 \x01(\x03R\tlogTimeNs\"\xce\x01\n" +
+	"\vlog_time_ns\x189 \x01(\x03R\tlogTimeNs\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18: \x01(\bR\tisStalled\"\xce\x01\n" +
 	"\fMemberReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04keys\x18\x02 \x01(\v2\x15.heptad.v1.MemberKeysR\x04keys\x12!\n" +

@@ -639,6 +639,7 @@ func (m *StatusReport) CloneVT() *StatusReport {
 	r.IsFetchingSnapshot = m.IsFetchingSnapshot
 	r.IsDiskFull = m.IsDiskFull
 	r.LogTimeNs = m.LogTimeNs
+	r.IsStalled = m.IsStalled
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberReport, len(rhs))
 		for k, v := range rhs {
@@ -1810,6 +1811,9 @@ func (this *StatusReport) EqualVT(that *StatusReport) bool {
 		}
 	}
 	if this.LogTimeNs != that.LogTimeNs {
+		return false
+	}
+	if this.IsStalled != that.IsStalled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3222,6 +3226,18 @@ func (m *StatusReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStalled {
+		i--
+		if m.IsStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.LogTimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogTimeNs))
 		i--
@@ -4248,6 +4264,9 @@ func (m *StatusReport) SizeVT() (n int) {
 	}
 	if m.LogTimeNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogTimeNs))
+	}
+	if m.IsStalled {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7936,6 +7955,26 @@ func (m *StatusReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11853,6 +11892,26 @@ func (m *StatusReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,6 +18,8 @@ type disk struct {
 	keys        []node.SigningKey
 	// isCorrupt marks a disk whose WAL and state were moved aside, until it has a synced record.
 	isCorrupt bool
+	// isMisplaced marks a directory that stands in for an intact disk that is not mounted.
+	isMisplaced bool
 	// exposedSequence is the highest executed sequence number that a process on this disk has stated.
 	exposedSequence uint64
 }
@@ -33,6 +35,7 @@ func (d *disk) copyWithRecords(recordCount int) *disk {
 		syncedCount: recordCount,
 		keys:        slices.Clone(d.keys),
 		isCorrupt:   d.isCorrupt && recordCount == 0,
+		isMisplaced: d.isMisplaced,
 
 		exposedSequence: d.exposedSequence,
 	}
@@ -67,14 +70,4 @@ func (d *disk) getPosition() node.Position {
 		}
 	}
 	return position
-}
-
-// isRecoveryDurable reports whether the replica would resume a recovery after a power loss (C5).
-func (d *disk) isRecoveryDurable() bool {
-	for _, record := range slices.Backward(d.records[:d.syncedCount]) {
-		if state := record.GetReplicaState(); state != nil {
-			return state.IsRecovering
-		}
-	}
-	return false
 }

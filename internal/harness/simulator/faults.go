@@ -19,6 +19,9 @@ type faultKind struct {
 
 var faultKinds []faultKind
 
+// wrongDirectoriesFault is drawn after all other options, so that a seed without it keeps its meaning.
+const wrongDirectoriesFault FaultKind = "wrong_directories"
+
 // The table refers to methods that refer to it, so it cannot be a variable's initializer.
 func init() {
 	faultKinds = []faultKind{
@@ -47,6 +50,7 @@ func init() {
 		{"revocation", (*Simulation).injectRevocation},
 		{"channel_revocation", (*Simulation).injectChannelRevocation},
 		{"suspension", (*Simulation).injectSuspension},
+		{wrongDirectoriesFault, (*Simulation).injectWrongDirectories},
 	}
 }
 
@@ -389,6 +393,16 @@ func (s *Simulation) saveOldDisks() {
 			target.saveOldDisk()
 		}
 	}
+}
+
+// injectWrongDirectories starts more members on empty directories than a quorum can spare, so that none
+// recovers. That loses no disk, and so counts against no bound.
+func (s *Simulation) injectWrongDirectories(*machine) func() {
+	if s.options.SpareCount > 0 || slices.ContainsFunc(s.machines, func(other *machine) bool { return other.disk.isMisplaced }) {
+		return nil
+	}
+	members := slices.DeleteFunc(s.random.Perm(len(s.companies)), func(member int) bool { return s.companies[member].machine.isByzantine })
+	return s.StartOnEmptyDirectories(members[:s.getSpareVoterCount()+1]...)
 }
 
 // injectRollback restores an old copy of the disk, or one so recent that the issuer cannot tell.

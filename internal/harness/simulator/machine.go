@@ -29,11 +29,12 @@ type company struct {
 
 	issuerPosition node.Position
 	isIssuerDown   bool
+	// authorityNotAfter, if set, ends each new signing certificate, as a CA that is about to expire does.
+	authorityNotAfter time.Time
 	// twinKeys gives both twins the same keys for a generation.
 	twinKeys map[uint64]node.KeysCreated
 
-	// A member whose disk was lost or rolled back is faulty until it serves in an epoch after damageEpoch
-	// and the end of its recovery is synced.
+	// A member whose disk was lost or rolled back is faulty until it serves in an epoch after damageEpoch.
 	isDamaged   bool
 	damageEpoch uint64
 	// It also stays faulty below lostKeyGeneration: an INSTALL-KEYS for keys that it has lost may still be ordered.
@@ -75,7 +76,11 @@ func (s *Simulation) readCompanyClock(owner *company) time.Time {
 
 // issueSigningKey certifies a key and makes it available to the adversary once it is retired.
 func (s *Simulation) issueSigningKey(owner *company, generation uint64) node.SigningKey {
-	return s.registerSigningKey(owner.Issue(pki.RoleReplicaSigning, "", s.readCompanyClock(owner)), generation)
+	now := s.readCompanyClock(owner)
+	if !owner.authorityNotAfter.IsZero() {
+		return s.registerSigningKey(owner.IssueFor(pki.RoleReplicaSigning, "", now, owner.authorityNotAfter.Sub(now)), generation)
+	}
+	return s.registerSigningKey(owner.Issue(pki.RoleReplicaSigning, "", now), generation)
 }
 
 func (s *Simulation) registerSigningKey(key pkitest.Key, generation uint64) node.SigningKey {
@@ -145,6 +150,9 @@ func (s *Simulation) stopMachine(target *machine, recordCount int, isPowerLoss b
 }
 
 func (m *machine) saveOldDisk() {
+	if m.disk.isMisplaced {
+		return
+	}
 	m.oldDisks = append(m.oldDisks[max(0, len(m.oldDisks)+1-maxOldDiskCount):], m.disk.copySynced())
 }
 
@@ -171,7 +179,7 @@ func (s *Simulation) replaceDisk(target *machine, replacement *disk) {
 func (s *Simulation) isFaulty(owner *company) bool {
 	if running := owner.machine.process; owner.isDamaged && running != nil {
 		serving := running.node.GetServingState()
-		owner.isDamaged = serving.ActiveKey == nil || serving.Epoch.Number <= owner.damageEpoch || owner.machine.disk.isRecoveryDurable() ||
+		owner.isDamaged = serving.ActiveKey == nil || serving.Epoch.Number <= owner.damageEpoch ||
 			serving.Epoch.GetMemberKeys(owner.Index).Generation < owner.lostKeyGeneration
 	}
 	// New keys are of no use until a quorum has executed their barrier and started the epoch.
@@ -184,7 +192,7 @@ func (s *Simulation) isFaulty(owner *company) bool {
 // canBecomeFaulty reports whether at most f members are faulty if owner is. That must hold for
 // every member list, because a client or a replica may still have an old one.
 func (s *Simulation) canBecomeFaulty(owner *company) bool {
-	return !slices.ContainsFunc(s.plannedLists, func(members *membership.MemberList) bool { return !s.isWithinFaultBound(members, owner) })
+	return !owner.machine.disk.isMisplaced && !slices.ContainsFunc(s.plannedLists, func(members *membership.MemberList) bool { return !s.isWithinFaultBound(members, owner) })
 }
 
 // copyRecord returns a record as it would be read back from the WAL, and its encoding.

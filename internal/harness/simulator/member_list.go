@@ -107,7 +107,9 @@ func (p *process) followMembers() {
 	if members.Version <= p.trustedMembers.Version {
 		return
 	}
-	p.trustedMembers = members
+	if p.node.GetServingState().IsMemberListConfirmed {
+		p.trustedMembers = members
+	}
 	if p.isByzantine || members.Version <= s.announcedVersion {
 		return
 	}

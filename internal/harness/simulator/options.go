@@ -113,7 +113,7 @@ func DrawOptions(seed uint64) Options {
 	}
 	options.Lies = drawLies(r)
 	for _, kind := range faultKinds {
-		if r.drawBool(0.4) {
+		if kind.name != wrongDirectoriesFault && r.drawBool(0.4) {
 			options.Faults = append(options.Faults, kind.name)
 		}
 	}
@@ -131,6 +131,9 @@ func DrawOptions(seed uint64) Options {
 		options.CPUCosts = CPUCosts{Message: 20 * time.Microsecond, Read: drawElement(r, 5*time.Microsecond, millisecond/2), Write: 50 * time.Microsecond}
 	}
 	options.HasByzantineHost = r.drawBool(0.2)
+	if r.drawBool(0.15) {
+		options.Faults = append(options.Faults, wrongDirectoriesFault)
+	}
 	return options
 }
 

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -119,6 +120,23 @@ func (s *Simulation) Start(member int) { s.startMachine(s.companies[member].mach
 // Wipe stops a replica and erases its disk.
 func (s *Simulation) Wipe(member int) {
 	s.replaceDisk(s.companies[member].machine, &disk{store: mvcc.NewMemoryStore()})
+}
+
+// StartOnEmptyDirectories restarts members at once without their volumes. putDisksBack restarts them with those.
+func (s *Simulation) StartOnEmptyDirectories(members ...int) (putDisksBack func()) {
+	disks := make([]*disk, len(members))
+	swapDisks := func() {
+		for index, member := range members {
+			target := s.companies[member].machine
+			s.stopMachine(target, len(target.disk.records), false)
+			target.disk, disks[index] = cmp.Or(disks[index], &disk{store: mvcc.NewMemoryStore(), isMisplaced: true}), target.disk
+		}
+		for _, member := range members {
+			s.Start(member)
+		}
+	}
+	swapDisks()
+	return swapDisks
 }
 
 // SaveDisk copies a replica's disk. rollBack stops the replica and restores that copy.

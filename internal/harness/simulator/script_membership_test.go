@@ -175,3 +175,11 @@ func TestEclipsedReplicaRejectsCertificateOfRetiredKeys(t *testing.T) {
 	require.Equal(t, head.Sequence, s.GetStatus(victim).CommittedSequence)
 	require.NoError(t, s.Converge())
 }
+
+func TestK2KeyThatTheCAShortenedIsNotRotatedAtOnce(t *testing.T) {
+	s := startCluster(t, 4)
+	s.companies[1].authorityNotAfter = s.GetTime().Add(10 * time.Minute)
+	rotateKeys(t, s, 1)
+	require.NoError(t, s.RunFor(3*time.Second))
+	require.EqualValues(t, 1, s.ledger.getLatestEpoch().Keys[1].Generation)
+}

@@ -188,23 +188,3 @@ func TestAlteredSnapshotPartIsRejectedAndFetchedElsewhere(t *testing.T) {
 		})
 	}
 }
-
-func TestMemberIsFaultyUntilEndOfRecoveryIsSynced(t *testing.T) {
-	const recovering = 3
-	s := startCluster(t, 4)
-	s.Wipe(recovering)
-	s.SetDiskLatency(recovering, 20*time.Millisecond)
-	s.Start(recovering)
-	waitUntil(t, s, func() bool { return hasNotice(s, recovering, node.NoticeRecoveryFinished, "C5") })
-	require.True(t, s.GetStatus(recovering).IsVoting)
-	require.False(t, s.canBecomeFaulty(s.companies[0]))
-	generation := s.ledger.getLatestEpoch().Keys[recovering].Generation
-
-	// The new process did not generate the keys in force, so it needs a quorum to order another pair.
-	s.Crash(recovering)
-	s.Start(recovering)
-	require.True(t, s.GetStatus(recovering).IsRecovering)
-	require.NoError(t, s.Converge())
-	require.Greater(t, s.ledger.getLatestEpoch().Keys[recovering].Generation, generation)
-	waitUntil(t, s, func() bool { return s.canBecomeFaulty(s.companies[0]) })
-}

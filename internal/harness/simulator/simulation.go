@@ -192,7 +192,7 @@ func (s *Simulation) recordNotice(reporter *process, notice node.Notice) {
 		s.statistics.SnapshotCount++
 		s.triggerFault(reporter.machine)
 	case node.NoticeRecoveryStarted:
-		if !s.isFaulty(reporter.company) {
+		if !s.isFaulty(reporter.company) && !reporter.disk.isMisplaced {
 			s.failf(RuleReplicaFailure, "%s entered recovery with an intact disk: %s", reporter.name, notice.Detail)
 		}
 		s.triggerFault(reporter.machine)

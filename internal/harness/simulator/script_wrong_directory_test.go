@@ -1,0 +1,91 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/node"
+)
+
+func TestC5RightDisksResumeAfterStartsOnEmptyDirectories(t *testing.T) {
+	s := startCluster(t, 7)
+	observeMessages(s, func(packet Packet) {
+		require.Nil(t, packet.Message.GetOwnRequest(), "member %d asked for keys that no quorum could order", packet.From)
+	})
+	putDisksBack := s.StartOnEmptyDirectories(4, 5, 6)
+	require.NoError(t, s.RunFor(5*time.Second))
+	require.Len(t, s.GetNotices(node.NoticeRecoveryStarted), 3)
+	putDisksBack()
+	requireSavedPut(t, s, 0)
+	require.NoError(t, s.RunFor(time.Second))
+	require.Len(t, s.GetNotices(node.NoticeRecoveryStarted), 3)
+	require.Len(t, s.GetEpochs(), 1)
+}
+
+// The others state a quorum, so the command is sent, but they order nothing until the right disk is back.
+func TestC5InstallKeysEndsWithItsProcess(t *testing.T) {
+	const misplaced = 3
+	s := startCluster(t, 4)
+	commandCount := 0
+	observeMessages(s, func(packet Packet) {
+		if packet.Message.GetOwnRequest() != nil {
+			commandCount++
+		}
+	})
+	dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "proposal", "prepare", "new_view") })
+	putDiskBack := s.StartOnEmptyDirectories(misplaced)
+	waitUntil(t, s, func() bool { return commandCount > 0 })
+	require.NoError(t, s.RunFor(time.Second))
+	putDiskBack()
+	require.NoError(t, s.RunFor(time.Second))
+	s.Heal()
+	requireSavedPut(t, s, 0)
+	require.NoError(t, s.RunFor(time.Second))
+	require.Len(t, s.GetEpochs(), 1)
+}
+
+func TestC5ReplicaThatServesAfterRecoverySurvivesCrashBesideLostDisk(t *testing.T) {
+	const recovering, lost = 3, 2
+	s := startCluster(t, 4)
+	s.Wipe(recovering)
+	s.SetDiskLatency(recovering, 20*time.Millisecond)
+	s.Start(recovering)
+	waitUntil(t, s, func() bool {
+		status := s.GetStatus(recovering)
+		return status.IsVoting || status.Epoch != nil && !status.IsRecovering || hasNotice(s, recovering, node.NoticeRecoveryFinished, "C5")
+	})
+	s.Crash(recovering)
+	s.Wipe(lost)
+	s.Start(recovering)
+	require.False(t, s.GetStatus(recovering).IsRecovering)
+	require.NoError(t, s.Converge())
+}
+
+func TestR7ListIsNotSavedBeforeItHasCommittedBlock(t *testing.T) {
+	const down, replaced, added = 2, 3, 4
+	options := DefaultOptions(4)
+	options.SpareCount = 1
+	s := startClusterWithOptions(t, options)
+	_, removeFilter := dropMessages(s, func(packet Packet) bool { return packet.Message.GetOwnRequest() != nil })
+	s.AddMember(added, replaced)
+	waitUntil(t, s, func() bool { return s.GetStatus(added).QueuedRequestCount > 0 })
+	s.Kill(down)
+	removeFilter()
+	waitUntil(t, s, func() bool { return s.GetStatus(0).QueuedRequestCount > 0 })
+	s.Kill(added)
+	waitUntil(t, s, func() bool { return s.GetStatus(0).Epoch.IsVoter(added) })
+	require.NoError(t, s.RunFor(time.Second))
+
+	// Each gets the latest list that a replica has saved or has sent to a client.
+	serving := s.companies[0].machine.process.node.GetServingState()
+	require.Len(t, serving.MemberListSteps, int(serving.Epoch.Version)-1)
+	s.Kill(1)
+	for _, member := range []int{down, added} {
+		s.installTrustFile(s.companies[member].machine, s.companies[0].machine.trustedMembers)
+		s.Start(member)
+	}
+	requireSavedPut(t, s, 0)
+	require.Equal(t, serving.Epoch.Version, s.companies[0].machine.trustedMembers.Version)
+}

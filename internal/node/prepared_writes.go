@@ -1,0 +1,155 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// ErrWriteUndecided reports a read whose answer an overdue write could still change (W7).
+var ErrWriteUndecided = fmt.Errorf("%w: an overdue write that concerns the read is not executed yet", ErrNotServing)
+
+// PreparedWrites holds the blocks with requests that the replica has prepared and not executed. Such a block can
+// commit after an outage of any length. It is safe for concurrent use.
+type PreparedWrites struct {
+	maxClockSkew time.Duration
+	blocks       atomic.Pointer[[]*preparedBlock]
+}
+
+type preparedBlock struct {
+	*operation.Block
+	// listTargets decodes the writes only once the block is old, which takes an outage.
+	listTargets func() []writeTarget
+}
+
+// writeTarget is what one operation can change.
+type writeTarget struct {
+	deadline time.Time
+	// name is a key or a namespace with a trailing "/". It is empty for a company's or the cluster's records.
+	name       string
+	revocation *wire.Revoke
+}
+
+func (p *PreparedWrites) listBlocks() []*preparedBlock {
+	if blocks := p.blocks.Load(); blocks != nil {
+		return *blocks
+	}
+	return nil
+}
+
+func (p *PreparedWrites) addBlock(block *operation.Block) {
+	blocks := p.listBlocks()
+	if len(block.Requests) > 0 && !slices.ContainsFunc(blocks, func(other *preparedBlock) bool { return other.Digest == block.Digest }) {
+		listTargets := sync.OnceValue(func() []writeTarget { return listWriteTargets(block) })
+		p.blocks.Store(new(append(slices.Clip(blocks), &preparedBlock{Block: block, listTargets: listTargets})))
+	}
+}
+
+// removeDecided removes the blocks that were executed, or no longer can be.
+func (p *PreparedWrites) removeDecided(epoch, executedSequence uint64) {
+	isDecided := func(block *preparedBlock) bool {
+		return block.Sequence <= executedSequence || !block.IsExecutableIn(epoch)
+	}
+	if blocks := p.listBlocks(); slices.ContainsFunc(blocks, isDecided) {
+		p.blocks.Store(new(slices.DeleteFunc(slices.Clone(blocks), isDecided)))
+	}
+}
+
+// CheckRead returns ErrWriteUndecided if an overdue write could change the answer. Every quorum of answers has
+// one of a correct member that prepared each block that can still commit. p may be nil.
+func (p *PreparedWrites) CheckRead(reader *membership.Identity, query *wire.Query, now time.Time) error {
+	if p == nil {
+		return nil
+	}
+	cutoffTime := now.Add(-p.maxClockSkew)
+	for _, block := range p.listBlocks() {
+		if block.Time >= cutoffTime.UnixNano() {
+			continue
+		}
+		names := listReadNames(query)
+		if slices.ContainsFunc(block.listTargets(), func(target writeTarget) bool {
+			return target.deadline.Before(cutoffTime) && (target.revokes(reader) || slices.ContainsFunc(names, target.overlaps))
+		}) {
+			return fmt.Errorf("%w: sequence=%d", ErrWriteUndecided, block.Sequence)
+		}
+	}
+	return nil
+}
+
+func (t writeTarget) revokes(reader *membership.Identity) bool {
+	return t.revocation != nil && (t.revocation.GetId() == reader.ID ||
+		slices.ContainsFunc(reader.Fingerprints, func(fingerprint wire.Digest) bool { return slices.Equal(fingerprint[:], t.revocation.GetFingerprint()) }))
+}
+
+func (t writeTarget) overlaps(name string) bool {
+	covers := func(prefix, other string) bool {
+		return strings.HasSuffix(prefix, "/") && strings.HasPrefix(other, prefix)
+	}
+	return t.name == name || covers(t.name, name) || covers(name, t.name)
+}
+
+func listWriteTargets(block *operation.Block) (targets []writeTarget) {
+	for _, request := range block.Requests {
+		for _, write := range request.Writes {
+			deadline := time.Unix(0, write.Body.DeadlineNs)
+			var transaction wire.Transaction
+			var command wire.MembershipCommand
+			switch {
+			case write.Body.DeadlineNs < block.Time:
+			case !request.IsMembershipCommand():
+				_ = wire.DecodeBounded(write.Body.Transaction, &transaction) // Execution rejects what does not decode.
+			case wire.DecodeBounded(write.Body.MembershipCommand, &command) == nil && command.GetInstallKeys() == nil:
+				targets = append(targets, writeTarget{deadline: deadline})
+			}
+			for _, entry := range transaction.Operations {
+				if name, isVisible := getWrittenName(entry); isVisible {
+					targets = append(targets, writeTarget{deadline: deadline, name: name, revocation: entry.GetRevoke()})
+				}
+			}
+		}
+	}
+	return targets
+}
+
+// getWrittenName returns writeTarget.name. isVisible is false if no read of a user shows the operation.
+func getWrittenName(entry *wire.Operation) (name string, isVisible bool) {
+	if entry.GetCondition() != nil || entry.GetInstallDataKey() != nil || entry.GetRepairWraps() != nil {
+		return "", false
+	}
+	if namespace := entry.GetCreateNamespace().GetNamespace() + entry.GetSetGrant().GetNamespace() + entry.GetRemoveGrant().GetNamespace() + entry.GetSetBlock().GetNamespace(); namespace != "" {
+		return namespace + "/", true
+	}
+	return entry.GetPut().GetKey() + entry.GetDelete().GetKey() + entry.GetUndelete().GetKey() + entry.GetDestroy().GetKey() + entry.GetPurge().GetKey() + entry.GetUpdateMetadata().GetKey(), true
+}
+
+// listReadNames returns the keys and prefixes of a query, in the form of writeTarget.name.
+func listReadNames(query *wire.Query) (names []string) {
+	switch kind := query.GetKind().(type) {
+	case *wire.Query_Get:
+		return []string{kind.Get.GetKey()}
+	case *wire.Query_MultiGet:
+		for _, get := range kind.MultiGet.GetGets() {
+			names = append(names, get.GetKey())
+		}
+	case *wire.Query_Metadata:
+		return []string{kind.Metadata.GetKey()}
+	case *wire.Query_List:
+		return []string{kind.List.GetPrefix()}
+	case *wire.Query_Changes:
+		return []string{kind.Changes.GetKeyOrPrefix()}
+	case *wire.Query_Namespace:
+		return []string{kind.Namespace.GetNamespace() + "/"}
+	case *wire.Query_NamespaceList:
+		return []string{kind.NamespaceList.GetCompany() + "/"}
+	case *wire.Query_Membership, *wire.Query_Quota, *wire.Query_WorkloadList, *wire.Query_WrappingKeys:
+		return []string{""}
+	}
+	return names
+}
