@@ -30,12 +30,15 @@ type Options struct {
 	MaxQueuedBytes int
 	// MaxBulkBytes is the same bound for SendBulk. If it is zero, this end accepts no bulk message.
 	MaxBulkBytes int
-	// WriteTimeout closes the connection when the receiver takes no data; 10 seconds if zero.
+	// WriteTimeout closes the connection when the receiver takes less than 16 KiB in this time; 10 seconds if zero.
 	WriteTimeout time.Duration
 	// IdleTimeout, if not zero, closes the connection when ReadFrame receives no byte for this long.
 	IdleTimeout time.Duration
 	// KeepaliveInterval, if not zero, is the period of empty frames for the other end's IdleTimeout.
 	KeepaliveInterval time.Duration
+	// OnProgress, if set, is called by the reader with the length of each part of a frame's payload but the last,
+	// and of every part of a bulk fragment that has a successor. A part has at most 16 KiB. It must not block.
+	OnProgress func(byteCount int)
 }
 
 // Conn is an established connection. One goroutine calls ReadFrame; every other method is safe
@@ -70,6 +73,7 @@ func (c *Conn) start(options Options) {
 	c.options = options
 	c.reader = newFrameReader(c.tls, options.MaxFrameBytes, options.MaxBulkBytes > 0)
 	c.reader.refusesKeepalives = options.IdleTimeout == 0 && options.KeepaliveInterval == 0
+	c.reader.onProgress = options.OnProgress
 	c.dequeued.L = &c.mutex
 	c.socket.reader = c
 	c.socket.startBuffering(options.MaxBulkBytes > 0)

@@ -32,6 +32,7 @@ type frameReader struct {
 	acceptsBulk   bool
 	// refusesKeepalives bounds the work of one readFrame, which would skip any number of them.
 	refusesKeepalives bool
+	onProgress        func(byteCount int) // May be nil.
 	// The current frame has headerLength bytes of its header, and ends when message has messageLength.
 	header                      [headerSize]byte
 	message                     []byte
@@ -113,8 +114,16 @@ func (r *frameReader) readPayload() error {
 			r.message = append(make([]byte, 0, max(end, start+start/4)), r.message...) // A fragment may have successors.
 			r.payloadBytes.Store(int64(end))
 		}
-		count, err := io.ReadFull(r.input, r.message[start:min(r.messageLength, cap(r.message))])
-		if r.message = r.message[:start+count]; err != nil {
+		count, err := r.input.Read(r.message[start:min(r.messageLength, cap(r.message))])
+		r.message = r.message[:start+count]
+		isComplete := len(r.message) == r.messageLength
+		if r.onProgress != nil && count > 0 && (!isComplete || binary.BigEndian.Uint32(r.header[:])&^lengthMask == kindBulkFragment) {
+			r.onProgress(count)
+		}
+		if errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
+		if err != nil && !isComplete {
 			return fmt.Errorf("read a message of %d bytes: %w", r.messageLength, err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -13,6 +14,9 @@ import (
 // maxCiphertextBytes exceeds one write. Only a peer that provokes TLS key updates and reads nothing
 // reaches it.
 const maxCiphertextBytes = 2 * writeChunkBytes
+
+// minBytesPerTimeout is the least that a receiver must take per Options.WriteTimeout.
+const minBytesPerTimeout = 16 << 10
 
 // maxBytesPerKey keeps AES-GCM below the 2^38.5 bytes of RFC 8446, section 5.5, with a margin for the
 // partial blocks of short records. crypto/tls never starts a key update, so the connection ends instead.
@@ -155,17 +159,33 @@ func (s *socket) tryWriteBuffered() bool {
 	return true
 }
 
-// writeBuffered blocks until the kernel has taken the buffered records.
+// writeBuffered blocks until the kernel has taken the buffered records, or less than minBytesPerTimeout in one timeout.
 func (s *socket) writeBuffered(timeout time.Duration) error {
 	if s.tryWriteBuffered() {
 		return nil
 	}
-	if err := s.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
-		return err
+	for {
+		startOffset := s.unsentOffset
+		if err := s.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
+			return err
+		}
+		count, writeErr := s.Conn.Write(s.unsent.data[s.unsentOffset:])
+		if s.unsentOffset += count; writeErr != nil && !errors.Is(writeErr, os.ErrDeadlineExceeded) {
+			return writeErr
+		}
+		if err := s.SetWriteDeadline(time.Time{}); err != nil {
+			return err
+		}
+		if writeErr == nil {
+			s.releaseUnsent()
+			return nil
+		}
+		// The kernel wakes a writer only once a third of its buffer is free, but takes bytes before that.
+		if s.tryWriteBuffered() {
+			return nil
+		}
+		if s.unsentOffset-startOffset < minBytesPerTimeout {
+			return writeErr
+		}
 	}
-	if _, err := s.Conn.Write(s.unsent.data[s.unsentOffset:]); err != nil {
-		return err
-	}
-	s.releaseUnsent()
-	return s.SetWriteDeadline(time.Time{})
 }
