@@ -155,6 +155,7 @@ func (h *Host) sendReadFrame(source *lane, first *Operation) bool {
 		if source.kind == smallReads { // Hosts that start together must not probe together.
 			state.probeTime, state.relayedFrameCount = h.now.Add(probeInterval-time.Duration(h.random.Int64N(int64(probeInterval/2)))), 0
 		}
+		frame.firstSource = order[0]
 		frame.round.AskMembers(len(order), frame.message.MinSequence)
 		h.sendRoundRequests(frame)
 		return true

@@ -30,6 +30,8 @@ type readFrame struct {
 	message  wire.ReadFrame
 	round    quorum.ReadRound
 	relay    int
+	// firstSource is the member that a direct frame first asks for the results.
+	firstSource int
 	// probe is set for a frame that holds nothing else, and is outside its lane's window.
 	probe *Probe
 	// ticketed have a ticket under the key of their current connection.
@@ -46,7 +48,7 @@ type readFrame struct {
 	// startTime is that of the oldest read.
 	startTime, sendTime, deadline, expiryTime time.Time
 	timeout                                   time.Duration
-	isFull                                    bool
+	isFull, wasLate                           bool
 	// isInWindow lasts until the frame has failed, is late or has settled its reads. isOver frames are removed.
 	isInWindow, isOver bool
 }
@@ -122,6 +124,13 @@ func (f *readFrame) handleReply(h *Host, l *link, message *wire.ReplicaMessage, 
 	if err == nil && (len(answers) == 0 || f.relay == noRelay && (len(answers) > 1 || int(answers[0].GetMember()) != l.member)) {
 		err = fmt.Errorf("%w: %d answers, expected one of member=%d", quorum.ErrMalformedReply, len(answers), l.member)
 		h.recordRejection(l, err)
+	}
+	if err == nil && f.relay == noRelay {
+		resultBytes := 0
+		if f.round.IsAskedForResults(l.member) {
+			resultBytes = len(answers[0].GetResults())
+		}
+		err = h.checkReplySize(l, resultBytes)
 	}
 	if reason := GetRefusalReason(err); reason != 0 {
 		f.refusals = append(f.refusals, make([]wire.RefusalReason, len(h.links)-len(f.refusals))...)
@@ -266,6 +275,10 @@ func (h *Host) settleReads(frame *readFrame) (isComplete bool) {
 	if frame.lane.isProbing = decidedCount == 0 && !h.hasQuorum(frame.round.GetAnsweredMembers()) && frame.relay == noRelay; decidedCount > 0 {
 		h.recordFrame(frame.lane, frame.sendTime, frame.startTime, frame.isFull || skippedCount > 0, frame.relay != noRelay && h.confirmBusyRelay(frame) || frame.busy.GetCount() > h.members.GetFaultCount())
 	}
+	// A fast liar that cannot be proven false would otherwise be asked for the results of every retry too.
+	if frame.relay == noRelay && frame.wasLate && (decidedCount == 0 || frame.round.FindUnhelpfulMembers().Has(frame.firstSource)) {
+		frame.selector.Penalize(h.now, frame.firstSource)
+	}
 	h.completeDecidedReads(frame)
 	for index, read := range slices.Backward(frame.reads) {
 		switch {
@@ -394,7 +407,7 @@ func (h *Host) advanceReadFrames() {
 		case frame.relay == noRelay || h.isCorrectMemberSilent(frame.selector):
 			frame.timeout *= 2
 			frame.deadline = h.now.Add(min(frame.timeout, frame.expiryTime.Sub(h.now)))
-			if frame.relay == noRelay {
+			if frame.wasLate = true; frame.relay == noRelay {
 				h.advanceDirectFrame(frame, true)
 			}
 		default:

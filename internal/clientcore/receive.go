@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -11,8 +12,13 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// maxEpochBytes is three times the size of an epoch record with wire.MaxMemberCount members.
-const maxEpochBytes = 16 << 10
+const (
+	// maxEpochBytes is three times the size of an epoch record with wire.MaxMemberCount members.
+	maxEpochBytes = 16 << 10
+	// maxReplyBytes is twice the size of the longest write reply, and five times that of a full frame's statements.
+	maxReplyBytes         = 64 << 10
+	maxRefusalDetailBytes = 512
+)
 
 var errUnbound = errors.New("the channel has no unexpired binding")
 
@@ -57,7 +63,15 @@ func (h *Host) HandleMessage(now time.Time, member int, message *wire.ReplicaMes
 	case *wire.ReplicaMessage_MemberListUpdate:
 		return h.handleMemberListUpdate(l, body.MemberListUpdate)
 	case *wire.ReplicaMessage_Hints:
-		h.effects.Hints = append(h.effects.Hints, Hints{Member: member, Hints: body.Hints})
+		if conn.boundKeys.hasAnyKey(now) { // A channel key alone is not the member (K3).
+			h.effects.Hints = append(h.effects.Hints, Hints{Member: member, Hints: body.Hints})
+		}
+	case *wire.ReplicaMessage_Refusal:
+		// Each session keeps its last refusal, which therefore must not retain the message.
+		detail := body.Refusal.GetDetail()
+		detail = strings.Clone(detail[:min(len(detail), maxRefusalDetailBytes)])
+		body.Refusal = &wire.Refusal{Reason: body.Refusal.GetReason(), WriteIndex: body.Refusal.GetWriteIndex(), Detail: detail}
+		h.handleReply(l, message)
 	default:
 		h.handleReply(l, message)
 	}
@@ -95,6 +109,16 @@ func (h *Host) handleReply(l *link, message *wire.ReplicaMessage) {
 	}
 }
 
+// checkReplySize rejects the current message if it has more than maxReplyBytes besides resultBytes. A frame
+// retains its replies while it waits for others.
+func (h *Host) checkReplySize(l *link, resultBytes int) (err error) {
+	if h.messageBytes-resultBytes > maxReplyBytes {
+		err = fmt.Errorf("%w: %d bytes besides requested results, limit %d", quorum.ErrMalformedReply, h.messageBytes-resultBytes, maxReplyBytes)
+		h.recordRejection(l, err)
+	}
+	return err
+}
+
 // handleBinding ends the connection on an invalid binding: the replica would not send another.
 func (h *Host) handleBinding(l *link, encoded *wire.Binding) error {
 	binding, err := h.verifyBinding(l, encoded)
@@ -121,7 +145,7 @@ func (h *Host) DecodeEpoch(encoded []byte) (*membership.Epoch, error) {
 	if last := h.lastEpoch; last != nil && last.MemberList == h.members && string(last.Encoded) == string(encoded) {
 		return last, nil
 	}
-	epoch, err := membership.DecodeEpoch(encoded, h.config.ClusterID, h.members)
+	epoch, err := membership.DecodeEpoch(bytes.Clone(encoded), h.config.ClusterID, h.members) // Receipts must not retain a padded message.
 	if err == nil {
 		h.lastEpoch = epoch
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -66,6 +67,7 @@ func (p *Pool) dialAndReceive(dial clientcore.Dial, address string) error {
 		err = p.host.HandleConnected(now, dial.Member, clientcore.Connection{Sender: conn, Exporter: conn.GetExporterValue(), Members: dial.Members, RoundTrip: roundTrip})
 	}
 	p.unlockHost(now)
+	defer p.watches.forgetHints(func(hints *quorum.HintTally) { hints.ForgetMember(dial.Member) })
 	for err == nil {
 		err = p.receiveMessage(conn, dial.Member)
 	}

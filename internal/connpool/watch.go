@@ -41,9 +41,8 @@ type Watch struct {
 	isDue bool
 	// readCursor follows the last verified read, and deliveredCursor what Next has returned.
 	readCursor, deliveredCursor Cursor
-	// targetSequence is a block that a correct replica has executed, and through which the watch must read.
-	// Hints raise it in updateTarget.
-	targetSequence uint64
+	// verifiedSequence is a block that q replicas have executed, and through which the watch must read.
+	verifiedSequence uint64
 	// pages hold the changeCount changes that Next has not returned.
 	pages       []*wire.ChangePage
 	changeCount int
@@ -65,7 +64,7 @@ func (s *Session) Watch(ctx context.Context, keyOrPrefix string, from Cursor) (*
 	}
 	watch := &Watch{
 		session: s, keyOrPrefix: keyOrPrefix, wakeup: make(chan struct{}, 1),
-		readCursor: from, deliveredCursor: from, targetSequence: sequence,
+		readCursor: from, deliveredCursor: from, verifiedSequence: sequence,
 	}
 	if err := s.pool.watches.addWatch(watch); err != nil {
 		return nil, err
@@ -123,10 +122,9 @@ func (w *Watch) takePages() (pages []*wire.ChangePage, err error) {
 	return pages, err
 }
 
-// updateTarget requires watchSet.mutex.
-func (w *Watch) updateTarget() uint64 {
-	w.targetSequence = max(w.targetSequence, w.hints.GetSequence(w.session.pool.GetMembers()))
-	return w.targetSequence
+// getTarget returns the block through which the watch must read. It requires watchSet.mutex.
+func (w *Watch) getTarget() uint64 {
+	return max(w.verifiedSequence, w.hints.GetSequence(w.session.pool.GetMembers()))
 }
 
 // GetCursor returns the position that follows the changes that Next has returned.

@@ -67,6 +67,7 @@ func (s *watchSet) run() {
 func (s *watchSet) pollWatches() {
 	ctx, cancel := context.WithTimeout(s.pool.lifetime, watchReadTimeout)
 	defer cancel()
+	s.forgetHints((*quorum.HintTally).ForgetAll) // The poll covers the true ones, and a false one must not last.
 	for _, candidate := range s.getWatches() {
 		sequence, err := candidate.session.readWatchStart(ctx, candidate.keyOrPrefix, true)
 		if errors.Is(err, clientcore.ErrRateLimited) { // That is temporary, so it must not end the watch.
@@ -82,7 +83,7 @@ func (s *watchSet) pollWatches() {
 		}
 		s.mutex.Lock()
 		for _, watch := range s.watches {
-			watch.targetSequence, watch.outageErr = max(watch.targetSequence, sequence), nil
+			watch.verifiedSequence, watch.outageErr = max(watch.verifiedSequence, sequence), nil
 			s.scheduleRead(watch)
 		}
 		s.mutex.Unlock()
@@ -105,11 +106,15 @@ func (s *watchSet) reportOutage(cause error) {
 // readDueWatches reports whether a page ended early, so that the next read must not wait.
 func (s *watchSet) readDueWatches() (hasBacklog bool) {
 	s.mutex.Lock()
-	watches := slices.DeleteFunc(s.due, func(watch *Watch) bool { return watch.finalErr != nil })
+	watches := slices.DeleteFunc(s.due, func(watch *Watch) bool {
+		// A watch whose hints were dropped must not read through a block before its cursor.
+		watch.isDue = watch.finalErr == nil && watch.getTarget() >= watch.readCursor.Sequence
+		return !watch.isDue
+	})
 	s.due = nil
 	var throughSequence uint64
 	for _, watch := range watches {
-		throughSequence = max(throughSequence, watch.updateTarget())
+		throughSequence = max(throughSequence, watch.getTarget())
 	}
 	s.mutex.Unlock()
 	slices.SortFunc(watches, func(first, second *Watch) int { // Equal neighbours share a page.
@@ -183,7 +188,7 @@ func (s *watchSet) applyPage(watch *Watch, page *wire.ChangePage, throughSequenc
 	if watch.changeCount == 0 {
 		watch.deliveredCursor = watch.readCursor
 	}
-	watch.readCursor, watch.outageErr = Cursor{Sequence: throughSequence + 1}, nil
+	watch.readCursor, watch.verifiedSequence, watch.outageErr = Cursor{Sequence: throughSequence + 1}, max(watch.verifiedSequence, throughSequence), nil
 	if next := page.GetNext(); next != nil {
 		watch.readCursor = Cursor{Sequence: next.Sequence, Offset: next.Offset}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -105,7 +106,7 @@ func (s *watchSet) getSessionWatches(session *Session) []*Watch {
 
 // scheduleRead requires s.mutex.
 func (s *watchSet) scheduleRead(watch *Watch) {
-	if watch.isDue || watch.finalErr != nil || watch.changeCount >= maxBufferedChangeCount || watch.updateTarget() < watch.readCursor.Sequence {
+	if watch.isDue || watch.finalErr != nil || watch.changeCount >= maxBufferedChangeCount || watch.getTarget() < watch.readCursor.Sequence {
 		return
 	}
 	if len(s.due) == 0 {
@@ -123,6 +124,15 @@ func (s *watchSet) handleHints(member int, hints *wire.Hints) {
 				s.scheduleRead(watch)
 			}
 		}
+	}
+}
+
+// forgetHints calls forget with the hints of each watch.
+func (s *watchSet) forgetHints(forget func(*quorum.HintTally)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, watch := range s.watches {
+		forget(&watch.hints)
 	}
 }
 

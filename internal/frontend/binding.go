@@ -34,6 +34,13 @@ func (c *Connection) queueBoundReply(epoch *membership.Epoch, reply *wire.Replic
 	return nil
 }
 
+// QueueHints queues hints behind the binding that they need (R6). A replica that does not serve drops them.
+func (c *Connection) QueueHints(hints *wire.Hints, effects *Effects) {
+	if c.queueBoundReply(nil, nil, effects) == nil {
+		c.QueueMessage(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Hints{Hints: hints}}, effects)
+	}
+}
+
 // AnnounceBinding binds the connection with keys that the replica is about to use (K4).
 func (c *Connection) AnnounceBinding(credentials *Credentials, key *node.SigningKey, effects *Effects) {
 	c.mutex.Lock()

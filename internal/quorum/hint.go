@@ -21,6 +21,16 @@ func (t *HintTally) RecordHint(member int, sequence uint64) {
 	t.sequences[member] = max(t.sequences[member], sequence)
 }
 
+// ForgetMember drops the member's hints. Liars of different times would otherwise add up to f+1 (K6).
+func (t *HintTally) ForgetMember(member int) {
+	if member < len(t.sequences) {
+		t.sequences[member] = 0
+	}
+}
+
+// ForgetAll drops the hints of every member.
+func (t *HintTally) ForgetAll() { clear(t.sequences) }
+
 // GetSequence returns the highest sequence number that f+1 voters have named or exceeded, or zero.
 func (t *HintTally) GetSequence(members *membership.MemberList) uint64 {
 	var buffer [wire.MaxMemberCount]uint64

@@ -36,7 +36,9 @@ type ReadRound struct {
 	// withResults are asked for results, and only canSendResults may be.
 	withResults, canSendResults MemberSet
 	failed, pending             MemberSet
-	minSequence                 uint64
+	// overdue owed the results when the round was last late.
+	overdue     MemberSet
+	minSequence uint64
 	// target is the sequence number at which the members are being aligned. It is the floor of a member in tried.
 	target uint64
 	tried  MemberSet
@@ -150,12 +152,15 @@ func (r *ReadRound) Advance(isLate bool) (isOver bool) {
 	if missingCount := r.memberList.GetQuorumSize() - (r.answered | r.pending).GetCount(); missingCount > 0 {
 		r.AskMembers(missingCount, r.minSequence)
 	}
+	// Aligning a quorum that lacks only the results would let a liar's floor take it apart.
+	if r.requestResults(isLate) {
+		return false
+	}
 	isBlocked := func() bool { return len(r.requests) == 0 && (r.pending == 0 || isLate) }
 	if r.tried == 0 {
 		r.chooseTarget()
 	}
-	r.alignMembers()
-	if r.requestResults(isLate); isBlocked() {
+	if r.alignMembers(); isBlocked() {
 		r.AskMembers(len(r.unasked), r.minSequence)
 	}
 	for isBlocked() && r.chooseTarget() {
@@ -214,22 +219,40 @@ func (r *ReadRound) agreesWithAll(member int, others MemberSet) bool {
 	return others != 0
 }
 
-// requestResults asks a member of a quorum that lacks only the result, or all its members if isLate.
-// It skips a member whose statement is about to be replaced.
-func (r *ReadRound) requestResults(isLate bool) {
-	candidates := r.canSendResults &^ r.withResults &^ r.failed &^ r.pending
-	for index := 0; index < len(r.reads) && candidates != 0; index++ {
-		matching := r.findQuorum(index)
-		for member := range (matching & candidates).All() {
-			if matching&r.withResults&r.pending != 0 && !isLate {
+// requestResults asks one member of each quorum that lacks only the result, and reports whether every open read
+// then awaits only that. Results may be large, so it asks a further member only when the others are overdue, and
+// at most f+1 at once.
+func (r *ReadRound) requestResults(isLate bool) (awaitsOnlyResults bool) {
+	if isLate {
+		r.overdue = r.withResults & r.pending
+	}
+	awaitedCount := 0
+	for index := range r.reads {
+		matching, owing := r.findQuorum(index), r.withResults&r.pending
+		if matching == 0 {
+			continue
+		}
+		if owing&^r.overdue&(matching|^r.answered) != 0 {
+			awaitedCount++
+			continue
+		}
+		for member := range (matching & r.canSendResults &^ r.withResults &^ r.failed).All() {
+			// A statement that is about to be replaced is of no use, unless a liar's floor holds up its successor.
+			state := &r.members[member]
+			isBeingReplaced := r.pending.Has(member) && state.sequence < state.requestedSequence
+			if (isLate || !isBeingReplaced) && owing.GetCount() <= r.memberList.GetFaultCount() && state.requestCount < wire.MaxFrameUseCount {
+				r.withResults.Add(member)
+				r.askMember(member, state.sequence, r.selectOpenReads())
+				awaitedCount++
 				break
 			}
-			r.withResults.Add(member)
-			candidates.Remove(member)
-			r.askMember(member, r.members[member].sequence, r.selectOpenReads())
 		}
 	}
+	return awaitedCount == r.openCount
 }
+
+// IsAskedForResults reports whether any request to the member has included the results.
+func (r *ReadRound) IsAskedForResults(member int) bool { return r.withResults.Has(member) }
 
 // findQuorum returns q or more members that agree on an open read, or none.
 func (r *ReadRound) findQuorum(index int) MemberSet {

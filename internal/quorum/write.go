@@ -137,9 +137,15 @@ func (w *Write) verifySignatures(epoch *membership.Epoch, results *operation.Req
 			}
 			statement.isVerified = true
 		}
-		signatures = append(signatures, &wire.MemberSignature{Member: signed.Member, Signature: signed.Signature})
+		signatures = append(signatures, &wire.MemberSignature{Member: signed.Member, Signature: bytes.Clone(signed.Signature)})
 	}
-	w.outcome = &WriteOutcome{RequestResults: results, Epoch: epoch, Signatures: signatures}
+	// The caller may keep the outcome, which must not retain what a member has added to its reply.
+	copied := *results
+	copied.Executed, copied.Results = results.Executed.CloneVT(), make([][]byte, len(results.Results))
+	for index, result := range results.Results {
+		copied.Results[index] = bytes.Clone(result)
+	}
+	w.outcome = &WriteOutcome{RequestResults: &copied, Epoch: epoch, Signatures: signatures}
 	return 0, nil
 }
 

@@ -301,7 +301,9 @@ func (h *hintSender) sendHints(owner *subscriber, now time.Time) {
 		owner.client.SubmitJob(func(effects *frontend.Effects) bool { return h.authorizeHints(owner, effects) })
 	}
 	if len(hints.Subscriptions) > 0 {
-		owner.client.sendReply(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Hints{Hints: hints}}, nil)
+		effects := &frontend.Effects{Now: now}
+		owner.client.QueueHints(hints, effects)
+		effects.Flush(nil)
 	}
 }
 
@@ -338,7 +340,9 @@ func (h *hintSender) authorizeHints(owner *subscriber, effects *frontend.Effects
 		}
 	}
 	if len(hints.Subscriptions) > 0 {
-		owner.client.QueueMessage(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Hints{Hints: hints}}, effects)
+		h.mutex.Unlock() // A binding takes a signature.
+		owner.client.QueueHints(hints, effects)
+		h.mutex.Lock()
 	}
 	owner.hasJob = len(owner.unchecked) > 0
 	return owner.hasJob

@@ -118,6 +118,9 @@ func (a *adversary) drawPlan() {
 		func(string) bool { return a.random.drawBool(0.5) })
 	a.statusLie = a.drawStatusLie()
 	a.replyStrategy = replyStrategy(a.random.IntN(int(replyStrategyCount)))
+	if a.replyStrategy == copyLaggingReplica && a.simulation.options.Seed%3 == 2 {
+		a.replyStrategy = stateFutureFloors
+	}
 	a.simulation.tracef("adversary is_victim=%v dropped_kinds=%v reply_strategy=%d", a.isVictim, a.droppedKinds, a.replyStrategy)
 	// Some plans outlast the convergence timeout, so liveness cannot depend on a change of plan.
 	a.simulation.scheduleAfter(a.random.drawDuration(0, drawElement(a.random, time.Second, time.Second, 3*time.Second, 2*time.Minute)), a.drawPlan)

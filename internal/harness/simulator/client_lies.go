@@ -3,6 +3,7 @@ package simulator
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -26,6 +27,10 @@ const (
 	forgeReplies
 	varyReplies
 	replyStrategyCount
+	// stateFutureFloors forges results as of blocks that do not exist yet. A liar that is not asked for the results
+	// answers late, so that its floor becomes a target after the others' floors. Every third seed has it in place
+	// of copyLaggingReplica, so that the other seeds keep their runs.
+	stateFutureFloors
 )
 
 var forgedResult = wire.Encode(&wire.QueryResult{Code: wire.Code_CODE_OK, Value: &wire.KeyValue{Code: wire.Code_CODE_OK, Ciphertext: []byte("forged")}})
@@ -146,6 +151,13 @@ func (a *adversary) alterReplicaMessage(c *clientConnection, encoded []byte) [][
 		reply.Signature = a.mutateBytes(reply.Signature)
 	case frame != nil && reply == nil:
 		a.alterReadReply(c, frame, message.GetReadReply())
+		if a.replyStrategy == stateFutureFloors && !frame.IncludesResults {
+			a.simulation.scheduleAfter(a.random.drawDuration(0, 500*time.Millisecond), func() {
+				c.queueLie(message)
+				c.socket.Flush()
+			})
+			return nil
+		}
 	}
 	return [][]byte{wire.Encode(message)}
 }
@@ -209,6 +221,9 @@ func (a *adversary) alterAnswer(c *clientConnection, frame *wire.ReadFrame, answ
 		answer.EpochDigest, answer.Sequence = epoch.Digest[:], source.node.GetExecutedSequence()
 		a.bindToEpoch(c, epoch)
 	}
+	if a.replyStrategy == stateFutureFloors { // Correct members hold a request for such a block, and refuse a later one at once.
+		answer.Sequence = source.node.GetExecutedSequence() + 1 + a.random.Uint64N(wire.MaxHealthyLag)
+	}
 	reads, _ := wire.SplitPacked(nil, frame.Reads) // The front end has answered the frame.
 	var results []byte
 	answer.Statements = slices.Clone(answer.Statements)
@@ -237,7 +252,7 @@ func (a *adversary) buildReadAnswer(c *clientConnection, source *process, encode
 	switch key := string(wire.Encode(read.Query)); {
 	case err != nil:
 		return nil
-	case a.replyStrategy == forgeReplies:
+	case a.replyStrategy == forgeReplies, a.replyStrategy == stateFutureFloors:
 		return &wire.ReadAnswer{LastChange: answer.LastChange, Result: forgedResult}
 	case a.replyStrategy == replayReplies && a.earlierReplies[key] != nil:
 		return a.earlierReplies[key]
