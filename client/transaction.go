@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
@@ -232,12 +233,11 @@ func (s *Session) submitRequest(ctx context.Context, payload connpool.Payload) (
 	if err := s.renewer.logInIfExpired(ctx); err != nil {
 		return WriteResult{}, nil, err
 	}
-	if s.settleTimeout > 0 && ctx.Err() == nil {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), s.settleTimeout)
-		defer cancel()
-	}
+	payload.SettleTimeout = s.settleTimeout
 	outcome, err := s.replicas.Write(ctx, payload)
+	if errors.Is(err, clientcore.ErrNotAdmitted) && !errors.Is(err, ErrOutcomeUnknown) {
+		err = fmt.Errorf("%w: %w", ErrDenied, err)
+	}
 	if err != nil {
 		return WriteResult{}, nil, err
 	}

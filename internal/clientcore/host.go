@@ -201,6 +201,9 @@ func (h *Host) TakeEffects(now time.Time, effects *Effects) {
 	h.unflushed, h.effects, *effects = 0, Effects{Completed: effects.Completed[:0], Unflushed: effects.Unflushed[:0]}, h.effects
 }
 
+// HasCompletions reports that the next TakeEffects has completed operations.
+func (h *Host) HasCompletions() bool { return len(h.effects.Completed) > 0 }
+
 func (h *Host) scheduleFrameTimers() {
 	for _, frame := range h.reads.frames {
 		h.scheduleDeadline(frame.deadline)

@@ -32,10 +32,16 @@ type Write struct {
 	Operation
 	// Exactly one of these is set.
 	Transaction, MembershipCommand []byte
-	// Deadline is the last log time at which the write may execute (W1).
+	// Deadline is the last log time at which the write may execute (W1). With a Lifetime it may be zero, and the
+	// first attempt moves it to at most that far ahead.
 	Deadline time.Time
+	Lifetime time.Duration
+	// OutcomeTimeout is how long after Deadline new attempts still ask for a recorded outcome (W4).
+	OutcomeTimeout time.Duration
 	// IsCommand selects the lane that no load of other writes delays.
 	IsCommand bool
+	// OnFirstSend, if set, is called when WasSent becomes true. It must not call the Host.
+	OnFirstSend func()
 
 	// These are set at the completion, unless Err is. The result is recorded, and may be a rejection.
 	Outcome *quorum.WriteOutcome
@@ -52,6 +58,14 @@ type Write struct {
 
 // WasSent reports that the write may have executed, or may until its deadline (W5).
 func (w *Write) WasSent() bool { return w.attemptCount > 0 }
+
+// computeDeadline returns the deadline of an attempt at now.
+func (w *Write) computeDeadline(now time.Time) time.Time {
+	if limit := now.Add(w.Lifetime); w.Lifetime > 0 && !w.WasSent() && (w.Deadline.IsZero() || limit.Before(w.Deadline)) {
+		return limit
+	}
+	return w.Deadline
+}
 
 // writeFrame holds writes that are signed and ordered together.
 type writeFrame struct {
@@ -111,12 +125,13 @@ func (h *Host) sendWriteFrame(source *lane, first *Operation) {
 			byteCount += current.Chain.SizeVT()
 		}
 		operationCount += operation.CountOperations(write.Transaction)
-		delegation := operation.Delegation{NotAfterNs: current.notAfter.UnixNano()}
-		frame.isFull = write.IsCommand || write.needsOwnFrame || current.isRefused || !delegation.CanSign(write.Deadline.UnixNano()) ||
+		delegation, deadline := operation.Delegation{NotAfterNs: current.notAfter.UnixNano()}, write.computeDeadline(h.now)
+		frame.isFull = write.IsCommand || write.needsOwnFrame || current.isRefused || !delegation.CanSign(deadline.UnixNano()) ||
 			byteCount > wire.MaxWriteFrameBytes || operationCount > wire.MaxOperationCount || len(frame.writes) == wire.MaxFrameLength
 		if frame.isFull && len(frame.writes) > 0 {
 			break
 		}
+		write.Deadline = deadline
 		next.takeOperation(len(write.Transaction))
 		if frame.writes = append(frame.writes, write); write.startTime.Before(frame.startTime) {
 			frame.startTime = write.startTime
@@ -143,7 +158,9 @@ func (h *Host) startAttempt(frame *writeFrame) {
 			}
 			current.delegation.ApplyTo(body)
 		}
-		write.attemptCount++
+		if write.attemptCount++; write.attemptCount == 1 && write.OnFirstSend != nil {
+			write.OnFirstSend()
+		}
 		bodies[index], attempt.credentials[index] = body, current
 	}
 	if len(bodies) > 1 {
@@ -190,6 +207,9 @@ func (a *writeAttempt) handleReply(h *Host, l *link, message *wire.ReplicaMessag
 	reply := message.GetWriteReply()
 	if err == nil && !l.conn.boundKeys.hasAnyKey(h.now) { // K3 applies at every message.
 		err, l.lastErr = errUnbound, errUnbound
+	}
+	if err == nil {
+		err = h.checkReplySize(l, 0)
 	}
 	if err != nil {
 		a.recordFailure(l.member, getRefusal(err))
@@ -362,7 +382,7 @@ func (h *Host) advanceWriteFrames() {
 func (h *Host) repeatWriteFrame(frame *writeFrame) {
 	last := frame.getLastAttempt()
 	frame.writes = slices.DeleteFunc(slices.Clone(frame.writes), func(write *Write) bool {
-		if h.now.After(write.Deadline) {
+		if h.now.After(write.Deadline.Add(write.OutcomeTimeout)) {
 			h.completeOperation(&write.Operation, errPastDeadline)
 		}
 		return write.isDone

@@ -13,6 +13,7 @@ import (
 
 // waiter is the clientcore.Owner of one caller's operations.
 type waiter struct {
+	// ctx may be replaced under the pool's mutex by whoever then ends the previous one.
 	ctx context.Context
 	// The pool's mutex guards pendingCount. When it reaches zero, completion gets an element.
 	pendingCount int
@@ -41,21 +42,28 @@ func (w *waiter) IsAbandoned() bool { return w.ctx.Err() != nil }
 // The callers that one frame has woken tend to start their next operations at once, as a put does after its key
 // check. The first few would each take a frame of the window, and leave the others to wait for a whole round trip.
 // So nothing is dispatched for a start while woken callers have yet to run, and the last of them dispatches instead.
+// A completion is never deferred, because pendingCount must be exact whenever the mutex is free.
 func (p *Pool) unlockAndWait(now time.Time, w *waiter, cancel func() error) error {
-	if p.hasDeferredStarts.Store(true); p.wokenCount.Load() > 0 {
+	ctx := w.ctx
+	if p.hasDeferredStarts.Store(true); p.wokenCount.Load() > 0 && !p.host.HasCompletions() {
 		p.mutex.Unlock()
 	} else {
 		p.unlockHost(now)
 	}
-	select {
-	case <-w.completion:
-	case <-w.ctx.Done():
-		if now = p.lockHost(); w.pendingCount > 0 {
-			defer p.unlockHost(now)
-			return cancel()
+	for isComplete := false; !isComplete; {
+		select {
+		case <-w.completion:
+			isComplete = true
+		case <-ctx.Done():
+			if now = p.lockHost(); w.pendingCount > 0 && w.IsAbandoned() {
+				defer p.unlockHost(now)
+				return cancel()
+			}
+			if ctx = w.ctx; w.pendingCount == 0 { // The completion is on its way.
+				ctx = context.Background()
+			}
+			p.mutex.Unlock()
 		}
-		p.mutex.Unlock()
-		<-w.completion
 	}
 	if p.wokenCount.Add(-1) == 0 && p.hasDeferredStarts.Load() {
 		p.unlockHost(p.lockHost())

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxWriteLifetime is the distance of a request's deadline (W1). An earlier context deadline
-	// shortens it, which frees the replicas' record sooner; deadlineMargin covers clock skew.
+	// No write takes effect later than maxWriteLifetime after it was first sent. Its signed deadline (W1) is earlier by
+	// deadlineMargin, which covers clock skew. A context's deadline shortens it, which frees the replicas' record sooner.
 	maxWriteLifetime = 2 * time.Minute
 	deadlineMargin   = 35 * time.Second
 
@@ -25,6 +25,8 @@ type Payload struct {
 	Transaction, MembershipCommand []byte
 	// IsData marks a transaction on keys. It may share a frame, and never delays the other writes.
 	IsData bool
+	// SettleTimeout, if positive, replaces the context from the moment when the request is first sent.
+	SettleTimeout time.Duration
 }
 
 // WriteOutcome is a recorded outcome and the signatures on it.
@@ -47,15 +49,27 @@ func (s *Session) CheckWriteLoad() error {
 func (s *Session) Write(ctx context.Context, payload Payload) (WriteOutcome, error) {
 	pool, owner := s.pool, acquireWaiter(ctx)
 	defer owner.release()
-	write := &clientcore.Write{Transaction: payload.Transaction, MembershipCommand: payload.MembershipCommand, IsCommand: !payload.IsData}
-	deadline, hasDeadline := ctx.Deadline()
+	write := &clientcore.Write{
+		Transaction: payload.Transaction, MembershipCommand: payload.MembershipCommand, IsCommand: !payload.IsData,
+		Lifetime: maxWriteLifetime - deadlineMargin, OutcomeTimeout: deadlineMargin,
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && payload.SettleTimeout <= 0 {
+		write.Deadline = deadline.Add(deadlineMargin)
+	}
+	if write.Owner = owner; payload.SettleTimeout > 0 {
+		write.Lifetime = min(write.Lifetime-deadlineMargin, payload.SettleTimeout) + deadlineMargin
+		var cancel context.CancelFunc
+		owner.ctx, cancel = context.WithCancel(ctx)
+		defer func() { cancel() }() // The write is done by then, so OnFirstSend cannot run.
+		write.OnFirstSend = func() {
+			cancel()
+			owner.ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), payload.SettleTimeout)
+		}
+	}
 	now := pool.lockHost()
 	if err := s.CheckOpen(); err != nil {
 		pool.mutex.Unlock()
 		return WriteOutcome{}, err
-	}
-	if write.Owner, write.Deadline = owner, now.Add(maxWriteLifetime); hasDeadline && deadline.Add(deadlineMargin).Before(write.Deadline) {
-		write.Deadline = deadline.Add(deadlineMargin)
 	}
 	pool.host.StartWrite(now, s.core, write)
 	if err := pool.unlockAndWait(now, owner, func() error {
@@ -64,7 +78,7 @@ func (s *Session) Write(ctx context.Context, payload Payload) (WriteOutcome, err
 		if write.WasSent() {
 			kind = ErrOutcomeUnknown
 		}
-		return fmt.Errorf("%w: %w (%s)", kind, DescribeContextEnd(ctx), pool.host.DescribeMembers())
+		return fmt.Errorf("%w: %w (%s)", kind, DescribeContextEnd(owner.ctx), pool.host.DescribeMembers())
 	}); err != nil {
 		return WriteOutcome{}, err
 	}
