@@ -251,9 +251,15 @@ func explainMissingVersion(err error, key string, secret client.Secret) error {
 	}
 }
 
-// selectField sees the same fields as a Vault client, so a value that is no object has the field "value".
+// selectField gives a value that is no JSON object the field that a Vault client sees, such as "value".
 func selectField(value []byte, name string) ([]byte, error) {
-	fields, _ := secretfile.ParseFields(vaultdata.AppendObject(nil, value))
+	fields, isObject := secretfile.ParseFields(value)
+	if !isObject {
+		if secretfile.HasDuplicateFields(value) {
+			return nil, addHint(newUsageError("the value is a JSON object with a duplicate name"), "Run the command without --field to see the whole value.")
+		}
+		fields, _ = secretfile.ParseFields(vaultdata.AppendObject(nil, value))
+	}
 	for _, field := range fields {
 		if field.Name == name {
 			return field.Value, nil

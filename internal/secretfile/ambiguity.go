@@ -13,10 +13,11 @@ import (
 var (
 	// windowsPathPattern matches the text between double quotes, before any escape is applied.
 	windowsPathPattern = regexp.MustCompile(`(^|[^[:alnum:]])[[:alpha:]]:\\[^\\]` + // C:\temp
-		`|^(\.\.?|~|%\w+%|\$\{\w+\}|\$env:\w+)\\[^\\]` + // ..\temp, %APPDATA%\temp
-		`|^[\w.\\-]*\\[nrt][\w.-]*\.[[:alpha:]][[:alnum:]]{0,3}$` + // keys\tls.pem
-		`|^[A-Z][A-Z0-9-]+\\[nrt][a-z][\w.-]*$`) // DOMAIN\tom
+		`|^(\.\.?|~|%\w+%|\$\{\w+\}|\$env:\w+)\\[^\\]`) // ..\temp, %APPDATA%\temp
 	networkPathPattern = regexp.MustCompile(`^\\\\[[:alnum:]?.]`)
+
+	// escapedPEMPattern matches PEM blocks whose line breaks are escapes. With literal backslashes they would be no PEM.
+	escapedPEMPattern = regexp.MustCompile(`^(-----BEGIN [A-Z0-9 ]+-----((\\r)?\\n[\w+/=:, .-]*)+(\\r)?\\n-----END [A-Z0-9 ]+-----((\\r)?\\n)*)+$`)
 
 	paddedBase64Pattern   = regexp.MustCompile(`^[\w+/-]+==?$`)
 	base64SuffixPattern   = regexp.MustCompile(`([\w+/-]*)\s*\\?$`)
@@ -36,6 +37,8 @@ func (u backslashUsage) checkUnambiguous(text []byte) error {
 		return errors.New(`the value mixes \n, \r, \t or \\ with literal backslashes; use single quotes, or double each literal backslash`)
 	case u.hasDoubled && networkPathPattern.Match(text), (u.hasControlEscape || u.hasPunctuationEscape) && windowsPathPattern.Match(text):
 		return errors.New(`the value may be a Windows path or account whose backslashes form escapes such as \n or \t; use single quotes, with real line breaks if it has any`)
+	case u.hasControlEscape && !escapedPEMPattern.Match(text):
+		return errors.New(`the value has \n, \r or \t, which some programs read as a control character and others literally; use single quotes, with real line breaks or tabs if it has any`)
 	}
 	return nil
 }

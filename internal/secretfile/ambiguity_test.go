@@ -3,6 +3,7 @@ package secretfile
 import (
 	"encoding/base64"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,8 +24,8 @@ func TestAmbiguousValueIsRefused(t *testing.T) {
 		`A="\\nas\temp"`:                       "line 1: the value may be a Windows path",
 		`A="..\tools"`:                         "line 1: the value may be a Windows path",
 		`A="%APPDATA%\node"`:                   "line 1: the value may be a Windows path",
-		`A="keys\new\tls.pem"`:                 "line 1: the value may be a Windows path",
-		`A="CORP\nancy"`:                       "line 1: the value may be a Windows path",
+		`A="keys\new\tls.pem"`:                 `line 1: the value has \n`,
+		`A="CORP\nancy"`:                       `line 1: the value has \n`,
 		`A="hunter2\\x\y"`:                     "line 1: the value mixes",
 		"A=aHVudGVy\nMg==\n":                   "line 2: the line may continue a base64 value",
 		"A=aHVudGVy\\\n  MjM=\n":               "line 2: the line may continue a base64 value",
@@ -43,7 +44,6 @@ func TestUnambiguousValueIsAccepted(t *testing.T) {
 		`A="C:\Users\app"`:                       {"A": `C:\Users\app`},
 		`A="\\\\nas\\temp"`:                      {"A": `\\nas\temp`},
 		`A=C:\temp\new\`:                         {"A": `C:\temp\new\`},
-		`A="line1\nline2\tend"`:                  {"A": "line1\nline2\tend"},
 		`A='it'"'"'s'`:                           {"A": "it's"},
 		"A=x`y # comment":                        {"A": "x`y"},
 		"USER=root\nPWD=\nDB_NAME=\ntoken=":      {"USER": "root", "PWD": "", "DB_NAME": "", "token": ""},
@@ -55,6 +55,20 @@ func TestUnambiguousValueIsAccepted(t *testing.T) {
 		`{"k": {"value": null}}`:                 {"k": `{"value":null}`},
 	} {
 		require.Equal(t, expected, parseValues(t, content), content)
+	}
+}
+
+func TestControlEscapeIsAcceptedOnlyInPEM(t *testing.T) {
+	const block = `-----BEGIN EC PRIVATE KEY-----\nMIIB+/x\nAB==\n-----END EC PRIVATE KEY-----`
+	for _, text := range []string{
+		`logs\new`, `corp\tom`, `CORP\t123`, `db01\reporting`, `my app\templates\new.html`, `p4ss\nW0rd!`, `line1\nline2`, `a\\b\nc`,
+		`{\"key\": \"` + block + `\"}`, block + `\nlogs\new`,
+	} {
+		_, err := Parse([]byte(`A="`+text+`"`), "")
+		require.ErrorContains(t, err, `line 1: the value has \n`, text)
+	}
+	for _, text := range []string{block, block + `\n`, block + `\n` + block + `\n`, strings.ReplaceAll(block, `\n`, `\r\n`)} {
+		require.Equal(t, map[string]string{"A": strings.NewReplacer(`\n`, "\n", `\r`, "\r").Replace(text)}, parseValues(t, `A="`+text+`"`))
 	}
 }
 

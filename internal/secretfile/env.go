@@ -19,7 +19,7 @@ func parseEnv(text []byte) ([]Entry, error) {
 	for lineNumber := 1; len(text) > 0; {
 		line, rest, _ := bytes.Cut(text, []byte("\n"))
 		// Concatenated files have a byte order mark at the start of a later line.
-		if statement := bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\uFEFF"))); len(statement) > 0 && statement[0] != '#' {
+		if statement := bytes.TrimSpace(removeByteOrderMark(line)); len(statement) > 0 && statement[0] != '#' {
 			name, err := parseName(statement)
 			var value []byte
 			if err == nil {

@@ -105,7 +105,7 @@ func unwrapObject(object jsontext.Value) ([]byte, error) {
 // order. A string becomes its text, and any other member stays JSON.
 func ParseFields(value []byte) (fields []Entry, isObject bool) {
 	var members map[string]jsontext.Value
-	if json.Unmarshal(value, &members) != nil || members == nil {
+	if json.Unmarshal(removeByteOrderMark(value), &members) != nil || members == nil {
 		return nil, false
 	}
 	for _, name := range slices.Sorted(maps.Keys(members)) {
@@ -116,6 +116,12 @@ func ParseFields(value []byte) (fields []Entry, isObject bool) {
 		fields = append(fields, field)
 	}
 	return fields, true
+}
+
+// HasDuplicateFields reports a value that would be a JSON object if no name in it were repeated.
+func HasDuplicateFields(value []byte) bool {
+	text := jsontext.Value(removeByteOrderMark(value))
+	return text.Kind() == '{' && text.IsValid(jsontext.AllowDuplicateNames(true)) && !text.IsValid()
 }
 
 // EncodeJSON returns an object from which Parse reads exactly the entries. A value is a string, or

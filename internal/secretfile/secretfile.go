@@ -93,3 +93,5 @@ func newLineError(lineNumber int, cause string) error {
 }
 
 func countNewlines(text []byte) int { return bytes.Count(text, []byte("\n")) }
+
+func removeByteOrderMark(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\uFEFF")) }

@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/client"
+)
+
+func TestFieldComesFromTheStoredObject(t *testing.T) {
+	for value, name := range map[string]string{
+		`{"password":"hunter2"}` + "\n": "password", "\uFEFF {\r\n\"password\": \"hunter2\"}\r\n": "password",
+		`{"value":"hunter2"}`: "value", `{"value":"hunter2"}` + "\n": "value", "hunter2": "value",
+	} {
+		field, err := selectField([]byte(value), name)
+		require.NoError(t, err, value)
+		require.Equal(t, "hunter2", string(field), value)
+	}
+	_, err := selectField([]byte(`{"password":"hunter2"}`+"\n"), "value")
+	require.ErrorIs(t, err, client.ErrNotFound)
+	_, err = selectField([]byte(`{"value":"a","value":"b"}`), "value")
+	require.ErrorContains(t, err, "duplicate name")
+}
