@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 
@@ -63,11 +62,20 @@ type GetResult struct {
 // GetMany returns the current versions of 1 to MaxGetManyKeys keys, in the order given and as of one
 // sequence number, so it sees all of a transaction or none. The values may total 4 MiB.
 func (s *Session) GetMany(ctx context.Context, keys ...string) ([]GetResult, error) {
-	return s.getManyAt(ctx, nil, keys)
+	encrypted, err := s.readEncryptedValues(ctx, nil, keys)
+	if err != nil {
+		return nil, err
+	}
+	s.decryptResults(ctx, encrypted, 0)
+	results := make([]GetResult, len(keys))
+	for index, result := range encrypted {
+		results[index] = result.GetResult
+	}
+	return results, nil
 }
 
-// getManyAt reads the latest state if point is nil.
-func (s *Session) getManyAt(ctx context.Context, point *wire.LogPoint, keys []string) ([]GetResult, error) {
+// readEncryptedValues reads the latest state if point is nil.
+func (s *Session) readEncryptedValues(ctx context.Context, point *wire.LogPoint, keys []string) ([]*encryptedResult, error) {
 	if len(keys) == 0 || len(keys) > MaxGetManyKeys {
 		return nil, fmt.Errorf("%w: %d keys, expected 1 to %d", ErrInvalid, len(keys), MaxGetManyKeys)
 	}
@@ -90,14 +98,12 @@ func (s *Session) getManyAt(ctx context.Context, point *wire.LogPoint, keys []st
 	if len(values) != len(keys) {
 		return nil, fmt.Errorf("the quorum's result has %d values, expected %d", len(values), len(keys))
 	}
-	results := make([]GetResult, len(keys))
+	results := make([]*encryptedResult, len(keys))
 	for index, value := range values {
-		result := GetResult{Key: keys[index], Secret: convertSecret(value, answer.LastChange), Err: convertCode(value.Code, keys[index])}
-		if result.Err == nil {
-			value.Ciphertext = bytes.Clone(value.Ciphertext) // One value must not retain the others.
-			result.Value, result.Err = s.decryptValue(ctx, result.Key, namespaces[index], value)
+		results[index] = &encryptedResult{
+			GetResult: GetResult{Key: keys[index], Secret: convertSecret(value, answer.LastChange), Err: convertCode(value.Code, keys[index])},
+			namespace: namespaces[index], value: value.CloneVT(), // One value must not retain the others.
 		}
-		results[index] = result
 	}
 	return results, nil
 }

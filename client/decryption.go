@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rivenmoor/heptad/internal/issuerapi"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// decryptionConcurrency is the number of batches of data keys that one read has in flight.
+const decryptionConcurrency = 4
+
+// encryptedResult has no Value until decryptResults has run.
+type encryptedResult struct {
+	GetResult
+	namespace string
+	value     *wire.KeyValue
+}
+
+// decryptResults sets the Value or the Err of each result that has a value. It asks the issuer for the data keys
+// in batches. timeout, if not 0, bounds each batch.
+func (s *Session) decryptResults(ctx context.Context, results []*encryptedResult, timeout time.Duration) {
+	byDataKey := map[issuerapi.DataKeyName][]*encryptedResult{}
+	for _, result := range results {
+		if result.Err == nil {
+			name := issuerapi.DataKeyName{Namespace: result.namespace, Version: result.value.GetVersion().GetDataKeyVersion()}
+			byDataKey[name] = append(byDataKey[name], result)
+		}
+	}
+	var batches errgroup.Group
+	batches.SetLimit(decryptionConcurrency)
+	for names := range slices.Chunk(slices.Collect(maps.Keys(byDataKey)), issuerapi.MaxBatchSize) {
+		batches.Go(func() error {
+			ctx, cancel := applyOptionalTimeout(ctx, timeout)
+			defer cancel()
+			if len(names) > 1 {
+				_, _ = s.getDataKeys(ctx, names) // It fills the cache. getDataKey returns each name's own error.
+			}
+			for _, name := range names {
+				_, err := s.getDataKey(ctx, name)
+				for _, result := range byDataKey[name] {
+					if err != nil {
+						result.Err = fmt.Errorf("%s: %w", result.Key, err)
+					} else {
+						result.Value, result.Err = s.decryptValue(ctx, result.Key, result.namespace, result.value)
+					}
+				}
+			}
+			return nil
+		})
+	}
+	_ = batches.Wait() // The errors are in the results.
+}
+
+// applyOptionalTimeout sets no deadline if timeout is 0.
+func applyOptionalTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if timeout > 0 {
+		return context.WithTimeout(ctx, timeout)
+	}
+	return ctx, func() {}
+}

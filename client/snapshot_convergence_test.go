@@ -1,0 +1,124 @@
+package client_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// The point outlasts the first read at it, and not the wait for a page of changes, as on a link with a round trip of 1 s.
+func TestSnapshotCompletesBesideAWriterThatOutpacesItsRounds(t *testing.T) {
+	c := startCluster(t)
+	reader, writer := c.openOperator(0), c.openOperator(0)
+	keys := c.putKeys(writer, 3)
+	var mutex sync.Mutex
+	numbers, number := map[uint64]int{}, 0
+	var pointReadCount atomic.Int64
+	c.runBetweenReads(func(query *wire.Query) bool {
+		if query.GetMultiGet() != nil && query.Point != nil {
+			pointReadCount.Add(1)
+		}
+		return query.GetList() != nil || query.GetChanges().GetFrom() != nil
+	}, func() {
+		// A read that was sent together with this one needs no further round trip, so it is evaluated first.
+		for deadline := time.Now().Add(time.Second); number > 0 && pointReadCount.Load() < int64(len(allMembers)) && time.Now().Before(deadline); {
+			time.Sleep(time.Millisecond)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		number++
+		value := fmt.Append(nil, number)
+		result, err := writer.Commit(c.ctx, client.NewPut(keys[0], value), client.NewPut(keys[2], value))
+		assert.NoError(t, err)
+		assert.NoError(t, c.ExecuteBlock(2*time.Second))
+		numbers[result.Sequence], numbers[result.Sequence+1] = number, number
+	})
+	snapshot, err := reader.ReadSnapshot(c.ctx, "org1/default", client.SnapshotOptions{})
+	require.NoError(t, err)
+	mutex.Lock()
+	defer mutex.Unlock()
+	require.Len(t, snapshot.Secrets, len(keys))
+	for _, key := range []string{keys[0], keys[2]} {
+		require.Equal(t, fmt.Sprint(numbers[snapshot.Sequence]), string(snapshot.Secrets[key].Value))
+	}
+}
+
+func TestSnapshotReadsEveryPageOfChanges(t *testing.T) {
+	c := startCluster(t)
+	session := c.openOperator(0)
+	first, err := session.ReadSnapshot(c.ctx, "org1/default", client.SnapshotOptions{})
+	require.NoError(t, err)
+	var keys []string
+	for range 23 {
+		var puts []client.Operation
+		for range 150 {
+			keys = append(keys, fmt.Sprintf("org1/default/%04d", len(keys)))
+			puts = append(puts, client.NewPut(keys[len(keys)-1], nil))
+		}
+		c.requireWritten(session.Commit(c.ctx, puts...))
+	}
+	second, err := session.ReadSnapshot(c.ctx, "org1/default", client.SnapshotOptions{FromSequence: first.Sequence + 1})
+	require.NoError(t, err)
+	require.Equal(t, keys, slices.Sorted(maps.Keys(second.Secrets)))
+}
+
+func TestIncrementalSnapshotShowsExpiriesThatTheChangeLogLacks(t *testing.T) {
+	const prefix = "org1/default/tls/"
+	c := startCluster(t)
+	session, expiryTime := c.openOperator(0), time.Now().Add(2*time.Minute)
+	for batch := range 20 { // More timers than one block fires, and all before those under prefix.
+		var puts []client.Operation
+		for index := range 500 {
+			puts = append(puts, client.NewPut(fmt.Sprintf("org1/default/other/%d-%d", batch, index), nil).WithExpiry(expiryTime))
+		}
+		c.requireWritten(session.Commit(c.ctx, puts...))
+	}
+	c.requireWritten(session.Commit(c.ctx, client.NewPut(prefix+"key", nil).WithExpiry(expiryTime.Add(time.Second)),
+		client.NewPut(prefix+"lasting", nil), client.NewPut(prefix+"deleted", nil), client.NewDelete(prefix+"deleted")))
+	first, err := session.ReadSnapshot(c.ctx, prefix, client.SnapshotOptions{})
+	require.NoError(t, err)
+	require.Len(t, first.Secrets, 2)
+	require.NoError(t, c.ExecuteBlock(time.Until(expiryTime)+5*time.Second))
+	second, err := session.ReadSnapshot(c.ctx, prefix, client.SnapshotOptions{FromSequence: first.Sequence + 1})
+	require.NoError(t, err)
+	require.Equal(t, []string{prefix + "key"}, second.RemovedKeys)
+	require.Empty(t, second.Secrets)
+}
+
+func TestSnapshotFetchesItsDataKeysTogether(t *testing.T) {
+	const keyCount = 12
+	c := startCluster(t)
+	writer := c.openOperator(0)
+	for index := range keyCount { // Each revocation makes the next put install a data key.
+		c.requireWritten(writer.RevokeWorkload(c.ctx, fmt.Sprint("spiffe://org1.example/retired", index)))
+		c.requireWritten(writer.Put(c.ctx, fmt.Sprint("org1/default/", index), fmt.Append(nil, index)))
+	}
+	var queries sync.Map // The client reads commitments once for each call to the issuer.
+	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		for _, read := range replicatest.DecodeReads(request.GetRead()) {
+			if query := read.Query.GetCommitments(); query != nil {
+				queries.Store(len(query.Versions), true)
+			}
+		}
+		return reply
+	}, allMembers...)
+	snapshot, err := c.openOperator(0).ReadSnapshot(c.ctx, "org1/default", client.SnapshotOptions{})
+	require.NoError(t, err)
+	for index := range keyCount {
+		require.Equal(t, fmt.Sprint(index), string(snapshot.Secrets[fmt.Sprint("org1/default/", index)].Value))
+	}
+	for batchLength := range queries.Range {
+		require.Equal(t, keyCount, batchLength)
+	}
+}
