@@ -10,7 +10,8 @@ import (
 )
 
 // SetCredential replaces the session's key and certificate with ones for the same SPIFFE ID, such
-// as those that an external PKI has renewed. Requests and watches in progress continue.
+// as those that an external PKI has renewed. Requests and watches in progress continue. It fails
+// with ErrInvalid if the replicas would refuse the chain, unless they would refuse the current one too.
 func (s *Session) SetCredential(replacement Credential) error {
 	credential, chain, err := replacement.parse()
 	if err != nil {
@@ -23,6 +24,9 @@ func (s *Session) SetCredential(replacement Credential) error {
 	if err := checkUnexpired(identity); err != nil {
 		return err
 	}
+	if err := s.verifyChain(credential.Chain); err != nil && s.verifyChain(s.replicas.GetCredential().Chain) == nil {
+		return fmt.Errorf("%w: the certificate chain of %s: %w", ErrInvalid, s.id, err)
+	}
 	r := &s.renewer
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -33,6 +37,11 @@ func (s *Session) SetCredential(replacement Credential) error {
 		r.timer.Reset(computeRenewalDelay(identity))
 	}
 	return nil
+}
+
+func (s *Session) verifyChain(chain *wire.CertificateChain) error {
+	_, err := s.client.trust.getMembers().VerifyChainOfAnyStanding(chain, time.Now(), pki.RoleWorkload, pki.RoleOperator)
+	return err
 }
 
 // CheckAdmission confirms by a verified read that the cluster accepts the session's certificate. It

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/pki"
 )
 
 const defaultLoginTimeout = 30 * time.Second
@@ -21,7 +20,7 @@ func Open(configPath string) (*Session, error) {
 
 // OpenContext returns the session that a client configuration file describes, on a Client of its own.
 // ctx bounds only the first login with a jwt_file. A renewed certificate replaces the credential file
-// atomically, and a new member list the trust file.
+// atomically while that holds the same identity, and a new member list replaces the trust file.
 func OpenContext(ctx context.Context, configPath string) (*Session, error) {
 	file, err := config.LoadClient(configPath)
 	if err != nil {
@@ -56,14 +55,28 @@ func (c *Client) openConfiguredSession(ctx context.Context, file *config.Client)
 		return nil, err
 	}
 	session, err := c.NewSession(SessionConfig{Credential: credential, IssuerAddress: file.IssuerAddress.String(), OnRenew: func(renewed Credential) error {
-		// An external PKI may have taken over the file since it was loaded.
-		if stored, err := config.LoadKeyPair(file.CredentialFile); err == nil && pki.CheckRenewable(stored.Chain) != nil {
-			return nil
-		}
-		return renewed.Save(file.CredentialFile)
+		return c.saveRenewedCredential(renewed, file.CredentialFile)
 	}})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file.CredentialFile, err)
 	}
 	return session, nil
+}
+
+func (c *Client) saveRenewedCredential(renewed Credential, path string) error {
+	_, chain, err := renewed.parse()
+	if err != nil {
+		return err
+	}
+	err = config.CheckRenewalTarget(chain.GetUnverifiedIdentity().ID, func() ([][]byte, error) {
+		stored, err := LoadCredential(path)
+		return stored.Chain, err
+	})
+	if errors.Is(err, config.ErrCredentialWithdrawn) {
+		c.logger.Warn("the renewed credential stays in memory", "path", path, "error", err)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return renewed.Save(path)
 }

@@ -1,0 +1,55 @@
+package client_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/pki"
+)
+
+func TestRenewalReplacesOnlyAFileOfItsIdentity(t *testing.T) {
+	c := startCluster(t)
+	host, path := c.openOperator(0).GetClient(), filepath.Join(t.TempDir(), "credential.pem")
+	issue := func(name string) client.Credential {
+		return convertKey(c.Companies[0].Issue(pki.RoleWorkload, name, time.Now()))
+	}
+	requireStored := func(expected client.Credential) {
+		t.Helper()
+		stored, err := client.LoadCredential(path)
+		require.NoError(t, err)
+		require.Equal(t, expected.Chain, stored.Chain)
+	}
+	renewed, other := issue("payroll"), issue("web")
+	require.NoError(t, client.SaveRenewedCredential(host, renewed, path))
+	require.NoFileExists(t, path)
+
+	require.NoError(t, os.WriteFile(path, []byte("a copy in progress"), 0o600))
+	require.Error(t, client.SaveRenewedCredential(host, renewed, path))
+
+	require.NoError(t, other.Save(path))
+	require.NoError(t, client.SaveRenewedCredential(host, renewed, path))
+	requireStored(other)
+
+	require.NoError(t, issue("payroll").Save(path))
+	require.NoError(t, client.SaveRenewedCredential(host, renewed, path))
+	requireStored(renewed)
+}
+
+func TestReplacementThatReplicasWouldRefuseKeepsTheCredential(t *testing.T) {
+	c := startCluster(t)
+	session := c.openWorkload(0)
+	issue := func(issueTime time.Time) client.Credential {
+		return convertKey(c.Companies[0].Issue(pki.RoleWorkload, "billing", issueTime))
+	}
+	withoutAuthority := issue(time.Now())
+	withoutAuthority.Chain = withoutAuthority.Chain[:1]
+	require.ErrorIs(t, session.SetCredential(withoutAuthority), client.ErrInvalid)
+	require.ErrorIs(t, session.SetCredential(issue(time.Now().Add(time.Hour))), client.ErrInvalid)
+	require.NoError(t, session.CheckAdmission(c.ctx))
+	require.NoError(t, session.SetCredential(issue(time.Now())))
+}
