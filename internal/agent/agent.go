@@ -29,7 +29,9 @@ const (
 	reloadInterval  = time.Second
 	readTimeout     = time.Minute
 	shutdownTimeout = 5 * time.Second
-	maxHeaderBytes  = 16 << 10
+	// abortTimeout is how long the requests that outlast shutdownTimeout have to send their errors.
+	abortTimeout   = 2 * time.Second
+	maxHeaderBytes = 16 << 10
 
 	// heapBallastBytes spaces garbage collections out. The live heap is a few megabytes, so without it
 	// the collector runs constantly and takes half of the CPU. A higher GOGC would do the same, but
@@ -67,18 +69,23 @@ type Agent struct {
 	config           Config
 	logger           *slog.Logger
 	listener         net.Listener
+	connections      *connectionLimiter
 	host             *client.Client
 	tokens           *tokenStore
 	workloads        *workloadSet
 	configuredMounts []mount
 	// bytes is the budget that all workloads share.
-	bytes    *fairQueue
-	keyLocks keyLocks
+	bytes *fairQueue
+	// keyLocks orders the patches of each key.
+	keyLocks *keyedQueues
 	logins   *loginSet
 	health   healthCache
 	// lastCheckTimeNs is when the members' answers were last compared.
 	lastCheckTimeNs atomic.Int64
 	stopMonitoring  func()
+	// predecessor holds the tokens of the configuration's identity until this agent has logged in.
+	predecessor atomic.Pointer[Agent]
+	isAborting  atomic.Bool
 	// checksHost is false where DNS rebinding cannot occur: under TLS, and on a Unix socket.
 	checksHost bool
 }
@@ -86,6 +93,12 @@ type Agent struct {
 // Listen opens the listener, and then writes the token files, so their existence signals readiness.
 // It needs no quorum. The caller must call Serve.
 func Listen(agentConfig Config, logger *slog.Logger) (*Agent, error) {
+	return ListenAfter(nil, agentConfig, logger)
+}
+
+// ListenAfter is Listen for the successor of an agent that has stopped serving, unless previous is nil. It keeps
+// the tokens of previous's token files valid, and does not wait for the login with the configuration's JWT.
+func ListenAfter(previous *Agent, agentConfig Config, logger *slog.Logger) (*Agent, error) {
 	if err := agentConfig.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %w", config.ErrInvalid, err)
 	}
@@ -99,7 +112,7 @@ func Listen(agentConfig Config, logger *slog.Logger) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Agent{config: agentConfig, logger: logger, tokens: newTokenStore(), bytes: newFairQueue(maxAgentBytes), keyLocks: keyLocks{byKey: map[string]*keyLock{}}}
+	a := &Agent{config: agentConfig, logger: logger, tokens: newTokenStore(), bytes: newFairQueue(maxAgentBytes), keyLocks: newKeyedQueues(1)}
 	a.logins = newLoginSet(a.tokens)
 	if a.configuredMounts, err = parseMounts(agentConfig.Mounts, trust.GetCompanies()); err != nil {
 		return nil, fmt.Errorf("%w: %w", config.ErrInvalid, err)
@@ -113,6 +126,8 @@ func Listen(agentConfig Config, logger *slog.Logger) (*Agent, error) {
 	if a.listener, err = openListener(agentConfig.ListenAddress); err != nil {
 		return nil, errors.Join(err, a.host.Close())
 	}
+	a.connections = newConnectionLimiter(a.listener, computeConnectionLimit(), logger)
+	a.listener = a.connections
 	a.checksHost = a.listener.Addr().Network() == "tcp" && agentConfig.TLSCertificatePath == ""
 	if agentConfig.TLSCertificatePath != "" {
 		a.listener = tls.NewListener(a.listener, buildTLSConfig(agentConfig.TLSCertificatePath, agentConfig.TLSKeyPath))
@@ -121,7 +136,7 @@ func Listen(agentConfig Config, logger *slog.Logger) (*Agent, error) {
 	if a.stopMonitoring, err = a.startMonitoring(); err != nil {
 		return nil, errors.Join(err, a.listener.Close(), a.host.Close())
 	}
-	if err := a.workloads.loadInitial(); err != nil {
+	if err := a.workloads.loadInitial(previous); err != nil {
 		a.stopMonitoring()
 		return nil, errors.Join(err, a.listener.Close(), a.host.Close())
 	}
@@ -151,7 +166,12 @@ func (a *Agent) GetAddress() net.Addr { return a.listener.Addr() }
 // Serve answers requests and reloads credentials until ctx ends, and then releases everything.
 func (a *Agent) Serve(ctx context.Context) error {
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
+	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelRequests()
 	server := &http.Server{
+		BaseContext:       func(net.Listener) context.Context { return requestContext },
+		ConnContext:       attachConnection,
+		ConnState:         recordConnectionState,
 		Handler:           http.HandlerFunc(a.handleRequest),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       readTimeout,
@@ -169,6 +189,7 @@ func (a *Agent) Serve(ctx context.Context) error {
 	checkContext, stopChecks := context.WithCancel(ctx)
 	defer stopChecks()
 	goroutines.Go(func() { a.runMemberChecks(checkContext) })
+	goroutines.Go(func() { a.logInAsSuccessor(checkContext) })
 	ticker := time.NewTicker(reloadInterval)
 	defer ticker.Stop()
 	for {
@@ -177,14 +198,27 @@ func (a *Agent) Serve(ctx context.Context) error {
 			a.workloads.reloadAll()
 			a.logins.removeExpired()
 		case err := <-serveErrors:
-			return errors.Join(err, server.Close(), a.host.Close())
+			return errors.Join(err, a.shutDown(server, cancelRequests))
 		case <-ctx.Done():
-			shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-			defer cancel()
-			if err := server.Shutdown(shutdownContext); err != nil {
-				a.logger.Warn("closing connections with requests in progress", "error", err)
-			}
-			return errors.Join(server.Close(), a.host.Close())
+			return a.shutDown(server, cancelRequests)
 		}
 	}
+}
+
+// shutDown closes the connections last, so that each request learns whether its write may have been applied.
+func (a *Agent) shutDown(server *http.Server, cancelRequests func()) error {
+	waitForRequests := func(timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		defer cancel()
+		return server.Shutdown(ctx)
+	}
+	if err := waitForRequests(shutdownTimeout); err != nil {
+		a.logger.Warn("aborting the requests in progress", "error", err)
+	}
+	a.isAborting.Store(true)
+	cancelRequests()
+	// Closing the client ends the writes that were sent, which outlast their contexts.
+	err := a.host.Close()
+	_ = waitForRequests(abortTimeout) // A caller that does not read its response delays nothing further.
+	return errors.Join(err, server.Close())
 }

@@ -65,6 +65,7 @@ func TestAgent(t *testing.T) {
 			"CertificateExpiry": f.testCertificateExpiry, "CertificateReload": f.testCertificateReload, "ClockSkew": f.testClockSkew,
 			"AmbiguousParameters": f.testAmbiguousParameters, "CredentialLinks": f.testCredentialLinks, "Mounts": f.testMounts,
 			"ChunkedBodies": f.testChunkedBodies, "JWTLogin": f.testJWTLogin, "JWTFile": f.testJWTFile,
+			"ReplacedDirectory": f.testReplacedDirectory, "ExcludeDeleted": f.testExcludeDeleted,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -76,8 +77,11 @@ func TestAgent(t *testing.T) {
 	t.Run("ConcurrentPatches", f.testConcurrentPatches)
 	t.Run("JWTLoginLimit", f.testJWTLoginLimit)
 	t.Run("LargeReadBacklog", f.testLargeReadBacklog)
+	t.Run("LargePatchBacklog", f.testLargePatchBacklog)
+	t.Run("LoginAfterNewClusterID", f.testLoginAfterNewClusterID)
 	t.Run("UnknownOutcome", f.testUnknownOutcome)
 	t.Run("NoQuorum", f.testNoQuorum)
+	t.Run("ShutdownAnswersEveryRequest", f.testShutdownAnswersEveryRequest)
 }
 
 // waitForStatus polls a GET until it has expectedStatus.

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/rivenmoor/heptad/client"
 )
 
 // Each workload has its own budget of requests and bytes in progress, so its backlog waits in the agent,
@@ -162,6 +164,9 @@ func (c *call) runWithinBudget(run func() error) (err error) {
 	byteCount := bodyBytes
 	if c.readsValue {
 		byteCount += budget.expectedValueBytes.Load()
+		if bodyBytes > maxUnreservedBytes { // A patch must not wait for a larger reservation while it holds a large body.
+			byteCount = computePatchBytes(bodyBytes, client.MaxValueBytes)
+		}
 	}
 	if err := c.reserveBytes(byteCount); err != nil {
 		return err
@@ -196,7 +201,7 @@ func (c *call) restartReadTimeout() {
 
 // isAnswered reports that a request was not ended by a timeout.
 func isAnswered(err error) bool {
-	if err == nil {
+	if err == nil || errors.Is(err, errReservationTooSmall) {
 		return true
 	}
 	status := classifyError(err).status

@@ -27,14 +27,14 @@ var credentialLayouts = []credentialFiles{
 	{certificateName: "tls.crt", keyName: "tls.key"},
 }
 
-func findCredentialFiles(directory string) (files credentialFiles, isFound bool) {
+func findCredentialFiles(directory string) (files credentialFiles, err error) {
 	for _, files = range credentialLayouts {
 		files.directory = directory
-		if _, err := os.Lstat(files.getCertificatePath()); err == nil {
-			return files, true
+		if _, err = os.Lstat(files.getCertificatePath()); err == nil {
+			return files, nil
 		}
 	}
-	return credentialFiles{}, false
+	return credentialFiles{}, err
 }
 
 func (f credentialFiles) getCertificatePath() string {
@@ -57,7 +57,17 @@ func (f credentialFiles) readFile(name string) ([]byte, error) {
 	return directory.readFile(name)
 }
 
-func (f credentialFiles) saveCredential(credential client.Credential) error {
+// saveCredential replaces only a file that holds a credential of id.
+func (f credentialFiles) saveCredential(id string, credential client.Credential) error {
+	if err := config.CheckRenewalTarget(id, func() ([][]byte, error) {
+		stored, err := f.loadCertificate(nil)
+		if err != nil {
+			return nil, err
+		}
+		return stored.credential.Chain, nil
+	}); err != nil {
+		return err
+	}
 	if f.directory == "" {
 		return credential.Save(f.certificateName)
 	}

@@ -192,14 +192,24 @@ func patchData(c *call) error {
 	case metadata.CurrentVersion == 0 && getOrZero(expectedVersion) != 0:
 		return errCASMismatch
 	}
-	// Only a caller that has just read the key can wait for its lock. The response is sent outside the
-	// lock, so a caller that does not read it delays nobody.
+	// Of n concurrent patches of one key only one would succeed per round, at a cost of n² writes, so they
+	// take turns. Only a caller that has just read the key can wait for its lock. The response is sent outside
+	// the lock, so a caller that does not read it delays nobody.
 	var secret client.Secret
 	var writtenVersion uint64
-	if err := c.runWithKeyLock(func() (err error) {
-		secret, writtenVersion, err = c.commitPatch(patch, expectedVersion)
-		return err
-	}); err != nil {
+	commit := func() error {
+		return c.runInKeyedQueue(c.agent.keyLocks, c.key, func() (err error) {
+			secret, writtenVersion, err = c.commitPatch(patch, expectedVersion)
+			return err
+		})
+	}
+	if err = commit(); errors.Is(err, errReservationTooSmall) {
+		// This wait is outside the lock, whose waiters hold reservations.
+		if err = c.reserveBytes(computePatchBytes(int64(len(patch)), client.MaxValueBytes)); err == nil {
+			err = commit()
+		}
+	}
+	if err != nil {
 		return err
 	}
 	if writtenVersion == 0 {
@@ -207,6 +217,9 @@ func patchData(c *call) error {
 	}
 	return c.sendWrittenVersion(writtenVersion)
 }
+
+// computePatchBytes is the reservation for a patch and the value that it changes.
+func computePatchBytes(patchBytes int64, valueBytes int) int64 { return patchBytes + int64(valueBytes) }
 
 // commitPatch is a compare-and-swap loop, since replicas cannot merge ciphertext. If the current version
 // has no value, it returns that version, and a writtenVersion of 0.
@@ -220,6 +233,8 @@ func (c *call) commitPatch(patch []byte, expectedVersion *int64) (tombstone clie
 			return client.Secret{}, 0, errCASMismatch
 		case !hasValue:
 			return secret, 0, nil
+		case !c.tryReserveBytes(int(computePatchBytes(int64(len(patch)), len(secret.Value)))):
+			return client.Secret{}, 0, errReservationTooSmall
 		}
 		merged, err := applyMergePatch(vaultdata.AppendObject(nil, secret.Value), patch, 0)
 		if err != nil {

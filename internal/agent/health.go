@@ -57,6 +57,9 @@ func (a *Agent) findAnySession() *client.Session {
 // and a quorum had to answer to refuse it.
 func (a *Agent) probeQuorum(ctx context.Context) error {
 	session := a.findAnySession()
+	if session == nil && a.predecessor.Load() != nil {
+		return errAwaitingLogin
+	}
 	if session == nil {
 		return a.probeListeners(ctx)
 	}

@@ -1,12 +1,16 @@
 package agent
 
 import (
+	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
@@ -15,7 +19,11 @@ import (
 const (
 	// maxConcurrentLoginCount bounds what callers without a token can make the issuer verify.
 	maxConcurrentLoginCount = 32
-	maxLoginWorkloadCount   = 1024
+	// A login first waits among those with its JWT, and then with its subject, so that the backlog of one
+	// workload is in front of no other's.
+	maxSubjectLoginCount  = maxConcurrentLoginCount / 2
+	maxJWTLoginCount      = maxSubjectLoginCount / 2
+	maxLoginWorkloadCount = 1024
 	// maxLoginSessionCount bounds a workload's sessions, each of which also takes memory on every replica.
 	maxLoginSessionCount = 4
 )
@@ -39,15 +47,19 @@ type loginWorkload struct {
 
 // loginSet holds the workloads that have logged in with a JWT.
 type loginSet struct {
-	queue  *fairQueue
-	tokens *tokenStore
+	queue                    *fairQueue
+	jwtQueues, subjectQueues *keyedQueues
+	tokens                   *tokenStore
 
 	mutex sync.Mutex
 	byID  map[string]*loginWorkload
 }
 
 func newLoginSet(tokens *tokenStore) *loginSet {
-	return &loginSet{queue: newFairQueue(maxConcurrentLoginCount), tokens: tokens, byID: map[string]*loginWorkload{}}
+	return &loginSet{
+		queue: newFairQueue(maxConcurrentLoginCount), jwtQueues: newKeyedQueues(maxJWTLoginCount), subjectQueues: newKeyedQueues(maxSubjectLoginCount),
+		tokens: tokens, byID: map[string]*loginWorkload{},
+	}
 }
 
 func (a *Agent) buildLoginConfig(clientConfig *config.Client, getJWT func() (string, error)) client.LoginConfig {
@@ -64,17 +76,35 @@ func logInWithJWT(c *call) error {
 	if jwt = strings.TrimSpace(jwt); c.parameters.err != nil || jwt == "" {
 		return newBadRequestError("missing jwt: the supported auth methods are jwt, kubernetes, cert and token")
 	}
-	logins := c.agent.logins
-	if err := logins.queue.acquire(c.request.Context(), 1, c.agent.config.Timeout); err != nil {
+	var t *token
+	var secret string
+	if err := c.runInLoginQueues(jwt, func() (err error) {
+		t, secret, err = c.createLoginToken(jwt)
 		return err
-	}
-	c.restartTimeout()
-	t, secret, err := c.createLoginToken(jwt)
-	logins.queue.release(1, isAnswered(err))
-	if err != nil {
+	}); err != nil {
 		return err
 	}
 	return c.sendAuth(t, secret)
+}
+
+func (c *call) runInLoginQueues(jwt string, run func() error) error {
+	logins, digest := c.agent.logins, sha256.Sum256([]byte(jwt))
+	return c.runInKeyedQueue(logins.jwtQueues, string(digest[:]), func() error {
+		return c.runInKeyedQueue(logins.subjectQueues, getUnverifiedSubject(jwt), func() error { return c.runInQueue(logins.queue, run) })
+	})
+}
+
+// getUnverifiedSubject selects only a queue. All malformed JWTs share one.
+func getUnverifiedSubject(encoded string) string {
+	var claims struct {
+		Issuer  string `json:"iss"`
+		Subject string `json:"sub"`
+	}
+	if parts := strings.SplitN(encoded, ".", 3); len(parts) == 3 {
+		payload, _ := base64.RawURLEncoding.DecodeString(parts[1])
+		_ = json.Unmarshal(payload, &claims)
+	}
+	return claims.Issuer + " " + claims.Subject
 }
 
 func (c *call) createLoginToken(jwt string) (t *token, secret string, err error) {

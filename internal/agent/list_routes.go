@@ -23,11 +23,12 @@ func scanKeys(c *call) error { return c.sendNames(true) }
 
 func (c *call) sendNames(isRecursive bool) error {
 	after, limit := convertToText(c.parameters.takeRawValue("after")), getOrZero(c.parameters.takeInteger("limit"))
+	excludesDeleted := getOrZero(c.parameters.takeBoolean("exclude_deleted"))
 	if c.parameters.err != nil {
 		return c.parameters.err
 	}
-	// Vault lists a key for as long as it has metadata.
-	options := client.ListOptions{IsRecursive: isRecursive, IncludesDeleted: true, PageTimeout: c.agent.config.Timeout}
+	// By default, Vault lists a key for as long as it has metadata.
+	options := client.ListOptions{IsRecursive: isRecursive, IncludesDeleted: !excludesDeleted, PageTimeout: c.agent.config.Timeout}
 	if limit > 0 {
 		options.Limit = int(min(limit, client.MaxPageNames))
 	}

@@ -12,28 +12,18 @@ import (
 	"strings"
 	"syscall"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/rivenmoor/heptad/internal/config"
 )
 
-const (
-	maxConnectionCount = 1 << 14
-	// socketMode lets every local user connect, as a loopback port does. Tokens authorize, and the
-	// socket's directory can restrict further.
-	socketMode os.FileMode = 0o666
-)
+// socketMode lets every local user connect, as a loopback port does. Tokens authorize, and the
+// socket's directory can restrict further.
+const socketMode os.FileMode = 0o666
 
-func openListener(address string) (listener net.Listener, err error) {
+func openListener(address string) (net.Listener, error) {
 	if path, isUnix := strings.CutPrefix(address, "unix:"); isUnix {
-		listener, err = listenOnUnixSocket(strings.TrimPrefix(path, "//"))
-	} else {
-		listener, err = listenOnLoopback(address)
+		return listenOnUnixSocket(strings.TrimPrefix(path, "//"))
 	}
-	if err != nil {
-		return nil, err
-	}
-	return netutil.LimitListener(listener, maxConnectionCount), nil
+	return listenOnLoopback(address)
 }
 
 func listenOnLoopback(address string) (net.Listener, error) {

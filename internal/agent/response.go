@@ -27,6 +27,7 @@ var (
 	errNotFound = newStatusError(http.StatusNotFound, "")
 	// Vault Agent logs in again when it sees both phrases.
 	errInvalidToken = newStatusError(http.StatusForbidden, "permission denied: invalid token")
+	errShuttingDown = newStatusError(http.StatusServiceUnavailable, "nothing was changed: the agent is shutting down")
 	errCASMismatch  = newBadRequestError("check-and-set parameter did not match the current version")
 	errCASRequired  = newBadRequestError("check-and-set parameter required for this call")
 )

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"mime"
@@ -82,6 +83,9 @@ var keyRoutes = map[string]methodTable{
 func (a *Agent) handleRequest(writer http.ResponseWriter, request *http.Request) {
 	c := &call{agent: a, writer: writer, request: request, body: request.Body}
 	if err := c.dispatchRequest(); err != nil {
+		if a.isAborting.Load() && !errors.Is(err, client.ErrOutcomeUnknown) && (errors.Is(err, client.ErrClosed) || !isAnswered(err)) {
+			err = errShuttingDown
+		}
 		c.sendError(err)
 	}
 }
@@ -100,8 +104,9 @@ func (c *call) dispatchRequest() error {
 		route = jwtLoginRoute
 	}
 	if route == nil {
-		if c.token = c.agent.tokens.findToken(getBearerToken(request)); c.token == nil {
-			return errInvalidToken
+		var err error
+		if c.token, err = c.agent.authenticateToken(getBearerToken(request)); err != nil {
+			return err
 		}
 		c.session, maxBodyBytes = c.token.session, maxAuthenticatedBodyBytes
 	}
@@ -138,6 +143,7 @@ func (c *call) dispatchRequest() error {
 	if c.token == nil || strings.HasPrefix(path, "sys/") {
 		return runHandler()
 	}
+	protectConnection(request.Context())
 	return c.runWithinBudget(runHandler)
 }
 

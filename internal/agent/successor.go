@@ -1,25 +1,85 @@
 package agent
 
-// InheritTokens keeps valid the tokens that previous wrote to token files, and their descendants, since
-// many Vault clients read theirs only once. A client that logged in does so again. previous must have
-// stopped serving, and a must not have started.
-func (a *Agent) InheritTokens(previous *Agent) {
-	for name, previousWorkload := range previous.workloads.byName {
-		w := a.workloads.byName[name]
-		if w == nil || w.session.GetID() != previousWorkload.session.GetID() {
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+)
+
+var errAwaitingLogin = newStatusError(http.StatusServiceUnavailable, "nothing was changed: the agent has not yet logged in to the restored cluster")
+
+// inheritTokens keeps valid the tokens that previous wrote to the token file of name, and their descendants,
+// since many Vault clients read theirs only once. A client that logged in does so again. It needs the mutex.
+func (s *workloadSet) inheritTokens(previous *Agent, name string) {
+	w, previousWorkload, tokens := s.byName[name], previous.workloads.byName[name], s.agent.tokens
+	if w == nil || previousWorkload == nil || w.session.GetID() != previousWorkload.session.GetID() || previousWorkload.directory.isReplaced() {
+		return
+	}
+	tokens.mutex.Lock()
+	defer tokens.mutex.Unlock()
+	copies := map[*token]*token{}
+	for _, original := range previous.tokens.byWorkload[previousWorkload] { // A parent precedes its children.
+		if original.session != previousWorkload.session {
 			continue
 		}
-		copies := map[*token]*token{}
-		for _, original := range previous.tokens.byWorkload[previousWorkload] { // A parent precedes its children.
-			if original.session != previousWorkload.session {
-				continue
-			}
-			t := &token{
-				workload: w, session: w.session, parent: copies[original.parent], depth: original.depth, maxExpiryTime: original.maxExpiryTime,
-				isRenewable: original.isRenewable, digest: original.digest, accessor: original.accessor, creationTime: original.creationTime, lifetime: original.lifetime,
-			}
-			t.expiryTime.Store(original.expiryTime.Load())
-			copies[original], a.tokens.byDigest[t.digest], a.tokens.byWorkload[w] = t, t, append(a.tokens.byWorkload[w], t)
+		t := &token{
+			workload: w, session: w.session, parent: copies[original.parent], depth: original.depth, maxExpiryTime: original.maxExpiryTime,
+			isRenewable: original.isRenewable, digest: original.digest, accessor: original.accessor, creationTime: original.creationTime, lifetime: original.lifetime,
+		}
+		t.expiryTime.Store(original.expiryTime.Load())
+		copies[original], tokens.byDigest[t.digest], tokens.byWorkload[w] = t, t, append(tokens.byWorkload[w], t)
+	}
+}
+
+// succeedAgent takes over from previous, which has stopped serving. A login needs the issuer and a quorum, which
+// may start long after the new trust file arrives, so it is left to logInAsSuccessor.
+func (s *workloadSet) succeedAgent(previous *Agent) error {
+	if s.agent.config.TokenPath != "" {
+		if s.clientConfig.JWTFile != "" {
+			s.agent.predecessor.Store(cmp.Or(previous.predecessor.Load(), previous))
+		} else if err := s.reloadOwnWorkload(); err != nil {
+			return err
 		}
 	}
+	for name, previousWorkload := range previous.workloads.byName {
+		s.inheritTokens(previous, name)
+		previousWorkload.directory.close()
+	}
+	return nil
+}
+
+// logInAsSuccessor repeats the login with the configuration's JWT until it succeeds or ctx ends.
+func (a *Agent) logInAsSuccessor(ctx context.Context) {
+	for previous := a.predecessor.Load(); previous != nil; {
+		w, err := a.workloads.logInOwnWorkload(ctx)
+		if err == nil {
+			a.workloads.mutex.Lock()
+			defer a.workloads.mutex.Unlock()
+			a.workloads.byName[ownWorkloadName] = w // The next reload writes its token file.
+			a.workloads.inheritTokens(previous, ownWorkloadName)
+			a.predecessor.Store(nil)
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(reloadInterval):
+			a.logger.Warn("cannot log in yet; retrying", "error", err)
+		}
+	}
+}
+
+// authenticateToken does not call a token invalid that logInAsSuccessor is yet to inherit.
+func (a *Agent) authenticateToken(secret string) (*token, error) {
+	previous := a.predecessor.Load()
+	if t := a.tokens.findToken(secret); t != nil {
+		return t, nil
+	}
+	if previous != nil {
+		if t := previous.tokens.findToken(secret); t != nil && t.workload == previous.workloads.byName[ownWorkloadName] {
+			return nil, errAwaitingLogin
+		}
+	}
+	return nil, errInvalidToken
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -30,8 +29,10 @@ const (
 // workload is one SPIFFE ID whose private key the agent holds. A token or a TLS handshake convinces
 // only the agent; the replicas need that key's signatures.
 type workload struct {
-	files  credentialFiles
-	budget *workloadBudget
+	files credentialFiles
+	// directory is nil unless the workload has a subdirectory.
+	directory *pinnedDirectory
+	budget    *workloadBudget
 	// session follows the newest certificate, and serves the token in the workload's token file.
 	session   *client.Session
 	fileToken *token
@@ -53,7 +54,8 @@ type workloadSet struct {
 }
 
 // loadInitial fails for a mistake in the agent's own configuration, but not in one workload's files.
-func (s *workloadSet) loadInitial() error {
+// previous may be nil.
+func (s *workloadSet) loadInitial(previous *Agent) error {
 	if directory := s.agent.config.CredentialsDirectory; directory != "" {
 		if _, err := os.ReadDir(directory); err != nil {
 			return fmt.Errorf("%w: credentials directory: %w", config.ErrInvalid, err)
@@ -65,31 +67,35 @@ func (s *workloadSet) loadInitial() error {
 		}
 	}
 	s.reloadAll()
+	if previous != nil {
+		return s.succeedAgent(previous)
+	}
 	if s.agent.config.TokenPath == "" {
 		return nil
 	}
 	return s.reloadOwnWorkload()
 }
 
+// reloadOwnWorkload waits for the issuer only at the start. The session then logs in again by itself.
 func (s *workloadSet) reloadOwnWorkload() error {
-	if s.clientConfig.JWTFile != "" {
-		return s.logInOwnWorkload()
+	if s.clientConfig.JWTFile == "" {
+		return s.reloadWorkload(ownWorkloadName, credentialFiles{certificateName: s.clientConfig.CredentialFile, keyName: s.clientConfig.CredentialFile})
 	}
-	return s.reloadWorkload(ownWorkloadName, credentialFiles{certificateName: s.clientConfig.CredentialFile, keyName: s.clientConfig.CredentialFile})
-}
-
-// logInOwnWorkload waits for the issuer only at the start. The session then logs in again by itself.
-func (s *workloadSet) logInOwnWorkload() error {
 	if s.byName[ownWorkloadName] == nil {
-		ctx, cancel := context.WithTimeout(context.Background(), s.agent.config.Timeout)
-		defer cancel()
-		session, err := s.agent.host.LogIn(ctx, s.agent.buildLoginConfig(s.clientConfig, client.NewJWTFileReader(s.clientConfig.JWTFile)))
+		w, err := s.logInOwnWorkload(context.Background())
 		if err != nil {
 			return err
 		}
-		s.byName[ownWorkloadName] = &workload{session: session, budget: newWorkloadBudget()}
+		s.byName[ownWorkloadName] = w
 	}
 	return s.writeTokenFile(ownWorkloadName, s.byName[ownWorkloadName])
+}
+
+func (s *workloadSet) logInOwnWorkload(ctx context.Context) (*workload, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.agent.config.Timeout)
+	defer cancel()
+	session, err := s.agent.host.LogIn(ctx, s.agent.buildLoginConfig(s.clientConfig, client.NewJWTFileReader(s.clientConfig.JWTFile)))
+	return &workload{session: session, budget: newWorkloadBudget()}, err
 }
 
 // reloadAll keeps a workload's previous credential while its files are invalid or unreadable.
@@ -109,16 +115,16 @@ func (s *workloadSet) reloadAll() {
 		reportError(ownWorkloadName, s.reloadOwnWorkload())
 	}
 	if directory := s.agent.config.CredentialsDirectory; directory != "" {
+		for name, w := range s.byName {
+			if w.directory.isReplaced() || w.directory.hasStayedEmpty() {
+				s.removeWorkload(name)
+			}
+		}
 		entries, err := os.ReadDir(directory)
 		reportError(directory, err)
 		for _, entry := range entries {
-			if files, isFound := findCredentialFiles(filepath.Join(directory, entry.Name())); isFound && !strings.HasPrefix(entry.Name(), ".") {
+			if files, err := findCredentialFiles(filepath.Join(directory, entry.Name())); err == nil && !strings.HasPrefix(entry.Name(), ".") {
 				reportError(entry.Name(), s.reloadWorkload(entry.Name(), files))
-			}
-		}
-		for name := range s.byName {
-			if _, err := os.Stat(filepath.Join(directory, name)); name != ownWorkloadName && errors.Is(err, fs.ErrNotExist) {
-				s.removeWorkload(name)
 			}
 		}
 	}
@@ -158,10 +164,20 @@ func (s *workloadSet) addWorkload(name string, files credentialFiles, certificat
 	sessionConfig.IsRenewalDisabled = files.isExternal()
 	sessionConfig.OnRenew = func(renewed client.Credential) error {
 		w.renewedLeaf.Store(&renewed.Chain[0])
-		return files.saveCredential(renewed)
+		err := files.saveCredential(certificate.identity.ID, renewed)
+		if errors.Is(err, config.ErrCredentialWithdrawn) { // A reload notices that.
+			return nil
+		}
+		return err
 	}
 	var err error
+	if files.directory != "" {
+		if w.directory, err = pinDirectory(files.directory); err != nil {
+			return nil, err
+		}
+	}
 	if w.session, err = s.agent.host.NewSession(sessionConfig); err != nil {
+		w.directory.close()
 		return nil, err
 	}
 	s.removeWorkload(name)
@@ -185,6 +201,7 @@ func (s *workloadSet) removeWorkload(name string) {
 	delete(s.byName, name)
 	s.agent.tokens.revokeWorkloadTokens(w)
 	closeSession(w.session)
+	w.directory.close()
 	for _, certificate := range w.certificates {
 		closeSession(certificate.session)
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -20,42 +21,64 @@ func (i *invocation) runLongSession(ctx context.Context, action sessionAction) e
 	if err != nil {
 		return newConfigError(err)
 	}
+	hasStarted := false
 	return i.runForEachCluster(ctx, func(ctx context.Context) error {
-		// This read precedes the session's, so no replacement is missed. runSession reports a failure.
-		content, _ := config.ReadFile(file.CredentialFile)
-		return i.runSession(func(_ context.Context, session *client.Session, call *invocation) error {
-			if file.JWTFile == "" { // The session itself reads that file at each login.
-				go pollFile(ctx, file.CredentialFile, content, func([]byte) { i.reloadCredential(session, file.CredentialFile) })
+		for {
+			// This read precedes the session's, so no replacement is missed. runSession reports a failure.
+			content, _ := config.ReadFile(file.CredentialFile)
+			isOpened := false
+			err := i.runSessionInContext(ctx, func(_ context.Context, session *client.Session, call *invocation) error {
+				hasStarted, isOpened = true, true
+				if file.JWTFile == "" { // The session itself reads that file at each login.
+					go i.followCredentialFile(ctx, session, file.CredentialFile, content)
+				}
+				return action(ctx, session, call)
+			})
+			if isOpened || !hasStarted || errors.Is(err, client.ErrDenied) {
+				return err
 			}
-			return action(ctx, session, call)
-		})
+			// A login needs the issuer and a quorum, which may start long after the new trust file arrives.
+			if ctx.Err() == nil {
+				fmt.Fprintf(i.command.ErrOrStderr(), "Cannot reconnect yet; retrying: %v\n", err)
+			}
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-time.After(filePollInterval):
+			}
+		}
 	})
 }
 
-// pollFile calls onChange whenever the content of path differs from the last, until ctx ends. An unreadable
-// file has no content.
-func pollFile(ctx context.Context, path string, lastContent []byte, onChange func(content []byte)) {
+// pollFile calls onChange whenever the content of path differs from the last that onChange accepted, until
+// ctx ends. An unreadable file has no content.
+func pollFile(ctx context.Context, path string, lastContent []byte, onChange func(content []byte) (isAccepted bool)) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(filePollInterval):
 		}
-		if content, _ := config.ReadFile(path); !bytes.Equal(content, lastContent) {
+		if content, _ := config.ReadFile(path); !bytes.Equal(content, lastContent) && onChange(content) {
 			lastContent = content
-			onChange(content)
 		}
 	}
 }
 
-func (i *invocation) reloadCredential(session *client.Session, path string) {
-	credential, err := client.LoadCredential(path)
-	if err == nil {
-		err = session.SetCredential(credential)
-	}
-	if err != nil {
-		fmt.Fprintf(i.command.ErrOrStderr(), "The previous credential stays in use: %v\n", err)
-	} else {
-		fmt.Fprintf(i.command.ErrOrStderr(), "Reloaded the credential in %s\n", path)
-	}
+// followCredentialFile tries a refused file again, since its validity may begin later or the root may change.
+func (i *invocation) followCredentialFile(ctx context.Context, session *client.Session, path string, loadedContent []byte) {
+	refusedContent := loadedContent
+	pollFile(ctx, path, loadedContent, func(content []byte) bool {
+		credential, err := client.LoadCredential(path)
+		if err == nil {
+			err = session.SetCredential(credential)
+		}
+		if err == nil {
+			fmt.Fprintf(i.command.ErrOrStderr(), "Reloaded the credential in %s\n", path)
+		} else if !bytes.Equal(content, refusedContent) {
+			fmt.Fprintf(i.command.ErrOrStderr(), "The previous credential stays in use: %v\n", err)
+		}
+		refusedContent = content
+		return err == nil
+	})
 }

@@ -77,7 +77,11 @@ func newInvocation(command *cobra.Command) *invocation {
 
 // runSession runs action on a session. The timeout starts here, after any input has been read.
 func (i *invocation) runSession(action sessionAction) error {
-	ctx, cancel := context.WithTimeout(i.command.Context(), i.timeout)
+	return i.runSessionInContext(i.command.Context(), action)
+}
+
+func (i *invocation) runSessionInContext(ctx context.Context, action sessionAction) error {
+	ctx, cancel := context.WithTimeout(ctx, i.timeout)
 	defer cancel()
 	session, err := client.OpenContext(ctx, i.configPath)
 	switch {

@@ -26,11 +26,12 @@ func (i *invocation) runForEachCluster(ctx context.Context, run func(context.Con
 			return newConfigError(err)
 		}
 		runContext, cancel := context.WithCancelCause(ctx)
-		go pollFile(runContext, file.TrustFile, nil, func(content []byte) {
+		go pollFile(runContext, file.TrustFile, nil, func(content []byte) bool {
 			// An invalid file may be a copy in progress.
 			if replacement, err := client.ParseTrust(content); err == nil && replacement.GetClusterID() != trust.GetClusterID() {
 				cancel(errClusterChanged)
 			}
+			return true
 		})
 		err = run(runContext)
 		cancel(nil)

@@ -1,0 +1,162 @@
+package agent
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	maxConnectionCount = 1 << 14
+	// reservedDescriptorCount is for credential directories, files, and connections to replicas and issuers.
+	reservedDescriptorCount = maxWorkloadCount + 256
+	evictionLogInterval     = time.Minute
+)
+
+// computeConnectionLimit stays below the limit of open files, at which Accept would fail and evict nothing.
+func computeConnectionLimit() int {
+	files := syscall.Rlimit{Cur: maxConnectionCount + reservedDescriptorCount}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // Fails only for an unknown resource.
+	descriptorCount := int(min(files.Cur, maxConnectionCount+reservedDescriptorCount))
+	return max(descriptorCount/2, descriptorCount-reservedDescriptorCount)
+}
+
+// connectionLimiter is a listener that makes room at its limit: it closes the least recently used connection
+// that has no request within a workload's budget. So leaked connections lock nobody out.
+type connectionLimiter struct {
+	net.Listener
+	limit  int
+	logger *slog.Logger
+	// lastLogTime belongs to the goroutine that calls Accept.
+	lastLogTime time.Time
+
+	mutex           sync.Mutex
+	hasRoom         sync.Cond
+	connectionCount int
+	// evictable holds *limitedConnection, the least recently used first.
+	evictable list.List
+	isClosed  bool
+}
+
+// limitedConnection's fields other than Conn and limiter need limiter.mutex.
+type limitedConnection struct {
+	net.Conn
+	limiter *connectionLimiter
+	// element is nil unless the connection is evictable.
+	element        *list.Element
+	cancelRequests context.CancelFunc
+	isClosed       bool
+}
+
+func newConnectionLimiter(listener net.Listener, limit int, logger *slog.Logger) *connectionLimiter {
+	limiter := &connectionLimiter{Listener: listener, limit: limit, logger: logger}
+	limiter.hasRoom.L = &limiter.mutex
+	return limiter
+}
+
+// Accept waits while every connection is protected.
+func (l *connectionLimiter) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.connectionCount >= l.limit && !l.isClosed {
+		if l.evictable.Len() == 0 {
+			l.hasRoom.Wait()
+			continue
+		}
+		oldest := l.evictable.Front().Value.(*limitedConnection)
+		oldest.release()
+		oldest.cancelRequests() // A request that has just arrived must send no write.
+		_ = oldest.Conn.Close() // It has no response to lose.
+		if time.Since(l.lastLogTime) > evictionLogInterval {
+			l.lastLogTime = time.Now()
+			l.logger.Warn("closing idle connections at the limit; a client may leak them", "limit", l.limit)
+		}
+	}
+	connection := &limitedConnection{Conn: accepted, limiter: l, cancelRequests: func() {}}
+	connection.element = l.evictable.PushBack(connection)
+	l.connectionCount++
+	return connection, nil
+}
+
+func (l *connectionLimiter) Close() error {
+	l.mutex.Lock()
+	l.isClosed = true
+	l.hasRoom.Broadcast()
+	l.mutex.Unlock()
+	return l.Listener.Close()
+}
+
+func (c *limitedConnection) Close() error {
+	c.limiter.mutex.Lock()
+	c.release()
+	c.limiter.mutex.Unlock()
+	return c.Conn.Close()
+}
+
+// release needs the mutex.
+func (c *limitedConnection) release() {
+	if !c.isClosed {
+		c.removeFromEvictable()
+		c.isClosed = true
+		c.limiter.connectionCount--
+		c.limiter.hasRoom.Signal()
+	}
+}
+
+// removeFromEvictable needs the mutex.
+func (c *limitedConnection) removeFromEvictable() {
+	if c.element != nil {
+		c.limiter.evictable.Remove(c.element)
+		c.element = nil
+	}
+}
+
+func findLimitedConnection(connection net.Conn) *limitedConnection {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
+	return connection.(*limitedConnection)
+}
+
+type connectionKey struct{}
+
+// attachConnection is an http.Server's ConnContext.
+func attachConnection(ctx context.Context, connection net.Conn) context.Context {
+	c := findLimitedConnection(connection)
+	c.limiter.mutex.Lock()
+	defer c.limiter.mutex.Unlock()
+	ctx, c.cancelRequests = context.WithCancel(context.WithValue(ctx, connectionKey{}, c))
+	return ctx
+}
+
+// recordConnectionState is an http.Server's ConnState. A connection is idle only once its response is sent.
+func recordConnectionState(connection net.Conn, state http.ConnState) {
+	c := findLimitedConnection(connection)
+	c.limiter.mutex.Lock()
+	defer c.limiter.mutex.Unlock()
+	if state == http.StateClosed {
+		c.cancelRequests()
+	} else if !c.isClosed {
+		c.removeFromEvictable()
+		c.element = c.limiter.evictable.PushBack(c)
+		c.limiter.hasRoom.Signal()
+	}
+}
+
+// protectConnection exempts the connection of a request's context from eviction until it is idle again.
+func protectConnection(ctx context.Context) {
+	c := ctx.Value(connectionKey{}).(*limitedConnection)
+	c.limiter.mutex.Lock()
+	defer c.limiter.mutex.Unlock()
+	c.removeFromEvictable()
+}

@@ -1,0 +1,44 @@
+package agent
+
+import (
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLoginBacklogDelaysNoOtherWorkload(t *testing.T) {
+	buildJWT := func(subject string, number int) string {
+		return "header." + base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, `{"sub":%q,"jti":"%d"}`, subject, number)) + ".signature"
+	}
+	for name, buildBacklogJWT := range map[string]func(index int) string{
+		"one JWT with the same subject": func(int) string { return buildJWT("billing", 1) },
+		"a fresh JWT for each login":    func(index int) string { return buildJWT("batch", index) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			a := &Agent{config: Config{Timeout: time.Minute}, logins: newLoginSet(nil)}
+			logIn := func(jwt string, duration time.Duration) error {
+				c := &call{agent: a, request: httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/", nil)}
+				return c.runInLoginQueues(jwt, func() error {
+					time.Sleep(duration)
+					return nil
+				})
+			}
+			var backlog sync.WaitGroup
+			defer backlog.Wait()
+			for index := range maxWaitingCount + 2*maxConcurrentLoginCount {
+				backlog.Go(func() { _ = logIn(buildBacklogJWT(index), time.Second) }) // Its excess is refused.
+			}
+			synctest.Wait()
+			startTime := time.Now()
+			require.NoError(t, logIn(buildJWT("billing", 0), 0), name)
+			require.Zero(t, time.Since(startTime), name)
+		})
+	}
+}
