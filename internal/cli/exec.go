@@ -84,6 +84,7 @@ running. --timeout applies to each request.`,
 		if *shouldRestart {
 			return superviseCommand(call, store, environment, supervisor)
 		}
+		interrupts := recordInterrupts(command.Context())
 		var variables []string
 		err = call.runSession(func(_ context.Context, session *client.Session, _ *invocation) error {
 			store.Session = session
@@ -96,18 +97,25 @@ running. --timeout applies to each request.`,
 		if err != nil {
 			return err
 		}
-		// The command replaces this process, so it has the same process ID, signals and exit status.
-		return newStartError(syscall.Exec(supervisor.Path, supervisor.Arguments, variables))
+		return replaceProcess(interrupts, supervisor, variables)
 	})
 	_ = command.Flags().MarkHidden("json") // The output is the command's. This fails only for an undefined flag.
 	return command
 }
 
+// replaceProcess gives the command this process's ID, signals and exit status. It returns only an error.
+func replaceProcess(interrupts *interruptRecorder, supervisor *delivery.Supervisor, variables []string) error {
+	if interrupts.restoreDefaultHandlers() {
+		return addHint(errors.New("interrupted"), "The command was not started.")
+	}
+	return newStartError(syscall.Exec(supervisor.Path, supervisor.Arguments, variables))
+}
+
 func buildFirstEnvironment(environment *delivery.Environment, store importexport.Store, update delivery.Update) ([]string, error) {
-	if len(update.Entries) == 0 {
+	variables, err := environment.Apply(update)
+	if errors.Is(err, delivery.ErrNoValue) {
 		return nil, addHint(fmt.Errorf("%w: no key under %s has a value", client.ErrNotFound, store.Prefix), "The command was not started. Check the prefix with `heptad kv list`.")
 	}
-	variables, err := environment.Apply(update)
 	if err != nil {
 		return nil, newVariableError(fmt.Errorf("the command was not started: %w", err), "Rename the key, or use --env-prefix or --override for an inherited variable, or `heptad sync` for a binary or large value.")
 	}
@@ -129,10 +137,15 @@ func superviseCommand(call *invocation, store importexport.Store, environment *d
 		}
 	}
 	applyUpdate := func(update delivery.Update) {
+		if len(update.UnreadableNames) > 0 { // A command gets the values of one point, and handleError follows.
+			return
+		}
 		var variables []string
 		var err error
 		if current != nil {
-			variables, err = environment.Apply(update)
+			if variables, err = environment.Apply(update); err == nil && !slices.Equal(variables, current) {
+				err = supervisor.CheckEnvironment(variables)
+			}
 		} else if variables, err = buildFirstEnvironment(environment, store, update); err != nil {
 			cancel(err)
 			return

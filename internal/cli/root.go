@@ -3,14 +3,11 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"regexp"
 	"strings"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -19,10 +16,8 @@ import (
 
 // Run executes the command line in arguments and returns the process's exit status.
 func Run(arguments []string) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := newInterruptContext()
 	defer stop()
-	// Restores the default handlers after the first signal, so a second one ends the process at once.
-	context.AfterFunc(ctx, stop)
 
 	root := newRootCommand()
 	root.SetArgs(arguments)

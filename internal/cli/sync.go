@@ -31,7 +31,11 @@ removed. During an outage, and after the command exits, the files stay. --timeou
 		if err != nil {
 			return err
 		}
-		return call.runLongSession(command.Context(), func(ctx context.Context, session *client.Session, call *invocation) error {
+		runSession := call.runLongSession
+		if *isOnce {
+			runSession = call.runSessionInContext
+		}
+		return runSession(command.Context(), func(ctx context.Context, session *client.Session, call *invocation) error {
 			store.Session = session
 			directory, err := delivery.OpenDirectory(call.arguments[1], store.Prefix)
 			if err != nil {
@@ -44,11 +48,15 @@ removed. During an outage, and after the command exits, the files stay. --timeou
 					if errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) {
 						return err
 					}
-					fmt.Fprintf(command.ErrOrStderr(), "The files stay unchanged; retrying: %v\n", err)
+					if errors.Is(err, client.ErrDataKey) {
+						fmt.Fprintf(command.ErrOrStderr(), "The files of unreadable keys stay unchanged; retrying: %v\n", err)
+					} else {
+						fmt.Fprintf(command.ErrOrStderr(), "The files stay unchanged; retrying: %v\n", err)
+					}
 					return nil
 				})
 			}
-			entries, err := store.ReadAll(ctx)
+			entries, err := store.ReadAll(command.Context())
 			if err != nil {
 				return err
 			}

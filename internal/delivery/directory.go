@@ -32,7 +32,7 @@ const (
 	fileBatchCount = 64
 	// inspectionInterval bounds the time between searches for missing or edited files under constant updates.
 	inspectionInterval = 15 * time.Second
-	// timestampMargin exceeds the granularity of a file system's modification times.
+	// timestampMargin exceeds the granularity of a file system's timestamps.
 	timestampMargin = 2 * time.Second
 )
 
@@ -70,6 +70,8 @@ type Directory struct {
 	// values is the expected content of each file, as of the last update.
 	values         map[string][]byte
 	inspectionTime time.Time
+	// comparedFiles holds the status that each file had before its content was last compared.
+	comparedFiles map[string]fileStatus
 	// syncFile syncs an open directory. Tests replace it.
 	syncFile func(*os.File) error
 	// ownedNames is the content of the manifest, which lists a file before it is created.
@@ -133,8 +135,15 @@ func (d *Directory) Close() error { return errors.Join(d.lock.Close(), d.root.Cl
 // restores the files that were removed or edited.
 func (d *Directory) Apply(update Update) []FileEvent {
 	if update.IsComplete {
+		previous := d.values
 		d.values, d.pendingWrites, d.pendingRemovals = map[string][]byte{}, map[string][]byte{}, maps.Clone(d.ownedNames)
 		d.inspectionTime = time.Now()
+		for _, name := range update.UnreadableNames {
+			delete(d.pendingRemovals, name)
+			if value, isKnown := previous[name]; isKnown {
+				d.values[name], d.pendingWrites[name] = value, value
+			}
+		}
 	}
 	for _, name := range update.RemovedNames {
 		delete(d.values, name)
@@ -179,12 +188,25 @@ func (d *Directory) repairDirectories() error {
 	return d.root.MkdirAll(temporaryDirectory, directoryMode)
 }
 
-// inspectFiles schedules a comparison of each file that may have changed since the last inspection.
+// fileStatus changes with any edit or replacement of a file. Unlike the modification time, no user can set its fields.
+type fileStatus struct {
+	device, inode uint64
+	changeTimeNs  int64
+}
+
+// inspectFiles schedules a comparison of each file that may have changed since its last one.
 func (d *Directory) inspectFiles() {
-	unchangedBefore := d.inspectionTime.Add(-timestampMargin)
-	d.inspectionTime = time.Now()
+	previous := d.comparedFiles
+	d.inspectionTime, d.comparedFiles = time.Now(), make(map[string]fileStatus, len(d.values))
 	for name, value := range d.values {
-		if info, err := d.root.Lstat(name); err != nil || info.Size() != int64(len(value)) || info.ModTime().After(unchangedBefore) {
+		var status fileStatus
+		if info, err := d.root.Lstat(name); err == nil {
+			status = getFileStatus(info.Sys().(*syscall.Stat_t))
+			if status.changeTimeNs < d.inspectionTime.Add(-timestampMargin).UnixNano() { // Otherwise a later edit could have the same time.
+				d.comparedFiles[name] = status
+			}
+		}
+		if compared, isCompared := previous[name]; !isCompared || compared != status {
 			d.pendingWrites[name] = value
 		}
 	}
@@ -225,15 +247,20 @@ func (d *Directory) removeFile(name string) error {
 	if err == nil && info.Mode().IsRegular() {
 		err = d.root.Remove(name)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+	if err != nil && !isAbsent(err) {
 		return err
 	}
 	for parent := path.Dir(name); parent != "."; parent = path.Dir(parent) {
-		if info, err := d.root.Lstat(parent); err != nil || !info.IsDir() || d.root.Remove(parent) != nil { // Not empty.
+		if info, err := d.root.Lstat(parent); !isAbsent(err) && (err != nil || !info.IsDir() || d.root.Remove(parent) != nil) { // Not empty.
 			break
 		}
 	}
 	return nil
+}
+
+// isAbsent reports an error that shows that no file has the path.
+func isAbsent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ENAMETOOLONG)
 }
 
 func (d *Directory) isDirectory(name string) bool {

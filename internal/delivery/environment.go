@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,6 +12,9 @@ import (
 
 // maxVariableBytes is Linux's limit on NAME=VALUE, without the terminating NUL.
 const maxVariableBytes = 128<<10 - 1
+
+// ErrNoValue reports a prefix without any value. A program may take a missing password for "no authentication".
+var ErrNoValue = errors.New("no key under the prefix has a value")
 
 // Environment combines a process's variables with the keys under a prefix.
 type Environment struct {
@@ -33,6 +37,9 @@ func (e *Environment) Apply(update Update) ([]string, error) {
 	}
 	for _, entry := range update.Entries {
 		e.values[entry.Name] = entry.Value
+	}
+	if len(e.values) == 0 {
+		return nil, ErrNoValue
 	}
 	var entries []secretfile.Entry
 	for _, name := range slices.Sorted(maps.Keys(e.values)) {

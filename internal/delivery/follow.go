@@ -26,12 +26,14 @@ type Update struct {
 	Entries []secretfile.Entry
 	// RemovedNames have no value any more.
 	RemovedNames []string
-	// IsComplete reports that no key other than Entries has a value.
+	// UnreadableNames have a value that cannot be decrypted now. A complete update follows.
+	UnreadableNames []string
+	// IsComplete reports that no key other than Entries and UnreadableNames has a value.
 	IsComplete bool
 }
 
 // FollowPrefix passes a complete update to apply, then one for each batch of changes, and an empty one
-// after each idleInterval. After a failed read it starts over with a complete update, unless
+// after each idleInterval. After a failed read it passes an empty one and starts over, unless
 // handleError returns an error. It returns nil when ctx ends.
 func FollowPrefix(ctx context.Context, store importexport.Store, apply func(Update), handleError func(error) error) error {
 	for {
@@ -42,6 +44,7 @@ func FollowPrefix(ctx context.Context, store importexport.Store, apply func(Upda
 		if err := handleError(err); err != nil {
 			return err
 		}
+		apply(Update{})
 		select {
 		case <-ctx.Done():
 			return nil
@@ -59,12 +62,11 @@ func followWatch(ctx context.Context, store importexport.Store, apply func(Updat
 	}
 	defer watcher.Close()
 	// The watch starts first, so no change falls between it and this read.
-	snapshot, entries, err := store.ReadSnapshot(ctx, 0)
+	sequence, err := applySnapshot(ctx, store, 0, apply)
 	if err != nil {
 		return err
 	}
-	apply(Update{Entries: entries, IsComplete: true})
-	for sequence := snapshot.Sequence; ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		idleContext, cancel := context.WithTimeout(ctx, idleInterval)
 		changes, err := watcher.Next(idleContext)
 		isIdle := idleContext.Err() != nil
@@ -73,26 +75,30 @@ func followWatch(ctx context.Context, store importexport.Store, apply func(Updat
 		if err != nil && !isIdle && (!errors.Is(err, client.ErrNoQuorum) || handleError(err) != nil) {
 			return err
 		}
-		var update Update
-		if update, sequence, err = readUpdate(ctx, store, sequence, changes); err != nil {
+		// Reading only the keys of changes would mix their latest values with the earlier values of keys
+		// whose changes are yet to arrive.
+		if index := slices.IndexFunc(changes, func(change client.Change) bool { return change.Sequence > sequence }); index < 0 {
+			apply(Update{})
+		} else if sequence, err = applySnapshot(ctx, store, changes[index].Sequence, apply); err != nil {
 			return err
 		}
-		apply(update)
 	}
 	return ctx.Err()
 }
 
-// readUpdate brings the state at sequence to a later point, and returns that point. Reading only the keys
-// of changes would mix their latest values with the earlier values of keys whose changes are yet to arrive.
-func readUpdate(ctx context.Context, store importexport.Store, sequence uint64, changes []client.Change) (update Update, nextSequence uint64, err error) {
-	index := slices.IndexFunc(changes, func(change client.Change) bool { return change.Sequence > sequence })
-	if index < 0 {
-		return Update{}, sequence, nil
+// applySnapshot passes apply the changes from fromSequence, or all keys for 0, and returns the point that they
+// reach. It does so also before it fails for unreadable keys.
+func applySnapshot(ctx context.Context, store importexport.Store, fromSequence uint64, apply func(Update)) (sequence uint64, err error) {
+	snapshot, entries, err := store.ReadSnapshot(ctx, fromSequence)
+	if ctx.Err() != nil || err != nil && len(snapshot.UnreadableKeys) == 0 {
+		return 0, err
 	}
-	snapshot, entries, err := store.ReadSnapshot(ctx, changes[index].Sequence)
-	update.Entries = entries
-	for _, key := range snapshot.RemovedKeys {
-		update.RemovedNames = append(update.RemovedNames, strings.TrimPrefix(key, store.Prefix))
+	convertToNames := func(keys []string) (names []string) {
+		for _, key := range keys {
+			names = append(names, strings.TrimPrefix(key, store.Prefix))
+		}
+		return names
 	}
-	return update, snapshot.Sequence, err
+	apply(Update{Entries: entries, RemovedNames: convertToNames(snapshot.RemovedKeys), UnreadableNames: convertToNames(snapshot.UnreadableKeys), IsComplete: fromSequence == 0})
+	return snapshot.Sequence, err
 }

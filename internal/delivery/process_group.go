@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,10 +21,14 @@ type processGroup struct {
 	leaderStatus    syscall.WaitStatus
 	// terminal is the controlling terminal, or nil.
 	terminal *os.File
+	// adoptedIDs are the other groups that the command has left behind, such as that of a nested supervisor's command.
+	adoptedIDs []int
+	// foreignIDs are the groups of children that predate the command, such as those of a script that ran exec.
+	foreignIDs []int
 }
 
 func startProcessGroup(path string, arguments, environment []string) (*processGroup, error) {
-	g := &processGroup{}
+	g := &processGroup{foreignIDs: listChildGroups()}
 	g.terminal, _ = os.Open("/dev/tty") // Fails for a process without one.
 	attributes := &syscall.SysProcAttr{Setpgid: true, Foreground: isForeground(os.Stdin, syscall.Getpgrp()), Ctty: syscall.Stdin}
 	// A process in the background can take the terminal back only if it ignores SIGTTOU. The command
@@ -56,14 +61,42 @@ func (g *processGroup) releaseTerminal() {
 	if g.terminal == nil {
 		return
 	}
-	if isForeground(g.terminal, g.id) {
+	if slices.ContainsFunc(g.listIDs(), func(id int) bool { return isForeground(g.terminal, id) }) {
 		g.setForeground(syscall.Getpgrp())
 	}
 	_ = g.terminal.Close() // It was never written.
 }
 
+func (g *processGroup) listIDs() []int { return append([]int{g.id}, g.adoptedIDs...) }
+
 func (g *processGroup) sendSignal(number syscall.Signal) {
-	_ = syscall.Kill(-g.id, number) // Fails only if no member is left that this process may signal.
+	for _, id := range g.listIDs() {
+		_ = syscall.Kill(-id, number) // Fails only if no member is left that this process may signal.
+	}
+}
+
+// listChildGroups omits this process's own group, and any in another session: a daemon has detached on purpose.
+func listChildGroups() (groupIDs []int) {
+	ownSessionID, _ := unix.Getsid(0) // Fails only for another process.
+	for _, processID := range listChildren() {
+		groupID, groupErr := unix.Getpgid(processID)
+		if sessionID, err := unix.Getsid(processID); groupErr == nil && err == nil && sessionID == ownSessionID && groupID != syscall.Getpgrp() {
+			groupIDs = append(groupIDs, groupID)
+		}
+	}
+	return groupIDs
+}
+
+// adoptGroups sends a signal to each group that the command's exited processes have left behind, and
+// includes those groups in later signals and in isEmpty. It reports whether it found one.
+func (g *processGroup) adoptGroups(number syscall.Signal) (isFound bool) {
+	for _, id := range listChildGroups() {
+		if !slices.Contains(g.foreignIDs, id) && !slices.Contains(g.listIDs(), id) {
+			g.adoptedIDs, isFound = append(g.adoptedIDs, id), true
+			_ = syscall.Kill(-id, number) // As in sendSignal.
+		}
+	}
+	return isFound
 }
 
 // reapChildren collects every exited child, adopted ones included.
@@ -102,7 +135,7 @@ func (g *processGroup) relaySuspension(cause syscall.Signal) {
 }
 
 func (g *processGroup) isEmpty() bool {
-	return g.hasLeaderExited && errors.Is(syscall.Kill(-g.id, 0), syscall.ESRCH)
+	return g.hasLeaderExited && !slices.ContainsFunc(g.listIDs(), func(id int) bool { return !errors.Is(syscall.Kill(-id, 0), syscall.ESRCH) })
 }
 
 // wasInterrupted reports that SIGINT ended the leader on a terminal, which sends it to the whole group.

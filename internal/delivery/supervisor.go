@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/signal"
@@ -24,6 +25,19 @@ type Supervisor struct {
 	// MaxRestartDelay bounds a random delay between a change and its restart, which spreads the restarts
 	// of a fleet.
 	MaxRestartDelay time.Duration
+}
+
+// CheckEnvironment fails if the system would refuse to start the command with environment.
+func (s Supervisor) CheckEnvironment(environment []string) error {
+	const pointerBytes, interpreterBytes = 8, 2 << 10 // The kernel adds the "#!" lines of a script.
+	byteCount := 2*len(s.Path) + interpreterBytes
+	for _, text := range slices.Concat(s.Arguments, environment) {
+		byteCount += len(text) + 1 + pointerBytes
+	}
+	if limit := getArgumentLimit(); byteCount > limit {
+		return fmt.Errorf("the arguments and variables need %d bytes, and the system's limit is %d", byteCount, limit)
+	}
+	return nil
 }
 
 // Run starts the command with initial, and again with the latest value from replacements. It forwards
@@ -99,7 +113,11 @@ func (r *commandRun) waitForExit(replacements <-chan []string, signals, childSig
 		r.group.reapChildren()
 		switch {
 		case r.group.isEmpty():
-			return r.getNextEnvironment()
+			r.stopGroup() // Starts the timeout of any adopted group.
+			if !r.group.adoptGroups(r.getStopSignal()) {
+				return r.getNextEnvironment()
+			}
+			pollTimer = time.After(groupPollInterval)
 		case r.group.hasLeaderExited:
 			r.stopGroup()
 			pollTimer = time.After(groupPollInterval)
@@ -108,6 +126,13 @@ func (r *commandRun) waitForExit(replacements <-chan []string, signals, childSig
 			r.stopGroup()
 		}
 	}
+}
+
+func (r *commandRun) getStopSignal() syscall.Signal {
+	if r.isKilled {
+		return syscall.SIGKILL
+	}
+	return syscall.SIGTERM
 }
 
 func (r *commandRun) getNextEnvironment() []string {
