@@ -1,13 +1,16 @@
 package importexport
 
 import (
-	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/operation"
@@ -70,6 +73,9 @@ type keyImport struct {
 	original vaultMetadata
 	// existing is the key in the cluster. Its CurrentVersion advances with each transaction.
 	existing client.KeyMetadata
+	// baseImportID plus Vault's version number is the ImportID of that version's copy. It derives from the
+	// key's creation time, so it differs for another mount's key, and for one that Vault has created anew.
+	baseImportID uint64
 }
 
 func (k *keyImport) copyKey(ctx context.Context, mountSettings vaultSettings) (err error) {
@@ -89,11 +95,16 @@ func (k *keyImport) copyKey(ctx context.Context, mountSettings vaultSettings) (e
 	} else if err != nil {
 		return err
 	}
-	copiedCount := k.existing.CurrentVersion - min(k.existing.BaseVersion, k.existing.CurrentVersion)
+	digest := sha256.Sum256([]byte(k.original.CreatedTime))
+	k.baseImportID = binary.BigEndian.Uint64(digest[:]) >> 1
+	var copiedCount uint64
+	if versions := k.existing.Versions; len(versions) > 0 {
+		copiedCount, _ = k.getVaultVersion(versions[len(versions)-1])
+	}
 	if copiedCount > k.original.CurrentVersion {
 		return fmt.Errorf("%w: it has %d versions, and Vault has %d", ErrDiverged, copiedCount, k.original.CurrentVersion)
 	}
-	operations, err := k.compareVersions(ctx)
+	operations, err := k.compareVersions(ctx, copiedCount < k.original.CurrentVersion)
 	if err != nil {
 		return err
 	}
@@ -101,8 +112,8 @@ func (k *keyImport) copyKey(ctx context.Context, mountSettings vaultSettings) (e
 		k.Action = ActionUnchanged
 		return nil
 	}
-	if len(operations) > 0 {
-		if err := k.commitVersions(ctx, operations); err != nil {
+	for batch := range slices.Chunk(operations, maxVersionsPerTransaction) {
+		if err := k.commitVersions(ctx, batch); err != nil {
 			return err
 		}
 	}
@@ -124,6 +135,9 @@ func (k *keyImport) fetchValue(ctx context.Context, version uint64) ([]byte, err
 		return nil, err
 	}
 	value, err := vaultdata.ConvertToValue(object)
+	if text := jsontext.Value(object); err == nil && len(value) > client.MaxValueBytes && text.Format() == nil {
+		value, err = vaultdata.ConvertToValue(text) // Vault escapes each <, > and & in six bytes.
+	}
 	if err == nil && len(value) > client.MaxValueBytes {
 		err = fmt.Errorf("the value has %d bytes, limit %d", len(value), client.MaxValueBytes)
 	}
@@ -131,50 +145,6 @@ func (k *keyImport) fetchValue(ctx context.Context, version uint64) ([]byte, err
 		return nil, fmt.Errorf("%w: version %d: %w", client.ErrInvalid, version, err)
 	}
 	return append([]byte{}, value...), nil
-}
-
-// compareVersions checks that the existing versions came from Vault, and returns the operations that
-// repeat later deletions there. It changes no key of which no value matches: that key may have
-// another origin.
-func (k *keyImport) compareVersions(ctx context.Context) ([]client.Operation, error) {
-	var deleted, destroyed []uint64
-	hasMatch, hasUncomparedValue := false, false
-	for _, version := range k.existing.Versions {
-		number := version.Version - k.existing.BaseVersion
-		expected, err := k.fetchValue(ctx, number)
-		if err != nil {
-			return nil, err
-		}
-		if expected == nil {
-			hasUncomparedValue = hasUncomparedValue || !version.IsDestroyed
-			if state, isRetained := k.original.Versions[number]; state.IsDestroyed && !version.IsDestroyed {
-				destroyed = append(destroyed, version.Version)
-			} else if isRetained && !version.IsDestroyed && !version.IsDeleted {
-				deleted = append(deleted, version.Version)
-			}
-			continue
-		}
-		secret, err := sendRequest(ctx, k.importer.Timeout, func(ctx context.Context) (client.Secret, error) {
-			return k.importer.Session.GetVersion(ctx, k.Key, version.Version)
-		})
-		if errors.Is(err, client.ErrNotFound) || err == nil && !bytes.Equal(secret.Value, expected) {
-			return nil, fmt.Errorf("%w: version %d differs from Vault's", ErrDiverged, number)
-		} else if err != nil {
-			return nil, err
-		}
-		hasMatch = true
-	}
-	if hasUncomparedValue && !hasMatch && (len(deleted)+len(destroyed) > 0 || k.existing.CurrentVersion-k.existing.BaseVersion < k.original.CurrentVersion) {
-		return nil, fmt.Errorf("%w: none of its values is still readable in Vault", ErrDiverged)
-	}
-	var operations []client.Operation
-	for versions := range slices.Chunk(deleted, maxVersionsPerTransaction) {
-		operations = append(operations, client.NewDelete(k.Key, versions...))
-	}
-	for versions := range slices.Chunk(destroyed, maxVersionsPerTransaction) {
-		operations = append(operations, client.NewDestroy(k.Key, versions...))
-	}
-	return operations, nil
 }
 
 // copyVersions appends Vault's versions from firstVersion. One without a readable value becomes a
@@ -197,11 +167,11 @@ func (k *keyImport) copyVersions(ctx context.Context, firstVersion uint64) error
 		byteCount += versionBytes
 		state, isRetained := k.original.Versions[version]
 		if value != nil {
-			operations = append(operations, client.NewPut(k.Key, value).WithExpiry(state.DeletionTime.value))
+			operations = append(operations, client.NewPut(k.Key, value).WithDefaultExpiry(state.DeletionTime.value).WithImportID(k.baseImportID+version))
 			k.VersionCount++
 			continue
 		}
-		operations = append(operations, client.NewPut(k.Key, nil), client.NewDestroy(k.Key))
+		operations = append(operations, client.NewPut(k.Key, nil).WithImportID(k.baseImportID+version), client.NewDestroy(k.Key))
 		if isRetained && !state.IsDestroyed {
 			k.DeletedVersionCount++
 		}
@@ -215,7 +185,10 @@ func (k *keyImport) commitVersions(ctx context.Context, operations []client.Oper
 	if k.importer.IsDryRun {
 		return nil
 	}
-	suspended := client.MetadataUpdate{CASRequired: new(false), DeleteVersionAfter: new(time.Duration), MaxVersions: new(uint32(max(1, len(k.original.Versions))))}
+	suspended := client.MetadataUpdate{
+		CASRequired: new(false), DeleteVersionAfter: new(time.Duration), MaxVersions: new(uint32(max(1, len(k.original.Versions)))),
+		ClearCustomMetadata: true, // Each operation rewrites it, which counts as work.
+	}
 	settings := client.MetadataUpdate{
 		MaxVersions: &k.original.MaxVersions, CASRequired: &k.original.CASRequired, DeleteVersionAfter: new(time.Duration(k.original.DeleteVersionAfter)),
 		ClearCustomMetadata: true, SetCustomMetadata: k.original.CustomMetadata,

@@ -82,6 +82,7 @@ type vaultVersion struct {
 
 type vaultMetadata struct {
 	vaultSettings
+	CreatedTime    string                  `json:"created_time"`
 	CurrentVersion uint64                  `json:"current_version"`
 	CustomMetadata map[string]string       `json:"custom_metadata"`
 	Versions       map[uint64]vaultVersion `json:"versions"`

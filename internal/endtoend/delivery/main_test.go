@@ -35,6 +35,8 @@ func TestCommands(t *testing.T) {
 			"LargeValues": f.testLargeValues, "VaultImport": f.testVaultImport, "Exec": f.testExec, "ExecRestart": f.testExecRestart,
 			"OnePoint": f.testOnePoint, "Fields": f.testFields, "TerminalOutput": f.testTerminalOutput,
 			"Completion": f.testCompletion, "CertificateReplacement": f.testCertificateReplacement,
+			"ReimportKeepsOtherVersions": f.testReimportKeepsOtherVersions, "ImportedExpiry": f.testImportedExpiry, "VaultImportAtLimits": f.testVaultImportAtLimits,
+			"RestartNeedsAUsableEnvironment": f.testRestartNeedsAUsableEnvironment, "WriterChoosesVariableNames": f.testWriterChoosesVariableNames,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -42,6 +44,7 @@ func TestCommands(t *testing.T) {
 			})
 		}
 	})
+	t.Run("UnavailableDataKey", f.testUnavailableDataKey)
 	t.Run("Outage", f.testOutage)
 }
 

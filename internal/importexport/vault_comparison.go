@@ -1,0 +1,77 @@
+package importexport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/rivenmoor/heptad/client"
+)
+
+// getVaultVersion returns a version's number in Vault, and whether an import of this key made its last put,
+// delete or undelete. Only that record outlasts the gap that a restore leaves in the numbers.
+func (k *keyImport) getVaultVersion(version client.VersionInfo) (number uint64, isImported bool) {
+	if version.ImportID > k.baseImportID && version.ImportID-k.baseImportID <= maxVaultVersion {
+		return version.ImportID - k.baseImportID, true
+	}
+	return version.Version - k.existing.BaseVersion, false
+}
+
+// compareVersions returns the operations that repeat Vault's later changes of the existing versions. It fails
+// with ErrDiverged rather than change a version that no import wrote, or append to a history that may be another.
+func (k *keyImport) compareVersions(ctx context.Context, hasNewVersions bool) (operations []client.Operation, err error) {
+	var unknownNumber uint64
+	for _, version := range k.existing.Versions {
+		number, isImported := k.getVaultVersion(version)
+		expected, err := k.fetchValue(ctx, number)
+		if err == nil && expected != nil && (!version.IsDeleted || version.IsDestroyed || !isImported) {
+			err = k.compareValue(ctx, version.Version, number, expected)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if isImported || expected != nil {
+			unknownNumber = 0
+		} else if !version.IsDestroyed {
+			unknownNumber = number
+		}
+		state, isRetained := k.original.Versions[number]
+		var change client.Operation
+		switch undelete := client.NewUndelete(k.Key, version.Version).WithDefaultExpiry(state.DeletionTime.value); {
+		case version.IsDestroyed || !isRetained:
+			continue
+		case state.IsDestroyed:
+			change = client.NewDestroy(k.Key, version.Version)
+		case expected == nil && !version.IsDeleted:
+			change = client.NewDelete(k.Key, version.Version).WithImportID(version.ImportID)
+		case expected == nil:
+			continue
+		case version.IsDeleted || !version.DeletionTime.Equal(state.DeletionTime.value):
+			change = undelete.WithImportID(version.ImportID)
+		case !version.ExplicitExpiry.IsZero(): // An earlier release imported it so, and a patch would inherit the time.
+			operations = append(operations, undelete)
+			continue
+		default:
+			continue
+		}
+		if !isImported {
+			return nil, fmt.Errorf("%w: version %d was written or changed here, and Vault has another deletion time for it or has destroyed it", ErrDiverged, number)
+		}
+		operations = append(operations, change)
+	}
+	if unknownNumber != 0 && hasNewVersions {
+		return nil, fmt.Errorf("%w: version %d was written or changed here, and is not readable in Vault", ErrDiverged, unknownNumber)
+	}
+	return operations, nil
+}
+
+func (k *keyImport) compareValue(ctx context.Context, version, vaultNumber uint64, expected []byte) error {
+	secret, err := sendRequest(ctx, k.importer.Timeout, func(ctx context.Context) (client.Secret, error) {
+		return k.importer.Session.GetVersion(ctx, k.Key, version)
+	})
+	if errors.Is(err, client.ErrNotFound) || err == nil && !bytes.Equal(secret.Value, expected) {
+		return fmt.Errorf("%w: version %d differs from Vault's", ErrDiverged, vaultNumber)
+	}
+	return err
+}
