@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"slices"
@@ -223,11 +224,20 @@ func (v *receiptVerifier) verifyChain(author signer, chain [][]byte) error {
 		return errors.Join(errors.New("malformed chain or unknown member"), err)
 	}
 	leaf, member := certificates[0], v.members[author.member]
-	options := x509.VerifyOptions{Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool(), CurrentTime: leaf.NotAfter, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
-	options.Roots.AppendCertsFromPEM([]byte(member.RootCertificate))
+	options := x509.VerifyOptions{Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	rootBlock, _ := pem.Decode([]byte(member.RootCertificate))
+	if rootBlock == nil {
+		return fmt.Errorf("the root of %s is not PEM", member.Name)
+	}
+	root, err := x509.ParseCertificate(rootBlock.Bytes)
+	if err != nil {
+		return err
+	}
+	options.Roots.AddCert(root)
 	for _, intermediate := range certificates[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
+	options.CurrentTime = slices.MaxFunc(append(certificates, root), func(a, b *x509.Certificate) int { return a.NotBefore.Compare(b.NotBefore) }).NotBefore
 	_, err = leaf.Verify(options)
 	publicKey, _ := leaf.PublicKey.(ed25519.PublicKey)
 	if string(publicKey) != author.publicKey || len(leaf.URIs) != 1 || leaf.URIs[0].String() != "spiffe://"+member.TrustDomain+"/heptad/replica-signing" {

@@ -172,6 +172,20 @@ func (l *MemberList) VerifyChain(encoded *wire.CertificateChain, now time.Time, 
 	return l.checkStanding(l.VerifyChainOfAnyStanding(encoded, now, roles...))
 }
 
+// VerifySigningChainAtIssuance verifies the chain of a replica's signing key at the first instant at which both it and its
+// root are valid. It thus accepts, at any later time, every chain that the log has admitted.
+func (l *MemberList) VerifySigningChainAtIssuance(encoded *wire.CertificateChain) (*Identity, error) {
+	chain, err := pki.ParseChain(encoded)
+	if err != nil {
+		return nil, err
+	}
+	issuanceTime := chain.GetNotBefore()
+	if member := l.findTrustDomain(chain.TrustDomain); member >= 0 && issuanceTime.Before(l.roots[member].certificate.NotBefore) {
+		issuanceTime = l.roots[member].certificate.NotBefore
+	}
+	return l.VerifyChain(encoded, issuanceTime, pki.RoleReplicaSigning)
+}
+
 // WithOriginalRules returns a copy that verifies chains as a block of rules revision 0 requires.
 func (l *MemberList) WithOriginalRules() *MemberList {
 	list := *l

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/rivenmoor/heptad/internal/membership"
-	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -55,11 +54,7 @@ func verifySigners(signatures []*wire.MemberSignature, epoch *membership.Epoch, 
 	}
 	for index, encodedChain := range chains {
 		member := int(signatures[index].Member)
-		chain, err := pki.ParseChain(encodedChain)
-		if err != nil {
-			return fmt.Errorf("member=%d: %w", member, err)
-		}
-		identity, err := epoch.VerifyChain(encodedChain, chain.GetNotBefore(), pki.RoleReplicaSigning)
+		identity, err := epoch.VerifySigningChainAtIssuance(encodedChain)
 		if err != nil {
 			return fmt.Errorf("member=%d: %w", member, err)
 		}
