@@ -28,8 +28,17 @@ type SignedMessage struct {
 
 // VerifySignature checks one signature under the member's active key in this epoch.
 func (e *Epoch) VerifySignature(verifier *signature.Verifier, signed SignedMessage) error {
+	return e.verifyUnderActiveKey(verifier.VerifyMemberSignature, signed)
+}
+
+// VerifyReceiptSignature is VerifySignature for one that goes into a new receipt, which other libraries verify too (W3).
+func (e *Epoch) VerifyReceiptSignature(verifier *signature.Verifier, signed SignedMessage) error {
+	return e.verifyUnderActiveKey(verifier.VerifyCofactorless, signed)
+}
+
+func (e *Epoch) verifyUnderActiveKey(verify func(publicKey, message, signature []byte) bool, signed SignedMessage) error {
 	key := e.GetActiveKey(int(signed.Member))
-	if key == nil || !verifier.VerifyMemberSignature(key, signed.Message, signed.Signature) {
+	if key == nil || !verify(key, signed.Message, signed.Signature) {
 		return fmt.Errorf("%w: member=%d epoch=%d", ErrInvalidSignature, signed.Member, e.Number)
 	}
 	return nil

@@ -131,7 +131,7 @@ func (w *Write) verifySignatures(epoch *membership.Epoch, results *operation.Req
 		}
 		signed := membership.SignedMessage{Member: uint32(statement.member), Message: message, Signature: statement.signature}
 		if !statement.isVerified {
-			if err := epoch.VerifySignature(w.verifier, signed); err != nil {
+			if err := epoch.VerifyReceiptSignature(w.verifier, signed); err != nil {
 				w.statements = slices.Delete(w.statements, index, index+1)
 				return int(signed.Member), err
 			}

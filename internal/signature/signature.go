@@ -117,6 +117,9 @@ func (s p256Signer) Sign(message []byte) []byte {
 // agree, and it refuses small-order and non-canonical public keys.
 var ed25519Options = &voi.Options{Verify: voi.VerifyOptionsDefault}
 
+// cofactorlessOptions accepts a subset of what ed25519Options does: it also refuses a small-order R, as libsodium does.
+var cofactorlessOptions = &voi.Options{Verify: &voi.VerifyOptions{CofactorlessVerify: true}}
+
 // Verify reports whether signature is valid for message under publicKey.
 func Verify(publicKey, message, signature []byte) bool {
 	switch len(publicKey) {

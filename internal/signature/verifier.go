@@ -12,7 +12,10 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const cacheDomain wire.Domain = "signature-cache"
+const (
+	cacheDomain             wire.Domain = "signature-cache"
+	cofactorlessCacheDomain wire.Domain = "cofactorless-signature-cache"
+)
 
 const (
 	// minBatchSize is where a batch saves more than its tables cost the garbage collector
@@ -27,11 +30,11 @@ type Entry struct {
 	PublicKey, Message, Signature []byte
 }
 
-func (e *Entry) computeDigest() wire.Digest {
+func (e *Entry) computeDigest(domain wire.Domain) wire.Digest {
 	var lengths [16]byte
 	binary.BigEndian.PutUint64(lengths[:], uint64(len(e.PublicKey)))
 	binary.BigEndian.PutUint64(lengths[8:], uint64(len(e.Signature)))
-	return wire.ComputeDigest(cacheDomain, lengths[:], e.PublicKey, e.Signature, e.Message)
+	return wire.ComputeDigest(domain, lengths[:], e.PublicKey, e.Signature, e.Message)
 }
 
 // Verifier is Verify with a bounded cache of valid signatures, keyed by public key, signature and
@@ -67,14 +70,30 @@ func (v *Verifier) VerifyMemberSignature(publicKey, message, signature []byte) b
 	if v == nil || len(publicKey) != Ed25519KeySize {
 		return v.Verify(publicKey, message, signature)
 	}
-	digest := (&Entry{PublicKey: publicKey, Message: message, Signature: signature}).computeDigest()
+	return v.verifyWithExpandedKey(&Entry{PublicKey: publicKey, Message: message, Signature: signature}, cacheDomain, ed25519Options)
+}
+
+// VerifyCofactorless is VerifyMemberSignature for a signature that every Ed25519 library must accept.
+func (v *Verifier) VerifyCofactorless(publicKey, message, signature []byte) bool {
+	switch {
+	case len(publicKey) != Ed25519KeySize:
+		return false
+	case v == nil:
+		return voi.VerifyWithOptions(publicKey, message, signature, cofactorlessOptions)
+	default:
+		return v.verifyWithExpandedKey(&Entry{PublicKey: publicKey, Message: message, Signature: signature}, cofactorlessCacheDomain, cofactorlessOptions)
+	}
+}
+
+func (v *Verifier) verifyWithExpandedKey(entry *Entry, domain wire.Domain, options *voi.Options) bool {
+	digest := entry.computeDigest(domain)
 	lock := &v.entryLocks[int(digest[0])%len(v.entryLocks)]
 	lock.Lock()
 	defer lock.Unlock()
 	if v.hasDigest(digest) {
 		return true
 	}
-	if !v.expandedKeys.VerifyWithOptions(publicKey, message, signature, ed25519Options) {
+	if !v.expandedKeys.VerifyWithOptions(entry.PublicKey, entry.Message, entry.Signature, options) {
 		return false
 	}
 	v.addDigest(digest)
@@ -91,7 +110,7 @@ type uncachedEntry struct {
 func (v *Verifier) FindInvalid(entries []Entry) (invalidIndexes []int) {
 	uncached := make([]uncachedEntry, 0, 1)
 	for index := range entries {
-		if digest := entries[index].computeDigest(); !v.hasDigest(digest) {
+		if digest := entries[index].computeDigest(cacheDomain); !v.hasDigest(digest) {
 			uncached = append(uncached, uncachedEntry{index: index, digest: digest})
 		}
 	}
