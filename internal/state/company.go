@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/rivenmoor/heptad/internal/envelope"
@@ -60,6 +61,13 @@ func (r *recordReader) findRevocation(identity *membership.Identity) uint64 {
 	}
 	r.addCacheEntry(identity, earliest, identityBytes+len(identity.ID))
 	return earliest
+}
+
+// hasRevokedFingerprint, unlike findRevocation, ignores the company's standing.
+func (r *recordReader) hasRevokedFingerprint(company string, fingerprints []wire.Digest) bool {
+	return slices.ContainsFunc(fingerprints, func(fingerprint wire.Digest) bool {
+		return r.getBytes(buildRevocationKey(company, revokedFingerprint, fingerprint[:])) != nil
+	})
 }
 
 func (r *recordReader) checkRevocation(identity *membership.Identity) error {

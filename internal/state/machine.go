@@ -8,10 +8,12 @@ import (
 	"crypto/fips140"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -168,14 +170,23 @@ func (m *Machine) GetEpoch(number uint64) (*membership.Epoch, error) {
 	return readLatest(m, func(state *stateView) (*membership.Epoch, error) { return m.loadEpoch(&state.recordReader, number) })
 }
 
-// IsRotationRequested reports whether the member's company asked for fresh keys, or a revocation
-// waits for them (M7).
+// IsRotationRequested reports whether the member's company asked for fresh keys or has revoked a certificate
+// of the present ones, or a revocation waits for them (M7).
 func (m *Machine) IsRotationRequested(member int) (bool, error) {
 	return readLatest(m, func(state *stateView) (bool, error) {
 		members := state.loadMembership().GetMembers()
 		if member >= len(members) {
 			return false, nil // A candidate that has not executed its own addition yet.
 		}
-		return members[member].IsRotationRequested || members[member].HasDeferredRevocation, nil
+		return members[member].IsRotationRequested || members[member].HasDeferredRevocation || state.hasRevokedSigningKey(member), nil
+	})
+}
+
+func (s *stateView) hasRevokedSigningKey(member int) bool {
+	keys := s.latest.head.Epoch.GetMemberKeys(member)
+	return slices.ContainsFunc([][]byte{keys.ActiveKey, keys.StandbyKey}, func(publicKey []byte) bool {
+		record := s.loadSigningKey(publicKey)
+		chain, err := pki.ParseChain(record.GetChain())
+		return err == nil && s.hasRevokedFingerprint(record.Company, chain.GetUnverifiedIdentity().Fingerprints)
 	})
 }

@@ -74,7 +74,7 @@ func (e *executor) prepareEntry(next *membership.MemberList, entry *wire.Company
 		// The description of a company that returns may predate the replacement of its keys.
 		record := e.loadCompany(company)
 		selectKey := func(key *wire.WrappingKey, identity *membership.Identity, current *wire.WrappingKey) *wire.WrappingKey {
-			if current != nil && (!canReplaceWrappingKey(key, identity, current) || e.hasRevokedFingerprint(company, identity)) {
+			if current != nil && (!canReplaceWrappingKey(key, identity, current) || e.hasRevokedFingerprint(company, identity.Fingerprints)) {
 				return nil
 			}
 			return key
@@ -91,13 +91,6 @@ func (e *executor) prepareEntry(next *membership.MemberList, entry *wire.Company
 		}
 		e.invalidateDataKeys(company, issuerKey, recoveryKey) // Also drops the cache of those revocations.
 	}
-}
-
-// hasRevokedFingerprint differs from findRevocation in that it ignores the company's standing.
-func (e *executor) hasRevokedFingerprint(company string, identity *membership.Identity) bool {
-	return slices.ContainsFunc(identity.Fingerprints, func(fingerprint wire.Digest) bool {
-		return e.getBytes(buildRevocationKey(company, revokedFingerprint, fingerprint[:])) != nil
-	})
 }
 
 // buildNextKeys drops the keys of the members that next removes or gives another root.
