@@ -40,7 +40,7 @@ func WaitUntil(t testing.TB, check func() error) {
 }
 
 // PutValue saves a value.
-func PutValue(t *testing.T, session *client.Session, key string, value []byte) SavedWrite {
+func PutValue(t testing.TB, session *client.Session, key string, value []byte) SavedWrite {
 	t.Helper()
 	result, err := session.Put(NewContext(t), key, value)
 	require.NoError(t, err, "put %s", key)

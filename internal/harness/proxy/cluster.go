@@ -25,13 +25,23 @@ func Attach(cluster *devcluster.Cluster, possibleFaults []Fault) (*Process, erro
 	if err != nil {
 		return nil, err
 	}
-	for member, company := range cluster.Companies {
-		addresses := process.getDialAddresses(cluster, Link{Source: member})
-		if err := company.EditReplicaConfig(func(replica *config.Replica) { replica.DialAddresses = addresses }); err != nil {
-			return nil, errors.Join(err, process.Close())
-		}
+	if err := process.addresses.redirectReplicas(cluster); err != nil {
+		return nil, errors.Join(err, process.Close())
 	}
 	return process, nil
+}
+
+// linkAddresses holds the proxy's address for each link that passes through it.
+type linkAddresses map[Link]string
+
+func (a linkAddresses) redirectReplicas(cluster *devcluster.Cluster) error {
+	for member, company := range cluster.Companies {
+		addresses := a.getDialAddresses(cluster, Link{Source: member})
+		if err := company.EditReplicaConfig(func(replica *config.Replica) { replica.DialAddresses = addresses }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func listLinks(memberCount int, faults []Fault) []Link {
@@ -58,14 +68,14 @@ func listLinks(memberCount int, faults []Fault) []Link {
 // GetHostAddresses returns client.Options.ReplicaAddresses for a host. It is empty for a host that
 // no fault affects.
 func (p *Process) GetHostAddresses(cluster *devcluster.Cluster, host int) map[string]string {
-	return p.getDialAddresses(cluster, Link{Source: host, IsHost: true})
+	return p.addresses.getDialAddresses(cluster, Link{Source: host, IsHost: true})
 }
 
-func (p *Process) getDialAddresses(cluster *devcluster.Cluster, link Link) map[string]string {
+func (a linkAddresses) getDialAddresses(cluster *devcluster.Cluster, link Link) map[string]string {
 	addresses := map[string]string{}
 	for member, company := range cluster.Companies {
 		link.Destination = member
-		if address, isProxied := p.addresses[link]; isProxied {
+		if address, isProxied := a[link]; isProxied {
 			addresses[company.Name] = address
 		}
 	}

@@ -69,7 +69,7 @@ func Serve(ctx context.Context, input io.Reader, output io.Writer) error {
 // Process is a running `heptad-harness proxy`. It is safe for concurrent use.
 type Process struct {
 	command   *exec.Cmd
-	addresses map[Link]string
+	addresses linkAddresses
 
 	mutex   sync.Mutex
 	input   io.WriteCloser
@@ -82,7 +82,7 @@ func StartProcess(settings Config) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Process{command: exec.Command(binary, "proxy"), addresses: map[Link]string{}}
+	p := &Process{command: exec.Command(binary, "proxy"), addresses: linkAddresses{}}
 	p.command.Stderr = os.Stderr
 	if p.input, err = p.command.StdinPipe(); err != nil {
 		return nil, err

@@ -1,5 +1,5 @@
 // Package proxy injects network faults between the processes of a loopback cluster that the harness
-// has started. It cuts, drops and delays bytes, and it terminates connections with the keys of f
+// has started. It cuts, drops, delays and throttles bytes, and it terminates connections with the keys of f
 // Byzantine members, with retired keys and with a forged root. Nothing here is linked into heptad.
 package proxy
 
@@ -19,6 +19,13 @@ type Link struct {
 	Source      int
 	IsHost      bool
 	Destination int
+}
+
+func (l Link) getDestinationAddress(members *membership.MemberList) string {
+	if l.IsHost {
+		return members.Members[l.Destination].ClientAddress
+	}
+	return members.Members[l.Destination].PeerAddress
 }
 
 // Config describes the cluster and the links that pass through the proxy.
@@ -60,12 +67,7 @@ func startServer(ctx context.Context, settings Config) (*server, error) {
 		}
 	}
 	for _, link := range settings.Links {
-		member := genesis.Epoch.Members[link.Destination]
-		address := member.PeerAddress
-		if link.IsHost {
-			address = member.ClientAddress
-		}
-		started, err := startRelay(ctx, link, address)
+		started, err := startRelay(ctx, link, link.getDestinationAddress(genesis.Epoch.MemberList), route{})
 		if err != nil {
 			return nil, err
 		}

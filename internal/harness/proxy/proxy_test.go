@@ -40,7 +40,7 @@ func TestRelayKeepsOrderAcrossDelayAndClosesAfterCut(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	started, err := startRelay(t.Context(), Link{}, listener.Addr().String())
+	started, err := startRelay(t.Context(), Link{}, listener.Addr().String(), route{})
 	require.NoError(t, err)
 	source, err := net.Dial("tcp", started.listener.Addr().String())
 	require.NoError(t, err)

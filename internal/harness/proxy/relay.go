@@ -35,6 +35,7 @@ type relay struct {
 	link               Link
 	listener           net.Listener
 	destinationAddress string
+	outbound           route
 	rule               atomic.Pointer[rule]
 	impostorCount      atomic.Int64
 
@@ -49,13 +50,13 @@ type relayedConn struct {
 	isInterrupted atomic.Bool
 }
 
-func startRelay(ctx context.Context, link Link, destinationAddress string) (*relay, error) {
+func startRelay(ctx context.Context, link Link, destinationAddress string, outbound route) (*relay, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	r := &relay{link: link, listener: listener, destinationAddress: destinationAddress, connections: map[*relayedConn]struct{}{}}
+	r := &relay{link: link, listener: listener, destinationAddress: destinationAddress, outbound: outbound, connections: map[*relayedConn]struct{}{}}
 	r.rule.Store(&rule{})
 	go func() {
 		for {
@@ -148,17 +149,24 @@ func (r *relay) forwardHandshake(ctx context.Context, conn *relayedConn, fault *
 
 // copySegments copies one direction until it fails. output may be nil if conn is interrupted.
 func (r *relay) copySegments(conn *relayedConn, input, output net.Conn) {
+	direction := r.outbound
+	if input != conn.source {
+		direction = direction.getReverse()
+	}
+	if socket, isTCP := input.(*net.TCPConn); isTCP && direction.sender != nil {
+		_ = socket.SetReadBuffer(limitedBurstBytes) // A larger buffer only hides the limit from the sender for longer.
+	}
 	writer := &delayedWriter{output: output}
 	defer writer.close()
 	var dropTime time.Time
-	buffer := make([]byte, segmentBytes)
+	buffer := make([]byte, direction.getSegmentBytes())
 	for {
 		length, err := input.Read(buffer)
 		if err != nil {
 			return
 		}
-		current := r.rule.Load()
-		var delay time.Duration
+		direction.waitForBandwidth(length)
+		current, delay := r.rule.Load(), direction.latency
 		switch {
 		case current.treatment >= cutLink:
 			conn.isInterrupted.Store(true)
@@ -167,7 +175,7 @@ func (r *relay) copySegments(conn *relayedConn, input, output net.Conn) {
 		case conn.isInterrupted.Load():
 			return
 		case current.treatment == delayBytes:
-			delay = segmentDelay
+			delay += segmentDelay
 			current.fault.countEffect("delayed_segment")
 		case current.treatment != dropBytes:
 			dropTime = time.Time{}
