@@ -51,8 +51,9 @@ type keyCache struct {
 type keyState struct {
 	keys     []jose.JSONWebKey
 	loadTime time.Time
-	// loadErr is the failure of the latest load.
-	loadErr error
+	// loadErr is the failure of the latest load, which ended at failureTime.
+	loadErr     error
+	failureTime time.Time
 }
 
 func newKeyCache(settings *config.JWTLogin, logger *slog.Logger) (*keyCache, error) {
@@ -85,8 +86,9 @@ func (c *keyCache) verifySignature(ctx context.Context, token string) ([]byte, e
 	c.mutex.Lock()
 	state := c.state
 	c.mutex.Unlock()
-	// While the provider is failing, the keys at hand are used without waiting for it.
-	if age := time.Since(state.loadTime); age < c.policy.refreshAge || state.loadErr != nil && age < c.policy.maxAge {
+	// While the provider is failing, the keys at hand are used without waiting for it. An older failure proves no outage.
+	isFailing := state.loadErr != nil && time.Since(state.failureTime) < c.policy.refreshAge
+	if age := time.Since(state.loadTime); age < c.policy.refreshAge || isFailing && age < c.policy.maxAge {
 		if payload, err := state.verifySignature(signed); err == nil {
 			if age >= c.policy.refreshAge {
 				c.startLoad()
@@ -138,7 +140,7 @@ func (c *keyCache) runLoad() {
 		if c.state.loadErr == nil {
 			c.logger.Warn("cannot load the JWT provider's keys", "error", err)
 		}
-		c.state.loadErr = err
+		c.state.loadErr, c.state.failureTime = err, time.Now()
 	}
 	close(c.loadDone)
 	c.loadDone = nil

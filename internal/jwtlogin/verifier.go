@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4"
@@ -16,6 +17,9 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/config"
 )
+
+// notBeforeLeeway is that of package oidc.
+const notBeforeLeeway = 5 * time.Minute
 
 // ErrKeysUnavailable reports that a provider's keys could not be loaded. Any other error of
 // VerifyToken is a refusal.
@@ -63,7 +67,7 @@ func (v *Verifier) addRule(added *rule, logger *slog.Logger) (err error) {
 		return fmt.Errorf("workload: %w", err)
 	}
 	for _, earlier := range v.rules {
-		if earlier.settings.Issuer == added.settings.Issuer && earlier.settings.JWKSFile == added.settings.JWKSFile {
+		if added.hasSameProvider(earlier) {
 			added.keys = earlier.keys
 		}
 		if earlier.template.pattern.String() == added.template.pattern.String() && !added.canShareNames(earlier) {
@@ -82,7 +86,12 @@ func (v *Verifier) addRule(added *rule, logger *slog.Logger) (err error) {
 // canShareNames reports whether two rules that yield one name always mean one workload: the name is
 // a constant, or both take the same claims from the same provider.
 func (r *rule) canShareNames(other *rule) bool {
-	return r.settings.Workload == other.settings.Workload && (len(r.template.claimNames) == 0 || r.settings.Issuer == other.settings.Issuer)
+	return r.settings.Workload == other.settings.Workload && (len(r.template.claimNames) == 0 || r.hasSameProvider(other))
+}
+
+// hasSameProvider also compares the source of the keys: Kubernetes clusters share one default issuer.
+func (r *rule) hasSameProvider(other *rule) bool {
+	return r.settings.Issuer == other.settings.Issuer && r.settings.JWKSFile == other.settings.JWKSFile
 }
 
 // VerifyToken applies the first rule that accepts token. Its errors never contain the token.
@@ -108,6 +117,10 @@ func (v *Verifier) VerifyToken(ctx context.Context, token string) (Login, error)
 		}
 		login, err := v.applyRule(ctx, rule, token)
 		if err == nil {
+			err = checkValidity(&unverified)
+		}
+		if err == nil {
+			login.Subject = unverified.Subject
 			return login, nil
 		}
 		// A later rule must not name the workload just because this one cannot be evaluated now.
@@ -119,6 +132,18 @@ func (v *Verifier) VerifyToken(ctx context.Context, token string) (Login, error)
 		return Login{}, refusal
 	}
 	return Login{}, errors.Join(errs...)
+}
+
+// checkValidity repeats the checks of package oidc on claims that were decoded with regard to case. It would take
+// a custom claim "Exp" for "exp".
+func checkValidity(claims *jwt.Claims) error {
+	if expiry := claims.Expiry.Time(); expiry.Before(time.Now()) {
+		return fmt.Errorf("the JWT has expired: exp=%s", expiry.UTC().Format(time.RFC3339))
+	}
+	if notBefore := claims.NotBefore.Time(); time.Until(notBefore) > notBeforeLeeway {
+		return fmt.Errorf("the JWT is not valid before nbf=%s", notBefore.UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 // signatureChecker is the oidc.KeySet of one verification. It keeps the error, which oidc does not wrap.
@@ -162,5 +187,5 @@ func (v *Verifier) applyRule(ctx context.Context, applied *rule, token string) (
 			return Login{}, fmt.Errorf("the workload name %q belongs to %s", name, other.label)
 		}
 	}
-	return Login{Rule: applied.settings, WorkloadName: name, Subject: verified.Subject}, nil
+	return Login{Rule: applied.settings, WorkloadName: name}, nil
 }
