@@ -130,90 +130,6 @@ func newFailureResult(err error) *wire.IssuerResult {
 	return &wire.IssuerResult{Kind: &wire.IssuerResult_Failure{Failure: issuerapi.EncodeFailure(err)}}
 }
 
-func (c *call) createTokens(ctx context.Context, message *wire.CreateTokensCall) ([]*wire.IssuerResult, error) {
-	if err := c.authenticateCaller(pki.RoleOperator); err != nil {
-		return nil, err
-	}
-	// The thief of an earlier CA could otherwise enroll workloads that outlive its revocation.
-	if chain, err := pki.ParseChain(c.request.CallerChain); err != nil || len(c.authority.ListEarlierAuthorities(chain)) > 0 {
-		return nil, fmt.Errorf("%w: %s descends from a replaced CA; create tokens with a credential from `heptad company create-operator`", issuerapi.ErrDenied, c.caller.ID)
-	}
-	if err := checkBatchSize(len(message.GetWorkloadNames())); err != nil {
-		return nil, err
-	}
-	lifetime := time.Duration(message.LifetimeNs)
-	if lifetime <= 0 || lifetime > issuerapi.MaxTokenLifetime {
-		return nil, fmt.Errorf("%w: token lifetime is %s, expected more than 0 and at most %s", issuerapi.ErrInvalid, lifetime, issuerapi.MaxTokenLifetime)
-	}
-	for _, name := range message.WorkloadNames {
-		if err := pki.CheckName(pki.RoleWorkload, name); err != nil {
-			return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)
-		}
-	}
-	if err := c.checkAdmission(ctx, c.buildSubject()); err != nil {
-		return nil, err
-	}
-	var results []*wire.IssuerResult
-	creator := wire.Encode(c.buildSubject())
-	for _, name := range message.WorkloadNames {
-		id, token := c.tokens.createToken(name, c.now.Add(lifetime))
-		if err := c.store.saveTokenCreator(id, creator); err != nil {
-			return nil, err
-		}
-		results = append(results, &wire.IssuerResult{Kind: &wire.IssuerResult_Token{Token: token}})
-	}
-	if err := c.store.syncWrites(); err != nil {
-		return nil, err
-	}
-	c.logger.Info("created enrollment tokens", "operator", c.caller.ID, "workloads", message.WorkloadNames, "lifetime", lifetime)
-	return results, nil
-}
-
-func (c *call) enrollWorkloads(ctx context.Context, entries []*wire.EnrollCall_Entry) ([]*wire.IssuerResult, error) {
-	if err := checkBatchSize(len(entries)); err != nil {
-		return nil, err
-	}
-	results := make([]*wire.IssuerResult, len(entries))
-	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
-	defer cancel()
-	c.creatorVerdicts = map[string]error{}
-	var enrolledNames []string
-	for index, entry := range entries {
-		name, result, err := c.enrollWorkload(ctx, entry)
-		if err != nil {
-			results[index] = newFailureResult(err)
-			continue
-		}
-		results[index], enrolledNames = result, append(enrolledNames, name)
-	}
-	if len(enrolledNames) == 0 {
-		return results, nil
-	}
-	if err := c.store.syncWrites(); err != nil {
-		return nil, err
-	}
-	c.logger.Info("enrolled workloads", "workloads", enrolledNames)
-	return results, nil
-}
-
-func (c *call) enrollWorkload(ctx context.Context, entry *wire.EnrollCall_Entry) (name string, result *wire.IssuerResult, err error) {
-	id, name, err := c.tokens.verifyToken(entry.GetToken(), c.now)
-	if err != nil {
-		return "", nil, err
-	}
-	if err := c.checkPossession(entry.Request); err != nil {
-		return "", nil, err
-	}
-	if err := c.checkTokenCreator(ctx, id); err != nil {
-		return "", nil, err
-	}
-	if err := c.store.spendToken(id, entry.Request.PublicKey); err != nil {
-		return "", nil, err
-	}
-	result, err = c.issueCertificate(pki.RoleWorkload, name, entry.Request, c.settings.WorkloadCertificateLifetime.Duration)
-	return name, result, err
-}
-
 func (c *call) renewCertificate(ctx context.Context, request *wire.CertificateRequest) ([]*wire.IssuerResult, error) {
 	if err := c.authenticateCaller(pki.RoleWorkload, pki.RoleOperator); err != nil {
 		return nil, err
@@ -246,8 +162,14 @@ func (c *call) certifyReplicaKey(role pki.Role, request *wire.CertificateRequest
 	if err := c.checkPossession(request); err != nil {
 		return nil, err
 	}
-	result, err := c.issueCertificate(role, "", request, 2*c.rotationInterval)
-	return []*wire.IssuerResult{result}, err
+	if c.isRevoked.Load() { // The replica must ask another issuer.
+		return nil, fmt.Errorf("%w: %w", issuerapi.ErrUnavailable, errRevokedIssuer)
+	}
+	chain, err := c.authority.IssueReplicaKey(role, c.caller.Fingerprints[0], request.PublicKey, pki.NewValidity(c.now, 2*c.rotationInterval, c.clockSkew))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)
+	}
+	return []*wire.IssuerResult{{Kind: &wire.IssuerResult_Chain{Chain: chain}}}, nil
 }
 
 func (c *call) reportPosition(reported *wire.WalPosition) ([]*wire.IssuerResult, error) {

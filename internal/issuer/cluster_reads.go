@@ -62,7 +62,10 @@ func (c *call) readForSubject(ctx context.Context, subject *wire.Subject, query 
 	case wire.Code_CODE_OK:
 		return result, nil
 	case wire.Code_CODE_NOT_ADMITTED:
-		return nil, fmt.Errorf("%w: %s or its issuer is revoked", issuerapi.ErrDenied, subject.Id)
+		if _, err := c.readOwnWrappingKeys(ctx); err != nil { // The code may concern the issuer.
+			return nil, err
+		}
+		return nil, fmt.Errorf("%w: %s is revoked", issuerapi.ErrDenied, subject.Id)
 	case wire.Code_CODE_DENIED:
 		return nil, fmt.Errorf("%w: %s has no access", issuerapi.ErrDenied, subject.Id)
 	case wire.Code_CODE_NOT_FOUND:
@@ -82,8 +85,8 @@ func (c *call) checkAdmission(ctx context.Context, subject *wire.Subject) error 
 
 // checkTokenCreator fails if the operator that created a token is revoked. Otherwise the thief of an
 // operator's key would keep the ability to enroll as any workload until its tokens expire.
-func (c *call) checkTokenCreator(ctx context.Context, id tokenID) error {
-	encoded, err := c.store.loadTokenCreator(id)
+func (c *call) checkTokenCreator(ctx context.Context, id tokenID, workloadName string) error {
+	encoded, err := c.store.loadTokenCreator(id, workloadName)
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,8 @@ type fixture struct {
 	service              *service
 	caller               *issuerapi.Caller
 	stopService          func()
+	// spentTokens is the scripted cluster's record of each token's key.
+	spentTokens sync.Map
 
 	mutex       sync.Mutex
 	answerQuery func(*wire.Query) (*wire.QueryResult, error)
@@ -73,6 +75,16 @@ func (f *fixture) startService(connectionCapacity int) {
 		defer f.mutex.Unlock()
 		return f.answerQuery(query)
 	}
+	s.writeCluster = func(_ context.Context, operations []*wire.Operation) (results []*wire.OperationResult, _ error) {
+		for _, operation := range operations {
+			spend, result := operation.GetSpendToken(), &wire.OperationResult{}
+			if stored, _ := f.spentTokens.LoadOrStore(string(spend.TokenId), string(spend.KeyDigest)); stored == string(spend.KeyDigest) {
+				result.Version = 1
+			}
+			results = append(results, result)
+		}
+		return results, nil
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(f, err)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -108,8 +120,14 @@ func (f *fixture) setCluster(answerQuery func(*wire.Query) (*wire.QueryResult, e
 	f.answerQuery = answerQuery
 }
 
+// setClusterCode sets the verdict on callers. The issuer itself stays admitted.
 func (f *fixture) setClusterCode(code wire.Code) {
-	f.setCluster(func(*wire.Query) (*wire.QueryResult, error) { return &wire.QueryResult{Code: code}, nil })
+	f.setCluster(func(query *wire.Query) (*wire.QueryResult, error) {
+		if query.GetWrappingKeys() != nil {
+			return buildWrappingKeysResult(f.company.IssuerWrappingKey), nil
+		}
+		return &wire.QueryResult{Code: code}, nil
+	})
 }
 
 func (f *fixture) issueCredential(role pki.Role, name string) membership.Credential {

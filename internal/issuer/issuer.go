@@ -61,7 +61,11 @@ type service struct {
 	wrappingKeys envelope.PrivateWrappingKeys
 	// wrappingKeyErr, unless it is nil, says why wrappingKeys may be the wrong keys.
 	wrappingKeyErr atomic.Pointer[error]
-	enrollmentKey  []byte
+	// isRevoked is set while the cluster's last answer was that it does not admit this issuer.
+	isRevoked atomic.Bool
+	// isStarting is set until the first check of the wrapping key has ended.
+	isStarting    atomic.Bool
+	enrollmentKey []byte
 	// longLivedNotAfter is when the CA or the enrollment certificate expires.
 	longLivedNotAfter time.Time
 	certificate       atomic.Pointer[tls.Certificate]
@@ -78,7 +82,9 @@ type service struct {
 	hasPositionReport atomic.Bool
 
 	readCluster clusterReader
-	readPermits *semaphore.Weighted
+	// writeCluster commits a transaction, and returns one result for each operation.
+	writeCluster func(ctx context.Context, operations []*wire.Operation) ([]*wire.OperationResult, error)
+	readPermits  *semaphore.Weighted
 	// subjectPermits is keyed by SPIFFE ID.
 	subjectPermits    *lru.Cache[string, *semaphore.Weighted]
 	connections       connectionTable
@@ -112,6 +118,7 @@ func Run(ctx context.Context, settings *config.Issuer, logger *slog.Logger) (err
 		return fmt.Errorf("listen_address: %w", err)
 	}
 	defer listener.Close()
+	s.isStarting.Store(true)
 	stopMonitoring, err := monitoring.Start(settings.Monitoring, s.buildMonitoredProcess(), logger)
 	if err != nil {
 		return err
@@ -125,6 +132,9 @@ func Run(ctx context.Context, settings *config.Issuer, logger *slog.Logger) (err
 		read, err := session.Read(ctx, query)
 		return read.Result, err
 	}
+	s.writeCluster = func(ctx context.Context, operations []*wire.Operation) ([]*wire.OperationResult, error) {
+		return writeOperations(ctx, session, operations)
+	}
 
 	logger.Info("issuer is listening", "company", settings.Company, "address", listener.Addr().String(), "cluster_id", s.clusterID.String())
 	ctx, cancel := context.WithCancel(ctx)
@@ -133,7 +143,7 @@ func Run(ctx context.Context, settings *config.Issuer, logger *slog.Logger) (err
 	server.Go(func() { s.serveListener(ctx, listener) })
 	server.Go(func() { pollMembers(ctx, session) })
 	server.Go(func() { s.pollWrappingKey(ctx) })
-	server.Go(func() { s.runRegistrations(ctx, session) })
+	server.Go(func() { s.runRegistrations(ctx) })
 	err = s.runMaintenance(ctx, session)
 	cancel()
 	server.Wait()
@@ -203,6 +213,9 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 func (s *service) openStore(fileSystem vfs.FS) (err error) {
 	if s.store, err = openStore(fileSystem, s.settings.DataDirectory, s.clusterID, s.settings.Company, s.logger); err != nil {
 		return fmt.Errorf("data_directory: %w", err)
+	}
+	if err := s.store.bindAuthority(pki.ComputeFingerprint(s.authority.Certificate), s.logger); err != nil {
+		return errors.Join(fmt.Errorf("data_directory: %w", err), s.store.close())
 	}
 	s.tokens = newTokenCodec(s.settings.Company, s.store.tokenSecret)
 	return nil

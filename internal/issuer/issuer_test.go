@@ -55,6 +55,9 @@ func TestTokenIsRefusedOnceItsOperatorIsRevoked(t *testing.T) {
 	f.crashAndRestart()
 	var subject *wire.Subject
 	f.setCluster(func(query *wire.Query) (*wire.QueryResult, error) {
+		if query.GetWrappingKeys() != nil {
+			return buildWrappingKeysResult(f.company.IssuerWrappingKey), nil
+		}
 		subject = query.GetAdmission().GetSubject()
 		return &wire.QueryResult{Code: wire.Code_CODE_NOT_ADMITTED}, nil
 	})

@@ -55,8 +55,8 @@ func (t *connectionTable) countEntries() int {
 	return t.anonymous.Len() + t.authenticated.Len()
 }
 
-// buildMonitoredProcess makes readiness independent of the cluster, because the replica needs its
-// issuer most while the cluster is down.
+// buildMonitoredProcess keeps the issuer ready while the cluster does not answer, because the replica needs its
+// issuer most then.
 func (s *service) buildMonitoredProcess() monitoring.Process {
 	newGauge := func(name, help string, getValue func() float64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, getValue)
@@ -72,6 +72,12 @@ func (s *service) buildMonitoredProcess() monitoring.Process {
 		CheckReadiness: func(context.Context) error {
 			if time.Now().After(s.longLivedNotAfter) {
 				return errors.New("the certificate in authority_file or enrollment_certificate_file has expired")
+			}
+			if s.isRevoked.Load() {
+				return errRevokedIssuer
+			}
+			if s.isStarting.Load() {
+				return errors.New("the first check of the key in wrapping_key_file is in progress")
 			}
 			if err := s.wrappingKeyErr.Load(); err != nil {
 				return *err

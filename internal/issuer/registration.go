@@ -30,7 +30,7 @@ func (s *service) queueRegistration(id string) {
 }
 
 // runRegistrations writes the queued IDs in batches until ctx ends.
-func (s *service) runRegistrations(ctx context.Context, session *connpool.Session) {
+func (s *service) runRegistrations(ctx context.Context) {
 	for {
 		select {
 		case <-time.After(registrationInterval):
@@ -44,7 +44,7 @@ func (s *service) runRegistrations(ctx context.Context, session *connpool.Sessio
 		if len(operations) == 0 {
 			continue
 		}
-		if err := writeOperations(ctx, session, operations); err != nil {
+		if _, err := s.writeCluster(ctx, operations); err != nil {
 			s.logger.Warn("cannot add logins to the list of workloads", "count", len(operations), "error", err)
 			for _, operation := range operations {
 				s.registeredIDs.Remove(operation.GetRegisterWorkload().Id)
@@ -53,12 +53,15 @@ func (s *service) runRegistrations(ctx context.Context, session *connpool.Sessio
 	}
 }
 
-func writeOperations(ctx context.Context, session *connpool.Session, operations []*wire.Operation) error {
+func writeOperations(ctx context.Context, session *connpool.Session, operations []*wire.Operation) ([]*wire.OperationResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
 	defer cancel()
 	outcome, err := session.Write(ctx, connpool.Payload{Transaction: wire.Encode(&wire.Transaction{Operations: operations})})
 	if err == nil && outcome.Result.Code != wire.Code_CODE_OK {
 		err = fmt.Errorf("the cluster answered %s", outcome.Result.Code)
 	}
-	return err
+	if err != nil {
+		return nil, err
+	}
+	return outcome.Result.Operations, nil
 }

@@ -45,9 +45,9 @@ func TestReleasedIssuerDirectoryOpensWhole(t *testing.T) {
 	require.NoError(t, err)
 	require.NotZero(t, position.RecordIndex)
 	for token, expectedErr := range map[string]error{expected.SpentToken: issuerapi.ErrDenied, expected.UnspentToken: nil} {
-		id, _, err := s.tokens.verifyToken(token, expected.Time)
+		id, name, err := s.tokens.verifyToken(token, expected.Time)
 		require.NoError(t, err)
-		creator, err := s.store.loadTokenCreator(id)
+		creator, err := s.store.loadTokenCreator(id, name)
 		require.NoError(t, err)
 		require.Contains(t, string(creator), "spiffe://org1.example/heptad/operator/admin")
 		require.ErrorIs(t, s.store.spendToken(id, make([]byte, 32)), expectedErr)

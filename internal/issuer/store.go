@@ -2,9 +2,10 @@ package issuer
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,11 +26,12 @@ const (
 const (
 	ownerKey         = "owner"        // Format version, cluster ID and company.
 	inodesKey        = "inodes"       // See encodeInodes.
+	authorityKey     = "authority"    // The fingerprint of the CA under which the token secret is valid.
 	summaryKey       = "summary"      // A big-endian storeSummary.
 	tokenSecretKey   = "token-secret" // The HMAC key of enrollment tokens.
 	positionKey      = "position"     // An encoded wire.WalPosition.
 	spentTokenPrefix = "spent/"       // Followed by a tokenID. The value is the enrolled public key.
-	creatorPrefix    = "creator/"     // Followed by a tokenID. The value is the operator's encoded wire.Subject.
+	creatorPrefix    = "creator/"     // See buildCreatorKey. The value is the operator's encoded wire.Subject.
 )
 
 // storeSummary is part of every commit, so that the next start can detect lost records.
@@ -131,17 +133,27 @@ func (s *store) raisePosition(reported *wire.WalPosition) (*wire.WalPosition, er
 	return raised, s.syncAndSeal(false)
 }
 
+// buildCreatorKey names a token by its expiry and its digest. The store thus yields no token, and its
+// secret cannot give one another workload name.
+func buildCreatorKey(id tokenID, workloadName string) []byte {
+	digest := sha256.Sum256(append(id[:], workloadName...))
+	return slices.Concat([]byte(creatorPrefix), id[:expirySize], digest[:])
+}
+
 // saveTokenCreator records which operator created a new token. The caller calls syncWrites before it
 // reveals the token.
-func (s *store) saveTokenCreator(id tokenID, encodedSubject []byte) error {
+func (s *store) saveTokenCreator(id tokenID, workloadName string, encodedSubject []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.setValue(append([]byte(creatorPrefix), id[:]...), encodedSubject, 1)
+	return s.setValue(buildCreatorKey(id, workloadName), encodedSubject, 1)
 }
 
 // loadTokenCreator returns nil if the token has no record.
-func (s *store) loadTokenCreator(id tokenID) (encodedSubject []byte, err error) {
-	return s.getValue(append([]byte(creatorPrefix), id[:]...))
+func (s *store) loadTokenCreator(id tokenID, workloadName string) (encodedSubject []byte, err error) {
+	if encodedSubject, err = s.getValue(buildCreatorKey(id, workloadName)); encodedSubject != nil || err != nil {
+		return encodedSubject, err
+	}
+	return s.getValue(append([]byte(creatorPrefix), id[:]...)) // The key of earlier releases, which is shorter.
 }
 
 // spendToken ties a token to publicKey, unless it is tied to another key. The caller calls syncWrites
@@ -156,7 +168,7 @@ func (s *store) spendToken(id tokenID, publicKey []byte) error {
 	case enrolledKey == nil:
 		return s.setValue(key, publicKey, 1)
 	case !bytes.Equal(enrolledKey, publicKey):
-		return fmt.Errorf("%w: the enrollment token has already been used", issuerapi.ErrDenied)
+		return errSpentToken
 	default:
 		return nil
 	}

@@ -151,13 +151,12 @@ func (o *storeOpener) loadTokenSecret(owner []byte, logErr error) error {
 	case logErr != nil:
 		o.logger.Error("data_directory has a damaged or torn log; its unspent enrollment tokens are now invalid", "error", logErr)
 		secret = nil
-	case storedInodes != nil && !bytes.Equal(storedInodes, inodes):
+	case !bytes.HasPrefix(inodes, storedInodes): // Earlier releases stored nothing, or no birth time.
 		o.logger.Warn("data_directory is a copy; the enrollment tokens of the original are invalid here")
 		secret = nil
 	}
 	if o.tokenSecret = secret; secret == nil {
-		o.tokenSecret = make([]byte, tokenSecretSize)
-		rand.Read(o.tokenSecret)
+		o.generateTokenSecret()
 	}
 	o.mutex.Lock()
 	err = o.commitBatch(0, func(batch *pebble.Batch) error {
@@ -167,9 +166,34 @@ func (o *storeOpener) loadTokenSecret(owner []byte, logErr error) error {
 	return errors.Join(err, o.syncWrites())
 }
 
-// encodeInodes returns the inode numbers of the directory and its seal, which a copy does not preserve.
+func (s *store) generateTokenSecret() {
+	s.tokenSecret = make([]byte, tokenSecretSize)
+	rand.Read(s.tokenSecret)
+}
+
+// bindAuthority replaces the token secret if the store was last used with another CA, whose thief may have that too.
+func (s *store) bindAuthority(fingerprint wire.Digest, logger *slog.Logger) error {
+	stored, err := s.getValue([]byte(authorityKey))
+	if err != nil || bytes.Equal(stored, fingerprint[:]) {
+		return err
+	}
+	if stored != nil {
+		logger.Warn("the CA in authority_file was replaced; unspent enrollment tokens are now invalid")
+		s.generateTokenSecret()
+	}
+	s.mutex.Lock()
+	err = s.commitBatch(0, func(batch *pebble.Batch) error {
+		return errors.Join(batch.Set([]byte(tokenSecretKey), s.tokenSecret, nil), batch.Set([]byte(authorityKey), fingerprint[:], nil))
+	})
+	s.mutex.Unlock()
+	return errors.Join(err, s.syncWrites())
+}
+
+// encodeInodes returns the inode numbers of the directory and its seal, and then the seal's birth time. A copy
+// preserves neither, but one that replaces a deleted original can be given the same numbers.
 func (o *storeOpener) encodeInodes() (encoded []byte, err error) {
-	for _, path := range []string{o.directory, o.fileSystem.PathJoin(o.directory, sealFileName)} {
+	sealPath := o.fileSystem.PathJoin(o.directory, sealFileName)
+	for _, path := range []string{o.directory, sealPath} {
 		info, err := o.fileSystem.Stat(path)
 		if err != nil {
 			return nil, err
@@ -178,5 +202,5 @@ func (o *storeOpener) encodeInodes() (encoded []byte, err error) {
 			encoded = binary.BigEndian.AppendUint64(encoded, status.Ino)
 		}
 	}
-	return encoded, nil
+	return append(encoded, encodeBirthTime(sealPath)...), nil
 }

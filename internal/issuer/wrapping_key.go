@@ -13,13 +13,16 @@ import (
 )
 
 const (
-	wrappingKeyCheckInterval = 5 * time.Minute
-	wrappingKeyRetryDelay    = time.Second
+	wrappingKeyCheckInterval = 30 * time.Second
+	// firstCheckTimeout is how long a starting issuer is not ready if the cluster does not answer.
+	firstCheckTimeout     = 2 * time.Second
+	wrappingKeyRetryDelay = time.Second
 )
 
 var (
 	errUnconfirmedWrappingKey = errors.New("the key in wrapping_key_file has no checksum, and the cluster has not confirmed it yet")
 	errWrongWrappingKey       = errors.New("wrapping_key_file is damaged or out of date: it lacks the key that the company has published")
+	errRevokedIssuer          = errors.New("the cluster does not admit this issuer: the CA in authority_file is revoked, or the company was removed")
 )
 
 // checkWrappingKeyOffline leaves it to the cluster to confirm a key that neither its checksum nor genesis does.
@@ -31,15 +34,31 @@ func (s *service) checkWrappingKeyOffline(genesis *membership.Genesis) {
 	}
 }
 
-// checkWrappingKey returns ErrUnavailable unless the issuer holds the key that the company has
-// published, so that callers turn to another issuer.
-func (s *service) checkWrappingKey(ctx context.Context) error {
+// readOwnWrappingKeys names no subject, so it also shows whether the issuer itself is admitted. Its errors
+// match ErrUnavailable, so that callers turn to another issuer.
+func (s *service) readOwnWrappingKeys(ctx context.Context) (*wire.QueryResult, error) {
 	result, err := s.readCluster(ctx, &wire.Query{Kind: &wire.Query_WrappingKeys{WrappingKeys: &wire.WrappingKeysQuery{Company: s.settings.Company}}})
-	if err == nil && len(result.GetWrappingKeys()) == 0 {
-		err = fmt.Errorf("the cluster answered %s", result.GetCode())
-	}
 	if err != nil {
-		return fmt.Errorf("%w: read the company's wrapping key: %w", issuerapi.ErrUnavailable, err)
+		return nil, fmt.Errorf("%w: read the company's wrapping key: %w", issuerapi.ErrUnavailable, err)
+	}
+	isRevoked := result.GetCode() == wire.Code_CODE_NOT_ADMITTED
+	if wasRevoked := s.isRevoked.Swap(isRevoked); isRevoked && !wasRevoked {
+		s.logger.Error("the issuer is not ready", "error", errRevokedIssuer)
+	}
+	if isRevoked {
+		return nil, fmt.Errorf("%w: %w", issuerapi.ErrUnavailable, errRevokedIssuer)
+	}
+	return result, nil
+}
+
+// checkWrappingKey returns ErrUnavailable unless the issuer holds the key that the company has published.
+func (s *service) checkWrappingKey(ctx context.Context) error {
+	result, err := s.readOwnWrappingKeys(ctx)
+	if err != nil {
+		return err
+	}
+	if len(result.GetWrappingKeys()) == 0 {
+		return fmt.Errorf("%w: read the company's wrapping key: the cluster answered %s", issuerapi.ErrUnavailable, result.GetCode())
 	}
 	for _, key := range s.wrappingKeys {
 		if bytes.Equal(key.GetPublicKey(), result.WrappingKeys[0].GetKey().GetPublicKey()) {
@@ -55,18 +74,20 @@ func (s *service) checkWrappingKey(ctx context.Context) error {
 
 // pollWrappingKey keeps the issuer's readiness current until ctx ends.
 func (s *service) pollWrappingKey(ctx context.Context) {
-	ticker := time.NewTicker(wrappingKeyRetryDelay)
-	defer ticker.Stop()
-	for checkTime := time.Now(); ctx.Err() == nil; {
-		if s.wrappingKeyErr.Load() != nil || time.Since(checkTime) >= wrappingKeyCheckInterval {
-			readContext, cancel := context.WithTimeout(ctx, clusterTimeout)
-			_ = s.checkWrappingKey(readContext) // It stores and logs its verdict.
-			cancel()
-			checkTime = time.Now()
-		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
+	for timeout := firstCheckTimeout; ; timeout = clusterTimeout {
+		readContext, cancel := context.WithTimeout(ctx, timeout)
+		err := s.checkWrappingKey(readContext) // It stores and logs its verdict.
+		cancel()
+		s.isStarting.Store(false)
+		for checkTime := time.Now(); ; {
+			select {
+			case <-time.After(wrappingKeyRetryDelay):
+			case <-ctx.Done():
+				return
+			}
+			if err != nil || s.wrappingKeyErr.Load() != nil || s.isRevoked.Load() || time.Since(checkTime) >= wrappingKeyCheckInterval {
+				break
+			}
 		}
 	}
 }

@@ -2,7 +2,9 @@ package issuerapi
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -65,6 +67,23 @@ func (c *Caller) Close() {
 	for _, endpoint := range c.endpoints {
 		endpoint.close()
 	}
+}
+
+// FetchCertificates returns the chains of the issuers that complete a handshake, or ErrUnavailable if none does.
+func (c *Caller) FetchCertificates(ctx context.Context) (certificates []*x509.Certificate, err error) {
+	for _, endpoint := range c.endpoints {
+		dialContext, cancel := context.WithTimeout(ctx, 2*stallTimeout)
+		dialed, dialErr := endpoint.dialIssuer(dialContext)
+		if cancel(); dialErr == nil {
+			certificates = append(certificates, dialed.certificates...)
+			dialed.Close()
+		}
+		err = errors.Join(err, dialErr)
+	}
+	if len(certificates) == 0 {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return certificates, nil
 }
 
 // startCall sends exactly one answer to answers, which must have capacity for it.

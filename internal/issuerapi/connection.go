@@ -2,6 +2,8 @@ package issuerapi
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,6 +23,9 @@ const (
 	maxConnectionAge = time.Minute
 	// exchangeTimeout bounds a call whose context has no earlier deadline.
 	exchangeTimeout = 30 * time.Second
+	// A firewall or load balancer that has lost its state drops a connection's bytes without closing it. So a call
+	// that is unanswered after stallTimeout is also made on a new connection, which has twice that time.
+	stallTimeout = 2 * time.Second
 )
 
 // endpoint holds the connections to one issuer.
@@ -37,8 +42,10 @@ type endpoint struct {
 
 type connection struct {
 	*transport.Conn
-	dialTime  time.Time
-	idleTimer *time.Timer
+	// certificates is the issuer's verified chain.
+	certificates []*x509.Certificate
+	dialTime     time.Time
+	idleTimer    *time.Timer
 }
 
 // close closes the idle connections, and the others as their calls end.
@@ -86,12 +93,52 @@ func (e *endpoint) exchangeOnAnyConnection(ctx context.Context, buildRequest fun
 	}
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
+	type outcome struct {
+		response *wire.IssuerResponse
+		err      error
+	}
+	// The first attempt keeps all its time, which a slow link or issuer needs, and only its failure is final.
+	outcomes := make(chan outcome, 2)
+	go func() {
+		response, err := e.exchangeOnce(ctx, buildRequest)
+		outcomes <- outcome{response, err}
+	}()
+	repeater := time.AfterFunc(stallTimeout, func() {
+		if response := e.repeatExchange(ctx, buildRequest); response != nil {
+			outcomes <- outcome{response: response}
+		}
+	})
+	defer repeater.Stop()
+	first := <-outcomes
+	return first.response, first.err
+}
+
+// repeatExchange returns nil if ctx ends without a response.
+func (e *endpoint) repeatExchange(ctx context.Context, buildRequest func(Channel) *wire.IssuerRequest) *wire.IssuerResponse {
+	for ctx.Err() == nil {
+		attemptContext, cancel := context.WithTimeout(ctx, 2*stallTimeout)
+		response, err := e.exchangeOnNewConnection(attemptContext, buildRequest)
+		if err != nil {
+			<-attemptContext.Done()
+		}
+		if cancel(); err == nil {
+			return response
+		}
+	}
+	return nil
+}
+
+func (e *endpoint) exchangeOnce(ctx context.Context, buildRequest func(Channel) *wire.IssuerRequest) (*wire.IssuerResponse, error) {
 	// An idle connection may have been closed by a restart of the issuer, so its failure is not final.
 	if idle := e.takeIdleConnection(); idle != nil {
 		if response, err := e.exchangeMessages(ctx, idle, buildRequest); err == nil || errors.Is(err, ErrInvalid) || ctx.Err() != nil {
 			return response, err
 		}
 	}
+	return e.exchangeOnNewConnection(ctx, buildRequest)
+}
+
+func (e *endpoint) exchangeOnNewConnection(ctx context.Context, buildRequest func(Channel) *wire.IssuerRequest) (*wire.IssuerResponse, error) {
 	dialed, err := e.dialIssuer(ctx)
 	if err != nil {
 		return nil, err
@@ -137,6 +184,12 @@ func (e *endpoint) dialIssuer(ctx context.Context) (*connection, error) {
 		return nil, fmt.Errorf("%w: company %q is not in the member list", ErrInvalid, e.config.Company)
 	}
 	tlsConfig := transport.NewClientConfig(transport.IssuerProtocol, members, member)
+	var certificates []*x509.Certificate
+	verifyConnection := tlsConfig.VerifyConnection
+	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		certificates = state.PeerCertificates
+		return verifyConnection(state)
+	}
 	dialed, err := transport.Dial(ctx, e.address, tlsConfig, transport.Options{MaxFrameBytes: maxResponseBytes})
 	if errors.Is(err, transport.ErrWrongMember) || errors.Is(err, pki.ErrUntrustedChain) || errors.Is(err, pki.ErrWrongRole) {
 		return nil, fmt.Errorf("%w: %w", ErrUntrusted, err)
@@ -144,7 +197,7 @@ func (e *endpoint) dialIssuer(ctx context.Context) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: dialed, dialTime: time.Now()}, nil
+	return &connection{Conn: dialed, certificates: certificates, dialTime: time.Now()}, nil
 }
 
 func (e *endpoint) takeIdleConnection() *connection {

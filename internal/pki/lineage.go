@@ -1,9 +1,11 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -43,6 +45,31 @@ func GetFirstKeyFingerprint(certificate *x509.Certificate) wire.Digest {
 	return append(parseLineage(certificate, firstKeyPrefix, 1), ComputeFingerprint(certificate))[0]
 }
 
+// ErrUnknownSigner reports that none of the given CAs has signed a certificate.
+var ErrUnknownSigner = errors.New("the CA that signed the certificate is unknown")
+
+// IsRenewal reports whether an issuer's CA under root has signed leaf as a renewal, so that GetFirstKeyFingerprint
+// can be believed: any other CA can write what it likes into a subject. If leaf claims to be one, its CA
+// must be among authorities.
+func IsRenewal(leaf, root *x509.Certificate, authorities []*x509.Certificate) (bool, error) {
+	if leaf.IsCA || len(leaf.URIs) != 1 || len(parseLineage(leaf, firstKeyPrefix, 1)) == 0 || !isIssuerSubject(leaf.Issuer, leaf.URIs[0].Host) {
+		return false, nil
+	}
+	if role, _ := ParseRole(leaf.URIs[0].Path); role != RoleWorkload && role != RoleOperator {
+		return false, nil
+	}
+	err := ErrUnknownSigner
+	for _, authority := range authorities {
+		if !bytes.Equal(leaf.RawIssuer, authority.RawSubject) || leaf.CheckSignatureFrom(authority) != nil {
+			continue
+		}
+		if err = nil; authority.CheckSignatureFrom(root) == nil {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
 // ListEarlierAuthorities returns the CAs other than this one and the root that have signed chain, or a
 // certificate from which it was renewed.
 func (a *Authority) ListEarlierAuthorities(chain *Chain) []wire.Digest {
@@ -65,13 +92,23 @@ func (a *Authority) Renew(previous *wire.CertificateChain, publicKey []byte, val
 	if len(authorities) > maxEarlierAuthorityCount {
 		return nil, fmt.Errorf("%w: %s descends from %d earlier CAs, limit %d; enroll again", ErrNotRenewable, chain.identity.ID, len(authorities), maxEarlierAuthorityCount)
 	}
-	var subject pkix.Name
+	subject := buildLineage(GetFirstKeyFingerprint(chain.certificates[0]), authorities)
+	return a.issueLeaf(chain.identity.Role, chain.identity.GetName(), publicKey, validity, subject)
+}
+
+// IssueReplicaKey is Issue for the holder of the enrollment key with this fingerprint. The result does not
+// outlive a revocation of that key.
+func (a *Authority) IssueReplicaKey(role Role, enrollmentFingerprint wire.Digest, publicKey []byte, validity Validity) (*wire.CertificateChain, error) {
+	return a.issueLeaf(role, "", publicKey, validity, buildLineage(enrollmentFingerprint, nil))
+}
+
+func buildLineage(firstKey wire.Digest, earlierAuthorities []wire.Digest) (subject pkix.Name) {
 	addUnit := func(prefix string, fingerprint wire.Digest) {
 		subject.OrganizationalUnit = append(subject.OrganizationalUnit, prefix+base64.RawURLEncoding.EncodeToString(fingerprint[:]))
 	}
-	addUnit(firstKeyPrefix, GetFirstKeyFingerprint(chain.certificates[0]))
-	for _, fingerprint := range authorities {
+	addUnit(firstKeyPrefix, firstKey)
+	for _, fingerprint := range earlierAuthorities {
 		addUnit(earlierAuthorityPrefix, fingerprint)
 	}
-	return a.issueLeaf(chain.identity.Role, chain.identity.GetName(), publicKey, validity, subject)
+	return subject
 }

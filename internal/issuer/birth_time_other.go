@@ -1,0 +1,5 @@
+//go:build !linux
+
+package issuer
+
+func encodeBirthTime(string) []byte { return nil }
