@@ -10,11 +10,13 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/connpool"
@@ -73,6 +75,8 @@ type Client struct {
 	logger   *slog.Logger
 	pool     *connpool.Pool
 	dataKeys *dataKeyCache
+	// abandonCallbacks ends the pool's wait for OnTrustChange.
+	abandonCallbacks context.CancelFunc
 
 	mutex    sync.Mutex
 	sessions map[*Session]struct{} // Nil after Close.
@@ -98,33 +102,50 @@ func New(trust *Trust, options Options) (*Client, error) {
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
-	ownTrust := &Trust{clusterID: trust.clusterID, originID: trust.originID, company: trust.company}
+	ownTrust := &Trust{clusterID: trust.clusterID, company: trust.company}
 	poolConfig := connpool.Config{ClusterID: trust.clusterID, Members: trust.getMembers(), Addresses: options.ReplicaAddresses, HasDirectReads: options.HasDirectReads, Logger: logger}
+	callbackContext, abandonCallbacks := context.WithCancel(context.Background())
 	if options.OnTrustChange != nil {
-		poolConfig.OnMembersChange = func(*membership.MemberList) error { return options.OnTrustChange(ownTrust) }
+		poolConfig.OnMembersChange = func(*membership.MemberList) error {
+			done := make(chan error, 1)
+			go func() { done <- options.OnTrustChange(ownTrust) }()
+			select {
+			case err := <-done:
+				return err
+			case <-callbackContext.Done(): // Pool.Close waits for this function, and the callback may have called it.
+				return ErrClosed
+			}
+		}
 	}
 	pool := connpool.NewPool(poolConfig)
 	ownTrust.getMembers = pool.GetMembers
 	return &Client{
-		trust:    ownTrust,
-		logger:   logger,
-		pool:     pool,
-		dataKeys: newDataKeyCache(),
-		sessions: map[*Session]struct{}{},
-		issuers:  map[issuerName]*issuerapi.Caller{},
+		trust:            ownTrust,
+		logger:           logger,
+		pool:             pool,
+		dataKeys:         newDataKeyCache(),
+		abandonCallbacks: abandonCallbacks,
+		sessions:         map[*Session]struct{}{},
+		issuers:          map[issuerName]*issuerapi.Caller{},
 	}, nil
 }
 
-// Close closes the client's sessions and connections. It may be repeated.
+// Close closes the client's sessions and connections. It waits up to 4 s for renewals and callbacks in
+// progress. It may be repeated.
 func (c *Client) Close() error {
 	c.mutex.Lock()
 	sessions := slices.Collect(maps.Keys(c.sessions))
 	issuers := slices.Collect(maps.Values(c.issuers))
 	c.sessions, c.issuers = nil, nil
 	c.mutex.Unlock()
-	c.pool.Close()
 	for _, session := range sessions {
 		session.renewer.stop()
+	}
+	deadline := time.Now().Add(closeTimeout)
+	defer time.AfterFunc(closeTimeout, c.abandonCallbacks).Stop()
+	c.pool.Close()
+	for _, session := range sessions {
+		session.renewer.waitForRenewal(deadline)
 	}
 	for _, issuer := range issuers {
 		issuer.Close()

@@ -36,6 +36,8 @@ type testCluster struct {
 	trust           *client.Trust
 	trustFile       string
 	issuerAddresses map[int]string
+	enrollments     map[int]pkitest.Key
+	jwtLogins       []config.JWTLogin
 	conns           sync.Map
 	goroutines      sync.WaitGroup
 }
@@ -47,7 +49,7 @@ func listenOnLoopback(t testing.TB) net.Listener {
 }
 
 func startCluster(t testing.TB) *testCluster {
-	c := &testCluster{t: t, issuerAddresses: map[int]string{}}
+	c := &testCluster{t: t, issuerAddresses: map[int]string{}, enrollments: map[int]pkitest.Key{}}
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeout(context.Background(), testTimeout)
 	var listeners []net.Listener
@@ -92,7 +94,9 @@ func (c *testCluster) getIssuerAddress(member int) string {
 	settings.GenesisFile = writeFile("genesis", c.Genesis.Encoded)
 	settings.AuthorityFile = writeFile("authority.pem", authority)
 	settings.WrappingKeyFile = writeFile("wrapping.pem", company.IssuerWrappingKey.Encode())
-	settings.EnrollmentCertificateFile = writeFile("enrollment.pem", pki.EncodeChain(company.Issue(pki.RoleReplicaEnrollment, "", time.Now()).Chain))
+	c.enrollments[member] = company.Issue(pki.RoleReplicaEnrollment, "", time.Now())
+	settings.EnrollmentCertificateFile = writeFile("enrollment.pem", pki.EncodeChain(c.enrollments[member].Chain))
+	settings.JWTLogins = c.jwtLogins
 	ctx, cancel := context.WithCancel(c.ctx)
 	exitErr := make(chan error, 1)
 	go func() { exitErr <- issuer.Run(ctx, settings, slog.New(slog.DiscardHandler)) }()

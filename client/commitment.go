@@ -18,8 +18,9 @@ func (s *Session) unwrapCommittedKeys(ctx context.Context, names []issuerapi.Dat
 	defer cancelRead()
 	var reader errgroup.Group
 	var commitments [][]byte
+	var originID []byte
 	reader.Go(func() (err error) { // The issuer makes a read of its own meanwhile, so this one adds no latency.
-		commitments, err = s.readCommitments(readContext, names)
+		commitments, originID, err = s.readCommitments(readContext, names)
 		return err
 	})
 	results, err := s.issuer.UnwrapDataKeys(ctx, s.replicas.GetCredential(), names)
@@ -35,7 +36,11 @@ func (s *Session) unwrapCommittedKeys(ctx context.Context, names []issuerapi.Dat
 		case len(commitments[index]) == 0:
 			results[index] = issuerapi.UnwrapResult{Err: fmt.Errorf("%w: the replicas show no such data key to this session", ErrDenied)}
 		default:
-			if err := envelope.CheckCommitment(s.client.trust.buildDataKeyID(names[index]), result.Key, commitments[index]); err != nil {
+			id, err := buildDataKeyID(originID, names[index])
+			if err != nil {
+				return nil, err
+			}
+			if err := envelope.CheckCommitment(id, result.Key, commitments[index]); err != nil {
 				results[index] = issuerapi.UnwrapResult{Err: err}
 			}
 		}
@@ -43,7 +48,7 @@ func (s *Session) unwrapCommittedKeys(ctx context.Context, names []issuerapi.Dat
 	return results, nil
 }
 
-func (s *Session) readCommitments(ctx context.Context, names []issuerapi.DataKeyName) (commitments [][]byte, err error) {
+func (s *Session) readCommitments(ctx context.Context, names []issuerapi.DataKeyName) (commitments [][]byte, originID []byte, err error) {
 	for batchLength := wire.MaxPageCount; len(commitments) < len(names); {
 		batch, query := names[len(commitments):min(len(names), len(commitments)+batchLength)], &wire.CommitmentsQuery{}
 		for _, name := range batch {
@@ -55,12 +60,12 @@ func (s *Session) readCommitments(ctx context.Context, names []issuerapi.DataKey
 			continue
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if count := len(answer.Result.Commitments); count != len(batch) {
-			return nil, fmt.Errorf("the quorum's result has %d commitments, expected %d", count, len(batch))
+			return nil, nil, fmt.Errorf("the quorum's result has %d commitments, expected %d", count, len(batch))
 		}
-		commitments = append(commitments, answer.Result.Commitments...)
+		commitments, originID = append(commitments, answer.Result.Commitments...), answer.Result.OriginClusterId
 	}
-	return commitments, nil
+	return commitments, originID, nil
 }

@@ -33,7 +33,7 @@ func (s *Session) SetCredential(replacement Credential) error {
 	s.replicas.SetCredential(credential)
 	r.notAfter.Store(&identity.NotAfter)
 	r.retryDelay = 0
-	if !r.isStopped {
+	if !r.isStopped.Load() {
 		r.timer.Reset(computeRenewalDelay(identity))
 	}
 	return nil

@@ -1,12 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/envelope"
@@ -20,37 +19,69 @@ const (
 	maxCachedDataKeyCount = 1 << 14
 	// sharedFetchTimeout is how long a request waits for another's call to an issuer, or for its install of a key.
 	sharedFetchTimeout = 250 * time.Millisecond
+	// A company's wraps follow its first grant (S3), so a read waits for a missing one. After a timeout the grant
+	// is taken to be interrupted, and for missingWrapBackoff no read waits.
+	missingWrapTimeout    = 3 * time.Second
+	missingWrapRetryDelay = 50 * time.Millisecond
+	missingWrapBackoff    = time.Minute
 )
+
+var errUnusableWrappingKey = fmt.Errorf("%w: a company must publish a valid wrapping key", ErrDataKey)
+
+type cachedKey struct {
+	key envelope.DataKey
+	// isVerified reports that every recipient can unwrap the key. Otherwise only author, if set, may write under it.
+	isVerified bool
+	author     string
+}
 
 // dataKeyCache is shared by a host's sessions. That grants nothing: the replicas authorize each
 // read and write, and no method reveals a key.
 type dataKeyCache struct {
 	mutex   sync.RWMutex
-	keys    map[issuerapi.DataKeyName]envelope.DataKey
+	keys    map[issuerapi.DataKeyName]cachedKey
 	fetches map[issuerapi.DataKeyName]chan struct{}
+	// missingWrapTime is the last expiry of missingWrapTimeout.
+	missingWrapTime atomic.Pointer[time.Time]
 }
 
 func newDataKeyCache() *dataKeyCache {
-	return &dataKeyCache{keys: map[issuerapi.DataKeyName]envelope.DataKey{}, fetches: map[issuerapi.DataKeyName]chan struct{}{}}
+	return &dataKeyCache{keys: map[issuerapi.DataKeyName]cachedKey{}, fetches: map[issuerapi.DataKeyName]chan struct{}{}}
 }
 
 func (c *dataKeyCache) findKey(name issuerapi.DataKeyName) (key envelope.DataKey, isCached bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	key, isCached = c.keys[name]
-	return key, isCached
+	entry, isCached := c.keys[name]
+	return entry.key, isCached
 }
 
+// findWriteKey returns a key under which the identity writerID may encrypt.
+func (c *dataKeyCache) findWriteKey(name issuerapi.DataKeyName, writerID string) (key envelope.DataKey, isUsable bool) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	entry := c.keys[name]
+	return entry.key, entry.isVerified || entry.author == writerID
+}
+
+// addKey adds a key that every recipient can unwrap, such as one that this process has installed.
 func (c *dataKeyCache) addKey(name issuerapi.DataKeyName, key envelope.DataKey) {
+	c.addEntry(name, cachedKey{key: key, isVerified: true})
+}
+
+func (c *dataKeyCache) addEntry(name issuerapi.DataKeyName, entry cachedKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.keys[name].isVerified {
+		return
+	}
 	if len(c.keys) >= maxCachedDataKeyCount {
 		for evicted := range c.keys { // Iteration starts at a random entry.
 			delete(c.keys, evicted)
 			break
 		}
 	}
-	c.keys[name] = key
+	c.keys[name] = entry
 }
 
 // startFetch registers the caller as the one that asks the issuer for name or installs it, and returns nil. If
@@ -92,11 +123,37 @@ func (s *Session) getDataKey(ctx context.Context, name issuerapi.DataKeyName) (e
 	} else {
 		waitForFetch(ctx, done)
 	}
-	keys, err := s.getDataKeys(ctx, []issuerapi.DataKeyName{name})
-	if err != nil {
-		return envelope.DataKey{}, err
+	for startTime := time.Now(); ; {
+		keys, err := s.getDataKeys(ctx, []issuerapi.DataKeyName{name})
+		if err == nil {
+			return keys[0], nil
+		}
+		if !errors.Is(err, issuerapi.ErrNotFound) || !cache.waitForMissingWrap(ctx, startTime) {
+			return envelope.DataKey{}, err
+		}
 	}
-	return keys[0], nil
+}
+
+// waitForMissingWrap reports whether a fetch that began at startTime should be repeated.
+func (c *dataKeyCache) waitForMissingWrap(ctx context.Context, startTime time.Time) bool {
+	if last := c.missingWrapTime.Load(); last != nil && time.Since(*last) < missingWrapBackoff {
+		return false
+	}
+	if time.Since(startTime) >= missingWrapTimeout {
+		c.missingWrapTime.Store(new(time.Now()))
+		return false
+	}
+	select {
+	case <-time.After(missingWrapRetryDelay):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// isWrapUnusable reports an error that concerns one data key version, and not the issuer or the cluster.
+func isWrapUnusable(err error) bool {
+	return errors.Is(err, envelope.ErrInvalidWrap) || errors.Is(err, issuerapi.ErrNotFound)
 }
 
 // getDataKeys returns one key for each name, and asks the issuer once for those not in the cache.
@@ -125,7 +182,7 @@ func (s *Session) getDataKeys(ctx context.Context, names []issuerapi.DataKeyName
 				continue
 			}
 			keys[missingIndexes[index]] = result.Key
-			s.client.dataKeys.addKey(name, result.Key)
+			s.client.dataKeys.addEntry(name, cachedKey{key: result.Key})
 		}
 		return keys, err
 	})
@@ -135,142 +192,53 @@ func (s *Session) getDataKeys(ctx context.Context, names []issuerapi.DataKeyName
 	return keys, err
 }
 
-func (s *Session) readDataKeyStatus(ctx context.Context, namespace string) (*wire.DataKeyStatus, error) {
-	if _, err := operation.ParseNamespace(namespace); err != nil {
-		return nil, newInvalidError(err)
-	}
-	answer, err := s.read(ctx, namespace, buildDataKeyStatusQuery(namespace))
-	return answer.Result.GetDataKeyStatus(), err
-}
-
-func buildDataKeyStatusQuery(namespace string) *wire.Query {
-	parts := &struct { // One allocation for all.
-		query  wire.Query
-		kind   wire.Query_DataKeyStatus
-		status wire.DataKeyStatusQuery
-	}{status: wire.DataKeyStatusQuery{Namespace: namespace}}
-	parts.query.Kind, parts.kind.DataKeyStatus = &parts.kind, &parts.status
-	return &parts.query
-}
-
-// checkWriteKeys sets the status of each key, all in one round trip. Even a rejected write shows its ciphertext to
-// every replica, so every attempt reads (S4).
-func (s *Session) checkWriteKeys(ctx context.Context, keys []writeKey) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	if err := s.renewer.logInIfExpired(ctx); err != nil {
-		return err
-	}
-	queries := make([]*wire.Query, len(keys))
-	for index := range keys {
-		queries[index] = buildDataKeyStatusQuery(keys[index].name.Namespace)
-	}
-	answers, err := s.replicas.ReadAll(ctx, queries)
+// buildDataKeyID takes originID from a verified read. The trust file's copy could be wrong without any replica noticing.
+func buildDataKeyID(originID []byte, name issuerapi.DataKeyName) (envelope.DataKeyID, error) {
+	clusterID, err := wire.ParseDigest(originID)
 	if err != nil {
-		return convertReadError(err, keys[0].name.Namespace)
+		return envelope.DataKeyID{}, fmt.Errorf("origin_cluster_id in the quorum's result: %w", err)
 	}
-	for index, answer := range answers {
-		if err := convertCode(answer.Result.Code, keys[index].name.Namespace); err != nil {
-			return err
-		}
-		keys[index].status = answer.Result.GetDataKeyStatus()
-	}
-	return nil
+	return envelope.DataKeyID{ClusterID: clusterID, Namespace: name.Namespace, Version: name.Version}, nil
 }
 
-// writeKey is the data key with which one attempt at a transaction encrypts for one namespace.
-type writeKey struct {
-	name issuerapi.DataKeyName
-	key  envelope.DataKey
-	// status is the result of checkWriteKeys.
-	status *wire.DataKeyStatus
-	// install is set for a fresh key, which is valid only if the transaction succeeds.
-	install *wire.InstallDataKey
-	// isFresh reports that the key was installed after the write began.
-	isFresh bool
-}
-
-// initialVersions holds, for one write, the data key version that its first read showed in each namespace.
-type initialVersions map[string]uint64
-
-// observeStatus reports whether the current key was installed after the write began. No revocation that
-// preceded the write affects such a key, so the write may use it although it is stale (S4).
-func (v initialVersions) observeStatus(namespace string, status *wire.DataKeyStatus) (isFresh bool) {
-	initial, isKnown := v[namespace]
-	if !isKnown {
-		v[namespace] = status.GetVersion()
-	}
-	return isKnown && status.GetVersion() > initial
-}
-
-// prepareWriteKey returns the key that status shows to be current, or a fresh one if that is stale.
-func (s *Session) prepareWriteKey(ctx context.Context, namespace string, status *wire.DataKeyStatus, initial initialVersions, attempt *encryptedTransaction) (writeKey, error) {
-	isFresh := initial.observeStatus(namespace, status)
-	if status.GetIsStale() && !isFresh {
-		// Only one install can succeed, so the host's other writes wait for the first. One that others wait for never waits.
-		next := issuerapi.DataKeyName{Namespace: namespace, Version: status.GetVersion() + 1}
-		if done := s.client.dataKeys.startFetch(next); done == nil {
-			attempt.awaitedKeys = append(attempt.awaitedKeys, next)
-		} else if len(attempt.awaitedKeys) == 0 {
-			waitForFetch(ctx, done)
-		}
-		record, err := s.readNamespace(ctx, namespace)
-		if err != nil {
-			return writeKey{}, err
-		}
-		status = record.GetDataKeyStatus()
-		if isFresh = initial.observeStatus(namespace, status); status.GetIsStale() && !isFresh {
-			return s.generateWriteKey(namespace, record)
-		}
-		attempt.endFetches(s.client.dataKeys) // getDataKey would wait for this attempt itself.
-	}
-	name := issuerapi.DataKeyName{Namespace: namespace, Version: status.GetVersion()}
-	key, err := s.getDataKey(ctx, name)
+// buildInstall returns an install with one wrap for each of record.Recipients, in that order.
+func (t *Trust) buildInstall(record *wire.Namespace, name issuerapi.DataKeyName, key envelope.DataKey) (*wire.InstallDataKey, error) {
+	id, err := buildDataKeyID(record.OriginClusterId, name)
 	if err != nil {
-		return writeKey{}, err
+		return nil, err
 	}
-	return writeKey{name: name, key: key, isFresh: isFresh}, nil
-}
-
-func (s *Session) generateWriteKey(namespace string, record *wire.Namespace) (writeKey, error) {
-	key, err := envelope.NewDataKey(rand.Reader)
-	if err != nil {
-		return writeKey{}, err
-	}
-	name := issuerapi.DataKeyName{Namespace: namespace, Version: record.DataKeyStatus.Version + 1}
-	commitment := envelope.ComputeCommitment(s.client.trust.buildDataKeyID(name), key)
-	install := &wire.InstallDataKey{Namespace: namespace, AccessVersion: record.AccessVersion, PreviousVersion: name.Version - 1, Commitment: commitment[:]}
+	commitment := envelope.ComputeCommitment(id, key)
+	install := &wire.InstallDataKey{Namespace: name.Namespace, AccessVersion: record.AccessVersion, PreviousVersion: name.Version - 1, Commitment: commitment[:]}
+	owner, _ := operation.ParseNamespace(name.Namespace)
 	for _, recipient := range record.Recipients {
-		wraps, err := s.client.trust.wrapDataKeys(recipient, []issuerapi.DataKeyName{name}, []envelope.DataKey{key})
-		if err != nil {
-			return writeKey{}, err
+		wraps, err := t.wrapDataKeys(recipient, []envelope.DataKeyID{id}, []envelope.DataKey{key})
+		if errors.Is(err, errUnusableWrappingKey) && recipient.Company != owner.Company {
+			// A grantee without a usable key must not stop the owner's writes, and an install needs an entry for it.
+			wraps = []*wire.KeyWrap{{DataKeyVersion: name.Version, Company: recipient.Company, Ciphertext: []byte{0}}}
+		} else if err != nil {
+			return nil, err
 		}
 		install.Wraps = append(install.Wraps, wraps...)
 	}
-	return writeKey{name: name, key: key, install: install}, nil
-}
-
-func (t *Trust) buildDataKeyID(name issuerapi.DataKeyName) envelope.DataKeyID {
-	return envelope.DataKeyID{ClusterID: cmp.Or(t.originID, t.clusterID), Namespace: name.Namespace, Version: name.Version}
+	return install, nil
 }
 
 // wrapDataKeys encrypts keys to a recipient that comes from a verified read (S3).
-func (t *Trust) wrapDataKeys(recipient *wire.Recipient, names []issuerapi.DataKeyName, keys []envelope.DataKey) ([]*wire.KeyWrap, error) {
+func (t *Trust) wrapDataKeys(recipient *wire.Recipient, ids []envelope.DataKeyID, keys []envelope.DataKey) ([]*wire.KeyWrap, error) {
 	holder := envelope.Recipient{Company: recipient.GetCompany(), Role: pki.RoleIssuer}
 	if recipient.GetIsRecovery() {
 		holder.Role = pki.RoleRecovery
 	}
 	if err := t.verifyWrappingKey(holder, recipient.GetKey()); err != nil {
-		return nil, fmt.Errorf("%w: wrapping key of company=%s role=%s: %w", ErrDataKey, holder.Company, holder.Role, err)
+		return nil, fmt.Errorf("%w: company=%s role=%s: %w", errUnusableWrappingKey, holder.Company, holder.Role, err)
 	}
 	wraps := make([]*wire.KeyWrap, len(keys))
 	for index, key := range keys {
-		ciphertext, err := envelope.WrapDataKey(t.buildDataKeyID(names[index]), key, holder, recipient.Key.PublicKey)
+		ciphertext, err := envelope.WrapDataKey(ids[index], key, holder, recipient.Key.PublicKey)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrDataKey, err)
 		}
-		wraps[index] = &wire.KeyWrap{DataKeyVersion: names[index].Version, Company: holder.Company, IsRecovery: recipient.IsRecovery, Ciphertext: ciphertext}
+		wraps[index] = &wire.KeyWrap{DataKeyVersion: ids[index].Version, Company: holder.Company, IsRecovery: recipient.IsRecovery, Ciphertext: ciphertext}
 	}
 	return wraps, nil
 }
@@ -282,6 +250,11 @@ func (t *Trust) verifyWrappingKey(holder envelope.Recipient, key *wire.WrappingK
 	if err != nil {
 		return err
 	}
-	_, err = envelope.VerifyWrappingKey(t.getMembers(), t.getMembers().FindMember(holder.Company), holder.Role, key, chain.GetNotBefore())
+	members := t.getMembers()
+	member := members.FindMember(holder.Company)
+	if _, err = envelope.VerifyWrappingKey(members, member, holder.Role, key, chain.GetNotBefore()); err != nil {
+		// The log may have accepted the key under the original rules.
+		_, err = envelope.VerifyWrappingKey(members.WithOriginalRules(), member, holder.Role, key, chain.GetNotBefore())
+	}
 	return err
 }

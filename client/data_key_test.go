@@ -159,7 +159,7 @@ func TestCommitmentsBeyondLimitAreReadInParts(t *testing.T) {
 		c.requireWritten(owner.Put(c.ctx, namespace+"/key", []byte("value")))
 	}
 	c.SetScript(replicatest.EditResults(func(read *wire.Read, result *wire.QueryResult) bool {
-		result.Code, result.Commitments = wire.Code_CODE_LIMIT_EXCEEDED, nil
+		result.Code, result.Commitments, result.OriginClusterId = wire.Code_CODE_LIMIT_EXCEEDED, nil, nil
 		return len(read.Query.GetCommitments().GetNamespaces()) > 1
 	}), allMembers...)
 	require.NoError(t, c.openOperator(0).Prefetch(c.ctx, namespaces...))

@@ -68,6 +68,13 @@ var (
 // errStaleDataKey makes a write read the namespace again and retry (S4).
 var errStaleDataKey = fmt.Errorf("%w: the namespace's data key or access changed", ErrConflict)
 
+var errRevoked = fmt.Errorf("%w: the certificate is revoked", ErrDenied)
+
+// isNotAdmitted reports that the cluster refuses the session's certificate, and not merely the request.
+func isNotAdmitted(err error) bool {
+	return errors.Is(err, errRevoked) || errors.Is(err, clientcore.ErrNotAdmitted)
+}
+
 type rejectionError string
 
 func (e rejectionError) Error() string        { return string(e) }
@@ -94,7 +101,7 @@ func convertCode(code wire.Code, subject string) error {
 	case wire.Code_CODE_DENIED:
 		err = ErrDenied
 	case wire.Code_CODE_NOT_ADMITTED:
-		err = fmt.Errorf("%w: the certificate is revoked", ErrDenied)
+		err = errRevoked
 	case wire.Code_CODE_INVALID:
 		err = ErrInvalid
 	case wire.Code_CODE_PRINCIPAL_REVOKED:

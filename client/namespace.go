@@ -107,27 +107,24 @@ func (s *Session) CreateNamespace(ctx context.Context, namespace string, grants 
 }
 
 // Grant adds or replaces grants atomically. A company's first grant gives its issuer every version
-// of the namespace's data key that the owner can unwrap.
+// of the namespace's data key that the owner can unwrap, in further writes. After ErrOutcomeUnknown, repeat the call.
 func (s *Session) Grant(ctx context.Context, namespace string, grants ...Grant) (WriteResult, error) {
 	if len(grants) == 0 {
 		return WriteResult{}, fmt.Errorf("%w: no grant for %s", ErrInvalid, namespace)
 	}
-	return retryWhileStale(func() (WriteResult, error) {
-		operations, companies, err := s.client.trust.buildGrantOperations(namespace, grants)
-		if err != nil {
-			return WriteResult{}, err
-		}
-		record, err := s.readNamespace(ctx, namespace)
-		if err != nil {
-			return WriteResult{}, err
-		}
-		openings := make([]accessOpening, len(operations))
-		for index, company := range companies {
-			set := operations[index].GetSetGrant()
-			openings[index] = accessOpening{company: company, grantees: []string{set.Grant.Principal}, isNewGrant: true, wraps: &set.Wraps}
-		}
-		return s.writeAccessChange(ctx, namespace, record, operations, openings)
-	})
+	operations, companies, err := s.client.trust.buildGrantOperations(namespace, grants)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	record, err := s.readNamespace(ctx, namespace)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	openings := make([]accessOpening, len(operations))
+	for index, company := range companies {
+		openings[index] = accessOpening{company: company, grantees: []string{grants[index].Grantee}, isNewGrant: true}
+	}
+	return s.writeAccessChange(ctx, namespace, record, operations, openings)
 }
 
 // RevokeGrant removes the grant to exactly grantee, or returns ErrNotFound. Later writes use a data
@@ -156,19 +153,17 @@ func (s *Session) UnblockIdentity(ctx context.Context, namespace, id string) (Wr
 	if err != nil {
 		return WriteResult{}, err
 	}
-	return retryWhileStale(func() (WriteResult, error) {
-		record, err := s.readNamespace(ctx, namespace)
-		if err != nil {
-			return WriteResult{}, err
-		}
-		record.BlockedPrincipals = slices.DeleteFunc(record.BlockedPrincipals, func(blocked string) bool { return blocked == id })
-		unblock := &wire.SetBlock{Namespace: namespace, Principal: id}
-		opening := accessOpening{company: company, wraps: &unblock.Wraps}
-		for _, grant := range record.Grants {
-			opening.grantees = append(opening.grantees, grant.Principal)
-		}
-		return s.writeAccessChange(ctx, namespace, record, []*wire.Operation{{Kind: &wire.Operation_SetBlock{SetBlock: unblock}}}, []accessOpening{opening})
-	})
+	record, err := s.readNamespace(ctx, namespace)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	record.BlockedPrincipals = slices.DeleteFunc(record.BlockedPrincipals, func(blocked string) bool { return blocked == id })
+	opening := accessOpening{company: company}
+	for _, grant := range record.Grants {
+		opening.grantees = append(opening.grantees, grant.Principal)
+	}
+	unblock := &wire.SetBlock{Namespace: namespace, Principal: id}
+	return s.writeAccessChange(ctx, namespace, record, []*wire.Operation{{Kind: &wire.Operation_SetBlock{SetBlock: unblock}}}, []accessOpening{opening})
 }
 
 func (s *Session) readNamespace(ctx context.Context, namespace string) (*wire.Namespace, error) {
@@ -179,7 +174,7 @@ func (s *Session) readNamespace(ctx context.Context, namespace string) (*wire.Na
 	return answer.Result.GetNamespace(), err
 }
 
-// buildGrantOperations returns one SetGrant without wraps for each grant, and its grantee's company.
+// buildGrantOperations returns one SetGrant for each grant, and its grantee's company.
 func (t *Trust) buildGrantOperations(namespace string, grants []Grant) (operations []*wire.Operation, companies []string, err error) {
 	if _, err := operation.ParseNamespace(namespace); err != nil {
 		return nil, nil, newInvalidError(err)

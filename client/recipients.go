@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -16,57 +17,52 @@ type accessOpening struct {
 	// grantees is sorted.
 	grantees   []string
 	isNewGrant bool
-	// wraps is the operation's field for the company's wraps.
-	wraps *[]*wire.KeyWrap
 }
 
-// writeAccessChange commits operations, with wraps for each company that becomes a recipient. record has
-// the blocks that hold afterwards. Even a rejected write shows its wraps to every replica, so this sends
-// none that the state machine is sure to refuse or ignore (S3).
+// writeAccessChange commits operations, and then the wraps for each company that has become a recipient. Even a
+// rejected write shows its wraps to every replica, so none is sent before its grant is saved (S3). record has
+// the blocks that hold afterwards.
 func (s *Session) writeAccessChange(ctx context.Context, namespace string, record *wire.Namespace, operations []*wire.Operation, openings []accessOpening) (WriteResult, error) {
-	if owner, _ := operation.ParseNamespace(namespace); owner.Company != s.company || !s.isOperator {
+	if !s.isOwnerOperator(namespace) {
+		owner, _ := operation.ParseNamespace(namespace)
 		return WriteResult{}, fmt.Errorf("%s: %w: only an operator of %s can grant access", namespace, ErrDenied, owner.Company)
 	}
-	var newGrantees []string
-	for _, opening := range openings {
-		if opening.isNewGrant {
-			newGrantees = append(newGrantees, opening.grantees...)
-		}
+	if err := s.checkOpenings(ctx, namespace, record, openings); err != nil {
+		return WriteResult{}, err
 	}
-	wrapper, current := &versionWrapper{session: s, namespace: namespace, getKeys: s.getDataKeys}, record.GetDataKeyStatus().GetVersion()
-	var destinations []*[]*wire.KeyWrap
-	for _, opening := range openings {
-		members := s.client.trust.getMembers()
-		member := members.FindMember(opening.company)
-		if opening.isNewGrant && !members.IsVoter(member) {
-			return WriteResult{}, fmt.Errorf("%s: %w: company %s is not a voting member", namespace, ErrInvalid, opening.company)
-		}
-		isCompany := func(recipient *wire.Recipient) bool { return recipient.Company == opening.company }
-		if current == 0 || !members.IsVoter(member) || slices.ContainsFunc(record.Recipients, isCompany) || slices.ContainsFunc(wrapper.recipients, isCompany) ||
-			!operation.HasUnblockedPrincipal(members.Members[member].TrustDomain, slices.Values(opening.grantees), record.BlockedPrincipals) {
-			continue
-		}
-		recipient, err := s.readIssuerRecipient(ctx, &wire.WrappingKeysQuery{Company: opening.company, Grantees: newGrantees})
-		if err != nil {
-			return WriteResult{}, err
-		}
-		wrapper.recipients, destinations = append(wrapper.recipients, recipient), append(destinations, opening.wraps)
+	result, err := s.writeOperations(ctx, namespace, operations...)
+	if err != nil {
+		return result, err
 	}
-	if len(destinations) == 0 {
-		return s.writeOperations(ctx, namespace, operations...)
+	wrapper := &versionWrapper{session: s, namespace: namespace, isSelected: func(recipient *wire.Recipient) bool {
+		return recipient.IsIncomplete && slices.ContainsFunc(openings, func(opening accessOpening) bool { return opening.company == recipient.Company })
+	}}
+	if err := wrapper.saveWraps(ctx); err != nil {
+		return result, fmt.Errorf("%s: %w: the change is saved, but earlier values may be unreadable for the grantee; repeat it, or rewrap the namespace: %v", namespace, ErrOutcomeUnknown, err)
 	}
-	return wrapper.writeFirstGrants(ctx, operations, destinations, current)
+	if wrapper.skippedCount > 0 {
+		s.client.logger.Warn("the grant omits data key versions without a valid wrap", "namespace", namespace, "version_count", wrapper.skippedCount, "error", wrapper.firstSkipErr)
+	}
+	return result, nil
 }
 
-func (s *Session) readIssuerRecipient(ctx context.Context, query *wire.WrappingKeysQuery) (*wire.Recipient, error) {
-	answer, err := s.read(ctx, "grant to "+query.Company, &wire.Query{Kind: &wire.Query_WrappingKeys{WrappingKeys: query}})
-	if err != nil {
-		return nil, err
+// checkOpenings fails before anything has changed if a grantee's company cannot have a grant, or if wraps
+// will be needed and the issuer unwraps no key.
+func (s *Session) checkOpenings(ctx context.Context, namespace string, record *wire.Namespace, openings []accessOpening) error {
+	members, hasNewRecipient := s.client.trust.getMembers(), false
+	for _, opening := range openings {
+		member := members.FindMember(opening.company)
+		if opening.isNewGrant && !members.IsVoter(member) {
+			return fmt.Errorf("%s: %w: company %s is not a voting member", namespace, ErrInvalid, opening.company)
+		}
+		isCompany := func(recipient *wire.Recipient) bool { return recipient.Company == opening.company }
+		hasNewRecipient = hasNewRecipient || members.IsVoter(member) && !slices.ContainsFunc(record.Recipients, isCompany) &&
+			operation.HasUnblockedPrincipal(members.Members[member].TrustDomain, slices.Values(opening.grantees), record.BlockedPrincipals)
 	}
-	for _, recipient := range answer.Result.WrappingKeys {
-		if recipient.Company == query.Company && !recipient.IsRecovery {
-			return recipient, nil
+	if current := record.GetDataKeyStatus().GetVersion(); hasNewRecipient && current > 0 {
+		if _, err := s.getDataKeys(ctx, []issuerapi.DataKeyName{{Namespace: namespace, Version: current}}); !isWrapUnusable(err) {
+			return err
 		}
 	}
-	return nil, fmt.Errorf("%w: the issuer of %s has no wrapping key", ErrDataKey, query.Company)
+	return nil
 }

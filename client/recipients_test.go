@@ -11,6 +11,10 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+func listWraps(step *wire.Operation) []*wire.KeyWrap {
+	return slices.Concat(step.GetInstallDataKey().GetWraps(), step.GetSetGrant().GetWraps(), step.GetSetBlock().GetWraps(), step.GetRepairWraps().GetWraps())
+}
+
 // countSentWraps returns the number of wraps to company in all requests that reached execution.
 func (c *testCluster) countSentWraps(company string) (wrapCount int) {
 	for _, request := range c.ListExecutedRequests() {
@@ -18,7 +22,7 @@ func (c *testCluster) countSentWraps(company string) (wrapCount int) {
 		var transaction wire.Transaction
 		require.NoError(c.t, transaction.UnmarshalVT(request.Body.Transaction))
 		for _, step := range transaction.Operations {
-			for _, wrap := range slices.Concat(step.GetInstallDataKey().GetWraps(), step.GetSetGrant().GetWraps(), step.GetSetBlock().GetWraps(), step.GetRepairWraps().GetWraps()) {
+			for _, wrap := range listWraps(step) {
 				if wrap.Company == company {
 					wrapCount++
 				}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	cryptorand "crypto/rand"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -18,12 +19,15 @@ import (
 )
 
 const (
-	// renewalTimeout also bounds how long Close waits.
-	renewalTimeout       = 3 * time.Second
+	renewalTimeout = 3 * time.Second
+	// closeTimeout bounds how long Close waits for renewals and callbacks. A callback may be what calls Close.
+	closeTimeout         = renewalTimeout + time.Second
 	minRenewalRetryDelay = 100 * time.Millisecond
 	maxRenewalRetryDelay = time.Minute
 	// expiryMargin keeps a login's certificate from expiring while a request is on its way.
 	expiryMargin = 500 * time.Millisecond
+	// forcedLoginInterval is the least time between two logins that refusals by the cluster cause.
+	forcedLoginInterval = time.Second
 )
 
 // renewer replaces a session's key and certificate. Between renewals it needs no goroutine.
@@ -35,10 +39,15 @@ type renewer struct {
 	notAfter atomic.Pointer[time.Time]
 	logins   singleflight.Group
 
-	mutex      sync.Mutex // Held during a renewal.
+	isStopped atomic.Bool
+	// renewalDone is not nil while a renewal or its onRenew runs, and is closed afterwards.
+	renewalDone atomic.Pointer[chan struct{}]
+	// forcedLoginTime is when replaceRefusedLogin last got an issuer's verdict.
+	forcedLoginTime atomic.Pointer[time.Time]
+
+	mutex      sync.Mutex // Held during a renewal, but not during onRenew.
 	timer      *time.Timer
 	retryDelay time.Duration
-	isStopped  bool
 }
 
 func generateKey() (ed25519.PrivateKey, signature.Signer) {
@@ -56,33 +65,57 @@ func computeRenewalDelay(identity pki.Identity) time.Duration {
 func (r *renewer) start(session *Session, identity pki.Identity, sessionConfig SessionConfig, getJWT func() (string, error)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.session, r.onRenew, r.isStopped = session, sessionConfig.OnRenew, sessionConfig.IsRenewalDisabled
+	r.session, r.onRenew = session, sessionConfig.OnRenew
+	r.isStopped.Store(sessionConfig.IsRenewalDisabled)
 	r.notAfter.Store(&identity.NotAfter)
 	delay := computeRenewalDelay(identity)
-	if getJWT != nil && !r.isStopped {
+	if getJWT != nil && !sessionConfig.IsRenewalDisabled {
 		r.getJWT, delay = getJWT, max(delay, time.Until(identity.NotAfter)/4)
 	}
 	r.timer = time.AfterFunc(delay, r.handleTimer)
 }
 
+// stop lets no further renewal start.
 func (r *renewer) stop() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.isStopped = true
+	r.isStopped.Store(true)
 	r.timer.Stop()
+}
+
+// waitForRenewal follows stop.
+func (r *renewer) waitForRenewal(deadline time.Time) {
+	if done := r.renewalDone.Load(); done != nil {
+		select {
+		case <-*done:
+		case <-time.After(time.Until(deadline)):
+		}
+	}
 }
 
 func (r *renewer) handleTimer() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// A certificate from an external CA is left to that CA, until SetCredential restarts the timer.
-	if !r.isStopped && (r.getJWT != nil || pki.CheckRenewable(r.session.replicas.GetCredential().Chain) == nil) {
+	if r.getJWT != nil || pki.CheckRenewable(r.session.replicas.GetCredential().Chain) == nil {
 		_ = r.renewAndReschedule() // It logs a failure.
 	}
 }
 
-// renewAndReschedule needs the mutex.
+// renewAndReschedule needs the mutex. It does nothing after stop, or while an earlier renewal is in onRenew.
 func (r *renewer) renewAndReschedule() error {
+	done := make(chan struct{})
+	if !r.renewalDone.CompareAndSwap(nil, &done) {
+		return nil
+	}
+	defer func() {
+		if r.isStopped.Load() {
+			r.timer.Stop()
+		}
+		r.renewalDone.Store(nil)
+		close(done)
+	}()
+	if r.isStopped.Load() {
+		return nil
+	}
 	identity, err := r.renewCertificate()
 	remaining := time.Until(*r.notAfter.Load())
 	if err == nil {
@@ -109,10 +142,18 @@ func (r *renewer) logInIfExpired(ctx context.Context) error {
 	if !r.needsLogin() {
 		return nil
 	}
+	if err := r.logInIf(ctx, r.needsLogin); err != nil {
+		return fmt.Errorf("the certificate of %s has expired; log in again: %w", r.session.id, err)
+	}
+	return nil
+}
+
+// logInIf shares one login among concurrent requests, and retries until ctx ends while no issuer answers.
+func (r *renewer) logInIf(ctx context.Context, isNeeded func() bool) error {
 	logIn := func() (any, error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if r.isStopped || !r.needsLogin() {
+		if !isNeeded() {
 			return nil, nil
 		}
 		return nil, r.renewAndReschedule()
@@ -125,10 +166,48 @@ func (r *renewer) logInIfExpired(ctx context.Context) error {
 			return nil, issuerapi.ErrUnavailable
 		}
 	})
-	if err != nil {
-		return fmt.Errorf("the certificate of %s has expired; log in again: %w", r.session.id, err)
+	return err
+}
+
+// runAdmitted runs request, which must be repeatable, after logInIfExpired. If the cluster does not admit the
+// certificate of a login, because it expired meanwhile or its CA is revoked, it repeats request with a new one.
+func (r *renewer) runAdmitted(ctx context.Context, request func() error) error {
+	for hasLoggedIn := false; ; hasLoggedIn = true {
+		if err := r.logInIfExpired(ctx); err != nil {
+			return err
+		}
+		usedNotAfter := r.notAfter.Load() // Each certificate has its own pointer.
+		err := request()
+		if r.getJWT == nil || !isNotAdmitted(err) || hasLoggedIn && time.Until(*usedNotAfter) >= expiryMargin {
+			return err
+		}
+		if err := r.replaceRefusedLogin(ctx, usedNotAfter, err); err != nil {
+			return err
+		}
 	}
-	return nil
+}
+
+// replaceRefusedLogin returns nil once the session has another certificate than the one of usedNotAfter,
+// which the cluster has refused with cause.
+func (r *renewer) replaceRefusedLogin(ctx context.Context, usedNotAfter *time.Time, cause error) error {
+	isUnchanged := func() bool { return r.notAfter.Load() == usedNotAfter }
+	if last := r.forcedLoginTime.Load(); last != nil && time.Since(*last) < forcedLoginInterval && isUnchanged() && !r.needsLogin() {
+		return cause
+	}
+	err := r.logInIf(ctx, isUnchanged)
+	if err == nil || errors.Is(err, ErrRejected) {
+		r.forcedLoginTime.Store(new(time.Now()))
+	}
+	switch {
+	case errors.Is(err, ErrRejected):
+		return fmt.Errorf("%w; a new login failed too: %v", cause, err)
+	case err != nil:
+		return fmt.Errorf("the cluster refuses the certificate of %s; log in again: %w", r.session.id, err)
+	case isUnchanged():
+		return cause
+	default:
+		return nil
+	}
 }
 
 func (r *renewer) renewCertificate() (pki.Identity, error) {
@@ -151,10 +230,18 @@ func (r *renewer) renewCertificate() (pki.Identity, error) {
 	}
 	r.session.replicas.SetCredential(certified.Credential)
 	r.notAfter.Store(&certified.Identity.NotAfter)
-	if r.onRenew != nil {
-		if err := r.onRenew(Credential{PrivateKey: privateKey, Chain: certified.Chain.GetCertificates()}); err != nil {
-			return pki.Identity{}, fmt.Errorf("store the renewed credential: %w", err)
-		}
+	if r.onRenew == nil {
+		return certified.Identity, nil
 	}
-	return certified.Identity, nil
+	r.mutex.Unlock() // onRenew may call SetCredential.
+	err = r.onRenew(Credential{PrivateKey: privateKey, Chain: certified.Chain.GetCertificates()})
+	r.mutex.Lock()
+	if err != nil {
+		return pki.Identity{}, fmt.Errorf("store the renewed credential: %w", err)
+	}
+	chain, err := pki.ParseChain(r.session.replicas.GetCredential().Chain)
+	if err != nil {
+		return pki.Identity{}, err
+	}
+	return chain.GetUnverifiedIdentity(), nil
 }

@@ -88,6 +88,7 @@ func (s *Session) Close() error {
 	}
 	s.replicas.Close()
 	s.renewer.stop()
+	s.renewer.waitForRenewal(time.Now().Add(closeTimeout))
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
 	delete(s.client.sessions, s)
@@ -120,18 +121,24 @@ func (s *Session) Prefetch(ctx context.Context, namespaces ...string) error {
 			names = append(names, issuerapi.DataKeyName{Namespace: namespace, Version: status.Version})
 		}
 	}
-	_, err := s.getDataKeys(ctx, names)
-	return err
+	if _, err := s.getDataKeys(ctx, names); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := s.prefetchWriteKey(ctx, name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // read returns a verified answer. If its code is an error, it returns both.
-func (s *Session) read(ctx context.Context, subject string, query *wire.Query) (connpool.ReadResult, error) {
-	if err := s.renewer.logInIfExpired(ctx); err != nil {
-		return connpool.ReadResult{}, err
-	}
-	answer, err := s.replicas.Read(ctx, query)
-	if err != nil {
-		return answer, convertReadError(err, subject)
-	}
-	return answer, convertCode(answer.Result.Code, subject)
+func (s *Session) read(ctx context.Context, subject string, query *wire.Query) (answer connpool.ReadResult, err error) {
+	err = s.renewer.runAdmitted(ctx, func() (err error) {
+		if answer, err = s.replicas.Read(ctx, query); err != nil {
+			return convertReadError(err, subject)
+		}
+		return convertCode(answer.Result.Code, subject)
+	})
+	return answer, err
 }

@@ -13,8 +13,7 @@ import (
 // share one: each keeps its own copy, which follows changes of the member list.
 type Trust struct {
 	clusterID  wire.Digest
-	originID   wire.Digest // Zero unless the cluster was restored.
-	company    string      // The default of LoginConfig.Company.
+	company    string // The default of LoginConfig.Company.
 	getMembers func() *membership.MemberList
 }
 
@@ -28,12 +27,12 @@ func convertTrust(trust *config.Trust, err error) (*Trust, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Trust{clusterID: trust.ClusterID, originID: trust.OriginID, company: trust.Company, getMembers: func() *membership.MemberList { return trust.Members }}, nil
+	return &Trust{clusterID: trust.ClusterID, company: trust.Company, getMembers: func() *membership.MemberList { return trust.Members }}, nil
 }
 
 // Save atomically writes a trust file, unless it already holds this member list or a later one.
 func (t *Trust) Save(path string) error {
-	return config.UpdateTrust(path, &config.Trust{ClusterID: t.clusterID, OriginID: t.originID, Company: t.company, Members: t.getMembers()})
+	return config.UpdateTrust(path, &config.Trust{ClusterID: t.clusterID, Company: t.company, Members: t.getMembers()})
 }
 
 // GetMemberListVersion returns the number of changes that the member list has had.

@@ -101,8 +101,8 @@ type Watcher struct {
 	watch       atomic.Pointer[connpool.Watch]
 	isClosed    atomic.Bool
 	resumeMutex sync.Mutex
-	// expiryTime is that of the session's certificate when watch started.
-	expiryTime time.Time
+	// notAfter identifies the session's certificate when watch started.
+	notAfter *time.Time
 }
 
 // Watch follows a key, or a prefix if keyOrPrefix ends with a slash, until Close. ctx bounds only the
@@ -119,19 +119,18 @@ func (s *Session) Watch(ctx context.Context, keyOrPrefix string, options WatchOp
 }
 
 func (w *Watcher) startWatch(ctx context.Context, from Cursor) error {
-	if err := w.session.renewer.logInIfExpired(ctx); err != nil {
-		return err
-	}
-	expiryTime := w.session.GetExpiryTime()
-	watch, err := w.session.replicas.Watch(ctx, w.keyOrPrefix, connpool.Cursor(from))
-	if err != nil {
-		return convertWatchError(err, w.keyOrPrefix)
-	}
-	w.expiryTime = expiryTime
-	if w.watch.Store(watch); w.isClosed.Load() {
-		watch.Close()
-	}
-	return nil
+	return w.session.renewer.runAdmitted(ctx, func() error {
+		notAfter := w.session.renewer.notAfter.Load()
+		watch, err := w.session.replicas.Watch(ctx, w.keyOrPrefix, connpool.Cursor(from))
+		if err != nil {
+			return convertWatchError(err, w.keyOrPrefix)
+		}
+		w.notAfter = notAfter
+		if w.watch.Store(watch); w.isClosed.Load() {
+			watch.Close()
+		}
+		return nil
+	})
 }
 
 func (w *Watcher) receivePages(ctx context.Context) ([]*wire.ChangePage, error) {
@@ -147,21 +146,20 @@ func (w *Watcher) receivePages(ctx context.Context) ([]*wire.ChangePage, error) 
 	}
 }
 
-// resumeWatch replaces a watch that the expiry of a login may have ended, and otherwise returns cause.
+// resumeWatch replaces a watch that the expiry or revocation of a login's certificate has ended, and otherwise returns cause.
 func (w *Watcher) resumeWatch(ctx context.Context, ended *connpool.Watch, cause error) error {
-	if !errors.Is(cause, ErrDenied) || w.session.renewer.getJWT == nil {
+	if !isNotAdmitted(cause) || w.session.renewer.getJWT == nil {
 		return cause
 	}
 	w.resumeMutex.Lock()
 	defer w.resumeMutex.Unlock()
-	switch {
-	case w.watch.Load() != ended: // A concurrent Next has replaced it.
+	if w.watch.Load() != ended { // A concurrent Next has replaced it.
 		return nil
-	case time.Until(w.expiryTime) >= expiryMargin:
-		return cause
-	default:
-		return w.startWatch(ctx, Cursor(ended.GetCursor()))
 	}
+	if err := w.session.renewer.replaceRefusedLogin(ctx, w.notAfter, cause); err != nil {
+		return err
+	}
+	return w.startWatch(ctx, Cursor(ended.GetCursor()))
 }
 
 // Next waits for one or more changes, which a quorum has confirmed. While no quorum answers it returns

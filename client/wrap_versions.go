@@ -5,105 +5,169 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
+	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-type dataKeySource func(ctx context.Context, names []issuerapi.DataKeyName) ([]envelope.DataKey, error)
+// maxConcurrentKeyFetches lets a batch of versions take a few round trips.
+const maxConcurrentKeyFetches = 32
 
 // versionWrapper wraps existing versions of a namespace's data key to recipients (S3).
 type versionWrapper struct {
 	session    *Session
 	namespace  string
-	recipients []*wire.Recipient
-	getKeys    dataKeySource
+	isSelected func(*wire.Recipient) bool
+	// recoveryKeys, if set, open the versions instead of the session's issuer.
+	recoveryKeys envelope.PrivateWrappingKeys
+	// batchTimeout, if not 0, bounds each batch of versions.
+	batchTimeout time.Duration
 
+	// versionCount is set by the first batch, and remainingCount is the highest version that no batch has covered.
+	versionCount, remainingCount uint64
+	// incompleteCompanies lack wraps after a first grant, and every batch has included them.
+	incompleteCompanies []string
 	// A version without a valid wrap is skipped. Any writer can install one, and it must not make the
 	// other versions unavailable.
 	skippedCount uint64
 	firstSkipErr error
+	// recipientErr is that of a recipient without a usable wrapping key. The others still get their wraps.
+	recipientErr error
 }
 
-// getBatchSize returns the number of versions whose wraps fit in one request.
-func (w *versionWrapper) getBatchSize() uint64 { return uint64(wire.MaxPageCount / len(w.recipients)) }
-
-// wrapVersions returns, for each recipient, the wraps of the versions from first to last.
-func (w *versionWrapper) wrapVersions(ctx context.Context, first, last uint64) ([][]*wire.KeyWrap, error) {
-	var names []issuerapi.DataKeyName
-	for version := first; version <= last; version++ {
-		names = append(names, issuerapi.DataKeyName{Namespace: w.namespace, Version: version})
-	}
-	keys, err := w.getKeys(ctx, names)
-	if errors.Is(err, envelope.ErrInvalidWrap) || errors.Is(err, issuerapi.ErrNotFound) {
-		names, keys, err = w.getValidKeys(ctx, names)
-	}
-	wraps := make([][]*wire.KeyWrap, len(w.recipients))
-	for index := 0; index < len(wraps) && err == nil; index++ {
-		wraps[index], err = w.session.client.trust.wrapDataKeys(w.recipients[index], names, keys)
-	}
-	return wraps, err
-}
-
-func (w *versionWrapper) getValidKeys(ctx context.Context, names []issuerapi.DataKeyName) (validNames []issuerapi.DataKeyName, validKeys []envelope.DataKey, err error) {
-	for _, name := range names {
-		switch keys, err := w.getKeys(ctx, []issuerapi.DataKeyName{name}); {
-		case errors.Is(err, envelope.ErrInvalidWrap) || errors.Is(err, issuerapi.ErrNotFound):
-			w.skippedCount, w.firstSkipErr = w.skippedCount+1, cmp.Or(w.firstSkipErr, err)
-		case err != nil:
-			return nil, nil, err
-		default:
-			validNames, validKeys = append(validNames, name), append(validKeys, keys[0])
+// saveWraps stores the wraps of all versions, newest first, with one write for each batch.
+func (w *versionWrapper) saveWraps(ctx context.Context) error {
+	for {
+		if err := w.saveBatch(ctx); !errors.Is(err, errStaleDataKey) && (err != nil || w.remainingCount == 0) {
+			return cmp.Or(err, w.recipientErr)
 		}
 	}
-	return validNames, validKeys, nil
 }
 
-// saveWraps stores the wraps of the versions from 1 to last, with one write for each batch.
-func (w *versionWrapper) saveWraps(ctx context.Context, last uint64) error {
-	for first := uint64(1); first <= last; first += w.getBatchSize() {
-		wraps, err := w.wrapVersions(ctx, first, min(last, first+w.getBatchSize()-1))
-		if err != nil {
+// saveBatch reads the recipients anew, and its write fails with errStaleDataKey if they or their keys have changed since.
+func (w *versionWrapper) saveBatch(ctx context.Context) error {
+	if w.batchTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, w.batchTimeout)
+		defer cancel()
+	}
+	record, err := w.session.readNamespace(ctx, w.namespace)
+	if err != nil {
+		return err
+	}
+	recipients := w.selectRecipients(record)
+	if len(recipients) == 0 || w.remainingCount == 0 {
+		w.remainingCount = 0
+		return nil
+	}
+	batchSize := min(w.remainingCount, issuerapi.MaxBatchSize, uint64(wire.MaxPageCount/len(recipients)))
+	ids, keys, skipErr, err := w.getValidKeys(ctx, record.OriginClusterId, w.remainingCount-batchSize+1, w.remainingCount)
+	if err != nil {
+		return err
+	}
+	repair := &wire.RepairWraps{Namespace: w.namespace, AccessVersion: record.AccessVersion}
+	for _, recipient := range recipients {
+		wraps, err := w.session.client.trust.wrapDataKeys(recipient, ids, keys)
+		if errors.Is(err, errUnusableWrappingKey) {
+			w.recipientErr = err
+			w.incompleteCompanies = slices.DeleteFunc(w.incompleteCompanies, func(company string) bool { return company == recipient.Company })
+		} else if err != nil {
 			return err
 		}
-		repair := &wire.RepairWraps{Namespace: w.namespace}
-		for _, recipientWraps := range wraps {
-			repair.Wraps = append(repair.Wraps, recipientWraps...)
-		}
-		if len(repair.Wraps) == 0 {
-			continue
-		}
+		repair.Wraps = append(repair.Wraps, wraps...)
+	}
+	if batchSize == w.remainingCount {
+		repair.CompletedCompanies = w.incompleteCompanies
+	}
+	if len(repair.Wraps) > 0 || len(repair.CompletedCompanies) > 0 {
 		if _, err := w.session.writeOperations(ctx, w.namespace, &wire.Operation{Kind: &wire.Operation_RepairWraps{RepairWraps: repair}}); err != nil {
 			return err
 		}
 	}
+	w.remainingCount -= batchSize
+	w.skippedCount, w.firstSkipErr = w.skippedCount+batchSize-uint64(len(ids)), cmp.Or(w.firstSkipErr, skipErr)
 	return nil
 }
 
-// writeFirstGrants commits operations, in which destinations names a field for each recipient. Those carry the
-// newest versions up to current, and the older ones follow, so no wrap is sent ahead of its grant.
-func (w *versionWrapper) writeFirstGrants(ctx context.Context, operations []*wire.Operation, destinations []*[]*wire.KeyWrap, current uint64) (WriteResult, error) {
-	olderCount := current - min(current, w.getBatchSize())
-	wraps, err := w.wrapVersions(ctx, olderCount+1, current)
+// selectRecipients starts from the current version of record until a batch has been saved.
+func (w *versionWrapper) selectRecipients(record *wire.Namespace) (recipients []*wire.Recipient) {
+	isFirstBatch := w.remainingCount == w.versionCount
+	if isFirstBatch {
+		w.versionCount = record.GetDataKeyStatus().GetVersion()
+		w.remainingCount = w.versionCount
+	}
+	var incompleteCompanies []string
+	for _, recipient := range record.Recipients {
+		if !w.isSelected(recipient) {
+			continue
+		}
+		recipients = append(recipients, recipient)
+		if recipient.IsIncomplete && (isFirstBatch || slices.Contains(w.incompleteCompanies, recipient.Company)) {
+			incompleteCompanies = append(incompleteCompanies, recipient.Company)
+		}
+	}
+	w.incompleteCompanies = incompleteCompanies
+	return recipients
+}
+
+// getValidKeys returns the versions from first to last that can be unwrapped, and the error of one that cannot.
+func (w *versionWrapper) getValidKeys(ctx context.Context, originID []byte, first, last uint64) (validIDs []envelope.DataKeyID, validKeys []envelope.DataKey, skipErr, err error) {
+	names := make([]issuerapi.DataKeyName, last-first+1)
+	ids, keys, errs := make([]envelope.DataKeyID, len(names)), make([]envelope.DataKey, len(names)), make([]error, len(names))
+	for index := range names {
+		names[index] = issuerapi.DataKeyName{Namespace: w.namespace, Version: first + uint64(index)}
+		if ids[index], err = buildDataKeyID(originID, names[index]); err != nil {
+			return nil, nil, nil, err
+		}
+	}
+	if w.recoveryKeys == nil {
+		if keys, err := w.session.getDataKeys(ctx, names); !isWrapUnusable(err) {
+			return ids, keys, nil, err
+		}
+	}
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(maxConcurrentKeyFetches)
+	for index, id := range ids {
+		fetches.Go(func() error {
+			if keys[index], errs[index] = w.getKey(ctx, id); isWrapUnusable(errs[index]) {
+				return nil
+			}
+			return errs[index]
+		})
+	}
+	if err := fetches.Wait(); err != nil {
+		return nil, nil, nil, err
+	}
+	for index, err := range errs {
+		if err == nil {
+			validIDs, validKeys = append(validIDs, ids[index]), append(validKeys, keys[index])
+		}
+	}
+	return validIDs, validKeys, cmp.Or(errs...), nil
+}
+
+func (w *versionWrapper) getKey(ctx context.Context, id envelope.DataKeyID) (envelope.DataKey, error) {
+	if w.recoveryKeys == nil {
+		keys, err := w.session.getDataKeys(ctx, []issuerapi.DataKeyName{{Namespace: id.Namespace, Version: id.Version}})
+		if err != nil {
+			return envelope.DataKey{}, err
+		}
+		return keys[0], nil
+	}
+	query := &wire.WrapsQuery{Namespace: id.Namespace, DataKeyVersion: id.Version, IsRecovery: true}
+	answer, err := w.session.read(ctx, id.Namespace, &wire.Query{Kind: &wire.Query_Wraps{Wraps: query}})
 	if err != nil {
-		return WriteResult{}, err
+		return envelope.DataKey{}, err
 	}
-	if count := len(wraps[0]); count == 0 || wraps[0][count-1].DataKeyVersion != current {
-		return WriteResult{}, fmt.Errorf("%s: the current data key, version %d, cannot be unwrapped: %w", w.namespace, current, w.firstSkipErr)
-	}
-	for index, destination := range destinations {
-		*destination = wraps[index]
-	}
-	result, err := w.session.writeOperations(ctx, w.namespace, operations...)
+	key, err := w.recoveryKeys.UnwrapAny(id, envelope.Recipient{Company: w.session.company, Role: pki.RoleRecovery}, answer.Result.Wraps)
 	if err != nil {
-		return result, err
+		return envelope.DataKey{}, errors.Join(fmt.Errorf("%w: the recovery key does not open it", ErrDataKey), err)
 	}
-	if err := w.saveWraps(ctx, olderCount); err != nil {
-		return result, fmt.Errorf("%s: %w: the grant is saved, but data key versions 1 to %d may lack wraps; rewrap the namespace: %v", w.namespace, ErrOutcomeUnknown, olderCount, err)
-	}
-	if w.skippedCount > 0 {
-		w.session.client.logger.Warn("the grant omits data key versions without a valid wrap", "namespace", w.namespace, "version_count", w.skippedCount, "error", w.firstSkipErr)
-	}
-	return result, nil
+	return key, nil
 }

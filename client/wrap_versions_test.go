@@ -1,14 +1,17 @@
 package client_test
 
 import (
+	"crypto/rand"
 	"fmt"
-	"log/slog"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/connpool"
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -20,12 +23,17 @@ func (c *testCluster) installInvalidDataKey(owner *client.Session) {
 	for _, isRecovery := range []bool{false, true} {
 		install.Wraps = append(install.Wraps, &wire.KeyWrap{DataKeyVersion: info.DataKeyVersion + 1, Company: "org1", IsRecovery: isRecovery, Ciphertext: []byte("invalid")})
 	}
-	pool := connpool.NewPool(connpool.Config{ClusterID: c.Genesis.ClusterID, Members: c.Genesis.Epoch.MemberList, Logger: slog.New(slog.DiscardHandler)})
-	defer pool.Close()
-	transaction := &wire.Transaction{Operations: []*wire.Operation{{Kind: &wire.Operation_InstallDataKey{InstallDataKey: install}}}}
-	outcome, err := pool.NewSession(c.Companies[0].Operator.Credential).Write(c.ctx, connpool.Payload{Transaction: wire.Encode(transaction)})
-	require.NoError(c.t, err)
-	require.Equal(c.t, wire.Code_CODE_OK, outcome.Result.Code)
+	c.executeOperation(c.Companies[0].Operator, &wire.Operation{Kind: &wire.Operation_InstallDataKey{InstallDataKey: install}})
+}
+
+// executeOperation executes a step that package client would not send, or at a time of a script's choice.
+func (c *testCluster) executeOperation(signer pkitest.Key, step *wire.Operation) {
+	sessionID := make([]byte, operation.SessionIDSize)
+	rand.Read(sessionID)
+	assert.NoError(c.t, c.ExecuteBlock(0, operation.SignRequest(c.Genesis.ClusterID, signer.Signer, &wire.RequestBody{
+		SignerChain: signer.Chain, SessionId: sessionID, RequestNumber: 1, DeadlineNs: time.Now().Add(time.Minute).UnixNano(),
+		Transaction: wire.Encode(&wire.Transaction{Operations: []*wire.Operation{step}}),
+	})))
 }
 
 // putUnderNewDataKey uses a revocation to make the current data key stale.
@@ -58,13 +66,10 @@ func TestInvalidDataKeyVersionBlocksNeitherGrantNorRewrap(t *testing.T) {
 	grant := client.Grant{Grantee: reader.GetID(), Permission: client.PermissionRead}
 	c.requirePut(owner, "before")
 	c.installInvalidDataKey(owner)
-	_, err := owner.Grant(c.ctx, "org1/default", grant)
-	require.ErrorIs(t, err, client.ErrDataKey)
-
-	c.putUnderNewDataKey(owner, "org1/default/after")
 	c.requireWritten(owner.Grant(c.ctx, "org1/default", grant))
 	c.requireValue(reader, "before")
-	_, err = reader.Get(c.ctx, "org1/default/after")
+	c.putUnderNewDataKey(owner, "org1/default/after")
+	_, err := reader.Get(c.ctx, "org1/default/after")
 	require.NoError(t, err)
 
 	for _, recoveryKey := range [][]byte{nil, c.Companies[0].RecoveryWrappingKey.Encode()} {

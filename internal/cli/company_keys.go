@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -154,8 +155,8 @@ func newRevokeCertificateCommand() *cobra.Command {
 		Use:   "revoke-certificate FILE",
 		Short: "Revoke a certificate of your company, or a former issuer's CA",
 		Long: `Permanently revoke the key of the first certificate in a PEM file, and its renewals. Revoking a CA revokes
-all that it has signed, and their renewals. For the issuer's CA, first replace it with "heptad company reissue"
-and restart the issuer and the replica.`,
+all that it has signed, and their renewals. For the issuer's CA or the replica's enrollment certificate, first
+replace it with "heptad company reissue" and restart the issuer and the replica.`,
 		Example: "  heptad company revoke-certificate old-issuer-authority.pem\n  heptad company revoke-certificate billing/credential.pem --ca",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -165,12 +166,13 @@ and restart the issuer and the replica.`,
 		if err != nil {
 			return err
 		}
-		certificate, err := selectCertificate(content, *selectsAuthority)
+		certificates, err := selectCertificates(content, *selectsAuthority)
 		if err != nil {
 			return newUsageError("%s: %w", call.arguments[0], err)
 		}
 		return call.runSession(func(ctx context.Context, session *client.Session, call *invocation) error {
-			result, err := session.RevokeCertificate(ctx, certificate)
+			certificate := certificates[0]
+			result, err := session.RevokeCertificate(ctx, certificate, certificates[1:]...)
 			if err != nil {
 				return err
 			}
@@ -178,12 +180,17 @@ and restart the issuer and the replica.`,
 			if len(certificate.URIs) == 1 {
 				name = certificate.URIs[0].String()
 			}
-			return call.printWrite(result, "Revoked the certificate of %s with fingerprint %s", name, pki.ComputeFingerprint(certificate))
+			fingerprints := pki.ComputeFingerprint(certificate).String()
+			if len(result.Versions) > 1 {
+				fingerprints += ", and its series of renewals with fingerprint " + pki.GetFirstKeyFingerprint(certificate).String()
+			}
+			return call.printWrite(result, "Revoked the certificate of %s with fingerprint %s", name, fingerprints)
 		})
 	})
 }
 
-func selectCertificate(content []byte, selectsAuthority bool) (*x509.Certificate, error) {
+// selectCertificates returns the certificate to revoke, and then the rest of its chain.
+func selectCertificates(content []byte, selectsAuthority bool) ([]*x509.Certificate, error) {
 	chain, err := pki.DecodeChain(content)
 	if err != nil {
 		return nil, err
@@ -195,7 +202,7 @@ func selectCertificate(content []byte, selectsAuthority bool) (*x509.Certificate
 	if index >= len(chain.Certificates) {
 		return nil, fmt.Errorf("%d certificates, expected at least %d", len(chain.Certificates), index+1)
 	}
-	return x509.ParseCertificate(chain.Certificates[index])
+	return x509.ParseCertificates(slices.Concat(chain.Certificates[index:]...))
 }
 
 // rewrapRecord is the JSON form of the result of `heptad company rewrap`.
@@ -210,7 +217,8 @@ func newRewrapCommand() *cobra.Command {
 		Short: "Wrap existing data keys to the current wrapping keys",
 		Long: `Wrap every data key of the given namespaces, or of all of your company's, to the current wrapping keys of
 all their recipients. With --recovery-key this restores access after the loss of the issuer's wrapping key.
-Without it, it restores the access of a grantee that lost its own. It can be repeated.`,
+Without it, it restores the access of a grantee that lost its own. It can be repeated.
+--timeout applies to each batch of up to 128 data keys.`,
 		Example: "  heptad company rewrap --recovery-key /mnt/offline/recovery-wrapping-key.pem\n  heptad company rewrap org1/shared",
 	}
 	recoveryPath := command.Flags().String("recovery-key", "", "open the data keys with the recovery key in `FILE` instead of the issuer")
@@ -240,9 +248,7 @@ func rewrapNamespaces(ctx context.Context, session *client.Session, call *invoca
 	// One namespace that fails must not leave the others unreadable.
 	var errs []error
 	for _, namespace := range record.Namespaces {
-		namespaceCtx, cancel := context.WithTimeout(call.command.Context(), call.timeout)
-		versionCount, err := session.RewrapDataKeys(namespaceCtx, namespace, recoveryKey)
-		cancel()
+		versionCount, err := session.RewrapDataKeysWithTimeout(call.command.Context(), namespace, recoveryKey, call.timeout)
 		if errors.Is(err, client.ErrNoQuorum) || errors.Is(err, client.ErrOutcomeUnknown) {
 			return err
 		}

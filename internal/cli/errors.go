@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/envelope"
 )
 
 // Exit statuses. Scripts depend on these values.
@@ -59,6 +60,7 @@ var errorClasses = []struct {
 	{client.ErrRateLimited, exitFailure, "Nothing was changed. Wait a few seconds, then retry."},
 	{client.ErrQuotaExceeded, exitFailure, "Nothing was changed. See `heptad quota show` as the namespace's owner, then destroy versions or purge keys; a soft delete frees nothing."},
 	{client.ErrInvalidAudit, exitFailure, "Check that the file is unmodified output of `heptad audit` for this company and cluster."},
+	{envelope.ErrInvalidWrap, exitFailure, "The author named above wrapped that data key wrongly, or to a key that is lost. Have a company that can read it run `heptad company rewrap`, or put the value again."},
 	{client.ErrDataKey, exitFailure, "Check that your company's issuer is running at the address in the configuration file."},
 	{client.ErrInvalidReceipt, exitFailure, "Check that the file is unmodified and that the configuration file belongs to the cluster that signed it."},
 }

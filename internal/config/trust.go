@@ -14,22 +14,21 @@ import (
 // Trust is what a client pins: the cluster ID and a recent member list.
 type Trust struct {
 	ClusterID wire.Digest
-	// OriginID is the cluster ID before any restore, to which data keys are bound. Zero means ClusterID.
-	OriginID wire.Digest
-	Members  *membership.MemberList
+	Members   *membership.MemberList
 	// Company, if set, is the member that distributes this file to its clients.
 	Company string
 }
 
 // NewTrust returns the trust in the cluster of genesis under members.
 func NewTrust(genesis *membership.Genesis, members *membership.MemberList) *Trust {
-	return &Trust{ClusterID: genesis.ClusterID, OriginID: genesis.GetOriginID(), Members: members}
+	return &Trust{ClusterID: genesis.ClusterID, Members: members}
 }
 
 type trustDocument struct {
 	ClusterID string `toml:"cluster_id"`
-	OriginID  string `toml:"origin_cluster_id,omitempty"`
-	Company   string `toml:"company,omitempty"`
+	// OriginID is ignored. Earlier releases wrote it, and clients now read it from the cluster.
+	OriginID string `toml:"origin_cluster_id,omitempty"`
+	Company  string `toml:"company,omitempty"`
 	// EarlierMemberLists holds the digest of each earlier version of the member list.
 	EarlierMemberLists []string      `toml:"earlier_member_lists,multiline,omitempty"`
 	Members            []trustMember `toml:"members"`
@@ -69,8 +68,6 @@ func ParseTrust(content []byte) (*Trust, error) {
 	clusterID, err := hex.DecodeString(document.ClusterID)
 	fields := &validator{}
 	fields.requireCondition("cluster_id", err == nil && len(clusterID) == len(wire.Digest{}), "expected 64 hexadecimal digits")
-	originID, err := hex.DecodeString(document.OriginID)
-	fields.requireCondition("origin_cluster_id", err == nil && (len(originID) == 0 || len(originID) == len(wire.Digest{})), "expected 64 hexadecimal digits")
 	message := &wire.MemberList{FormatVersion: wire.FormatVersion, Version: uint64(len(document.EarlierMemberLists))}
 	for _, text := range document.EarlierMemberLists {
 		digest, err := hex.DecodeString(text)
@@ -103,17 +100,12 @@ func ParseTrust(content []byte) (*Trust, error) {
 	if err != nil {
 		return nil, fmt.Errorf("members: %w", err)
 	}
-	trust := &Trust{ClusterID: wire.Digest(clusterID), Members: memberList, Company: document.Company}
-	copy(trust.OriginID[:], originID)
-	return trust, nil
+	return &Trust{ClusterID: wire.Digest(clusterID), Members: memberList, Company: document.Company}, nil
 }
 
 // Encode returns the content of a trust file.
 func (t *Trust) Encode() ([]byte, error) {
 	document := trustDocument{ClusterID: t.ClusterID.String(), Company: t.Company}
-	if t.OriginID != (wire.Digest{}) && t.OriginID != t.ClusterID {
-		document.OriginID = t.OriginID.String()
-	}
 	for _, digest := range t.Members.EarlierDigests {
 		document.EarlierMemberLists = append(document.EarlierMemberLists, hex.EncodeToString(digest))
 	}

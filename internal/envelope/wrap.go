@@ -3,10 +3,15 @@ package envelope
 import (
 	"bytes"
 	"crypto/ecdh"
+	"crypto/hkdf"
 	"crypto/hpke"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+
+	circlhpke "github.com/cloudflare/circl/hpke"
 
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -55,18 +60,38 @@ func CheckCommitment(id DataKeyID, key DataKey, commitment []byte) error {
 	return nil
 }
 
-// WrapDataKey encrypts key to publicKey, which the caller has verified to be the recipient's. It is
-// the one function here that is not deterministic: crypto/hpke accepts no source of randomness.
+// WrapDataKey encrypts key to publicKey, which the caller has verified to be the recipient's. HPKE's ephemeral
+// key is derived from the arguments, so any holder of key can verify another's wrap by computing it again. That
+// is as secret as a random one because key is random (the Encrypt-with-Hash construction).
 func WrapDataKey(id DataKeyID, key DataKey, recipient Recipient, publicKey []byte) ([]byte, error) {
-	parsedKey, err := kem.NewPublicKey(publicKey)
+	wrap, err := sealDataKey(key, buildInfo(id, recipient), publicKey)
 	if err != nil {
 		return nil, fmt.Errorf("%w: company=%s: %w", ErrInvalidWrappingKey, recipient.Company, err)
 	}
-	sealed, err := hpke.Seal(parsedKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), buildInfo(id, recipient), key[:])
+	return wrap, nil
+}
+
+// sealDataKey uses CIRCL because crypto/hpke accepts no source of randomness.
+func sealDataKey(key DataKey, info, publicKey []byte) ([]byte, error) {
+	const kemID = circlhpke.KEM_X25519_HKDF_SHA256 //nolint:staticcheck // The published wrapping keys are X25519.
+	parsedKey, err := kemID.Scheme().UnmarshalBinaryPublicKey(publicKey)
 	if err != nil {
-		return nil, fmt.Errorf("%w: company=%s: %w", ErrInvalidWrappingKey, recipient.Company, err)
+		return nil, err
 	}
-	return append([]byte{formatVersion}, sealed...), nil
+	seed, err := hkdf.Key(sha256.New, key[:], publicKey, string(info), kemID.Scheme().EncapsulationSeedSize())
+	if err != nil {
+		return nil, err
+	}
+	sender, err := circlhpke.NewSuite(kemID, circlhpke.KDF_HKDF_SHA256, circlhpke.AEAD_ChaCha20Poly1305).NewSender(parsedKey, info)
+	if err != nil {
+		return nil, err
+	}
+	encapsulatedKey, sealer, err := sender.Setup(bytes.NewReader(seed))
+	if err != nil {
+		return nil, err
+	}
+	sealed, err := sealer.Seal(key[:], nil)
+	return slices.Concat([]byte{formatVersion}, encapsulatedKey, sealed), err
 }
 
 // UnwrapDataKey opens a wrap and checks the result against the commitment of the same record.

@@ -20,10 +20,10 @@ func TestCostlyReadsOfUnmarkedFrameTakeTurns(t *testing.T) {
 	for range wire.MaxVersionCount {
 		f.applyOperation(buildPut([]byte(testValue)))
 	}
-	grantees := slices.Repeat([]string{"spiffe://org1.example/a"}, wire.MaxOperationCount)
+	commitments := &wire.CommitmentsQuery{Namespaces: slices.Repeat([]string{"org1/default"}, wire.MaxPageCount), Versions: slices.Repeat([]uint64{1}, wire.MaxPageCount)}
 	for name, query := range map[string]*wire.Query{
-		"metadata of 1,000 versions":       {Kind: &wire.Query_Metadata{Metadata: &wire.MetadataQuery{Key: testKey}}},
-		"wrapping keys for 1,024 grantees": {Kind: &wire.Query_WrappingKeys{WrappingKeys: &wire.WrappingKeysQuery{Company: "org1", Grantees: grantees}}},
+		"metadata of 1,000 versions":     {Kind: &wire.Query_Metadata{Metadata: &wire.MetadataQuery{Key: testKey}}},
+		"commitments of 1,000 data keys": {Kind: &wire.Query_Commitments{Commitments: commitments}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			defer f.runJobs()

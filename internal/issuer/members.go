@@ -31,5 +31,5 @@ func (s *service) saveMembers(members *membership.MemberList) error {
 	if s.settings.TrustFile == "" {
 		return nil
 	}
-	return config.UpdateTrust(s.settings.TrustFile, &config.Trust{ClusterID: s.clusterID, OriginID: s.originID, Members: members})
+	return config.UpdateTrust(s.settings.TrustFile, &config.Trust{ClusterID: s.clusterID, Members: members})
 }

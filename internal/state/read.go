@@ -62,7 +62,7 @@ func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, 
 	if state.view.Sequence > head.Sequence {
 		return Answer{}, fmt.Errorf("%w: a snapshot is being installed", mvcc.ErrHistoryUnavailable)
 	}
-	evaluator.later = later
+	evaluator.later, evaluator.genesis = later, m.genesis
 	evaluator.recordReader, evaluator.view, evaluator.reader = &state.recordReader, &state.view, reader
 	evaluator.changeCache, evaluator.changeIndex = &m.changeCache, state.latest.changeIndex
 	if state.view.Sequence == head.Sequence {
@@ -104,6 +104,7 @@ type queryEvaluator struct {
 	*recordReader
 	// later is set for a query with a point: the state in which it was asked.
 	later           *recordReader
+	genesis         *membership.Genesis
 	view            *mvcc.View
 	reader          *membership.Identity
 	changeCache     *changeCache

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
@@ -29,11 +31,26 @@ func (q *queryEvaluator) readNamespace(query *wire.NamespaceQuery) *wire.QueryRe
 		namespace.Recipients = append(namespace.Recipients, q.buildRecipient(company, false))
 	}
 	namespace.Recipients = append(namespace.Recipients, q.buildRecipient(name.Company, true))
+	namespace.OriginClusterId = q.getOriginID()
+	if version := record.DataKeyStatus.Version; version > 0 {
+		namespace.DataKeyAuthor = q.loadDataKey(name.Namespace, version).Author
+		for _, recipient := range namespace.Recipients {
+			if wraps := (&wire.WrapsRecord{}); q.loadRecord(buildWrapsKey(name.Namespace, version, recipient.Company, recipient.IsRecovery), wraps) {
+				recipient.CurrentWrap = wraps.Wraps[0].Ciphertext
+			}
+			recipient.IsIncomplete = slices.Contains(record.IncompleteRecipients, recipient.Company)
+		}
+	}
 	result := &wire.QueryResult{Code: wire.Code_CODE_OK, Namespace: namespace}
 	if result.SizeVT() > wire.MaxQueryResultBytes {
 		return &wire.QueryResult{Code: wire.Code_CODE_LIMIT_EXCEEDED}
 	}
 	return result
+}
+
+func (q *queryEvaluator) getOriginID() []byte {
+	originID := q.genesis.GetOriginID()
+	return originID[:]
 }
 
 func (r *recordReader) loadDataKey(namespace string, version uint64) *wire.DataKey {
@@ -48,7 +65,7 @@ func (q *queryEvaluator) readCommitments(query *wire.CommitmentsQuery) *wire.Que
 	if keyCount == 0 || keyCount > wire.MaxPageCount || keyCount != len(query.Versions) {
 		return &wire.QueryResult{Code: wire.Code_CODE_INVALID}
 	}
-	result := &wire.QueryResult{Code: wire.Code_CODE_OK, Commitments: make([][]byte, keyCount)}
+	result := &wire.QueryResult{Code: wire.Code_CODE_OK, Commitments: make([][]byte, keyCount), OriginClusterId: q.getOriginID()}
 	for index, version := range query.Versions {
 		name, access := q.authorizeReader(operation.ParseNamespace, query.Namespaces[index], permissionAny)
 		if q.hasTooManyNamespaces() {
@@ -71,18 +88,8 @@ func (q *queryEvaluator) buildRecipient(company string, isRecovery bool) *wire.R
 }
 
 func (q *queryEvaluator) readWrappingKeys(query *wire.WrappingKeysQuery) *wire.QueryResult {
-	member := q.members.FindMember(query.GetCompany())
-	if member < 0 {
+	if q.members.FindMember(query.GetCompany()) < 0 {
 		return &wire.QueryResult{Code: wire.Code_CODE_NOT_FOUND}
-	}
-	if len(query.Grantees) > wire.MaxOperationCount || len(query.Grantees) > 0 && !q.members.IsVoter(member) {
-		return &wire.QueryResult{Code: wire.Code_CODE_INVALID}
-	}
-	for _, grantee := range query.Grantees {
-		if sequence := q.findPrincipalRevocation(grantee); sequence != 0 {
-			q.observeChange(sequence)
-			return &wire.QueryResult{Code: wire.Code_CODE_PRINCIPAL_REVOKED}
-		}
 	}
 	return &wire.QueryResult{Code: wire.Code_CODE_OK, WrappingKeys: []*wire.Recipient{q.buildRecipient(query.Company, false), q.buildRecipient(query.Company, true)}}
 }

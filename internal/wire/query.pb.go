@@ -496,27 +496,28 @@ func (x *LogPoint) GetTimeNs() int64 {
 // QueryResult is the answer to a Query. Its encoding is identical on all correct replicas. Only the
 // field for the query's kind is set, and only with CODE_OK unless its comment says otherwise.
 type QueryResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=heptad.v1.Code" json:"code,omitempty"`
-	Value         *KeyValue              `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`   // For get, whatever its code; code equals value.code.
-	Values        []*KeyValue            `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"` // For multi_get, in query order, each with its own code.
-	Metadata      *KeyMetadata           `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	List          *ListPage              `protobuf:"bytes,5,opt,name=list,proto3" json:"list,omitempty"` // For list and namespace_list.
-	Changes       *ChangePage            `protobuf:"bytes,6,opt,name=changes,proto3" json:"changes,omitempty"`
-	DataKeyStatus *DataKeyStatus         `protobuf:"bytes,7,opt,name=data_key_status,json=dataKeyStatus,proto3" json:"data_key_status,omitempty"`
-	Namespace     *Namespace             `protobuf:"bytes,8,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Wraps         *WrappedDataKey        `protobuf:"bytes,9,opt,name=wraps,proto3" json:"wraps,omitempty"`
-	Epoch         *EpochRecord           `protobuf:"bytes,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Membership    *MembershipState       `protobuf:"bytes,11,opt,name=membership,proto3" json:"membership,omitempty"`
-	WrappingKeys  []*Recipient           `protobuf:"bytes,12,rep,name=wrapping_keys,json=wrappingKeys,proto3" json:"wrapping_keys,omitempty"` // The issuer's key, then the recovery key.
-	Commitments   [][]byte               `protobuf:"bytes,13,rep,name=commitments,proto3" json:"commitments,omitempty"`                       // In query order; empty for a version that is absent or denied.
-	Head          *LogPoint              `protobuf:"bytes,15,opt,name=head,proto3" json:"head,omitempty"`
-	WatchResults  [][]byte               `protobuf:"bytes,20,rep,name=watch_results,json=watchResults,proto3" json:"watch_results,omitempty"` // For Read.watch_reads: an encoded QueryResult each, or none to repeat the last with changes.
-	Quota         *QuotaStatus           `protobuf:"bytes,40,opt,name=quota,proto3" json:"quota,omitempty"`
-	Audit         *AuditAnchor           `protobuf:"bytes,41,opt,name=audit,proto3" json:"audit,omitempty"`
-	Workloads     []*Workload            `protobuf:"bytes,42,rep,name=workloads,proto3" json:"workloads,omitempty"` // With list, of which only next_after is set.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Code            Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=heptad.v1.Code" json:"code,omitempty"`
+	Value           *KeyValue              `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`   // For get, whatever its code; code equals value.code.
+	Values          []*KeyValue            `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"` // For multi_get, in query order, each with its own code.
+	Metadata        *KeyMetadata           `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	List            *ListPage              `protobuf:"bytes,5,opt,name=list,proto3" json:"list,omitempty"` // For list and namespace_list.
+	Changes         *ChangePage            `protobuf:"bytes,6,opt,name=changes,proto3" json:"changes,omitempty"`
+	DataKeyStatus   *DataKeyStatus         `protobuf:"bytes,7,opt,name=data_key_status,json=dataKeyStatus,proto3" json:"data_key_status,omitempty"`
+	Namespace       *Namespace             `protobuf:"bytes,8,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Wraps           *WrappedDataKey        `protobuf:"bytes,9,opt,name=wraps,proto3" json:"wraps,omitempty"`
+	Epoch           *EpochRecord           `protobuf:"bytes,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Membership      *MembershipState       `protobuf:"bytes,11,opt,name=membership,proto3" json:"membership,omitempty"`
+	WrappingKeys    []*Recipient           `protobuf:"bytes,12,rep,name=wrapping_keys,json=wrappingKeys,proto3" json:"wrapping_keys,omitempty"`            // The issuer's key, then the recovery key.
+	Commitments     [][]byte               `protobuf:"bytes,13,rep,name=commitments,proto3" json:"commitments,omitempty"`                                  // In query order; empty for a version that is absent or denied.
+	OriginClusterId []byte                 `protobuf:"bytes,14,opt,name=origin_cluster_id,json=originClusterId,proto3" json:"origin_cluster_id,omitempty"` // With commitments, as in Namespace.
+	Head            *LogPoint              `protobuf:"bytes,15,opt,name=head,proto3" json:"head,omitempty"`
+	WatchResults    [][]byte               `protobuf:"bytes,20,rep,name=watch_results,json=watchResults,proto3" json:"watch_results,omitempty"` // For Read.watch_reads: an encoded QueryResult each, or none to repeat the last with changes.
+	Quota           *QuotaStatus           `protobuf:"bytes,40,opt,name=quota,proto3" json:"quota,omitempty"`
+	Audit           *AuditAnchor           `protobuf:"bytes,41,opt,name=audit,proto3" json:"audit,omitempty"`
+	Workloads       []*Workload            `protobuf:"bytes,42,rep,name=workloads,proto3" json:"workloads,omitempty"` // With list, of which only next_after is set.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
@@ -636,6 +637,13 @@ func (x *QueryResult) GetWrappingKeys() []*Recipient {
 func (x *QueryResult) GetCommitments() [][]byte {
 	if x != nil {
 		return x.Commitments
+	}
+	return nil
+}
+
+func (x *QueryResult) GetOriginClusterId() []byte {
+	if x != nil {
+		return x.OriginClusterId
 	}
 	return nil
 }
@@ -1945,10 +1953,13 @@ func (x *NamespaceQuery) GetNamespace() string {
 
 // Recipient is a public key to which data keys are wrapped. The client verifies its certificate.
 type Recipient struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Company       string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
-	IsRecovery    bool                   `protobuf:"varint,2,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
-	Key           *WrappingKey           `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Company    string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
+	IsRecovery bool                   `protobuf:"varint,2,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	Key        *WrappingKey           `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// These are set only in a Namespace.
+	CurrentWrap   []byte `protobuf:"bytes,4,opt,name=current_wrap,json=currentWrap,proto3" json:"current_wrap,omitempty"`     // The original wrap of the current data key, if there is one.
+	IsIncomplete  bool   `protobuf:"varint,5,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"` // The wraps that follow the company's first grant are not all saved.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2002,6 +2013,20 @@ func (x *Recipient) GetKey() *WrappingKey {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *Recipient) GetCurrentWrap() []byte {
+	if x != nil {
+		return x.CurrentWrap
+	}
+	return nil
+}
+
+func (x *Recipient) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 type DataKey struct {
@@ -2071,9 +2096,11 @@ type Namespace struct {
 	Grants            []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"` // Sorted by principal.
 	BlockedPrincipals []string               `protobuf:"bytes,4,rep,name=blocked_principals,json=blockedPrincipals,proto3" json:"blocked_principals,omitempty"`
 	// The issuers of the owner and of every company with a grant that no block covers, then the owner's recovery key.
-	Recipients    []*Recipient `protobuf:"bytes,5,rep,name=recipients,proto3" json:"recipients,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Recipients      []*Recipient `protobuf:"bytes,5,rep,name=recipients,proto3" json:"recipients,omitempty"`
+	OriginClusterId []byte       `protobuf:"bytes,6,opt,name=origin_cluster_id,json=originClusterId,proto3" json:"origin_cluster_id,omitempty"` // The cluster ID before any restore, to which data keys are bound.
+	DataKeyAuthor   string       `protobuf:"bytes,7,opt,name=data_key_author,json=dataKeyAuthor,proto3" json:"data_key_author,omitempty"`       // The SPIFFE ID that installed the current data key.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
@@ -2139,6 +2166,20 @@ func (x *Namespace) GetRecipients() []*Recipient {
 		return x.Recipients
 	}
 	return nil
+}
+
+func (x *Namespace) GetOriginClusterId() []byte {
+	if x != nil {
+		return x.OriginClusterId
+	}
+	return nil
+}
+
+func (x *Namespace) GetDataKeyAuthor() string {
+	if x != nil {
+		return x.DataKeyAuthor
+	}
+	return ""
 }
 
 // Subject is an identity whose certificate chain the reader has verified.
@@ -2747,13 +2788,10 @@ func (x *MemberState) GetIsSuspendedByApproval() bool {
 	return false
 }
 
-// WrappingKeysQuery reads a company's wrapping keys, as needed before its first grant.
+// WrappingKeysQuery reads a company's wrapping keys.
 type WrappingKeysQuery struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Company string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
-	// The principals that are about to get access. The query fails as their SetGrant would, because the
-	// wraps in a rejected write still reach the replicas.
-	Grantees      []string `protobuf:"bytes,2,rep,name=grantees,proto3" json:"grantees,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Company       string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2793,13 +2831,6 @@ func (x *WrappingKeysQuery) GetCompany() string {
 		return x.Company
 	}
 	return ""
-}
-
-func (x *WrappingKeysQuery) GetGrantees() []string {
-	if x != nil {
-		return x.Grantees
-	}
-	return nil
 }
 
 // WorkloadListQuery reads one page of the registered identities of the reader's company. It needs an operator.
@@ -2946,7 +2977,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x04kind\"?\n" +
 	"\bLogPoint\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
-	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\xe3\x06\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\x8f\a\n" +
 	"\vQueryResult\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.heptad.v1.KeyValueR\x05value\x12+\n" +
@@ -2963,7 +2994,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"membership\x18\v \x01(\v2\x1a.heptad.v1.MembershipStateR\n" +
 	"membership\x129\n" +
 	"\rwrapping_keys\x18\f \x03(\v2\x14.heptad.v1.RecipientR\fwrappingKeys\x12 \n" +
-	"\vcommitments\x18\r \x03(\fR\vcommitments\x12'\n" +
+	"\vcommitments\x18\r \x03(\fR\vcommitments\x12*\n" +
+	"\x11origin_cluster_id\x18\x0e \x01(\fR\x0foriginClusterId\x12'\n" +
 	"\x04head\x18\x0f \x01(\v2\x13.heptad.v1.LogPointR\x04head\x12#\n" +
 	"\rwatch_results\x18\x14 \x03(\fR\fwatchResults\x12,\n" +
 	"\x05quota\x18( \x01(\v2\x16.heptad.v1.QuotaStatusR\x05quota\x12,\n" +
@@ -3076,18 +3108,20 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"namespaces\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\".\n" +
 	"\x0eNamespaceQuery\x12\x1c\n" +
-	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"p\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"\xb8\x01\n" +
 	"\tRecipient\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
 	"isRecovery\x12(\n" +
-	"\x03key\x18\x03 \x01(\v2\x16.heptad.v1.WrappingKeyR\x03key\"[\n" +
+	"\x03key\x18\x03 \x01(\v2\x16.heptad.v1.WrappingKeyR\x03key\x12!\n" +
+	"\fcurrent_wrap\x18\x04 \x01(\fR\vcurrentWrap\x12#\n" +
+	"\ris_incomplete\x18\x05 \x01(\bR\fisIncomplete\"[\n" +
 	"\aDataKey\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x02 \x01(\fR\n" +
 	"commitment\x12\x16\n" +
-	"\x06author\x18\x03 \x01(\tR\x06author\"\x83\x02\n" +
+	"\x06author\x18\x03 \x01(\tR\x06author\"\xd7\x02\n" +
 	"\tNamespace\x12%\n" +
 	"\x0eaccess_version\x18\x01 \x01(\x04R\raccessVersion\x12@\n" +
 	"\x0fdata_key_status\x18\x02 \x01(\v2\x18.heptad.v1.DataKeyStatusR\rdataKeyStatus\x12(\n" +
@@ -3095,7 +3129,9 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x12blocked_principals\x18\x04 \x03(\tR\x11blockedPrincipals\x124\n" +
 	"\n" +
 	"recipients\x18\x05 \x03(\v2\x14.heptad.v1.RecipientR\n" +
-	"recipients\"=\n" +
+	"recipients\x12*\n" +
+	"\x11origin_cluster_id\x18\x06 \x01(\fR\x0foriginClusterId\x12&\n" +
+	"\x0fdata_key_author\x18\a \x01(\tR\rdataKeyAuthor\"=\n" +
 	"\aSubject\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\ffingerprints\x18\x02 \x03(\fR\ffingerprints\"\xa3\x01\n" +
@@ -3138,10 +3174,9 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x15is_rotation_requested\x18\x02 \x01(\bR\x13isRotationRequested\x126\n" +
 	"\x17has_deferred_revocation\x18\x03 \x01(\bR\x15hasDeferredRevocation\x121\n" +
 	"\x15is_suspended_by_owner\x18\x04 \x01(\bR\x12isSuspendedByOwner\x127\n" +
-	"\x18is_suspended_by_approval\x18\x05 \x01(\bR\x15isSuspendedByApproval\"I\n" +
+	"\x18is_suspended_by_approval\x18\x05 \x01(\bR\x15isSuspendedByApproval\"3\n" +
 	"\x11WrappingKeysQuery\x12\x18\n" +
-	"\acompany\x18\x01 \x01(\tR\acompany\x12\x1a\n" +
-	"\bgrantees\x18\x02 \x03(\tR\bgrantees\"F\n" +
+	"\acompany\x18\x01 \x01(\tR\acompanyJ\x04\b\x02\x10\x03\"F\n" +
 	"\x11WorkloadListQuery\x12\x1b\n" +
 	"\tid_prefix\x18\x01 \x01(\tR\bidPrefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\"c\n" +

@@ -1,0 +1,206 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"github.com/rivenmoor/heptad/internal/envelope"
+	"github.com/rivenmoor/heptad/internal/issuerapi"
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+func (s *Session) readDataKeyStatus(ctx context.Context, namespace string) (*wire.DataKeyStatus, error) {
+	if _, err := operation.ParseNamespace(namespace); err != nil {
+		return nil, newInvalidError(err)
+	}
+	answer, err := s.read(ctx, namespace, buildDataKeyStatusQuery(namespace))
+	return answer.Result.GetDataKeyStatus(), err
+}
+
+func buildDataKeyStatusQuery(namespace string) *wire.Query {
+	parts := &struct { // One allocation for all.
+		query  wire.Query
+		kind   wire.Query_DataKeyStatus
+		status wire.DataKeyStatusQuery
+	}{status: wire.DataKeyStatusQuery{Namespace: namespace}}
+	parts.query.Kind, parts.kind.DataKeyStatus = &parts.kind, &parts.status
+	return &parts.query
+}
+
+// checkWriteKeys sets the status of each key, all in one round trip. Even a rejected write shows its ciphertext to
+// every replica, so every attempt reads (S4).
+func (s *Session) checkWriteKeys(ctx context.Context, keys []writeKey) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	return s.renewer.runAdmitted(ctx, func() error { return s.readWriteKeys(ctx, keys) })
+}
+
+func (s *Session) readWriteKeys(ctx context.Context, keys []writeKey) error {
+	queries := make([]*wire.Query, len(keys))
+	for index := range keys {
+		queries[index] = buildDataKeyStatusQuery(keys[index].name.Namespace)
+	}
+	answers, err := s.replicas.ReadAll(ctx, queries)
+	if err != nil {
+		return convertReadError(err, keys[0].name.Namespace)
+	}
+	for index, answer := range answers {
+		if err := convertCode(answer.Result.Code, keys[index].name.Namespace); err != nil {
+			return err
+		}
+		keys[index].status = answer.Result.GetDataKeyStatus()
+	}
+	return nil
+}
+
+// writeKey is the data key with which one attempt at a transaction encrypts for one namespace.
+type writeKey struct {
+	name issuerapi.DataKeyName
+	key  envelope.DataKey
+	// status is the result of checkWriteKeys.
+	status *wire.DataKeyStatus
+	// install is set for a fresh key, which is valid only if the transaction succeeds.
+	install *wire.InstallDataKey
+	// isFresh reports that the key was installed after the write began.
+	isFresh bool
+}
+
+// initialVersions holds, for one write, the data key version that its first read showed in each namespace.
+type initialVersions map[string]uint64
+
+// observeStatus reports whether the current key was installed after the write began. No revocation that
+// preceded the write affects such a key, so the write may use it although it is stale (S4).
+func (v initialVersions) observeStatus(namespace string, status *wire.DataKeyStatus) (isFresh bool) {
+	initial, isKnown := v[namespace]
+	if !isKnown {
+		v[namespace] = status.GetVersion()
+	}
+	return isKnown && status.GetVersion() > initial
+}
+
+// prepareWriteKey returns the key that status shows to be current, or a fresh one if that is stale or some
+// recipient cannot unwrap it.
+func (s *Session) prepareWriteKey(ctx context.Context, namespace string, status *wire.DataKeyStatus, initial initialVersions, attempt *encryptedTransaction) (writeKey, error) {
+	if key, isFound := s.findWriteKey(namespace, status, initial); isFound {
+		return key, nil
+	}
+	// One check suffices and only one install can succeed, so the host's other writes wait for the first. One that
+	// others wait for never waits.
+	next := issuerapi.DataKeyName{Namespace: namespace, Version: status.GetVersion() + 1}
+	if done := s.client.dataKeys.startFetch(next); done == nil {
+		attempt.awaitedKeys = append(attempt.awaitedKeys, next)
+	} else if len(attempt.awaitedKeys) == 0 {
+		waitForFetch(ctx, done)
+		if key, isFound := s.findWriteKey(namespace, status, initial); isFound {
+			return key, nil
+		}
+	}
+	record, err := s.readNamespace(ctx, namespace)
+	if err != nil {
+		return writeKey{}, err
+	}
+	status = record.GetDataKeyStatus()
+	isFresh := initial.observeStatus(namespace, status)
+	if status.GetIsStale() && !isFresh {
+		return s.generateWriteKey(namespace, record)
+	}
+	if status.GetVersion() >= next.Version {
+		attempt.endFetches(s.client.dataKeys) // getDataKey would wait for this attempt itself.
+	}
+	key, err := s.verifyCurrentKey(ctx, namespace, record)
+	if isWrapUnusable(err) && s.canReplaceKey(namespace, record) {
+		return s.replaceWriteKey(namespace, record, initial[namespace], err)
+	}
+	attempt.endFetches(s.client.dataKeys)
+	return writeKey{name: issuerapi.DataKeyName{Namespace: namespace, Version: status.GetVersion()}, key: key, isFresh: isFresh}, err
+}
+
+func (s *Session) findWriteKey(namespace string, status *wire.DataKeyStatus, initial initialVersions) (key writeKey, isFound bool) {
+	key = writeKey{name: issuerapi.DataKeyName{Namespace: namespace, Version: status.GetVersion()}, isFresh: initial.observeStatus(namespace, status)}
+	if !status.GetIsStale() || key.isFresh {
+		key.key, isFound = s.client.dataKeys.findWriteKey(key.name, s.id)
+	}
+	return key, isFound
+}
+
+// verifyCurrentKey returns the current key of record once it has computed each recipient's wrap again. Replicas
+// cannot check a wrap, so the key's author could otherwise make this session's values unreadable (S3).
+func (s *Session) verifyCurrentKey(ctx context.Context, namespace string, record *wire.Namespace) (envelope.DataKey, error) {
+	name := issuerapi.DataKeyName{Namespace: namespace, Version: record.GetDataKeyStatus().GetVersion()}
+	if key, isUsable := s.client.dataKeys.findWriteKey(name, s.id); isUsable {
+		return key, nil
+	}
+	key, err := s.getDataKey(ctx, name)
+	if err != nil {
+		return envelope.DataKey{}, err
+	}
+	install, err := s.client.trust.buildInstall(record, name, key)
+	if err != nil {
+		return envelope.DataKey{}, err
+	}
+	for index, wrap := range install.Wraps {
+		switch {
+		case bytes.Equal(wrap.Ciphertext, record.Recipients[index].CurrentWrap):
+		case record.DataKeyAuthor == s.id: // Earlier releases wrote random wraps, and an author cannot replace its own key.
+			s.client.dataKeys.addEntry(name, cachedKey{key: key, author: s.id})
+			return key, nil
+		default:
+			return envelope.DataKey{}, fmt.Errorf("%w: it cannot be verified: company=%s is_recovery=%t", envelope.ErrInvalidWrap, wrap.Company, wrap.IsRecovery)
+		}
+	}
+	s.client.dataKeys.addKey(name, key)
+	return key, nil
+}
+
+func (s *Session) canReplaceKey(namespace string, record *wire.Namespace) bool {
+	return record.DataKeyAuthor != s.id || record.DataKeyStatus.IsStale || s.isOwnerOperator(namespace)
+}
+
+func (s *Session) isOwnerOperator(namespace string) bool {
+	name, _ := operation.ParseNamespace(namespace)
+	return s.isOperator && name.Company == s.company
+}
+
+// replaceWriteKey prefers a key that was installed since initialVersion to a new one. A faulty writer could
+// otherwise replace each key between its install and the large write that needs it.
+func (s *Session) replaceWriteKey(namespace string, record *wire.Namespace, initialVersion uint64, cause error) (writeKey, error) {
+	current := record.DataKeyStatus.Version
+	for version := current - 1; version > initialVersion; version-- {
+		name := issuerapi.DataKeyName{Namespace: namespace, Version: version}
+		if key, isUsable := s.client.dataKeys.findWriteKey(name, s.id); isUsable {
+			return writeKey{name: name, key: key, isFresh: true}, nil
+		}
+	}
+	s.client.logger.Warn("replacing a data key", "namespace", namespace, "data_key_version", current, "author", record.DataKeyAuthor, "error", cause)
+	return s.generateWriteKey(namespace, record)
+}
+
+func (s *Session) generateWriteKey(namespace string, record *wire.Namespace) (writeKey, error) {
+	key, err := envelope.NewDataKey(rand.Reader)
+	if err != nil {
+		return writeKey{}, err
+	}
+	name := issuerapi.DataKeyName{Namespace: namespace, Version: record.DataKeyStatus.Version + 1}
+	install, err := s.client.trust.buildInstall(record, name, key)
+	return writeKey{name: name, key: key, install: install}, err
+}
+
+// prefetchWriteKey spares the first write under a cached key its check. A write replaces a key that fails it.
+func (s *Session) prefetchWriteKey(ctx context.Context, name issuerapi.DataKeyName) error {
+	if _, isUsable := s.client.dataKeys.findWriteKey(name, s.id); isUsable {
+		return nil
+	}
+	record, err := s.readNamespace(ctx, name.Namespace)
+	if err != nil || record.GetDataKeyStatus().GetIsStale() {
+		return err
+	}
+	if _, err := s.verifyCurrentKey(ctx, name.Namespace, record); !errors.Is(err, envelope.ErrInvalidWrap) {
+		return err
+	}
+	return nil
+}
