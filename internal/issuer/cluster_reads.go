@@ -65,7 +65,7 @@ func (c *call) readForSubject(ctx context.Context, subject *wire.Subject, query 
 		if _, err := c.readOwnWrappingKeys(ctx); err != nil { // The code may concern the issuer.
 			return nil, err
 		}
-		return nil, fmt.Errorf("%w: %s is revoked", issuerapi.ErrDenied, subject.Id)
+		return nil, fmt.Errorf("%w: %s is revoked, or its company does not vote", issuerapi.ErrDenied, subject.Id)
 	case wire.Code_CODE_DENIED:
 		return nil, fmt.Errorf("%w: %s has no access", issuerapi.ErrDenied, subject.Id)
 	case wire.Code_CODE_NOT_FOUND:

@@ -61,7 +61,7 @@ type service struct {
 	wrappingKeys envelope.PrivateWrappingKeys
 	// wrappingKeyErr, unless it is nil, says why wrappingKeys may be the wrong keys.
 	wrappingKeyErr atomic.Pointer[error]
-	// isRevoked is set while the cluster's last answer was that it does not admit this issuer.
+	// isRevoked is set if the cluster has answered that it does not admit this issuer, although its company votes.
 	isRevoked atomic.Bool
 	// isStarting is set until the first check of the wrapping key has ended.
 	isStarting    atomic.Bool
@@ -81,7 +81,9 @@ type service struct {
 	// hasPositionReport is set by the replica's first report to this process.
 	hasPositionReport atomic.Bool
 
-	readCluster clusterReader
+	// getLatestMembers follows the cluster, unlike members.
+	getLatestMembers func() *membership.MemberList
+	readCluster      clusterReader
 	// writeCluster commits a transaction, and returns one result for each operation.
 	writeCluster func(ctx context.Context, operations []*wire.Operation) ([]*wire.OperationResult, error)
 	readPermits  *semaphore.Weighted
@@ -128,6 +130,7 @@ func Run(ctx context.Context, settings *config.Issuer, logger *slog.Logger) (err
 	pool := connpool.NewPool(connpool.Config{ClusterID: s.clusterID, Members: s.members, Addresses: settings.DialAddresses, Logger: logger, OnMembersChange: s.saveMembers})
 	defer pool.Close()
 	session := pool.NewSession(credential)
+	s.getLatestMembers = pool.GetMembers
 	s.readCluster = func(ctx context.Context, query *wire.Query) (*wire.QueryResult, error) {
 		read, err := session.Read(ctx, query)
 		return read.Result, err
@@ -170,6 +173,7 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 	if s.members, err = config.LoadServerMembers(settings.TrustFile, genesis); err != nil {
 		return nil, err
 	}
+	s.getLatestMembers = func() *membership.MemberList { return s.members }
 	if s.member, err = config.FindCompany(s.members, settings.Company, settings.DialAddresses); err != nil {
 		return nil, err
 	}

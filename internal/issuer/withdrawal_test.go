@@ -99,7 +99,7 @@ func TestRevokedIssuerIsUnavailableAndNotReady(t *testing.T) {
 	_, err = revoked.caller.CertifyReplicaKey(t.Context(), healthy.enrollment, pki.RoleReplicaChannel, healthy.generateSigner())
 	require.ErrorIs(t, err, issuerapi.ErrUnavailable)
 
-	revoked.setClusterCode(wire.Code_CODE_OK) // A removed company has returned.
+	revoked.setClusterCode(wire.Code_CODE_OK)
 	require.NoError(t, revoked.service.checkWrappingKey(t.Context()))
 	require.NoError(t, revoked.service.buildMonitoredProcess().CheckReadiness(t.Context()))
 }

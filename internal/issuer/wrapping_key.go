@@ -22,7 +22,7 @@ const (
 var (
 	errUnconfirmedWrappingKey = errors.New("the key in wrapping_key_file has no checksum, and the cluster has not confirmed it yet")
 	errWrongWrappingKey       = errors.New("wrapping_key_file is damaged or out of date: it lacks the key that the company has published")
-	errRevokedIssuer          = errors.New("the cluster does not admit this issuer: the CA in authority_file is revoked, or the company was removed")
+	errRevokedIssuer          = errors.New("the cluster does not admit this issuer: the CA in authority_file is revoked")
 )
 
 // checkWrappingKeyOffline leaves it to the cluster to confirm a key that neither its checksum nor genesis does.
@@ -37,11 +37,13 @@ func (s *service) checkWrappingKeyOffline(genesis *membership.Genesis) {
 // readOwnWrappingKeys names no subject, so it also shows whether the issuer itself is admitted. Its errors
 // match ErrUnavailable, so that callers turn to another issuer.
 func (s *service) readOwnWrappingKeys(ctx context.Context) (*wire.QueryResult, error) {
+	wasVoter := s.getLatestMembers().IsVoter(s.member)
 	result, err := s.readCluster(ctx, &wire.Query{Kind: &wire.Query_WrappingKeys{WrappingKeys: &wire.WrappingKeysQuery{Company: s.settings.Company}}})
 	if err != nil {
 		return nil, fmt.Errorf("%w: read the company's wrapping key: %w", issuerapi.ErrUnavailable, err)
 	}
-	isRevoked := result.GetCode() == wire.Code_CODE_NOT_ADMITTED
+	// The cluster admits no issuer of a candidate either, but that must still certify its replica.
+	isRevoked := result.GetCode() == wire.Code_CODE_NOT_ADMITTED && wasVoter && s.getLatestMembers().IsVoter(s.member)
 	if wasRevoked := s.isRevoked.Swap(isRevoked); isRevoked && !wasRevoked {
 		s.logger.Error("the issuer is not ready", "error", errRevokedIssuer)
 	}
