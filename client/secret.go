@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/rivenmoor/heptad/internal/envelope"
@@ -173,5 +174,16 @@ func (s *Session) Rollback(ctx context.Context, key string, version uint64) (Wri
 	if err != nil {
 		return WriteResult{}, fmt.Errorf("read version %d of %w", version, err)
 	}
-	return s.Commit(ctx, NewPut(key, secret.Value).WithExpectedVersion(secret.CurrentVersion).WithExpiry(secret.ExplicitExpiry))
+	// A delete, a destroy or an expiry since the read leaves the current version as it is.
+	hasValue := NewValueCondition(key, true)
+	hasValue.conditionVersion = version
+	result, err := s.Commit(ctx, NewVersionCondition(key, secret.CurrentVersion), hasValue,
+		NewPut(key, secret.Value).WithExpectedVersion(secret.CurrentVersion).WithExpiry(secret.ExplicitExpiry))
+	if errors.Is(err, ErrConflict) && result.FailedOperationIndex == 1 {
+		err = fmt.Errorf("version %d of %s: %w", version, key, ErrNotFound)
+	}
+	if result.FailedOperationIndex = 0; err == nil {
+		result.Version, result.Versions = result.Versions[2], result.Versions[2:]
+	}
+	return result, err
 }
