@@ -52,11 +52,8 @@ func (w *versionWrapper) saveWraps(ctx context.Context) error {
 
 // saveBatch reads the recipients anew, and its write fails with errStaleDataKey if they or their keys have changed since.
 func (w *versionWrapper) saveBatch(ctx context.Context) error {
-	if w.batchTimeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, w.batchTimeout)
-		defer cancel()
-	}
+	ctx, cancel := applyOptionalTimeout(ctx, w.batchTimeout)
+	defer cancel()
 	record, err := w.session.readNamespace(ctx, w.namespace)
 	if err != nil {
 		return err
