@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -44,7 +45,8 @@ func TestFirstGrantWithUnknownOutcomeSendsNoWrapUntilItIsRepeated(t *testing.T) 
 	c.requirePut(owner, "earlier")
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
-	c.SetScript(c.EditWrites(func(*wire.RequestBody) bool { return true }, func(*wire.ClientMessage, *wire.ReplicaMessage) *wire.ReplicaMessage {
+	isGrant := func(body *wire.RequestBody) bool { return bytes.Contains(body.Transaction, []byte(companyGrant.Grantee)) }
+	c.SetScript(c.EditWrites(isGrant, func(*wire.ClientMessage, *wire.ReplicaMessage) *wire.ReplicaMessage {
 		cancel()
 		return nil
 	}), allMembers...)
