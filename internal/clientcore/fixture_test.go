@@ -53,6 +53,8 @@ type fixture struct {
 	isDown     [7]bool
 	dialCount  int
 	sent       []sentMessage
+	// uplink and downlink, if set, limit the bandwidth of the host.
+	uplink, downlink *sharedLink
 }
 
 type event struct {
@@ -230,7 +232,7 @@ func (l *testLink) Queue(messages ...wire.Encodable) error {
 		received := &wire.ClientMessage{}
 		require.NoError(f.t, received.UnmarshalVT(wire.AppendEncoded(nil, message, message.SizeVT())))
 		f.sent = append(f.sent, sentMessage{ClientMessage: received, member: l.member})
-		f.scheduleEvent(f.roundTrip/2, func() {
+		l.transmit(f.uplink, f.roundTrip/2, message.SizeVT(), func() {
 			if f.getReplyDelay != nil {
 				f.replyDelay = f.getReplyDelay(l.member, received)
 			}
@@ -260,7 +262,7 @@ func (l *testLink) deliverReply(message *wire.ReplicaMessage) {
 	if message.RequestId != 0 { // Bindings and epoch records must precede every later reply.
 		delay += f.replyDelay
 	}
-	f.scheduleEvent(delay, func() {
+	l.transmit(f.downlink, delay, len(encoded), func() {
 		received := &wire.ReplicaMessage{}
 		require.NoError(f.t, wire.DecodeBounded(encoded, received))
 		if !l.isClosed && f.host.HandleMessage(f.now, l.member, received, len(encoded)) != nil {

@@ -89,6 +89,8 @@ type lane struct {
 	overload                                  overloadDetector
 	// sendTime is that of the last frame.
 	sendTime time.Time
+	// frameDuration is that of the last frame that was answered, or that expired without a quorum.
+	frameDuration time.Duration
 
 	// retries wait for the budget. While isBlocked, so does the whole lane.
 	retries   []*Operation
@@ -230,6 +232,7 @@ func (h *Host) dispatchLane(current *lane) {
 func (h *Host) recordFrame(current *lane, sendTime, startTime time.Time, isFull, isBusy bool) {
 	// A write takes up to four round trips.
 	floor := 4 * h.roundTrip
+	current.frameDuration = h.now.Sub(sendTime)
 	current.isCongested, current.isBlocked, current.isProbing = h.hasWaitedInQueue(sendTime), false, false
 	current.overload.recordFrame(h.now, h.now.Sub(sendTime)-floor, h.now.Sub(startTime)-floor, isFull, isBusy, current.outstandingCount)
 	h.budget.recordSuccess()

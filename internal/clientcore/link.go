@@ -18,7 +18,7 @@ const (
 	minRedialDelay = 10 * time.Millisecond
 	maxRedialDelay = 500 * time.Millisecond
 	// A connection that has been silent for pingDelay since a request gets a ping, and is closed if
-	// it stays silent for pingTimeout.
+	// it stays silent for pingTimeout plus the duration of its handshake. A part of a message ends the silence.
 	pingDelay   = 500 * time.Millisecond
 	pingTimeout = 3 * time.Second
 	// cachedChainCount covers a member's channel key and signing key, before and after a rotation.
@@ -35,6 +35,8 @@ const (
 	// readFlag marks a frame of reads, and bulkFlag one of the bulk lane.
 	readFlag = 1 << 62
 	bulkFlag = 1 << 61
+	// pingRequestID tells the reply to a ping from the pong that a replica sends by itself.
+	pingRequestID = 1 << 60
 )
 
 var (
@@ -55,8 +57,8 @@ type Connection struct {
 	Exporter channel.Exporter
 	// Members is that of the Dial.
 	Members *membership.MemberList
-	// RoundTrip is the duration of the TCP handshake.
-	RoundTrip time.Duration
+	// RoundTrip is the duration of the TCP handshake. That of the TLS handshake also covers proxies.
+	RoundTrip, HandshakeDuration time.Duration
 }
 
 // replyHandler waits for the reply to one request. It gets either a message or an error.
@@ -81,6 +83,8 @@ type connection struct {
 	// statement is the latest member list to which the replica has sent the steps (R7).
 	statement             quorum.MemberListStatement
 	silenceTime, pingTime time.Time // Zero after any message.
+	// progressTime is when a part of a long message last arrived at either end.
+	progressTime time.Time
 }
 
 // link is the connection to one member, over all its reconnects.
@@ -123,10 +127,10 @@ func (h *Host) maintainLinks() {
 		case l.conn.pingTime.IsZero():
 			if h.isDue(l.conn.silenceTime.Add(pingDelay)) {
 				l.conn.pingTime = h.now
-				h.scheduleDeadline(h.now.Add(pingTimeout))
-				h.sendMessage(l, &wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}})
+				h.scheduleDeadline(h.now.Add(pingTimeout + l.conn.HandshakeDuration))
+				h.sendMessage(l, &wire.ClientMessage{RequestId: pingRequestID, Body: &wire.ClientMessage_Ping{Ping: true}})
 			}
-		case h.isDue(l.conn.pingTime.Add(pingTimeout)):
+		case h.isDue(l.conn.pingTime.Add(pingTimeout + l.conn.HandshakeDuration)):
 			h.closeLink(l, errUnresponsive)
 			h.scheduleDeadline(h.now) // Its frames have changed.
 		}

@@ -135,7 +135,7 @@ func (h *Host) isInLoop(session *Session) bool {
 // isAdmitting sheds load in one interval per admissionPeriod. With thousands of hosts, even one frame of each is too
 // long a queue, so each must send none for a part of the time. Refusing at random would only make the frames shorter.
 func (h *Host) isAdmitting(d *overloadDetector) bool {
-	if d.frameDelay == 0 || h.now.Sub(d.frameTime) > admissionPeriod*3/2 {
+	if d.frameDelay == 0 || h.now.Sub(d.frameTime) > admissionPeriod*3/2+d.frameDelay { // The next frame may take as long.
 		return true
 	}
 	if h.admissionPhase == 0 {

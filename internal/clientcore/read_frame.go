@@ -17,6 +17,9 @@ const (
 	// ignores, and keeps answers from adding up over a long time (K6).
 	minFrameLifetime      = time.Second
 	lifetimeTimeoutFactor = 4
+	// The timeout follows the median member, and only its answers in time. So the lifetime also grows by twice the
+	// duration of the lane's last frame, up to maxExtraLifetime.
+	maxExtraLifetime = 8 * time.Second
 	// maxRetainedFramingBytes bounds the rest of a reply that a result may keep alive.
 	maxRetainedFramingBytes = 4 << 10
 	noRelay                 = -1
@@ -65,7 +68,7 @@ func (h *Host) newReadFrame(source *lane) *readFrame {
 	*frame = readFrame{
 		lane: source, selector: &h.selectors[sizeClass], reads: frame.reads[:0], round: frame.round, relay: noRelay, requests: frame.requests[:0], epochs: frame.epochs[:0],
 		credentialVersion: h.credentialVersion, startTime: h.now, sendTime: h.now, timeout: timeout, deadline: h.now.Add(timeout),
-		expiryTime: h.now.Add(minFrameLifetime + lifetimeTimeoutFactor*timeout), isInWindow: true,
+		expiryTime: h.now.Add(minFrameLifetime + lifetimeTimeoutFactor*timeout + min(2*source.frameDuration, maxExtraLifetime)), isInWindow: true,
 	}
 	frame.message.Number, frame.message.Reads, frame.message.Tickets = 2*state.lastNumbers[sizeClass]+uint64(sizeClass), reads, tickets
 	frame.message.IsKeyCheck = source.kind == keyChecks
@@ -221,13 +224,15 @@ func (h *Host) advanceDirectFrame(frame *readFrame, isLate bool) {
 	for !h.sendRoundRequests(frame) {
 		isOver = frame.round.Advance(isLate)
 	}
-	if frame.isInWindow {
+	if frame.probe == nil { // A read that is being retried takes a late answer too.
 		h.completeDecidedReads(frame)
-		// A member that failed may serve again by now, and the one that is awaited may be a liar.
-		if isOver || isLate && frame.round.GetFailedMembers() != 0 && h.now.Sub(frame.sendTime) >= minFrameLifetime {
-			h.settleReads(frame)
-			h.retryReads(frame)
-		}
+	}
+	// A member that failed may serve again by now, and those that are awaited may all be liars.
+	shouldRetry := isLate && frame.round.GetFailedMembers() != 0 && h.now.Sub(frame.sendTime) >= minFrameLifetime &&
+		frame.round.GetPendingMembers().GetCount() <= h.members.GetFaultCount()
+	if frame.isInWindow && (isOver || shouldRetry) {
+		h.settleReads(frame)
+		h.retryReads(frame)
 	}
 	if !frame.isInWindow && frame.round.GetPendingMembers() == 0 {
 		h.endReadFrame(frame)
@@ -397,10 +402,19 @@ func (h *Host) advanceReadFrames() {
 	for _, frame := range state.frames {
 		switch {
 		case frame.isOver || h.now.Before(frame.deadline):
+		case h.awaitsTransfer(frame):
+			if frame.deadline = h.now.Add(transferCheckInterval); frame.expiryTime.Sub(h.now) < minFrameLifetime {
+				frame.expiryTime = h.now.Add(minFrameLifetime)
+			}
+		case !frame.isInWindow && frame.probe == nil && h.now.Before(frame.expiryTime): // Its transfer has ended or paused.
+			frame.deadline = frame.expiryTime
 		case !h.now.Before(frame.expiryTime):
 			h.countLateMembers(frame.round.GetPendingMembers())
 			if frame.isInWindow {
 				h.settleReads(frame)
+			}
+			if !h.hasQuorum(frame.round.GetAnsweredMembers()) && frame.findOpenRead() != nil {
+				frame.lane.frameDuration, frame.lane.isProbing = h.now.Sub(frame.sendTime), frame.lane.isProbing || frame.isInWindow
 			}
 			h.retryReads(frame)
 			h.endReadFrame(frame)

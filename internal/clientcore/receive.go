@@ -48,6 +48,9 @@ func (h *Host) HandleMessage(now time.Time, member int, message *wire.ReplicaMes
 		return l.lastErr
 	}
 	conn.silenceTime, conn.pingTime = time.Time{}, time.Time{}
+	if message.RequestId == 0 && message.GetPong() { // The replica has not yet read all that was sent to it.
+		conn.progressTime = now
+	}
 	switch body := message.Body.(type) {
 	case *wire.ReplicaMessage_Binding:
 		conn.boundKeys = boundKeys{}

@@ -169,13 +169,15 @@ func (h *Host) startAttempt(frame *writeFrame) {
 		attempt.request = operation.SignRequest(h.config.ClusterID, attempt.credentials[0].Signer, bodies[0])
 	}
 	attempt.message.Write, attempt.collector = attempt.request.Encoded, quorum.NewWrite(h.config.ClusterID, h.members, h.verifier, attempt.request)
+	recipients := h.getUsableMembers() &^ h.findMembersInTransit(frame.attempts)
 	if frame.attempts = append(frame.attempts, attempt); len(frame.attempts) > retainedAttemptCount {
-		h.forgetRequests(frame.attempts[0].requests)
-		frame.attempts = frame.attempts[1:]
+		index := min(1, h.findMembersInTransit(frame.attempts[:1]).GetCount()) // The oldest stays while it is being received.
+		h.forgetRequests(frame.attempts[index].requests)
+		frame.attempts = slices.Delete(frame.attempts, index, index+1)
 	}
 	frame.attemptInterval = min(2*frame.attemptInterval, maxAttemptInterval)
 	frame.attemptTime, frame.resendTime = h.now.Add(frame.attemptInterval), time.Time{}
-	h.sendAttempt(attempt, h.getUsableMembers())
+	h.sendAttempt(attempt, recipients)
 }
 
 func (h *Host) sendAttempt(attempt *writeAttempt, recipients quorum.MemberSet) {
@@ -387,9 +389,11 @@ func (h *Host) repeatWriteFrame(frame *writeFrame) {
 		}
 		return write.isDone
 	})
-	switch {
+	switch inTransit := h.findMembersInTransit(frame.attempts); {
 	case len(frame.writes) == 0:
 		h.dissolveWriteFrame(frame)
+	case inTransit != 0 && !h.hasQuorum(h.getUsableMembers()&^inTransit): // A copy would only queue behind it.
+		last.sendTime, frame.attemptTime = h.now, h.now.Add(minAttemptInterval)
 	case h.hasQuorum(last.pending) && h.now.Sub(last.sendTime) < maxAttemptInterval && last.request.ComputeCost() > expensiveFrameCost:
 		frame.attemptTime = last.sendTime.Add(maxAttemptInterval)
 	case !h.hasQuorum(h.getUsableMembers()) || !h.takeRetry(true):

@@ -57,14 +57,22 @@ func (p *Pool) dialAndReceive(dial clientcore.Dial, address string) error {
 		return err
 	}
 	roundTrip, config := measureRoundTrip(tcp, startTime), transport.NewClientConfig(transport.ClientProtocol, dial.Chains, dial.Member)
-	conn, err := transport.Connect(ctx, tcp, config, transport.Options{MaxFrameBytes: wire.MaxReplicaMessageBytes, MaxQueuedBytes: maxQueuedBytes})
+	conn, err := transport.Connect(ctx, tcp, config, transport.Options{
+		MaxFrameBytes: wire.MaxReplicaMessageBytes, MaxQueuedBytes: maxQueuedBytes,
+		OnProgress: func(int) {
+			p.host.HandleProgress(p.lockHost(), dial.Member)
+			p.mutex.Unlock()
+		},
+	})
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	now := p.lockHost()
 	if err = p.lifetime.Err(); err == nil {
-		err = p.host.HandleConnected(now, dial.Member, clientcore.Connection{Sender: conn, Exporter: conn.GetExporterValue(), Members: dial.Members, RoundTrip: roundTrip})
+		err = p.host.HandleConnected(now, dial.Member, clientcore.Connection{
+			Sender: conn, Exporter: conn.GetExporterValue(), Members: dial.Members, RoundTrip: roundTrip, HandshakeDuration: now.Sub(startTime),
+		})
 	}
 	p.unlockHost(now)
 	defer p.watches.forgetHints(func(hints *quorum.HintTally) { hints.ForgetMember(dial.Member) })

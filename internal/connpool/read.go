@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/membership"
@@ -37,37 +38,47 @@ func (s *Session) ReadAll(ctx context.Context, queries []*wire.Query) ([]ReadRes
 	return results, err
 }
 
-// runRead takes isExempt as clientcore.Host.StartRead does.
-func (s *Session) runRead(ctx context.Context, read *clientcore.Read, isExempt bool) (ReadResult, error) {
-	if err := s.runReads(ctx, isExempt, read); err != nil {
+// runRead takes isBackground as runReads does.
+func (s *Session) runRead(ctx context.Context, read *clientcore.Read, isBackground bool) (ReadResult, error) {
+	if err := s.runReads(ctx, isBackground, read); err != nil {
 		return ReadResult{}, err
 	}
 	return decodeRead(read)
 }
 
-// runReads takes at least one read. The host starts all of them or none.
-func (s *Session) runReads(ctx context.Context, isExempt bool, reads ...*clientcore.Read) error {
+// runReads takes at least one read. The host starts all of them or none. A read in the background, for running
+// watches, is never refused, and ends after a watchReadTimeout at whose end it is not in transit.
+func (s *Session) runReads(ctx context.Context, isBackground bool, reads ...*clientcore.Read) error {
 	pool, owner := s.pool, acquireWaiter(ctx)
 	defer owner.release()
 	owner.pendingCount = len(reads)
+	var stopTimer context.CancelFunc
+	if isBackground {
+		owner.ctx, stopTimer = context.WithTimeout(ctx, watchReadTimeout)
+		defer func() { stopTimer() }()
+	}
 	now := pool.lockHost()
 	err := s.CheckOpen()
 	for index := 0; index < len(reads) && err == nil; index++ {
 		reads[index].Owner = owner
-		err = pool.host.StartRead(now, s.core, reads[index], isExempt || index > 0)
+		err = pool.host.StartRead(now, s.core, reads[index], isBackground || index > 0)
 	}
 	if err != nil {
 		pool.mutex.Unlock()
 		return err
 	}
 	return pool.unlockAndWait(now, owner, func() error {
+		if isBackground && ctx.Err() == nil && pool.host.IsReadInTransit(time.Now(), reads[0]) {
+			owner.ctx, stopTimer = context.WithTimeout(ctx, watchReadTimeout)
+			return nil
+		}
 		matchCount := 0
 		for _, read := range reads {
 			if !read.IsDone() {
 				matchCount = pool.host.CancelRead(read)
 			}
 		}
-		return fmt.Errorf("%w: %w (matching replies: %d; %s)", ErrNoQuorum, DescribeContextEnd(ctx), matchCount, pool.host.DescribeMembers())
+		return fmt.Errorf("%w: %w (matching replies: %d; %s)", ErrNoQuorum, DescribeContextEnd(owner.ctx), matchCount, pool.host.DescribeMembers())
 	})
 }
 

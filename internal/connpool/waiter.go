@@ -37,7 +37,7 @@ func (w *waiter) release() {
 func (w *waiter) IsAbandoned() bool { return w.ctx.Err() != nil }
 
 // unlockAndWait follows the start of the waiter's operations, and returns nil once they have completed. If the context
-// ends first, it calls cancel under the pool's mutex and returns its error.
+// ends first, it calls cancel under the pool's mutex, which returns the error or replaces the context.
 //
 // The callers that one frame has woken tend to start their next operations at once, as a put does after its key
 // check. The first few would each take a frame of the window, and leave the others to wait for a whole round trip.
@@ -56,8 +56,10 @@ func (p *Pool) unlockAndWait(now time.Time, w *waiter, cancel func() error) erro
 			isComplete = true
 		case <-ctx.Done():
 			if now = p.lockHost(); w.pendingCount > 0 && w.IsAbandoned() {
-				defer p.unlockHost(now)
-				return cancel()
+				if err := cancel(); err != nil {
+					p.unlockHost(now)
+					return err
+				}
 			}
 			if ctx = w.ctx; w.pendingCount == 0 { // The completion is on its way.
 				ctx = context.Background()

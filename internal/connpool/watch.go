@@ -76,9 +76,9 @@ func (s *Session) Watch(ctx context.Context, keyOrPrefix string, from Cursor) (*
 }
 
 // readWatchStart returns a block that q replicas have executed and that no saved write follows.
-func (s *Session) readWatchStart(ctx context.Context, keyOrPrefix string, isExempt bool) (sequence uint64, err error) {
+func (s *Session) readWatchStart(ctx context.Context, keyOrPrefix string, isBackground bool) (sequence uint64, err error) {
 	query := &wire.Query{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: keyOrPrefix, IsStart: true}}}
-	answer, err := s.runRead(ctx, &clientcore.Read{Message: wire.Read{Query: query}}, isExempt)
+	answer, err := s.runRead(ctx, &clientcore.Read{Message: wire.Read{Query: query}}, isBackground)
 	if err != nil {
 		return 0, err
 	}

@@ -3,7 +3,6 @@ package connpool
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -65,11 +64,9 @@ func (s *watchSet) run() {
 // pollWatches makes every watch read through the latest block, whatever hints were lost or withheld.
 // That also keeps the cursors of idle watches within the change log.
 func (s *watchSet) pollWatches() {
-	ctx, cancel := context.WithTimeout(s.pool.lifetime, watchReadTimeout)
-	defer cancel()
 	s.forgetHints((*quorum.HintTally).ForgetAll) // The poll covers the true ones, and a false one must not last.
 	for _, candidate := range s.getWatches() {
-		sequence, err := candidate.session.readWatchStart(ctx, candidate.keyOrPrefix, true)
+		sequence, err := candidate.session.readWatchStart(s.pool.lifetime, candidate.keyOrPrefix, true)
 		if errors.Is(err, clientcore.ErrRateLimited) { // That is temporary, so it must not end the watch.
 			err = fmt.Errorf("%w: %w", ErrNoQuorum, err)
 		}
@@ -149,9 +146,7 @@ func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64) (isTrunca
 		read.Session, read.KeyOrPrefix, read.From = watch.session.core.GetNumber(), watch.keyOrPrefix, from
 		batch.WatchSessions[index], batch.Message.WatchReads[index] = watch.session.core, read
 	}
-	ctx, cancel := context.WithTimeout(s.pool.lifetime, watchReadTimeout)
-	defer cancel()
-	answer, err := watches[0].session.runRead(ctx, batch, true)
+	answer, err := watches[0].session.runRead(s.pool.lifetime, batch, true)
 	if err != nil {
 		return false, err
 	}

@@ -34,6 +34,8 @@ const (
 	busyDelay = 5 * time.Millisecond
 	// A message counts as one more frame of the window per bytesPerFrame.
 	bytesPerFrame = 64 << 10
+	// A client gets a pong per progressPongInterval in which parts of one message arrive.
+	progressPongInterval = 250 * time.Millisecond
 )
 
 // Client is the driver's side of a client connection.
@@ -72,6 +74,8 @@ type Connection struct {
 	// These belong to HandleMessage.
 	batchPacer              quorum.Pacer
 	unqueuedResumptionCount int
+	// pongTime is when the next pong is due, or zero between messages.
+	pongTime time.Time
 
 	// mutex keeps a binding and an epoch record ahead of the replies that depend on them.
 	mutex    sync.Mutex
@@ -110,10 +114,23 @@ type messageJob struct {
 	byteCount int
 }
 
+// HandleProgress reports a part of the next message. The client's pings wait behind that message, and only this
+// end knows whether it moves.
+func (c *Connection) HandleProgress(effects *Effects) {
+	if effects.Now.Before(c.pongTime) {
+		return
+	}
+	if !c.pongTime.IsZero() {
+		c.QueueMessage(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Pong{Pong: true}}, effects)
+	}
+	c.pongTime = effects.Now.Add(progressPongInterval)
+}
+
 // HandleMessage retains encoded. The driver calls it for one message of a connection at a time.
 func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 	job := &messageJob{connection: c, weight: maxQueuedFrames, arrivalTime: effects.Now, quota: &c.account.pendingBytes}
 	class := otherRequests
+	c.pongTime = time.Time{}
 	if err := wire.DecodeBounded(encoded, &job.message); err != nil {
 		job.refusal = fmt.Errorf("%w: %w", ErrInvalidMessage, err)
 	}

@@ -52,9 +52,15 @@ func (r *replica) serveClients(ctx context.Context, listener net.Listener) {
 }
 
 func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptedConn) {
+	var client *clientConn
 	conn, err := transport.Accept(ctx, accepted.tcp, s.tlsConfig, s.limiter, transport.Options{
 		MaxFrameBytes:  maxUnauthenticatedFrameBytes,
 		MaxQueuedBytes: maxClientQueuedBytes,
+		OnProgress: func(int) {
+			effects := &frontend.Effects{Now: time.Now()}
+			client.HandleProgress(effects)
+			effects.Flush(nil)
+		},
 	})
 	if err != nil {
 		s.monitor.recordFailedHandshake(err)
@@ -66,7 +72,7 @@ func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptedCo
 	defer s.monitor.clientConnectionCount.Add(-1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	client := &clientConn{ctx: ctx, replica: s.replica, conn: conn, accepted: accepted, mayResume: newWakeup()}
+	client = &clientConn{ctx: ctx, replica: s.replica, conn: conn, accepted: accepted, mayResume: newWakeup()}
 	client.Connection = s.frontend.Accept(conn, conn.GetExporterValue(), client)
 	defer context.AfterFunc(ctx, conn.Close)()
 	for ; ; conn.WaitForSpace(clientBackpressureBytes) {

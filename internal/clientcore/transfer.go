@@ -1,0 +1,92 @@
+package clientcore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/quorum"
+)
+
+const (
+	// A connection is transferring for progressLifetime after a part of a long message has arrived at either end.
+	// A part has up to 16 KiB, so a link must carry about 8 KiB per second and connection.
+	progressLifetime      = 2 * time.Second
+	transferCheckInterval = 100 * time.Millisecond
+	// A transfer from one member, who may be a liar, keeps a frame from being late for at most soleTransferDuration.
+	soleTransferDuration = 500 * time.Millisecond
+	// maxTransferDuration bounds how long the answers of a frame add up (K6).
+	maxTransferDuration = 2 * time.Minute
+)
+
+// HandleProgress reports that a part of a long message has arrived from member. It has no effects.
+func (h *Host) HandleProgress(now time.Time, member int) {
+	if conn := h.links[member].conn; conn != nil {
+		if conn.progressTime, conn.pingTime = now, (time.Time{}); !conn.silenceTime.IsZero() {
+			conn.silenceTime = now
+		}
+	}
+}
+
+// findTransferringMembers returns the candidates whose connections have made progress within duration.
+func (h *Host) findTransferringMembers(candidates quorum.MemberSet, duration time.Duration) (transferring quorum.MemberSet) {
+	for member := range (candidates & h.connected).All() {
+		if h.now.Sub(h.links[member].conn.progressTime) < duration {
+			transferring.Add(member)
+		}
+	}
+	return transferring
+}
+
+func (f *readFrame) getAwaitedMembers() quorum.MemberSet {
+	if f.relay != noRelay {
+		return 1 << f.relay
+	}
+	return f.round.GetPendingMembers()
+}
+
+// findOpenRead returns the first read that is not done, or nil.
+func (f *readFrame) findOpenRead() *Read {
+	for _, read := range f.reads {
+		if !read.isDone {
+			return read
+		}
+	}
+	return nil
+}
+
+// awaitsTransfer reports that a frame's timeouts must wait, because its answers or requests are on their way.
+//
+// Nothing tells a slow link from a liar that trickles bytes. So the host soon asks further members, and waits only
+// once more than f owe an answer: one of them is correct, and another copy would just share the link.
+func (h *Host) awaitsTransfer(frame *readFrame) bool {
+	read, awaited, age := frame.findOpenRead(), frame.getAwaitedMembers(), h.now.Sub(frame.sendTime)
+	switch {
+	case read == nil || frame.probe != nil || age >= maxTransferDuration || h.findTransferringMembers(awaited, progressLifetime) == 0:
+		return false
+	case !frame.isInWindow: // It holds up nothing, and its answer may still come first.
+		return true
+	case age < soleTransferDuration && h.findTransferringMembers(awaited, max(frame.timeout, age/2)) != 0:
+		return true
+	}
+	for _, other := range h.reads.frames {
+		if !other.isOver && slices.Contains(other.reads, read) {
+			awaited |= other.getAwaitedMembers()
+		}
+	}
+	return awaited.GetCount() > h.members.GetFaultCount()
+}
+
+// IsReadInTransit reports that the read is delayed by the bandwidth of a link, and not by an outage.
+func (h *Host) IsReadInTransit(now time.Time, read *Read) bool {
+	h.now = now
+	return read.frame != nil && h.awaitsTransfer(read.frame)
+}
+
+// findMembersInTransit returns the members that may still be receiving one of the attempts.
+func (h *Host) findMembersInTransit(attempts []*writeAttempt) quorum.MemberSet {
+	var pending quorum.MemberSet
+	for _, attempt := range attempts {
+		pending |= attempt.pending
+	}
+	return h.findTransferringMembers(pending, progressLifetime)
+}
