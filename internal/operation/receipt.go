@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -52,9 +53,16 @@ func verifySigners(signatures []*wire.MemberSignature, epoch *membership.Epoch, 
 	if len(chains) != len(signatures) {
 		return fmt.Errorf("%d certificate chains for %d signatures", len(chains), len(signatures))
 	}
+	// The first release let any CA certify a signing key. Such a chain counts if f+1 others meet the current rules: one of
+	// those members is correct, and has signed the digest of the epoch, which lists every key.
+	originalChainBudget := len(chains) - epoch.GetFaultCount() - 1
 	for index, encodedChain := range chains {
 		member := int(signatures[index].Member)
 		identity, err := epoch.VerifySigningChainAtIssuance(encodedChain)
+		if err != nil && originalChainBudget > 0 && !pki.HasWorkloadAuthority(encodedChain) {
+			originalChainBudget--
+			identity, err = epoch.WithOriginalRules().VerifySigningChainAtIssuance(encodedChain)
+		}
 		if err != nil {
 			return fmt.Errorf("member=%d: %w", member, err)
 		}

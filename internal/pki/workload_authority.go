@@ -40,3 +40,16 @@ func (a *Authority) SignWorkloadAuthority(request *x509.CertificateRequest, vali
 	}
 	return &wire.CertificateChain{Certificates: [][]byte{der}}, nil
 }
+
+// HasWorkloadAuthority reports whether a chain has a certificate from SignWorkloadAuthority, which the first release
+// lacked. Such a certificate's serial number is derived from its content.
+func HasWorkloadAuthority(chain *wire.CertificateChain) bool {
+	return slices.ContainsFunc(chain.GetCertificates(), func(der []byte) bool {
+		certificate, err := ParseCertificate(der)
+		if err != nil || len(certificate.URIs) != 1 {
+			return false
+		}
+		template := buildTemplate(certificate.URIs[0], certificate.RawSubjectPublicKeyInfo, Validity{NotBefore: certificate.NotBefore, NotAfter: certificate.NotAfter})
+		return template.SerialNumber.Cmp(certificate.SerialNumber) == 0
+	})
+}
