@@ -129,19 +129,19 @@ func TestAudit(t *testing.T) {
 	t.Log("each company sees what concerns it")
 	revokedID := strings.TrimSuffix(operator.GetID(), "heptad/operator/admin") + "billing"
 	require.Equal(t, []string{
-		"install_data_key org1/default", "put org1/default/a&b", "grant org1/default", "put org1/default/shared", "remove_grant org1/default",
-		"delete org1/default/shared", "revoke_identity " + revokedID, "revoke_key org5", "install_keys org5",
+		"install_data_key org1/default", "put org1/default/a&b", "grant org1/default", "repair_wraps org1/default", "install_data_key org1/default",
+		"put org1/default/shared", "remove_grant org1/default", "delete org1/default/shared", "revoke_identity " + revokedID, "revoke_key org5", "install_keys org5",
 	}, listActions(t, history))
 	entries := parseLines[client.AuditEntry](t, history)
-	require.Equal(t, cluster.OpenSession(1).GetID(), entries[3].Actor)
+	require.Equal(t, cluster.OpenSession(1).GetID(), entries[5].Actor)
 	require.Equal(t, []string{
-		"grant org1/default", "put org1/default/shared", "install_data_key org2/default", "put org2/default/private", "remove_grant org1/default",
+		"grant org1/default", "install_data_key org1/default", "put org1/default/shared", "install_data_key org2/default", "put org2/default/private", "remove_grant org1/default",
 		"revoke_key org5", "install_keys org5",
 	}, listActions(t, cluster.RequireCommand(1, "audit")))
 	require.Equal(t, []string{"revoke_key org5", "install_keys org5"}, listActions(t, cluster.RequireCommand(2, "audit")))
-	require.Equal(t, entries[7:], parseLines[client.AuditEntry](t, cluster.RequireCommand(0, "audit", "--last", "2")))
-	require.Equal(t, entries[4:], parseLines[client.AuditEntry](t, cluster.RequireCommand(0, "audit", "--since", entries[4].Time.Format("2006-01-02T15:04:05.999999999Z"))))
-	requireReadRecords(t, cluster, entries[3].Actor)
+	require.Equal(t, entries[9:], parseLines[client.AuditEntry](t, cluster.RequireCommand(0, "audit", "--last", "2")))
+	require.Equal(t, entries[6:], parseLines[client.AuditEntry](t, cluster.RequireCommand(0, "audit", "--since", entries[6].Time.Format("2006-01-02T15:04:05.999999999Z"))))
+	requireReadRecords(t, cluster, entries[5].Actor)
 	workload := cluster.enrollWorkload(operator, "reader")
 	_, err = workload.ListAudit(NewContext(t), client.AuditOptions{}, nil)
 	require.ErrorIs(t, err, client.ErrDenied)
@@ -149,14 +149,14 @@ func TestAudit(t *testing.T) {
 
 	t.Log("only the unmodified history verifies")
 	lines := slices.Collect(strings.Lines(history))
-	require.Contains(t, cluster.verifyAudit(history).Stdout, "entries 1 to 9 of 10")
-	require.Contains(t, cluster.verifyAudit(strings.Join(lines[2:5], "")).Stdout, "entries 3 to 5 of 10")
+	require.Contains(t, cluster.verifyAudit(history).Stdout, "entries 1 to 11 of 12")
+	require.Contains(t, cluster.verifyAudit(strings.Join(lines[2:5], "")).Stdout, "entries 3 to 5 of 12")
 	for content, expectedError := range map[string]string{
 		strings.Replace(history, "a&b", "a&c", 1):                           "line 3: invalid audit history",
 		strings.Replace(history, "install_keys", "put", 1):                  "differ from the cluster's",
 		strings.Replace(history, `{"company"`, `{"actor":"x","company"`, 1): "line 1: invalid audit history",
 		strings.Join(lines[:3], "") + strings.Join(lines[4:], ""):           "entries 4 to 4 are missing",
-		history + lines[0]: "line 10: invalid audit history",
+		history + lines[0]: "line 12: invalid audit history",
 		"":                 "no entry",
 	} {
 		result := cluster.verifyAudit(content)
@@ -170,7 +170,7 @@ func TestAudit(t *testing.T) {
 	cluster.KillReplicas(AllMembers...)
 	cluster.WipeReplicas(2)
 	forged := slices.Clone(entries)
-	forged[3].Actor = operator.GetID()
+	forged[5].Actor = operator.GetID()
 	cluster.rewriteChangeLog(0, forged)
 	cluster.rewriteChangeLog(1, slices.Delete(slices.Clone(entries), 3, 4))
 	cluster.StartReplicas(AllMembers...)
@@ -198,7 +198,7 @@ func TestAudit(t *testing.T) {
 	require.Zero(t, cluster.verifyAudit(result.Stdout).ExitStatus)
 	require.Equal(t, 1, cluster.RunCommand(0, "audit", "--from-index", "1").ExitStatus)
 	require.Contains(t, cluster.verifyAudit(export).Stdout, "entries 1 to 16384 of ")
-	require.Contains(t, cluster.verifyAudit(history).Stderr, "append entries 10 to 16384")
+	require.Contains(t, cluster.verifyAudit(history).Stderr, "append entries 12 to 16384")
 	require.Contains(t, cluster.RequireCommand(1, "audit"), "org2/default/private", "org1 must not displace the history of org2")
 
 	t.Log("a stuck audit disk stops neither reads nor writes")
