@@ -9,7 +9,7 @@ var requestPathMutations = []mutation{
 	},
 	{
 		name:      "only_first_data_key_checked",
-		edits:     []edit{{"client/data_key.go", "keys[index].status = answer.Result", "keys[index].status = answers[0].Result"}},
+		edits:     []edit{{"client/write_key.go", "keys[index].status = answer.Result", "keys[index].status = answers[0].Result"}},
 		detectors: []detector{{"client", "TestS4TransactionChecksEachKeyInOneFrame", "S4 violated"}},
 	},
 	{
