@@ -38,8 +38,10 @@ func TestSettleTimeoutDoesNotApplyBeforeWriteIsSent(t *testing.T) {
 func TestSettleTimeoutReplacesContextOnceWriteIsSent(t *testing.T) {
 	c := startCluster(t)
 	ctx, cancel := context.WithCancel(c.ctx)
-	c.SetScript(func(_ *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
-		cancel()
+	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		if request.GetWrite() != nil {
+			cancel()
+		}
 		return reply
 	}, allMembers...)
 	result, err := c.openSettlingSession(testTimeout, client.Options{}).Purge(ctx, testKey)

@@ -38,6 +38,8 @@ type Write struct {
 	Lifetime time.Duration
 	// OutcomeTimeout is how long after Deadline new attempts still ask for a recorded outcome (W4).
 	OutcomeTimeout time.Duration
+	// RewindSequence is wire.RequestBody.RewindSequence, which is the same in every attempt.
+	RewindSequence uint64
 	// IsCommand selects the lane that no load of other writes delays.
 	IsCommand bool
 	// OnFirstSend, if set, is called when WasSent becomes true. It must not call the Host.
@@ -148,7 +150,7 @@ func (h *Host) startAttempt(frame *writeFrame) {
 	for index, write := range frame.writes {
 		current, body := write.session.credential, &parts[index]
 		body.SessionId, body.DeadlineNs, body.Attempt = write.id[:], write.Deadline.UnixNano(), write.attemptCount
-		body.Transaction, body.MembershipCommand = write.Transaction, write.MembershipCommand
+		body.Transaction, body.MembershipCommand, body.RewindSequence = write.Transaction, write.MembershipCommand, write.RewindSequence
 		if !current.isInLog {
 			body.SignerChain = current.Chain
 		}

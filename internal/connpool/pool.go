@@ -48,6 +48,7 @@ type Pool struct {
 	config  Config
 	members atomic.Pointer[membership.MemberList]
 	watches watchSet
+	rewind  rewindTracker
 
 	lifetime   context.Context // Ends at Close, under mutex.
 	cancel     context.CancelFunc

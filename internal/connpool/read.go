@@ -33,7 +33,7 @@ func (s *Session) ReadAll(ctx context.Context, queries []*wire.Query) ([]ReadRes
 	}
 	err := s.runReads(ctx, false, reads...)
 	for index := 0; index < len(reads) && err == nil; index++ {
-		results[index], err = decodeRead(reads[index])
+		results[index], err = s.pool.decodeRead(reads[index])
 	}
 	return results, err
 }
@@ -43,7 +43,7 @@ func (s *Session) runRead(ctx context.Context, read *clientcore.Read, isBackgrou
 	if err := s.runReads(ctx, isBackground, read); err != nil {
 		return ReadResult{}, err
 	}
-	return decodeRead(read)
+	return s.pool.decodeRead(read)
 }
 
 // runReads takes at least one read. The host starts all of them or none. A read in the background, for running
@@ -83,7 +83,7 @@ func (s *Session) runReads(ctx context.Context, isBackground bool, reads ...*cli
 }
 
 // decodeRead takes a read that has completed.
-func decodeRead(read *clientcore.Read) (ReadResult, error) {
+func (p *Pool) decodeRead(read *clientcore.Read) (ReadResult, error) {
 	if errors.Is(read.Err, clientcore.ErrHistoryChanged) {
 		return ReadResult{}, fmt.Errorf("%w: %w", ErrNoQuorum, read.Err)
 	}
@@ -98,5 +98,6 @@ func decodeRead(read *clientcore.Read) (ReadResult, error) {
 	if err != nil {
 		return ReadResult{}, fmt.Errorf("decode the result on which a quorum agrees: %w", err)
 	}
+	p.rewind.observeResult(result)
 	return ReadResult{Result: result, LastChange: read.LastChange, Epoch: read.Epoch}, nil
 }

@@ -47,11 +47,12 @@ func (s *Session) CheckWriteLoad() error {
 // Write returns the recorded outcome of a request, which may be a rejection. After ErrOutcomeUnknown the
 // request may have executed, or may until its deadline (W5). Any other error means that it was not sent.
 func (s *Session) Write(ctx context.Context, payload Payload) (WriteOutcome, error) {
+	rewindSequence := s.loadRewindSequence(ctx)
 	pool, owner := s.pool, acquireWaiter(ctx)
 	defer owner.release()
 	write := &clientcore.Write{
 		Transaction: payload.Transaction, MembershipCommand: payload.MembershipCommand, IsCommand: !payload.IsData,
-		Lifetime: maxWriteLifetime - deadlineMargin, OutcomeTimeout: deadlineMargin,
+		Lifetime: maxWriteLifetime - deadlineMargin, OutcomeTimeout: deadlineMargin, RewindSequence: rewindSequence,
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && payload.SettleTimeout <= 0 {
 		write.Deadline = deadline.Add(deadlineMargin)
@@ -89,6 +90,9 @@ func (s *Session) Write(ctx context.Context, payload Payload) (WriteOutcome, err
 	defer pool.mutex.Unlock()
 	if !write.WasSent() {
 		return WriteOutcome{}, write.Err
+	}
+	if write.Result.Code == wire.Code_CODE_PAST_DEADLINE {
+		pool.rewind.isKnown.Store(false)
 	}
 	return WriteOutcome{}, fmt.Errorf("%w: %w (%s)", ErrOutcomeUnknown, write.Err, pool.host.DescribeMembers())
 }

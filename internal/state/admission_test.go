@@ -58,7 +58,7 @@ func TestOutcomeRemovalIsBoundedPerBlock(t *testing.T) {
 	for range blockCount {
 		f.executeBlock(f.signVariant(f.owner, f.signTransaction(f.owner, buildDelete(testKey)), removeChain))
 	}
-	f.advanceTime(time.Hour)
+	f.advanceTime(time.Minute + outcomeRetention)
 	require.Equal(t, 100, f.countRecords(tableOutcome))
 	f.advanceTime(0)
 	require.Zero(t, f.countRecords(tableOutcome))

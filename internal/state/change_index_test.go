@@ -55,10 +55,11 @@ func TestChangesAreFoundAfterRestartsAndExpiry(t *testing.T) {
 	require.Greater(t, f.countRecords(tableChange), 10)
 
 	// An earlier version keeps its changes for as long as it is in the history.
-	sequence := f.machine.GetHead().Sequence
-	query := buildChangesQuery("org1/a/", &wire.ChangeCursor{Sequence: sequence - 5}, 0)
-	expected := f.readAsOwner(query)
-	f.advanceTime(time.Hour)
+	query := buildChangesQuery("org1/a/", &wire.ChangeCursor{Sequence: f.machine.GetHead().Sequence - 1}, 0)
+	f.advanceTime(changeLogRetention - maxRunningGap)
+	sequence, expected := f.machine.GetHead().Sequence, f.readAsOwner(query)
+	require.NotZero(t, expected.Changes.ChangeCount)
+	f.advanceTime(maxRunningGap)
 	f.advanceTime(0)
 	f.machine.changeCache.windows.Clear()
 	actual, _ := f.readAt(f.owner, query, sequence)

@@ -154,6 +154,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 
 	e.advanceLogTime(block.BlockHeader)
 	e.upgradeRecords(block.GetRulesRevision())
+	e.reverseExpiries()
 	e.fireTimers()
 	e.removeDiscardedVersions(time.Duration(record.TimeNs - parent.record.TimeNs))
 	results := e.executeWrites(block)
@@ -242,7 +243,7 @@ func (e *executor) executeRequest(body *wire.RequestBody) []byte {
 	switch {
 	case signer.isUsedSigningKey:
 		return encodeUnrecorded(wire.Code_CODE_NOT_ADMITTED)
-	case e.isPastDeadline(body.DeadlineNs):
+	case e.isPastDeadline(body, signer):
 		return encodeUnrecorded(wire.Code_CODE_PAST_DEADLINE)
 	// An admitting replica allows one skew, and its clock may be another ahead of log time.
 	case isDeadlineTooFar(body, e.head.TimeNs, 2*e.parameters.MaxClockSkewNs):

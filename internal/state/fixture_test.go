@@ -122,7 +122,16 @@ func executeAndPersist(t testingT, machine *Machine, block *operation.Block) (*E
 	return execution, snapshot
 }
 
+// advanceTime executes as few blocks as make all of duration running time.
 func (f *fixture) advanceTime(duration time.Duration) {
+	for ; duration > maxRunningGap; duration -= maxRunningGap {
+		f.leapTime(maxRunningGap)
+	}
+	f.leapTime(duration)
+}
+
+// leapTime executes one block, as after an outage or a restart with a wrong clock.
+func (f *fixture) leapTime(duration time.Duration) {
 	f.now = f.now.Add(duration)
 	f.executeBlock()
 }

@@ -35,7 +35,7 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 	}
 	hasDefaultExpiry := put.HasDefaultExpiry && !e.predatesRevision2
 	if hasDefaultExpiry {
-		e.setPurgeTime(key, 0)
+		e.cancelPurge(key)
 	} else {
 		e.postponePurge(key, put.ExpiresAtNs)
 	}
@@ -133,7 +133,7 @@ func (e *executor) changeVersions(selection *wire.VersionSelection, kind wire.Ch
 	result.Version, result.IsUnchanged = getCurrentVersion(key.record), true
 	for _, number := range numbers {
 		version := e.loadVersion(key.name, key.record, number)
-		applyExpiry(version, e.head.TimeNs)
+		e.markIfExpired(version)
 		if version != nil && change(key, version) {
 			if kind != wire.ChangeKind_CHANGE_KIND_DESTROY {
 				e.setImportID(version, selection.ImportId)
@@ -160,6 +160,11 @@ func removeRepeatedNumbers(numbers []uint64) []uint64 {
 }
 
 func (e *executor) deleteVersion(key *mutableKey, version *wire.VersionRecord) bool {
+	if version.IsExpired { // No reader sees a change, but the delete must outlast a correction of log time.
+		e.clearExpiredMark(key, version)
+		e.saveVersion(key, version)
+		e.saveKey(key)
+	}
 	if !hasValue(version) {
 		return false
 	}
@@ -180,7 +185,7 @@ func (e *executor) executeUndelete(selection *wire.VersionSelection, result *wir
 			return false
 		}
 		e.cancelExpiry(key, version)
-		e.setPurgeTime(key, 0)
+		e.cancelPurge(key)
 		version.Metadata.IsDeleted, version.SuspendedExpiryNs = false, 0
 		e.setExpiry(key, version, *selection.DefaultExpiryNs, true)
 		return true
@@ -198,7 +203,7 @@ func (e *executor) undeleteVersion(key *mutableKey, version *wire.VersionRecord)
 	expiresAtNs := version.SuspendedExpiryNs
 	if expiresAtNs <= e.head.TimeNs {
 		expiresAtNs = 0
-		e.setPurgeTime(key, 0)
+		e.cancelPurge(key)
 	}
 	version.Metadata.IsDeleted, version.SuspendedExpiryNs = false, 0
 	e.scheduleExpiry(key, version, expiresAtNs)
@@ -231,7 +236,7 @@ func (e *executor) purgeKey(key *mutableKey) {
 		e.removeOldestVersions(key, countVersions(key.record)-1)
 		e.removeVersion(key, key.record.Current)
 	}
-	e.setPurgeTime(key, 0)
+	e.cancelPurge(key)
 	e.addUsage(key.parsed.Company, -computeRecordBytes(key.name)-computeMetadataBytes(key.record), -1)
 	key.record = &wire.KeyRecord{
 		IsTombstone: true, BaseVersion: max(current, key.record.BaseVersion),
@@ -279,7 +284,7 @@ func (e *executor) executeUpdateMetadata(update *wire.UpdateMetadata, result *wi
 	if !e.hasOriginalRules && max(previousBytes, computeMetadataBytes(record)) > maxFreeMetadataBytes {
 		record.PresenceSequence = e.head.Sequence // Where a page of a list ends depends on this size.
 	}
-	e.setPurgeTime(key, 0)
+	e.cancelPurge(key)
 	e.createKeyIfAbsent(key)
 	if update.MaxVersions != nil {
 		record.MaxVersions = *update.MaxVersions

@@ -127,7 +127,7 @@ func (e *executor) openKey(name string, parsed operation.Key) *mutableKey {
 		key.record.IsTombstone = true
 	}
 	e.classifyExpiry(key.record, key.record.Current) // Before an operation changes the settings.
-	if applyExpiry(key.record.Current, e.head.TimeNs) {
+	if e.markIfExpired(key.record.Current) {
 		key.record.PresenceSequence = e.head.Sequence
 	}
 	key.initialPresence = getPresence(key.record)

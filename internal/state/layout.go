@@ -10,30 +10,32 @@ import (
 // The first byte of a stored key names its table. Names contain no NUL, so a NUL ends them, and
 // numbers are big-endian, so they sort.
 const (
-	tableAudit      = 'A' // company, and optionally an index: AuditAnchor
-	tableSpentToken = 'S' // company, token ID: the digest of the enrolled key
-	tableUsage      = 'U' // company: UsageRecord
-	tableWorkload   = 'W' // SPIFFE ID: WorkloadRecord
-	tableBlob       = 'b' // key, version: a ciphertext above maxInlineBytes
-	tableChange     = 'c' // sequence, part: a packed record with a ChangeRecord per namespace
-	tableDataKey    = 'd' // namespace, version: DataKey
-	tableEpoch      = 'e' // number: Epoch
-	tableListStep   = 'g' // version: the MemberListStep that leads to it
-	tableHead       = 'h' // HeadRecord
-	tableSigningKey = 'i' // public key: SigningKeyRecord
-	tableKey        = 'k' // key: KeyRecord
-	tableMemberList = 'l' // digest: MemberList
-	tableMembership = 'm' // MembershipRecord
-	tableNamespace  = 'n' // namespace: NamespaceRecord
-	tableOutcome    = 'o' // number: a packed record of outcomes
-	tablePurge      = 'p' // namespace, and optionally a hash bucket: PurgeRecord
-	tableRevocation = 'r' // company, kind, fingerprint or ID: RevocationRecord
-	tableSigner     = 's' // public key: SignerRecord
-	tableTimer      = 't' // time, kind, subject: TimerRecord
-	tableVersion    = 'v' // key, version: VersionRecord of a version that is not current
-	tableWraps      = 'w' // namespace, version, is_recovery, company: WrapsRecord
-	tableDiscard    = 'x' // key, last version: DiscardRecord
-	tableCompany    = 'y' // company: CompanyRecord
+	tableAudit         = 'A' // company, and optionally an index: AuditAnchor
+	tableSpentToken    = 'S' // company, token ID: the digest of the enrolled key
+	tableDeferredTimer = 'T' // running time, kind, subject: TimerRecord of a timer that is due by log time
+	tableUsage         = 'U' // company: UsageRecord
+	tableWorkload      = 'W' // SPIFFE ID: WorkloadRecord
+	tableBlob          = 'b' // key, version: a ciphertext above maxInlineBytes
+	tableChange        = 'c' // sequence, part: a packed record with a ChangeRecord per namespace
+	tableDataKey       = 'd' // namespace, version: DataKey
+	tableEpoch         = 'e' // number: Epoch
+	tableListStep      = 'g' // version: the MemberListStep that leads to it
+	tableHead          = 'h' // HeadRecord
+	tableSigningKey    = 'i' // public key: SigningKeyRecord
+	tableKey           = 'k' // key: KeyRecord
+	tableMemberList    = 'l' // digest: MemberList
+	tableMembership    = 'm' // MembershipRecord
+	tableNamespace     = 'n' // namespace: NamespaceRecord
+	tableOutcome       = 'o' // number: a packed record of outcomes
+	tablePurge         = 'p' // namespace, and optionally a hash bucket: PurgeRecord
+	tableRevocation    = 'r' // company, kind, fingerprint or ID: RevocationRecord
+	tableSigner        = 's' // public key: SignerRecord
+	tableTimer         = 't' // time, kind, subject: TimerRecord
+	tableVersion       = 'v' // key, version: VersionRecord of a version that is not current
+	tableWraps         = 'w' // namespace, version, is_recovery, company: WrapsRecord
+	tableDiscard       = 'x' // key, last version: DiscardRecord
+	tableCompany       = 'y' // company: CompanyRecord
+	tableExpired       = 'z' // as tableTimer: an expiry timer that has fired, while its version stays expired
 )
 
 const (

@@ -5,16 +5,23 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// ClockStepProbation is how long a step of the replicas' clocks has no permanent effect (O8). It is part
-// of the replicated rules.
-const ClockStepProbation = 10 * time.Minute
+// These constants are part of the replicated rules.
+const (
+	// ClockStepProbation is how long the timers of rules revision 1 ignore a step of the replicas' clocks.
+	ClockStepProbation = 10 * time.Minute
+	// maxRunningGap is the longest gap between two blocks that counts as running time. It exceeds what a Byzantine
+	// primary can cause.
+	maxRunningGap = 2 * time.Minute
+)
 
-// advanceLogTime follows the block's time, also backward once the clocks have been corrected (O8).
-// Reads and deadlines use log time at once. Timers remove data, so they ignore a doubtful leap for a while.
+// advanceLogTime follows the block's time, also backward once the clocks have been corrected (O8). Reads, expiry and
+// deadlines use log time. A leap may be an outage or a wrong clock, so what removes data also waits for running time.
 func (e *executor) advanceLogTime(block operation.BlockHeader) {
-	head, maxSkew := e.head, e.parameters.MaxClockSkewNs
+	head := e.head
 	if e.hasOriginalRules {
 		head.TimeNs = max(head.TimeNs, block.Time)
 		return
@@ -22,17 +29,37 @@ func (e *executor) advanceLogTime(block operation.BlockHeader) {
 	if head.RemovedDeadlineNs == 0 {
 		e.recordOutcomeRemoval(head.TimeNs)
 	}
-	switch leap := block.Time - head.TimeNs; {
-	case leap < -maxSkew:
+	leap := block.Time - head.TimeNs
+	isRewind := leap < -e.parameters.MaxClockSkewNs
+	if e.predatesRevision2 {
+		e.updateTimerLag(block, leap, isRewind)
+	} else {
+		head.SkippedNs, head.TimerLagNs, head.TimerLagEndNs = head.SkippedNs+head.TimerLagNs, 0, 0
+		if isRewind || leap > int64(maxRunningGap) {
+			head.SkippedNs += leap
+		}
+		if isRewind {
+			e.startExpiryReversal(block.Time)
+		}
+	}
+	if isRewind {
 		head.TimeNs, head.RewindSequence = block.Time, head.Sequence
-		head.TimerLagNs, head.TimerLagEndNs = max(0, head.TimerLagNs+leap), head.TimerLagEndNs+leap
 		e.rewindRateLimits()
+	}
+	head.TimeNs = max(head.TimeNs, block.Time)
+}
+
+// updateTimerLag makes the timers of rules revision 1 ignore a doubtful leap for a while.
+func (e *executor) updateTimerLag(block operation.BlockHeader, leap int64, isRewind bool) {
+	head, maxSkew, timeNs := e.head, e.parameters.MaxClockSkewNs, max(e.head.TimeNs, block.Time)
+	switch {
+	case isRewind:
+		head.TimerLagNs, head.TimerLagEndNs, timeNs = max(0, head.TimerLagNs+leap), head.TimerLagEndNs+leap, block.Time
 	// A Byzantine primary can repeat leaps of up to twice the skew, so those must not prolong a probation.
 	case block.FollowsClockStep && (leap > 3*maxSkew || leap > maxSkew && head.TimerLagNs == 0):
 		head.TimerLagNs, head.TimerLagEndNs = head.TimerLagNs+leap, block.Time+int64(ClockStepProbation)
 	}
-	head.TimeNs = max(head.TimeNs, block.Time)
-	if head.TimerLagNs == 0 || head.TimeNs >= head.TimerLagEndNs {
+	if head.TimerLagNs == 0 || timeNs >= head.TimerLagEndNs {
 		head.TimerLagNs, head.TimerLagEndNs = 0, 0
 	}
 }
@@ -40,7 +67,7 @@ func (e *executor) advanceLogTime(block operation.BlockHeader) {
 // GetNextTimerTime returns a log time before which no timer fires, no value expires and no discarded version is removed.
 func (m *Machine) GetNextTimerTime() int64 {
 	head := m.latest.Load().record
-	if len(head.DiscardCursor) > 0 {
+	if len(head.DiscardCursor) > 0 || len(head.ReversalCursor) > 0 {
 		return head.TimeNs
 	}
 	if len(head.TimerCursor) > 0 {
@@ -52,6 +79,9 @@ func (m *Machine) GetNextTimerTime() int64 {
 // getTimerClock returns the time up to which timers fire.
 func (e *executor) getTimerClock() int64 { return e.head.TimeNs - e.head.TimerLagNs }
 
+// getRunningTime advances with log time, except for its leaps.
+func (e *executor) getRunningTime() int64 { return e.head.TimeNs - e.head.SkippedNs }
+
 // recordOutcomeRemoval notes that the outcomes whose timers were due by timerTimeNs may be gone.
 func (e *executor) recordOutcomeRemoval(timerTimeNs int64) {
 	if !e.hasOriginalRules {
@@ -59,10 +89,11 @@ func (e *executor) recordOutcomeRemoval(timerTimeNs int64) {
 	}
 }
 
-// isPastDeadline also holds for a request whose outcome may have been removed before log time went
-// backward. It would otherwise execute again (W2).
-func (e *executor) isPastDeadline(deadlineNs int64) bool {
-	return deadlineNs < e.head.TimeNs || deadlineNs <= e.head.RemovedDeadlineNs
+// isPastDeadline also holds for a request whose outcome may have been removed before log time went backward. It would
+// otherwise execute again (W2). That excludes one that was signed since, and an installation of keys, whose key enters the log once.
+func (e *executor) isPastDeadline(body *wire.RequestBody, signer admittedSigner) bool {
+	cannotRepeat := body.RewindSequence == e.head.RewindSequence && body.RewindSequence != 0 || signer.Role == pki.RoleReplicaSigning
+	return body.DeadlineNs < e.head.TimeNs || body.DeadlineNs <= e.head.RemovedDeadlineNs && (e.predatesRevision2 || !cannotRepeat)
 }
 
 // rewindRateLimits refills the token buckets, which would stay empty until log time has caught up.

@@ -46,21 +46,11 @@ func TestCorrectedClockStepLeavesNoValueExpiredAndNoWriteRefused(t *testing.T) {
 	f.requireResult(wire.Code_CODE_OK, f.signCommand(f.owner, buildRequestCheckpoint()))
 }
 
-func TestClockStepBecomesPermanentAfterProbation(t *testing.T) {
-	f := newFixture(t)
-	f.putExpiringValue(time.Hour)
-	f.stepClock(2 * time.Hour)
-	require.NotEmpty(t, f.machine.latest.Load().record.TimerLagNs)
-	f.advanceTime(ClockStepProbation)
-	f.stepClock(-2 * time.Hour)
-	f.requireRead(wire.Code_CODE_NOT_FOUND, f.owner, buildGet(testKey, 0))
-}
-
 func TestRequestDoesNotExecuteAgainAfterLogTimeWentBackward(t *testing.T) {
 	f := newFixture(t)
 	request := f.signTransaction(f.owner, buildPut(testKey, "value"))
 	f.requireResult(wire.Code_CODE_OK, request)
-	f.advanceTime(time.Hour) // As after a restart with a wrong clock: the outcome is removed.
+	f.advanceTime(time.Hour) // The outcome is removed.
 	f.stepClock(-time.Hour + time.Second)
 	require.Equal(t, wire.Code_CODE_PAST_DEADLINE, f.executeBlock(request)[0].Code, "P3 violated: a replayed request executed again")
 	f.applyOperations(buildPut(testKey, "value"))
@@ -70,7 +60,7 @@ func buildRequestCheckpoint() *wire.MembershipCommand {
 	return &wire.MembershipCommand{Kind: &wire.MembershipCommand_RequestCheckpoint{RequestCheckpoint: true}}
 }
 
-func TestSecondClockStepIsAlsoOnProbation(t *testing.T) {
+func TestSecondClockStepIsAlsoReversed(t *testing.T) {
 	f := newFixture(t)
 	f.putExpiringValue(30 * time.Minute)
 	f.stepClock(time.Minute) // A Byzantine primary can cause this one.
@@ -79,12 +69,12 @@ func TestSecondClockStepIsAlsoOnProbation(t *testing.T) {
 	f.requireRead(wire.Code_CODE_OK, f.owner, buildGet(testKey, 0))
 }
 
-func TestLeapsWithinReachOfLiarDoNotProlongProbation(t *testing.T) {
+func TestLeapsWithinReachOfLiarDelayNoTimer(t *testing.T) {
 	f := newFixture(t)
 	for range 12 {
 		f.stepClock(time.Minute)
 	}
-	require.LessOrEqual(t, time.Duration(f.machine.latest.Load().record.TimerLagNs), time.Minute)
+	require.Zero(t, f.machine.latest.Load().record.SkippedNs)
 }
 
 func TestValueThatReturnsAfterClockCorrectionHasLaterLastChange(t *testing.T) {
@@ -97,7 +87,7 @@ func TestValueThatReturnsAfterClockCorrectionHasLaterLastChange(t *testing.T) {
 		f.stepClock(-time.Hour)
 		_, after := f.readAt(f.owner, query, mvcc.Latest)
 		require.NotEqual(t, before.Result, during.Result)
-		require.Equal(t, before.Result, after.Result)
+		require.NotEqual(t, during.Result, after.Result)
 		require.Greater(t, after.LastChange, before.LastChange, "R4 violated: two answers match, but not the state between them")
 	}
 }

@@ -178,7 +178,7 @@ func computeMetadataBytes(record *wire.KeyRecord) (byteCount int) {
 // on the cache, which differs between replicas.
 func computeRecordWork(key, value []byte) int64 {
 	switch key[0] {
-	case tableKey, tableVersion, tableBlob, tableWraps, tableDataKey, tableTimer, tablePurge, tableDiscard, tableWorkload, tableSpentToken:
+	case tableKey, tableVersion, tableBlob, tableWraps, tableDataKey, tableTimer, tablePurge, tableDiscard, tableWorkload, tableSpentToken, tableDeferredTimer, tableExpired:
 		return 1 + int64(len(key)+len(value))/recordBytesPerWork
 	default:
 		return 0

@@ -13,6 +13,8 @@ func (q *queryEvaluator) readDataKeyStatus(query *wire.DataKeyStatusQuery) *wire
 	_, access := q.authorizeReader(operation.ParseNamespace, query.GetNamespace(), permissionAny)
 	q.observeChange(access.namespace.GetChangeSequence())
 	q.result.Code, q.result.DataKeyStatus = access.code, access.namespace.GetDataKeyStatus()
+	q.result.RewindSequence = q.getHeadRecord().RewindSequence
+	q.observeChange(q.result.RewindSequence)
 	return &q.result
 }
 
@@ -163,7 +165,7 @@ func (q *queryEvaluator) readEpoch(query *wire.EpochQuery) *wire.QueryResult {
 func (q *queryEvaluator) readHead() *wire.QueryResult {
 	head := q.getHeadRecord()
 	q.observeChange(head.Sequence)
-	return &wire.QueryResult{Code: wire.Code_CODE_OK, Head: &wire.LogPoint{Sequence: head.Sequence, TimeNs: head.TimeNs}}
+	return &wire.QueryResult{Code: wire.Code_CODE_OK, Head: &wire.LogPoint{Sequence: head.Sequence, TimeNs: head.TimeNs}, RewindSequence: head.RewindSequence}
 }
 
 func (q *queryEvaluator) readMembership() *wire.QueryResult {

@@ -53,8 +53,16 @@ func buildTimerKey(timeNs int64, kind byte, subject []byte) []byte {
 func getTimerTime(key []byte) int64 { return int64(binary.BigEndian.Uint64(key[1:])) }
 
 func (e *executor) scheduleTimer(key []byte, keysToDelete [][]byte) {
-	e.saveRecord(key, &wire.TimerRecord{Keys: keysToDelete})
-	lowerCursor(&e.head.TimerCursor, key)
+	timer := &wire.TimerRecord{Keys: keysToDelete}
+	if waitsForRunningTime(key) {
+		timer.SkippedNs = e.head.SkippedNs
+	}
+	e.saveTimer(key, timer, &e.head.TimerCursor)
+}
+
+func (e *executor) saveTimer(key []byte, timer *wire.TimerRecord, cursor *[]byte) {
+	e.saveRecord(key, timer)
+	lowerCursor(cursor, key)
 }
 
 // lowerCursor retains key. An empty cursor is above every key.
@@ -71,31 +79,79 @@ func (e *executor) scheduleBlockTimer(timeNs int64, kind byte, keysToDelete [][]
 	}
 }
 
-// fireTimers handles due timers in order. The cursor spares most blocks the scan, and keeps the scan
-// from passing over the store's own tombstones of earlier timers.
+// fireTimers handles the due timers, within one budget.
 func (e *executor) fireTimers() {
-	cursor := e.head.TimerCursor
-	if len(cursor) == 0 || getTimerTime(cursor) > e.getTimerClock() {
-		return
+	budget := e.startBackgroundWork()
+	e.visitTimers(&e.head.TimerCursor, e.getTimerClock(), budget, e.handleTimer)
+	e.visitTimers(&e.head.DeferredTimerCursor, e.getRunningTime(), budget, e.handleTimer)
+}
+
+// timerBudget is what remains of one block's work for timers.
+type timerBudget struct {
+	recordCount int
+	workEnd     int64
+}
+
+func (e *executor) startBackgroundWork() *timerBudget {
+	return &timerBudget{recordCount: maxTimerWorkPerBlock, workEnd: e.writes.workCount + e.namespaces.workCount + maxBackgroundWork}
+}
+
+// visitTimers visits the timers of the cursor's table through endNs in order, and reports whether the budget sufficed. The cursor
+// spares most blocks the scan, and keeps the scan from passing over the store's own tombstones of earlier timers.
+func (e *executor) visitTimers(cursor *[]byte, endNs int64, budget *timerBudget, visit func(key []byte, timer *wire.TimerRecord)) (isFinished bool) {
+	start := *cursor
+	if len(start) == 0 || getTimerTime(start) > endNs {
+		return true
 	}
-	workCount, workEnd := 0, e.writes.workCount+e.namespaces.workCount+maxBackgroundWork
-	e.head.TimerCursor = nil
-	e.scanRange(cursor, []byte{tableTimer + 1}, func(key, value []byte) bool {
-		if workCount >= maxTimerWorkPerBlock || e.writes.workCount+e.namespaces.workCount >= workEnd && !e.hasOriginalRules || getTimerTime(key) > e.getTimerClock() {
-			lowerCursor(&e.head.TimerCursor, bytes.Clone(key))
+	*cursor, isFinished = nil, true
+	e.scanRange(start, []byte{start[0] + 1}, func(key, value []byte) bool {
+		isDue := getTimerTime(key) <= endNs
+		if !isDue || budget.recordCount <= 0 || e.writes.workCount+e.namespaces.workCount >= budget.workEnd && !e.hasOriginalRules {
+			lowerCursor(cursor, bytes.Clone(key))
+			isFinished = !isDue
 			return false
 		}
 		var timer wire.TimerRecord
 		e.decodeRecord(key, value, &timer)
-		e.fireTimer(key, &timer)
-		workCount += 1 + len(timer.Keys)
+		visit(key, &timer)
+		budget.recordCount -= 1 + len(timer.Keys)
 		return true
 	})
+	return isFinished
+}
+
+// moveTimerKey returns the key of the same kind and subject in another table or at another time.
+func moveTimerKey(key []byte, table byte, timeNs int64) []byte {
+	moved := buildTimerKey(timeNs, key[timerKindOffset], key[timerKindOffset+1:])
+	moved[0] = table
+	return moved
+}
+
+// handleTimer moves a timer that removes data to the other table if it is due by only one of log time and running time.
+func (e *executor) handleTimer(key []byte, timer *wire.TimerRecord) {
+	e.writes.deleteKey(key)
+	if key[0] == tableDeferredTimer {
+		key = moveTimerKey(key, tableTimer, getTimerTime(key)+timer.SkippedNs)
+	}
+	switch runningNs := getTimerTime(key) - timer.SkippedNs; {
+	case e.predatesRevision2 || !waitsForRunningTime(key):
+		e.fireTimer(key, timer)
+	case runningNs > e.getRunningTime():
+		e.saveTimer(moveTimerKey(key, tableDeferredTimer, runningNs), timer, &e.head.DeferredTimerCursor)
+	case getTimerTime(key) > e.head.TimeNs:
+		e.saveTimer(key, timer, &e.head.TimerCursor)
+	default:
+		e.fireTimer(key, timer)
+	}
+}
+
+// waitsForRunningTime is false for the kinds whose effect is not permanent.
+func waitsForRunningTime(key []byte) bool {
+	return key[timerKindOffset] != timerExpiry && key[timerKindOffset] != timerSigner
 }
 
 // fireTimer must not cancel a timer that would still have an effect: the scan that calls it would not see that.
 func (e *executor) fireTimer(timerKey []byte, timer *wire.TimerRecord) {
-	e.writes.deleteKey(timerKey)
 	for _, key := range timer.Keys {
 		e.writes.deleteKey(key)
 	}
@@ -106,13 +162,16 @@ func (e *executor) fireTimer(timerKey []byte, timer *wire.TimerRecord) {
 		e.removedOutcomeKeys = append(e.removedOutcomeKeys, timer.Keys...)
 		e.recordOutcomeRemoval(getTimerTime(timerKey))
 	case timerExpiry:
-		e.expireVersion(string(subject[numberSize:]), binary.BigEndian.Uint64(subject))
-	case timerPurge:
-		e.purgeKey(e.openTimerKey(string(subject)))
+		e.expireVersion(timerKey)
+	case timerPurge: // A change of the key cannot cancel a deferred timer.
+		key := e.openTimerKey(string(subject))
+		if e.predatesRevision2 || key.record.PurgeTimeNs == getTimerTime(timerKey) && key.record.PurgeSkippedNs == timer.SkippedNs {
+			e.purgeKey(key)
+		}
 	case timerSigner:
 		e.removeSigner(subject)
 	case timerTombstone:
-		e.removeTombstone(string(subject))
+		e.removeTombstone(string(subject), getTimerTime(timerKey))
 	}
 }
 
@@ -131,54 +190,27 @@ func (e *executor) removeSigner(publicKey []byte) {
 	}
 }
 
-func buildExpiryKey(key *mutableKey, version *wire.VersionRecord) []byte {
-	subject := append(binary.BigEndian.AppendUint64(nil, version.Metadata.Version), key.name...)
-	return buildTimerKey(version.Metadata.DeletionTimeNs, timerExpiry, subject)
-}
-
-// scheduleExpiry sets a version's expiry time. An expiresAtNs of 0 applies the key's setting.
-func (e *executor) scheduleExpiry(key *mutableKey, version *wire.VersionRecord, expiresAtNs int64) {
-	isDefault := expiresAtNs == 0 && key.record.DeleteVersionAfterNs != 0
-	if isDefault {
-		expiresAtNs = e.head.TimeNs + key.record.DeleteVersionAfterNs
-	}
-	e.setExpiry(key, version, expiresAtNs, isDefault)
-}
-
-// setExpiry is scheduleExpiry without the key's setting: an expiresAtNs of 0 means never.
-func (e *executor) setExpiry(key *mutableKey, version *wire.VersionRecord, expiresAtNs int64, isDefault bool) {
-	version.Metadata.HasDefaultExpiry = expiresAtNs != 0 && isDefault && !e.hasOriginalRules
-	version.HasExplicitExpiry = expiresAtNs != 0 && !isDefault && !e.predatesRevision2
-	if version.Metadata.DeletionTimeNs = expiresAtNs; expiresAtNs != 0 {
-		e.scheduleTimer(buildExpiryKey(key, version), nil)
-	}
-}
-
-func (e *executor) cancelExpiry(key *mutableKey, version *wire.VersionRecord) {
-	if version.Metadata.DeletionTimeNs != 0 {
-		e.writes.deleteKey(buildExpiryKey(key, version))
-	}
-}
-
 // postponePurge precedes a put. A key that was created to expire would otherwise keep its share of the quota
 // for good. Any sign that the key is meant to last, such as a put without an expiry, cancels the purge.
 func (e *executor) postponePurge(key *mutableKey, expiresAtNs int64) {
 	isTemporary := key.record.IsTombstone || key.record.PurgeTimeNs != 0
 	if !isTemporary || expiresAtNs == 0 || expiresAtNs > math.MaxInt64-int64(expiredKeyRetention) || e.hasOriginalRules {
-		e.setPurgeTime(key, 0)
+		e.cancelPurge(key)
 		return
 	}
-	e.setPurgeTime(key, max(key.record.PurgeTimeNs, max(expiresAtNs, e.head.TimeNs)+int64(expiredKeyRetention)))
+	record, timeNs := key.record, max(expiresAtNs, e.head.TimeNs)+int64(expiredKeyRetention)
+	runningNs := max(record.PurgeTimeNs-record.PurgeSkippedNs, timeNs-e.head.SkippedNs)
+	timeNs = max(record.PurgeTimeNs, timeNs)
+	e.cancelPurge(key)
+	record.PurgeTimeNs, record.PurgeSkippedNs = timeNs, timeNs-runningNs
+	e.saveTimer(buildTimerKey(timeNs, timerPurge, []byte(key.name)), &wire.TimerRecord{SkippedNs: record.PurgeSkippedNs}, &e.head.TimerCursor)
 }
 
-// setPurgeTime cancels the purge if timeNs is 0.
-func (e *executor) setPurgeTime(key *mutableKey, timeNs int64) {
-	if previous := key.record.PurgeTimeNs; previous != 0 {
-		e.writes.deleteKey(buildTimerKey(previous, timerPurge, []byte(key.name)))
+func (e *executor) cancelPurge(key *mutableKey) {
+	if key.record.PurgeTimeNs != 0 {
+		e.writes.deleteKey(buildTimerKey(key.record.PurgeTimeNs, timerPurge, []byte(key.name)))
 	}
-	if key.record.PurgeTimeNs = timeNs; timeNs != 0 {
-		e.scheduleTimer(buildTimerKey(timeNs, timerPurge, []byte(key.name)), nil)
-	}
+	key.record.PurgeTimeNs, key.record.PurgeSkippedNs = 0, 0
 }
 
 func (e *executor) openTimerKey(name string) *mutableKey {
@@ -186,22 +218,16 @@ func (e *executor) openTimerKey(name string) *mutableKey {
 	return e.openKey(name, parsed)
 }
 
-func (e *executor) expireVersion(name string, number uint64) {
-	key := e.openTimerKey(name)
-	if version := e.loadVersion(name, key.record, number); version != nil {
-		applyExpiry(version, e.head.TimeNs)
-		e.saveVersion(key, version)
-		e.saveKey(key)
-		e.addChange(key, wire.ChangeKind_CHANGE_KIND_EXPIRE, number)
-	}
-}
-
 // removeTombstone keeps what a tombstone stood for in two summaries: the last change of absent keys
 // and of lists (R4), and the version numbers that must not be reused.
-func (e *executor) removeTombstone(name string) {
+func (e *executor) removeTombstone(name string, timerTimeNs int64) {
 	key := e.openTimerKey(name)
-	if !key.isStored || !key.record.IsTombstone || key.record.UpdatedAtNs+int64(tombstoneRetention) > e.head.TimeNs {
-		return
+	dueNs := key.record.UpdatedAtNs + int64(tombstoneRetention)
+	if !key.isStored || !key.record.IsTombstone || dueNs > e.head.TimeNs || dueNs != timerTimeNs && !e.predatesRevision2 {
+		return // A later purge has its own timer.
+	}
+	if !e.predatesRevision2 { // A key without a record has no change in the log, whose timer may be in the other table.
+		e.head.ChangeLogHorizon = max(e.head.ChangeLogHorizon, key.record.ChangeSequence)
 	}
 	e.writes.deleteKey(buildKey(tableKey, name))
 	if !e.hasOriginalRules {

@@ -512,7 +512,8 @@ type QueryResult struct {
 	Commitments     [][]byte               `protobuf:"bytes,13,rep,name=commitments,proto3" json:"commitments,omitempty"`                                  // In query order; empty for a version that is absent or denied.
 	OriginClusterId []byte                 `protobuf:"bytes,14,opt,name=origin_cluster_id,json=originClusterId,proto3" json:"origin_cluster_id,omitempty"` // With commitments, as in Namespace.
 	Head            *LogPoint              `protobuf:"bytes,15,opt,name=head,proto3" json:"head,omitempty"`
-	WatchResults    [][]byte               `protobuf:"bytes,20,rep,name=watch_results,json=watchResults,proto3" json:"watch_results,omitempty"` // For Read.watch_reads: an encoded QueryResult each, or none to repeat the last with changes.
+	RewindSequence  uint64                 `protobuf:"varint,30,opt,name=rewind_sequence,json=rewindSequence,proto3" json:"rewind_sequence,omitempty"` // For head and data_key_status: the last block that moved log time backward (O8).
+	WatchResults    [][]byte               `protobuf:"bytes,20,rep,name=watch_results,json=watchResults,proto3" json:"watch_results,omitempty"`        // For Read.watch_reads: an encoded QueryResult each, or none to repeat the last with changes.
 	Quota           *QuotaStatus           `protobuf:"bytes,40,opt,name=quota,proto3" json:"quota,omitempty"`
 	Audit           *AuditAnchor           `protobuf:"bytes,41,opt,name=audit,proto3" json:"audit,omitempty"`
 	Workloads       []*Workload            `protobuf:"bytes,42,rep,name=workloads,proto3" json:"workloads,omitempty"` // With list, of which only next_after is set.
@@ -653,6 +654,13 @@ func (x *QueryResult) GetHead() *LogPoint {
 		return x.Head
 	}
 	return nil
+}
+
+func (x *QueryResult) GetRewindSequence() uint64 {
+	if x != nil {
+		return x.RewindSequence
+	}
+	return 0
 }
 
 func (x *QueryResult) GetWatchResults() [][]byte {
@@ -2977,7 +2985,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x04kind\"?\n" +
 	"\bLogPoint\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
-	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\x8f\a\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\xb8\a\n" +
 	"\vQueryResult\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.heptad.v1.KeyValueR\x05value\x12+\n" +
@@ -2996,7 +3004,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\rwrapping_keys\x18\f \x03(\v2\x14.heptad.v1.RecipientR\fwrappingKeys\x12 \n" +
 	"\vcommitments\x18\r \x03(\fR\vcommitments\x12*\n" +
 	"\x11origin_cluster_id\x18\x0e \x01(\fR\x0foriginClusterId\x12'\n" +
-	"\x04head\x18\x0f \x01(\v2\x13.heptad.v1.LogPointR\x04head\x12#\n" +
+	"\x04head\x18\x0f \x01(\v2\x13.heptad.v1.LogPointR\x04head\x12'\n" +
+	"\x0frewind_sequence\x18\x1e \x01(\x04R\x0erewindSequence\x12#\n" +
 	"\rwatch_results\x18\x14 \x03(\fR\fwatchResults\x12,\n" +
 	"\x05quota\x18( \x01(\v2\x16.heptad.v1.QuotaStatusR\x05quota\x12,\n" +
 	"\x05audit\x18) \x01(\v2\x16.heptad.v1.AuditAnchorR\x05audit\x121\n" +

@@ -236,6 +236,7 @@ func (m *QueryResult) CloneVT() *QueryResult {
 	r.Epoch = m.Epoch.CloneVT()
 	r.Membership = m.Membership.CloneVT()
 	r.Head = m.Head.CloneVT()
+	r.RewindSequence = m.RewindSequence
 	r.Quota = m.Quota.CloneVT()
 	r.Audit = m.Audit.CloneVT()
 	if rhs := m.Values; rhs != nil {
@@ -1709,6 +1710,9 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.RewindSequence != that.RewindSequence {
+		return false
 	}
 	if !this.Quota.EqualVT(that.Quota) {
 		return false
@@ -3351,6 +3355,13 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.RewindSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RewindSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.WatchResults) > 0 {
 		for iNdEx := len(m.WatchResults) - 1; iNdEx >= 0; iNdEx-- {
@@ -5906,6 +5917,9 @@ func (m *QueryResult) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RewindSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RewindSequence))
+	}
 	if m.Quota != nil {
 		l = m.Quota.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -8212,6 +8226,25 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 			m.WatchResults = append(m.WatchResults, make([]byte, postIndex-iNdEx))
 			copy(m.WatchResults[len(m.WatchResults)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewindSequence", wireType)
+			}
+			m.RewindSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RewindSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Quota", wireType)
@@ -14773,6 +14806,25 @@ func (m *QueryResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WatchResults = append(m.WatchResults, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewindSequence", wireType)
+			}
+			m.RewindSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RewindSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Quota", wireType)

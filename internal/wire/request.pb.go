@@ -192,8 +192,10 @@ type RequestBody struct {
 	// In a frame: signer_key's signature on the host key and on the expiry of its certificate.
 	Delegation           []byte `protobuf:"bytes,11,opt,name=delegation,proto3" json:"delegation,omitempty"`
 	DelegationNotAfterNs int64  `protobuf:"varint,12,opt,name=delegation_not_after_ns,json=delegationNotAfterNs,proto3" json:"delegation_not_after_ns,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// A QueryResult.rewind_sequence from before the first attempt. It shows that the write has not executed before that block (O8).
+	RewindSequence uint64 `protobuf:"varint,13,opt,name=rewind_sequence,json=rewindSequence,proto3" json:"rewind_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RequestBody) Reset() {
@@ -306,6 +308,13 @@ func (x *RequestBody) GetDelegation() []byte {
 func (x *RequestBody) GetDelegationNotAfterNs() int64 {
 	if x != nil {
 		return x.DelegationNotAfterNs
+	}
+	return 0
+}
+
+func (x *RequestBody) GetRewindSequence() uint64 {
+	if x != nil {
+		return x.RewindSequence
 	}
 	return 0
 }
@@ -706,7 +715,7 @@ const file_heptad_v1_request_proto_rawDesc = "" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
 	"writeCount\x12\x1f\n" +
 	"\vmerkle_path\x18\x06 \x03(\fR\n" +
-	"merklePath\"\xdb\x03\n" +
+	"merklePath\"\x84\x04\n" +
 	"\vRequestBody\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -726,7 +735,8 @@ const file_heptad_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"delegation\x18\v \x01(\fR\n" +
 	"delegation\x125\n" +
-	"\x17delegation_not_after_ns\x18\f \x01(\x03R\x14delegationNotAfterNs\"\xf2\x01\n" +
+	"\x17delegation_not_after_ns\x18\f \x01(\x03R\x14delegationNotAfterNs\x12'\n" +
+	"\x0frewind_sequence\x18\r \x01(\x04R\x0erewindSequence\"\xf2\x01\n" +
 	"\x06Result\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x12\x1f\n" +
 	"\vis_recorded\x18\x02 \x01(\bR\n" +

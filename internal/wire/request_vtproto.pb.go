@@ -112,6 +112,7 @@ func (m *RequestBody) CloneVT() *RequestBody {
 	r.DeadlineNs = m.DeadlineNs
 	r.Attempt = m.Attempt
 	r.DelegationNotAfterNs = m.DelegationNotAfterNs
+	r.RewindSequence = m.RewindSequence
 	if rhs := m.ClusterId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -431,6 +432,9 @@ func (this *RequestBody) EqualVT(that *RequestBody) bool {
 		return false
 	}
 	if this.DelegationNotAfterNs != that.DelegationNotAfterNs {
+		return false
+	}
+	if this.RewindSequence != that.RewindSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -806,6 +810,11 @@ func (m *RequestBody) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RewindSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RewindSequence))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.DelegationNotAfterNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelegationNotAfterNs))
@@ -1340,6 +1349,9 @@ func (m *RequestBody) SizeVT() (n int) {
 	}
 	if m.DelegationNotAfterNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DelegationNotAfterNs))
+	}
+	if m.RewindSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RewindSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2259,6 +2271,25 @@ func (m *RequestBody) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DelegationNotAfterNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewindSequence", wireType)
+			}
+			m.RewindSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RewindSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3937,6 +3968,25 @@ func (m *RequestBody) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DelegationNotAfterNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewindSequence", wireType)
+			}
+			m.RewindSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RewindSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -39,13 +39,18 @@ type HeadRecord struct {
 	RulesRevision         uint32                 `protobuf:"varint,13,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`                  // The highest of any executed block.
 	DiscardCursor         []byte                 `protobuf:"bytes,14,opt,name=discard_cursor,json=discardCursor,proto3" json:"discard_cursor,omitempty"`                   // No DiscardRecord has a lower key. Empty if there is none.
 	ProtocolVersion       uint32                 `protobuf:"varint,30,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`            // Of the next block; 0 means 1.
-	// Timers run timer_lag_ns behind time_ns until time_ns reaches timer_lag_end_ns (O8).
-	TimerLagNs        int64  `protobuf:"varint,31,opt,name=timer_lag_ns,json=timerLagNs,proto3" json:"timer_lag_ns,omitempty"`
-	TimerLagEndNs     int64  `protobuf:"varint,32,opt,name=timer_lag_end_ns,json=timerLagEndNs,proto3" json:"timer_lag_end_ns,omitempty"`
-	RemovedDeadlineNs int64  `protobuf:"varint,33,opt,name=removed_deadline_ns,json=removedDeadlineNs,proto3" json:"removed_deadline_ns,omitempty"` // No removed outcome had a later deadline. 0 under the original rules.
-	RewindSequence    uint64 `protobuf:"varint,34,opt,name=rewind_sequence,json=rewindSequence,proto3" json:"rewind_sequence,omitempty"`            // The last block that moved log time backward.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Under rules revision 1, timers run timer_lag_ns behind time_ns until time_ns reaches timer_lag_end_ns (O8).
+	TimerLagNs          int64  `protobuf:"varint,31,opt,name=timer_lag_ns,json=timerLagNs,proto3" json:"timer_lag_ns,omitempty"`
+	TimerLagEndNs       int64  `protobuf:"varint,32,opt,name=timer_lag_end_ns,json=timerLagEndNs,proto3" json:"timer_lag_end_ns,omitempty"`
+	RemovedDeadlineNs   int64  `protobuf:"varint,33,opt,name=removed_deadline_ns,json=removedDeadlineNs,proto3" json:"removed_deadline_ns,omitempty"`      // No removed outcome had a later deadline. 0 under the original rules.
+	RewindSequence      uint64 `protobuf:"varint,34,opt,name=rewind_sequence,json=rewindSequence,proto3" json:"rewind_sequence,omitempty"`                 // The last block that moved log time backward.
+	SkippedNs           int64  `protobuf:"varint,35,opt,name=skipped_ns,json=skippedNs,proto3" json:"skipped_ns,omitempty"`                                // The sum of the leaps of time_ns. Running time is time_ns without them (O8).
+	DeferredTimerCursor []byte `protobuf:"bytes,36,opt,name=deferred_timer_cursor,json=deferredTimerCursor,proto3" json:"deferred_timer_cursor,omitempty"` // As timer_cursor, for the timers that wait for running time.
+	// Until reversal_cursor is empty, the expiries from there through reversal_end_ns remain to be reversed.
+	ReversalCursor []byte `protobuf:"bytes,37,opt,name=reversal_cursor,json=reversalCursor,proto3" json:"reversal_cursor,omitempty"`
+	ReversalEndNs  int64  `protobuf:"varint,38,opt,name=reversal_end_ns,json=reversalEndNs,proto3" json:"reversal_end_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeadRecord) Reset() {
@@ -211,6 +216,34 @@ func (x *HeadRecord) GetRewindSequence() uint64 {
 	return 0
 }
 
+func (x *HeadRecord) GetSkippedNs() int64 {
+	if x != nil {
+		return x.SkippedNs
+	}
+	return 0
+}
+
+func (x *HeadRecord) GetDeferredTimerCursor() []byte {
+	if x != nil {
+		return x.DeferredTimerCursor
+	}
+	return nil
+}
+
+func (x *HeadRecord) GetReversalCursor() []byte {
+	if x != nil {
+		return x.ReversalCursor
+	}
+	return nil
+}
+
+func (x *HeadRecord) GetReversalEndNs() int64 {
+	if x != nil {
+		return x.ReversalEndNs
+	}
+	return 0
+}
+
 // KeyRecord holds all that a read of the current version needs.
 type KeyRecord struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -232,7 +265,8 @@ type KeyRecord struct {
 	// Two bytes, big-endian, for each of the newest earlier versions, oldest first: the length of its ciphertext,
 	// or 0 if its record must be read before it is removed.
 	VersionLengths []byte `protobuf:"bytes,16,opt,name=version_lengths,json=versionLengths,proto3" json:"version_lengths,omitempty"`
-	PurgeTimeNs    int64  `protobuf:"varint,17,opt,name=purge_time_ns,json=purgeTimeNs,proto3" json:"purge_time_ns,omitempty"` // Set while the key has no settings and each of its puts had an explicit expiry.
+	PurgeTimeNs    int64  `protobuf:"varint,17,opt,name=purge_time_ns,json=purgeTimeNs,proto3" json:"purge_time_ns,omitempty"`          // Set while the key has no settings and each of its puts had an explicit expiry.
+	PurgeSkippedNs int64  `protobuf:"varint,18,opt,name=purge_skipped_ns,json=purgeSkippedNs,proto3" json:"purge_skipped_ns,omitempty"` // TimerRecord.skipped_ns of that purge.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -382,6 +416,13 @@ func (x *KeyRecord) GetVersionLengths() []byte {
 func (x *KeyRecord) GetPurgeTimeNs() int64 {
 	if x != nil {
 		return x.PurgeTimeNs
+	}
+	return 0
+}
+
+func (x *KeyRecord) GetPurgeSkippedNs() int64 {
+	if x != nil {
+		return x.PurgeSkippedNs
 	}
 	return 0
 }
@@ -551,6 +592,7 @@ type VersionRecord struct {
 	HasBlob           bool                   `protobuf:"varint,3,opt,name=has_blob,json=hasBlob,proto3" json:"has_blob,omitempty"`                                 // The ciphertext is a record of its own.
 	SuspendedExpiryNs int64                  `protobuf:"varint,4,opt,name=suspended_expiry_ns,json=suspendedExpiryNs,proto3" json:"suspended_expiry_ns,omitempty"` // While the version is deleted: the explicit expiry time that it had.
 	HasExplicitExpiry bool                   `protobuf:"varint,5,opt,name=has_explicit_expiry,json=hasExplicitExpiry,proto3" json:"has_explicit_expiry,omitempty"` // Rules revisions 0 and 1 did not record this.
+	IsExpired         bool                   `protobuf:"varint,6,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`                           // Deleted by its expiry alone, which a correction of log time reverses.
 	BlobBytes         uint32                 `protobuf:"varint,10,opt,name=blob_bytes,json=blobBytes,proto3" json:"blob_bytes,omitempty"`                          // The length of that record.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -617,6 +659,13 @@ func (x *VersionRecord) GetSuspendedExpiryNs() int64 {
 func (x *VersionRecord) GetHasExplicitExpiry() bool {
 	if x != nil {
 		return x.HasExplicitExpiry
+	}
+	return false
+}
+
+func (x *VersionRecord) GetIsExpired() bool {
+	if x != nil {
+		return x.IsExpired
 	}
 	return false
 }
@@ -1242,8 +1291,10 @@ func (x *ResumedSession) GetPublicKey() []byte {
 
 // TimerRecord lists the records to delete when the timer fires, if its kind has any.
 type TimerRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// A timer that removes data is due when log time has reached its time, and running time that time less skipped_ns.
+	SkippedNs     int64 `protobuf:"varint,2,opt,name=skipped_ns,json=skippedNs,proto3" json:"skipped_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1283,6 +1334,13 @@ func (x *TimerRecord) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *TimerRecord) GetSkippedNs() int64 {
+	if x != nil {
+		return x.SkippedNs
+	}
+	return 0
 }
 
 // SigningKeyRecord exists for every signing key that was ever in the log (M5).
@@ -1479,7 +1537,7 @@ var File_heptad_v1_state_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\"\xf8\x05\n" +
+	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\"\x9c\a\n" +
 	"\n" +
 	"HeadRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1505,7 +1563,12 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"timerLagNs\x12'\n" +
 	"\x10timer_lag_end_ns\x18  \x01(\x03R\rtimerLagEndNs\x12.\n" +
 	"\x13removed_deadline_ns\x18! \x01(\x03R\x11removedDeadlineNs\x12'\n" +
-	"\x0frewind_sequence\x18\" \x01(\x04R\x0erewindSequence\"\xdf\x05\n" +
+	"\x0frewind_sequence\x18\" \x01(\x04R\x0erewindSequence\x12\x1d\n" +
+	"\n" +
+	"skipped_ns\x18# \x01(\x03R\tskippedNs\x122\n" +
+	"\x15deferred_timer_cursor\x18$ \x01(\fR\x13deferredTimerCursor\x12'\n" +
+	"\x0freversal_cursor\x18% \x01(\fR\x0ereversalCursor\x12&\n" +
+	"\x0freversal_end_ns\x18& \x01(\x03R\rreversalEndNs\"\x89\x06\n" +
 	"\tKeyRecord\x122\n" +
 	"\acurrent\x18\x01 \x01(\v2\x18.heptad.v1.VersionRecordR\acurrent\x12'\n" +
 	"\x0fchange_sequence\x18\x02 \x01(\x04R\x0echangeSequence\x12!\n" +
@@ -1524,7 +1587,8 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x18previous_change_sequence\x18\x0e \x01(\x04R\x16previousChangeSequence\x12)\n" +
 	"\x04gaps\x18\x0f \x03(\v2\x15.heptad.v1.VersionGapR\x04gaps\x12'\n" +
 	"\x0fversion_lengths\x18\x10 \x01(\fR\x0eversionLengths\x12\"\n" +
-	"\rpurge_time_ns\x18\x11 \x01(\x03R\vpurgeTimeNs\"W\n" +
+	"\rpurge_time_ns\x18\x11 \x01(\x03R\vpurgeTimeNs\x12(\n" +
+	"\x10purge_skipped_ns\x18\x12 \x01(\x03R\x0epurgeSkippedNs\"W\n" +
 	"\rDiscardRecord\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\"E\n" +
@@ -1534,7 +1598,7 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"VersionGap\x12)\n" +
 	"\x10previous_version\x18\x01 \x01(\x04R\x0fpreviousVersion\x12!\n" +
-	"\fnext_version\x18\x02 \x01(\x04R\vnextVersion\"\x81\x02\n" +
+	"\fnext_version\x18\x02 \x01(\x04R\vnextVersion\"\xa0\x02\n" +
 	"\rVersionRecord\x126\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x1a.heptad.v1.VersionMetadataR\bmetadata\x12\x1e\n" +
 	"\n" +
@@ -1543,6 +1607,8 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\bhas_blob\x18\x03 \x01(\bR\ahasBlob\x12.\n" +
 	"\x13suspended_expiry_ns\x18\x04 \x01(\x03R\x11suspendedExpiryNs\x12.\n" +
 	"\x13has_explicit_expiry\x18\x05 \x01(\bR\x11hasExplicitExpiry\x12\x1d\n" +
+	"\n" +
+	"is_expired\x18\x06 \x01(\bR\tisExpired\x12\x1d\n" +
 	"\n" +
 	"blob_bytes\x18\n" +
 	" \x01(\rR\tblobBytes\"R\n" +
@@ -1593,9 +1659,11 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x0eResumedSession\x12/\n" +
 	"\x06signer\x18\x01 \x01(\v2\x17.heptad.v1.SignerRecordR\x06signer\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"!\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"@\n" +
 	"\vTimerRecord\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"_\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1d\n" +
+	"\n" +
+	"skipped_ns\x18\x02 \x01(\x03R\tskippedNs\"_\n" +
 	"\x10SigningKeyRecord\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x121\n" +
 	"\x05chain\x18\x02 \x01(\v2\x1b.heptad.v1.CertificateChainR\x05chain\"\x80\x02\n" +

@@ -40,6 +40,8 @@ func (m *HeadRecord) CloneVT() *HeadRecord {
 	r.TimerLagEndNs = m.TimerLagEndNs
 	r.RemovedDeadlineNs = m.RemovedDeadlineNs
 	r.RewindSequence = m.RewindSequence
+	r.SkippedNs = m.SkippedNs
+	r.ReversalEndNs = m.ReversalEndNs
 	if rhs := m.ClusterId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -59,6 +61,16 @@ func (m *HeadRecord) CloneVT() *HeadRecord {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.DiscardCursor = tmpBytes
+	}
+	if rhs := m.DeferredTimerCursor; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.DeferredTimerCursor = tmpBytes
+	}
+	if rhs := m.ReversalCursor; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ReversalCursor = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -90,6 +102,7 @@ func (m *KeyRecord) CloneVT() *KeyRecord {
 	r.IsTombstone = m.IsTombstone
 	r.PreviousChangeSequence = m.PreviousChangeSequence
 	r.PurgeTimeNs = m.PurgeTimeNs
+	r.PurgeSkippedNs = m.PurgeSkippedNs
 	if rhs := m.CustomMetadata; rhs != nil {
 		tmpContainer := make([]*MetadataEntry, len(rhs))
 		for k, v := range rhs {
@@ -183,6 +196,7 @@ func (m *VersionRecord) CloneVT() *VersionRecord {
 	r.HasBlob = m.HasBlob
 	r.SuspendedExpiryNs = m.SuspendedExpiryNs
 	r.HasExplicitExpiry = m.HasExplicitExpiry
+	r.IsExpired = m.IsExpired
 	r.BlobBytes = m.BlobBytes
 	if rhs := m.Ciphertext; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -430,6 +444,7 @@ func (m *TimerRecord) CloneVT() *TimerRecord {
 		return (*TimerRecord)(nil)
 	}
 	r := new(TimerRecord)
+	r.SkippedNs = m.SkippedNs
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -587,6 +602,18 @@ func (this *HeadRecord) EqualVT(that *HeadRecord) bool {
 	if this.RewindSequence != that.RewindSequence {
 		return false
 	}
+	if this.SkippedNs != that.SkippedNs {
+		return false
+	}
+	if string(this.DeferredTimerCursor) != string(that.DeferredTimerCursor) {
+		return false
+	}
+	if string(this.ReversalCursor) != string(that.ReversalCursor) {
+		return false
+	}
+	if this.ReversalEndNs != that.ReversalEndNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -680,6 +707,9 @@ func (this *KeyRecord) EqualVT(that *KeyRecord) bool {
 		return false
 	}
 	if this.PurgeTimeNs != that.PurgeTimeNs {
+		return false
+	}
+	if this.PurgeSkippedNs != that.PurgeSkippedNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -777,6 +807,9 @@ func (this *VersionRecord) EqualVT(that *VersionRecord) bool {
 		return false
 	}
 	if this.HasExplicitExpiry != that.HasExplicitExpiry {
+		return false
+	}
+	if this.IsExpired != that.IsExpired {
 		return false
 	}
 	if this.BlobBytes != that.BlobBytes {
@@ -1128,6 +1161,9 @@ func (this *TimerRecord) EqualVT(that *TimerRecord) bool {
 			return false
 		}
 	}
+	if this.SkippedNs != that.SkippedNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1280,6 +1316,38 @@ func (m *HeadRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReversalEndNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReversalEndNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
+	}
+	if len(m.ReversalCursor) > 0 {
+		i -= len(m.ReversalCursor)
+		copy(dAtA[i:], m.ReversalCursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReversalCursor)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xaa
+	}
+	if len(m.DeferredTimerCursor) > 0 {
+		i -= len(m.DeferredTimerCursor)
+		copy(dAtA[i:], m.DeferredTimerCursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeferredTimerCursor)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa2
+	}
+	if m.SkippedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.RewindSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RewindSequence))
 		i--
@@ -1425,6 +1493,13 @@ func (m *KeyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PurgeSkippedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeSkippedNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.PurgeTimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeTimeNs))
@@ -1712,6 +1787,16 @@ func (m *VersionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlobBytes))
 		i--
 		dAtA[i] = 0x50
+	}
+	if m.IsExpired {
+		i--
+		if m.IsExpired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.HasExplicitExpiry {
 		i--
@@ -2339,6 +2424,11 @@ func (m *TimerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedNs))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Keys[iNdEx])
@@ -2619,6 +2709,20 @@ func (m *HeadRecord) SizeVT() (n int) {
 	if m.RewindSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RewindSequence))
 	}
+	if m.SkippedNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedNs))
+	}
+	l = len(m.DeferredTimerCursor)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ReversalCursor)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReversalEndNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReversalEndNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2687,6 +2791,9 @@ func (m *KeyRecord) SizeVT() (n int) {
 	}
 	if m.PurgeTimeNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgeTimeNs))
+	}
+	if m.PurgeSkippedNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgeSkippedNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2761,6 +2868,9 @@ func (m *VersionRecord) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SuspendedExpiryNs))
 	}
 	if m.HasExplicitExpiry {
+		n += 2
+	}
+	if m.IsExpired {
 		n += 2
 	}
 	if m.BlobBytes != 0 {
@@ -3009,6 +3119,9 @@ func (m *TimerRecord) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SkippedNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkippedNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3539,6 +3652,112 @@ func (m *HeadRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedNs", wireType)
+			}
+			m.SkippedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 36:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredTimerCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeferredTimerCursor = append(m.DeferredTimerCursor[:0], dAtA[iNdEx:postIndex]...)
+			if m.DeferredTimerCursor == nil {
+				m.DeferredTimerCursor = []byte{}
+			}
+			iNdEx = postIndex
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReversalCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReversalCursor = append(m.ReversalCursor[:0], dAtA[iNdEx:postIndex]...)
+			if m.ReversalCursor == nil {
+				m.ReversalCursor = []byte{}
+			}
+			iNdEx = postIndex
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReversalEndNs", wireType)
+			}
+			m.ReversalEndNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReversalEndNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3973,6 +4192,25 @@ func (m *KeyRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PurgeTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeSkippedNs", wireType)
+			}
+			m.PurgeSkippedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeSkippedNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4424,6 +4662,26 @@ func (m *VersionRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasExplicitExpiry = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExpired = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BlobBytes", wireType)
@@ -5900,6 +6158,25 @@ func (m *TimerRecord) UnmarshalVT(dAtA []byte) error {
 			m.Keys = append(m.Keys, make([]byte, postIndex-iNdEx))
 			copy(m.Keys[len(m.Keys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedNs", wireType)
+			}
+			m.SkippedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6871,6 +7148,106 @@ func (m *HeadRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedNs", wireType)
+			}
+			m.SkippedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 36:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredTimerCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeferredTimerCursor = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReversalCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReversalCursor = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReversalEndNs", wireType)
+			}
+			m.ReversalEndNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReversalEndNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7302,6 +7679,25 @@ func (m *KeyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PurgeTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeSkippedNs", wireType)
+			}
+			m.PurgeSkippedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeSkippedNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7750,6 +8146,26 @@ func (m *VersionRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasExplicitExpiry = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExpired = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BlobBytes", wireType)
@@ -9249,6 +9665,25 @@ func (m *TimerRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Keys = append(m.Keys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedNs", wireType)
+			}
+			m.SkippedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
