@@ -221,13 +221,16 @@ Without it, it restores the access of a grantee that lost its own. It can be rep
 --timeout applies to each batch of up to 128 data keys.`,
 		Example: "  heptad company rewrap --recovery-key /mnt/offline/recovery-wrapping-key.pem\n  heptad company rewrap org1/shared",
 	}
-	recoveryPath := command.Flags().String("recovery-key", "", "open the data keys with the recovery key in `FILE` instead of the issuer")
+	recoveryPath := command.Flags().String("recovery-key", "", "open the data keys with the recovery keys in `FILE` and in NAME-*.pem beside it, instead of the issuer")
 	return newClientCommand(command, func(call *invocation) (err error) {
 		var recoveryKey []byte
-		if *recoveryPath != "" {
-			if recoveryKey, err = call.readInput(*recoveryPath, maxKeyFileBytes); err != nil {
-				return err
-			}
+		if *recoveryPath == standardInputName {
+			recoveryKey, err = call.readInput(*recoveryPath, maxKeyFileBytes)
+		} else if *recoveryPath != "" {
+			recoveryKey, err = provisioning.ReadRecoveryKeys(*recoveryPath)
+		}
+		if err != nil {
+			return classifyProvisioningError(err)
 		}
 		return call.runSession(func(ctx context.Context, session *client.Session, call *invocation) error {
 			return rewrapNamespaces(ctx, session, call, recoveryKey)

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
@@ -46,6 +47,23 @@ func CreateRoot(directory, outputDirectory string, now time.Time) error {
 		return err
 	}
 	return errors.Join(config.SaveKeyPair(builder.getPath(RootFile), builder.root.GetKeyPair()), config.SaveDescription(builder.getPath(DescriptionFile), description))
+}
+
+// ReadRecoveryKeys returns the keys in path, and those that CreateRoot has named after it in the same directory.
+func ReadRecoveryKeys(path string) (content []byte, err error) {
+	directory, name := filepath.Split(path)
+	content, err = config.ReadFile(path)
+	entries, _ := os.ReadDir(directory + ".") // A directory that cannot be listed offers no further key.
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), strings.TrimSuffix(name, ".pem")+"-") || filepath.Ext(entry.Name()) != ".pem" {
+			continue
+		}
+		later, laterErr := config.ReadFile(directory + entry.Name())
+		if content = append(append(content, '\n'), later...); laterErr != nil || errors.Is(err, fs.ErrNotExist) {
+			err = laterErr
+		}
+	}
+	return content, err
 }
 
 // ReplaceWrappingKey gives the issuer in directory a new wrapping key, and puts it in the company's

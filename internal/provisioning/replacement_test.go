@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/envelope"
 )
 
 func TestRecoveryKeysOfAllRootsHaveDistinctNames(t *testing.T) {
@@ -26,6 +27,25 @@ func TestRecoveryKeysOfAllRootsHaveDistinctNames(t *testing.T) {
 		require.NotContains(t, allNames, names[0])
 		allNames = append(allNames, names[0])
 	}
+}
+
+func TestRecoveryKeyFileStandsForLaterKeysToo(t *testing.T) {
+	directory, outputDirectory := t.TempDir(), filepath.Join(t.TempDir(), "root")
+	require.NoError(t, CreateCompany(directory, newOptions("org1"), time.Now()))
+	require.NoError(t, CreateRoot(directory, outputDirectory, time.Now()))
+	requireKeyCount := func(directory string, expectedCount int) {
+		content, err := ReadRecoveryKeys(filepath.Join(directory, RecoveryKeyFile))
+		require.NoError(t, err)
+		keys, err := envelope.DecodePrivateWrappingKeys(content)
+		require.NoError(t, err)
+		require.Len(t, keys, expectedCount)
+	}
+	requireKeyCount(directory, 1)
+	requireKeyCount(outputDirectory, 1)
+	require.NoError(t, os.Rename(filepath.Join(directory, RecoveryKeyFile), filepath.Join(outputDirectory, RecoveryKeyFile)))
+	requireKeyCount(outputDirectory, 2)
+	_, err := ReadRecoveryKeys(filepath.Join(directory, RecoveryKeyFile))
+	require.ErrorIs(t, err, fs.ErrNotExist)
 }
 
 func TestReissueNeedsNoKeyDirectory(t *testing.T) {
