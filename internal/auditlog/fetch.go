@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/audit"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -23,20 +25,37 @@ const (
 func (r *Recorder) Fetch(ctx context.Context, company string, request *wire.AuditFetch) (*wire.AuditPage, error) {
 	log, encode, fetch := r.changeLog, r.encodeChanges, fetchChanges
 	if request.IsReadLog {
-		log, encode, fetch = r.readLog, r.encodeReads, fetchReads
+		log, encode, fetch = r.readLog, func() { r.encodeReadsAndMarker(company) }, fetchReads
 	}
 	encode()
 	if err := log.waitForQueue(ctx, false); err != nil {
 		return nil, err
 	}
 	files := log.segments.Load()
-	return fetch(files.ListSegments(company), request, func(segment Segment) ([]Frame, error) {
+	page, err := fetch(files.ListSegments(company), request, func(segment Segment) ([]Frame, error) {
 		frames, err := files.ReadFrames(company, segment)
 		if errors.Is(err, fs.ErrNotExist) { // The budget has displaced it since it was listed.
 			return nil, nil
 		}
 		return frames, err
 	})
+	if err == nil && request.IsReadLog {
+		markDeletedReads(page, files, company, request)
+	}
+	return page, err
+}
+
+// markDeletedReads prepends a gap if the budget has deleted segments that follow the previous page.
+func markDeletedReads(page *wire.AuditPage, files *Segments, company string, request *wire.AuditFetch) {
+	oldest := Segment{Serial: math.MaxUint64, FirstKey: uint64(time.Now().UnixNano())}
+	if segments := files.ListSegments(company); len(segments) > 0 {
+		oldest = segments[0]
+	}
+	if request.AfterSegment < oldest.Serial && int64(oldest.FirstKey) >= request.SinceNs && files.hasDeletedBetween(request.AfterSegment, oldest.Serial) {
+		var encoder audit.ReadEncoder
+		encoder.Append(&audit.Read{Kind: audit.KindGap, TimeMs: time.Unix(0, int64(oldest.FirstKey)).UnixMilli()})
+		page.Frames = slices.Insert(page.Frames, 0, audit.CompressFrame(encoder.Output))
+	}
 }
 
 type frameReader func(segment Segment) ([]Frame, error)

@@ -162,6 +162,21 @@ func (r *Recorder) encodeReads() {
 	}
 }
 
+// encodeReadsAndMarker also queues the restart marker of a company that has had no read since the start.
+func (r *Recorder) encodeReadsAndMarker(company string) {
+	r.encodeReads()
+	r.encoderMutex.Lock()
+	defer r.encoderMutex.Unlock()
+	for _, stream := range r.readStreams {
+		if marker := stream.restartMarker; marker != nil && stream.company == company {
+			stream.restartMarker = nil
+			stream.appendRead(marker)
+			stream.task.gapCount = 1 // If the frame is lost, a gap marker follows.
+			r.queueReadFrame(stream)
+		}
+	}
+}
+
 func (r *Recorder) addReadStreams() {
 	for member, company := range r.getCompanies() {
 		if member == len(r.readStreams) {

@@ -254,6 +254,21 @@ func (s *Segments) ListSegments(company string) []Segment {
 	return nil
 }
 
+// hasDeletedBetween reports whether a segment of any company with a serial number between the two is gone.
+func (s *Segments) hasDeletedBetween(lowSerial, highSerial uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	nextSerial := lowSerial + 1
+	for _, stream := range s.streams {
+		for _, segment := range stream.segments {
+			if lowSerial < segment.Serial && segment.Serial < highSerial {
+				nextSerial++
+			}
+		}
+	}
+	return nextSerial < min(highSerial, s.lastSerial+1)
+}
+
 // ReadFrames returns the frames of a segment up to the first that is incomplete or damaged.
 func (s *Segments) ReadFrames(company string, segment Segment) (frames []Frame, err error) {
 	data, err := diskfile.ReadFile(s.fileSystem, s.buildPath(company, segment))
