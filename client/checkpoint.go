@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -50,9 +51,16 @@ func (s *Session) RequestCheckpoint(ctx context.Context) (*Checkpoint, error) {
 }
 
 // ReadPart returns the manifest for part 0 and chunk i for part i+1, unverified. It is safe for
-// concurrent use, with up to 8 MiB outstanding.
+// concurrent use, with up to 8 MiB outstanding. It asks again after a lost connection, until ctx ends.
 func (c *Checkpoint) ReadPart(ctx context.Context, part uint32) ([]byte, error) {
 	reply, err := c.session.replicas.FetchBackupPart(ctx, c.member, c.Sequence, &part)
+	for err != nil && clientcore.GetRefusalReason(err) == 0 && ctx.Err() == nil && c.session.replicas.CheckOpen() == nil {
+		select {
+		case <-time.After(checkpointRetryInterval):
+			reply, err = c.session.replicas.FetchBackupPart(ctx, c.member, c.Sequence, &part)
+		case <-ctx.Done():
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read part %d of checkpoint %d from the replica of %s: %w", part, c.Sequence, c.session.company, err)
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -20,8 +21,26 @@ const (
 	minReadBytes     = maxInFlightBytes / wire.MaxBackupReadCount
 )
 
+// partTimer fires when parts are pending and none has started or ended for timeout.
+type partTimer struct {
+	timeout      time.Duration
+	timer        *time.Timer
+	mutex        sync.Mutex
+	pendingCount int
+}
+
+func (t *partTimer) addPending(delta int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.pendingCount += delta; t.pendingCount == 0 {
+		t.timer.Stop()
+	} else {
+		t.timer.Reset(t.timeout)
+	}
+}
+
 // Create streams a certified checkpoint from the replica of session's company into a new file.
-// timeout applies to the certification and to each part.
+// timeout applies to the certification and to the time between two parts, which queue behind one another.
 func Create(ctx context.Context, session *client.Session, trustPath, path string, timeout time.Duration, progress Progress) (Info, error) {
 	if err := checkAbsent(path); err != nil {
 		return Info{}, err
@@ -36,9 +55,12 @@ func Create(ctx context.Context, session *client.Session, trustPath, path string
 	if err != nil {
 		return Info{}, err
 	}
+	partContext, cancelParts := context.WithCancelCause(ctx)
+	defer cancelParts(nil)
+	timer := &partTimer{timeout: timeout, timer: time.AfterFunc(timeout, func() { cancelParts(context.DeadlineExceeded) })}
 	readPart := func(part int) ([]byte, error) {
-		partContext, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
+		timer.addPending(1)
+		defer timer.addPending(-1)
 		return checkpoint.ReadPart(partContext, uint32(part))
 	}
 	header := &wire.BackupHeader{Certificate: &wire.CheckpointCertificate{}}

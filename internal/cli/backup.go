@@ -55,7 +55,7 @@ func newCreateBackupCommand() *cobra.Command {
 		Short: "Write a backup that a quorum certifies",
 		Long: `Have every replica take a checkpoint now, collect a quorum's signatures on it, and stream it from
 your company's replica into FILE, which must not exist. It needs an operator. The cluster keeps serving.
---timeout applies to the signatures and to each chunk.`,
+--timeout applies to the signatures and to the wait for each next chunk.`,
 		Example: "  heptad backup create monday.backup",
 		Args:    cobra.ExactArgs(1),
 	}, func(_ context.Context, session *client.Session, call *invocation) error {
