@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/audit"
@@ -10,7 +12,7 @@ import (
 
 // AuditEntry is one change in a company's audit history. Its JSON form is a line for VerifyAudit.
 type AuditEntry struct {
-	// Company is whose history holds the entry, and Index its position there, counted from 1.
+	// Company is whose history holds the entry, and Index its position there, counted from 1. A restore skips indexes.
 	Company string    `json:"company"`
 	Index   uint64    `json:"index"`
 	Time    time.Time `json:"time"`
@@ -36,6 +38,8 @@ type AuditOptions struct {
 	// IsAnchored omits the entries after the last anchor, which the cluster stores every 16,384 entries.
 	// Such a history still verifies after the replicas have deleted its successors.
 	IsAnchored bool
+	// OnPage, if set, is called after each reply that holds verified entries.
+	OnPage func()
 }
 
 // AuditGap is an inclusive range of missing entries.
@@ -50,8 +54,10 @@ type AuditSummary struct {
 	FirstIndex uint64 `json:"first_index"`
 	LastIndex  uint64 `json:"last_index"`
 	// HeadIndex is the index of the newest entry in the cluster.
-	HeadIndex uint64     `json:"head_index"`
-	Gaps      []AuditGap `json:"gaps,omitempty"`
+	HeadIndex uint64 `json:"head_index"`
+	// RestoreIndex, if not 0, is where the last restore continued the history. No replica holds an entry up to it.
+	RestoreIndex uint64     `json:"restore_index,omitempty"`
+	Gaps         []AuditGap `json:"gaps,omitempty"`
 }
 
 func (s *AuditSummary) addEntry(index uint64) {
@@ -77,8 +83,11 @@ func (s *Session) ListAudit(ctx context.Context, options AuditOptions, visit fun
 	if err != nil {
 		return summary, err
 	}
-	summary.HeadIndex = head.Index
-	nextIndex, lastIndex := max(options.FromIndex, 1), head.Index
+	summary.HeadIndex, summary.RestoreIndex = head.Index, head.RestoreIndex
+	if options.FromIndex > head.Index+1 {
+		return summary, fmt.Errorf("%w: FromIndex is %d, but the history ends at %d", ErrInvalid, options.FromIndex, head.Index)
+	}
+	nextIndex, lastIndex := cmp.Or(options.FromIndex, head.RestoreIndex+1), head.Index
 	if options.IsAnchored {
 		lastIndex -= lastIndex % audit.AnchorInterval
 	}
@@ -95,7 +104,9 @@ func (s *Session) ListAudit(ctx context.Context, options AuditOptions, visit fun
 		}
 		nextIndex = max(nextIndex, earlier.Index+1)
 	}
-	for fetcher := s.newAuditFetcher(head); nextIndex <= lastIndex; {
+	summary.addGap(nextIndex, head.RestoreIndex)
+	nextIndex = max(nextIndex, head.RestoreIndex+1)
+	for fetcher := s.newAuditFetcher(head, options.OnPage); nextIndex <= lastIndex; {
 		entries, endIndex, err := fetcher.fetchInterval(ctx, nextIndex)
 		if err != nil {
 			return summary, err

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,12 +27,17 @@ type auditSource struct {
 	oldestIndex uint64
 	// err excludes the replica from the rest of the listing.
 	err error
+	// missedCursor is the last cursor for which it supplied nothing.
+	missedCursor *wire.AuditAnchor
 }
 
 // auditFetcher walks a chain backward from a verified anchor. So each frame verifies on arrival, and
 // any replica can supply any part.
 type auditFetcher struct {
-	session *Session
+	session   *Session
+	fetchPage auditPageFetcher
+	// onPage may be nil.
+	onPage  func()
 	members *membership.MemberList
 	head    *wire.AuditAnchor
 	// sources take turns, so that a slow one delays only its share. The own company's replica is first.
@@ -39,8 +45,8 @@ type auditFetcher struct {
 	fetchCount int
 }
 
-func (s *Session) newAuditFetcher(head *wire.AuditAnchor) *auditFetcher {
-	fetcher := &auditFetcher{session: s, members: s.client.trust.getMembers(), head: head}
+func (s *Session) newAuditFetcher(head *wire.AuditAnchor, onPage func()) *auditFetcher {
+	fetcher := &auditFetcher{session: s, fetchPage: s.replicas.FetchAudit, onPage: onPage, members: s.client.trust.getMembers(), head: head}
 	for _, member := range fetcher.members.GetVoters() {
 		if fetcher.members.Members[member].Name == s.company {
 			fetcher.fetchCount = len(fetcher.sources)
@@ -81,7 +87,7 @@ func (f *auditFetcher) fetchInterval(ctx context.Context, firstIndex uint64) (en
 	for retryCount := 0; err == nil && interval.cursor == f.head && retryCount < headRetryCount; retryCount++ {
 		time.Sleep(headRetryInterval)
 		for index := range f.sources {
-			f.sources[index].oldestIndex = 0
+			f.sources[index].oldestIndex, f.sources[index].missedCursor = 0, nil
 		}
 		err = f.fillInterval(ctx, &interval)
 	}
@@ -90,24 +96,21 @@ func (f *auditFetcher) fetchInterval(ctx context.Context, firstIndex uint64) (en
 
 // fillInterval returns once the interval is complete or no replica has the entry at its cursor.
 func (f *auditFetcher) fillInterval(ctx context.Context, interval *auditInterval) error {
-	for missCount := 0; missCount < len(f.sources); missCount++ {
-		source, cursor := &f.sources[f.fetchCount%len(f.sources)], interval.cursor
-		f.fetchCount++
-		if source.err != nil || source.oldestIndex > cursor.Index {
-			continue
-		}
-		page, err := f.session.replicas.FetchAudit(ctx, source.member, &wire.AuditFetch{FirstIndex: interval.firstIndex, LastIndex: cursor.Index})
-		if source.err = err; err == nil {
-			source.oldestIndex, source.err = page.OldestIndex, interval.prependFrames(page.Frames)
-			if page.OldestIndex == 0 {
-				source.oldestIndex = math.MaxUint64
+	requests := newAuditRequests(ctx, f.fetchPage, f.members)
+	defer requests.cancelAll()
+	for ctx.Err() == nil {
+		if requests.canStart() {
+			if source := f.selectSource(interval.cursor, requests); source != nil {
+				requests.startRequest(source.member, &wire.AuditFetch{FirstIndex: interval.firstIndex, LastIndex: interval.cursor.Index})
 			}
 		}
-		if interval.isComplete() {
-			return nil
+		if requests.countPending() == 0 {
+			break
 		}
-		if interval.cursor != cursor {
-			missCount = -1
+		if reply := requests.waitForReply(); reply != nil {
+			if f.acceptReply(reply, interval); interval.isComplete() {
+				return nil
+			}
 		}
 	}
 	var failures []error
@@ -120,6 +123,30 @@ func (f *auditFetcher) fillInterval(ctx context.Context, interval *auditInterval
 		return fmt.Errorf("%w: no replica supplied audit entry %d: %w", ErrNoQuorum, interval.cursor.Index, errors.Join(failures...))
 	}
 	return nil
+}
+
+// selectSource returns the next source in turn that may have the entry at cursor, or nil.
+func (f *auditFetcher) selectSource(cursor *wire.AuditAnchor, requests *auditRequests) *auditSource {
+	for range f.sources {
+		source := &f.sources[f.fetchCount%len(f.sources)]
+		if f.fetchCount++; source.err == nil && source.oldestIndex <= cursor.Index && source.missedCursor != cursor && !requests.isPending(source.member) {
+			return source
+		}
+	}
+	return nil
+}
+
+// acceptReply also takes what a late reply holds below the cursor.
+func (f *auditFetcher) acceptReply(reply *auditReply, interval *auditInterval) {
+	source, cursor := &f.sources[slices.IndexFunc(f.sources, func(source auditSource) bool { return source.member == reply.member })], interval.cursor
+	if source.err = reply.err; source.err == nil {
+		source.oldestIndex, source.err = cmp.Or(reply.page.OldestIndex, math.MaxUint64), interval.prependFrames(reply.page.Frames)
+	}
+	if interval.cursor != cursor && f.onPage != nil {
+		f.onPage()
+	} else if interval.cursor == cursor && reply.request.LastIndex == cursor.Index {
+		source.missedCursor = cursor
+	}
 }
 
 // auditInterval is filled from its end. The entries after cursor are verified, and so is cursor.
@@ -138,6 +165,9 @@ func (i *auditInterval) prependFrames(frames [][]byte) error {
 		run := &wire.AuditRun{}
 		if err := errors.Join(err, wire.DecodeBounded(content, run)); err != nil {
 			return err
+		}
+		if run.FirstIndex > i.cursor.Index {
+			continue // Another replica has supplied these meanwhile.
 		}
 		if len(run.Entries) > 0 && run.FirstIndex+uint64(len(run.Entries)) <= i.cursor.Index && i.cursor.Index+1-i.firstIndex < uint64(len(i.entries)) {
 			return nil // The replica has a gap before the frames that it supplied.

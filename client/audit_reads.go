@@ -1,14 +1,18 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/audit"
 	"github.com/rivenmoor/heptad/internal/connpool"
+	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -25,7 +29,7 @@ type AuditRead struct {
 	Version uint64 `json:"version,omitempty"`
 	// IsRejected reports a denied or invalid query.
 	IsRejected bool `json:"is_rejected,omitempty"`
-	// LostCount is an upper bound on the records that a gap stands for.
+	// LostCount is an upper bound on the records that a gap stands for, or 0 if the disk budget has deleted all earlier ones.
 	LostCount uint64 `json:"lost_count,omitempty"`
 }
 
@@ -36,9 +40,14 @@ type AuditReadOptions struct {
 	Since   time.Time
 	// Prefix is what a target must start with. Markers are always included.
 	Prefix string
-	// OnPage, if set, is called after each reply of a replica.
+	// OnPage, if set, is called after each reply of a replica that holds records or ends its log.
 	OnPage func()
 }
+
+// minStragglerTimeout is the least time that the last f replicas get after the others have finished.
+const minStragglerTimeout = 5 * time.Second
+
+var errUnfinishedReadLog = errors.New("its log did not end in time after the others had; ask this replica alone")
 
 // readLogCursor is the position in one replica's read log.
 type readLogCursor struct {
@@ -48,12 +57,13 @@ type readLogCursor struct {
 
 // ListAuditReads calls visit for the reads by the session's company and of its keys. It needs an
 // operator. A read appears once for each replica that answered it, and the replicas' pages alternate.
-// It continues without a replica that fails, and returns those errors by company.
+// It continues without a replica that fails, and returns those errors by company. Once all but f have
+// finished, the rest fail unless they finish within the same time again, or within 5 s.
 func (s *Session) ListAuditReads(ctx context.Context, options AuditReadOptions, visit func(AuditRead) error) (failures map[string]error, err error) {
 	if !s.isOperator {
 		return nil, fmt.Errorf("%w: only an operator may list reads", ErrDenied)
 	}
-	members, failures := s.client.trust.getMembers(), map[string]error{}
+	members := s.client.trust.getMembers()
 	var cursors []readLogCursor
 	for _, member := range members.GetVoters() {
 		if options.Replica == "" || options.Replica == members.Members[member].Name {
@@ -63,42 +73,71 @@ func (s *Session) ListAuditReads(ctx context.Context, options AuditReadOptions, 
 	if len(cursors) == 0 {
 		return nil, fmt.Errorf("%w: replica %q is not among the members %v", ErrInvalid, options.Replica, s.client.trust.GetCompanies())
 	}
+	return listReadLogs(ctx, s.replicas.FetchAudit, members, cursors, &options, visit)
+}
+
+func listReadLogs(ctx context.Context, fetchPage auditPageFetcher, members *membership.MemberList, cursors []readLogCursor,
+	options *AuditReadOptions, visit func(AuditRead) error,
+) (failures map[string]error, err error) {
 	sinceNs := int64(0)
 	if options.Since.After(time.Unix(0, 0)) {
 		sinceNs = options.Since.UnixNano()
 	}
-	for len(cursors) > 0 {
-		cursor, company := cursors[0], members.Members[cursors[0].member].Name
-		cursors = cursors[1:]
-		page, err := s.replicas.FetchAudit(ctx, cursor.member, &wire.AuditFetch{IsReadLog: true, AfterSegment: cursor.lastSegment, SinceNs: sinceNs})
-		for _, frame := range page.GetFrames() {
-			var reads []AuditRead
-			if reads, err = decodeAuditReads(company, frame, &options); err != nil {
-				break
-			}
-			for _, read := range reads {
-				if err := visit(read); err != nil {
-					return failures, err
-				}
-			}
+	requests := newAuditRequests(ctx, fetchPage, members)
+	defer requests.cancelAll()
+	// The end of a log is its replica's own statement, so f of them may never make it.
+	maxStragglerCount, maxWaitDuration := min(members.GetFaultCount(), len(cursors)-1), time.Duration(math.MaxInt64)
+	for failures = map[string]error{}; len(cursors) > 0 && ctx.Err() == nil && requests.waitDuration < maxWaitDuration; {
+		if index := slices.IndexFunc(cursors, func(cursor readLogCursor) bool { return !requests.isPending(cursor.member) }); index >= 0 && requests.canStart() {
+			requests.startRequest(cursors[index].member, &wire.AuditFetch{IsReadLog: true, AfterSegment: cursors[index].lastSegment, SinceNs: sinceNs})
 		}
-		if ctx.Err() != nil {
-			return failures, fmt.Errorf("%w: %w", ErrNoQuorum, connpool.DescribeContextEnd(ctx))
+		reply := requests.waitForReply()
+		if reply == nil || ctx.Err() != nil {
+			continue
 		}
-		if options.OnPage != nil {
+		index := slices.IndexFunc(cursors, func(cursor readLogCursor) bool { return cursor.member == reply.member })
+		cursor, company := cursors[index], members.Members[reply.member].Name
+		if err := visitAuditReads(company, reply, options, visit); err != nil {
+			return failures, err
+		}
+		cursors, cursor.finalSegment = slices.Delete(cursors, index, index+1), cmp.Or(cursor.finalSegment, reply.page.GetNewestSegment())
+		hasNextPage := reply.err == nil && cursor.lastSegment < reply.page.Segment && reply.page.Segment < cursor.finalSegment
+		if hasNextPage {
+			cursor.lastSegment = reply.page.Segment
+			cursors = append(cursors, cursor)
+		} else if reply.err != nil {
+			failures[company] = reply.err
+		}
+		if options.OnPage != nil && (!hasNextPage || len(reply.page.Frames) > 0) {
 			options.OnPage()
 		}
-		if cursor.finalSegment == 0 {
-			cursor.finalSegment = page.GetNewestSegment()
-		}
-		if err != nil {
-			failures[company] = err
-		} else if cursor.lastSegment < page.Segment && page.Segment < cursor.finalSegment {
-			cursor.lastSegment = page.Segment
-			cursors = append(cursors, cursor)
+		if len(cursors) <= maxStragglerCount {
+			maxWaitDuration = min(maxWaitDuration, requests.waitDuration+max(requests.waitDuration, minStragglerTimeout))
 		}
 	}
+	if len(cursors) > maxStragglerCount {
+		return failures, fmt.Errorf("%w: %w", ErrNoQuorum, connpool.DescribeContextEnd(ctx))
+	}
+	for _, cursor := range cursors {
+		failures[members.Members[cursor.member].Name] = errUnfinishedReadLog
+	}
 	return failures, nil
+}
+
+// visitAuditReads returns the error of visit, and stores that of a malformed frame in reply.
+func visitAuditReads(replica string, reply *auditReply, options *AuditReadOptions, visit func(AuditRead) error) error {
+	for _, frame := range reply.page.GetFrames() {
+		var reads []AuditRead
+		if reads, reply.err = decodeAuditReads(replica, frame, options); reply.err != nil {
+			break
+		}
+		for _, read := range reads {
+			if err := visit(read); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // decodeAuditReads returns the selected records of one frame in the order of their times.

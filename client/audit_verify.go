@@ -119,15 +119,19 @@ func (v *auditVerifier) confirmRun(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if v.summary.HeadIndex = head.Index; lastIndex > head.Index {
+	if v.summary.HeadIndex, v.summary.RestoreIndex = head.Index, head.RestoreIndex; lastIndex > head.Index {
 		return fmt.Errorf("%w: index=%d, but the cluster's history ends at %d", ErrInvalidAudit, lastIndex, head.Index)
 	}
-	fetcher := v.session.newAuditFetcher(head)
+	fetcher := v.session.newAuditFetcher(head, nil)
 	anchor, err := fetcher.getAnchor(ctx, lastIndex)
 	if err != nil {
 		return err
 	}
 	expectedDigest := hex.EncodeToString(anchor.Digest)
+	if lastIndex < head.RestoreIndex && anchor.Index != lastIndex {
+		return fmt.Errorf("%w: the cluster was restored, so the lines before index %d verify only up to an anchor in the restore's source",
+			ErrAuditUnanchored, head.RestoreIndex)
+	}
 	if anchor.Index != lastIndex {
 		entries, _, err := fetcher.fetchInterval(ctx, lastIndex+1)
 		if err != nil {

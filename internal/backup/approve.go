@@ -107,16 +107,9 @@ func checkReplaceable(path, expectedKind string, isExpectedKind func(content []b
 	return nil
 }
 
-// checkPlanTime guards the floor of version numbers, which the plan's time sets. A restored cluster
-// counts from its own plan's time, so a plan that is backdated to just after that would reuse numbers.
+// checkPlanTime guards the floor of version numbers, which follows from the plan's time.
 func checkPlanTime(planTime, now time.Time, previous *membership.Genesis) error {
 	earliest, latest := now.Add(-maxPlanAge), now.Add(time.Duration(previous.Message.Parameters.MaxClockSkewNs))
-	if previous.Restore != nil {
-		start := time.Unix(0, previous.Message.TimeNs)
-		if safeTime := start.Add(now.Sub(start) / minMicrosecondsPerVersion); safeTime.After(earliest) {
-			earliest = safeTime
-		}
-	}
 	if planTime.Before(earliest) || planTime.After(latest) {
 		return fmt.Errorf("%w: the plan's time is %s, expected %s to %s: write a new plan", membership.ErrInvalidRestore, planTime.UTC(), earliest.UTC(), latest.UTC())
 	}

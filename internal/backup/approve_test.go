@@ -24,11 +24,18 @@ func TestPlanTimeKeepsFloorAboveLostNumbers(t *testing.T) {
 		{first, time.Second, 20 * day, true},
 		{first, time.Second, 31 * day, false},
 		{first, day + time.Minute, day, false},
-		{restored, time.Second, 20 * day, false},
+		{restored, time.Second, 20 * day, true},
+		{restored, time.Second, 31 * day, false},
 		{restored, 3 * day, 20 * day, true},
 	} {
 		err := checkPlanTime(start.Add(test.planTime), start.Add(test.approval), test.genesis)
 		require.Equal(t, test.isAccepted, err == nil, "%+v: %v", test, err)
+	}
+	previous := &membership.RestorePlan{RestorePlan: &wire.RestorePlan{TimeNs: start.UnixNano()}}
+	for range 3 { // Each plan is backdated to the previous one, and approved 30 days later.
+		floor := computeNumberFloor(previous, start)
+		require.GreaterOrEqual(t, floor, previous.GetNumberFloor()+uint64(30*day/time.Second)*100_000)
+		previous.NumberFloor = floor
 	}
 }
 

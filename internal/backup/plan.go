@@ -70,7 +70,20 @@ func (c *Company) buildPlan(source *File, now time.Time) *wire.RestorePlan {
 	if sequence > source.Sequence {
 		plan.LockedBlockDigest = digest[:]
 	}
+	if previous := c.genesis.Restore; previous != nil {
+		plan.NumberFloor = computeNumberFloor(previous.Plan, now)
+		for _, id := range previous.Plan.ListEarlierClusterIDs()[1:] {
+			plan.EarlierClusterIds = append(plan.EarlierClusterIds, id[:])
+		}
+	}
 	return plan
+}
+
+// computeNumberFloor covers the numbers that a restored cluster may use until a plan of planTime expires.
+// So a plan that is backdated to just after the previous one reuses none either.
+func computeNumberFloor(previous *membership.RestorePlan, planTime time.Time) uint64 {
+	lifetime := max(planTime.Add(maxPlanAge).Sub(time.Unix(0, previous.TimeNs)), 0)
+	return previous.GetNumberFloor() + uint64(lifetime.Microseconds()/minMicrosecondsPerVersion)
 }
 
 // checkPlan requires that the company would have built the same plan, so a plan can neither bring
@@ -90,7 +103,9 @@ func (c *Company) checkPlan(plan *membership.RestorePlan, source *File) error {
 		return nil
 	}
 	expected := c.buildPlan(source, time.Unix(0, plan.TimeNs))
-	expected.RulesRevision = plan.RulesRevision
+	if !plan.KeepsWithdrawals() {
+		expected.RulesRevision, expected.NumberFloor, expected.EarlierClusterIds = 0, 0, nil
+	}
 	if !bytes.Equal(wire.Encode(expected), plan.Encoded) {
 		return fmt.Errorf("%w: the plan, for sequence=%d state_digest=%x, does not match the source, with sequence=%d state_digest=%s, or the cluster's parameters",
 			membership.ErrInvalidRestore, plan.Sequence, plan.StateDigest, expected.Sequence, source.StateDigest)

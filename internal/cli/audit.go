@@ -45,6 +45,7 @@ the oldest ones and --from-index did not ask for them. --timeout applies to each
 	command.Flags().Var((*sinceFlag)(&options.Since), "since", sinceUsage)
 	command.AddCommand(newVerifyAuditCommand(), newAuditReadsCommand())
 	return newAuditStreamCommand(command, func(ctx context.Context, session *client.Session, stream *auditStream) error {
+		options.OnPage = stream.restartTimeout
 		summary, err := session.ListAudit(ctx, options, func(entry client.AuditEntry) error { return stream.printLine(&entry) })
 		if err != nil || len(summary.Gaps) == 0 {
 			return err
@@ -52,6 +53,10 @@ the oldest ones and --from-index did not ask for them. --timeout applies to each
 		if len(summary.Gaps) == 1 && summary.Gaps[0].LastIndex < summary.FirstIndex && options.FromIndex == 0 {
 			fmt.Fprintf(command.ErrOrStderr(), "The replicas no longer hold entries %s.\n", formatGaps(summary.Gaps))
 			return nil
+		}
+		if summary.Gaps[0].FirstIndex <= summary.RestoreIndex {
+			return addHint(fmt.Errorf("no replica supplied entries %s", formatGaps(summary.Gaps)),
+				"The cluster was restored, and its history continues at index %d. The printed entries are verified.", summary.RestoreIndex+1)
 		}
 		return addHint(fmt.Errorf("no replica supplied entries %s", formatGaps(summary.Gaps)),
 			"The printed entries are verified. Check `heptad status` for alarms and unreachable replicas.")
@@ -96,7 +101,7 @@ func newAuditReadsCommand() *cobra.Command {
 		Long: `Print, as JSON lines, the reads by your company's identities and of its keys. This needs an operator.
 
 Each replica records the reads that it answers, so one read appears once for each of at least a quorum
-of replicas. A line is that replica's own statement. The action "gap" marks records that it dropped.
+of replicas. A line is that replica's own statement. The action "gap" marks records that it dropped or deleted.
 Replicas that fail are named on standard error, and the exit status is then 1.`,
 		Example: "  heptad audit reads --since 1h --prefix org1/default/database-password\n  heptad audit reads --replica org1",
 		Args:    cobra.NoArgs,
@@ -106,7 +111,10 @@ Replicas that fail are named on standard error, and the exit status is then 1.`,
 	command.Flags().StringVar(&options.Prefix, "prefix", "", "print only the reads of names that start with `TEXT`")
 	command.Flags().Var((*sinceFlag)(&options.Since), "since", sinceUsage)
 	return newAuditStreamCommand(command, func(ctx context.Context, session *client.Session, stream *auditStream) error {
-		options.OnPage = stream.restartTimeout
+		options.OnPage = func() {
+			_ = stream.output.Flush() // The next write returns the same error.
+			stream.restartTimeout()
+		}
 		failures, err := session.ListAuditReads(ctx, options, func(read client.AuditRead) error { return stream.printLine(&read) })
 		if err != nil || len(failures) == 0 {
 			return err
@@ -126,6 +134,7 @@ type auditStream struct {
 	call    *invocation
 	timer   *time.Timer
 	input   io.Reader
+	output  *bufio.Writer
 	encoder *json.Encoder
 }
 
@@ -135,11 +144,11 @@ func newAuditStreamCommand(command *cobra.Command, run func(ctx context.Context,
 		defer cancel(nil)
 		stream := &auditStream{call: call, timer: time.AfterFunc(call.timeout, func() { cancel(context.DeadlineExceeded) })}
 		defer stream.timer.Stop()
-		output := bufio.NewWriterSize(stream, auditOutputBufferBytes)
-		stream.encoder = json.NewEncoder(output)
+		stream.output = bufio.NewWriterSize(stream, auditOutputBufferBytes)
+		stream.encoder = json.NewEncoder(stream.output)
 		stream.encoder.SetEscapeHTML(false)
 		err := run(ctx, session, stream)
-		return errors.Join(err, output.Flush())
+		return errors.Join(err, stream.output.Flush())
 	})
 }
 

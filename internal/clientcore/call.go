@@ -30,6 +30,12 @@ func (h *Host) StartCall(now time.Time, session *Session, call *Call) {
 	}
 }
 
+// IsTransferring reports that parts of a long message are crossing the connection to member.
+func (h *Host) IsTransferring(now time.Time, member int) bool {
+	h.now = now
+	return h.findTransferringMembers(1<<member, progressLifetime) != 0
+}
+
 // CancelCall is Cancel for a call.
 func (h *Host) CancelCall(call *Call) {
 	h.Cancel(&call.Operation)

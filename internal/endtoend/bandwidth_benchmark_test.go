@@ -28,6 +28,15 @@ type limitedCluster struct {
 	bitsPerSecond int
 }
 
+// openNetworkSession makes org1's operator use the host's links from now on.
+func (c *Cluster) openNetworkSession(network *proxy.Network) *client.Session {
+	settings, err := config.LoadClient(c.Companies[0].ClientConfigPath)
+	require.NoError(c.t, err)
+	settings.DialAddresses = network.HostAddresses
+	require.NoError(c.t, config.Save(c.Companies[0].ClientConfigPath, settings))
+	return c.OpenSession(0)
+}
+
 func startLimitedCluster(b *testing.B, bitsPerSecond int) *limitedCluster {
 	c := &limitedCluster{Cluster: StartCluster(b, Options{}), bitsPerSecond: bitsPerSecond}
 	var err error
@@ -36,11 +45,7 @@ func startLimitedCluster(b *testing.B, bitsPerSecond int) *limitedCluster {
 	c.KillReplicas(AllMembers...)
 	c.StartReplicas(AllMembers...)
 	c.WaitUntilServing(AllMembers...)
-	settings, err := config.LoadClient(c.Companies[0].ClientConfigPath)
-	require.NoError(b, err)
-	settings.DialAddresses = c.network.HostAddresses
-	require.NoError(b, config.Save(c.Companies[0].ClientConfigPath, settings))
-	c.host = c.OpenSession(0)
+	c.host = c.openNetworkSession(c.network)
 	PutValue(b, c.host, "org1/default/small", nil)
 	return c
 }

@@ -115,14 +115,14 @@ func (c *Connection) authenticateSession(message *wire.OpenSession, now time.Tim
 	return identity, s.config.ResumptionKey.IssueToken(members, message, identity), nil
 }
 
-// explainInvalidSession tells a client with the trust file of the previous or first cluster what happened.
+// explainInvalidSession tells a client with the trust file of an earlier cluster what happened.
 func (c *Connection) explainInvalidSession(members *membership.MemberList, message *wire.OpenSession, cause error, now time.Time) error {
 	genesis := c.server.config.Genesis
 	if genesis.Restore == nil {
 		return cause
 	}
 	plan := genesis.Restore.Plan
-	for _, clusterID := range []wire.Digest{plan.PreviousID, plan.OriginID} {
+	for _, clusterID := range plan.ListEarlierClusterIDs() {
 		if _, err := c.exporter.VerifySession(clusterID, members, nil, message, now); err == nil {
 			return fmt.Errorf("%w: restored to sequence %d as cluster %s", errHistoryChanged, plan.Sequence, genesis.ClusterID)
 		}

@@ -49,7 +49,7 @@ type Restore struct {
 }
 
 // GetNumberFloor returns the number above which the cluster's version and sequence numbers continue,
-// which is 0 without a restore. It is the plan's time in microseconds: no key has had, and no
+// which is 0 without a restore. It is at least the plan's time in microseconds: no key has had, and no
 // cluster has ordered, one write per microsecond since the previous floor.
 func (r *Restore) GetNumberFloor() uint64 {
 	if r == nil {
@@ -59,10 +59,21 @@ func (r *Restore) GetNumberFloor() uint64 {
 }
 
 // GetNumberFloor is Restore.GetNumberFloor.
-func (p *RestorePlan) GetNumberFloor() uint64 { return uint64(p.TimeNs / int64(time.Microsecond)) }
+func (p *RestorePlan) GetNumberFloor() uint64 {
+	return max(p.NumberFloor, uint64(p.TimeNs/int64(time.Microsecond)))
+}
 
 // KeepsWithdrawals reports whether the restore applies more of the approvals' withdrawals of trust than revocations.
 func (p *RestorePlan) KeepsWithdrawals() bool { return p.RulesRevision >= 2 }
+
+// ListEarlierClusterIDs returns the ID of each cluster from which the restored one descends.
+func (p *RestorePlan) ListEarlierClusterIDs() []wire.Digest {
+	ids := []wire.Digest{p.OriginID}
+	for _, id := range p.EarlierClusterIds {
+		ids = append(ids, wire.Digest(id))
+	}
+	return slices.Compact(append(ids, p.PreviousID))
+}
 
 // GetOriginID returns the cluster ID before any restore.
 func (g *Genesis) GetOriginID() wire.Digest {
@@ -87,6 +98,9 @@ func DecodeRestorePlan(encoded []byte) (*RestorePlan, error) {
 	}
 	if plan.RulesRevision > RestoreRulesRevision {
 		return nil, fmt.Errorf("%w: plan: rules_revision=%d, highest supported %d", ErrInvalidRestore, plan.RulesRevision, RestoreRulesRevision)
+	}
+	if slices.ContainsFunc(plan.EarlierClusterIds, func(id []byte) bool { return len(id) != len(wire.Digest{}) }) {
+		return nil, fmt.Errorf("%w: plan: an entry of earlier_cluster_ids is no digest", ErrInvalidRestore)
 	}
 	if plan.TimeNs <= 0 || plan.GetNumberFloor() <= plan.Sequence {
 		return nil, fmt.Errorf("%w: plan: time_ns=%d gives no floor above sequence=%d", ErrInvalidRestore, plan.TimeNs, plan.Sequence)

@@ -1,8 +1,11 @@
 package state
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -230,21 +233,35 @@ func (q *queryEvaluator) readAuditAnchor(query *wire.AuditQuery) *wire.QueryResu
 		return &wire.QueryResult{Code: wire.Code_CODE_DENIED}
 	}
 	company := q.getCompanyName(q.reader.Member)
-	anchor := q.loadAuditHead(company)
-	storedCount := anchor.Index / audit.AnchorInterval
+	head := q.loadAuditHead(company)
+	anchor, storedCount := head, head.Index/audit.AnchorInterval
 	switch selector := query.GetSelector().(type) {
 	case *wire.AuditQuery_MinIndex:
-		if selector.MinIndex <= storedCount*audit.AnchorInterval {
-			anchor = q.loadAuditAnchor(company, (selector.MinIndex+audit.AnchorInterval-1)/audit.AnchorInterval*audit.AnchorInterval)
-		}
+		anchor = cmp.Or(q.findAuditAnchor(company, selector.MinIndex), head)
 	case *wire.AuditQuery_BeforeTimeNs:
 		earlierCount := sort.Search(int(storedCount), func(number int) bool {
-			return q.loadAuditAnchor(company, uint64(number+1)*audit.AnchorInterval).TimeNs >= selector.BeforeTimeNs
+			return q.findAuditAnchor(company, uint64(number+1)*audit.AnchorInterval).GetTimeNs() >= selector.BeforeTimeNs
 		})
 		anchor = q.loadAuditAnchor(company, uint64(earlierCount)*audit.AnchorInterval)
 	}
+	if restore := (&wire.AuditAnchor{}); q.loadRecord(buildRestoreAnchorKey(company), restore) {
+		anchor.RestoreIndex = restore.Index
+	}
 	q.observeChange(anchor.Sequence)
 	return &wire.QueryResult{Code: wire.Code_CODE_OK, Audit: anchor}
+}
+
+// findAuditAnchor returns the first anchor from minIndex on, or nil. A restore skips indexes.
+func (r *recordReader) findAuditAnchor(company string, minIndex uint64) (anchor *wire.AuditAnchor) {
+	if minIndex == 0 {
+		return r.loadAuditAnchor(company, 0)
+	}
+	r.scanRange(buildNumberedKey(tableAudit, company, minIndex), buildNumberedKey(tableAudit, company, math.MaxUint64), func(key, value []byte) bool {
+		anchor = &wire.AuditAnchor{}
+		r.decodeRecord(key, bytes.Clone(value), anchor)
+		return false
+	})
+	return anchor
 }
 
 // listRejections returns the bitmap of wire.ReadAnswer.Rejections, or nil if no bit is set.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rivenmoor/heptad/internal/audit"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
@@ -42,7 +43,14 @@ func ApplyRestore(store mvcc.Store, genesis *membership.Genesis) error {
 	e.head.Sequence, e.head.ChangeLogHorizon, e.head.TimeNs = floor, floor-1, max(e.head.TimeNs, restore.Plan.TimeNs)
 	e.head.BlockEpoch, e.head.NextEpoch, e.head.BlocksSinceCheckpoint, e.head.BytesSinceCheckpoint = 1, 1, 0, 0
 	// These records are signed under the previous cluster ID, or chained from it.
-	for _, table := range []byte{tableAudit, tableEpoch, tableListStep, tableMemberList} {
+	tables := []byte{tableAudit, tableEpoch, tableListStep, tableMemberList}
+	if restore.Plan.KeepsWithdrawals() {
+		e.restoreAuditChains()
+		if tables = tables[1:]; e.head.RulesRevision < 2 {
+			e.removeGrantsOfRemovedCompanies() // The upgrade would find no earlier member list.
+		}
+	}
+	for _, table := range tables {
 		e.scanRange([]byte{table}, []byte{table + 1}, func(key, _ []byte) bool {
 			e.writes.deleteKey(key)
 			return true
@@ -75,6 +83,21 @@ func ApplyRestore(store mvcc.Store, genesis *membership.Genesis) error {
 	}
 	return err
 }
+
+// restoreAuditChains keeps the anchors, against which exports verify. Each chain continues from a new
+// anchor above the floor, so that no index of the lost history is reused.
+func (e *executor) restoreAuditChains() {
+	for _, member := range e.members.Members {
+		digest := audit.ComputeInitialDigest(e.head.ClusterId, member.Name)
+		chain := &auditChain{lastIndex: (e.head.Sequence/audit.AnchorInterval + 1) * audit.AnchorInterval, digest: digest}
+		for _, key := range [][]byte{buildKey(tableAudit, member.Name), buildNumberedKey(tableAudit, member.Name, chain.lastIndex), buildRestoreAnchorKey(member.Name)} {
+			e.saveAuditAnchor(key, chain)
+		}
+	}
+}
+
+// buildRestoreAnchorKey names a copy of the last restore's anchor. No other anchor is stored at index 0.
+func buildRestoreAnchorKey(company string) []byte { return buildNumberedKey(tableAudit, company, 0) }
 
 func (e *executor) restoreRevocations(restore *membership.Restore) {
 	for _, approval := range restore.Approvals {

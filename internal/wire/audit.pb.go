@@ -125,11 +125,13 @@ func (x *AuditEntry) GetDetail() string {
 
 // AuditAnchor is the digest of a company's chain after one entry.
 type AuditAnchor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	TimeNs        int64                  `protobuf:"varint,4,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Index    uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Digest   []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Sequence uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	TimeNs   int64                  `protobuf:"varint,4,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// Only in an answer: the index of the anchor from which the last restore continued the chain, or 0.
+	RestoreIndex  uint64 `protobuf:"varint,5,opt,name=restore_index,json=restoreIndex,proto3" json:"restore_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,13 @@ func (x *AuditAnchor) GetSequence() uint64 {
 func (x *AuditAnchor) GetTimeNs() int64 {
 	if x != nil {
 		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *AuditAnchor) GetRestoreIndex() uint64 {
+	if x != nil {
+		return x.RestoreIndex
 	}
 	return 0
 }
@@ -509,12 +518,13 @@ const file_heptad_v1_audit_proto_rawDesc = "" +
 	"\x06action\x18\x05 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x06 \x01(\tR\x06target\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12\x16\n" +
-	"\x06detail\x18\b \x01(\tR\x06detail\"p\n" +
+	"\x06detail\x18\b \x01(\tR\x06detail\"\x95\x01\n" +
 	"\vAuditAnchor\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x17\n" +
-	"\atime_ns\x18\x04 \x01(\x03R\x06timeNs\"n\n" +
+	"\atime_ns\x18\x04 \x01(\x03R\x06timeNs\x12#\n" +
+	"\rrestore_index\x18\x05 \x01(\x04R\frestoreIndex\"n\n" +
 	"\bAuditRun\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12'\n" +

@@ -52,6 +52,7 @@ func (m *AuditAnchor) CloneVT() *AuditAnchor {
 	r.Index = m.Index
 	r.Sequence = m.Sequence
 	r.TimeNs = m.TimeNs
+	r.RestoreIndex = m.RestoreIndex
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -242,6 +243,9 @@ func (this *AuditAnchor) EqualVT(that *AuditAnchor) bool {
 		return false
 	}
 	if this.TimeNs != that.TimeNs {
+		return false
+	}
+	if this.RestoreIndex != that.RestoreIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -525,6 +529,11 @@ func (m *AuditAnchor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoreIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreIndex))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.TimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeNs))
@@ -852,6 +861,9 @@ func (m *AuditAnchor) SizeVT() (n int) {
 	}
 	if m.TimeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeNs))
+	}
+	if m.RestoreIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1335,6 +1347,25 @@ func (m *AuditAnchor) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreIndex", wireType)
+			}
+			m.RestoreIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2278,6 +2309,25 @@ func (m *AuditAnchor) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreIndex", wireType)
+			}
+			m.RestoreIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

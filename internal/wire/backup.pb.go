@@ -353,11 +353,13 @@ type RestorePlan struct {
 	OriginClusterId   []byte                 `protobuf:"bytes,3,opt,name=origin_cluster_id,json=originClusterId,proto3" json:"origin_cluster_id,omitempty"` // The cluster ID before any restore, to which data keys stay bound.
 	MemberList        []byte                 `protobuf:"bytes,4,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`                  // Encoded MemberList: the latest of the previous cluster.
 	Parameters        *Parameters            `protobuf:"bytes,5,opt,name=parameters,proto3" json:"parameters,omitempty"`
-	Sequence          uint64                 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`                                             // Includes the locked blocks.
-	StateDigest       []byte                 `protobuf:"bytes,7,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`                     // Before the locked blocks.
-	TimeNs            int64                  `protobuf:"varint,8,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`                                   // In microseconds, also the floor of new version and sequence numbers.
-	LockedBlockDigest []byte                 `protobuf:"bytes,9,opt,name=locked_block_digest,json=lockedBlockDigest,proto3" json:"locked_block_digest,omitempty"` // Of the last locked block that is executed on the state, if any.
-	RulesRevision     uint32                 `protobuf:"varint,10,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`             // Of the restore itself. Below 2, it ignores an approval's fields from 4 on.
+	Sequence          uint64                 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`                         // Includes the locked blocks.
+	StateDigest       []byte                 `protobuf:"bytes,7,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"` // Before the locked blocks.
+	TimeNs            int64                  `protobuf:"varint,8,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	LockedBlockDigest []byte                 `protobuf:"bytes,9,opt,name=locked_block_digest,json=lockedBlockDigest,proto3" json:"locked_block_digest,omitempty"`  // Of the last locked block that is executed on the state, if any.
+	RulesRevision     uint32                 `protobuf:"varint,10,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`              // Of the restore itself. Below 2, it ignores an approval's fields from 4 on.
+	NumberFloor       uint64                 `protobuf:"varint,11,opt,name=number_floor,json=numberFloor,proto3" json:"number_floor,omitempty"`                    // Of new version and sequence numbers, if it is above the time in microseconds.
+	EarlierClusterIds [][]byte               `protobuf:"bytes,12,rep,name=earlier_cluster_ids,json=earlierClusterIds,proto3" json:"earlier_cluster_ids,omitempty"` // The IDs between the origin and the previous cluster.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -460,6 +462,20 @@ func (x *RestorePlan) GetRulesRevision() uint32 {
 		return x.RulesRevision
 	}
 	return 0
+}
+
+func (x *RestorePlan) GetNumberFloor() uint64 {
+	if x != nil {
+		return x.NumberFloor
+	}
+	return 0
+}
+
+func (x *RestorePlan) GetEarlierClusterIds() [][]byte {
+	if x != nil {
+		return x.EarlierClusterIds
+	}
+	return nil
 }
 
 // RestoreApproval is one company's consent to a RestorePlan.
@@ -898,7 +914,7 @@ const file_heptad_v1_backup_proto_rawDesc = "" +
 	"\x04tail\x18\x03 \x01(\v2\x12.heptad.v1.LogTailR\x04tail\"[\n" +
 	"\aLogTail\x128\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x16.heptad.v1.CertificateR\vcertificate\x12\x16\n" +
-	"\x06blocks\x18\x02 \x03(\fR\x06blocks\"\x97\x03\n" +
+	"\x06blocks\x18\x02 \x03(\fR\x06blocks\"\xea\x03\n" +
 	"\vRestorePlan\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x13previous_cluster_id\x18\x02 \x01(\fR\x11previousClusterId\x12*\n" +
@@ -913,7 +929,9 @@ const file_heptad_v1_backup_proto_rawDesc = "" +
 	"\atime_ns\x18\b \x01(\x03R\x06timeNs\x12.\n" +
 	"\x13locked_block_digest\x18\t \x01(\fR\x11lockedBlockDigest\x12%\n" +
 	"\x0erules_revision\x18\n" +
-	" \x01(\rR\rrulesRevision\"j\n" +
+	" \x01(\rR\rrulesRevision\x12!\n" +
+	"\fnumber_floor\x18\v \x01(\x04R\vnumberFloor\x12.\n" +
+	"\x13earlier_cluster_ids\x18\f \x03(\fR\x11earlierClusterIds\"j\n" +
 	"\x0fRestoreApproval\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +

@@ -178,6 +178,7 @@ func (m *RestorePlan) CloneVT() *RestorePlan {
 	r.Sequence = m.Sequence
 	r.TimeNs = m.TimeNs
 	r.RulesRevision = m.RulesRevision
+	r.NumberFloor = m.NumberFloor
 	if rhs := m.PreviousClusterId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -202,6 +203,15 @@ func (m *RestorePlan) CloneVT() *RestorePlan {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.LockedBlockDigest = tmpBytes
+	}
+	if rhs := m.EarlierClusterIds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.EarlierClusterIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -569,6 +579,18 @@ func (this *RestorePlan) EqualVT(that *RestorePlan) bool {
 	}
 	if this.RulesRevision != that.RulesRevision {
 		return false
+	}
+	if this.NumberFloor != that.NumberFloor {
+		return false
+	}
+	if len(this.EarlierClusterIds) != len(that.EarlierClusterIds) {
+		return false
+	}
+	for i, vx := range this.EarlierClusterIds {
+		vy := that.EarlierClusterIds[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1132,6 +1154,20 @@ func (m *RestorePlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EarlierClusterIds) > 0 {
+		for iNdEx := len(m.EarlierClusterIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.EarlierClusterIds[iNdEx])
+			copy(dAtA[i:], m.EarlierClusterIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlierClusterIds[iNdEx])))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
+	if m.NumberFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NumberFloor))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.RulesRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesRevision))
@@ -1764,6 +1800,15 @@ func (m *RestorePlan) SizeVT() (n int) {
 	}
 	if m.RulesRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RulesRevision))
+	}
+	if m.NumberFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NumberFloor))
+	}
+	if len(m.EarlierClusterIds) > 0 {
+		for _, b := range m.EarlierClusterIds {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3028,6 +3073,57 @@ func (m *RestorePlan) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NumberFloor", wireType)
+			}
+			m.NumberFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NumberFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierClusterIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierClusterIds = append(m.EarlierClusterIds, make([]byte, postIndex-iNdEx))
+			copy(m.EarlierClusterIds[len(m.EarlierClusterIds)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5098,6 +5194,56 @@ func (m *RestorePlan) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NumberFloor", wireType)
+			}
+			m.NumberFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NumberFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierClusterIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierClusterIds = append(m.EarlierClusterIds, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
