@@ -44,6 +44,10 @@ type evaluator struct {
 	workCount  int64
 	hasWatches bool
 	isBulk     bool
+	// isRelayed reports a frame from another member's relay.
+	isRelayed bool
+	// readIndex is that of the read in progress.
+	readIndex int
 	// watches is the read in progress, if it is one of watches.
 	watches *watchProgress
 
@@ -62,9 +66,9 @@ type evaluator struct {
 var evaluators = sync.Pool{New: func() any { return &evaluator{} }}
 
 // startEvaluation prepares to answer each selected read as of sequence.
-func (c *Connection) startEvaluation(frame *wire.ReadFrame, epoch *membership.Epoch, sequence uint64) (e *evaluator, err error) {
+func (c *Connection) startEvaluation(frame *wire.ReadFrame, epoch *membership.Epoch, sequence uint64, isRelayed bool) (e *evaluator, err error) {
 	e = evaluators.Get().(*evaluator)
-	e.connection, e.frame, e.epoch, e.sequence, e.isBulk = c, frame, epoch, sequence, frame.IsBulk()
+	e.connection, e.frame, e.epoch, e.sequence, e.isBulk, e.isRelayed = c, frame, epoch, sequence, frame.IsBulk(), isRelayed
 	count := 0
 	if e.reads, err = wire.SplitPacked(e.reads, frame.Reads); err == nil {
 		count, err = wire.CountSelected(frame.Selection, len(e.reads))
@@ -88,7 +92,8 @@ func (e *evaluator) runTurn(now time.Time) (*wire.FrameAnswer, error) {
 	for position := len(e.results); position < answer.GetStatementCount(); position++ {
 		statement, result := wire.NewRefusedStatement(wire.RefusalReason_REFUSAL_REASON_SKIPPED), []byte(nil)
 		if e.usedBytes < wire.FullAnswerBytes || e.watches != nil {
-			switch read, err := e.evaluateRead(e.reads[wire.GetSelectedIndex(answer.Selection, position)]); {
+			e.readIndex = wire.GetSelectedIndex(answer.Selection, position)
+			switch read, err := e.evaluateRead(e.reads[e.readIndex]); {
 			case err == nil:
 				statement, result = wire.NewStatement(read.LastChange, read.ResultDigest), read.Result
 			case errors.Is(err, errTurnEnded), errors.Is(err, node.ErrReadHeld):
@@ -153,23 +158,37 @@ func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
 	if reader == nil {
 		return nil, ErrNoSession
 	}
-	answer, err := e.runQuery(reader, read.Query, operation.ComputeQueryCost(read.Query), e.frame.IncludesResults)
+	if err := e.checkRate(reader); err != nil {
+		return nil, err
+	}
+	answer, err := e.runQuery(reader, read.Query, e.frame.IncludesResults)
 	if read.Query.GetGet() == nil {
 		e.workCount += int64(e.usedBytes-initialBytes) / queryBytesPerWork
 	}
-	if err == nil && !answer.IsReaderRevoked {
+	if err == nil && !answer.IsReaderRevoked { // A revoked reader no longer speaks for its company.
+		if !e.connection.isReadPaid(e.frame.Number, e.readIndex, true) {
+			e.chargeReader(reader, operation.ComputeQueryCost(read.Query))
+		}
 		e.connection.server.config.Driver.RecordRead(e.now, reader, read.Query, answer)
 	}
 	return answer, err
 }
 
-// runQuery charges the reader's company, unless the reader is revoked and so no longer speaks for it.
-func (e *evaluator) runQuery(reader *membership.Identity, query *wire.Query, cost int, includesResult bool) (*wire.ReadAnswer, error) {
-	s := e.connection.server
-	charge := e.charges.findCharge(s.rates.getBucket(reader), e.now)
-	if !charge.hasTokens() {
-		return nil, ErrRateLimited
+// checkRate returns ErrRateLimited if the read in progress has yet to be charged, and reader's company cannot pay.
+func (e *evaluator) checkRate(reader *membership.Identity) error {
+	c := e.connection
+	if !e.charges.hasTokens(&c.server.rates, reader, e.isRelayed, e.now) && !c.isReadPaid(e.frame.Number, e.readIndex, false) {
+		return ErrRateLimited
 	}
+	return nil
+}
+
+func (e *evaluator) chargeReader(reader *membership.Identity, cost int) {
+	e.charges.addCost(&e.connection.server.rates, reader, e.isRelayed, cost, e.now)
+}
+
+func (e *evaluator) runQuery(reader *membership.Identity, query *wire.Query, includesResult bool) (*wire.ReadAnswer, error) {
+	s := e.connection.server
 	if err := s.node.GetServingState().PreparedWrites.CheckRead(reader, query, e.now); err != nil {
 		return nil, err
 	}
@@ -189,7 +208,6 @@ func (e *evaluator) runQuery(reader *membership.Identity, query *wire.Query, cos
 			return nil, err
 		}
 	}
-	charge.cost += cost
 	return answer, nil
 }
 

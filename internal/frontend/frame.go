@@ -30,6 +30,8 @@ type frameRecord struct {
 	hasFloor    bool
 	readsDigest wire.Digest
 	useCount    int
+	// paidReads has a bit per read. A relay or a liar's floor decides how often a read is evaluated, so it is charged once.
+	paidReads [wire.MaxFrameLength / 8]byte
 }
 
 // frameJob is one evaluation of a frame, for its client, for another member's relay or for this one's.
@@ -155,10 +157,10 @@ func (j *frameJob) startEvaluation(now time.Time) (*evaluator, error) {
 		return nil, node.ErrReadHeld
 	}
 	j.epoch = serving.Epoch
-	return c.startEvaluation(j.frame, serving.Epoch, sequence)
+	return c.startEvaluation(j.frame, serving.Epoch, sequence, j.channel != nil)
 }
 
-// takeUse bounds the uses of a frame, so that a relay can neither spend a client's request rate nor fill
+// takeUse bounds the uses of a frame, so that a relay can neither multiply a client's work nor fill
 // the record of its reads.
 func (j *frameJob) takeUse() bool {
 	if j.hasUse {
@@ -183,6 +185,18 @@ func (c *Connection) isRepeatedFrame(number uint64) bool {
 	defer c.mutex.Unlock()
 	record := &c.recentFrames[number%recentFrameCount]
 	return record.useCount < wire.MaxFrameUseCount && record.number == number && record.hasFloor
+}
+
+// isReadPaid reports whether the read at index of a frame has been charged. With shouldMark, it has from now on.
+func (c *Connection) isReadPaid(number uint64, index int, shouldMark bool) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	record, bit := &c.recentFrames[number%recentFrameCount], byte(1)<<(index%8)
+	isPaid := record.number == number && record.paidReads[index/8]&bit != 0
+	if shouldMark && record.number == number {
+		record.paidReads[index/8] |= bit
+	}
+	return isPaid
 }
 
 // findFloor takes the latest executed sequence number, which is the floor of a frame without an earlier one.

@@ -17,17 +17,27 @@ const quotaReloadInterval = time.Second
 // rateBucket holds one second of its rate. It is nil, and admits everything, until the replica has read the quota.
 type rateBucket = atomic.Pointer[rate.Limiter]
 
-// requestRates has two buckets per company, so that its workloads cannot lock its operators out.
+// companyBuckets has two buckets per company, so that its workloads cannot lock its operators out.
+type companyBuckets [wire.MaxMemberCount]struct{ workloads, operators rateBucket }
+
+func (b *companyBuckets) getBucket(identity *membership.Identity) *rate.Limiter {
+	if identity.Role == pki.RoleWorkload {
+		return b[identity.Member].workloads.Load()
+	}
+	return b[identity.Member].operators.Load()
+}
+
+// requestRates keeps what a relay forwards out of the buckets that decide a client's own requests. A relay chooses
+// when a ticket arrives, so it could empty those with stored ones (R8).
 type requestRates struct {
-	companies  [wire.MaxMemberCount]struct{ workloads, operators rateBucket }
-	reloadTime time.Time // Only HandleTick uses it.
+	// companies pay for what arrives on client connections. totals pay for that too, and for relayed reads, which
+	// are all that they refuse.
+	companies, totals companyBuckets
+	reloadTime        time.Time // Only HandleTick uses it.
 }
 
 func (r *requestRates) getBucket(identity *membership.Identity) *rate.Limiter {
-	if identity.Role == pki.RoleWorkload {
-		return r.companies[identity.Member].workloads.Load()
-	}
-	return r.companies[identity.Member].operators.Load()
+	return r.companies.getBucket(identity)
 }
 
 // rateCharge is what one frame spends from one bucket, whose lock it so takes only twice.
@@ -74,14 +84,24 @@ func (c *rateCharges) settle(now time.Time) {
 	*c = (*c)[:0]
 }
 
+func (c *rateCharges) hasTokens(rates *requestRates, identity *membership.Identity, isRelayed bool, now time.Time) bool {
+	return c.findCharge(rates.getBucket(identity), now).hasTokens() && (!isRelayed || c.findCharge(rates.totals.getBucket(identity), now).hasTokens())
+}
+
+func (c *rateCharges) addCost(rates *requestRates, identity *membership.Identity, isRelayed bool, cost int, now time.Time) {
+	if c.findCharge(rates.totals.getBucket(identity), now).cost += cost; !isRelayed {
+		c.findCharge(rates.getBucket(identity), now).cost += cost
+	}
+}
+
 // ChargeRequest takes cost from the rate of the identity's company, or returns ErrRateLimited.
 func (s *Server) ChargeRequest(identity *membership.Identity, cost int, now time.Time) error {
-	charge := newRateCharge(s.rates.getBucket(identity), now)
-	if !charge.hasTokens() {
+	charges := make(rateCharges, 0, 2)
+	if !charges.hasTokens(&s.rates, identity, false, now) {
 		return ErrRateLimited
 	}
-	charge.cost = cost
-	charge.settle(now)
+	charges.addCost(&s.rates, identity, false, cost, now)
+	charges.settle(now)
 	return nil
 }
 
@@ -104,8 +124,10 @@ func (s *Server) updateRates(now time.Time) {
 		result, _ := s.ReadLocally(&membership.Identity{Member: member}, &wire.Query{Kind: &wire.Query_Quota{Quota: &wire.QuotaQuery{}}})
 		limit, buckets := int(result.GetQuota().GetQuota().GetMaxRequestsPerSecond()), &s.rates.companies[member]
 		if current := buckets.workloads.Load(); limit > 0 && (current == nil || current.Burst() != limit) {
-			buckets.workloads.Store(rate.NewLimiter(rate.Limit(limit), limit))
-			buckets.operators.Store(rate.NewLimiter(rate.Limit(limit), limit))
+			totals := &s.rates.totals[member]
+			for _, bucket := range []*rateBucket{&buckets.workloads, &buckets.operators, &totals.workloads, &totals.operators} {
+				bucket.Store(rate.NewLimiter(rate.Limit(limit), limit))
+			}
 		}
 	}
 }

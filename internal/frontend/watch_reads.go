@@ -26,6 +26,7 @@ type watchProgress struct {
 	resultBytes int
 	lastChange  uint64
 	hasReader   bool
+	isPaid      bool
 	// lastPage is the last watch whose result is a page with changes.
 	lastPage *wire.WatchRead
 }
@@ -37,7 +38,15 @@ func (e *evaluator) startWatches(read *wire.Read) (*wire.ReadAnswer, error) {
 	if len(read.WatchReads) > wire.MaxWatchReadCount || read.ThroughSequence > e.sequence {
 		return nil, fmt.Errorf("%w: %d watch_reads through %d, expected at most %d through %d", ErrInvalidMessage, len(read.WatchReads), read.ThroughSequence, wire.MaxWatchReadCount, e.sequence)
 	}
-	w := &watchProgress{read: read}
+	// The rate is checked once, so that a read of more watches than the bucket holds can pass too.
+	for _, watch := range read.WatchReads {
+		if reader := e.connection.GetIdentity(watch.GetSession(), e.now); reader != nil {
+			if err := e.checkRate(reader); err != nil {
+				return nil, err
+			}
+		}
+	}
+	w := &watchProgress{read: read, isPaid: e.connection.isReadPaid(e.frame.Number, e.readIndex, true)}
 	w.changes.ThroughSequence, w.query.Kind, w.result.Code = &read.ThroughSequence, &wire.Query_Changes{Changes: &w.changes}, wire.Code_CODE_OK
 	e.watches = w
 	return e.continueWatches()
@@ -84,7 +93,10 @@ func (e *evaluator) runWatch(reader *membership.Identity, watch *wire.WatchRead)
 	if w.changes.KeyOrPrefix, w.changes.From = watch.GetKeyOrPrefix(), watch.GetFrom(); isRepeated {
 		w.changes.From = &wire.ChangeCursor{Sequence: e.sequence + 1}
 	}
-	answer, err := e.runQuery(reader, &w.query, 1, true)
+	answer, err := e.runQuery(reader, &w.query, true)
+	if err == nil && !answer.IsReaderRevoked && !w.isPaid {
+		e.chargeReader(reader, 1)
+	}
 	var result wire.QueryResult
 	switch {
 	case err != nil:
