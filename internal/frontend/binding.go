@@ -65,6 +65,20 @@ func (c *Connection) queueBinding(credentials *Credentials, key *node.SigningKey
 	c.sentBindings[0] = chains
 }
 
+// announceMemberList tells every connection of a new list. A host sends nothing without a quorum of its own list, so
+// it may never ask (R7).
+func (s *Server) announceMemberList() {
+	if stepCount := len(s.node.GetServingState().MemberListSteps); stepCount != s.announcedStepCount {
+		s.announcedStepCount = stepCount
+		for _, c := range sortConnections(s.ListConnections()) {
+			c.SubmitJob(func(effects *Effects) bool {
+				c.queueMemberListUpdates(s.node.GetServingState(), effects)
+				return false
+			})
+		}
+	}
+}
+
 // queueMemberListUpdates sends a client the steps from its member list to that of the started epoch (R7).
 func (c *Connection) queueMemberListUpdates(serving *node.ServingState, effects *Effects) {
 	steps := serving.MemberListSteps

@@ -83,10 +83,15 @@ func (s *Server) closeRevokedConnections(now time.Time) {
 	}
 	s.shortage.checkTime = now
 	revoked := slices.DeleteFunc(s.ListConnections(), func(c *Connection) bool { return s.checkAccountHolder(c.firstIdentity, now) == nil })
-	slices.SortFunc(revoked, func(first, second *Connection) int { // Map order is random.
-		return cmp.Compare(first.relayKey.ConnectionID, second.relayKey.ConnectionID)
-	})
-	for _, c := range revoked {
+	for _, c := range sortConnections(revoked) {
 		c.sender.Close()
 	}
+}
+
+// sortConnections replaces the random order of a map with one that the simulator can repeat.
+func sortConnections(connections []*Connection) []*Connection {
+	slices.SortFunc(connections, func(first, second *Connection) int {
+		return cmp.Compare(first.relayKey.ConnectionID, second.relayKey.ConnectionID)
+	})
+	return connections
 }

@@ -130,6 +130,8 @@ type Server struct {
 	held              heldFrames
 	writes            writeTracker
 	relay             relayState
+	// announcedStepCount belongs to HandleTick.
+	announcedStepCount int
 
 	connectionMutex sync.RWMutex
 	// connections holds the authenticated ones, by the ID in their tickets.
@@ -167,6 +169,7 @@ func (s *Server) HandleTick(effects *Effects) {
 	s.expireWaiters(effects)
 	s.unblockWrites()
 	s.updateRates(effects.Now)
+	s.announceMemberList()
 	s.closeBufferingConnections()
 	s.closeRevokedConnections(effects.Now)
 	s.accounts.removeIdleAccounts()
