@@ -20,7 +20,8 @@ type Call struct {
 
 // StartCall dials the member at once if it is not connected.
 func (h *Host) StartCall(now time.Time, session *Session, call *Call) {
-	h.now, call.session, h.lastSession = now, session, session
+	h.now, call.session = now, session
+	h.recordUse(session)
 	h.callCount++
 	if l := h.links[call.Member]; l.conn != nil {
 		h.sendCall(l, call)

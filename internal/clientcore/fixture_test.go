@@ -25,6 +25,9 @@ const (
 	localRoundTrip = 200 * time.Microsecond
 	// completionTimeout is in simulated time.
 	completionTimeout = 30 * time.Second
+	// maxFailedProofCount is frontend.maxFailedAuthentications.
+	maxFailedProofCount = 16
+	openSessionFlag     = 1 << 63
 )
 
 var (
@@ -214,6 +217,9 @@ type testLink struct {
 	exporter []byte
 	replica  *replicatest.Connection
 	isClosed bool
+	// The replica closes the connection at maxFailedProofCount, unless it has accepted a session.
+	failedProofCount int
+	hasSession       bool
 }
 
 func (f *fixture) connectMember(dial clientcore.Dial) {
@@ -236,7 +242,9 @@ func (l *testLink) Queue(messages ...wire.Encodable) error {
 			if f.getReplyDelay != nil {
 				f.replyDelay = f.getReplyDelay(l.member, received)
 			}
-			l.replica.HandleMessage(received)
+			if l.failedProofCount < maxFailedProofCount {
+				l.replica.HandleMessage(received)
+			}
 			f.replyDelay = 0
 		})
 	}
@@ -256,6 +264,13 @@ func (l *testLink) deliverReply(message *wire.ReplicaMessage) {
 	f := l.fixture
 	if f.isBusy != nil {
 		message.IsBusy = message.IsBusy && f.isBusy()
+	}
+	if message.RequestId&openSessionFlag != 0 && !l.hasSession {
+		if l.hasSession = message.GetRefusal() == nil; !l.hasSession {
+			if l.failedProofCount++; l.failedProofCount == maxFailedProofCount {
+				f.scheduleEvent(f.roundTrip, l.Close)
+			}
+		}
 	}
 	encoded := wire.Encode(message)
 	delay := f.roundTrip / 2

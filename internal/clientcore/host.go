@@ -117,6 +117,8 @@ type Host struct {
 
 	links                []*link // By member.
 	connected, unflushed quorum.MemberSet
+	// authenticated have accepted a session on their current connection.
+	authenticated quorum.MemberSet
 	// selectors has one entry per lane of reads, whose frames take very different times.
 	selectors [bulkReads + 1]quorum.Selector
 	// roundTrip is the shortest that a quorum has had. Unlike the selector's estimates, it does not grow with the load.

@@ -100,7 +100,8 @@ type lane struct {
 }
 
 func (h *Host) startOperation(o *Operation, session *Session, target *lane) {
-	o.session, o.lane, o.startTime, h.lastSession = session, target, h.now, session
+	o.session, o.lane, o.startTime = session, target, h.now
+	h.recordUse(session)
 	target.outstandingCount++
 	target.queuedCount++
 	o.position = o.getFlow().PushBack(o)

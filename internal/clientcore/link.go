@@ -97,7 +97,9 @@ type link struct {
 	isActive    bool
 	redialDelay time.Duration
 	redialTime  time.Time
-	// calls wait for the dial in progress.
+	// dialedMembers is that of the dial in progress, or nil.
+	dialedMembers *membership.MemberList
+	// calls wait for a connection.
 	calls []*Call
 	// roundTrip is the shortest of the latest connection.
 	roundTrip time.Duration
@@ -113,7 +115,8 @@ type link struct {
 
 func (h *Host) startDial(l *link) {
 	if !l.isActive {
-		l.isActive, h.effects.Dials = true, append(h.effects.Dials, Dial{Member: l.member, Members: h.members, Chains: l.chains})
+		l.isActive, l.dialedMembers = true, h.members
+		h.effects.Dials = append(h.effects.Dials, Dial{Member: l.member, Members: h.members, Chains: l.chains})
 	}
 }
 
@@ -181,7 +184,7 @@ func (h *Host) HandleConnected(now time.Time, member int, established Connection
 		return errMembersChanged
 	}
 	l := h.links[member]
-	l.lastErr, l.conn = nil, &connection{
+	l.lastErr, l.dialedMembers, l.conn = nil, nil, &connection{
 		Connection: established, connectTime: now, pending: map[uint64]replyHandler{}, sessions: map[uint32]*Session{},
 		hostProof: established.Exporter.SignConnection(h.config.ClusterID, h.config.HostKey), relayKey: established.Exporter.DeriveRelayKey(),
 	}
@@ -195,7 +198,9 @@ func (h *Host) HandleConnected(now time.Time, member int, established Connection
 		h.openSession(l, h.lastSession)
 	}
 	for _, number := range slices.Sorted(maps.Keys(h.subscribers)) {
-		h.openSession(l, h.subscribers[number])
+		if session := h.subscribers[number]; !h.isLikelyRefused(session) { // Its next read proves it.
+			h.openSession(l, session)
+		}
 	}
 	for _, call := range l.calls {
 		h.sendCall(l, call)
@@ -221,6 +226,15 @@ func (h *Host) HandleDisconnected(now time.Time, member int, cause error) {
 	l.redialDelay = min(maxRedialDelay, max(minRedialDelay, 2*l.redialDelay))
 	l.isActive, l.redialTime = false, now.Add(l.redialDelay/2+time.Duration(h.random.Int64N(int64(l.redialDelay/2))))
 	h.closeLink(l, cause)
+	// The end of an earlier connection, or of a dial under an earlier list, says nothing about the next dial.
+	if len(l.calls) > 0 && l.dialedMembers != h.members {
+		h.startDial(l)
+	} else {
+		h.failWaitingCalls(l, cause)
+	}
+}
+
+func (h *Host) failWaitingCalls(l *link, cause error) {
 	for _, call := range l.calls {
 		h.completeOperation(&call.Operation, cause)
 	}
@@ -239,6 +253,7 @@ func (h *Host) closeLink(l *link, cause error) {
 	conn.Sender.Close()
 	l.conn = nil
 	h.connected.Remove(l.member)
+	h.authenticated.Remove(l.member)
 	for kind := range h.selectors {
 		h.selectors[kind].RecordDisconnection(l.member)
 	}

@@ -28,7 +28,8 @@ func isComparable(query *wire.Query) bool {
 // StartProbe sends the probe once, in a frame of its own. That frame waits for the slowest member, so it
 // takes no part of a window. Without a quorum of connections the probe fails, and the host dials.
 func (h *Host) StartProbe(now time.Time, session *Session, probe *Probe) {
-	h.now, h.lastSession = now, session
+	h.now = now
+	h.recordUse(session)
 	h.callCount++
 	probe.session, probe.Message = session, wire.Read{Session: session.number, Query: &wire.Query{Kind: &wire.Query_Head{Head: &wire.HeadQuery{}}}}
 	order := h.rankMembers(smallReads, nil)

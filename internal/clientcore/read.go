@@ -176,6 +176,10 @@ func (h *Host) fillReadFrame(frame *readFrame, first *Operation) (open quorum.Me
 		maxLength = maxBulkFrameLength
 	}
 	open = usable
+	// While no session is likely to keep the connections open, a frame proves only its first of the others.
+	isDeferred := func(session *Session) bool {
+		return session != first.session && !h.hasQuorum(h.authenticated) && h.isLikelyRefused(h.lastSession) && h.isLikelyRefused(session)
+	}
 	addSession := func(session *Session) {
 		for member := range (usable &^ session.proved).All() {
 			h.openSession(h.links[member], session)
@@ -188,6 +192,9 @@ func (h *Host) fillReadFrame(frame *readFrame, first *Operation) (open quorum.Me
 			frame.isFull = !source.isProbing // One late relay causes a probe, which says nothing about the load.
 			break
 		}
+		if isDeferred(read.session) {
+			break
+		}
 		next.takeOperation(byteCount)
 		read.frame, frame.reads, frame.message.Reads = frame, append(frame.reads, read), wire.AppendPacked(frame.message.Reads, &read.Message)
 		frame.message.MinSequence, needsDirect = max(frame.message.MinSequence, read.Message.ThroughSequence), needsDirect || read.needsDirect
@@ -196,7 +203,7 @@ func (h *Host) fillReadFrame(frame *readFrame, first *Operation) (open quorum.Me
 		}
 		addSession(read.session)
 		for _, session := range read.WatchSessions {
-			if !session.isClosed {
+			if !session.isClosed && !isDeferred(session) {
 				addSession(session)
 			}
 		}

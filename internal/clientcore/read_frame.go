@@ -25,6 +25,8 @@ const (
 	noRelay                 = -1
 )
 
+var notAdmittedDigest = operation.ComputeResultDigest(wire.Encode(&wire.QueryResult{Code: wire.Code_CODE_NOT_ADMITTED}))
+
 // readFrame is one attempt at a group of reads: through a relay, or directly.
 type readFrame struct {
 	lane     *lane
@@ -290,7 +292,10 @@ func (h *Host) settleReads(frame *readFrame) (isComplete bool) {
 		case read.isDone:
 		case frame.round.GetState(index) == quorum.ReadSkipped && maySkip && read.frame == frame:
 			read.frame = nil
-			read.returnToQueue()
+			// Only the first reads of a frame may be answered, so a session that got nothing leads the next one.
+			if read.returnToQueue(); !slices.ContainsFunc(frame.reads[:index], func(other *Read) bool { return other.isDone && other.session == read.session }) {
+				read.getFlow().MoveToFront()
+			}
 		default:
 			h.handleRefusals(frame, index, read)
 		}
@@ -323,6 +328,10 @@ func (h *Host) handleRefusals(frame *readFrame, index int, read *Read) {
 				l.lastErr = refusalError{read.session.getLink(member).refusal}
 			}
 		}
+		// Some members refuse a revoked identity's session while the others answer it. Both state the same.
+		if reason == 0 && frame.round.HasResultDigest(index, member, notAdmittedDigest) {
+			reason = wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED
+		}
 		counts[reason]++
 	}
 	read.matchCount = max(read.matchCount, frame.round.GetLargestMatchCount(index))
@@ -331,7 +340,10 @@ func (h *Host) handleRefusals(frame *readFrame, index int, read *Read) {
 		h.completeOperation(&read.Operation, fmt.Errorf("%w (%s)", ErrHistoryChanged, h.DescribeMembers()))
 	case counts[wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED] >= quorumSize:
 		h.completeOperation(&read.Operation, fmt.Errorf("%w (%s)", ErrNotAdmitted, h.DescribeMembers()))
-	case frame.round.IsRateLimited(index) && read.WatchSessions == nil: // A watch waits instead.
+	case !frame.round.IsRateLimited(index):
+	case frame.relay != noRelay: // A relay can spend the rate of relayed reads, but not that of direct ones (R8).
+		h.reads.directTime = h.now.Add(minFrameLifetime)
+	default:
 		h.completeOperation(&read.Operation, ErrRateLimited)
 	}
 }

@@ -87,7 +87,9 @@ func (h *Host) HandleMessage(now time.Time, member int, message *wire.ReplicaMes
 func (h *Host) handleReply(l *link, message *wire.ReplicaMessage) {
 	if message.RequestId&openSessionFlag != 0 {
 		if session := l.conn.sessions[uint32(message.RequestId)]; session != nil {
-			l.lastErr = session.handleOpenReply(l.member, message)
+			if l.lastErr = session.handleOpenReply(l.member, message); l.lastErr == nil && session.open.Has(l.member) {
+				h.authenticated.Add(l.member)
+			}
 		}
 		return
 	}

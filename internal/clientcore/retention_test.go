@@ -36,7 +36,7 @@ func buildPaddingScript(byteCount int) replicatest.Script {
 }
 
 func TestSessionsDoNotRetainLongRefusals(t *testing.T) {
-	const sessionCount, detailBytes, openSessionFlag = 16, 4 << 20, 1 << 63
+	const sessionCount, detailBytes = 16, 4 << 20
 	f := newFixture(t, localRoundTrip)
 	refusal := &wire.ReplicaMessage_Refusal{Refusal: &wire.Refusal{Reason: wire.RefusalReason_REFUSAL_REASON_OVERLOADED, Detail: strings.Repeat("x", detailBytes)}}
 	require.Less(t, measureHeapGrowth(func() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/channel"
@@ -26,6 +27,8 @@ type credential struct {
 	// isRefused lasts from a write that q replicas did not admit until one is recorded. Its writes travel
 	// alone meanwhile, because each would make the replicas refuse a whole frame.
 	isRefused bool
+	// refusing have refused its latest proof, on any connection.
+	refusing quorum.MemberSet
 }
 
 // sessionLink is a session as one member knows it.
@@ -40,6 +43,7 @@ type sessionLink struct {
 // Session is one identity on a Host.
 type Session struct {
 	number     uint32
+	rateGroup  string
 	credential *credential
 	isClosed   bool
 	// proved have been sent the current certificate on their connection, and open have accepted it.
@@ -58,7 +62,8 @@ type Session struct {
 func (h *Host) NewSession(initial membership.Credential) *Session {
 	h.lastSessionNumber++
 	session := &Session{number: h.lastSessionNumber}
-	company := session.setCredential(initial)
+	company, role := session.setCredential(initial)
+	session.rateGroup = company + "/" + strconv.FormatBool(role == pki.RoleWorkload)
 	if session.writeLane = h.companyLanes[company]; session.writeLane == nil {
 		session.writeLane = &lane{kind: companyWrites}
 		h.companyLanes[company], h.lanes = session.writeLane, append(h.lanes, session.writeLane)
@@ -71,18 +76,22 @@ func (h *Host) NewSession(initial membership.Credential) *Session {
 }
 
 // setCredential leaves the verdict on a malformed chain to the replicas.
-func (s *Session) setCredential(replacement membership.Credential) (trustDomain string) {
+func (s *Session) setCredential(replacement membership.Credential) (trustDomain string, role pki.Role) {
 	s.credential, s.proved, s.open = &credential{Credential: replacement}, 0, 0
 	chain, err := pki.ParseChain(replacement.Chain)
 	if err != nil {
-		return ""
+		return trustDomain, role
 	}
-	s.credential.notAfter = chain.GetUnverifiedIdentity().NotAfter
-	return chain.TrustDomain
+	identity := chain.GetUnverifiedIdentity()
+	s.credential.notAfter = identity.NotAfter
+	return chain.TrustDomain, identity.Role
 }
 
 // GetNumber returns the number by which messages name the session. It is safe for concurrent use.
 func (s *Session) GetNumber() uint32 { return s.number }
+
+// GetRateGroup returns equal values for the sessions that share a request rate. It is safe for concurrent use.
+func (s *Session) GetRateGroup() string { return s.rateGroup }
 
 // SetCredential replaces the certificate with a renewed one for the same identity.
 func (h *Host) SetCredential(now time.Time, session *Session, renewed membership.Credential) {
@@ -121,6 +130,9 @@ func (h *Host) Close(now time.Time) {
 	}
 	h.completeSentOperations(func(*Operation) bool { return true })
 	h.CloseConnections(now, ErrClosed)
+	for _, l := range h.links {
+		h.failWaitingCalls(l, ErrClosed)
+	}
 	h.reads.frames, h.writeFrames = nil, nil
 }
 
@@ -151,6 +163,19 @@ func (s *Session) getLink(member int) *sessionLink {
 		s.links = append(s.links, make([]sessionLink, member+1-len(s.links))...)
 	}
 	return &s.links[member]
+}
+
+// isLikelyRefused reports a certificate that has expired by the host's clock, or that a correct member has refused. A
+// replica closes a connection after a few refused proofs without an accepted one, so such proofs must not pile up.
+func (h *Host) isLikelyRefused(session *Session) bool {
+	return h.now.After(session.credential.notAfter) || session.credential.refusing.GetCount() > h.members.GetFaultCount()
+}
+
+// recordUse lets session prove the next connection, unless the previous choice is more likely to be accepted.
+func (h *Host) recordUse(session *Session) {
+	if last := h.lastSession; last != session && (last == nil || last.isClosed || !h.isLikelyRefused(session) || h.isLikelyRefused(last)) {
+		h.lastSession = session
+	}
 }
 
 // openSession proves the session's current certificate unless the connection has it (R1).
@@ -187,8 +212,10 @@ func (s *Session) handleOpenReply(member int, message *wire.ReplicaMessage) erro
 	}
 	if state.unansweredProofs, state.refusal = 0, message.GetRefusal(); state.refusal != nil {
 		s.proved.Remove(member) // The next request proves it again.
+		s.credential.refusing.Add(member)
 		return refusalError{state.refusal}
 	}
+	s.credential.refusing.Remove(member)
 	s.open |= s.proved & (1 << member)
 	return nil
 }

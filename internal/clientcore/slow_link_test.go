@@ -127,7 +127,7 @@ func TestWriteReachesSlowMemberBesideSilentLiars(t *testing.T) {
 	f := newFixture(t, localRoundTrip)
 	f.editFrameReplies(replicatest.DropReplies, 0, 1)
 	f.uplink = &sharedLink{bytesPerSecond: largeValueBytes / 25, members: []int{6}}
-	write := f.startWrite(f.session, testKey, strings.Repeat("v", largeValueBytes))
+	write := f.startWrite(f.session, sharedKey, strings.Repeat("v", largeValueBytes))
 	f.waitForCompletion(write)
 	f.runFor(completionTimeout)
 	require.NoError(t, write.err)
@@ -168,7 +168,7 @@ func TestReadsAdaptToSlowReplies(t *testing.T) {
 			f := newFixture(t, localRoundTrip)
 			f.isBusy = func() bool { return false }
 			if len(slowMembers) == 1 {
-				f.editFrameReplies(replicatest.DropReplies, 0, 1)
+				f.SetScript(replicatest.DropReplies, 0, 1)
 				f.SetRelayScript(func(answers []*wire.FrameAnswer) []*wire.FrameAnswer { return answers[:1] })
 			}
 			f.getReplyDelay = func(member int, _ *wire.ClientMessage) time.Duration {

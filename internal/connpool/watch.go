@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/quorum"
@@ -46,6 +47,8 @@ type Watch struct {
 	// pages hold the changeCount changes that Next has not returned.
 	pages       []*wire.ChangePage
 	changeCount int
+	// limitedTime is since when its reads have been refused for their rate without a report, or zero.
+	limitedTime time.Time
 	// outageErr is returned once. finalErr ends the watch, after its changes.
 	outageErr, finalErr error
 }

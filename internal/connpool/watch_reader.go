@@ -7,12 +7,16 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+// errWatchRateLimited is temporary, so it must not end a watch.
+var errWatchRateLimited = fmt.Errorf("%w: %w", ErrNoQuorum, clientcore.ErrRateLimited)
 
 // checkWork ends the goroutine's ownership if there is no watch.
 func (s *watchSet) checkWork() (hasWatches, hasDueWatches bool) {
@@ -65,10 +69,16 @@ func (s *watchSet) run() {
 // That also keeps the cursors of idle watches within the change log.
 func (s *watchSet) pollWatches() {
 	s.forgetHints((*quorum.HintTally).ForgetAll) // The poll covers the true ones, and a false one must not last.
+	limitedGroups := map[string]bool{}
 	for _, candidate := range s.getWatches() {
+		group := candidate.session.core.GetRateGroup()
+		if limitedGroups[group] {
+			continue
+		}
 		sequence, err := candidate.session.readWatchStart(s.pool.lifetime, candidate.keyOrPrefix, true)
-		if errors.Is(err, clientcore.ErrRateLimited) { // That is temporary, so it must not end the watch.
-			err = fmt.Errorf("%w: %w", ErrNoQuorum, err)
+		if errors.Is(err, clientcore.ErrRateLimited) { // Another company may still read.
+			limitedGroups[group] = true
+			continue
 		}
 		if errors.Is(err, ErrNoQuorum) {
 			s.reportOutage(err)
@@ -85,6 +95,9 @@ func (s *watchSet) pollWatches() {
 		}
 		s.mutex.Unlock()
 		return
+	}
+	if len(limitedGroups) > 0 {
+		s.reportOutage(errWatchRateLimited)
 	}
 }
 
@@ -117,15 +130,17 @@ func (s *watchSet) readDueWatches() (hasBacklog bool) {
 	slices.SortFunc(watches, func(first, second *Watch) int { // Equal neighbours share a page.
 		return cmp.Or(cmp.Compare(first.keyOrPrefix, second.keyOrPrefix), cmp.Compare(first.readCursor.Sequence, second.readCursor.Sequence), cmp.Compare(first.readCursor.Offset, second.readCursor.Offset))
 	})
-	for batch := range slices.Chunk(watches, wire.MaxWatchReadCount) {
-		isTruncated, err := s.readBatch(batch, throughSequence)
-		hasBacklog = hasBacklog || isTruncated
-		if errors.Is(err, ErrNoQuorum) {
+	// A read is refused as a whole, so it holds only watches that share a request rate.
+	groups := map[string][]*Watch{}
+	for _, watch := range watches {
+		group := watch.session.core.GetRateGroup()
+		groups[group] = append(groups[group], watch)
+	}
+	for _, group := range groups {
+		isTruncated, err := s.readGroup(group, throughSequence)
+		if hasBacklog = hasBacklog || isTruncated; err != nil {
 			s.reportOutage(err)
 			break
-		}
-		if err != nil && !errors.Is(err, clientcore.ErrClosed) { // A session that closes ends only its own watches.
-			s.endWatches(batch, err)
 		}
 	}
 	s.mutex.Lock()
@@ -135,6 +150,60 @@ func (s *watchSet) readDueWatches() (hasBacklog bool) {
 		s.scheduleRead(watch)
 	}
 	return hasBacklog
+}
+
+// readGroup returns an error only if no quorum answers.
+func (s *watchSet) readGroup(watches []*Watch, throughSequence uint64) (hasBacklog bool, err error) {
+	for start := 0; start < len(watches); start += wire.MaxWatchReadCount {
+		batch := watches[start:min(len(watches), start+wire.MaxWatchReadCount)]
+		isTruncated, err := s.readBatch(batch, throughSequence)
+		switch hasBacklog = hasBacklog || isTruncated; {
+		case errors.Is(err, ErrNoQuorum):
+			return hasBacklog, err
+		case errors.Is(err, clientcore.ErrRateLimited):
+			s.recordRateLimit(watches[start:])
+			return false, nil
+		case errors.Is(err, clientcore.ErrNotAdmitted):
+			s.endUnadmittedWatches(batch)
+		case err != nil && !errors.Is(err, clientcore.ErrClosed): // A session that closes ends only its own watches.
+			s.endWatches(batch, err)
+		}
+	}
+	return hasBacklog, nil
+}
+
+// recordRateLimit tells the callers of watches whose reads have been refused for watchReadTimeout.
+func (s *watchSet) recordRateLimit(watches []*Watch) {
+	now := time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, watch := range watches {
+		if watch.limitedTime.IsZero() {
+			watch.limitedTime = now
+		} else if now.Sub(watch.limitedTime) >= watchReadTimeout {
+			watch.limitedTime, watch.outageErr = now, errWatchRateLimited
+			signalWakeup(watch.wakeup)
+		}
+	}
+}
+
+// endUnadmittedWatches ends the watches whose sessions are not admitted in a read of their own. A shared read cannot
+// tell that from a session that the replicas lacked for a moment, as during a renewal. The others stay due.
+func (s *watchSet) endUnadmittedWatches(watches []*Watch) {
+	bySession := map[*Session][]*Watch{}
+	for _, watch := range watches {
+		bySession[watch.session] = append(bySession[watch.session], watch)
+	}
+	var readers sync.WaitGroup
+	for session, own := range bySession {
+		readers.Go(func() {
+			_, err := session.readWatchStart(s.pool.lifetime, own[0].keyOrPrefix, true)
+			if errors.Is(err, clientcore.ErrNotAdmitted) || errors.Is(err, CodeError{wire.Code_CODE_NOT_ADMITTED}) {
+				s.endWatches(own, err)
+			}
+		})
+	}
+	readers.Wait()
 }
 
 func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64) (isTruncated bool, err error) {
@@ -153,6 +222,7 @@ func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64) (isTrunca
 	results := answer.Result.WatchResults
 	isTruncated = len(results) < len(watches)
 	var lastPage *wire.ChangePage
+	var unadmitted []*Watch
 	for index, encoded := range results[:min(len(results), len(watches))] {
 		var result wire.QueryResult
 		if len(encoded) == 0 && lastPage != nil {
@@ -161,6 +231,8 @@ func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64) (isTrunca
 		switch err := wire.DecodeBounded(bytes.Clone(encoded), &result); {
 		case err != nil:
 			return false, fmt.Errorf("decode the changes on which a quorum agrees: %w", err)
+		case result.Code == wire.Code_CODE_NOT_ADMITTED:
+			unadmitted = append(unadmitted, watches[index])
 		case result.Code != wire.Code_CODE_OK:
 			s.endWatch(watches[index], CodeError{result.Code})
 		default:
@@ -171,6 +243,7 @@ func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64) (isTrunca
 			}
 		}
 	}
+	s.endUnadmittedWatches(unadmitted)
 	return isTruncated, nil
 }
 
@@ -184,6 +257,7 @@ func (s *watchSet) applyPage(watch *Watch, page *wire.ChangePage, throughSequenc
 		watch.deliveredCursor = watch.readCursor
 	}
 	watch.readCursor, watch.verifiedSequence, watch.outageErr = Cursor{Sequence: throughSequence + 1}, max(watch.verifiedSequence, throughSequence), nil
+	watch.limitedTime = time.Time{}
 	if next := page.GetNext(); next != nil {
 		watch.readCursor = Cursor{Sequence: next.Sequence, Offset: next.Offset}
 	}

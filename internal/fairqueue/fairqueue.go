@@ -64,6 +64,14 @@ func (f *Flow[Item]) Remove(position Position) {
 	}
 }
 
+// MoveToFront gives a flow that is not empty the next turn among its siblings, and cancels its debt.
+func (f *Flow[Item]) MoveToFront() {
+	if f.position != nil {
+		f.parent.entries.MoveToFront(f.position)
+		f.hasTurn, f.debt = false, 0
+	}
+}
+
 // SetPaused hides the flow's items from its ancestors while isPaused.
 func (f *Flow[Item]) SetPaused(isPaused bool) {
 	if f.isPaused = isPaused; isPaused {

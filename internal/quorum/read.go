@@ -188,6 +188,12 @@ func (t *ReadTally) GetRefusal(index, member int) wire.RefusalReason {
 	return 0
 }
 
+// HasResultDigest reports whether the member's latest statement on the read has this result.
+func (t *ReadTally) HasResultDigest(index, member int, digest wire.Digest) bool {
+	own := t.getCells(index)[member]
+	return own.answerNumber != 0 && t.getStatement(own).GetRefusal() == 0 && t.getStatement(own).GetResultDigest() == digest
+}
+
 // IsRateLimited reports that no quorum is left for the read, and that a correct member is among those
 // that refused it for its company's rate.
 func (t *ReadTally) IsRateLimited(index int) bool {
