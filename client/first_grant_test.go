@@ -45,7 +45,9 @@ func TestFirstGrantWithUnknownOutcomeSendsNoWrapUntilItIsRepeated(t *testing.T) 
 	c.requirePut(owner, "earlier")
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
-	isGrant := func(body *wire.RequestBody) bool { return bytes.Contains(body.Transaction, []byte(companyGrant.Grantee)) }
+	isGrant := func(body *wire.RequestBody) bool {
+		return bytes.Contains(body.Transaction, []byte(companyGrant.Grantee))
+	}
 	c.SetScript(c.EditWrites(isGrant, func(*wire.ClientMessage, *wire.ReplicaMessage) *wire.ReplicaMessage {
 		cancel()
 		return nil

@@ -12,7 +12,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/jwtlogin/jwtlogintest"
 	"github.com/rivenmoor/heptad/internal/pki"
-	"github.com/rivenmoor/heptad/internal/pki/pkitest"
 )
 
 func (c *testCluster) issueDueCredential() client.Credential {
@@ -91,12 +90,7 @@ func TestSessionLogsInAgainOnceItsAuthorityIsRevoked(t *testing.T) {
 	c := startCluster(t)
 	provider := jwtlogintest.NewProvider(t)
 	c.jwtLogins = []config.JWTLogin{provider.BuildRule("ci")}
-	company, oldAuthority, oldAddress := c.Companies[0], c.Companies[0].Issuer, c.getIssuerAddress(0)
-	var err error
-	company.Issuer, err = company.Root.IssueAuthority(company.GenerateKey(), pki.NewValidity(time.Now(), pkitest.LongLifetime/2, time.Hour))
-	require.NoError(t, err)
-	company.Operator = company.IssueFor(pki.RoleOperator, "admin", time.Now(), time.Hour)
-	delete(c.issuerAddresses, 0)
+	oldAuthority, oldAddress := c.replaceIssuer()
 	owner := c.openOperator(0)
 	c.requireWritten(owner.Grant(c.ctx, "org1/default", client.Grant{Grantee: "spiffe://org1.example/ci", Permission: client.PermissionReadWrite}))
 
@@ -116,6 +110,6 @@ func TestSessionLogsInAgainOnceItsAuthorityIsRevoked(t *testing.T) {
 	c.requireValue(reader, "value")
 
 	c.requireWritten(owner.RevokeWorkload(c.ctx, reader.GetID()))
-	_, err = reader.Get(c.ctx, testKey)
+	_, err := reader.Get(c.ctx, testKey)
 	require.ErrorIs(t, err, client.ErrDenied)
 }

@@ -64,6 +64,9 @@ func (c *call) dispatch(ctx context.Context, frame []byte) ([]*wire.IssuerResult
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)
 	}
 	c.kind = getCallKind(&message)
+	if callerID, err := wire.ParseDigest(c.request.ClusterId); err == nil && callerID != c.clusterID {
+		return nil, fmt.Errorf("%w: its genesis_file is of cluster %s, and the caller's is %s; after a restore, both need the new files", issuerapi.ErrWrongCluster, c.clusterID, callerID)
+	}
 	switch kind := message.Kind.(type) {
 	case *wire.IssuerCall_CreateTokens:
 		return c.createTokens(ctx, kind.CreateTokens)

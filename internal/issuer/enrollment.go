@@ -97,7 +97,7 @@ func (c *call) enrollWorkloads(ctx context.Context, entries []*wire.EnrollCall_E
 }
 
 func (c *call) verifyEnrollment(ctx context.Context, entry *wire.EnrollCall_Entry) (id tokenID, workloadName string, err error) {
-	if id, workloadName, err = c.tokens.verifyToken(entry.GetToken(), c.now); err != nil {
+	if id, workloadName, err = c.tokens.verifyToken(entry.GetToken(), c.channel, c.now); err != nil {
 		return tokenID{}, "", err
 	}
 	if err := c.checkPossession(entry.Request); err != nil {

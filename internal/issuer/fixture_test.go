@@ -34,6 +34,8 @@ type fixture struct {
 	service              *service
 	caller               *issuerapi.Caller
 	stopService          func()
+	// editService, if set, changes the service before it starts.
+	editService func(*service)
 	// spentTokens is the scripted cluster's record of each token's key.
 	spentTokens sync.Map
 
@@ -68,6 +70,9 @@ func (f *fixture) startService(connectionCapacity int) {
 	require.NoError(f, err)
 	_, err = s.renewOwnCertificate(time.Now())
 	require.NoError(f, err)
+	if f.editService != nil {
+		f.editService(s)
+	}
 	require.NoError(f, s.openStore(f.disk))
 	s.connections.capacity = connectionCapacity
 	s.readCluster = func(_ context.Context, query *wire.Query) (*wire.QueryResult, error) {
@@ -149,4 +154,9 @@ func (f *fixture) requireIdentity(certified issuerapi.Certified, role pki.Role, 
 	require.NoError(f, err)
 	require.Equal(f, id, identity.ID)
 	require.WithinDuration(f, time.Now().Add(lifetime), identity.NotAfter, time.Minute)
+}
+
+func verifyUnboundToken(codec tokenCodec, token string, now time.Time) (tokenID, string, error) {
+	var channel issuerapi.Channel
+	return codec.verifyToken(channel.BindToken(token), channel, now)
 }

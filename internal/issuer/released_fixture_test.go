@@ -45,7 +45,7 @@ func TestReleasedIssuerDirectoryOpensWhole(t *testing.T) {
 	require.NoError(t, err)
 	require.NotZero(t, position.RecordIndex)
 	for token, expectedErr := range map[string]error{expected.SpentToken: issuerapi.ErrDenied, expected.UnspentToken: nil} {
-		id, name, err := s.tokens.verifyToken(token, expected.Time)
+		id, name, err := verifyUnboundToken(s.tokens, token, expected.Time)
 		require.NoError(t, err)
 		creator, err := s.store.loadTokenCreator(id, name)
 		require.NoError(t, err)

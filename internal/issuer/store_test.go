@@ -149,10 +149,10 @@ func TestCopiedStoreAcceptsNoTokenOfTheOriginal(t *testing.T) {
 	}
 	_, token := openCodec(originalPath).createToken("web", time.Now().Add(time.Hour))
 	require.NoError(t, os.CopyFS(copyPath, os.DirFS(originalPath)))
-	_, _, err := openCodec(copyPath).verifyToken(token, time.Now())
+	_, _, err := verifyUnboundToken(openCodec(copyPath), token, time.Now())
 	require.ErrorIs(t, err, issuerapi.ErrUnknownToken)
 
 	require.NoError(t, os.Rename(originalPath, originalPath+"-renamed"))
-	_, _, err = openCodec(originalPath+"-renamed").verifyToken(token, time.Now())
+	_, _, err = verifyUnboundToken(openCodec(originalPath+"-renamed"), token, time.Now())
 	require.NoError(t, err)
 }

@@ -47,10 +47,11 @@ func (c tokenCodec) createToken(workloadName string, expiry time.Time) (id token
 	return id, c.prefix + base64.RawURLEncoding.EncodeToString(append(c.computeMAC(payload), payload...))
 }
 
-func (c tokenCodec) verifyToken(token string, now time.Time) (id tokenID, workloadName string, err error) {
+// verifyToken takes the result of channel.BindToken.
+func (c tokenCodec) verifyToken(token string, channel issuerapi.Channel, now time.Time) (id tokenID, workloadName string, err error) {
 	encoded, hasPrefix := strings.CutPrefix(token, c.prefix)
 	decoded, err := base64.RawURLEncoding.DecodeString(encoded)
-	if !hasPrefix || err != nil || len(decoded) < sha256.Size+tokenIDSize || !hmac.Equal(decoded[:sha256.Size], c.computeMAC(decoded[sha256.Size:])) {
+	if !hasPrefix || err != nil || len(decoded) < sha256.Size+tokenIDSize || !hmac.Equal(decoded[:sha256.Size], channel.ComputeTokenProof(c.computeMAC(decoded[sha256.Size:]))) {
 		return tokenID{}, "", fmt.Errorf("%w: this issuer did not create it", issuerapi.ErrUnknownToken)
 	}
 	payload := decoded[sha256.Size:]

@@ -15,7 +15,7 @@ func FuzzVerifyToken(fuzz *testing.F) {
 	fuzz.Add(validToken)
 	fuzz.Fuzz(func(t *testing.T, token string) {
 		company, parseErr := issuerapi.ParseTokenCompany(token)
-		if _, workloadName, err := codec.verifyToken(token, now); err == nil {
+		if _, workloadName, err := verifyUnboundToken(codec, token, now); err == nil {
 			require.Equal(t, "payments", workloadName)
 			require.True(t, parseErr != nil || company == "org1")
 		}

@@ -22,7 +22,7 @@ import (
 
 func TestTokenSecretCannotRenameToken(t *testing.T) {
 	f := newFixture(t)
-	id, _, err := f.service.tokens.verifyToken(f.createToken("printer", time.Hour), time.Now())
+	id, _, err := verifyUnboundToken(f.service.tokens, f.createToken("printer", time.Hour), time.Now())
 	require.NoError(t, err)
 	enrollAs := func(name string) error {
 		payload := append(id[:], name...)

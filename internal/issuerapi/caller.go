@@ -117,7 +117,7 @@ func (c *Caller) callAnyIssuer(ctx context.Context, call pendingCall) ([]*wire.I
 		case <-hedgeTimeout:
 		case answer := <-answers:
 			answerCount++
-			if errors.Is(answer.err, ErrUnavailable) || errors.Is(answer.err, ErrUntrusted) {
+			if errors.Is(answer.err, ErrUnavailable) || errors.Is(answer.err, ErrUntrusted) || errors.Is(answer.err, ErrWrongCluster) {
 				errs = append(errs, answer.err)
 			} else if answer.err != nil {
 				return nil, answer.err

@@ -81,7 +81,7 @@ func (c *Caller) EnrollAll(ctx context.Context, enrollments []Enrollment) ([]Cer
 		func(channel Channel, batch []Enrollment) *wire.IssuerCall {
 			call := &wire.EnrollCall{}
 			for _, enrollment := range batch {
-				call.Entries = append(call.Entries, &wire.EnrollCall_Entry{Token: enrollment.Token, Request: buildCertificateRequest(channel, enrollment.Signer)})
+				call.Entries = append(call.Entries, &wire.EnrollCall_Entry{Token: channel.BindToken(enrollment.Token), Request: buildCertificateRequest(channel, enrollment.Signer)})
 			}
 			return &wire.IssuerCall{Kind: &wire.IssuerCall_Enroll{Enroll: call}}
 		},

@@ -64,7 +64,7 @@ func (e *endpoint) close() {
 func (e *endpoint) callIssuer(ctx context.Context, call pendingCall) ([]*wire.IssuerResult, error) {
 	credential, resultCount := call.credential, call.resultCount
 	response, err := e.exchangeOnAnyConnection(ctx, func(channel Channel) *wire.IssuerRequest {
-		request := &wire.IssuerRequest{FormatVersion: wire.FormatVersion, Call: wire.Encode(call.buildMessage(channel))}
+		request := &wire.IssuerRequest{FormatVersion: wire.FormatVersion, Call: wire.Encode(call.buildMessage(channel)), ClusterId: e.config.ClusterID[:]}
 		if credential != nil {
 			request.CallerChain = credential.Chain
 			request.CallerSignature = credential.Signer.Sign(channel.BuildCallBytes(request.Call))

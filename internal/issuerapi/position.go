@@ -30,10 +30,12 @@ func (c *Caller) GetPosition(ctx context.Context, enrollment membership.Credenti
 	}
 	answers := c.startReports(ctx, enrollment, &wire.WalPosition{})
 	highest, hasCurrentAnswer := &wire.WalPosition{}, false
-	var errs []error
+	var errs, wrongClusterErrs []error
 	for range c.endpoints {
 		position, err := decodePosition(<-answers)
-		if err != nil {
+		if errors.Is(err, ErrWrongCluster) { // Its data directory belongs to that cluster, so it has no report.
+			wrongClusterErrs = append(wrongClusterErrs, err)
+		} else if err != nil {
 			errs = append(errs, err)
 		} else if ComparePositions(position, highest) > 0 {
 			highest = position
@@ -41,12 +43,12 @@ func (c *Caller) GetPosition(ctx context.Context, enrollment membership.Credenti
 		hasCurrentAnswer = hasCurrentAnswer || position.GetIsCurrent()
 	}
 	switch {
+	case len(errs)+len(wrongClusterErrs) == len(c.endpoints):
+		return nil, errors.Join(append(errs, wrongClusterErrs...)...)
 	case len(errs) == 0 || hasCurrentAnswer:
 		return highest, nil
-	case len(errs) < len(c.endpoints):
-		return nil, fmt.Errorf("the issuers that answer have restarted since their last report; start the others, or remove them from issuer_address: %w", errors.Join(errs...))
 	default:
-		return nil, errors.Join(errs...)
+		return nil, fmt.Errorf("the issuers that answer have restarted since their last report; start the others, or remove them from issuer_address: %w", errors.Join(errs...))
 	}
 }
 

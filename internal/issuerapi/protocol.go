@@ -4,6 +4,9 @@
 package issuerapi
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"strings"
@@ -17,9 +20,10 @@ import (
 const (
 	callDomain       wire.Domain = "issuer-call"
 	possessionDomain wire.Domain = "issuer-possession"
+	tokenDomain      wire.Domain = "issuer-token"
 
 	// TokenPrefix starts every enrollment token, and lets secret scanners recognize one. A token is
-	// the prefix, the company, a period, and a part that only the issuer interprets.
+	// the prefix, the company, a period, and the base64url form of a MAC and a payload.
 	TokenPrefix = "heptad1."
 
 	// MaxBatchSize bounds the entries of one call. Caller splits longer lists.
@@ -42,6 +46,8 @@ var (
 	ErrDenied  = errors.New("denied by the issuer")
 	// ErrUnknownToken reports an enrollment token of another issuer. It also matches ErrDenied.
 	ErrUnknownToken = fmt.Errorf("%w: unknown enrollment token", ErrDenied)
+	// ErrWrongCluster reports an issuer with another genesis record, as around a restore. It also matches ErrDenied.
+	ErrWrongCluster = fmt.Errorf("%w: it serves another cluster", ErrDenied)
 	ErrNotFound     = errors.New("data key not found")
 	// ErrUnavailable reports that the issuer, or the cluster behind it, gave no answer. Retry later.
 	ErrUnavailable = errors.New("issuer unavailable")
@@ -55,6 +61,7 @@ var failureErrors = []struct {
 }{
 	{wire.IssuerFailure_REASON_INVALID, ErrInvalid},
 	{wire.IssuerFailure_REASON_UNKNOWN_TOKEN, ErrUnknownToken},
+	{wire.IssuerFailure_REASON_WRONG_CLUSTER, ErrWrongCluster},
 	{wire.IssuerFailure_REASON_DENIED, ErrDenied},
 	{wire.IssuerFailure_REASON_NOT_FOUND, ErrNotFound},
 	{wire.IssuerFailure_REASON_INVALID_WRAP, envelope.ErrInvalidWrap},
@@ -116,6 +123,25 @@ func NewChannel(clusterID wire.Digest, connection *transport.Conn) Channel {
 // BuildCallBytes returns what the caller of an encoded IssuerCall signs.
 func (c Channel) BuildCallBytes(call []byte) []byte {
 	return wire.BuildSignedBytes(callDomain, c.clusterID, c.exporterValue, call)
+}
+
+// BindToken replaces the MAC in an enrollment token with a proof of its knowledge that is valid on this connection
+// only. A caller cannot see that the server's CA is revoked, so no server may learn the token.
+func (c Channel) BindToken(token string) string {
+	company, err := ParseTokenCompany(token)
+	prefix := TokenPrefix + company + "."
+	decoded, decodeErr := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(token, prefix))
+	if err != nil || decodeErr != nil || len(decoded) < sha256.Size {
+		return prefix
+	}
+	return prefix + base64.RawURLEncoding.EncodeToString(append(c.ComputeTokenProof(decoded[:sha256.Size]), decoded[sha256.Size:]...))
+}
+
+// ComputeTokenProof returns what BindToken puts in the place of tokenMAC.
+func (c Channel) ComputeTokenProof(tokenMAC []byte) []byte {
+	proof := hmac.New(sha256.New, tokenMAC)
+	proof.Write(wire.BuildSignedBytes(tokenDomain, c.clusterID, c.exporterValue))
+	return proof.Sum(nil)
 }
 
 // BuildPossessionBytes returns what a key signs in order to be certified.

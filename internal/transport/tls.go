@@ -27,7 +27,7 @@ type Protocol string
 const (
 	ClientProtocol Protocol = "heptad-client/3"
 	PeerProtocol   Protocol = "heptad-peer/3"
-	IssuerProtocol Protocol = "heptad-issuer/1"
+	IssuerProtocol Protocol = "heptad-issuer/2"
 )
 
 const (

@@ -31,6 +31,7 @@ const (
 	IssuerFailure_REASON_UNAVAILABLE   IssuerFailure_Reason = 4
 	IssuerFailure_REASON_INVALID_WRAP  IssuerFailure_Reason = 5
 	IssuerFailure_REASON_UNKNOWN_TOKEN IssuerFailure_Reason = 6
+	IssuerFailure_REASON_WRONG_CLUSTER IssuerFailure_Reason = 7
 )
 
 // Enum value maps for IssuerFailure_Reason.
@@ -43,6 +44,7 @@ var (
 		4: "REASON_UNAVAILABLE",
 		5: "REASON_INVALID_WRAP",
 		6: "REASON_UNKNOWN_TOKEN",
+		7: "REASON_WRONG_CLUSTER",
 	}
 	IssuerFailure_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":   0,
@@ -52,6 +54,7 @@ var (
 		"REASON_UNAVAILABLE":   4,
 		"REASON_INVALID_WRAP":  5,
 		"REASON_UNKNOWN_TOKEN": 6,
+		"REASON_WRONG_CLUSTER": 7,
 	}
 )
 
@@ -90,6 +93,7 @@ type IssuerRequest struct {
 	Call            []byte                 `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`                                              // Encoded IssuerCall.
 	CallerChain     *CertificateChain      `protobuf:"bytes,3,opt,name=caller_chain,json=callerChain,proto3" json:"caller_chain,omitempty"`             // Absent for enrollment and login, where tokens authenticate.
 	CallerSignature []byte                 `protobuf:"bytes,4,opt,name=caller_signature,json=callerSignature,proto3" json:"caller_signature,omitempty"` // Covers the TLS exporter value and call.
+	ClusterId       []byte                 `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`                   // Lets the issuer name the cause of a mismatch. The signatures cover it anyway.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -148,6 +152,13 @@ func (x *IssuerRequest) GetCallerChain() *CertificateChain {
 func (x *IssuerRequest) GetCallerSignature() []byte {
 	if x != nil {
 		return x.CallerSignature
+	}
+	return nil
+}
+
+func (x *IssuerRequest) GetClusterId() []byte {
+	if x != nil {
+		return x.ClusterId
 	}
 	return nil
 }
@@ -879,7 +890,7 @@ func (x *IssuerResponse) GetResults() []*IssuerResult {
 
 type EnrollCall_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"` // The result of issuerapi.Channel.BindToken.
 	Request       *CertificateRequest    `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -985,12 +996,14 @@ var File_heptad_v1_issuer_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\n" +
-	"\x16heptad/v1/issuer.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\"\xb5\x01\n" +
+	"\x16heptad/v1/issuer.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\"\xd4\x01\n" +
 	"\rIssuerRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\fR\x04call\x12>\n" +
 	"\fcaller_chain\x18\x03 \x01(\v2\x1b.heptad.v1.CertificateChainR\vcallerChain\x12)\n" +
-	"\x10caller_signature\x18\x04 \x01(\fR\x0fcallerSignature\"\x84\x04\n" +
+	"\x10caller_signature\x18\x04 \x01(\fR\x0fcallerSignature\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x05 \x01(\fR\tclusterId\"\x84\x04\n" +
 	"\n" +
 	"IssuerCall\x12B\n" +
 	"\rcreate_tokens\x18\x01 \x01(\v2\x1b.heptad.v1.CreateTokensCallH\x00R\fcreateTokens\x12/\n" +
@@ -1029,10 +1042,10 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x1b.heptad.v1.UnwrapCall.EntryR\aentries\x1a?\n" +
 	"\x05Entry\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8d\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa7\x02\n" +
 	"\rIssuerFailure\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.heptad.v1.IssuerFailure.ReasonR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xa8\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xc2\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x11\n" +
@@ -1040,7 +1053,8 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\x10REASON_NOT_FOUND\x10\x03\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x04\x12\x17\n" +
 	"\x13REASON_INVALID_WRAP\x10\x05\x12\x18\n" +
-	"\x14REASON_UNKNOWN_TOKEN\x10\x06\"\xec\x01\n" +
+	"\x14REASON_UNKNOWN_TOKEN\x10\x06\x12\x18\n" +
+	"\x14REASON_WRONG_CLUSTER\x10\a\"\xec\x01\n" +
 	"\fIssuerResult\x124\n" +
 	"\afailure\x18\x01 \x01(\v2\x18.heptad.v1.IssuerFailureH\x00R\afailure\x12\x16\n" +
 	"\x05token\x18\x02 \x01(\tH\x00R\x05token\x123\n" +
