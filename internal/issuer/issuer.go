@@ -147,6 +147,9 @@ func Run(ctx context.Context, settings *config.Issuer, logger *slog.Logger) (err
 	server.Go(func() { pollMembers(ctx, session) })
 	server.Go(func() { s.pollWrappingKey(ctx) })
 	server.Go(func() { s.runRegistrations(ctx) })
+	if s.originID != s.clusterID {
+		server.Go(func() { s.repairRecoveryWraps(ctx) })
+	}
 	err = s.runMaintenance(ctx, session)
 	cancel()
 	server.Wait()

@@ -24,14 +24,15 @@ const (
 
 // Keys of the store.
 const (
-	ownerKey         = "owner"        // Format version, cluster ID and company.
-	inodesKey        = "inodes"       // See encodeInodes.
-	authorityKey     = "authority"    // The fingerprint of the CA under which the token secret is valid.
-	summaryKey       = "summary"      // A big-endian storeSummary.
-	tokenSecretKey   = "token-secret" // The HMAC key of enrollment tokens.
-	positionKey      = "position"     // An encoded wire.WalPosition.
-	spentTokenPrefix = "spent/"       // Followed by a tokenID. The value is the enrolled public key.
-	creatorPrefix    = "creator/"     // See buildCreatorKey. The value is the operator's encoded wire.Subject.
+	ownerKey         = "owner"          // Format version, cluster ID and company.
+	inodesKey        = "inodes"         // See encodeInodes.
+	authorityKey     = "authority"      // The fingerprint of the CA under which the token secret is valid.
+	summaryKey       = "summary"        // A big-endian storeSummary.
+	tokenSecretKey   = "token-secret"   // The HMAC key of enrollment tokens.
+	positionKey      = "position"       // An encoded wire.WalPosition.
+	recoveryWrapsKey = "recovery-wraps" // Present once repairRecoveryWraps has finished.
+	spentTokenPrefix = "spent/"         // Followed by a tokenID. The value is the enrolled public key.
+	creatorPrefix    = "creator/"       // See buildCreatorKey. The value is the operator's encoded wire.Subject.
 )
 
 // storeSummary is part of every commit, so that the next start can detect lost records.

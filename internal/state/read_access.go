@@ -112,10 +112,20 @@ func (q *queryEvaluator) admitSubject(subject *wire.Subject) (*membership.Identi
 	return identity, wire.Code_CODE_OK
 }
 
+// getAdministrator returns the reader, or for an issuer an operator of its company. An issuer can name one as its subject anyway.
+func (q *queryEvaluator) getAdministrator() *membership.Identity {
+	if q.reader.Role != pki.RoleIssuer {
+		return q.reader
+	}
+	return &membership.Identity{Member: q.reader.Member, Identity: pki.Identity{Role: pki.RoleOperator}}
+}
+
 // readWraps returns the wraps together with the verdict on the subject, in one read (S3).
 func (q *queryEvaluator) readWraps(query *wire.WrapsQuery) *wire.QueryResult {
 	subject, required := q.reader, permissionOwner
-	if !query.GetIsRecovery() {
+	if !query.GetIsRecovery() && query.GetSubject() == nil && q.reader.Role == pki.RoleIssuer {
+		subject = q.getAdministrator()
+	} else if !query.GetIsRecovery() {
 		if q.reader.Role != pki.RoleIssuer {
 			return &wire.QueryResult{Code: wire.Code_CODE_DENIED}
 		}

@@ -122,7 +122,7 @@ func (q *queryEvaluator) listNamespaces(query *wire.NamespaceListQuery) *wire.Qu
 	page, budget := &wire.ListPage{}, scanBudget{}
 	q.scanRange(start, buildPrefixEnd(buildKey(tableNamespace, prefix)), func(key, value []byte) bool {
 		name := string(key[1:])
-		if _, access := q.authorizeReader(operation.ParseNamespace, name, permissionAny); access.code == wire.Code_CODE_OK {
+		if _, access := q.authorizeSubject(q.getAdministrator(), operation.ParseNamespace, name, permissionAny); access.code == wire.Code_CODE_OK {
 			page.Names = append(page.Names, name)
 		}
 		// Where the budget ends depends on the size of every record so far.

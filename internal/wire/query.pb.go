@@ -2245,7 +2245,7 @@ func (x *Subject) GetFingerprints() [][]byte {
 
 // WrapsQuery is the issuer's read before it unwraps (S3): CODE_OK only if the subject is not revoked
 // and has read or write access. With is_recovery the reader is instead an operator of the owner, and
-// subject is ignored.
+// subject is ignored. Without a subject, an issuer reads the wraps of its own company's namespaces.
 type WrapsQuery struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Namespace      string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`

@@ -1,8 +1,10 @@
 package restore_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/audit"
 	"github.com/rivenmoor/heptad/internal/endtoend"
+	"github.com/rivenmoor/heptad/internal/provisioning"
 )
 
 // restoreBackup destroys five disks, and lets the first five companies approve.
@@ -27,6 +30,30 @@ func (d *drill) saveAuditExport(flags ...string) (path string) {
 	path = filepath.Join(d.t.TempDir(), "audit.jsonl")
 	require.NoError(d.t, os.WriteFile(path, []byte(d.RequireCommand(0, append([]string{"audit"}, flags...)...)), 0o600))
 	return path
+}
+
+func TestLaterRecoveryKeyOpensRestoredSecrets(t *testing.T) {
+	d := &drill{Cluster: endtoend.StartCluster(t, endtoend.Options{}), t: t, directory: t.TempDir()}
+	source, outputDirectory, company := d.getPath("certified.backup"), d.getPath("root"), d.Companies[0]
+	d.RequireCommand(0, "kv", "put", versionedKey, "value")
+	d.RequireCommand(0, "backup", "create", source)
+	d.RequireCommand(0, "company", "create-root", "--dir", company.Directory, "--output", outputDirectory)
+	for member := 1; member <= 5; member++ {
+		d.RequireCommand(member, "member", "replace-root", filepath.Join(outputDirectory, provisioning.DescriptionFile))
+	}
+	require.NoError(t, os.RemoveAll(filepath.Join(company.Directory, provisioning.OfflineDirectory)))
+	output, err := exec.CommandContext(t.Context(), "cp", "-R", outputDirectory+"/.", company.Directory).CombinedOutput()
+	require.NoError(t, err, string(output))
+	for _, member := range endtoend.AllMembers {
+		d.RequireCommand(member, "member", "list")
+	}
+	d.restoreBackup(source)
+	endtoend.WaitUntil(t, func() error {
+		if result := d.RunCommand(0, "company", "rewrap", "--recovery-key", filepath.Join(company.Directory, provisioning.RecoveryKeyFile)); result.ExitStatus != 0 {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
 }
 
 func TestAuditExportsOutliveRestore(t *testing.T) {
