@@ -33,6 +33,8 @@ type ApplyOptions struct {
 	SourcePath string
 	// IsDryRun builds the replica's data and discards it.
 	IsDryRun bool
+	// isReturn skips the checks of the plan for a company that had no part in it.
+	isReturn bool
 }
 
 // Apply moves the company's stopped replica and issuer to the restored cluster of genesis.
@@ -68,6 +70,22 @@ func (c *Company) Apply(ctx context.Context, genesis *membership.Genesis, option
 	return nil
 }
 
+// EnterCluster is provisioning.JoinRunningCluster, also for a removed company whose directory has missed a restore.
+func EnterCluster(ctx context.Context, directory string, genesis *membership.Genesis, trustPath string, now time.Time) error {
+	joinErr := provisioning.JoinRunningCluster(directory, genesis, trustPath)
+	if !errors.Is(joinErr, provisioning.ErrOtherCluster) || genesis.Restore == nil {
+		return joinErr
+	}
+	company, err := LoadCompany(directory)
+	if err != nil || !slices.Contains(genesis.Restore.Plan.ListEarlierClusterIDs(), company.genesis.ClusterID) {
+		return errors.Join(joinErr, err)
+	}
+	if err := company.Apply(ctx, genesis, ApplyOptions{isReturn: true}, now, nil); err != nil {
+		return err
+	}
+	return provisioning.JoinRunningCluster(directory, genesis, trustPath)
+}
+
 func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, issuer *config.Issuer, options ApplyOptions, now time.Time, progress Progress) (err error) {
 	dataPath, plan := c.replica.DataDirectory, genesis.Restore.Plan
 	if err := errors.Join(datadir.CheckUnlocked(vfs.Default, dataPath), datadir.CheckUnlocked(vfs.Default, issuer.DataDirectory)); err != nil {
@@ -84,12 +102,14 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 		}
 		defer source.Close()
 	}
-	if err := c.checkPlan(plan, source); err != nil {
-		return err
-	}
-	keys, err := c.loadApprovedKeys(genesis.Restore, source != nil)
-	if err != nil {
-		return err
+	var keys []datadir.SigningKey
+	if !options.isReturn {
+		if err := c.checkPlan(plan, source); err != nil {
+			return err
+		}
+		if keys, err = c.loadApprovedKeys(genesis.Restore, source != nil); err != nil {
+			return err
+		}
 	}
 	if options.IsDryRun && checkAbsent(dataPath) == nil {
 		defer func() { err = errors.Join(err, os.RemoveAll(dataPath)) }()

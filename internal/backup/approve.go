@@ -44,6 +44,8 @@ type ApprovalOptions struct {
 type Approval struct {
 	Body   *wire.RestoreApprovalBody
 	Source Info
+	// HasReadDisk is false if the replica's data directory was empty or skipped.
+	HasReadDisk bool
 	// LatestSequence is the highest that the company's disk and files hold.
 	LatestSequence uint64
 }
@@ -75,7 +77,7 @@ func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, opt
 		if err := source.VerifyChunks(ctx, progress); err != nil {
 			return err
 		}
-		approval.Source = source.Info
+		approval.Source, approval.HasReadDisk = source.Info, disk != nil
 		return c.useLockedState(ctx, source, func(reader mvcc.Reader) error { return c.collectWithdrawals(ctx, approval, reader, disk, options) })
 	})
 	if err != nil {

@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/datadir"
+	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/kvstore"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
@@ -20,6 +22,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+const diskCheckInterval = 100 * time.Millisecond
 
 // Company is a company's directory, in the layout of package provisioning.
 type Company struct {
@@ -64,6 +68,9 @@ func (c *Company) adoptMembers(members *membership.MemberList, path string) erro
 	}
 	return nil
 }
+
+// HasAddedIssuers reports whether the replica uses issuers besides the one in the company's directory.
+func (c *Company) HasAddedIssuers() bool { return len(c.replica.IssuerAddress) > 1 }
 
 func (c *Company) getTrustPath() string {
 	if c.replica.TrustFile != "" {
@@ -198,5 +205,20 @@ func (c *Company) useStore(path string, genesis *membership.Genesis, use func(*d
 	if err != nil {
 		return err
 	}
-	return errors.Join(use(directory, store), store.Close())
+	return useUntilDiskIsFull(store, func() error { return use(directory, store) })
+}
+
+// useUntilDiskIsFull closes store after use, or as soon as a write waits for space as a replica's does (C6).
+func useUntilDiskIsFull(store *kvstore.Store, use func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- use() }()
+	for !store.IsDiskFull() {
+		select {
+		case err := <-result:
+			return errors.Join(err, store.Close())
+		case <-time.After(diskCheckInterval):
+		}
+	}
+	closeErr := store.Close()
+	return errors.Join(fmt.Errorf("write a temporary copy of the state: %w", diskfile.ErrDiskFull), <-result, closeErr)
 }

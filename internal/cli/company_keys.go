@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/backup"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/provisioning"
@@ -33,7 +34,8 @@ func newEnterCommand() *cobra.Command {
 		Short: "Prepare an approved candidate to enter a running cluster",
 		Long: `Copy a member's genesis file and its trust file, from after the approval of your company, into your
 directory, and print the cluster ID and the digest of the member list. Compare both with more than f
-members before you start the issuer and the replica.`,
+members before you start the issuer and the replica. If the cluster was restored since your company's
+removal, the data in your directory is archived as by "heptad restore apply".`,
 		Example: "  heptad company enter --dir org8 --genesis genesis.bin --trust trust.toml",
 		Args:    cobra.NoArgs,
 	}
@@ -51,7 +53,7 @@ members before you start the issuer and the replica.`,
 			return "", err
 		}
 		message := fmt.Sprintf("cluster_id=%s member_list_digest=%s", genesis.ClusterID, trust.Members.Digest)
-		return message, provisioning.JoinRunningCluster(directory, genesis, trustPath)
+		return message, backup.EnterCluster(command.Context(), directory, genesis, trustPath, time.Now())
 	})
 }
 

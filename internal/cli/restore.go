@@ -127,6 +127,9 @@ that the source lacks and that is on the stopped replica's disk, in a --known fi
 		if err != nil {
 			return err
 		}
+		if !approval.HasReadDisk && !options.SkipsOwnDisk {
+			fmt.Fprintln(command.ErrOrStderr(), "Warning: data_directory is empty. If the replica's disk has survived, move its data there and approve again.")
+		}
 		if approval.LatestSequence > plan.Sequence {
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: this company holds sequence %d, which is later than the plan's. `heptad backup export` writes a disk's state as a source.\n", approval.LatestSequence)
 		}
@@ -175,6 +178,9 @@ has not approved may omit --source, and its replica then fetches a snapshot. The
 		verb := "Restored"
 		if options.IsDryRun {
 			verb = "Would restore"
+		}
+		if company.HasAddedIssuers() {
+			fmt.Fprintln(command.ErrOrStderr(), "Each added issuer needs the new genesis.bin and trust.toml too, and an empty data directory. The replica waits for it.")
 		}
 		record, withdrawalLines := newRestoreRecord(plan), ""
 		record.ClusterID = genesis.ClusterID.String()

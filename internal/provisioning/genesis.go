@@ -23,6 +23,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// ErrOtherCluster reports a directory that has joined a cluster already.
+var ErrOtherCluster = errors.New("belongs to another cluster")
+
 // LoadDescription reads a company's public file.
 func LoadDescription(path string) (*wire.CompanyDescription, error) {
 	return config.LoadFile(path, config.ParseDescription)
@@ -147,7 +150,7 @@ func checkUnjoined(directory string, genesis *membership.Genesis) error {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err == nil && !bytes.Equal(existing, genesis.Encoded):
-		return fmt.Errorf("%w: %s belongs to another cluster", fs.ErrExist, path)
+		return fmt.Errorf("%w: %s %w", fs.ErrExist, path, ErrOtherCluster)
 	default:
 		return err
 	}
