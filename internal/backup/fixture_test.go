@@ -125,13 +125,13 @@ func TestNewerFormatsAreRefusedByName(t *testing.T) {
 
 	ownerPath := filepath.Join(f.replica.DataDirectory, "current", "OWNER")
 	owner := readFile(t, ownerPath)
-	owner[8]++
+	owner[8] = wire.BlockRulesRevision + 1
 	checksumOffset := len(owner) - 4
 	binary.LittleEndian.PutUint32(owner[checksumOffset:], crc32.Checksum(owner[:checksumOffset], crc32.MakeTable(crc32.Castagnoli)))
 	require.NoError(t, os.WriteFile(ownerPath, owner, 0o600))
 	err = f.useStore(f.replica.DataDirectory, f.genesis, nil)
 	require.ErrorIs(t, err, wire.ErrFormatVersion)
 	require.NotErrorIs(t, err, diskfile.ErrCorrupt, "a replica would move a corrupt directory aside")
-	require.ErrorContains(t, err, "OWNER: unsupported format version: file has version 2, this build reads version 1")
+	require.ErrorContains(t, err, "OWNER: unsupported format version: file has version 3, this build reads version 2")
 	require.Equal(t, owner, readFile(t, ownerPath))
 }

@@ -33,6 +33,8 @@ const (
 	corruptionFileName      = "CORRUPT"
 
 	ownerMagic = "HEPTADOW"
+	// ownerVersion keeps out a build with earlier execution rules, which would misread the WAL's blocks.
+	ownerVersion = wire.BlockRulesRevision
 )
 
 var (
@@ -53,8 +55,11 @@ type Owner struct {
 type Directory struct {
 	fileSystem vfs.FS
 	// path is that of the subdirectory with the current data.
-	path     string
-	lock     io.Closer
+	path  string
+	lock  io.Closer
+	owner Owner
+	// version is that of the owner file.
+	version  uint32
 	keyMutex sync.Mutex
 }
 
@@ -69,7 +74,7 @@ func OpenDirectory(fileSystem vfs.FS, path string, owner Owner) (*Directory, err
 	if err != nil {
 		return nil, err
 	}
-	directory := &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, currentDirectoryName), lock: lock}
+	directory := &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, currentDirectoryName), lock: lock, owner: owner}
 	if err := directory.initializeLayout(owner); err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", path, err), lock.Close())
 	}
@@ -116,15 +121,15 @@ func (d *Directory) pinOwner(owner Owner) error {
 		if slices.Contains(names, walDirectoryName) {
 			return fmt.Errorf("%w: %s is missing", diskfile.ErrCorrupt, ownerFileName)
 		}
-		payload := append(owner.ClusterID[:], owner.Member...)
-		return diskfile.WriteFileAtomically(d.fileSystem, d.joinPath(ownerFileName), diskfile.EncodeEnvelope(ownerMagic, diskfile.FormatVersion, payload))
+		return d.UpgradeFormat()
 	} else if err != nil {
 		return err
 	}
-	payload, _, err := diskfile.DecodeEnvelope(ownerMagic, data)
+	payload, version, _, err := diskfile.DecodeEnvelopeUpTo(ownerMagic, ownerVersion, data)
 	if err != nil {
 		return fmt.Errorf("%s: %w", ownerFileName, err)
 	}
+	d.version = version
 	if len(payload) < len(owner.ClusterID) {
 		return fmt.Errorf("%w: %s has %d payload bytes", diskfile.ErrCorrupt, ownerFileName, len(payload))
 	}
@@ -132,6 +137,19 @@ func (d *Directory) pinOwner(owner Owner) error {
 		return fmt.Errorf("%w: it has member=%q cluster=%s, expected member=%q cluster=%s",
 			ErrWrongOwner, stored.Member, stored.ClusterID, owner.Member, owner.ClusterID)
 	}
+	return nil
+}
+
+// UpgradeFormat makes earlier releases refuse the directory. It must precede the first record of this build.
+func (d *Directory) UpgradeFormat() error {
+	if d.version == ownerVersion {
+		return nil
+	}
+	content := diskfile.EncodeEnvelope(ownerMagic, ownerVersion, append(d.owner.ClusterID[:], d.owner.Member...))
+	if err := diskfile.WriteFileAtomically(d.fileSystem, d.joinPath(ownerFileName), content); err != nil {
+		return err
+	}
+	d.version = ownerVersion
 	return nil
 }
 

@@ -64,17 +64,23 @@ func EncodeEnvelopeInto(buffer []byte, magic string, version uint32, parts ...[]
 
 // DecodeEnvelope returns the payload of the envelope at the start of data, and the envelope's length.
 func DecodeEnvelope(magic string, data []byte) (payload []byte, length int, err error) {
+	payload, _, length, err = DecodeEnvelopeUpTo(magic, FormatVersion, data)
+	return payload, length, err
+}
+
+// DecodeEnvelopeUpTo is DecodeEnvelope for a file with the versions from 1 to maxVersion.
+func DecodeEnvelopeUpTo(magic string, maxVersion uint32, data []byte) (payload []byte, version uint32, length int, err error) {
 	if len(data) < EnvelopeHeaderBytes+ChecksumBytes || string(data[:magicBytes]) != magic {
-		return nil, 0, fmt.Errorf("%w: file does not start with %q", ErrCorrupt, magic)
+		return nil, 0, 0, fmt.Errorf("%w: file does not start with %q", ErrCorrupt, magic)
 	}
 	end := EnvelopeHeaderBytes + int64(binary.LittleEndian.Uint32(data[magicBytes+4:]))
 	if end+ChecksumBytes > int64(len(data)) || binary.LittleEndian.Uint32(data[end:]) != ComputeChecksum(data[:end]) {
-		return nil, 0, fmt.Errorf("%w: header checksum mismatch", ErrCorrupt)
+		return nil, 0, 0, fmt.Errorf("%w: header checksum mismatch", ErrCorrupt)
 	}
-	if version := binary.LittleEndian.Uint32(data[magicBytes:]); version != FormatVersion {
-		return nil, 0, fmt.Errorf("%w: file has version %d, this build reads version %d", wire.ErrFormatVersion, version, FormatVersion)
+	if version = binary.LittleEndian.Uint32(data[magicBytes:]); version == 0 || version > maxVersion {
+		return nil, 0, 0, fmt.Errorf("%w: file has version %d, this build reads version %d", wire.ErrFormatVersion, version, maxVersion)
 	}
-	return data[EnvelopeHeaderBytes:end], int(end) + ChecksumBytes, nil
+	return data[EnvelopeHeaderBytes:end], version, int(end) + ChecksumBytes, nil
 }
 
 // ReadFile returns the content of the file at path.

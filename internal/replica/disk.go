@@ -72,6 +72,9 @@ func (r *replica) openNodeOnce(settings *config.Replica, dependencies Dependenci
 			err = errors.Join(err, d.close())
 		}
 	}()
+	if err = directory.UpgradeFormat(); err != nil {
+		return nil, err
+	}
 	if nodeConfig.Keys, err = loadSigningKeys(directory); err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -15,8 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/diskfile/disktest"
 	"github.com/rivenmoor/heptad/internal/replica"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // restartReplicas restarts all replicas on disks whose operations first call inject.
@@ -103,4 +106,19 @@ func TestReadsContinueWhileAllDiskWritesBlock(t *testing.T) {
 	require.Empty(t, putError)
 	repairDisks()
 	require.NoError(t, <-putError)
+}
+
+func TestReplicaMakesEarlierReleasesRefuseItsDirectory(t *testing.T) {
+	c := startCluster(t, time.Hour)
+	require.NoError(t, c.replicas[0].stop())
+	path := filepath.Join(c.Companies[0].Replica.DataDirectory, "current", "OWNER")
+	const magic = "HEPTADOW"
+	payload, _, _, err := diskfile.DecodeEnvelopeUpTo(magic, wire.BlockRulesRevision, disktest.MustReadFile(t, vfs.Default, path))
+	require.NoError(t, err)
+	require.NoError(t, diskfile.WriteFileAtomically(vfs.Default, path, diskfile.EncodeEnvelope(magic, 1, payload)))
+
+	c.startReplica(0, replica.NewDependencies())
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+	_, _, _, err = diskfile.DecodeEnvelopeUpTo(magic, 1, disktest.MustReadFile(t, vfs.Default, path))
+	require.ErrorIs(t, err, wire.ErrFormatVersion)
 }
