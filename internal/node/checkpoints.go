@@ -13,12 +13,14 @@ import (
 )
 
 const (
-	// The replica prepares no block while fullCheckpointCount checkpoints are not durable yet. Execution waits only
-	// from maxPendingCheckpointCount, so that a quorum reaches the last committed block and can answer reads. From
+	// Execution waits while maxPendingCheckpointCount checkpoints are not durable yet. From
 	// laggingCheckpointCount on, a primary throttles bulk requests, so that light ones need not wait.
-	maxPendingCheckpointCount = 5
-	fullCheckpointCount       = 3
+	maxPendingCheckpointCount = 3
 	laggingCheckpointCount    = 2
+	// After a wait of stuckCheckpointDelay, as on a full disk, the replica prepares no further block and executes up to
+	// maxStuckCheckpointCount. So a quorum reaches the last committed block, and can answer reads (C6).
+	stuckCheckpointDelay    = 2 * time.Second
+	maxStuckCheckpointCount = 6
 	// recentCheckpointCount checkpoints stay pinned, so that f+1 members state a common one even
 	// though they persist at different times.
 	recentCheckpointCount = 3
@@ -82,11 +84,21 @@ func (c *checkpointState) buildStatements() []*wire.Checkpoint {
 
 func (n *Node) applyCheckpointLag() {
 	count, execution := len(n.checkpoints.pending), &n.execution
-	n.core.SetCheckpointLag(count >= laggingCheckpointCount)
-	n.core.SetPreparesPaused(count >= fullCheckpointCount)
-	if execution.waitStartTime = cmp.Or(execution.waitStartTime, n.clock.Now); count < fullCheckpointCount {
+	if execution.waitStartTime = cmp.Or(execution.waitStartTime, n.clock.Now); count < maxPendingCheckpointCount {
 		execution.waitStartTime = time.Time{}
 	}
+	n.core.SetCheckpointLag(count >= laggingCheckpointCount)
+	n.core.SetPreparesPaused(n.areCheckpointsStuck())
+}
+
+func (n *Node) areCheckpointsStuck() bool {
+	startTime := n.execution.waitStartTime
+	return !startTime.IsZero() && n.clock.IsDue(startTime.Add(stuckCheckpointDelay))
+}
+
+func (n *Node) hasRoomForCheckpoint() bool {
+	count := len(n.checkpoints.pending)
+	return count < maxPendingCheckpointCount || count < maxStuckCheckpointCount && n.areCheckpointsStuck()
 }
 
 // persistNextCheckpoint overwrites the durable checkpoint only after that one's digest is in the WAL.

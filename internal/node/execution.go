@@ -20,7 +20,7 @@ type executionState struct {
 	committed []*operation.Block
 	// jobStartTime is zero while the execution lane is idle.
 	jobStartTime time.Time
-	// waitStartTime is zero unless votes wait for a checkpoint.
+	// waitStartTime is zero unless maxPendingCheckpointCount checkpoints are pending.
 	waitStartTime time.Time
 	// progressTime is when the replica started, or last executed a block while it could vote for another.
 	progressTime time.Time
@@ -43,7 +43,7 @@ func (n *Node) releaseDecisions(sequence uint64) {
 
 func (n *Node) executeNextBatch() {
 	ready := n.execution.committed[:n.log.releasedSequence-n.execution.head.Sequence]
-	if len(ready) == 0 || !n.execution.jobStartTime.IsZero() || len(n.checkpoints.pending) >= maxPendingCheckpointCount {
+	if len(ready) == 0 || !n.execution.jobStartTime.IsZero() || !n.hasRoomForCheckpoint() {
 		return
 	}
 	n.execution.jobStartTime = n.clock.Now
@@ -73,7 +73,7 @@ func (n *Node) executeNextBatch() {
 func (n *Node) finishBatch(batch []executedBlock) {
 	n.reporter.observeDiskLatency(n.clock.Now.Sub(n.execution.jobStartTime))
 	n.execution.jobStartTime = time.Time{}
-	if n.execution.waitStartTime.IsZero() {
+	if !n.areCheckpointsStuck() {
 		n.execution.progressTime = n.clock.Now
 	}
 	clear(n.execution.committed[:len(batch)])

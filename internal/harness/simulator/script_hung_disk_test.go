@@ -43,7 +43,7 @@ func TestReplicaThatCannotVoteIsStalled(t *testing.T) {
 			waitForIdleCheckpointLanes(t, s)
 			require.False(t, s.GetStatus(3).IsStalled)
 			hangDisk(s)
-			require.NoError(t, s.RunFor(12*time.Second))
+			require.NoError(t, s.RunFor(14*time.Second))
 			require.True(t, s.GetStatus(3).IsStalled)
 			require.False(t, s.GetStatus(2).IsStalled)
 		})
@@ -54,14 +54,10 @@ func TestC6ReadsContinueWhenCheckpointsHangAtDifferentBlocks(t *testing.T) {
 	s := startCluster(t, 4)
 	waitForIdleCheckpointLanes(t, s)
 	hangCheckpoints(s, 2, 3)
-	for range 200 {
-		s.PutFromIdleClient(0)
-		require.NoError(t, s.RunFor(10*time.Millisecond))
-		if s.GetCommittedSequence() > 3*s.options.CheckpointIntervalBlocks+4 || len(s.clients) > 6 {
-			break
-		}
-	}
-	require.NoError(t, s.RunFor(2*time.Second))
+	waitUntil(t, s, func() bool { return s.GetCommittedSequence() > 3*s.options.CheckpointIntervalBlocks+2 })
+	lastWrite := s.PutFromIdleClient(0)
+	require.NoError(t, s.RunFor(4*time.Second))
+	require.True(t, lastWrite.IsDone)
 	write := s.PutFromIdleClient(1)
 	read := s.Get(0)
 	waitUntil(t, s, func() bool { return read.Result != nil })
@@ -88,6 +84,6 @@ func TestO5LockFollowsItsBlockInTheWAL(t *testing.T) {
 		}
 		return false
 	}})
-	require.NoError(t, s.RunFor(7*time.Second))
-	require.Greater(t, lockedSequence, 3*s.options.CheckpointIntervalBlocks)
+	require.NoError(t, s.RunFor(10*time.Second))
+	require.Greater(t, lockedSequence, 5*s.options.CheckpointIntervalBlocks)
 }
