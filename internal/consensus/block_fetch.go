@@ -13,6 +13,8 @@ type fetch struct {
 	block Reference
 	// source is the member to ask next.
 	source int
+	// awaitedSource was asked last, or is sending the run of blocks that this one continues.
+	awaitedSource int
 	// The first request is sent at startTime; sendTime is that of the latest one.
 	startTime, sendTime time.Time
 	// isRequired reports that the next vote or commit waits for this body.
@@ -47,8 +49,8 @@ func (c *Core) requireBlock(block Reference) {
 		entry.isRequired = true
 		if block == c.lastFetchedParent {
 			entry.isParentOfFetched = true
-			if !c.isReceivingAncestors {
-				entry.startTime = c.Clock.Now
+			if entry.startTime = c.Clock.Now; c.isReceivingAncestors {
+				entry.awaitedSource, entry.sendTime = c.fetchSource, c.Clock.Now
 			}
 		}
 	}
@@ -66,7 +68,7 @@ func (c *Core) sendFetches() {
 		return entry.block.Sequence <= c.head.Sequence || c.blocks.get(entry.block) != nil
 	})
 	for _, entry := range c.fetches {
-		if !c.hasRoomFor(entry) || !c.Clock.IsDue(entry.startTime) || !c.Clock.IsDue(entry.sendTime.Add(c.getFetchInterval())) {
+		if !c.hasRoomFor(entry) || !c.Clock.IsDue(entry.startTime) || c.isBlockInTransit(entry) {
 			continue
 		}
 		source := c.findReachableMember(entry.source)
@@ -75,9 +77,23 @@ func (c *Core) sendFetches() {
 			request.AncestorCount = uint32(entry.block.Sequence - c.head.Sequence - 1)
 		}
 		c.Outbox.Send(source, &wire.PeerMessage{Body: &wire.PeerMessage_BlockRequest{BlockRequest: request}})
-		entry.source, entry.sendTime = source+1, c.Clock.Now
+		entry.source, entry.awaitedSource, entry.sendTime = source+1, source, c.Clock.Now
 		c.Clock.Schedule(c.getFetchInterval())
 	}
+}
+
+// SetLogFetchSequence takes the last block that the caller is fetching from the log (C1), or 0.
+func (c *Core) SetLogFetchSequence(sequence uint64) { c.logFetchSequence = sequence }
+
+// isBlockInTransit reports that a request would probably duplicate what is on its way (O9).
+func (c *Core) isBlockInTransit(entry *fetch) bool {
+	if entry.block.Sequence <= c.logFetchSequence {
+		return true
+	}
+	if entry.sendTime.IsZero() {
+		return !c.monitor.transfers.isExhausted && c.IsAwaitingResponse(c.getPrimary(), entry.startTime, 0)
+	}
+	return c.IsAwaitingResponse(entry.awaitedSource, entry.sendTime, c.getFetchInterval())
 }
 
 // findReachableMember returns the first other member, from start onward, that has sent a status.

@@ -88,6 +88,7 @@ type Core struct {
 	fetchSource          int
 	lastFetchedParent    Reference
 	isReceivingAncestors bool
+	logFetchSequence     uint64
 
 	commits tally
 	round   round

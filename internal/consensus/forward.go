@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
@@ -54,6 +55,9 @@ func (c *Core) handleForward(member int, committedSequence uint64, requests []*o
 func (c *Core) forwardRequests() {
 	monitor := &c.monitor
 	monitor.forwarded = slices.DeleteFunc(monitor.forwarded, func(entry *queueEntry) bool { return !entry.isWaiting() || entry.sendTime.IsZero() })
+	if len(monitor.forwarded) == 0 {
+		monitor.transfers.forwardEnd = time.Time{}
+	}
 	if len(c.queue.entries) == 0 || !c.Clock.IsDue(monitor.scanTime) {
 		return
 	}
@@ -65,9 +69,10 @@ func (c *Core) forwardRequests() {
 	c.verifyBeforeForwarding()
 	var due []*queueEntry
 	cost, resendInterval := 0, c.GetResendInterval()
+	isInTransit := c.Clock.Now.Before(monitor.transfers.forwardEnd) || c.IsReceivingProposal()
 	for _, entry := range monitor.forwarded {
 		// The monitor's clock is slow during an overload, when a resend would only add to it.
-		if cost += entry.cost; c.Clock.Now.Sub(entry.sendTime) >= resendInterval && monitor.elapsed-entry.waitStart >= forwardDelay {
+		if cost += entry.cost; c.Clock.Now.Sub(entry.sendTime) >= resendInterval && monitor.elapsed-entry.waitStart >= forwardDelay && !isInTransit {
 			due = append(due, entry)
 		}
 	}
@@ -92,6 +97,7 @@ func (c *Core) forwardRequests() {
 			entry.sendTime, entry.waitStart = c.Clock.Now, monitor.elapsed
 			forward.Requests = append(forward.Requests, entry.request.Encoded)
 		}
+		c.recordForwardedBytes(forward.SizeVT())
 		c.Outbox.Send(c.getPrimary(), &wire.PeerMessage{Body: &wire.PeerMessage_Forward{Forward: forward}})
 	}
 }

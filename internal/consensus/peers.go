@@ -19,6 +19,8 @@ type peer struct {
 	isDisconnected bool
 	// messageTime is the running time at which the latest status or vote arrived.
 	messageTime time.Duration
+	// transferEnd is how long the bytes that have arrived show a transfer in progress (O9).
+	transferEnd time.Time
 	// roundTrips holds the latest samples; their median ignores a single pause.
 	roundTrips []time.Duration
 	// minRoundTrip is the least sample of this binding, which no queue has lengthened.

@@ -58,6 +58,10 @@ func (c *Core) handleProposal(member int, vote *wire.Vote, block *operation.Bloc
 		c.Outbox.Reject(member, "O3", errBlockMismatch)
 		return
 	}
+	if member == c.getPrimary() {
+		c.measureElapsed()
+		c.monitor.transfers.startTime = time.Time{}
+	}
 	c.handlePrepare(member, vote, nil)
 	reference := getBlockReference(block)
 	if proposal := c.round.proposals[block.Sequence]; proposal != nil && getBallotBlock(proposal.Ballot) == reference && c.hasRoomFor(c.findFetch(reference)) && c.storeBlock(block) {

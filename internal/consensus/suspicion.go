@@ -44,6 +44,7 @@ type primaryMonitor struct {
 	lateTime   time.Duration
 	nextSource int
 	scanTime   time.Time
+	transfers  primaryTransfers
 
 	// A suspicion ends unless its cause persists. Otherwise unrelated suspicions of single members
 	// would add up over time and depose a correct primary.
@@ -63,24 +64,25 @@ func (c *Core) restartMonitor() {
 
 // measureElapsed advances the monitor's clock. It is slower in proportion to the timeout, so it follows
 // the latency of the peers, and n+1 times slower still while the cluster is busy, since a request then
-// waits for a turn among n companies. It stands only while this replica itself cannot follow, so every
-// bound on the primary is one in time.
+// waits for a turn among n companies. It stands only while this replica itself cannot follow, and for a
+// bounded time while a proposal arrives, so every bound on the primary is one in time.
 func (c *Core) measureElapsed() time.Duration {
 	monitor, runningTime := &c.monitor, c.Clock.getRunningTime()
 	step := runningTime - monitor.runningTime
 	if step <= 0 {
 		return monitor.elapsed
 	}
+	c.chargeTransferTime(step)
 	step = time.Duration(float64(step) * float64(minTimeout) / float64(c.GetTimeout()))
 	switch {
-	case c.signer == nil || c.isPaused || c.isBacklogFull() || c.arePreparesPaused:
+	case c.signer == nil || c.isPaused || c.isBacklogFull() || c.arePreparesPaused || c.IsReceivingProposal():
 		step = 0
 	case monitor.isBusy:
 		step /= time.Duration(c.members.GetVoterCount() + 1)
 	}
 	monitor.elapsed, monitor.runningTime = monitor.elapsed+step, runningTime
 	lateStep := time.Duration(0)
-	if len(monitor.forwarded) > 0 {
+	if len(monitor.forwarded) > 0 && !c.isForwardInTransit() {
 		lateStep = min(step, max(0, monitor.elapsed-monitor.forwarded[0].forwardStart-lateDelay))
 	}
 	monitor.lateTime = min(max(0, monitor.lateTime+lateStep-(step-lateStep)/lateTimeDecay), maxLateTime)

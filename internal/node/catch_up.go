@@ -16,6 +16,8 @@ const (
 	smallLagDelay = 20 * time.Millisecond
 	// penaltyDuration is how long other sources are preferred to one that failed.
 	penaltyDuration = 5 * time.Second
+	// A source whose response outlasts its timeout may be trickling bytes. Its penalty is a multiple of that time.
+	slowPenaltyFactor = 8
 	// After snapshotFailureCount failed log requests in a row, the replica also tries a snapshot.
 	snapshotFailureCount = 3
 	// So does one that has lagged for longLagDuration: on a saturated cluster, it cannot execute the
@@ -35,9 +37,8 @@ type catchUpState struct {
 	// stalledSequence is the last checkpoint whose transfer stalled.
 	stalledSequence uint64
 
-	isFetching    bool
-	source        int
-	firstSequence uint64
+	isFetching bool
+	source     int
 	// stepTime is when the request was sent or its response arrived. Timeouts are applied to it
 	// anew at each check, because the latency estimate is far too high for a moment after a pause.
 	stepTime     time.Time
@@ -60,7 +61,7 @@ func (n *Node) advanceCatchUp() {
 		n.advanceConfirmation()
 		head = n.core.GetHead().Sequence
 	}
-	if catchUp.isFetching && n.clock.IsDue(catchUp.stepTime.Add(n.getFetchTimeout(catchUp.failureCount))) {
+	if catchUp.isFetching && n.isLogRequestOverdue() {
 		if catchUp.decision != nil {
 			n.outbox.Reject(catchUp.source, "K6", errors.New("fewer than f+1 members state that they executed the certified block"))
 		}
@@ -75,7 +76,7 @@ func (n *Node) advanceCatchUp() {
 		catchUp.lagSequence, catchUp.lagStartTime = target, n.clock.Now
 	}
 	if catchUp.isFetching || target <= head || !n.core.CanCommit() ||
-		target-head <= smallLag && !n.clock.IsDue(catchUp.lagStartTime.Add(smallLagDelay)) {
+		target-head <= smallLag && (!n.clock.IsDue(catchUp.lagStartTime.Add(smallLagDelay)) || n.core.IsReceivingProposal()) {
 		return
 	}
 	hasNextBlock := func(status *wire.Status) bool {
@@ -88,9 +89,26 @@ func (n *Node) advanceCatchUp() {
 	if len(sources) == 0 {
 		return
 	}
-	catchUp.isFetching, catchUp.source, catchUp.firstSequence = true, sources[0], head+1
+	catchUp.isFetching, catchUp.source, n.peers[sources[0]].requestedSequence = true, sources[0], head+1
 	catchUp.stepTime = n.clock.Now
 	n.outbox.Send(catchUp.source, &wire.PeerMessage{Body: &wire.PeerMessage_LogRequest{LogRequest: &wire.LogRequest{FirstSequence: head + 1, LastSequence: target}}})
+}
+
+func (n *Node) isLogRequestOverdue() bool {
+	catchUp, timeout := &n.catchUp, n.getFetchTimeout(n.catchUp.failureCount)
+	if catchUp.decision != nil {
+		return n.clock.IsDue(catchUp.stepTime.Add(timeout))
+	}
+	return !n.core.IsAwaitingResponse(catchUp.source, catchUp.stepTime, timeout)
+}
+
+// getLogFetchSequence returns the last block that consensus should leave to the log's catch-up, or 0. After a
+// failure both fetch, because liars may withhold the confirmations that only this one needs.
+func (n *Node) getLogFetchSequence() uint64 {
+	if catchUp := &n.catchUp; catchUp.isFetching && catchUp.failureCount == 0 || n.transfer != nil && n.transfer.hasManifest {
+		return n.getConfirmedSequence()
+	}
+	return 0
 }
 
 func (n *Node) getFetchTimeout(failureCount int) time.Duration {
@@ -126,39 +144,49 @@ func (n *Node) listSources(start int, isMatch func(*wire.Status) bool) []int {
 	return all
 }
 
-func (n *Node) penalizeSource(member int) {
-	n.peers[member].penaltyEnd = n.clock.Now.Add(penaltyDuration)
+// penalizeSource takes the time of the request that member has failed or was slow to answer.
+func (n *Node) penalizeSource(member int, sendTime time.Time) {
+	n.peers[member].penaltyEnd = n.clock.Now.Add(max(penaltyDuration, slowPenaltyFactor*n.clock.Now.Sub(sendTime)))
 }
 
 func (n *Node) abandonLogRequest() {
-	n.penalizeSource(n.catchUp.source)
+	n.penalizeSource(n.catchUp.source, n.catchUp.stepTime)
 	n.catchUp.isFetching, n.catchUp.decision = false, nil
 	n.catchUp.failureCount++
 }
 
+// handleLogResponse also accepts the late response to an abandoned request, if it is still needed (O9).
 func (n *Node) handleLogResponse(member int, decision consensus.Decision) {
-	catchUp := &n.catchUp
-	if !catchUp.isFetching || member != catchUp.source || catchUp.decision != nil {
+	catchUp, firstSequence := &n.catchUp, n.peers[member].requestedSequence
+	isAwaited := catchUp.isFetching && member == catchUp.source
+	if firstSequence == 0 || catchUp.decision != nil {
 		return
 	}
+	n.peers[member].requestedSequence = 0
 	// The votes may have overtaken the response, even into another epoch.
 	if sequence := decision.Commit.GetBallot().GetSequence(); sequence != 0 && sequence <= n.core.GetHead().Sequence {
-		n.penalizeSource(member)
-		catchUp.isFetching = false
+		if isAwaited {
+			n.penalizeSource(member, catchUp.stepTime)
+			catchUp.isFetching = false
+		}
 		return
 	}
 	err := n.core.VerifyFetchedDecision(decision)
-	if err == nil && decision.Blocks[0].Sequence != catchUp.firstSequence {
-		err = fmt.Errorf("the response starts at block %d, expected %d", decision.Blocks[0].Sequence, catchUp.firstSequence)
+	if err == nil && decision.Blocks[0].Sequence > firstSequence {
+		err = fmt.Errorf("the response starts at block %d, expected %d", decision.Blocks[0].Sequence, firstSequence)
 	}
 	if err != nil {
-		n.outbox.Reject(member, "C1", err)
-		n.abandonLogRequest()
+		if n.outbox.Reject(member, "C1", err); isAwaited {
+			n.abandonLogRequest()
+		}
 		return
+	}
+	if isAwaited && n.clock.Now.Sub(catchUp.stepTime) > n.getFetchTimeout(catchUp.failureCount) {
+		n.penalizeSource(member, catchUp.stepTime)
 	}
 	decision.Commit = consensus.CopyCertificate(decision.Commit)
 	catchUp.decision, catchUp.confirmations, catchUp.queryTime = &decision, map[int]bool{}, time.Time{}
-	catchUp.stepTime = n.clock.Now
+	catchUp.isFetching, catchUp.source, catchUp.stepTime = true, member, n.clock.Now
 }
 
 func (n *Node) handleExecutedAnswer(member int, answer *wire.BlockReference) {

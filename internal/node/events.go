@@ -37,6 +37,12 @@ type PeerDisconnected struct {
 	Member int
 }
 
+// BytesArriving reports further bytes of a message that is taking long to arrive from a member (O9).
+type BytesArriving struct {
+	Member    int
+	ByteCount int
+}
+
 // MessageReceived delivers a message from a member's current connection. Node.DecodeMessage
 // constructs it.
 type MessageReceived struct {

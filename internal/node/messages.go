@@ -140,3 +140,16 @@ func (e MessageReceived) applyTo(n *Node) {
 		n.core.HandleMessage(member, message)
 	}
 }
+
+// IsBulkMessage reports whether votes and statuses may overtake a message, which can be large.
+func IsBulkMessage(message *wire.PeerMessage) bool {
+	const minBulkForwardBytes = 64 << 10
+	switch body := message.Body.(type) {
+	case *wire.PeerMessage_LogResponse, *wire.PeerMessage_SnapshotResponse, *wire.PeerMessage_BlockResponse:
+		return true
+	case *wire.PeerMessage_Forward:
+		return body.Forward.SizeVT() >= minBulkForwardBytes
+	default:
+		return false
+	}
+}

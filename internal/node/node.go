@@ -132,6 +132,7 @@ func (n *Node) advance() {
 	n.rotateKeys()
 	n.advanceCatchUp()
 	n.advanceTransfer()
+	n.core.SetLogFetchSequence(n.getLogFetchSequence())
 	n.applyCheckpointLag()
 	n.core.Advance()
 	n.deferralAllowance.Store(int64(n.core.GetDeferralAllowance()))

@@ -47,6 +47,8 @@ type peer struct {
 
 	// penaltyEnd is when the member may serve this replica again after it failed to.
 	penaltyEnd time.Time
+	// requestedSequence is the first block of this replica's unanswered LogRequest, or 0.
+	requestedSequence uint64
 }
 
 // adoptMembers adds the peers of a new member list, and ends the bindings under a replaced root.
@@ -92,6 +94,12 @@ func (e PeerBound) applyTo(n *Node) {
 func (e PeerDisconnected) applyTo(n *Node) {
 	if n.isPeer(e.Member) {
 		n.unbindPeer(e.Member, errNotBound, true)
+	}
+}
+
+func (e BytesArriving) applyTo(n *Node) {
+	if n.isPeer(e.Member) && n.peers[e.Member].binding != nil {
+		n.core.HandleArrivingBytes(e.Member, e.ByteCount)
 	}
 }
 

@@ -33,6 +33,9 @@ type snapshotTransfer struct {
 	// missingParts are not requested yet.
 	missingParts []uint32
 	requests     []*partRequest
+	// lateRequests have timed out, but their responses are still accepted (O9).
+	lateRequests []*partRequest
+	hasManifest  bool
 	nextSource   int
 	progressTime time.Time
 	isInstalling bool
@@ -90,6 +93,10 @@ func (n *Node) advanceTransfer() {
 		return
 	}
 	partTimeout := n.getFetchTimeout(partTimeoutDoubles)
+	// No request that follows the stall timeout extends it, or liars could take turns forever.
+	isArriving := func(request *partRequest) bool {
+		return request.sendTime.Sub(transfer.progressTime) < stallPartTimeouts*partTimeout && n.core.IsAwaitingResponse(request.source, request.sendTime, 0)
+	}
 	switch {
 	case transfer.sequence <= n.core.GetHead().Sequence:
 		n.abortTransfer()
@@ -97,13 +104,14 @@ func (n *Node) advanceTransfer() {
 		n.installSnapshot()
 	case n.countMembers(transfer.isServedBy) == 0:
 		n.abortTransfer()
-	case n.clock.IsDue(transfer.progressTime.Add(stallPartTimeouts * partTimeout)):
+	case n.clock.IsDue(transfer.progressTime.Add(stallPartTimeouts*partTimeout)) && !slices.ContainsFunc(transfer.requests, isArriving):
 		n.catchUp.stalledSequence = transfer.sequence
 		n.abortTransfer()
 	default:
 		for _, request := range slices.Clone(transfer.requests) {
-			if !request.isStoring && n.clock.IsDue(request.sendTime.Add(partTimeout)) {
+			if !request.isStoring && !n.core.IsAwaitingResponse(request.source, request.sendTime, partTimeout) {
 				n.retryPart(transfer, request)
+				transfer.lateRequests = append(transfer.lateRequests[max(0, len(transfer.lateRequests)+1-partsPerSource*len(n.peers)):], request)
 			}
 		}
 		n.requestParts(transfer)
@@ -145,9 +153,27 @@ func (t *snapshotTransfer) removeRequest(request *partRequest) {
 }
 
 func (n *Node) retryPart(transfer *snapshotTransfer, request *partRequest) {
-	n.penalizeSource(request.source)
+	n.penalizeSource(request.source, request.sendTime)
 	transfer.removeRequest(request)
 	transfer.missingParts = append(transfer.missingParts, request.part)
+}
+
+// findRequest returns the request that a response answers, or nil. A late one takes the place of its repetition.
+func (t *snapshotTransfer) findRequest(source int, part uint32) *partRequest {
+	isOpen := func(request *partRequest) bool { return request.part == part && !request.isStoring }
+	isAnswered := func(request *partRequest) bool { return isOpen(request) && request.source == source }
+	if index := slices.IndexFunc(t.requests, isAnswered); index >= 0 {
+		return t.requests[index]
+	}
+	index := slices.IndexFunc(t.lateRequests, isAnswered)
+	if index < 0 || !slices.Contains(t.missingParts, part) && !slices.ContainsFunc(t.requests, isOpen) {
+		return nil
+	}
+	request := t.lateRequests[index]
+	t.lateRequests = slices.Delete(t.lateRequests, index, index+1)
+	t.missingParts = slices.DeleteFunc(t.missingParts, func(missing uint32) bool { return missing == part })
+	t.requests = append(slices.DeleteFunc(t.requests, isOpen), request)
+	return request
 }
 
 func (n *Node) handleSnapshotResponse(member int, response *wire.SnapshotResponse) {
@@ -155,13 +181,15 @@ func (n *Node) handleSnapshotResponse(member int, response *wire.SnapshotRespons
 	if transfer == nil || response.GetSequence() != transfer.sequence {
 		return
 	}
-	index := slices.IndexFunc(transfer.requests, func(request *partRequest) bool {
-		return request.source == member && request.part == response.Part && !request.isStoring
-	})
-	if index < 0 {
+	request, database := transfer.findRequest(member, response.Part), n.machine.GetDatabase()
+	if request == nil {
 		return
 	}
-	request, database := transfer.requests[index], n.machine.GetDatabase()
+	for _, other := range transfer.requests {
+		if other.source == member && other != request {
+			other.sendTime = n.clock.Now // Its response has waited behind this one.
+		}
+	}
 	request.isStoring = true
 	n.startJob(TransferLane, func() (func(), error) {
 		var missingChunks []int
@@ -182,7 +210,7 @@ func (n *Node) handleSnapshotResponse(member int, response *wire.SnapshotRespons
 		}
 		return func() {
 			transfer.removeRequest(request)
-			transfer.progressTime = n.clock.Now
+			transfer.progressTime, transfer.hasManifest = n.clock.Now, true
 			for _, chunk := range missingChunks {
 				transfer.missingParts = append(transfer.missingParts, uint32(chunk)+1)
 			}

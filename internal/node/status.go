@@ -27,7 +27,7 @@ type statusReporter struct {
 	isDue             bool
 	isLeaving         bool
 	sentRequestedView uint64
-	// diskLatency is a decaying maximum over WAL syncs, execution jobs and the verification of proposals.
+	// diskLatency is a decaying maximum over WAL syncs, execution jobs and the transfer and verification of proposals.
 	diskLatency time.Duration
 }
 
@@ -38,7 +38,7 @@ func (r *statusReporter) observeDiskLatency(latency time.Duration) {
 // measureDiskLatency includes the work still in progress, so a stall counts before it ends.
 func (n *Node) measureDiskLatency() {
 	n.reporter.diskLatency = n.reporter.diskLatency * 2 / 3
-	n.reporter.observeDiskLatency(n.core.TakeVerificationTime())
+	n.reporter.observeDiskLatency(max(n.core.TakeVerificationTime(), n.core.GetProposalTransferTime()))
 	if len(n.wal.unsynced) > 0 {
 		n.reporter.observeDiskLatency(n.clock.Now.Sub(n.wal.unsynced[0].appendTime))
 	}

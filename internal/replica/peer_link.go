@@ -218,7 +218,7 @@ func (p *peerLinks) sendMessages(envelopes []node.Envelope) {
 			previous, encoded = envelope.Message, wire.Encode(envelope.Message)
 		}
 		var err error
-		if isBulkMessage(envelope.Message) {
+		if node.IsBulkMessage(envelope.Message) {
 			err = conn.SendBulk(encoded)
 		} else {
 			err = conn.Queue(transport.Encoded(encoded))
@@ -232,15 +232,5 @@ func (p *peerLinks) sendMessages(envelopes []node.Envelope) {
 	}
 	for _, conn := range conns {
 		conn.Flush()
-	}
-}
-
-// isBulkMessage reports whether a message is catch-up data, which votes and statuses may overtake.
-func isBulkMessage(message *wire.PeerMessage) bool {
-	switch message.Body.(type) {
-	case *wire.PeerMessage_LogResponse, *wire.PeerMessage_SnapshotResponse:
-		return true
-	default:
-		return false
 	}
 }

@@ -45,7 +45,9 @@ func (r *replica) servePeers(ctx context.Context, listener net.Listener) {
 }
 
 func (s *peerServer) serveConnection(ctx context.Context, accepted *acceptedConn) {
+	progress := &progressReporter{inbox: s.inbox}
 	conn, err := transport.Accept(ctx, accepted.tcp, s.tlsConfig, s.limiter, transport.Options{
+		OnProgress:        progress.recordBytes,
 		MaxFrameBytes:     maxUnauthenticatedFrameBytes,
 		MaxBulkBytes:      maxPeerBulkBytes,
 		IdleTimeout:       peerIdleTimeout,
@@ -76,7 +78,8 @@ func (s *peerServer) serveConnection(ctx context.Context, accepted *acceptedConn
 	source := &peerSource{member: binding.Member, closeConnection: conn.Close}
 	s.inbox.replaceSource(source, node.PeerBound{Member: binding.Member, Binding: binding, IsNewConnection: true})
 	s.links.links[binding.Member].isReachable.signal()
-	s.receiveMessages(conn, source)
+	progress.source = source
+	s.receiveMessages(conn, source, progress)
 }
 
 func (s *peerServer) verifyFirstMessage(conn *transport.Conn, frame []byte) (binding *membership.Binding, isRelay bool, err error) {
@@ -97,7 +100,7 @@ func (s *peerServer) verifyBinding(conn *transport.Conn, message *wire.Binding) 
 }
 
 // receiveMessages runs until the connection ends. A bad message is counted and skipped.
-func (s *peerServer) receiveMessages(conn *transport.Conn, source *peerSource) {
+func (s *peerServer) receiveMessages(conn *transport.Conn, source *peerSource, progress *progressReporter) {
 	// Verifying a LogResponse takes long, and the member's votes must not wait for it.
 	logResponses := make(chan *wire.PeerMessage, maxUndecodedLogResponses)
 	var decoder sync.WaitGroup
@@ -116,6 +119,7 @@ func (s *peerServer) receiveMessages(conn *transport.Conn, source *peerSource) {
 		if err != nil {
 			return
 		}
+		progress.recordMessage(len(frame))
 		message, err := wire.DecodePeerMessage(frame)
 		if err != nil {
 			s.monitor.recordRejection(malformedRule, name, err)

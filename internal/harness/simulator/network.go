@@ -43,6 +43,10 @@ type connection struct {
 	lastReachableTime time.Duration
 	// lastArrivalTime keeps the messages that no fault delays in order.
 	lastArrivalTime time.Duration
+	// On a limited link, queue holds the messages in transit. arrivingBytes have arrived since progressTime.
+	queue         []*queuedMessage
+	arrivingBytes int
+	progressTime  time.Duration
 }
 
 type link struct {
@@ -167,7 +171,13 @@ func (s *Simulation) sendMessage(sender *process, to int, message *wire.PeerMess
 
 func (s *Simulation) transmitMessage(sender *process, to int, encoded []byte) (isInTransit bool) {
 	for _, open := range s.listOutboundConnections(sender, to) {
-		if s.isReachable(sender.machine, open.receiver.machine) && s.transmit(&open.lastArrivalTime, func() { s.deliverMessage(open, encoded) }) {
+		switch {
+		case !s.isReachable(sender.machine, open.receiver.machine):
+		case s.options.LinkBytesPerSecond > 0:
+			message, err := wire.DecodePeerMessage(encoded)
+			s.queueMessage(open, encoded, err == nil && node.IsBulkMessage(message))
+			isInTransit = true
+		case s.transmit(&open.lastArrivalTime, func() { s.deliverMessage(open, encoded) }):
 			isInTransit = true
 		}
 	}

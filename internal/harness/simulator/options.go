@@ -26,7 +26,9 @@ type Options struct {
 
 	// Mean latencies. NetworkLatency is one way.
 	NetworkLatency, DiskLatency time.Duration
-	LaneLatencies               [node.LaneCount]time.Duration
+	// LinkBytesPerSecond, if not zero, limits what each replica sends to its peers, and what it receives from them.
+	LinkBytesPerSecond int
+	LaneLatencies      [node.LaneCount]time.Duration
 
 	// ClientCount is the number of hosts, and SessionCount that of the sessions on each.
 	ClientCount, SessionCount int

@@ -38,7 +38,9 @@ type process struct {
 	requiredIndex   uint64
 	position        node.Position // The latest that the node has reported.
 	auditEntryCount int
-	laneJobs        [node.LaneCount][]node.Job
+	// receivedBytes counts what has arrived on limited links.
+	receivedBytes int
+	laneJobs      [node.LaneCount][]node.Job
 
 	isFlushScheduled bool
 	timerDueTime     time.Duration // Zero if no timer is pending.

@@ -34,6 +34,9 @@ type Notice struct {
 
 // Simulation is one cluster with its clients. It is not safe for concurrent use.
 type Simulation struct {
+	// busyConnections have messages in transit on limited links.
+	busyConnections []*connection
+
 	scheduler
 	options  Options
 	random   random

@@ -1,0 +1,90 @@
+package consensus
+
+import "time"
+
+// A large message can take longer on a slow link than every timeout that derives from round trips (O9).
+const (
+	// minTransferRate is the least rate, in bytes per second and connection, at which a transfer suspends a timeout.
+	minTransferRate = 128 << 10
+	// maxTransferGap is how long bytes that arrived faster than that rate cover a pause.
+	maxTransferGap = time.Second
+	// smallMessageBytes take no longer than a round trip.
+	smallMessageBytes = 32 << 10
+	// A primary can imitate a slow link. So transfers excuse it for maxTransferDebt, of which other time repays one
+	// part in transferDebtDecay.
+	maxTransferDebt   = 20 * time.Second
+	transferDebtDecay = 5
+)
+
+// primaryTransfers tracks the large messages between this replica and the primary of its view.
+type primaryTransfers struct {
+	// The first and the latest bytes of the primary's incomplete proposal arrived at these times, or both are zero.
+	startTime, progressTime time.Time
+	// forwardEnd is when the requests that this replica has forwarded must have arrived.
+	forwardEnd time.Time
+	debt       time.Duration
+	// isExhausted holds from maxTransferDebt until the debt is repaid.
+	isExhausted bool
+}
+
+func computeTransferTime(byteCount int) time.Duration {
+	return time.Duration(byteCount) * time.Second / minTransferRate
+}
+
+// HandleArrivingBytes takes byteCount further bytes of a member's incomplete message.
+func (c *Core) HandleArrivingBytes(member, byteCount int) {
+	c.measureElapsed()
+	sender, now := &c.peers[member], c.Clock.Now
+	wasIdle := now.Sub(sender.transferEnd) > maxTransferGap
+	sender.transferEnd = now.Add(min(max(0, sender.transferEnd.Sub(now))+computeTransferTime(byteCount), maxTransferGap))
+	if transfers := &c.monitor.transfers; member == c.getPrimary() && !transfers.isExhausted {
+		if transfers.startTime.IsZero() || wasIdle {
+			transfers.startTime = now
+		}
+		transfers.progressTime, sender.messageTime = now, c.Clock.getRunningTime()
+	}
+}
+
+// IsAwaitingResponse reports whether the response to a request of sendTime may still be on its way: timeout has
+// not passed, or the source's bytes are arriving. A source that trickles them gains at most maxTimeout.
+func (c *Core) IsAwaitingResponse(source int, sendTime time.Time, timeout time.Duration) bool {
+	return !c.Clock.IsDue(sendTime.Add(timeout)) || c.isTransferring(source) && !c.Clock.IsDue(sendTime.Add(timeout+maxTimeout))
+}
+
+func (c *Core) isTransferring(member int) bool { return !c.Clock.IsDue(c.peers[member].transferEnd) }
+
+// IsReceivingProposal reports that a large message of the primary is arriving.
+func (c *Core) IsReceivingProposal() bool {
+	transfers := &c.monitor.transfers
+	return !transfers.startTime.IsZero() && !transfers.isExhausted && c.isTransferring(c.getPrimary())
+}
+
+// GetProposalTransferTime returns how long that message has taken so far. A replica states it as it does a slow
+// disk, so that those that already have the proposal wait for a quorum to receive it (V4).
+func (c *Core) GetProposalTransferTime() time.Duration {
+	if !c.IsReceivingProposal() {
+		return 0
+	}
+	return c.monitor.transfers.progressTime.Sub(c.monitor.transfers.startTime)
+}
+
+func (c *Core) recordForwardedBytes(byteCount int) {
+	if transfers := &c.monitor.transfers; byteCount > smallMessageBytes {
+		transfers.forwardEnd = c.Clock.Now.Add(max(0, transfers.forwardEnd.Sub(c.Clock.Now)) + computeTransferTime(byteCount))
+	}
+}
+
+// isForwardInTransit reports that the primary may not have received the forwarded requests yet.
+func (c *Core) isForwardInTransit() bool {
+	return len(c.monitor.forwarded) > 0 && !c.monitor.transfers.isExhausted && c.Clock.Now.Before(c.monitor.transfers.forwardEnd)
+}
+
+func (c *Core) chargeTransferTime(duration time.Duration) {
+	transfers := &c.monitor.transfers
+	if c.IsReceivingProposal() || c.isForwardInTransit() {
+		transfers.debt += duration
+	} else {
+		transfers.debt = max(0, transfers.debt-duration/transferDebtDecay)
+	}
+	transfers.isExhausted = transfers.debt >= maxTransferDebt || transfers.isExhausted && transfers.debt > 0
+}

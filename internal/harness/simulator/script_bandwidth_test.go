@@ -1,0 +1,113 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/node"
+)
+
+const bytesPerMegabit = 1_000_000 / 8
+
+func startClusterOnSlowLinks(t *testing.T, memberCount int, liars ...int) *Simulation {
+	t.Helper()
+	options := DefaultOptions(memberCount)
+	options.Limits, options.CheckpointIntervalBlocks, options.MaxClockSkew = node.DefaultLimits(), 1<<30, 30*time.Second
+	options.NetworkLatency, options.Liars = 25*time.Millisecond, liars
+	s := startClusterWithOptions(t, options)
+	require.NoError(t, s.RunFor(time.Second))
+	return s
+}
+
+func computeTransferLimit(byteCount, megabits int) time.Duration {
+	return 3*time.Duration(byteCount)*time.Second/time.Duration(megabits*bytesPerMegabit) + 5*time.Second
+}
+
+func TestO9LargePutCrossesSlowLinksOnce(t *testing.T) {
+	const valueBytes, backupCount = 1000 << 10, 6
+	for _, megabits := range []int{10, 50} {
+		for _, isPrimaryBlocked := range []bool{false, true} {
+			t.Run(fmt.Sprintf("mbit=%d,is_primary_blocked=%t", megabits, isPrimaryBlocked), func(t *testing.T) {
+				s := startClusterOnSlowLinks(t, 1+backupCount)
+				s.options.LinkBytesPerSecond, s.options.ValuePaddingBytes = megabits*bytesPerMegabit, valueBytes
+				if isPrimaryBlocked {
+					s.BlockClients(0)
+				}
+				write := s.Put(0)
+				require.NoError(t, s.RunUntil(computeTransferLimit(backupCount*valueBytes, megabits), func() bool { return write.IsDone }))
+				require.Empty(t, s.GetNotices(node.NoticeViewEntered))
+				require.Less(t, s.companies[1].machine.process.receivedBytes, 2*valueBytes)
+				require.Less(t, s.companies[0].machine.process.receivedBytes, (backupCount+1)*valueBytes)
+			})
+		}
+	}
+}
+
+func TestO9CatchUpOnSlowLinkFetchesLittleTwice(t *testing.T) {
+	const lagging, megabits, missedBytes = 3, 10, 20 << 20
+	for name, testCase := range map[string]struct {
+		blockCount int
+		isWiped    bool
+	}{"few blocks": {blockCount: 24}, "many blocks": {blockCount: 100}, "snapshot": {blockCount: 24, isWiped: true}} {
+		t.Run(name, func(t *testing.T) {
+			options := DefaultOptions(4)
+			options.NetworkLatency, options.MaxClockSkew, options.ValuePaddingBytes = 25*time.Millisecond, 30*time.Second, missedBytes/testCase.blockCount
+			if !testCase.isWiped {
+				options.Limits, options.CheckpointIntervalBlocks = node.DefaultLimits(), 1<<30
+			}
+			s := startClusterWithOptions(t, options)
+			s.Kill(lagging)
+			for index := range testCase.blockCount {
+				requireSavedPut(t, s, index%KeyCount)
+			}
+			if testCase.isWiped {
+				require.NoError(t, s.RunFor(40*time.Second))
+				s.Wipe(lagging)
+			}
+			s.options.LinkBytesPerSecond = megabits * bytesPerMegabit
+			s.Start(lagging)
+			sequence := s.GetCommittedSequence()
+			require.NoError(t, s.RunUntil(computeTransferLimit(missedBytes, megabits), func() bool { return s.GetStatus(lagging).ExecutedSequence >= sequence }))
+			require.Equal(t, testCase.isWiped, hasNotice(s, lagging, node.NoticeSnapshotInstalled, "C2"))
+			require.Less(t, s.companies[lagging].machine.process.receivedBytes, missedBytes*3/2)
+			require.Empty(t, s.GetNotices(node.NoticeViewEntered))
+		})
+	}
+}
+
+func TestO9PrimaryThatTricklesBytesIsReplaced(t *testing.T) {
+	for bytesPerSecond, limit := range map[int]time.Duration{16 << 10: 5 * time.Second, 1 << 20: 25 * time.Second} {
+		s := startClusterOnSlowLinks(t, 4, 0)
+		dropMessages(s, func(packet Packet) bool { return packet.From == 0 && !isMessageKind(packet, "status") })
+		s.scheduleEvery(50*time.Millisecond, func() {
+			for _, backup := range s.machines[1:] {
+				backup.process.handleEvent(node.BytesArriving{Member: 0, ByteCount: bytesPerSecond / 20})
+			}
+		})
+		write := s.Put(0)
+		require.NoError(t, s.RunUntil(limit, func() bool { return write.IsDone }), "bytes_per_second=%d", bytesPerSecond)
+	}
+}
+
+// Simultaneous writes reach the replicas in different orders, so a backup times the last one in the pipeline.
+func TestO9SimultaneousLargeWritesRaiseNoSuspicion(t *testing.T) {
+	for _, testCase := range []struct {
+		megabits, valueBytes int
+		latency              time.Duration
+	}{{20, 750 << 10, 25 * time.Millisecond}, {100, 1000 << 10, 25 * time.Millisecond}, {100, 250 << 10, time.Millisecond}} {
+		options := DefaultOptions(4)
+		options.NetworkLatency, options.MaxClockSkew = testCase.latency, 30*time.Second
+		s := startClusterWithOptions(t, options)
+		s.options.LinkBytesPerSecond, s.options.ValuePaddingBytes = testCase.megabits*bytesPerMegabit, testCase.valueBytes
+		var writes []*Write
+		for range 10 {
+			writes = append(writes, s.PutFromIdleClient(0))
+		}
+		require.NoError(t, s.RunUntil(time.Minute, func() bool { return !slices.ContainsFunc(writes, func(write *Write) bool { return !write.IsDone }) }))
+		require.Empty(t, s.GetNotices(node.NoticePrimarySuspected), "%+v", testCase)
+	}
+}
