@@ -128,7 +128,6 @@ func (c *Core) commitDecision(decision Decision) {
 	for _, block := range decision.Blocks {
 		c.queue.removeCommitted(block)
 	}
-	c.forgetDequeuedSignatures()
 	c.backlog.blocks, c.backlog.cost = append(c.backlog.blocks, decision.Blocks...), c.backlog.cost+sumCosts(decision.Blocks)
 	c.setHead(Head{Reference: getBlockReference(last), Time: last.Time, Commit: decision.Commit, hasMembershipCommands: last.HasMembershipCommands()})
 	c.HandleDecision(decision)

@@ -101,9 +101,8 @@ type Core struct {
 	isCheckpointLagging bool
 	arePreparesPaused   bool
 
-	queue    *requestQueue
-	deferral deferralState
-	monitor  primaryMonitor
+	queue   *requestQueue
+	monitor primaryMonitor
 }
 
 // round is the volatile state of one epoch and view.

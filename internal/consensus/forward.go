@@ -7,7 +7,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
-	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -20,19 +19,15 @@ const (
 )
 
 // EnqueueRequest queues an admitted request. It returns false if the signer's share of its company's
-// queue is full. deferredSignature is the request's signature if it was not verified (W6), or else nil.
-func (c *Core) EnqueueRequest(signer *membership.Identity, request *operation.Request, deferredSignature *signature.Entry) bool {
+// queue is full.
+func (c *Core) EnqueueRequest(signer *membership.Identity, request *operation.Request) bool {
 	kind := companyWrites
 	if request.IsMembershipCommand() {
 		kind = companyCommands
 	} else if signer.Role == pki.RoleOperator && request.IsRevocation() {
 		kind = companyRevocations
 	}
-	isQueued := signer.Member < len(c.peers) && c.queue.admit(c.queue.getSource(kind, signer.Member), signer.ID, request, c.Clock.Now, c.measureElapsed())
-	if entry := c.queue.entries[request.Digest]; deferredSignature != nil && entry != nil && entry.request == request {
-		c.deferral.requests = append(c.deferral.requests, deferredRequest{entry: entry, signature: deferredSignature})
-	}
-	return isQueued
+	return signer.Member < len(c.peers) && c.queue.admit(c.queue.getSource(kind, signer.Member), signer.ID, request, c.Clock.Now, c.measureElapsed())
 }
 
 // EnqueueReplicaCommand queues a member's own INSTALL-KEYS, which its operators cannot crowd out.
@@ -66,7 +61,6 @@ func (c *Core) forwardRequests() {
 	if c.signer == nil || c.isPrimary() || !c.voting.hasTip {
 		return
 	}
-	c.verifyBeforeForwarding()
 	var due []*queueEntry
 	cost, resendInterval := 0, c.GetResendInterval()
 	isInTransit := c.Clock.Now.Before(monitor.transfers.forwardEnd) || c.IsReceivingProposal()

@@ -203,8 +203,7 @@ func (c *Core) isValidChild(block *operation.Block, parentTime int64) bool {
 		c.rejectProposal("O3", fmt.Errorf("block %d has rules_revision=%d, expected %d", block.Sequence, block.GetRulesRevision(), wire.BlockRulesRevision))
 		return false
 	}
-	// Other backups may have accepted the request on their own channels (W6), so the block is kept: it can
-	// still be committed or become a tip.
+	// The block is kept: a quorum may have locked it under rules revision 1, which did not verify every signature (W6).
 	if block.HasInvalidSignature {
 		c.rejectProposal("O3", fmt.Errorf("block %d has a request with an invalid signature", block.Sequence))
 		return false

@@ -14,7 +14,6 @@ func (c *Core) proposeBlock() {
 	if !c.isPrimary() || c.voting.anchor.Sequence < c.voting.highestSequence {
 		return
 	}
-	c.verifyDeferredSignatures()
 	c.updatePipelineShares()
 	window, canExtend := c.getWindow()
 	if !canExtend || !c.voting.hasPreparedAnchor || !c.hasRoomForChild(window) || !c.isProposalDue(len(window)) || c.isPipelineFull(window) {

@@ -29,7 +29,7 @@ func (f *fixture) buildPuts(putCount int) *operation.Request {
 
 // fillQueue queues transactions of 512 puts until one is refused, and returns the cost of the others.
 func (f *fixture) fillQueue(signer *membership.Identity) (cost int) {
-	for request := f.buildPuts(512); f.core.EnqueueRequest(signer, request, nil); request = f.buildPuts(512) {
+	for request := f.buildPuts(512); f.core.EnqueueRequest(signer, request); request = f.buildPuts(512) {
 		cost += request.ComputeCost()
 	}
 	return cost
@@ -70,7 +70,7 @@ func TestV5SmallWritesAndRevocationsOvertakeFlood(t *testing.T) {
 	f := newFixture(t)
 	operator := f.Companies[0].Operator.Identity
 	for index := range 32 {
-		require.True(t, f.core.EnqueueRequest(buildWorkload(index%2, fmt.Sprint("flood", index)), f.buildPuts(512), nil))
+		require.True(t, f.core.EnqueueRequest(buildWorkload(index%2, fmt.Sprint("flood", index)), f.buildPuts(512)))
 	}
 	f.fillQueue(buildWorkload(0, "flood"))
 	f.fillQueue(operator)
@@ -80,7 +80,7 @@ func TestV5SmallWritesAndRevocationsOvertakeFlood(t *testing.T) {
 		operator:                      f.buildTransaction(&wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{}}}, 1),
 	}
 	for signer, request := range overtaking {
-		require.True(t, f.core.EnqueueRequest(signer, request, nil))
+		require.True(t, f.core.EnqueueRequest(signer, request))
 	}
 	blocks := f.becomePrimary()
 	require.Len(t, blocks, 1, "the primary keeps the rest of the flood in its queue")
@@ -94,11 +94,11 @@ func TestV5SmallWritesAndRevocationsOvertakeLargePuts(t *testing.T) {
 	f := newFixture(t)
 	largePut := &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{Ciphertext: make([]byte, wire.MaxValueBytes)}}}
 	for range 64 {
-		f.core.EnqueueRequest(buildWorkload(0, "flood"), f.buildTransaction(largePut, 1), nil)
+		f.core.EnqueueRequest(buildWorkload(0, "flood"), f.buildTransaction(largePut, 1))
 	}
 	put, revocation := f.buildPuts(1), f.buildTransaction(&wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{}}}, 1)
-	require.True(t, f.core.EnqueueRequest(buildWorkload(1, "other"), put, nil))
-	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, revocation, nil))
+	require.True(t, f.core.EnqueueRequest(buildWorkload(1, "other"), put))
+	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, revocation))
 	proposed := f.becomePrimary()[0].Requests
 	require.ElementsMatch(t, []wire.Digest{put.Digest, revocation.Digest}, []wire.Digest{proposed[0].Digest, proposed[1].Digest})
 }

@@ -90,7 +90,7 @@ func (c *Core) measureElapsed() time.Duration {
 }
 
 // isClusterBusy reports that a correct primary may be waiting too: for the transfer or execution of full
-// blocks, for the outcome of membership commands, for a slow quorum, or for CPU, of which it needs more than a backup (W6).
+// blocks, for the outcome of membership commands, for a slow quorum, or for CPU.
 func (c *Core) isClusterBusy() bool {
 	hasFullBlocks := max(c.queue.cost, c.backlog.cost) >= operation.FullBlockCost || c.Clock.Now.Sub(c.monitor.fullBlockTime) < c.GetBaseTimeout()
 	return hasFullBlocks || c.IsSaturated != nil && c.IsSaturated() || !c.isEpochOpen() || c.isAwaitingCommit() && c.monitor.elapsed-c.monitor.progressStart > forwardDelay

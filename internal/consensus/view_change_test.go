@@ -92,3 +92,14 @@ func TestConflictingProposalsRaiseSuspicionAndArePassedOn(t *testing.T) {
 	receiver.sendMessage(3, proof)
 	require.EqualValues(t, 1, receiver.core.GetRequestedView())
 }
+
+// A quorum may have locked such a block before the upgrade.
+func TestW6TipWithInvalidSignatureIsPrepared(t *testing.T) {
+	f := newFixture(t)
+	block := f.buildBlock(f.parent, f.buildRequest(1))
+	block.HasInvalidSignature = true
+	f.enterView(1)
+	f.sendNewView(f.buildNewView(1, f.buildCertificate(preparePhase, 0, block)))
+	f.sendMessage(2, &wire.PeerMessage{Body: &wire.PeerMessage_BlockResponse{BlockResponse: block.Encoded}}, block)
+	require.True(t, f.hasVoted(preparePhase, 1, block), "W6 violated")
+}

@@ -82,11 +82,9 @@ type Connection struct {
 	sessions map[uint32]*membership.Identity
 	// sessionCounts is by identity ID.
 	sessionCounts map[string]int
-	// certificateCounts is by computeCertificateDigest.
-	certificateCounts map[wire.Digest]int
-	sentBindings      [wire.RetainedBindingCount]bindingChains // Newest first.
-	sentEpochs        [wire.RetainedEpochCount]wire.Digest     // Newest first.
-	recentFrames      [recentFrameCount]frameRecord
+	sentBindings  [wire.RetainedBindingCount]bindingChains // Newest first.
+	sentEpochs    [wire.RetainedEpochCount]wire.Digest     // Newest first.
+	recentFrames  [recentFrameCount]frameRecord
 }
 
 // Accept returns a connection without a session.

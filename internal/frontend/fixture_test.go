@@ -44,7 +44,7 @@ type machineNode struct {
 
 func (n *machineNode) GetServingState() *node.ServingState { return n.serving }
 
-func (n *machineNode) AdmitRequest(encoded []byte, _ func(*membership.Identity) bool, now time.Time) (admission node.Admission) {
+func (n *machineNode) AdmitRequest(encoded []byte, now time.Time) (admission node.Admission) {
 	if hook := n.beforeAdmission; hook != nil {
 		n.beforeAdmission = nil
 		hook()

@@ -24,7 +24,7 @@ const TickInterval = 100 * time.Millisecond
 // Node is the concurrent part of *node.Node, which documents the methods.
 type Node interface {
 	membership.ChainVerifier
-	AdmitRequest(encoded []byte, hasSession func(signer *membership.Identity) bool, now time.Time) node.Admission
+	AdmitRequest(encoded []byte, now time.Time) node.Admission
 	GetServingState() *node.ServingState
 	GetExecutedSequence() uint64
 	Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error)

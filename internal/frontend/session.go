@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -10,28 +9,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-const certificateDomain wire.Domain = "session-certificate"
-
-// computeCertificateDigest covers all that decides an expiry or a revocation. So a session has lapsed only
-// if every identity with its digest has.
-func computeCertificateDigest(identity *membership.Identity) wire.Digest {
-	fields := binary.BigEndian.AppendUint64(make([]byte, 0, 256), uint64(identity.NotAfter.Unix()))
-	fields = binary.BigEndian.AppendUint32(fields, uint32(identity.Member))
-	fields = append(fields, byte(len(identity.PublicKey)), byte(len(identity.Fingerprints)))
-	for _, fingerprint := range identity.Fingerprints {
-		fields = append(fields, fingerprint[:]...)
-	}
-	return wire.ComputeDigest(certificateDomain, append(append(fields, identity.PublicKey...), identity.ID...))
-}
-
-// hasCertificateSession reports whether an open session of the connection has signer's certificate (W6).
-func (c *Connection) hasCertificateSession(signer *membership.Identity) bool {
-	certificate := computeCertificateDigest(signer)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.certificateCounts[certificate] > 0
-}
 
 // openSession first closes the session of that number, so that reads that are pipelined behind a
 // refused proof are not answered for the previous identity.
@@ -89,7 +66,6 @@ func (c *Connection) addSession(requestID uint64, message *wire.OpenSession, ide
 	c.mutex.Lock()
 	c.sessions[message.Session] = identity
 	c.sessionCounts[identity.ID]++
-	c.certificateCounts[computeCertificateDigest(identity)]++
 	c.mutex.Unlock()
 	c.server.Counters.SessionCount.Add(1)
 	c.QueueMessage(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_ResumptionToken{ResumptionToken: token}}, effects)
@@ -137,7 +113,7 @@ func (c *Connection) joinAccount(identity *membership.Identity) error {
 		return err
 	}
 	c.account, c.isReserved, c.firstIdentity, c.sessions = owner, isReserved, identity, map[uint32]*membership.Identity{}
-	c.sessionCounts, c.certificateCounts = map[string]int{}, map[wire.Digest]int{}
+	c.sessionCounts = map[string]int{}
 	c.client.EndAuthentication(identity)
 	s.connectionMutex.Lock()
 	defer s.connectionMutex.Unlock()
@@ -152,7 +128,6 @@ func (c *Connection) closeSession(session uint32) {
 		c.mutex.Lock()
 		delete(c.sessions, session)
 		decrementCount(c.sessionCounts, identity.ID)
-		decrementCount(c.certificateCounts, computeCertificateDigest(identity))
 		c.mutex.Unlock()
 		c.client.HandleSessionClosed(session)
 		c.account.sessions.Release(1)

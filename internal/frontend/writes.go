@@ -70,7 +70,7 @@ func (c *Connection) handleWrite(waiter writeWaiter, encoded []byte, effects *Ef
 		return errLeaving
 	}
 	waiter.deadline = effects.Now.Add(writeWaitTimeout)
-	result, isWaiting, err := s.findOrWait(s.node.AdmitRequest(encoded, c.hasCertificateSession, effects.Now), &waiter, effects.Now)
+	result, isWaiting, err := s.findOrWait(s.node.AdmitRequest(encoded, effects.Now), &waiter, effects.Now)
 	if !isWaiting {
 		c.account.waitingWriteCost.Release(waiter.heldCost)
 	}

@@ -73,10 +73,8 @@ type Admission struct {
 	Err    error
 }
 
-// AdmitRequest authenticates a client's request and checks its signers (W1). hasSession reports whether
-// the connection that delivered it has proved the signer's certificate (R1), which at a backup can stand
-// in for the signature (W6). It is safe for concurrent use, and retains encoded.
-func (n *Node) AdmitRequest(encoded []byte, hasSession func(signer *membership.Identity) bool, now time.Time) Admission {
+// AdmitRequest verifies a client's request and checks its signers (W1, W6). It is safe for concurrent use, and retains encoded.
+func (n *Node) AdmitRequest(encoded []byte, now time.Time) Admission {
 	parsed, err := operation.ParseRequest(encoded, n.genesis.ClusterID)
 	if err == nil {
 		err = checkCommandSize(parsed.Request)
@@ -88,10 +86,7 @@ func (n *Node) AdmitRequest(encoded []byte, hasSession func(signer *membership.I
 	admission := Admission{RequestReceived: RequestReceived{Request: request}}
 	admission.signer, admission.Err = n.machine.AdmitRequest(request, now)
 	admission.Signer = admission.signer
-	isSingleTransaction := !request.IsFrame() && !request.IsMembershipCommand()
-	if admission.Err == nil && isSingleTransaction && hasSession(admission.signer) && n.deferralAllowance.Add(-1) >= 0 {
-		admission.deferredSignature = &parsed.Signatures[0]
-	} else if err := parsed.VerifySignatures(n.verifier); err != nil {
+	if err := parsed.VerifySignatures(n.verifier); err != nil {
 		return Admission{Err: err}
 	}
 	if admission.Err == nil {
@@ -101,7 +96,7 @@ func (n *Node) AdmitRequest(encoded []byte, hasSession func(signer *membership.I
 }
 
 func (e RequestReceived) applyTo(n *Node) {
-	if n.serving.Load().ActiveKey == nil || !n.core.EnqueueRequest(e.signer, e.Request, e.deferredSignature) {
+	if n.serving.Load().ActiveKey == nil || !n.core.EnqueueRequest(e.signer, e.Request) {
 		n.effects.RefusedRequests = append(n.effects.RefusedRequests, e.Request)
 	}
 }

@@ -61,8 +61,6 @@ func (e *MessageReceived) SetVerificationTime(duration time.Duration) {
 type RequestReceived struct {
 	Request *operation.Request
 	signer  *membership.Identity
-	// deferredSignature is set if only the channel has authenticated the request (W6).
-	deferredSignature *signature.Entry
 }
 
 // RecordsSynced reports that every WAL record up to and including Index is durable.

@@ -91,8 +91,6 @@ type Node struct {
 
 	serving               atomic.Pointer[ServingState]
 	authenticatedRequests operation.RequestCache
-	// deferralAllowance is Core.GetDeferralAllowance at the last step, less what AdmitRequest has used since.
-	deferralAllowance atomic.Int64
 }
 
 // HandleEvent takes one input. The caller calls TakeEffects after one or more events.
@@ -135,7 +133,6 @@ func (n *Node) advance() {
 	n.core.SetLogFetchSequence(n.getLogFetchSequence())
 	n.applyCheckpointLag()
 	n.core.Advance()
-	n.deferralAllowance.Store(int64(n.core.GetDeferralAllowance()))
 	n.prepared.removeDecided(n.getEpoch().Number, n.execution.head.Sequence)
 	n.executeNextBatch()
 	n.persistNextCheckpoint()

@@ -74,7 +74,7 @@ func (n *scriptedNode) DecodeMessage(_ int, message *wire.PeerMessage) (node.Mes
 	return node.MessageReceived{}, nil
 }
 
-func (n *scriptedNode) AdmitRequest(encoded []byte, _ func(*membership.Identity) bool, _ time.Time) (admission node.Admission) {
+func (n *scriptedNode) AdmitRequest(encoded []byte, _ time.Time) (admission node.Admission) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if admission.Request, admission.Err = operation.DecodeRequest(encoded, n.clusterID, nil); admission.Err == nil {

@@ -105,7 +105,7 @@ func (h *byzantineHost) sendLie() {
 	}
 	h.earlierFrames = rememberElement(s.random, h.earlierFrames, message)
 	switch s.random.IntN(9) {
-	case 8: // Some members get it from the host, and a lying primary may order it (W6).
+	case 8: // Some members get it from the host, and a lying primary may propose it (W6).
 		request := h.buildUnsignedWrite(s.random.IntN(byzantineSessionCount))
 		a.earlierRequests = rememberElement(s.random, a.earlierRequests, request)
 		message = &wire.ClientMessage{Body: &wire.ClientMessage_Write{Write: request.Encoded}}

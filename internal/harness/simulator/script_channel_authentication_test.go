@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -148,29 +147,6 @@ func TestW6RejectedBlockStaysRejectedAfterLogResponseAndRestart(t *testing.T) {
 	}
 	removeFilter()
 	requireRejectedBlock(t, s, block)
-}
-
-// After a restart no channel vouches for the request. The power fails before, between and after the syncs of its block.
-func TestW6BlockWithInvalidSignatureSurvivesPowerLossAndCatchUp(t *testing.T) {
-	const memberCount, stepCount, step = 7, 24, 500 * time.Microsecond
-	committedCount := 0
-	for delay := time.Duration(0); delay < stepCount*step; delay += step {
-		t.Run(fmt.Sprint("delay=", delay), func(t *testing.T) {
-			s := startCluster(t, memberCount, 0)
-			s.Kill(6)
-			block := proposeAsLiar(s, sendUnsignedWrite(t, s, ownSession, 1, 2, 3, 4))
-			require.NoError(t, s.RunFor(delay))
-			for member := 1; member < 6; member++ {
-				s.Crash(member)
-			}
-			require.NoError(t, s.Converge(), "W6 violated")
-			if s.GetCommittedBlock(block.Sequence).Digest == block.Digest {
-				committedCount++
-			}
-		})
-	}
-	require.Positive(t, committedCount)
-	require.Less(t, committedCount, stepCount)
 }
 
 func TestW6CopyWithInvalidSignatureDoesNotBlockValidRequest(t *testing.T) {

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -45,7 +44,7 @@ func proposeAsLiar(s *Simulation, request *operation.Request) *operation.Block {
 func TestW6InvalidSignatureRaisesNoSuspicion(t *testing.T) {
 	s := startCluster(t, 4)
 	sendUnsignedWrite(t, s, ownSession, 0, 1, 2, 3)
-	require.Equal(t, 1, s.GetStatus(1).QueuedRequestCount, "the backup did not defer the signature")
+	require.Zero(t, s.GetStatus(1).QueuedRequestCount, "W6 violated")
 	require.NoError(t, s.RunFor(2*time.Second))
 	for member := range 4 {
 		require.False(t, hasNotice(s, member, node.NoticePrimarySuspected, "V5"), "W6 violated: member=%d", member)
@@ -56,7 +55,7 @@ func TestW6InvalidSignatureRaisesNoSuspicion(t *testing.T) {
 func TestW6NewPrimaryProposesNoInvalidSignature(t *testing.T) {
 	s := startCluster(t, 4)
 	request := sendUnsignedWrite(t, s, ownSession, 1)
-	require.Equal(t, 1, s.GetStatus(1).QueuedRequestCount, "the backup did not defer the signature")
+	require.Zero(t, s.GetStatus(1).QueuedRequestCount, "W6 violated")
 	observeMessages(s, func(packet Packet) {
 		require.NotContains(t, string(packet.Message.GetProposal().GetBlock()), string(request.Encoded), "W6 violated")
 	})
@@ -65,25 +64,11 @@ func TestW6NewPrimaryProposesNoInvalidSignature(t *testing.T) {
 	require.EqualValues(t, 1, s.GetStatus(1).View)
 }
 
-func TestW6ChannelAuthenticatesOnlyItsOwnSessions(t *testing.T) {
-	s := startCluster(t, 4, 0)
-	block := proposeAsLiar(s, sendUnsignedWrite(t, s, foreignSession, 1, 2, 3))
-	requireSavedPut(t, s, 0)
-	require.NotEqual(t, block.Digest, s.GetCommittedBlock(block.Sequence).Digest, "W6 violated")
-	require.True(t, hasNotice(s, 1, node.NoticePrimarySuspected, "O3"))
-}
-
-// Members 1 to 4 lock the block with the primary's PREPARE. The others can only see that its signature is invalid.
-func TestW6BlockThatOnlySomeBackupsCanAuthenticateHaltsNobody(t *testing.T) {
-	for _, receivers := range [][]int{{1, 2, 3, 4}, {1, 2, 3, 4, 5}} {
-		t.Run(fmt.Sprint("receiver_count=", len(receivers)), func(t *testing.T) {
-			s := startCluster(t, 7, 0)
-			block := proposeAsLiar(s, sendUnsignedWrite(t, s, ownSession, receivers...))
-			waitUntil(t, s, func() bool { return s.GetStatus(6).ExecutedSequence >= block.Sequence })
-			require.Equal(t, block.Digest, s.GetCommittedBlock(block.Sequence).Digest)
-			s.Kill(0)
-			s.Kill(2) // Members 5 and 6 are now part of every quorum.
-			requireSavedPut(t, s, 0)
-		})
+func TestW6SessionDoesNotStandInForSignature(t *testing.T) {
+	for _, session := range []int{ownSession, foreignSession} {
+		s := startCluster(t, 4, 0)
+		block := proposeAsLiar(s, sendUnsignedWrite(t, s, session, 1, 2, 3))
+		requireRejectedBlock(t, s, block)
+		require.True(t, hasNotice(s, 1, node.NoticePrimarySuspected, "O3"))
 	}
 }

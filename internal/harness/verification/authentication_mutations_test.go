@@ -5,29 +5,9 @@ const openSessionTest = "TestW6ChannelAuthenticatesOnlyTransactionOfAdmittedOpen
 // authenticationMutations each remove one check of W6.
 var authenticationMutations = []mutation{
 	{
-		name:      "channel_authenticates_any_signer",
-		edits:     []edit{{"internal/node/clients.go", " && hasSession(admission.signer)", ""}},
-		detectors: []detector{{simulatorPackage, "TestW6ChannelAuthenticatesOnlyItsOwnSessions", "no client signed"}},
-	},
-	{
-		name:      "channel_authenticates_frame",
-		edits:     []edit{{"internal/node/clients.go", "!request.IsFrame() && ", ""}},
-		detectors: []detector{{simulatorPackage, openSessionTest, "no client signed.*W6 violated"}},
-	},
-	{
-		name:      "channel_authenticates_command",
-		edits:     []edit{{"internal/node/clients.go", " && !request.IsMembershipCommand()", ""}},
-		detectors: []detector{{simulatorPackage, openSessionTest, "W6 violated"}},
-	},
-	{
-		name:      "closed_session_authenticates",
-		edits:     []edit{{"internal/frontend/session.go", "decrementCount(c.certificateCounts, computeCertificateDigest(identity))", ""}},
-		detectors: []detector{{simulatorPackage, openSessionTest, "W6 violated"}},
-	},
-	{
 		name:      "endorsement_without_certificate",
 		edits:     []edit{{"internal/channel/session.go", "membership.ComputeChainDigest(chain)", "wire.Digest{}"}},
-		detectors: []detector{{simulatorPackage, "TestW6HostKeyEndsWithTheCertificateThatEndorsedIt", "no client signed.*W6 violated"}},
+		detectors: []detector{{"internal/channel", "TestEndorsementCoversOnlyItsOwnCertificate", "R1 violated"}},
 	},
 	{
 		name:      "request_cached_before_authentication",
@@ -38,7 +18,7 @@ var authenticationMutations = []mutation{
 		name:  "invalid_signature_prepared",
 		edits: []edit{{"internal/consensus/prepare.go", "if block.HasInvalidSignature {", "if false {"}},
 		detectors: []detector{
-			{simulatorPackage, "TestW6ChannelAuthenticatesOnlyItsOwnSessions", "no client signed"},
+			{simulatorPackage, "TestW6SessionDoesNotStandInForSignature", "no client signed"},
 			{simulatorPackage, "TestW6RejectedBlockStaysRejectedAfterLogResponseAndRestart", "no client signed.*W6 violated"},
 		},
 	},
@@ -50,17 +30,7 @@ var authenticationMutations = []mutation{
 	{
 		name:      "rejected_block_discarded",
 		edits:     []edit{{"internal/consensus/block_store.go", "c.blocks.add(block)", "if !block.HasInvalidSignature {\nc.blocks.add(block)\n}"}},
-		detectors: []detector{{simulatorPackage, "TestW6BlockThatOnlySomeBackupsCanAuthenticateHaltsNobody", "liveness at"}},
-	},
-	{
-		name:      "forwarded_without_verification",
-		edits:     []edit{{"internal/consensus/forward.go", "c.verifyBeforeForwarding()", ""}},
-		detectors: []detector{{simulatorPackage, "TestW6InvalidSignatureRaisesNoSuspicion", "replica_failure at .*wrong signature"}},
-	},
-	{
-		name:      "proposed_without_verification",
-		edits:     []edit{{"internal/consensus/propose.go", "c.verifyDeferredSignatures()", ""}},
-		detectors: []detector{{simulatorPackage, "TestW6NewPrimaryProposesNoInvalidSignature", "W6 violated"}},
+		detectors: []detector{{consensusPackage, "TestW6TipWithInvalidSignatureIsPrepared", "W6 violated"}},
 	},
 	{
 		name: "request_digest_without_signature",
