@@ -67,9 +67,22 @@ func (c *Core) sendFetches() {
 	c.fetches = slices.DeleteFunc(c.fetches, func(entry *fetch) bool {
 		return entry.block.Sequence <= c.head.Sequence || c.blocks.get(entry.block) != nil
 	})
+	requestCount := 0
 	for _, entry := range c.fetches {
+		if !entry.sendTime.IsZero() {
+			requestCount++
+		}
+	}
+	for _, entry := range c.fetches {
+		isFirstRequest := entry.sendTime.IsZero()
+		if isFirstRequest && !entry.isRequired && requestCount >= maxFetchCount {
+			continue
+		}
 		if !c.hasRoomFor(entry) || !c.Clock.IsDue(entry.startTime) || c.isBlockInTransit(entry) {
 			continue
+		}
+		if isFirstRequest {
+			requestCount++
 		}
 		source := c.findReachableMember(entry.source)
 		request := &wire.BlockRequest{Sequence: entry.block.Sequence, Digest: entry.block.Digest[:]}

@@ -63,7 +63,7 @@ func (c *Core) forwardRequests() {
 	}
 	var due []*queueEntry
 	cost, resendInterval := 0, c.GetResendInterval()
-	isInTransit := c.Clock.Now.Before(monitor.transfers.forwardEnd) || c.IsReceivingProposal()
+	isInTransit := c.isForwardInTransit() || c.IsReceivingProposal()
 	for _, entry := range monitor.forwarded {
 		// The monitor's clock is slow during an overload, when a resend would only add to it.
 		if cost += entry.cost; c.Clock.Now.Sub(entry.sendTime) >= resendInterval && monitor.elapsed-entry.waitStart >= forwardDelay && !isInTransit {

@@ -27,6 +27,9 @@ const (
 	// next vote or a certificate requires. A block has fewer bytes than units of cost.
 	holdBytes = 2 * windowCost
 
+	// maxFetchCount bounds the requests for bodies that no vote waits for yet. Resent votes can name a whole window.
+	maxFetchCount = 4
+
 	tallyVoteCount      = 2 * holdBlockCount
 	deferredActionCount = 1024
 )

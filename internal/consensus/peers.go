@@ -183,6 +183,9 @@ func (c *Core) resendMissingMessages(member int) {
 	if stallTime > c.getHeartbeatInterval()+c.GetResendInterval() {
 		firstSequence--
 	}
+	if status.LogFetchSequence > status.CommittedSequence {
+		firstSequence = status.LogFetchSequence + 1
+	}
 	for _, vote := range c.round.sentVotes {
 		// A recent vote may have crossed the status in transit, so it is resent only behind an older message.
 		isDue := len(messages) > 0 || c.Clock.Now.Sub(vote.sendTime) >= c.GetResendInterval()/2

@@ -48,15 +48,16 @@ func (c *Core) HandleArrivingBytes(member, byteCount int) {
 // IsAwaitingResponse reports whether the response to a request of sendTime may still be on its way: timeout has
 // not passed, or the source's bytes are arriving. A source that trickles them gains at most maxTimeout.
 func (c *Core) IsAwaitingResponse(source int, sendTime time.Time, timeout time.Duration) bool {
-	return !c.Clock.IsDue(sendTime.Add(timeout)) || c.isTransferring(source) && !c.Clock.IsDue(sendTime.Add(timeout+maxTimeout))
+	return !c.Clock.IsDue(sendTime.Add(timeout)) || c.IsTransferring(source) && !c.Clock.IsDue(sendTime.Add(timeout+maxTimeout))
 }
 
-func (c *Core) isTransferring(member int) bool { return !c.Clock.IsDue(c.peers[member].transferEnd) }
+// IsTransferring reports that a large message of member is arriving.
+func (c *Core) IsTransferring(member int) bool { return !c.Clock.IsDue(c.peers[member].transferEnd) }
 
 // IsReceivingProposal reports that a large message of the primary is arriving.
 func (c *Core) IsReceivingProposal() bool {
 	transfers := &c.monitor.transfers
-	return !transfers.startTime.IsZero() && !transfers.isExhausted && c.isTransferring(c.getPrimary())
+	return !transfers.startTime.IsZero() && !transfers.isExhausted && c.IsTransferring(c.getPrimary())
 }
 
 // GetProposalTransferTime returns how long that message has taken so far. A replica states it as it does a slow
@@ -74,9 +75,10 @@ func (c *Core) recordForwardedBytes(byteCount int) {
 	}
 }
 
-// isForwardInTransit reports that the primary may not have received the forwarded requests yet.
+// isForwardInTransit reports that the primary states that it is receiving the forwarded requests, and may well be.
 func (c *Core) isForwardInTransit() bool {
-	return len(c.monitor.forwarded) > 0 && !c.monitor.transfers.isExhausted && c.Clock.Now.Before(c.monitor.transfers.forwardEnd)
+	transfers := &c.monitor.transfers
+	return c.peers[c.getPrimary()].status.GetIsReceiving() && !transfers.isExhausted && c.Clock.Now.Before(transfers.forwardEnd)
 }
 
 func (c *Core) chargeTransferTime(duration time.Duration) {

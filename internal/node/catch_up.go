@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/consensus"
@@ -89,7 +90,9 @@ func (n *Node) advanceCatchUp() {
 	if len(sources) == 0 {
 		return
 	}
-	catchUp.isFetching, catchUp.source, n.peers[sources[0]].requestedSequence = true, sources[0], head+1
+	catchUp.isFetching, catchUp.source = true, sources[0]
+	requested := &n.peers[catchUp.source].requestedSequences
+	*requested = append((*requested)[max(0, len(*requested)-maxTimeoutDoubles):], head+1)
 	catchUp.stepTime = n.clock.Now
 	n.outbox.Send(catchUp.source, &wire.PeerMessage{Body: &wire.PeerMessage_LogRequest{LogRequest: &wire.LogRequest{FirstSequence: head + 1, LastSequence: target}}})
 }
@@ -105,7 +108,7 @@ func (n *Node) isLogRequestOverdue() bool {
 // getLogFetchSequence returns the last block that consensus should leave to the log's catch-up, or 0. After a
 // failure both fetch, because liars may withhold the confirmations that only this one needs.
 func (n *Node) getLogFetchSequence() uint64 {
-	if catchUp := &n.catchUp; catchUp.isFetching && catchUp.failureCount == 0 || n.transfer != nil && n.transfer.hasManifest {
+	if catchUp := &n.catchUp; catchUp.isFetching && catchUp.failureCount == 0 || n.transfer != nil && n.transfer.hasManifest && catchUp.stalledSequence == 0 {
 		return n.getConfirmedSequence()
 	}
 	return 0
@@ -157,12 +160,13 @@ func (n *Node) abandonLogRequest() {
 
 // handleLogResponse also accepts the late response to an abandoned request, if it is still needed (O9).
 func (n *Node) handleLogResponse(member int, decision consensus.Decision) {
-	catchUp, firstSequence := &n.catchUp, n.peers[member].requestedSequence
+	catchUp, requested := &n.catchUp, n.peers[member].requestedSequences
 	isAwaited := catchUp.isFetching && member == catchUp.source
-	if firstSequence == 0 || catchUp.decision != nil {
+	if len(requested) == 0 || catchUp.decision != nil {
 		return
 	}
-	n.peers[member].requestedSequence = 0
+	index := slices.IndexFunc(requested, func(sequence uint64) bool { return len(decision.Blocks) > 0 && decision.Blocks[0].Sequence == sequence })
+	n.peers[member].requestedSequences = requested[max(0, index)+1:]
 	// The votes may have overtaken the response, even into another epoch.
 	if sequence := decision.Commit.GetBallot().GetSequence(); sequence != 0 && sequence <= n.core.GetHead().Sequence {
 		if isAwaited {
@@ -172,8 +176,8 @@ func (n *Node) handleLogResponse(member int, decision consensus.Decision) {
 		return
 	}
 	err := n.core.VerifyFetchedDecision(decision)
-	if err == nil && decision.Blocks[0].Sequence > firstSequence {
-		err = fmt.Errorf("the response starts at block %d, expected %d", decision.Blocks[0].Sequence, firstSequence)
+	if err == nil && index < 0 {
+		err = fmt.Errorf("the response starts at block %d, expected %d", decision.Blocks[0].Sequence, requested[len(requested)-1])
 	}
 	if err != nil {
 		if n.outbox.Reject(member, "C1", err); isAwaited {

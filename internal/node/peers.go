@@ -47,8 +47,8 @@ type peer struct {
 
 	// penaltyEnd is when the member may serve this replica again after it failed to.
 	penaltyEnd time.Time
-	// requestedSequence is the first block of this replica's unanswered LogRequest, or 0.
-	requestedSequence uint64
+	// requestedSequences holds the first block of each of this replica's latest unanswered LogRequests.
+	requestedSequences []uint64
 }
 
 // adoptMembers adds the peers of a new member list, and ends the bindings under a replaced root.
@@ -99,6 +99,7 @@ func (e PeerDisconnected) applyTo(n *Node) {
 
 func (e BytesArriving) applyTo(n *Node) {
 	if n.isPeer(e.Member) && n.peers[e.Member].binding != nil {
+		n.reporter.isDue = n.reporter.isDue || !n.core.IsTransferring(e.Member)
 		n.core.HandleArrivingBytes(e.Member, e.ByteCount)
 	}
 }

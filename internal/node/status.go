@@ -98,6 +98,8 @@ func (n *Node) sendStatuses() {
 			IsSynchronized:    n.recovery.isSynchronized,
 			MemberListVersion: n.members.Version,
 			IsLeaving:         reporter.isLeaving,
+			IsReceiving:       n.core.IsTransferring(member),
+			LogFetchSequence:  n.getLogFetchSequence(),
 			DiskLatencyNs:     int64(reporter.diskLatency),
 			SendTimeNs:        int64(n.getUptime()),
 			WallTimeNs:        n.clock.GetWallTime().UnixNano(),

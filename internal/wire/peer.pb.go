@@ -981,6 +981,8 @@ type Status struct {
 	WallTimeNs            int64                  `protobuf:"varint,14,opt,name=wall_time_ns,json=wallTimeNs,proto3" json:"wall_time_ns,omitempty"`
 	HighestVoteOfReceiver *Vote                  `protobuf:"bytes,15,opt,name=highest_vote_of_receiver,json=highestVoteOfReceiver,proto3" json:"highest_vote_of_receiver,omitempty"` // Sent until the receiver is synchronized (C3).
 	IsLeaving             bool                   `protobuf:"varint,16,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`                                        // The sender is about to stop.
+	IsReceiving           bool                   `protobuf:"varint,17,opt,name=is_receiving,json=isReceiving,proto3" json:"is_receiving,omitempty"`                                  // A large message of the receiver is arriving at the sender (O9).
+	LogFetchSequence      uint64                 `protobuf:"varint,18,opt,name=log_fetch_sequence,json=logFetchSequence,proto3" json:"log_fetch_sequence,omitempty"`                 // The sender is fetching the blocks up to this one, and needs no votes for them (O9).
 	MemberListVersion     uint64                 `protobuf:"varint,30,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"`              // Of the list whose members the sender asks (R7).
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -1126,6 +1128,20 @@ func (x *Status) GetIsLeaving() bool {
 		return x.IsLeaving
 	}
 	return false
+}
+
+func (x *Status) GetIsReceiving() bool {
+	if x != nil {
+		return x.IsReceiving
+	}
+	return false
+}
+
+func (x *Status) GetLogFetchSequence() uint64 {
+	if x != nil {
+		return x.LogFetchSequence
+	}
+	return 0
 }
 
 func (x *Status) GetMemberListVersion() uint64 {
@@ -1811,7 +1827,7 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fstate_digest\x18\x02 \x01(\fR\vstateDigest\x12\x1f\n" +
 	"\vis_released\x18\x03 \x01(\bR\n" +
-	"isReleased\"\xaa\x05\n" +
+	"isReleased\"\xfb\x05\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x12%\n" +
@@ -1833,7 +1849,9 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"wallTimeNs\x12H\n" +
 	"\x18highest_vote_of_receiver\x18\x0f \x01(\v2\x0f.heptad.v1.VoteR\x15highestVoteOfReceiver\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x10 \x01(\bR\tisLeaving\x12.\n" +
+	"is_leaving\x18\x10 \x01(\bR\tisLeaving\x12!\n" +
+	"\fis_receiving\x18\x11 \x01(\bR\visReceiving\x12,\n" +
+	"\x12log_fetch_sequence\x18\x12 \x01(\x04R\x10logFetchSequence\x12.\n" +
 	"\x13member_list_version\x18\x1e \x01(\x04R\x11memberListVersion\"X\n" +
 	"\n" +
 	"LogRequest\x12%\n" +

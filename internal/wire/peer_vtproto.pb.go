@@ -385,6 +385,8 @@ func (m *Status) CloneVT() *Status {
 	r.WallTimeNs = m.WallTimeNs
 	r.HighestVoteOfReceiver = m.HighestVoteOfReceiver.CloneVT()
 	r.IsLeaving = m.IsLeaving
+	r.IsReceiving = m.IsReceiving
+	r.LogFetchSequence = m.LogFetchSequence
 	r.MemberListVersion = m.MemberListVersion
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]*Checkpoint, len(rhs))
@@ -1201,6 +1203,12 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.IsLeaving != that.IsLeaving {
+		return false
+	}
+	if this.IsReceiving != that.IsReceiving {
+		return false
+	}
+	if this.LogFetchSequence != that.LogFetchSequence {
 		return false
 	}
 	if this.MemberListVersion != that.MemberListVersion {
@@ -2675,6 +2683,25 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.LogFetchSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogFetchSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.IsReceiving {
+		i--
+		if m.IsReceiving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.IsLeaving {
 		i--
 		if m.IsLeaving {
@@ -3786,6 +3813,12 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.IsLeaving {
 		n += 3
+	}
+	if m.IsReceiving {
+		n += 3
+	}
+	if m.LogFetchSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogFetchSequence))
 	}
 	if m.MemberListVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemberListVersion))
@@ -6471,6 +6504,45 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLeaving = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReceiving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReceiving = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogFetchSequence", wireType)
+			}
+			m.LogFetchSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogFetchSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemberListVersion", wireType)
@@ -10108,6 +10180,45 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLeaving = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReceiving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReceiving = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogFetchSequence", wireType)
+			}
+			m.LogFetchSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogFetchSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemberListVersion", wireType)

@@ -52,7 +52,7 @@ func TestO9CatchUpOnSlowLinkFetchesLittleTwice(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		blockCount int
 		isWiped    bool
-	}{"few blocks": {blockCount: 24}, "many blocks": {blockCount: 100}, "snapshot": {blockCount: 24, isWiped: true}} {
+	}{"few blocks": {blockCount: 24}, "many blocks": {blockCount: 200}, "snapshot": {blockCount: 24, isWiped: true}} {
 		t.Run(name, func(t *testing.T) {
 			options := DefaultOptions(4)
 			options.NetworkLatency, options.MaxClockSkew, options.ValuePaddingBytes = 25*time.Millisecond, 30*time.Second, missedBytes/testCase.blockCount
