@@ -10,16 +10,12 @@ type Clock struct {
 	// takenDeadline is the latest result of TakeDeadline. runningTime was last advanced at runningEnd.
 	takenDeadline, runningEnd time.Time
 	runningTime               time.Duration
-	// wallOffset is the sum of the wall clock's steps, the latest of which was at stepTime.
+	// wallOffset is the sum of the wall clock's steps.
 	wallOffset time.Duration
-	stepTime   time.Time
 }
 
-// recentStepDuration covers the view changes between a step of all clocks and the first block after it.
-const recentStepDuration = 10 * time.Minute
-
 // SetWallOffset records that the wall clock has stepped to offset ahead of Now.
-func (c *Clock) SetWallOffset(offset time.Duration) { c.wallOffset, c.stepTime = offset, c.Now }
+func (c *Clock) SetWallOffset(offset time.Duration) { c.wallOffset = offset }
 
 // ConvertToWallTime returns what the wall clock shows at a reading of Now.
 func (c *Clock) ConvertToWallTime(reading time.Time) time.Time {
@@ -28,8 +24,6 @@ func (c *Clock) ConvertToWallTime(reading time.Time) time.Time {
 
 // GetWallTime returns the time to compare with certificates, deadlines and log time.
 func (c *Clock) GetWallTime() time.Time { return c.ConvertToWallTime(c.Now) }
-
-func (c *Clock) hasRecentlyStepped() bool { return c.Now.Sub(c.stepTime) < recentStepDuration }
 
 // IsDue reports whether dueTime has come. If not, the caller is run again no later than dueTime.
 func (c *Clock) IsDue(dueTime time.Time) bool {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/rivenmoor/heptad/internal/membership"
-	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -61,11 +60,7 @@ func VerifyEquivocationProof(clusterID wire.Digest, members *membership.MemberLi
 	default:
 		return Equivocation{}, fmt.Errorf("%w: it does not hold two conflicting messages", ErrInvalidProof)
 	}
-	chain, err := pki.ParseChain(proof.SignerChain)
-	if err != nil {
-		return Equivocation{}, fmt.Errorf("%w: %w", ErrInvalidProof, err)
-	}
-	signer, err := members.VerifyChainOfAnyStanding(proof.SignerChain, chain.GetNotBefore(), pki.RoleReplicaSigning)
+	signer, err := members.VerifySigningChainAtIssuance(proof.SignerChain)
 	if err != nil {
 		return Equivocation{}, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}

@@ -24,8 +24,6 @@ func (c *Core) proposeBlock() {
 		Sequence: c.voting.anchor.Sequence + 1,
 		Parent:   c.voting.anchor.Digest,
 		Time:     c.chooseBlockTime(c.getLastBlockTime(window)),
-
-		FollowsClockStep: c.Clock.hasRecentlyStepped(),
 	}
 	block := operation.NewBlock(header, c.queue.takeBatch(c.Clock.Now, &c.round.shares))
 	c.storeBlock(block)

@@ -248,13 +248,14 @@ func (q *requestQueue) removeCommitted(block *operation.Block) {
 	}
 }
 
-// removeExpired removes the requests at the front of each source whose deadline has passed. It keeps
+// removeExpired removes the requests at the front of each source whose deadlines have all passed. It keeps
 // those that a backup forwarded, because the sender's clock decides when it stops timing them.
 func (q *requestQueue) removeExpired(clock *Clock) {
+	hasTimeLeft := func(write operation.Write) bool { return write.Body.DeadlineNs >= clock.GetWallTime().UnixNano() }
 	for _, source := range q.sources {
 		for len(source.slots) > 0 {
 			entry := source.slots[0].entry
-			if entry.owner == nil || len(entry.slots) > 1 || clock.Now.Sub(entry.arrivalTime) < minQueueTime || entry.request.Body.DeadlineNs >= clock.GetWallTime().UnixNano() {
+			if entry.owner == nil || len(entry.slots) > 1 || clock.Now.Sub(entry.arrivalTime) < minQueueTime || slices.ContainsFunc(entry.request.Writes, hasTimeLeft) {
 				break
 			}
 			q.remove(entry)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -123,4 +124,16 @@ func TestO1BackupPreparesBoundedCostAheadOfExecution(t *testing.T) {
 		}
 	}
 	require.InDelta(t, windowCost, preparedCost, float64(block.GetCost()))
+}
+
+func TestFrameStaysQueuedUntilItsLastDeadline(t *testing.T) {
+	f := newFixtureWithTip(t)
+	frame := f.buildRequest(1)
+	frame.Body.DeadlineNs = f.clock.Now.Add(time.Second).UnixNano()
+	frame.Writes = append(frame.Writes, operation.Write{Body: &wire.RequestBody{DeadlineNs: f.clock.Now.Add(5 * time.Second).UnixNano()}})
+	require.True(t, f.core.EnqueueRequest(buildWorkload(1, "host"), frame))
+	f.advanceClock(4 * time.Second)
+	require.Equal(t, 1, f.core.GetQueuedRequestCount())
+	f.advanceClock(2 * time.Second)
+	require.Zero(t, f.core.GetQueuedRequestCount())
 }

@@ -19,8 +19,9 @@ const (
 func (s *Store) RunErasure(ctx context.Context) {
 	steps := time.NewTicker(erasureStepInterval)
 	defer steps.Stop()
+	// The first pass starts at once. The sweep's position is durable, so restarts cannot postpone its turn.
 	var pass erasurePass
-	for pass.startTime = time.Now(); ; {
+	for {
 		select {
 		case <-steps.C:
 		case <-ctx.Done():

@@ -37,7 +37,7 @@ func TestDeletedValuesLeaveFilesOfIdleStore(t *testing.T) {
 			deletions = append(deletions, mvcc.Write{Key: writes[index].Key})
 		}
 		require.NoError(t, applyWrites(store, writes))
-		time.Sleep(erasurePassInterval + 2*erasureStepInterval) // A pass has just started.
+		time.Sleep(3*erasureStepInterval + time.Second) // A pass has just started.
 		require.NoError(t, applyWrites(store, deletions))
 		require.GreaterOrEqual(t, len(disktest.FindFilesContaining(t, disk, directory.path, secret)), 3)
 
@@ -55,5 +55,32 @@ func TestDeletedValuesLeaveFilesOfIdleStore(t *testing.T) {
 				require.Equal(t, write.Value, records[string(write.Key)])
 			}
 		}
+	})
+}
+
+func TestRestartsDoNotPostponeErasure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, secret := vfs.NewMem(), []byte("deleted-secret")
+		directory := openDirectory(t, disk)
+		store, err := directory.openStore()
+		require.NoError(t, err)
+		writes := make([]mvcc.Write, 20_000)
+		for index := range writes {
+			writes[index] = mvcc.Write{Key: buildModelKey(index), Value: bytes.Repeat([]byte{byte(index)}, 200)}
+		}
+		writes[1].Value, writes[9999].Value = secret, bytes.Repeat(secret, 20)
+		require.NoError(t, applyWrites(store, writes))
+		require.NoError(t, applyWrites(store, []mvcc.Write{{Key: writes[1].Key}, {Key: writes[9999].Key}}))
+		require.NotEmpty(t, disktest.FindFilesContaining(t, disk, directory.path, secret))
+		for range 12 {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+			store.RunErasure(ctx)
+			cancel()
+			require.NoError(t, store.Close())
+			store, err = directory.openStore()
+			require.NoError(t, err)
+		}
+		require.NoError(t, store.Close())
+		require.Empty(t, disktest.FindFilesContaining(t, disk, directory.path, secret))
 	})
 }

@@ -73,6 +73,12 @@ type KeysCreated struct {
 	Active, Standby SigningKey
 }
 
+// KeyRecertified delivers a later certificate for the active key, which the replica could not replace in time.
+// It only binds client channels, and is not stored.
+type KeyRecertified struct {
+	Key SigningKey
+}
+
 // ClockStepped reports that the wall clock is now Offset ahead of the times that the caller passes to
 // the node. Those never step.
 type ClockStepped struct {

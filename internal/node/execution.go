@@ -101,7 +101,7 @@ func (n *Node) finishBatch(batch []executedBlock) {
 		if isBarrier || executed.HasAdmissionChanged {
 			n.recheckBindings()
 		}
-		if executed.block.HasMembershipCommands() {
+		if executed.block.HasMembershipCommands() || executed.HasAdmissionChanged {
 			n.loadRotationRequest()
 		}
 		if isBarrier {

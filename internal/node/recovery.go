@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -120,7 +121,7 @@ func (n *Node) updateVoting() {
 	var signer signature.Signer
 	if key := findKey(n.keys.keys, serving.Epoch.GetActiveKey(n.self)); key != nil && n.isUpToDate() && !n.isAwaitingReplacement() {
 		if signer = key.Signer; !n.core.IsBehindRestoredLock() {
-			serving.ActiveKey = key
+			serving.ActiveKey = cmp.Or(findKey(n.keys.recertified, key.Signer.GetPublicKey()), key)
 		}
 	}
 	n.core.SetSigner(signer)

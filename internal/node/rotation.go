@@ -26,6 +26,9 @@ type keyring struct {
 	isRotationRequested bool
 	memberStates        []*wire.MemberState
 
+	// recertified holds the key of the latest KeyRecertified, if any.
+	recertified []SigningKey
+
 	isAwaitingKeys bool
 	requestTime    time.Time
 	// pending is the pair that the replica is trying to install.
@@ -56,10 +59,20 @@ func (e KeysCreated) applyTo(n *Node) {
 	}
 }
 
+func (e KeyRecertified) applyTo(n *Node) {
+	if findKey(n.keys.keys, e.Key.Signer.GetPublicKey()) != nil {
+		n.keys.recertified = []SigningKey{e.Key}
+		n.updateVoting()
+	}
+}
+
 func (n *Node) loadRotationRequest() {
 	isRequested, err := n.machine.IsRotationRequested(n.self)
 	if err != nil {
 		n.fail(err)
+	}
+	if isRequested && !n.keys.isRotationRequested {
+		n.keys.pending = nil // The request may come from the revocation of their CA.
 	}
 	n.keys.isRotationRequested = isRequested
 	if n.keys.memberStates, err = n.machine.GetMemberStates(); err != nil {
@@ -95,8 +108,8 @@ func (n *Node) needsNewKeys() bool {
 	if !isCurrent || own.IsSuspended || epoch.IsRemoved(n.self) || n.recovery.isEndUnsynced && !n.recovery.isRecovering {
 		return false
 	}
-	activeKey := n.serving.Load().ActiveKey
-	isDue := activeKey == nil || len(own.StandbyKey) == 0 || n.keys.isRotationRequested || n.isKeyOld(activeKey) || !n.isInstallable(activeKey)
+	activeKey := findKey(n.keys.keys, own.ActiveKey)
+	isDue := n.serving.Load().ActiveKey == nil || len(own.StandbyKey) == 0 || n.keys.isRotationRequested || n.isKeyOld(activeKey) || !n.isInstallable(activeKey)
 	return isDue && n.getConfirmedSequence() <= n.execution.head.Sequence+maxRotationLag
 }
 
@@ -171,7 +184,8 @@ func (n *Node) eraseUnusableKeys() {
 	if len(erased) == 0 {
 		return
 	}
-	n.recovery.freshKeys = slices.DeleteFunc(n.recovery.freshKeys, func(key SigningKey) bool { return findKey(n.keys.keys, key.Signer.GetPublicKey()) == nil })
+	isErased := func(key SigningKey) bool { return containsKey(erased, key.Signer.GetPublicKey()) }
+	n.recovery.freshKeys, n.keys.recertified = slices.DeleteFunc(n.recovery.freshKeys, isErased), slices.DeleteFunc(n.keys.recertified, isErased)
 	// A restart before the sync would resume the epoch of these keys.
 	n.outbox.RunAfterSync(func() { n.effects.ErasedKeys = append(n.effects.ErasedKeys, erased...) })
 }

@@ -122,3 +122,21 @@ func TestReplicaMakesEarlierReleasesRefuseItsDirectory(t *testing.T) {
 	_, _, _, err = diskfile.DecodeEnvelopeUpTo(magic, 1, disktest.MustReadFile(t, vfs.Default, path))
 	require.ErrorIs(t, err, wire.ErrFormatVersion)
 }
+
+func TestReadsOutlastCertificatesOfKeysThatFullDisksCannotReplace(t *testing.T) {
+	const rotationInterval = 2 * time.Second
+	c := startCluster(t, rotationInterval)
+	var isFull atomic.Bool
+	c.restartReplicas(func(operation errorfs.Op) error {
+		if isFull.Load() && strings.Contains(operation.Path, "/keys/") && disktest.NeedsSpace(operation) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	c.requireRoundTrip("saved")
+	isFull.Store(true)
+	time.Sleep(3 * rotationInterval)
+	c.requireValue("saved")
+	isFull.Store(false)
+	c.waitForMember(0, func(status client.MemberStatus) bool { return !status.IsKeyOverdue })
+}

@@ -197,6 +197,7 @@ func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, 
 	workers.Go(func() { r.reportPositions(ctx) })
 	workers.Go(func() { r.persistMembers(ctx, settings.TrustFile) })
 	workers.Go(func() { r.renewCredentials(ctx) })
+	workers.Go(func() { r.recertifyActiveKey(ctx) })
 	workers.Go(func() { r.proofs.run(ctx) })
 	workers.Go(func() {
 		defer stop()

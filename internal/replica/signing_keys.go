@@ -81,6 +81,25 @@ func (r *replica) createKey(ctx context.Context, directory *datadir.Directory, g
 	return convertSigningKey(stored)
 }
 
+// recertifyActiveKey keeps reads going while a full disk or an outage of the quorum prevents a rotation (K4).
+func (r *replica) recertifyActiveKey(ctx context.Context) {
+	margin := time.Duration(r.genesis.Message.Parameters.RotationIntervalNs) / 2
+	for sleepFor(ctx, min(margin/4, maxRenewalCheckInterval)) {
+		key := r.node.GetServingState().ActiveKey
+		if key == nil || time.Until(key.NotAfter) > margin {
+			continue
+		}
+		callCtx, cancel := context.WithTimeout(ctx, issuerCallTimeout)
+		certified, err := r.issuer.CertifyReplicaKey(callCtx, r.enrollment, pki.RoleReplicaSigning, key.Signer)
+		cancel()
+		if err != nil {
+			r.monitor.logWarning("cannot renew the certificate of the overdue signing key", "error", err)
+		} else if notAfter := certified.Identity.NotAfter; notAfter.After(key.NotAfter) {
+			r.inbox.pushLocal(node.KeyRecertified{Key: node.SigningKey{Signer: key.Signer, Chain: certified.Chain, NotAfter: notAfter, Generation: key.Generation}})
+		}
+	}
+}
+
 // eraseKeys has its own goroutine, so that retired keys are erased while the issuer is down (M2).
 func (r *replica) eraseKeys(ctx context.Context, directory *datadir.Directory) error {
 	for publicKeys := r.keyErasures.takeAll(ctx); publicKeys != nil; publicKeys = r.keyErasures.takeAll(ctx) {

@@ -43,8 +43,8 @@ type company struct {
 	isSuspensionPending bool
 	// isApproved holds for the founders, and for a spare company from its first time as a candidate.
 	isApproved bool
-	// keepsDiskOnReturn lets a script exclude the random loss of the disk at a return.
-	keepsDiskOnReturn bool
+	// These let a script exclude the random loss of the disk at a return, and the documented restart.
+	keepsDiskOnReturn, keepsProcessOnReturn bool
 	// isStopped holds for the members that requireFaultTolerance stops for good.
 	isStopped bool
 }

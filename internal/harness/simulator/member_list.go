@@ -124,7 +124,7 @@ func (p *process) followMembers() {
 			s.replaceDisk(owner.machine, &disk{store: mvcc.NewMemoryStore()})
 		}
 		// docs/governance.md prescribes a restart on every return. Omitting it where R7 suffices tests R7.
-		if running := owner.machine.process; running != nil && !s.canAdoptMemberList(running, members) {
+		if running := owner.machine.process; running != nil && !owner.keepsProcessOnReturn && !s.canAdoptMemberList(running, members) {
 			s.stopMachine(owner.machine, len(owner.machine.disk.records), false)
 		}
 		owner.isApproved = true

@@ -17,7 +17,6 @@ func TestWritesResumeSoonAfterClockStepIsCorrected(t *testing.T) {
 			s.StepClocks(step)
 			require.NoError(t, s.RunFor(10*time.Second))
 			require.WithinDuration(t, s.GetTime().Add(step), s.GetStatus(1).LogTime, time.Second)
-			require.True(t, s.GetCommittedBlock(s.GetCommittedSequence()).FollowsClockStep)
 
 			s.StepClocks(-step)
 			require.NoError(t, s.RunFor(5*time.Second))

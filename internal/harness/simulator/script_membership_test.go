@@ -183,3 +183,9 @@ func TestK2KeyThatTheCAShortenedIsNotRotatedAtOnce(t *testing.T) {
 	require.NoError(t, s.RunFor(3*time.Second))
 	require.EqualValues(t, 1, s.ledger.getLatestEpoch().Keys[1].Generation)
 }
+
+func TestM10RevokedCertificateOfActiveKeyCausesRotation(t *testing.T) {
+	s := startCluster(t, 4)
+	s.revokeCertificate(s.companies[1], s.companies[1].ActiveKey.Identity)
+	waitForNewKeys(t, s, 1)
+}

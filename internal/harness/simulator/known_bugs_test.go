@@ -1,0 +1,103 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/knownbugtest"
+	"github.com/rivenmoor/heptad/internal/node"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// The issuer has missed the last reports, and the peers have restarted since they saw the votes.
+func TestRollbackThatNobodyWitnessedIsDetected(t *testing.T) {
+	s := startCluster(t, 4)
+	rollBack, issuerPosition := s.SaveDisk(3), s.companies[3].issuerPosition
+	s.BlockClients(2)
+	requireSavedPut(t, s, 0)
+	rollBack()
+	s.companies[3].issuerPosition = issuerPosition
+	for member := range 3 {
+		s.Kill(member)
+		s.Start(member)
+	}
+	s.Start(3)
+	require.NoError(t, s.RunFor(time.Second))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+		require.NotEmpty(t, slices.Concat(s.GetNotices(node.NoticeRecoveryStarted), s.GetNotices(node.NoticeKeyDistrusted)))
+	})
+}
+
+func TestHandOverFinishesWithoutTheReplacedMember(t *testing.T) {
+	const down, replaced, added = 2, 3, 4
+	options := DefaultOptions(4)
+	options.SpareCount = 1
+	s := startClusterWithOptions(t, options)
+	s.Kill(down)
+	dropMessages(s, func(packet Packet) bool {
+		return packet.From == replaced && packet.Message.GetStatus() != nil && s.ledger.getLatestEpoch().IsVoter(added)
+	})
+	s.AddMember(added, replaced)
+	waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().IsVoter(added) })
+	require.NoError(t, s.RunFor(10*time.Millisecond))
+	s.Kill(replaced)
+	require.NoError(t, s.RunFor(10*time.Second))
+	require.Equal(t, s.GetCommittedSequence(), s.GetStatus(added).ExecutedSequence)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, s.GetStatus(0).Epoch.IsVoter(added)) })
+}
+
+func TestReturningReplicaFollowsListsThatItsVotersHaveLeft(t *testing.T) {
+	const returning = 4
+	options := DefaultOptions(5)
+	options.SpareCount = 3
+	s := startClusterWithOptions(t, options)
+	s.RemoveMember(returning)
+	waitForVoters(t, s, 0, 1, 2, 3)
+	for index := range options.SpareCount {
+		s.AddMember(options.MemberCount+index, 1+index)
+		waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
+		requireSavedPut(t, s, 0)
+		s.Kill(1 + index)
+	}
+	require.NoError(t, s.RunFor(5*time.Second)) // A transfer that the last replaced member confirmed ends meanwhile.
+	running := s.companies[returning].machine.process
+	s.companies[returning].keepsDiskOnReturn, s.companies[returning].keepsProcessOnReturn = true, true
+	s.AddMember(returning, -1)
+	require.NoError(t, s.RunFor(10*time.Second))
+	require.True(t, running.isRunning())
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, s.ledger.getLatestEpoch().IsVoter(returning)) })
+}
+
+// The next two primaries state slow disks and never vote, while a third member is paused.
+func TestLiarsThatStateSlowDisksDoNotProlongOutage(t *testing.T) {
+	longestDelay := time.Duration(0)
+	for first := range 7 {
+		liars := []int{first, (first + 1) % 7}
+		s := startClusterWithOptions(t, buildLocalOptions(liars...))
+		rewriteStatuses(s, liars, func(_ int, status *wire.Status) { status.DiskLatencyNs = int64(time.Minute) })
+		dropMessages(s, func(packet Packet) bool {
+			return slices.Contains(liars, packet.From) && !isMessageKind(packet, "status")
+		})
+		resume, write := s.Pause((first+4)%7), s.Put(0)
+		require.NoError(t, s.RunFor(6*time.Second))
+		resume()
+		startTime := s.now
+		require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
+		longestDelay = max(longestDelay, s.now-startTime)
+	}
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, longestDelay, 10*time.Second) })
+}
+
+// Two members state fast disks and do not vote, so the quorum needs two slow ones.
+func TestDisksThatBecomeSlowDeposeNoPrimary(t *testing.T) {
+	s := startClusterWithOptions(t, buildLocalOptions(5, 6))
+	dropMessages(s, func(packet Packet) bool { return packet.From >= 5 && !isMessageKind(packet, "status") })
+	s.SetDiskLatency(3, 1500*time.Millisecond)
+	s.SetDiskLatency(4, 1500*time.Millisecond)
+	write := s.Put(0)
+	require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, s.GetNotices(node.NoticeViewEntered)) })
+}
