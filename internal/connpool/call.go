@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/clientcore"
@@ -11,7 +12,10 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const fetchRetryInterval = 20 * time.Millisecond
+const (
+	fetchRetryInterval  = 20 * time.Millisecond
+	maxDelayAfterQuorum = 250 * time.Millisecond
+)
 
 var (
 	errNoReply = errors.New("no reply")
@@ -86,20 +90,33 @@ func (s *Session) GetStatus(ctx context.Context, timeout time.Duration) ([]Membe
 			return nil, err
 		}
 		members := s.pool.GetMembers()
-		statuses := s.callEveryMember(ctx, timeout, &wire.ClientMessage{Body: &wire.ClientMessage_Status{Status: true}})
+		statuses := s.callEveryMember(ctx, timeout, &wire.ClientMessage{Body: &wire.ClientMessage_Status{Status: true}}, func() {})
 		if members == s.pool.GetMembers() {
 			return statuses, s.CheckOpen()
 		}
 	}
 }
 
-// OpenEverywhere proves the session to every replica ahead of its first request. It returns when all
-// have processed the proof or failed, after timeout, or when ctx ends.
+// OpenEverywhere proves the session to every replica ahead of its first request. It returns when all have
+// processed the proof or failed, shortly after a quorum has, after timeout, or when ctx ends.
 func (s *Session) OpenEverywhere(ctx context.Context, timeout time.Duration) {
-	s.callEveryMember(ctx, timeout, &wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var replyCount atomic.Int64
+	quorumSize := int64(s.pool.GetMembers().GetQuorumSize())
+	s.callEveryMember(ctx, timeout, &wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}}, func() {
+		if replyCount.Add(1) == quorumSize { // A silent member must leave the caller time for its requests.
+			delay := maxDelayAfterQuorum
+			if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+				delay = min(delay, time.Until(deadline)/4)
+			}
+			time.AfterFunc(delay, cancel)
+		}
+	})
 }
 
-func (s *Session) callEveryMember(ctx context.Context, timeout time.Duration, message *wire.ClientMessage) []MemberStatus {
+// callEveryMember calls onReply, concurrently, for each voter that replies.
+func (s *Session) callEveryMember(ctx context.Context, timeout time.Duration, message *wire.ClientMessage, onReply func()) []MemberStatus {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var callers sync.WaitGroup
@@ -113,6 +130,9 @@ func (s *Session) callEveryMember(ctx context.Context, timeout time.Duration, me
 		}
 		callers.Go(func() {
 			reply, err := s.callMember(ctx, member, message)
+			if err == nil && members.IsVoter(member) {
+				onReply()
+			}
 			status.Report, status.Err, status.ArrivalTime = reply.GetStatusReport(), err, time.Now()
 			switch status.RoundTrip = status.ArrivalTime.Sub(startTime); {
 			case err != nil && errors.Is(err, ctx.Err()):
