@@ -9,10 +9,24 @@ import (
 	"github.com/rivenmoor/heptad/internal/state"
 )
 
-// A write that exceeds its account's quota is blocked: it waits for the quota, and its connection is not read
+// A write that exceeds its account's quota is blocked: it waits for the quota, and its connection may not be read
 // meanwhile. If it were refused, each replica would refuse another subset of the writes, and few would collect
 // q replies. A blocked write is a waiter like any other, so it is answered as soon as it executes, whichever
 // replica passed it to the primary. blockedWriteBytes bounds its memory, which closing its connection would not free.
+
+// maxUnpausedBlockedCount bounds an account's blocked writes whose connections are still read.
+const maxUnpausedBlockedCount = 1024
+
+// computeBlockingWeight spares a connection that other sessions depend on, as long as its account has plenty of space
+// for further blocked writes. It requires t.mutex.
+func (c *Connection) computeBlockingWeight() int32 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if quota := &c.account.blockedWriteBytes; len(c.sessions) > 1 && len(c.account.blockedWrites) <= maxUnpausedBlockedCount && quota.used.Load() <= quota.Limit/4 {
+		return 0
+	}
+	return maxQueuedFrames
+}
 
 // acquireQuota requires t.mutex. It blocks the waiter if it returns false and no error.
 func (t *writeTracker) acquireQuota(waiter *writeWaiter, request *operation.Request, now time.Time) (isAcquired bool, err error) {
@@ -30,7 +44,8 @@ func (t *writeTracker) acquireQuota(waiter *writeWaiter, request *operation.Requ
 	owner.blockedWrites = append(owner.blockedWrites, waiterKey{digest: request.Digest, connection: waiter.connection})
 	waiter.blockedRequest, waiter.blockedCost, waiter.isBusy = request, cost, true
 	waiter.connection.server.shortage.recordRefusal(now)
-	waiter.connection.queuedWeight.Add(maxQueuedFrames)
+	waiter.blockingWeight = waiter.connection.computeBlockingWeight()
+	waiter.connection.queuedWeight.Add(waiter.blockingWeight)
 	return false, nil
 }
 
@@ -96,5 +111,5 @@ func (j *unblockedWriteJob) run(effects *Effects) {
 	} else if err != nil {
 		c.QueueRefusal(waiter.requestID, err, effects)
 	}
-	c.releaseWeight(maxQueuedFrames)
+	c.releaseWeight(j.waiter.blockingWeight)
 }

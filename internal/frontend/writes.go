@@ -33,6 +33,8 @@ type writeWaiter struct {
 	// heldCost is held in the account's waitingWriteCost. Until that has space, blockedRequest and its cost are set instead.
 	heldCost, blockedCost int
 	blockedRequest        *operation.Request
+	// blockingWeight is held in the connection's queuedWeight while the write is blocked.
+	blockingWeight int32
 }
 
 type waiterKey struct {
@@ -217,7 +219,7 @@ func (w writeWaiter) finish(refusal error, effects *Effects) {
 	}
 	if w.connection.account.waitingWriteCost.Release(w.heldCost); w.blockedRequest != nil {
 		w.connection.account.blockedWriteBytes.Release(len(w.blockedRequest.Encoded))
-		w.connection.releaseWeight(maxQueuedFrames)
+		w.connection.releaseWeight(w.blockingWeight)
 	}
 }
 

@@ -90,8 +90,10 @@ func (d *frontendDriver) run(ctx context.Context) {
 		workers.Go(func() { d.runWorker(ctx) })
 	}
 	workers.Go(func() { d.runFallbackPolls(ctx) })
+	workers.Go(func() { d.poller.BypassStalledPolls(ctx, frontend.TickInterval) })
 	if d.relayPoller != &d.messagePoller {
 		workers.Go(func() { d.relayPoller.pollUntilDone(ctx) })
+		workers.Go(func() { d.relayPoller.poller.BypassStalledPolls(ctx, frontend.TickInterval) })
 	}
 	workers.Go(func() { d.sendOutcomes(ctx) })
 	ticker := time.NewTicker(frontend.TickInterval)

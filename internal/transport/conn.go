@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // Errors of a connection.
@@ -73,7 +75,7 @@ func (c *Conn) start(options Options) {
 	c.options = options
 	c.reader = newFrameReader(c.tls, options.MaxFrameBytes, options.MaxBulkBytes > 0)
 	c.reader.refusesKeepalives = options.IdleTimeout == 0 && options.KeepaliveInterval == 0
-	c.reader.onProgress = options.OnProgress
+	c.reader.onProgress, c.reader.emptyFrames = options.OnProgress, rate.NewLimiter(maxEmptyFramesPerSecond, maxEmptyFramesPerSecond)
 	c.dequeued.L = &c.mutex
 	c.socket.reader = c
 	c.socket.startBuffering(options.MaxBulkBytes > 0)

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+
+	"golang.org/x/time/rate"
 )
 
 // A frame is a 32-bit big-endian header and a payload. The header's two high bits are the kind, and
@@ -23,6 +25,9 @@ const (
 // initialPayloadBytes is the most that a header alone makes the reader allocate.
 const initialPayloadBytes = 8 << 10
 
+// maxEmptyFramesPerSecond is also the burst, which covers the keepalives of a long pause of the reader.
+const maxEmptyFramesPerSecond = 4096
+
 // ErrInvalidFrame reports a frame that is too long or of an unexpected kind.
 var ErrInvalidFrame = errors.New("invalid frame")
 
@@ -32,7 +37,9 @@ type frameReader struct {
 	acceptsBulk   bool
 	// refusesKeepalives bounds the work of one readFrame, which would skip any number of them.
 	refusesKeepalives bool
-	onProgress        func(byteCount int) // May be nil.
+	// emptyFrames, if not nil, bounds that work where keepalives are expected.
+	emptyFrames *rate.Limiter
+	onProgress  func(byteCount int) // May be nil.
 	// The current frame has headerLength bytes of its header, and ends when message has messageLength.
 	header                      [headerSize]byte
 	message                     []byte
@@ -67,6 +74,8 @@ func (r *frameReader) readFrame(buffer []byte) ([]byte, error) {
 		message := r.message
 		r.message, r.headerLength = nil, 0
 		switch kind := binary.BigEndian.Uint32(r.header[:]) &^ lengthMask; {
+		case r.emptyFrames != nil && binary.BigEndian.Uint32(r.header[:]) == kind && !r.emptyFrames.Allow():
+			return nil, fmt.Errorf("%w: more than %d empty frames per second", ErrInvalidFrame, maxEmptyFramesPerSecond)
 		case kind == kindBulkFragment && len(message) < bulkFragmentBytes:
 			r.bulk = message
 		case kind == kindBulkFragment:

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"hash/maphash"
 	"net"
 
 	"golang.org/x/time/rate"
@@ -14,6 +15,7 @@ const (
 	// A handshake has two or three steps.
 	burstStepCount      = 8192
 	burstStepsPerSecond = 100
+	sourceGroupCount    = 256
 )
 
 // HandshakeLimiter bounds the number of handshakes that compute at once (R1). A handshake that
@@ -21,14 +23,29 @@ const (
 type HandshakeLimiter struct {
 	slots, burstSlots chan struct{}
 	burst             *rate.Limiter
+	// sourceSlots bounds the handshakes of one source that wait for slots, so that sources take turns in a flood.
+	sourceSlots []chan struct{}
+	seed        maphash.Seed
 }
 
 // NewHandshakeLimiter returns a limiter that gives a flood of handshakes at most coreCount cores.
 func NewHandshakeLimiter(coreCount int) HandshakeLimiter {
-	return HandshakeLimiter{
+	limiter := HandshakeLimiter{
 		slots: make(chan struct{}, max(1, coreCount)), burstSlots: make(chan struct{}, burstSlotCount),
-		burst: rate.NewLimiter(burstStepsPerSecond, burstStepCount),
+		burst: rate.NewLimiter(burstStepsPerSecond, burstStepCount), seed: maphash.MakeSeed(),
 	}
+	for range sourceGroupCount {
+		limiter.sourceSlots = append(limiter.sourceSlots, make(chan struct{}, cap(limiter.slots)))
+	}
+	return limiter
+}
+
+// getSourceSlots takes an IPv4 address or an IPv6 /64 for one source.
+func (l HandshakeLimiter) getSourceSlots(remote net.Addr) chan struct{} {
+	tcpAddress, _ := remote.(*net.TCPAddr)
+	address := tcpAddress.AddrPort().Addr().Unmap()
+	source, _ := address.Prefix(min(address.BitLen(), 64)) // The length is valid.
+	return l.sourceSlots[maphash.Comparable(l.seed, source)%sourceGroupCount]
 }
 
 // limitedHandshake holds a slot of its limiter from each read to the next.
@@ -56,6 +73,14 @@ func (h *limitedHandshake) readCiphertext(buffer []byte) (int, error) {
 	slots := h.limiter.slots
 	if h.limiter.burst.Allow() {
 		slots = h.limiter.burstSlots
+	} else {
+		sourceSlots := h.limiter.getSourceSlots(h.tcp.RemoteAddr())
+		select {
+		case sourceSlots <- struct{}{}:
+			defer func() { <-sourceSlots }()
+		case <-h.ctx.Done():
+			return 0, h.ctx.Err()
+		}
 	}
 	select {
 	case slots <- struct{}{}:

@@ -11,7 +11,12 @@ import (
 )
 
 // readyConn never blocks a read.
-type readyConn struct{ net.Conn }
+type readyConn struct {
+	net.Conn
+	remote net.Addr
+}
+
+func (c readyConn) RemoteAddr() net.Addr { return c.remote }
 
 func (readyConn) Read(buffer []byte) (int, error) { return len(buffer), nil }
 

@@ -116,8 +116,9 @@ func (s *polledSocket) runTurn(handle FrameHandler, isPolled bool) (canContinue 
 	}
 }
 
-// handleEvents tolerates the events of an earlier socket with the same descriptor.
-func (s *polledSocket) handleEvents(events uint32) {
+// handleEvents tolerates the events of an earlier socket with the same descriptor. Without shouldRead, it leaves
+// the messages to the goroutine that called Serve.
+func (s *polledSocket) handleEvents(events uint32, shouldRead bool) {
 	if events != unix.EPOLLIN {
 		s.watchEvent(unix.EPOLLOUT, false)
 		select {
@@ -132,7 +133,7 @@ func (s *polledSocket) handleEvents(events uint32) {
 	if s.handle == nil || events == unix.EPOLLOUT {
 		return
 	}
-	if canContinue := s.runTurn(s.handle, true); !canContinue || !s.isDrained {
+	if canContinue := !shouldRead || s.runTurn(s.handle, true); !shouldRead || !canContinue || !s.isDrained {
 		s.watchEvent(unix.EPOLLIN, false)
 		s.handle = nil
 		s.turnResults <- canContinue

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"runtime"
@@ -18,6 +19,8 @@ type Poller struct {
 	epollFD, interruptFD int
 	isWaiting            atomic.Bool
 	events               [256]unix.EpollEvent
+	// handlerPhase is odd while a Poll runs handlers.
+	handlerPhase atomic.Uint64
 
 	mutex   sync.Mutex
 	sockets map[int32]*polledSocket // By descriptor.
@@ -50,13 +53,39 @@ func (p *Poller) Poll(getTimeout func() time.Duration) {
 	p.isWaiting.Store(true)
 	count, _ := unix.EpollWait(p.epollFD, p.events[:], int(max(0, getTimeout()+time.Millisecond-1).Milliseconds())) // It fails only with EINTR.
 	p.isWaiting.Store(false)
-	for _, event := range p.events[:max(0, count)] {
+	p.handlerPhase.Add(1)
+	defer p.handlerPhase.Add(1)
+	p.handleEvents(p.events[:max(0, count)], true)
+}
+
+func (p *Poller) handleEvents(events []unix.EpollEvent, shouldRead bool) {
+	for _, event := range events {
 		p.mutex.Lock()
 		ready := p.sockets[event.Fd]
 		p.mutex.Unlock()
 		if ready != nil {
-			ready.handleEvents(event.Events)
+			ready.handleEvents(event.Events, shouldRead)
 		}
+	}
+}
+
+// BypassStalledPolls keeps a handler that blocks from stalling the other connections, until ctx ends. Once a Poll has
+// spent between one and two intervals in its handlers, the ready connections continue on their own goroutines.
+func (p *Poller) BypassStalledPolls(ctx context.Context, interval time.Duration) {
+	var events [len(p.events)]unix.EpollEvent
+	for delay, previousPhase := interval, uint64(0); ; {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return
+		}
+		phase := p.handlerPhase.Load()
+		if delay = interval; phase%2 == 1 && phase == previousPhase {
+			count, _ := unix.EpollWait(p.epollFD, events[:], 0) // It fails only with EINTR.
+			p.handleEvents(events[:max(0, count)], false)
+			delay = time.Millisecond // The stalled connection may stay ready, so a wait in the kernel would spin.
+		}
+		previousPhase = phase
 	}
 }
 

@@ -2,7 +2,10 @@
 
 package transport
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // Poller leaves each connection to the goroutine that calls Serve. poller_linux.go documents the methods.
 type Poller struct{ interrupts chan struct{} }
@@ -19,6 +22,9 @@ func (p *Poller) Poll(getTimeout func() time.Duration) {
 		}
 	}
 }
+
+// BypassStalledPolls has nothing to do, because Poll runs no handler.
+func (p *Poller) BypassStalledPolls(context.Context, time.Duration) {}
 
 // Interrupt ends the current or the next Poll.
 func (p *Poller) Interrupt() {
