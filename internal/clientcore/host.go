@@ -128,6 +128,8 @@ type Host struct {
 	budget        retryBudget
 	// admissionPhase is drawn at the first overload, so that the hosts of an overloaded cluster take turns.
 	admissionPhase time.Duration
+	// completionTime is that of the last operation of any session.
+	completionTime time.Time
 
 	lastSessionNumber uint32
 	// lastSession proves a new connection, which a replica would close without one.

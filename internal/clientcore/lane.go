@@ -139,7 +139,7 @@ func (h *Host) Cancel(o *Operation) {
 func (h *Host) completeOperation(o *Operation, err error) {
 	if !o.isDone {
 		h.Cancel(o)
-		o.Err, o.session.completionTime, h.effects.Completed = err, h.now, append(h.effects.Completed, o)
+		o.Err, o.session.completionTime, h.completionTime, h.effects.Completed = err, h.now, h.now, append(h.effects.Completed, o)
 	}
 }
 

@@ -114,7 +114,7 @@ func (h *Host) checkLoad(current *lane, session *Session) error {
 	if d.limit == 0 {
 		return nil
 	}
-	isRefused := d.wasBusy && d.networkFrameCount == 0 && !h.isAdmitting(d) && !h.isInLoop(session)
+	isRefused := d.wasBusy && d.networkFrameCount == 0 && !h.isAdmitting(d) && !h.isInLoop(current, session)
 	if d.wasFrameFull {
 		isGrowing := d.isRefusing(h.now) || current.outstandingCount >= d.limit
 		// A session without a backlog gets into the next frame, unless there are too many like it.
@@ -127,8 +127,12 @@ func (h *Host) checkLoad(current *lane, session *Session) error {
 	return ErrOverloaded
 }
 
-// isInLoop reports a session that starts its requests only when earlier ones complete.
-func (h *Host) isInLoop(session *Session) bool {
+// isInLoop reports a caller that starts its requests only when earlier ones complete. It may use another session
+// each time, which shows in a lane that neither grows nor has refused a request.
+func (h *Host) isInLoop(current *lane, session *Session) bool {
+	if d := &current.overload; h.now.Sub(h.completionTime) <= congestionDelay && current.outstandingCount < d.limit && !d.hasRecentlyRefused(h.now) {
+		return true
+	}
 	return h.now.Sub(session.completionTime) <= congestionDelay && h.now.Sub(session.refusalTime) > admissionPeriod
 }
 

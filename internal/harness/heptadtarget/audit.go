@@ -2,10 +2,13 @@ package heptadtarget
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
+	"time"
 
+	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/harness/checker"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -15,9 +18,16 @@ import (
 // An audit that falls behind gets more workers.
 const receiptsPerSoakWorker = 40_000
 
+const overloadRetryInterval = 20 * time.Millisecond
+
 // readEpoch returns the verified record of an epoch, or of the current one if number is nil.
 func (s *system) readEpoch(ctx context.Context, number *uint64) (*membership.Epoch, error) {
-	answer, err := s.auditor.Read(ctx, &wire.Query{Kind: &wire.Query_Epoch{Epoch: &wire.EpochQuery{Number: number}}})
+	query := &wire.Query{Kind: &wire.Query_Epoch{Epoch: &wire.EpochQuery{Number: number}}}
+	answer, err := s.auditor.Read(ctx, query)
+	for errors.Is(err, clientcore.ErrOverloaded) && ctx.Err() == nil { // The run's own load must not fail its check.
+		time.Sleep(overloadRetryInterval)
+		answer, err = s.auditor.Read(ctx, query)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read an epoch record: %w", err)
 	}
