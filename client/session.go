@@ -111,7 +111,7 @@ func (s *Session) Prefetch(ctx context.Context, namespaces ...string) error {
 	if len(namespaces) == 0 {
 		return s.CheckAdmission(ctx)
 	}
-	var names []issuerapi.DataKeyName
+	var names, currentNames []issuerapi.DataKeyName
 	for _, namespace := range namespaces {
 		status, err := s.readDataKeyStatus(ctx, namespace)
 		if err != nil {
@@ -119,12 +119,15 @@ func (s *Session) Prefetch(ctx context.Context, namespaces ...string) error {
 		}
 		if status.GetVersion() > 0 {
 			names = append(names, issuerapi.DataKeyName{Namespace: namespace, Version: status.Version})
+			if !status.IsStale {
+				currentNames = append(currentNames, names[len(names)-1])
+			}
 		}
 	}
 	if _, err := s.getDataKeys(ctx, names); err != nil {
 		return err
 	}
-	for _, name := range names {
+	for _, name := range currentNames {
 		if err := s.prefetchWriteKey(ctx, name); err != nil {
 			return err
 		}
