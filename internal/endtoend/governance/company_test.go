@@ -52,7 +52,7 @@ func testMinorityProposal(c *cluster) {
 	require.ErrorIs(c.t, err, client.ErrDenied)
 	var proposals []client.Proposal
 	c.runJSON(0, &proposals, "proposal", "list")
-	require.Equal(c.t, []client.Proposal{{ID: result.ID, Description: "remove org1", Approvers: []string{"org6", "org7"}}}, proposals)
+	require.Equal(c.t, []client.Proposal{{ID: result.ID, Description: "remove org1", Approvers: []string{"org6", "org7"}, RequiredApprovalCount: 5}}, proposals)
 
 	c.requireExitStatus(exitNotFound, 0, "proposal", "withdraw", result.ID)
 	c.RequireCommand(5, "proposal", "withdraw", result.ID)
