@@ -61,7 +61,7 @@ type GetResult struct {
 }
 
 // GetMany returns the current versions of 1 to MaxGetManyKeys keys, in the order given and as of one
-// sequence number, so it sees all of a transaction or none. The values may total 4 MiB.
+// sequence number, so it sees all of a transaction or none. The values and their custom metadata may total 4 MiB.
 func (s *Session) GetMany(ctx context.Context, keys ...string) ([]GetResult, error) {
 	encrypted, err := s.readEncryptedValues(ctx, nil, keys)
 	if err != nil {

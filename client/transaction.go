@@ -58,17 +58,21 @@ func (s *Session) Commit(ctx context.Context, operations ...Operation) (WriteRes
 }
 
 func (s *Session) commitOperations(ctx context.Context, operations []Operation, namespaces []string) (WriteResult, error) {
-	initial := initialVersions{}
+	initial, maySeparateInstalls := initialVersions{}, true
 	return retryWhileStale(func() (WriteResult, error) {
 		transaction := &encryptedTransaction{}
 		defer transaction.endFetches(s.client.dataKeys)
 		if err := s.encryptOperations(ctx, transaction, operations, namespaces, initial); err != nil {
-			return WriteResult{}, err
+			return WriteResult{FailedOperationIndex: transaction.failedIndex}, err
 		}
-		hasOnlyInstalls := transaction.separateInstalls()
+		hasOnlyInstalls := maySeparateInstalls && transaction.separateInstalls()
 		result, recorded, err := s.submitRequest(ctx, connpool.Payload{Transaction: wire.Encode(&transaction.message), IsData: true})
 		if err != nil {
 			return WriteResult{}, fmt.Errorf("%s: %w", operations[0].key, err)
+		}
+		if hasOnlyInstalls && recorded.Code == wire.Code_CODE_QUOTA_EXCEEDED {
+			maySeparateInstalls = false // The other operations may free more than the installs add.
+			return WriteResult{}, errStaleDataKey
 		}
 		if recorded.Code != wire.Code_CODE_OK {
 			result.Versions = nil
@@ -138,7 +142,9 @@ type encryptedTransaction struct {
 	message wire.Transaction
 	// sourceIndexes maps each step of message to the caller's operation.
 	sourceIndexes []int
-	keys          []writeKey
+	// failedIndex is the caller's operation for which encryptOperations has failed.
+	failedIndex int
+	keys        []writeKey
 	// awaitedKeys are those for which the attempt has called dataKeyCache.startFetch.
 	awaitedKeys []issuerapi.DataKeyName
 }
@@ -191,9 +197,15 @@ func (s *Session) encryptOperations(ctx context.Context, transaction *encryptedT
 		}
 	}
 	if err := s.checkWriteKeys(ctx, transaction.keys); err != nil {
+		for index, step := range slices.Backward(operations) {
+			if step.kind == kindPut && transaction.findKey(namespaces[index]).status == nil {
+				transaction.failedIndex = index
+			}
+		}
 		return err
 	}
 	for index, step := range operations {
+		transaction.failedIndex = index
 		if condition := step.buildCondition(); condition != nil {
 			transaction.appendStep(index, condition)
 		}

@@ -104,6 +104,14 @@ func newConfigError(err error) error {
 
 // printResult prints record under --json, and otherwise the formatted line.
 func (i *invocation) printResult(record any, format string, arguments ...any) error {
+	err := i.writeResult(record, format, arguments...)
+	if write, isWrite := record.(interface{ getSequence() uint64 }); isWrite && err != nil {
+		return addHint(fmt.Errorf("the write was saved at sequence %d, but its result was not printed: %w", write.getSequence(), err), "Do not repeat the write.")
+	}
+	return err
+}
+
+func (i *invocation) writeResult(record any, format string, arguments ...any) error {
 	output := i.command.OutOrStdout()
 	if !i.isJSON {
 		_, err := fmt.Fprintf(output, format+"\n", arguments...)
@@ -122,6 +130,8 @@ type writeRecord struct {
 	Epoch    uint64   `json:"epoch"`
 	Signers  []string `json:"signers"`
 }
+
+func (r writeRecord) getSequence() uint64 { return r.Sequence }
 
 func buildWriteRecord(result client.WriteResult) writeRecord {
 	info := result.Receipt.GetInfo()

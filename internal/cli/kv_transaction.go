@@ -147,6 +147,8 @@ func parseOperation(element []byte) (client.Operation, error) {
 
 func (r *operationRecord) buildOperation() (client.Operation, error) {
 	switch {
+	case strings.ContainsRune(r.Key, utf8.RuneError): // The decoder substitutes it for invalid text.
+		return client.Operation{}, errors.New("key is not valid UTF-8 or contains U+FFFD")
 	case r.Versions != nil && len(r.Versions) == 0, r.Kind == "destroy" && r.Versions == nil:
 		return client.Operation{}, errors.New("versions must name at least one version")
 	case slices.Contains(r.Versions, 0): // Also the result of null.

@@ -78,7 +78,7 @@ func TestMultiGetIsBounded(t *testing.T) {
 	}
 	values := f.readAsOwner(buildQuery(testKey, testPrefix+"b", "org2/default/a")).Values
 	require.Equal(t, []wire.Code{wire.Code_CODE_OK, wire.Code_CODE_NOT_FOUND, wire.Code_CODE_DENIED}, []wire.Code{values[0].Code, values[1].Code, values[2].Code})
-	f.requireRead(wire.Code_CODE_LIMIT_EXCEEDED, f.owner, buildQuery(slices.Repeat([]string{testKey}, 4)...))
+	f.requireRead(wire.Code_CODE_LIMIT_EXCEEDED, f.owner, buildQuery(slices.Repeat([]string{testKey}, 5)...))
 	f.requireRead(wire.Code_CODE_LIMIT_EXCEEDED, f.owner, buildQuery(make([]string, wire.MaxMultiGetCount+1)...))
 	f.requireRead(wire.Code_CODE_INVALID, f.owner, buildQuery())
 	f.requireRead(wire.Code_CODE_INVALID, f.owner, nil)

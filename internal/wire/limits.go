@@ -101,6 +101,6 @@ const (
 	MaxMultiGetCount = 256
 	// MaxPageCount bounds the names or changes in one query result, and the wraps in one operation.
 	MaxPageCount = 1000
-	// MaxQueryResultBytes bounds an encoded QueryResult.
-	MaxQueryResultBytes = 4 << 20
+	// MaxQueryResultBytes bounds an encoded QueryResult. It holds 4 MiB of values, with their encryption and versions.
+	MaxQueryResultBytes = 4<<20 + MaxMultiGetCount<<10
 )
