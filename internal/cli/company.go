@@ -49,8 +49,8 @@ func newReissueCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reissue",
 		Short: "Replace the credentials that the company's root signs",
-		Long: `Replace the issuer's CA, the replica's enrollment credential and the first operator's credential,
-for example after one expired or was lost. This needs the root key, and no running cluster.
+		Long: `Replace the issuer's CA and wrapping key, the replica's enrollment credential and the first operator's
+credential, for example after one expired or was lost. This needs the root key, and no running cluster.
 The previous CA and operator credential stay valid until they are revoked.`,
 		Example: "  heptad company reissue --dir org1 --root /mnt/offline/root.pem",
 		Args:    cobra.NoArgs,
@@ -59,7 +59,8 @@ The previous CA and operator credential stay valid until they are revoked.`,
 	addRequiredFlag(command, &directory, "dir", "the `DIR` of your company")
 	addRequiredFlag(command, &rootPath, "root", "`FILE` with the company's root key")
 	return setOfflineAction(command, func([]string) (string, error) {
-		message := fmt.Sprintf("Replaced the credentials in %s. Restart the issuer, then the replica.", directory)
+		message := fmt.Sprintf("Replaced the credentials in %s. Restart the issuer, then the replica, and run `heptad company publish-keys %s`.",
+			directory, filepath.Join(directory, provisioning.DescriptionFile))
 		return message, provisioning.ReissueCredentials(directory, rootPath, time.Now())
 	})
 }

@@ -142,8 +142,12 @@ func (b *companyBuilder) writeFiles() (err error) {
 // ReissueCredentials replaces the issuer's CA, the enrollment credential and the first operator's
 // credential in directory with new keys, signed by the root in rootPath. The issuer and the replica
 // read them at their next start. The previous CA and operator stay valid until they are revoked.
+// It also replaces the wrapping key, which whoever has the previous CA's key has too.
 func ReissueCredentials(directory, rootPath string, now time.Time) error {
 	builder, _, err := openCompany(directory, rootPath, now)
+	if err == nil {
+		err = ReplaceWrappingKey(directory, rootPath, now)
+	}
 	if err == nil {
 		_, err = builder.createCredentials()
 	}
