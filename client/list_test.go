@@ -95,6 +95,6 @@ func TestGetManyReportsEachKeyAndBoundsItsResult(t *testing.T) {
 	require.NoError(t, results[1].Err)
 	require.Len(t, results[1].Value, client.MaxValueBytes)
 	require.ErrorIs(t, results[2].Err, client.ErrDenied)
-	_, err = session.GetMany(c.ctx, slices.Repeat([]string{testKey}, 4)...)
+	_, err = session.GetMany(c.ctx, slices.Repeat([]string{testKey}, 5)...)
 	require.ErrorIs(t, err, client.ErrResultTooLarge)
 }
