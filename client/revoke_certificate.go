@@ -22,6 +22,9 @@ var roleRemedies = map[pki.Role]string{
 // in its series of renewals. For a CA, that covers all that it has signed and their renewals, and for a replica's
 // enrollment certificate all that was obtained with it. It needs an operator.
 //
+// v0.1.0 recorded no series. Under a root that it created, revoking a certificate that an earlier release enrolled
+// therefore covers all such certificates of its ID, and revoking an issuer's CA all such certificates of the company.
+//
 // authorities is the rest of the certificate's chain. It is needed only for a renewed certificate whose CA
 // is not the issuer's current one. The result has one entry in Versions for each revoked fingerprint.
 func (s *Session) RevokeCertificate(ctx context.Context, certificate *x509.Certificate, authorities ...*x509.Certificate) (WriteResult, error) {
@@ -38,13 +41,21 @@ func (s *Session) RevokeCertificate(ctx context.Context, certificate *x509.Certi
 			return WriteResult{}, fmt.Errorf("%w: revoking the certificate of %s would not end the use of its key; %s", ErrInvalid, name, roleRemedies[role])
 		}
 	}
-	isRenewal, err := s.isRenewal(ctx, certificate, authorities)
+	members := s.client.trust.getMembers()
+	root, err := x509.ParseCertificate(members.Members[members.FindMember(s.company)].RootCertificate)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	isRenewal, err := s.isRenewal(ctx, certificate, root, authorities)
 	if err != nil {
 		return WriteResult{}, fmt.Errorf("certificate of %s: %w", name, err)
 	}
 	fingerprints := []wire.Digest{pki.ComputeFingerprint(certificate)}
 	if isRenewal {
 		fingerprints = slices.Compact(append(fingerprints, pki.GetFirstKeyFingerprint(certificate)))
+	}
+	if fingerprint, isFound := pki.FindUntracedDescendants(certificate, root); isFound {
+		fingerprints = append(fingerprints, fingerprint)
 	}
 	var operations []*wire.Operation
 	for _, fingerprint := range fingerprints {
@@ -55,17 +66,13 @@ func (s *Session) RevokeCertificate(ctx context.Context, certificate *x509.Certi
 }
 
 // isRenewal asks the issuer for its CA only if none of authorities has signed the certificate.
-func (s *Session) isRenewal(ctx context.Context, certificate *x509.Certificate, authorities []*x509.Certificate) (bool, error) {
-	members := s.client.trust.getMembers()
-	root, err := x509.ParseCertificate(members.Members[members.FindMember(s.company)].RootCertificate)
-	if err != nil {
-		return false, err
-	}
+func (s *Session) isRenewal(ctx context.Context, certificate, root *x509.Certificate, authorities []*x509.Certificate) (bool, error) {
 	if isRenewal, err := pki.IsRenewal(certificate, root, authorities); !errors.Is(err, pki.ErrUnknownSigner) {
 		return isRenewal, err
 	}
 	const remedy = "pass its whole chain, or revoke its ID with `heptad workload revoke`"
-	if authorities, err = callIssuer(ctx, func() ([]*x509.Certificate, error) { return s.issuer.FetchCertificates(ctx) }); err != nil {
+	authorities, err := callIssuer(ctx, func() ([]*x509.Certificate, error) { return s.issuer.FetchCertificates(ctx) })
+	if err != nil {
 		return false, fmt.Errorf("fetch the issuer's CA: %w; %s", err, remedy)
 	}
 	isRenewal, err := pki.IsRenewal(certificate, root, authorities)

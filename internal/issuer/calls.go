@@ -115,7 +115,7 @@ func (c *call) checkPossession(request *wire.CertificateRequest) error {
 }
 
 func (c *call) issueCertificate(role pki.Role, name string, request *wire.CertificateRequest, lifetime time.Duration) (*wire.IssuerResult, error) {
-	chain, err := c.authority.Issue(role, name, request.PublicKey, pki.NewValidity(c.now, lifetime, c.clockSkew))
+	chain, err := c.authority.Enroll(role, name, request.PublicKey, pki.NewValidity(c.now, lifetime, c.clockSkew))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)
 	}

@@ -125,6 +125,7 @@ func (c *Chain) Verify(root *x509.Certificate, cache *IssuerCache, now time.Time
 	if err != nil {
 		return nil, err
 	}
+	identity.Fingerprints = append(slices.Clip(identity.Fingerprints), c.listUntracedFingerprints(root)...)
 	intermediates, err := c.checkStructure(root)
 	if err != nil {
 		return nil, fmt.Errorf("%w: id=%s: %w", ErrUntrustedChain, identity.ID, err)

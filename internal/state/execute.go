@@ -249,6 +249,9 @@ func (e *executor) executeRequest(body *wire.RequestBody) []byte {
 	case isDeadlineTooFar(body, e.head.TimeNs, 2*e.parameters.MaxClockSkewNs):
 		return encodeUnrecorded(wire.Code_CODE_INVALID)
 	}
+	if e.predatesRevision2 {
+		signer.Identity = &membership.Identity{Member: signer.Member, Identity: signer.WithoutUntracedFingerprints()}
+	}
 	e.signer = signer.Identity
 	if signer.shouldBeSaved {
 		e.saveSigner(signer.Identity)

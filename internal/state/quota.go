@@ -43,9 +43,9 @@ const (
 	comparedPrincipalsPerWork = 64
 
 	// In debt, maxFreeRevokerCount operators of a company get one transaction per block each, of up to
-	// maxFreeRevocationCount revocations. A renewed certificate has two fingerprints.
+	// maxFreeRevocationCount revocations. A certificate can take three, and took two before rules revision 2.
 	maxFreeRevokerCount    = 4
-	maxFreeRevocationCount = 2
+	maxFreeRevocationCount = 3
 
 	// maxTransactionWork includes the free work, because every other write waits for all of it.
 	maxTransactionWork = 30_000
@@ -215,7 +215,11 @@ func (e *executor) startMeter(requestBytes int, operations []*wire.Operation) (m
 // or issuer key shares that bucket with the operator that revokes it. It counts IDs, because a thief can renew a key.
 func (m *transactionMeter) takeFreeRevocation() bool {
 	signer, account := m.executor.signer, m.account
-	isRevocation := len(m.operations) <= maxFreeRevocationCount && !slices.ContainsFunc(m.operations, func(entry *wire.Operation) bool { return entry.GetRevoke() == nil })
+	maxCount := maxFreeRevocationCount
+	if m.executor.predatesRevision2 {
+		maxCount = 2
+	}
+	isRevocation := len(m.operations) <= maxCount && !slices.ContainsFunc(m.operations, func(entry *wire.Operation) bool { return entry.GetRevoke() == nil })
 	if m.executor.hasOriginalRules || signer.Role != pki.RoleOperator || !isRevocation ||
 		len(account.freeRevokers) == maxFreeRevokerCount || slices.Contains(account.freeRevokers, signer.ID) {
 		return false

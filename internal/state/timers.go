@@ -182,12 +182,15 @@ func computeSignerRemovalTime(record *wire.SignerRecord) int64 {
 
 // removeSigner keeps a record whose certificate was renewed; the renewal has its own timer.
 func (e *executor) removeSigner(publicKey []byte) {
-	key, record := buildKey(tableSigner, publicKey), &wire.SignerRecord{}
-	if e.loadRecord(key, record) && computeSignerRemovalTime(record) <= e.head.TimeNs {
-		e.writes.deleteKey(key)
-		e.signers.setIdentity(publicKey, nil)
-		e.addSignerUsage(record.Company, -int64(computeRecordBytes(record.Id)))
+	if record := (&wire.SignerRecord{}); e.loadRecord(buildKey(tableSigner, publicKey), record) && computeSignerRemovalTime(record) <= e.head.TimeNs {
+		e.deleteSigner(publicKey, record)
 	}
+}
+
+func (e *executor) deleteSigner(publicKey []byte, record *wire.SignerRecord) {
+	e.writes.deleteKey(buildKey(tableSigner, publicKey))
+	e.signers.setIdentity(publicKey, nil)
+	e.addSignerUsage(record.Company, -int64(computeRecordBytes(record.Id)))
 }
 
 // postponePurge precedes a put. A key that was created to expire would otherwise keep its share of the quota

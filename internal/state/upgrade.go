@@ -21,6 +21,7 @@ func (e *executor) upgradeRecords(revision uint32) {
 		e.removeOversizedChanges()
 		e.removeGrantsOfRemovedCompanies()
 		e.registerSigners()
+		e.removeUntracedSigners()
 	}
 }
 
@@ -32,6 +33,23 @@ func (e *executor) removePrivilegedSigners() {
 		if e.decodeRecord(key, value, &record) && pki.Role(record.Role) != pki.RoleWorkload && len(record.Fingerprints) > 2 {
 			e.writes.deleteKey(key)
 			e.signers.setIdentity(key[1:], nil)
+		}
+		return true
+	})
+}
+
+// removeUntracedSigners makes each signer under a CA of a first-release root send its chain again. Its record
+// lacks the fingerprints of an untraced series.
+func (e *executor) removeUntracedSigners() {
+	isAffected := map[string]bool{}
+	for _, member := range e.members.Members {
+		root, err := pki.ParseCertificate(member.RootCertificate)
+		isAffected[member.Name] = err == nil && pki.IsFirstReleaseRoot(root)
+	}
+	e.scanRange([]byte{tableSigner}, []byte{tableSigner + 1}, func(key, value []byte) bool {
+		var record wire.SignerRecord
+		if e.decodeRecord(key, value, &record) && isAffected[record.Company] && len(record.Fingerprints) > 2 {
+			e.deleteSigner(key[1:], &record)
 		}
 		return true
 	})
