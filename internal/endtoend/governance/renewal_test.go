@@ -69,7 +69,7 @@ func testRenewalsEndWithTheirOrigin(c *cluster) {
 	c.restartCompany(member)
 	thief = openSession(c.renewCredential(member, minted))
 	_, err = client.Enroll(endtoend.NewContext(t), c.loadTrust(member), company.IssuerAddress, token)
-	require.ErrorContains(t, err, "replaced CA")
+	require.ErrorContains(t, err, "unknown enrollment token")
 	_, err = thief.CreateEnrollmentToken(endtoend.NewContext(t), "unlisted", time.Hour)
 	require.ErrorContains(t, err, "replaced CA")
 	revokeCertificate(stolenAuthority.GetKeyPair())
