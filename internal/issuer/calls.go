@@ -154,6 +154,9 @@ func (c *call) renewCertificate(ctx context.Context, request *wire.CertificateRe
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrDenied, err)
 	}
+	if c.caller.Role == pki.RoleWorkload { // The first release registered no workload that only reads.
+		c.queueRegistration(c.caller.ID)
+	}
 	return []*wire.IssuerResult{{Kind: &wire.IssuerResult_Chain{Chain: chain}}}, nil
 }
 

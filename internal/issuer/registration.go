@@ -16,7 +16,7 @@ const (
 	maxRegisteredIDCount       = 1 << 16
 )
 
-// queueRegistration lets a workload that has logged in appear in `workload list`. The list decides no
+// queueRegistration lets a workload that has logged in or renewed appear in `workload list`. The list decides no
 // access, so the login does not wait for it, and an ID that is dropped is queued again at its next login.
 func (s *service) queueRegistration(id string) {
 	if isKnown, _ := s.registeredIDs.ContainsOrAdd(id, struct{}{}); isKnown {
