@@ -3,10 +3,12 @@
 // A [Client] is one host's connections and caches, and a [Session] is one identity on it. Every
 // answer is confirmed by a quorum of replicas, and values are encrypted before they leave the
 // process. All methods are safe for concurrent use. They retry through failed replicas, key
-// rotations and reconnects until their context ends, so give each context a deadline.
+// rotations and reconnects until their context ends, so give each context a deadline. A write that
+// was sent ends after two minutes at the latest.
 //
 // A write that fails with [ErrOutcomeUnknown] may have been applied. After any other error but
-// [ErrDeferred], it was not and never will be.
+// [ErrDeferred], it was not and never will be. [Session.RewrapDataKeys] consists of several writes, and
+// keeps the wraps that it saved before an error.
 package client
 
 import (

@@ -174,6 +174,9 @@ func (o *importOptions) runImport(call *invocation, store importexport.Store, ke
 				// Other transactions were in flight, so more keys than finishedCount may be saved.
 				hint = strings.TrimPrefix(hint, unchangedNotice) + " The keys imported so far stay saved. Running the import again continues it and adds no duplicate version."
 			}
+			if !o.isDryRun && record.CreatedCount+record.UpdatedCount > 0 {
+				err = markPartialWrite(err, call.command)
+			}
 			return addHint(fmt.Errorf("after %d of %d keys: %w", finishedCount, keyCount, err), "%s", hint)
 		}
 		return printImport(call, record)

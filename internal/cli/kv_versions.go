@@ -139,7 +139,7 @@ func (a versionAction) applyToPrefix(session *client.Session, call *invocation, 
 		case errors.Is(err, client.ErrRateLimited) && time.Since(progressTime) < call.timeout:
 			time.Sleep(rateLimitDelay)
 		case keyCount > 0:
-			return addHint(err, "%s %d keys before this error. Run the command again for the rest.", a.pastTense, keyCount)
+			return addHint(markPartialWrite(err, call.command), "%s %d keys before this error. Run the command again for the rest.", a.pastTense, keyCount)
 		default:
 			return err
 		}
