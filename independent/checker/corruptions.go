@@ -68,9 +68,10 @@ func hasHotValue(event *history.Event) bool { return hasValue(event) && event.Gr
 func hasFinalValue(event *history.Event) bool {
 	return hasValue(event) && event.Actor == history.ActorReadBack && event.Group == ""
 }
-func hasOnlyReceipt(event *history.Event) bool { return isOK(event) && event.ReceiptFile == nil }
-func hasChanges(event *history.Event) bool     { return len(event.Steps) > 1 }
-func isTransaction(event *history.Event) bool  { return isOK(event) && len(event.Steps) > 1 }
+func hasOnlyReceipt(event *history.Event) bool   { return isOK(event) && event.ReceiptFile == nil }
+func hasChanges(event *history.Event) bool       { return len(event.Steps) > 1 }
+func isTransaction(event *history.Event) bool    { return isOK(event) && len(event.Steps) > 1 }
+func startsWithHotPut(event *history.Event) bool { return hasHotValue(event) && isTransaction(event) }
 
 func appendField(output []byte, number protowire.Number, value []byte) []byte {
 	return protowire.AppendBytes(protowire.AppendTag(output, number, protowire.BytesType), value)
@@ -194,7 +195,7 @@ var linearizabilityCorruptions = []corruption{
 		func(event *history.Event) { event.Steps = []history.Step{{Key: event.Steps[0].Key}} }),
 	newCorruption("forged value", history.KindRead, hasHotValue, func(event *history.Event) { event.Steps[0].Value = "forged" }),
 	newCorruption("forged name in a list", history.KindList, isOK, func(event *history.Event) { event.Names = append(event.Names, event.Group+"9") }),
-	newCorruption("partial transaction", history.KindWrite, isTransaction, func(event *history.Event) { event.Steps = event.Steps[1:] }),
+	newCorruption("partial transaction", history.KindWrite, startsWithHotPut, func(event *history.Event) { event.Steps = event.Steps[1:] }),
 	newCorruption("successful swap of a wrong version", history.KindWrite, hasHotValue, func(event *history.Event) { event.Steps[0].ExpectedVersion = new(event.Steps[0].Version) }),
 }
 

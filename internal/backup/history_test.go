@@ -40,6 +40,10 @@ func TestRestorePrefersLaterViewToLongerLock(t *testing.T) {
 			require.ErrorContains(t, err, "its last decision at 1", "a lock must not confirm a state")
 			require.ErrorContains(t, c.planRestore(0, stalePath).approvePlan(1, ApprovalOptions{}), "does not hold that block")
 			require.Equal(t, currentPath, c.planRestore(0, currentPath, stalePath).source.GetPath())
+			if isDecided {
+				pathWithoutView := c.exportDisk(1, saved.Sequence)
+				require.Equal(t, pathWithoutView, c.planRestore(0, stalePath, pathWithoutView).source.GetPath())
+			}
 			c.planRestore(0, stalePath, currentPath).approveByMembers(quorumMembers...).requireOnlySavedGrant()
 		})
 	}

@@ -99,7 +99,8 @@ func (c *call) authenticateCaller(roles ...pki.Role) error {
 	case identity.Role == pki.RoleReplicaEnrollment && !bytes.Equal(identity.PublicKey, c.enrollmentKey):
 		return fmt.Errorf("%w: the enrollment credential is not the one in enrollment_certificate_file", issuerapi.ErrDenied)
 	case !signature.Verify(identity.PublicKey, c.channel.BuildCallBytes(c.request.Call), c.request.CallerSignature):
-		return fmt.Errorf("%w: the signature of %s does not cover this call, connection and cluster", issuerapi.ErrDenied, identity.ID)
+		return fmt.Errorf("%w: the signature of %s does not cover this call, connection and cluster; the issuer's genesis_file has cluster ID %s, which a restore replaces",
+			issuerapi.ErrDenied, identity.ID, c.clusterID)
 	}
 	c.caller, c.isAuthenticated = identity, true
 	return nil
