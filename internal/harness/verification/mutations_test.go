@@ -107,7 +107,7 @@ var protocolMutations = []mutation{
 	},
 	{
 		name:      "removed_outcome_forgotten",
-		edits:     []edit{{"internal/state/log_time.go", " || deadlineNs <= e.head.RemovedDeadlineNs", ""}},
+		edits:     []edit{{"internal/state/log_time.go", " || body.DeadlineNs <= e.head.RemovedDeadlineNs &&", " || false &&"}},
 		detectors: []detector{{"internal/state", "TestRequestDoesNotExecuteAgainAfterLogTimeWentBackward", "P3 violated"}},
 	},
 	{
