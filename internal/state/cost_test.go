@@ -96,6 +96,7 @@ func TestPurgeOfFullPageStaysWithinTransactionLimit(t *testing.T) {
 		put.GetPut().Ciphertext = make([]byte, maxInlineBytes)
 		return put
 	})
+	f.advanceTime(2 * time.Hour) // An expired version has one more record.
 	f.applyInBatches(keyCount, keyCount, func(index int) *wire.Operation { return buildPurge(buildLongKey(index)) })
 	require.Empty(t, f.listAllPages(&wire.ListQuery{Prefix: testPrefix, IncludeDeleted: true}))
 }

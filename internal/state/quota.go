@@ -21,6 +21,9 @@ const (
 	// minSignerQuota spares the ordinary signers of a company with a small quota the resending of their chains.
 	minSignerQuota = 1 << 20
 
+	// maxExemptWrapBytes admits any real wrap, and keeps the repairs above a quota in proportion to the data keys within it.
+	maxExemptWrapBytes = 128
+
 	// A lower rate could keep a company from administering itself; a higher value could overflow.
 	minRequestsPerSecond = 10
 	minWorkPerSecond     = 10_000
@@ -60,7 +63,7 @@ type companyAccount struct {
 	company string
 	record  *wire.UsageRecord
 	// These are the counts before the current transaction.
-	initialByteCount, initialKeyCount int64
+	initialByteCount, initialKeyCount, initialTokenByteCount int64
 	// decodingWork is the part of namespaceMemo.workCount that the company's transactions have caused.
 	decodingWork int64
 	// freeRevokers holds the IDs that takeFreeRevocation has admitted in this block.
@@ -87,7 +90,7 @@ func (e *executor) openAccount(company string) *companyAccount {
 		}
 	}
 	record := e.loadUsage(company)
-	account := &companyAccount{company: company, record: record, initialByteCount: record.ByteCount, initialKeyCount: record.KeyCount}
+	account := &companyAccount{company: company, record: record, initialByteCount: record.ByteCount, initialKeyCount: record.KeyCount, initialTokenByteCount: record.TokenByteCount}
 	e.accounts = append(e.accounts, account)
 	return account
 }
@@ -175,10 +178,10 @@ func computeMetadataBytes(record *wire.KeyRecord) (byteCount int) {
 }
 
 // computeRecordWork exempts the records that loadCached reads, because whether it reads them depends
-// on the cache, which differs between replicas.
+// on the cache, which differs between replicas. The work of a timer covers its record in tableExpired.
 func computeRecordWork(key, value []byte) int64 {
 	switch key[0] {
-	case tableKey, tableVersion, tableBlob, tableWraps, tableDataKey, tableTimer, tablePurge, tableDiscard, tableWorkload, tableSpentToken, tableDeferredTimer, tableExpired:
+	case tableKey, tableVersion, tableBlob, tableWraps, tableDataKey, tableTimer, tablePurge, tableDiscard, tableWorkload, tableSpentToken, tableDeferredTimer:
 		return 1 + int64(len(key)+len(value))/recordBytesPerWork
 	default:
 		return 0
@@ -206,7 +209,7 @@ func (e *executor) startMeter(requestBytes int, operations []*wire.Operation) (m
 	meter.initialWork, meter.initialDecodingWork = e.writes.workCount, e.namespaces.workCount
 	meter.freeWorkEnd = meter.initialWork + int64(freeWorkPerOperation*len(operations)+requestBytes/requestBytesPerFreeWork)
 	for _, account := range e.accounts {
-		account.initialByteCount, account.initialKeyCount = account.record.ByteCount, account.record.KeyCount
+		account.initialByteCount, account.initialKeyCount, account.initialTokenByteCount = account.record.ByteCount, account.record.KeyCount, account.record.TokenByteCount
 	}
 	return meter, *meter.refillTimeNs <= e.head.TimeNs+int64(workBurstDuration)
 }
@@ -257,15 +260,15 @@ func (a *companyAccount) hasGrownAboveQuota() bool {
 
 // isLimitedByQuota exempts the operations that add bytes in order to withdraw access, or to keep existing values readable.
 func (e *executor) isLimitedByQuota(entry *wire.Operation) bool {
-	if !e.predatesRevision2 && (entry.GetRepairWraps() != nil || entry.GetSpendToken() != nil) {
-		return false
+	if repair := entry.GetRepairWraps(); repair != nil && !e.predatesRevision2 {
+		return slices.ContainsFunc(repair.Wraps, func(wrap *wire.KeyWrap) bool { return len(wrap.Ciphertext) > maxExemptWrapBytes })
 	}
 	return entry.GetRevoke() == nil && entry.GetSetBlock() == nil && entry.GetRemoveGrant() == nil
 }
 
 func (m *transactionMeter) restoreUsage() {
 	for _, account := range m.executor.accounts {
-		account.record.ByteCount, account.record.KeyCount = account.initialByteCount, account.initialKeyCount
+		account.record.ByteCount, account.record.KeyCount, account.record.TokenByteCount = account.initialByteCount, account.initialKeyCount, account.initialTokenByteCount
 	}
 }
 

@@ -15,13 +15,9 @@ const (
 	// spentTokenRetention is how long a token's record outlives its expiry.
 	spentTokenRetention = 24 * time.Hour
 	maxTokenLifetime    = 31 * 24 * time.Hour
-	// removedTokenCount exceeds the one record that an operation adds, so expired records do not accumulate.
-	removedTokenCount = 2
+	// minTokenQuota lets a company with a small storage quota enroll about 40,000 workloads a month.
+	minTokenQuota = 16 << 20
 )
-
-func buildSpentTokenKey(company string, tokenID []byte) []byte {
-	return append(append(buildKey(tableSpentToken, company), 0), tokenID...)
-}
 
 // executeSpendToken makes a token single-use for every copy of an issuer's disk.
 func (e *executor) executeSpendToken(spend *wire.SpendToken, result *wire.OperationResult) wire.Code {
@@ -31,16 +27,18 @@ func (e *executor) executeSpendToken(spend *wire.SpendToken, result *wire.Operat
 	case e.signer.Role != pki.RoleIssuer:
 		return wire.Code_CODE_DENIED
 	}
-	company, oldestNs := e.getCompanyName(e.signer.Member), e.head.TimeNs-int64(spentTokenRetention)
-	if expiryNs := int64(binary.BigEndian.Uint64(spend.TokenId)); expiryNs < oldestNs || expiryNs > e.head.TimeNs+int64(maxTokenLifetime) {
+	expiryNs := int64(binary.BigEndian.Uint64(spend.TokenId))
+	if expiryNs < e.head.TimeNs-int64(spentTokenRetention) || expiryNs > e.head.TimeNs+int64(maxTokenLifetime) {
 		return wire.Code_CODE_OK
 	}
-	key := buildSpentTokenKey(company, spend.TokenId)
+	key := append(append(buildKey(tableSpentToken, e.getCompanyName(e.signer.Member)), 0), spend.TokenId...)
 	stored := e.getBytes(key)
 	if stored == nil {
-		e.removeExpiredTokens(company, oldestNs)
+		if usage := e.addTokenUsage(key, 1); usage.TokenByteCount > max(int64(getMaxBytes(usage.Quota)), minTokenQuota) {
+			return wire.Code_CODE_QUOTA_EXCEEDED
+		}
 		e.writes.setValue(key, spend.KeyDigest)
-		e.addUsage(company, computeRecordBytes(string(key)), 0)
+		e.scheduleTimer(buildTimerKey(expiryNs+int64(spentTokenRetention)+1, timerToken, key), [][]byte{key})
 	}
 	if stored == nil || bytes.Equal(stored, spend.KeyDigest) {
 		result.Version = 1
@@ -48,12 +46,10 @@ func (e *executor) executeSpendToken(spend *wire.SpendToken, result *wire.Operat
 	return wire.Code_CODE_OK
 }
 
-func (e *executor) removeExpiredTokens(company string, oldestNs int64) {
-	removedCount := 0
-	e.scanRange(buildSpentTokenKey(company, nil), buildNumberedKey(tableSpentToken, company, uint64(max(oldestNs, 0))), func(key, _ []byte) bool {
-		e.writes.deleteKey(key)
-		e.addUsage(company, -computeRecordBytes(string(key)), 0)
-		removedCount++
-		return removedCount < removedTokenCount
-	})
+// addTokenUsage takes the key of a token's record, and 1 or -1.
+func (e *executor) addTokenUsage(key []byte, recordCount int) *wire.UsageRecord {
+	company, _, _ := bytes.Cut(key[1:], []byte{0})
+	usage := e.openAccount(string(company)).record
+	usage.TokenByteCount, usage.ChangeSequence = usage.TokenByteCount+int64(recordCount*computeRecordBytes(string(key))), e.head.Sequence
+	return usage
 }

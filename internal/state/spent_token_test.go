@@ -32,6 +32,24 @@ func TestTokenIsBoundToOneKeyUntilItsRecordExpires(t *testing.T) {
 
 	f.advanceTime(time.Hour + spentTokenRetention + 1)
 	require.True(t, spendToken(0, f.now, 1))
-	require.Equal(t, 2, f.countRecords(tableSpentToken))
+	require.Equal(t, 1, f.countRecords(tableSpentToken))
 	require.False(t, spendToken(0, expiry, 2))
+}
+
+func TestSpentTokensHaveTheirOwnQuota(t *testing.T) {
+	f := newGovernanceFixture(t, 4)
+	f.decide(&wire.ClusterChange{Kind: &wire.ClusterChange_SetQuota{SetQuota: &wire.SetQuota{Company: "org1", Quota: &wire.Quota{MaxBytes: 1}}}})
+	issuer, expiry := f.issueKey(0, pki.RoleIssuer, ""), f.now
+	spendTokens := func() wire.Code {
+		return f.executeBlock(f.signTransaction(issuer, buildOperations(wire.MaxOperationCount, func(int) *wire.Operation {
+			expiry = expiry.Add(1)
+			return buildSpendToken(expiry, 1)
+		})...))[0].Code
+	}
+	for range minTokenQuota / computeRecordBytes("Sorg1 ") / wire.MaxOperationCount {
+		spendTokens()
+	}
+	require.Equal(t, wire.Code_CODE_QUOTA_EXCEEDED, spendTokens())
+	require.Greater(t, f.countRecords(tableSpentToken), 40_000)
+	f.requireWrite(wire.Code_CODE_OK, issuer, buildSpendToken(f.now, 1)) // The refused transactions have used none of the quota.
 }

@@ -37,6 +37,7 @@ const (
 const (
 	timerChangeLog = 'c' // sequence number
 	timerExpiry    = 'e' // version, key
+	timerToken     = 'n' // key of a spent token's record
 	timerOutcomes  = 'o' // sequence number
 	timerPurge     = 'p' // key
 	timerSigner    = 's' // public key
@@ -168,6 +169,8 @@ func (e *executor) fireTimer(timerKey []byte, timer *wire.TimerRecord) {
 		if e.predatesRevision2 || key.record.PurgeTimeNs == getTimerTime(timerKey) && key.record.PurgeSkippedNs == timer.SkippedNs {
 			e.purgeKey(key)
 		}
+	case timerToken:
+		e.addTokenUsage(subject, -1)
 	case timerSigner:
 		e.removeSigner(subject)
 	case timerTombstone:

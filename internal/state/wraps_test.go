@@ -1,10 +1,12 @@
 package state
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -73,7 +75,8 @@ func TestRepairIsAllowedAboveQuota(t *testing.T) {
 	f := newGovernanceFixture(t, 4)
 	f.grantWithoutWraps()
 	f.decide(&wire.ClusterChange{Kind: &wire.ClusterChange_SetQuota{SetQuota: &wire.SetQuota{Company: "org1", Quota: &wire.Quota{MaxBytes: 1}}}})
-	f.applyOperations(wrapRepair(&wire.RepairWraps{Wraps: buildOrg2Wraps("wrap")}))
+	f.applyOperations(wrapRepair(&wire.RepairWraps{Wraps: buildOrg2Wraps(strings.Repeat("w", envelope.WrapSize))}))
+	f.requireWrite(wire.Code_CODE_QUOTA_EXCEEDED, f.owner, wrapRepair(&wire.RepairWraps{Wraps: buildOrg2Wraps(strings.Repeat("w", wire.MaxWrapBytes))}))
 }
 
 func TestWriterReplacesOnlyDataKeyOfAnotherAuthor(t *testing.T) {

@@ -1667,8 +1667,8 @@ func (x *RegisterWorkload) GetId() string {
 	return ""
 }
 
-// SpendToken binds an enrollment token of the signer's company to one key. It does not fail the
-// transaction: the result's version is 1 if the token is bound to key_digest, and otherwise 0.
+// SpendToken binds an enrollment token of the signer's company to one key. A spent token does not fail
+// the transaction: the result's version is 1 if the token is bound to key_digest, and otherwise 0.
 type SpendToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TokenId       []byte                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`       // The expiry time, big-endian, then a nonce of 16 bytes.

@@ -252,6 +252,7 @@ type UsageRecord struct {
 	WorkloadRefillTimeNs int64 `protobuf:"varint,5,opt,name=workload_refill_time_ns,json=workloadRefillTimeNs,proto3" json:"workload_refill_time_ns,omitempty"`
 	OperatorRefillTimeNs int64 `protobuf:"varint,6,opt,name=operator_refill_time_ns,json=operatorRefillTimeNs,proto3" json:"operator_refill_time_ns,omitempty"`
 	SignerByteCount      int64 `protobuf:"varint,7,opt,name=signer_byte_count,json=signerByteCount,proto3" json:"signer_byte_count,omitempty"` // Of the company's SignerRecords. Not part of byte_count.
+	TokenByteCount       int64 `protobuf:"varint,20,opt,name=token_byte_count,json=tokenByteCount,proto3" json:"token_byte_count,omitempty"`   // Of the records of spent enrollment tokens, which have a quota of their own.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -335,6 +336,13 @@ func (x *UsageRecord) GetSignerByteCount() int64 {
 	return 0
 }
 
+func (x *UsageRecord) GetTokenByteCount() int64 {
+	if x != nil {
+		return x.TokenByteCount
+	}
+	return 0
+}
+
 var File_heptad_v1_quota_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_quota_proto_rawDesc = "" +
@@ -354,7 +362,7 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\x05quota\x18\x01 \x01(\v2\x10.heptad.v1.QuotaR\x05quota\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x03R\tbyteCount\x12\x1b\n" +
-	"\tkey_count\x18\x03 \x01(\x03R\bkeyCount\"\xb4\x02\n" +
+	"\tkey_count\x18\x03 \x01(\x03R\bkeyCount\"\xde\x02\n" +
 	"\vUsageRecord\x12'\n" +
 	"\x0fchange_sequence\x18\x01 \x01(\x04R\x0echangeSequence\x12&\n" +
 	"\x05quota\x18\x02 \x01(\v2\x10.heptad.v1.QuotaR\x05quota\x12\x1d\n" +
@@ -363,7 +371,8 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\tkey_count\x18\x04 \x01(\x03R\bkeyCount\x125\n" +
 	"\x17workload_refill_time_ns\x18\x05 \x01(\x03R\x14workloadRefillTimeNs\x125\n" +
 	"\x17operator_refill_time_ns\x18\x06 \x01(\x03R\x14operatorRefillTimeNs\x12*\n" +
-	"\x11signer_byte_count\x18\a \x01(\x03R\x0fsignerByteCountB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
+	"\x11signer_byte_count\x18\a \x01(\x03R\x0fsignerByteCount\x12(\n" +
+	"\x10token_byte_count\x18\x14 \x01(\x03R\x0etokenByteCountB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
 	file_heptad_v1_quota_proto_rawDescOnce sync.Once

@@ -105,6 +105,7 @@ func (m *UsageRecord) CloneVT() *UsageRecord {
 	r.WorkloadRefillTimeNs = m.WorkloadRefillTimeNs
 	r.OperatorRefillTimeNs = m.OperatorRefillTimeNs
 	r.SignerByteCount = m.SignerByteCount
+	r.TokenByteCount = m.TokenByteCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -232,6 +233,9 @@ func (this *UsageRecord) EqualVT(that *UsageRecord) bool {
 		return false
 	}
 	if this.SignerByteCount != that.SignerByteCount {
+		return false
+	}
+	if this.TokenByteCount != that.TokenByteCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -463,6 +467,13 @@ func (m *UsageRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TokenByteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenByteCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.SignerByteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignerByteCount))
 		i--
@@ -603,6 +614,9 @@ func (m *UsageRecord) SizeVT() (n int) {
 	}
 	if m.SignerByteCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignerByteCount))
+	}
+	if m.TokenByteCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TokenByteCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1205,6 +1219,25 @@ func (m *UsageRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SignerByteCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenByteCount", wireType)
+			}
+			m.TokenByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenByteCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1832,6 +1865,25 @@ func (m *UsageRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SignerByteCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenByteCount", wireType)
+			}
+			m.TokenByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenByteCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
