@@ -101,15 +101,18 @@ func TestSessionLogsInAgainOnceItsAuthorityIsRevoked(t *testing.T) {
 		require.NoError(t, err)
 		return session
 	}
-	writer, reader := logIn(), logIn()
+	writer, reader, deleter := logIn(), logIn(), logIn()
 	forwarder.target.Store(new(c.getIssuerAddress(0)))
 	c.requireWritten(owner.RevokeCertificate(c.ctx, oldAuthority.Certificate))
 	forwarder.closeConnections()
 
 	c.requirePut(writer, "value")
 	c.requireValue(reader, "value")
+	_, err := deleter.Delete(c.ctx, testKey)
+	require.Error(t, err)
+	c.requireWritten(deleter.Delete(c.ctx, testKey))
 
 	c.requireWritten(owner.RevokeWorkload(c.ctx, reader.GetID()))
-	_, err := reader.Get(c.ctx, testKey)
+	_, err = reader.Get(c.ctx, testKey)
 	require.ErrorIs(t, err, client.ErrDenied)
 }

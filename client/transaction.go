@@ -246,7 +246,11 @@ func (s *Session) submitRequest(ctx context.Context, payload connpool.Payload) (
 		return WriteResult{}, nil, err
 	}
 	payload.SettleTimeout = s.settleTimeout
+	usedNotAfter := s.renewer.notAfter.Load()
 	outcome, err := s.replicas.Write(ctx, payload)
+	if s.renewer.getJWT != nil && isNotAdmitted(err) {
+		_ = s.renewer.replaceRefusedLogin(ctx, usedNotAfter, err) // For the next write: this one may have been applied.
+	}
 	if errors.Is(err, clientcore.ErrNotAdmitted) && !errors.Is(err, ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w: %w", ErrDenied, err)
 	}
