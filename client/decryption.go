@@ -9,7 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
+	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -21,6 +23,32 @@ type encryptedResult struct {
 	GetResult
 	namespace string
 	value     *wire.KeyValue
+}
+
+// buildMultiGetQuery reads the latest state if point is nil.
+func buildMultiGetQuery(keys []string, point *wire.LogPoint) *wire.Query {
+	query := &wire.MultiGetQuery{Gets: make([]*wire.GetQuery, len(keys))}
+	for index, key := range keys {
+		query.Gets[index] = &wire.GetQuery{Key: key}
+	}
+	return &wire.Query{Kind: &wire.Query_MultiGet{MultiGet: query}, Point: point}
+}
+
+// convertEncryptedValues takes the successful answer to buildMultiGetQuery for valid keys.
+func convertEncryptedValues(keys []string, answer connpool.ReadResult) ([]*encryptedResult, error) {
+	values := answer.Result.Values
+	if len(values) != len(keys) {
+		return nil, fmt.Errorf("the quorum's result has %d values, expected %d", len(values), len(keys))
+	}
+	results := make([]*encryptedResult, len(keys))
+	for index, value := range values {
+		parsed, _ := operation.ParseKey(keys[index])
+		results[index] = &encryptedResult{
+			GetResult: GetResult{Key: keys[index], Secret: convertSecret(value, answer.LastChange), Err: convertCode(value.Code, keys[index])},
+			namespace: parsed.Namespace, value: value.CloneVT(), // One value must not retain the others.
+		}
+	}
+	return results, nil
 }
 
 // decryptResults sets the Value or the Err of each result that has a value. It asks the issuer for the data keys

@@ -80,33 +80,19 @@ func (s *Session) readEncryptedValues(ctx context.Context, point *wire.LogPoint,
 	if len(keys) == 0 || len(keys) > MaxGetManyKeys {
 		return nil, fmt.Errorf("%w: %d keys, expected 1 to %d", ErrInvalid, len(keys), MaxGetManyKeys)
 	}
-	query, namespaces := &wire.MultiGetQuery{Gets: make([]*wire.GetQuery, len(keys))}, make([]string, len(keys))
-	for index, key := range keys {
-		parsed, err := operation.ParseKey(key)
-		if err != nil {
+	for _, key := range keys {
+		if _, err := operation.ParseKey(key); err != nil {
 			return nil, newInvalidError(err)
 		}
-		query.Gets[index], namespaces[index] = &wire.GetQuery{Key: key}, parsed.Namespace
 	}
-	answer, err := s.read(ctx, fmt.Sprintf("%d keys from %s", len(keys), keys[0]), &wire.Query{Kind: &wire.Query_MultiGet{MultiGet: query}, Point: point})
+	answer, err := s.read(ctx, fmt.Sprintf("%d keys from %s", len(keys), keys[0]), buildMultiGetQuery(keys, point))
 	if answer.Result.GetCode() == wire.Code_CODE_LIMIT_EXCEEDED {
 		return nil, fmt.Errorf("%d keys from %s: %w", len(keys), keys[0], ErrResultTooLarge)
 	}
 	if err != nil {
 		return nil, err
 	}
-	values := answer.Result.Values
-	if len(values) != len(keys) {
-		return nil, fmt.Errorf("the quorum's result has %d values, expected %d", len(values), len(keys))
-	}
-	results := make([]*encryptedResult, len(keys))
-	for index, value := range values {
-		results[index] = &encryptedResult{
-			GetResult: GetResult{Key: keys[index], Secret: convertSecret(value, answer.LastChange), Err: convertCode(value.Code, keys[index])},
-			namespace: namespaces[index], value: value.CloneVT(), // One value must not retain the others.
-		}
-	}
-	return results, nil
+	return convertEncryptedValues(keys, answer)
 }
 
 func convertSecret(value *wire.KeyValue, lastChange uint64) Secret {

@@ -44,7 +44,8 @@ func (s *Session) ReadSnapshot(ctx context.Context, prefix string, options Snaps
 	if err != nil {
 		return Snapshot{}, newInvalidError(err)
 	}
-	round := &snapshotRound{snapshotRead: &snapshotRead{session: s, prefix: prefix, options: options, results: map[string]*encryptedResult{}}, fromSequence: options.FromSequence}
+	read := &snapshotRead{session: s, prefix: prefix, options: options, results: map[string]*encryptedResult{}, laterDeletions: map[string]time.Time{}}
+	round := &snapshotRound{snapshotRead: read, fromSequence: options.FromSequence}
 	for range maxSnapshotRoundCount {
 		next, err := round.run(ctx)
 		if err != nil {

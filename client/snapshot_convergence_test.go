@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,33 +16,33 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// The point outlasts the first read at it, and not the wait for a page of changes, as on a link with a round trip of 1 s.
+// Keys change and 2 s pass during each round trip, so no read finds its point.
 func TestSnapshotCompletesBesideAWriterThatOutpacesItsRounds(t *testing.T) {
 	c := startCluster(t)
 	reader, writer := c.openOperator(0), c.openOperator(0)
 	keys := c.putKeys(writer, 3)
 	var mutex sync.Mutex
 	numbers, number := map[uint64]int{}, 0
-	var pointReadCount atomic.Int64
-	c.runBetweenReads(func(query *wire.Query) bool {
-		if query.GetMultiGet() != nil && query.Point != nil {
-			pointReadCount.Add(1)
-		}
-		return query.GetList() != nil || query.GetChanges().GetFrom() != nil
-	}, func() {
-		// A read that was sent together with this one needs no further round trip, so it is evaluated first.
-		for deadline := time.Now().Add(time.Second); number > 0 && pointReadCount.Load() < int64(len(allMembers)) && time.Now().Before(deadline); {
-			time.Sleep(time.Millisecond)
+	isSeen := map[uint64]bool{}
+	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		if !replicatest.HasQuery(request, func(query *wire.Query) bool {
+			return query.GetChanges() != nil || query.GetList() != nil || query.GetMultiGet() != nil
+		}) {
+			return reply
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		number++
-		value := fmt.Append(nil, number)
-		result, err := writer.Commit(c.ctx, client.NewPut(keys[0], value), client.NewPut(keys[2], value))
-		assert.NoError(t, err)
-		assert.NoError(t, c.ExecuteBlock(2*time.Second))
-		numbers[result.Sequence], numbers[result.Sequence+1] = number, number
-	})
+		if frameNumber := request.GetRead().GetNumber(); !isSeen[frameNumber] {
+			isSeen[frameNumber] = true
+			number++
+			value := fmt.Append(nil, number)
+			result, err := writer.Commit(c.ctx, client.NewPut(keys[0], value), client.NewPut(keys[2], value))
+			assert.NoError(t, err)
+			assert.NoError(t, c.ExecuteBlock(2*time.Second))
+			numbers[result.Sequence], numbers[result.Sequence+1] = number, number
+		}
+		return reply
+	}, allMembers...)
 	snapshot, err := reader.ReadSnapshot(c.ctx, "org1/default", client.SnapshotOptions{})
 	require.NoError(t, err)
 	mutex.Lock()

@@ -26,24 +26,19 @@ func (r *snapshotRound) listKeys(ctx context.Context, includesDeleted bool) (key
 	return keys, nil
 }
 
-func (r *snapshotRound) readChangePage(ctx context.Context, query *wire.ChangesQuery) (page *wire.ChangePage, err error) {
-	query.KeyOrPrefix = r.prefix
-	err = r.sendRequest(ctx, func(ctx context.Context) error {
-		answer, err := r.session.read(ctx, r.prefix, &wire.Query{Kind: &wire.Query_Changes{Changes: query}})
-		page = answer.Result.GetChanges()
-		return err
-	})
-	return page, err
-}
-
 // readLastChanges returns the last block that changed each key, from fromSequence through the point. After a full
 // first page it reads several ranges of blocks at once, since one page per round trip can be slower than the writers.
 func (r *snapshotRound) readLastChanges(ctx context.Context) (map[string]uint64, error) {
 	var mutex sync.Mutex
 	lastChanges := map[string]uint64{}
 	readPage := func(ctx context.Context, cursor *wire.ChangeCursor, throughSequence uint64) (next *wire.ChangeCursor, err error) {
-		page, err := r.readChangePage(ctx, &wire.ChangesQuery{From: cursor, ThroughSequence: &throughSequence})
-		if err != nil {
+		query := &wire.ChangesQuery{KeyOrPrefix: r.prefix, From: cursor, ThroughSequence: &throughSequence}
+		var page *wire.ChangePage
+		if err := r.sendRequest(ctx, func(ctx context.Context) error {
+			answer, err := r.session.read(ctx, r.prefix, &wire.Query{Kind: &wire.Query_Changes{Changes: query}})
+			page = answer.Result.GetChanges()
+			return err
+		}); err != nil {
 			return nil, err
 		}
 		mutex.Lock()

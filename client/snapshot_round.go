@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -30,6 +31,8 @@ type snapshotRead struct {
 	hasListedKeys bool
 	// unloggedExpiryTimeNs, as of that list, is the time from which expiries were missing from the change log.
 	unloggedExpiryTimeNs int64
+	// laterDeletions holds, by key, the deletion times that have followed a round's point.
+	laterDeletions map[string]time.Time
 }
 
 // snapshotRound brings results to the state at point, or at least to that state (R9). Replicas keep a point
@@ -41,34 +44,19 @@ type snapshotRound struct {
 	fromSequence uint64
 	// contendedKeys changed during earlier rounds. They are read first, without a wait for the change log.
 	contendedKeys []string
-	// isPointTooBrief reports that the previous point did not last for one round trip. This round therefore
-	// reads contendedKeys while it asks for its point, so that both see about the same state.
-	isPointTooBrief bool
 
-	point                      *wire.LogPoint
-	hasUsedPoint, hasLostPoint atomic.Bool
+	point        *wire.LogPoint
+	hasLostPoint atomic.Bool
 }
 
 // run returns the next round, or nil if results is the state at the point.
 func (r *snapshotRound) run(ctx context.Context) (next *snapshotRound, err error) {
-	contendedContext, cancel := context.WithCancel(ctx)
-	var contendedReader errgroup.Group
-	defer func() {
-		cancel()
-		_ = contendedReader.Wait() // Only an earlier error leaves it running.
-	}()
-	readContendedKeys := func() error { return r.readKeys(contendedContext, r.contendedKeys) }
-	if r.isPointTooBrief {
-		r.hasLostPoint.Store(true)
-		contendedReader.Go(readContendedKeys)
-	}
-	start, err := r.readChangePage(ctx, &wire.ChangesQuery{IsStart: true})
+	start, unreadKeys, err := r.readStart(ctx)
 	if err != nil {
 		return nil, err
 	}
-	r.point = &wire.LogPoint{Sequence: start.GetNext().GetSequence() - 1, TimeNs: start.GetStartTimeNs()}
-	if !r.isPointTooBrief {
-		contendedReader.Go(readContendedKeys)
+	if err := r.readKeys(ctx, unreadKeys); err != nil {
+		return nil, err
 	}
 
 	var keys []string
@@ -85,9 +73,6 @@ func (r *snapshotRound) run(ctx context.Context) (next *snapshotRound, err error
 		if lastChanges, err = r.readLastChanges(ctx); err != nil {
 			return nil, err
 		}
-	}
-	if err := contendedReader.Wait(); err != nil {
-		return nil, err
 	}
 	for key, sequence := range lastChanges {
 		if result := r.results[key]; result == nil || result.ChangeSequence < sequence {
@@ -114,15 +99,49 @@ func (r *snapshotRound) run(ctx context.Context) (next *snapshotRound, err error
 			contended[key] = struct{}{}
 		}
 	}
-	return &snapshotRound{
-		snapshotRead: r.snapshotRead, fromSequence: r.point.Sequence + 1, contendedKeys: slices.Sorted(maps.Keys(contended)),
-		isPointTooBrief: !r.isPointTooBrief && len(r.contendedKeys) > 0 && !r.hasUsedPoint.Load(),
-	}, nil
+	return &snapshotRound{snapshotRead: r.snapshotRead, fromSequence: r.point.Sequence + 1, contendedKeys: slices.Sorted(maps.Keys(contended))}, nil
 }
 
-// isAfterPoint reports a result that shows a change or an expiry that follows the point.
+// readStart sets the point. It reads one batch of contendedKeys in the same frame, and so usually in the same
+// state, which works also if a round trip exceeds a point's lifetime. It returns the other contendedKeys.
+func (r *snapshotRound) readStart(ctx context.Context) (start *wire.ChangePage, unreadKeys []string, err error) {
+	batch := r.contendedKeys[:min(len(r.contendedKeys), MaxGetManyKeys)]
+	queries := []*wire.Query{{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: r.prefix, IsStart: true}}}}
+	if len(batch) > 0 {
+		queries = append(queries, buildMultiGetQuery(batch, nil))
+	}
+	var answers []connpool.ReadResult
+	if err := r.sendRequest(ctx, func(ctx context.Context) error {
+		return r.session.renewer.runAdmitted(ctx, func() (err error) {
+			if answers, err = r.session.replicas.ReadAll(ctx, queries); err != nil {
+				return convertReadError(err, r.prefix)
+			}
+			return convertCode(answers[0].Result.Code, r.prefix)
+		})
+	}); err != nil {
+		return nil, nil, err
+	}
+	start = answers[0].Result.GetChanges()
+	r.point = &wire.LogPoint{Sequence: start.GetNext().GetSequence() - 1, TimeNs: start.GetStartTimeNs()}
+	// readKeys splits a batch that is too large, and reports any other refusal.
+	if len(batch) == 0 || answers[1].Result.Code != wire.Code_CODE_OK || answers[1].LastChange > r.point.Sequence {
+		return start, r.contendedKeys, nil
+	}
+	results, err := convertEncryptedValues(batch, answers[1])
+	if err != nil {
+		return nil, nil, err
+	}
+	return start, r.contendedKeys[len(batch):], r.addResults(results)
+}
+
+// isAfterPoint reports a result that shows a change or an expiry that follows the point. A deletion's time can
+// also lie ahead after a correction of the clocks, so it counts only once.
 func (r *snapshotRound) isAfterPoint(result *encryptedResult) bool {
-	return r.hasLostPoint.Load() && (result.ChangeSequence > r.point.Sequence || result.IsDeleted && result.DeletionTime.UnixNano() > r.point.TimeNs)
+	if result.IsDeleted && result.DeletionTime.UnixNano() > r.point.TimeNs && !r.laterDeletions[result.Key].Equal(result.DeletionTime) {
+		r.laterDeletions[result.Key] = result.DeletionTime
+		return true
+	}
+	return result.ChangeSequence > r.point.Sequence
 }
 
 // sendRequest repeats request while it exceeds the company's rate, for up to the timeout if there is one.
@@ -146,7 +165,6 @@ func (r *snapshotRound) sendRequest(ctx context.Context, request func(ctx contex
 func (r *snapshotRound) sendPointRequest(ctx context.Context, request func(ctx context.Context, point *wire.LogPoint) error) error {
 	if !r.hasLostPoint.Load() {
 		if err := r.sendRequest(ctx, func(ctx context.Context) error { return request(ctx, r.point) }); !errors.Is(err, ErrCursorTooOld) {
-			r.hasUsedPoint.Store(true)
 			return err
 		}
 		r.hasLostPoint.Store(true)
@@ -169,7 +187,11 @@ func (r *snapshotRound) readKeys(ctx context.Context, keys []string) error {
 	if err := readers.Wait(); err != nil {
 		return err
 	}
-	for _, result := range slices.Concat(batchResults...) {
+	return r.addResults(slices.Concat(batchResults...))
+}
+
+func (r *snapshotRound) addResults(results []*encryptedResult) error {
+	for _, result := range results {
 		if result.Err != nil && !errors.Is(result.Err, ErrNotFound) {
 			return result.Err
 		}
