@@ -65,7 +65,7 @@ func TestAgent(t *testing.T) {
 			"CertificateExpiry": f.testCertificateExpiry, "CertificateReload": f.testCertificateReload, "ClockSkew": f.testClockSkew,
 			"AmbiguousParameters": f.testAmbiguousParameters, "CredentialLinks": f.testCredentialLinks, "Mounts": f.testMounts,
 			"ChunkedBodies": f.testChunkedBodies, "JWTLogin": f.testJWTLogin, "JWTFile": f.testJWTFile,
-			"ReplacedDirectory": f.testReplacedDirectory, "ExcludeDeleted": f.testExcludeDeleted,
+			"ReplacedDirectory": f.testReplacedDirectory, "ExcludeDeleted": f.testExcludeDeleted, "CertificateHistory": f.testCertificateHistory,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

@@ -103,15 +103,15 @@ func (d *credentialDirectory) checkFile(info fs.FileInfo) error {
 }
 
 // replaceFile atomically and durably replaces the entry name, never the target of a link. The new file
-// keeps the owner that checkFile accepted.
+// keeps the permissions that checkFile accepted.
 func (d *credentialDirectory) replaceFile(name string, content []byte) error {
 	temporaryName := "." + name + "." + rand.Text()
 	file, err := d.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, config.PrivateFileMode)
 	if err != nil {
 		return err
 	}
-	if previous, statErr := d.Stat(name); statErr == nil && d.checkFile(previous) == nil && os.Geteuid() == 0 {
-		err = errors.Join(file.Chown(getOwner(previous)), file.Chmod(previous.Mode().Perm()&0o640))
+	if previous, statErr := d.Stat(name); statErr == nil && d.checkFile(previous) == nil {
+		err = d.copyPermissions(previous, file)
 	}
 	_, writeErr := file.Write(content)
 	if err = errors.Join(err, writeErr, file.Sync(), file.Close()); err == nil {
@@ -125,4 +125,21 @@ func (d *credentialDirectory) replaceFile(name string, content []byte) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// copyPermissions fails if checkFile would refuse the replacement, which a restarted agent could then not load.
+func (d *credentialDirectory) copyPermissions(previous fs.FileInfo, replacement *os.File) error {
+	mode := previous.Mode().Perm() & 0o664
+	// Only root can give a file away, and others only to their own groups.
+	if userID, groupID := getOwner(previous); replacement.Chown(userID, groupID) != nil && replacement.Chown(-1, groupID) != nil && mode&0o004 == 0 {
+		mode &= config.PrivateFileMode
+	}
+	if err := replacement.Chmod(mode); err != nil {
+		return err
+	}
+	info, err := replacement.Stat()
+	if err != nil {
+		return err
+	}
+	return d.checkFile(info)
 }

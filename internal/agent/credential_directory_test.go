@@ -85,3 +85,18 @@ func TestCredentialFileIsNeitherReadNorWrittenThroughRacingLink(t *testing.T) {
 		require.Equal(t, expected, string(content))
 	}
 }
+
+func TestRenewedFileKeepsItsMode(t *testing.T) {
+	directory, err := openCredentialDirectory(t.TempDir())
+	require.NoError(t, err)
+	defer directory.Close()
+	const name = "credential.pem"
+	for _, mode := range []fs.FileMode{0o600, 0o640, 0o644} {
+		require.NoError(t, directory.WriteFile(name, nil, mode))
+		require.NoError(t, directory.Chmod(name, mode))
+		require.NoError(t, directory.replaceFile(name, []byte("renewed")))
+		info, err := directory.Stat(name)
+		require.NoError(t, err)
+		require.Equal(t, mode, info.Mode())
+	}
+}

@@ -199,3 +199,21 @@ func (f *fixture) testLargePatchBacklog(t *testing.T) {
 	f.cluster.StartIssuers(0)
 	require.NoError(t, patches.Wait())
 }
+
+func (f *fixture) testCertificateHistory(t *testing.T) {
+	h := f.startWorkloadHost(t)
+	directory := filepath.Join(h.config.CredentialsDirectory, "history")
+	first := h.authority.IssueCertificate(t, time.Now().Add(-time.Hour), time.Now().Add(time.Hour), idPrefix+"history")
+	withoutAuthority := first
+	withoutAuthority.Certificate = first.Certificate[:1]
+	agenttest.SaveCertificate(t, directory, withoutAuthority)
+	h.waitForWorkload(t, "history")
+	h.WithCertificate(first).Require(t, 403, "POST", loginPath, "")
+	agenttest.SaveCertificate(t, directory, first)
+	caller := h.logIn(t, first)
+
+	for range 10 { // Each login loads the files, and its token is then revoked.
+		h.logIn(t, h.installCertificate(t, "history", time.Hour)).Require(t, 204, "PUT", "auth/token/revoke-self", "")
+	}
+	caller.Require(t, 200, "GET", lookupPath, "")
+}

@@ -155,6 +155,14 @@ func (s *tokenStore) hasValidToken(w *workload) bool {
 	return false
 }
 
+// isSessionInUse reports whether a valid token of w uses session.
+func (s *tokenStore) isSessionInUse(w *workload, session *client.Session) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	now := time.Now()
+	return slices.ContainsFunc(s.byWorkload[w], func(t *token) bool { return t.session == session && t.isValid(now) })
+}
+
 func (s *tokenStore) removeInvalidTokens(w *workload) {
 	now := time.Now()
 	s.byWorkload[w] = slices.DeleteFunc(s.byWorkload[w], func(t *token) bool {

@@ -150,7 +150,7 @@ func (s *workloadSet) reloadWorkload(name string, files credentialFiles) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", files.getCertificatePath(), err)
 	}
-	w.removeOldCertificates()
+	w.removeOldCertificates(s.agent.tokens)
 	return s.writeTokenFile(name, w)
 }
 
@@ -248,10 +248,19 @@ func (w *workload) addCertificate(certificate *heldCertificate) error {
 	return nil
 }
 
-func (w *workload) removeOldCertificates() {
-	for len(w.certificates) > maxHeldCertificateCount || len(w.certificates) > 1 && time.Now().After(w.certificates[0].identity.NotAfter) {
-		closeSession(w.certificates[0].session)
-		w.certificates = slices.Delete(w.certificates, 0, 1)
+// removeOldCertificates keeps the newest. At the limit it removes the oldest that no valid token uses, if there is one.
+func (w *workload) removeOldCertificates(tokens *tokenStore) {
+	for len(w.certificates) > 1 {
+		earlier := w.certificates[:len(w.certificates)-1]
+		index := slices.IndexFunc(earlier, func(held *heldCertificate) bool { return time.Now().After(held.identity.NotAfter) })
+		if index < 0 && len(w.certificates) > maxHeldCertificateCount {
+			index = max(0, slices.IndexFunc(earlier, func(held *heldCertificate) bool { return !tokens.isSessionInUse(w, held.session) }))
+		}
+		if index < 0 {
+			return
+		}
+		closeSession(w.certificates[index].session)
+		w.certificates = slices.Delete(w.certificates, index, index+1)
 	}
 }
 
@@ -275,7 +284,7 @@ func (s *workloadSet) prepareLoginToken(leaf []byte, id string) (*token, error) 
 		}
 		_ = s.reloadWorkload(name, w.files) // The caller may have seen a renewal first. reloadAll logs errors.
 		w = s.byName[name]
-		for _, certificate := range w.certificates {
+		for _, certificate := range slices.Backward(w.certificates) { // A later file may have corrected the leaf's chain.
 			if !bytes.Equal(certificate.credential.Chain[0], leaf) {
 				continue
 			}
