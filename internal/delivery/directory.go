@@ -12,6 +12,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -181,6 +182,13 @@ func (d *Directory) repairDirectories() error {
 			return err
 		}
 		_ = d.Close() // Nothing was written through these handles.
+		// Of two keys that need the same path, the one that had it keeps it. Apply reports any failure.
+		for name, value := range d.values {
+			if d.ownedNames[name] {
+				replacement.pendingWrites[name] = value
+			}
+		}
+		replacement.claimNames(false)
 		replacement.values, replacement.pendingWrites, replacement.pendingRemovals = d.values, maps.Clone(d.values), maps.Clone(replacement.ownedNames)
 		maps.DeleteFunc(replacement.pendingRemovals, func(name string, _ bool) bool { _, hasValue := d.values[name]; return hasValue })
 		*d = *replacement
@@ -279,10 +287,11 @@ func (d *Directory) syncDirectory(name string) error {
 // claimNames returns the pending names that may be written, after the manifest lists them durably.
 func (d *Directory) claimNames(isManifestStale bool) (names []string, events []FileEvent) {
 	var newNames []string
+	listParents := sync.OnceValue(d.listOwnedParents)
 	for _, name := range slices.Sorted(maps.Keys(d.pendingWrites)) {
 		if d.ownedNames[name] {
 			names = append(names, name)
-		} else if err := d.checkUnused(name); err != nil {
+		} else if err := d.checkUnused(name, listParents()); err != nil {
 			events = append(events, FileEvent{Name: name, Action: FileFailed, Err: err})
 		} else {
 			d.ownedNames[name], newNames = true, append(newNames, name)
@@ -300,7 +309,21 @@ func (d *Directory) claimNames(isManifestStale bool) (names []string, events []F
 	return append(names, newNames...), events
 }
 
-func (d *Directory) checkUnused(name string) error {
+// listOwnedParents returns the directories that the owned files need, whether or not they exist.
+func (d *Directory) listOwnedParents() map[string]bool {
+	parents := map[string]bool{}
+	for name := range d.ownedNames {
+		for parent := path.Dir(name); parent != "." && !parents[parent]; parent = path.Dir(parent) {
+			parents[parent] = true
+		}
+	}
+	return parents
+}
+
+func (d *Directory) checkUnused(name string, ownedParents map[string]bool) error {
+	if ownedParents[name] {
+		return errors.New("the path is the directory of another key, so it cannot be a file; rename one of the keys")
+	}
 	if firstSegment, _, _ := strings.Cut(name, "/"); strings.EqualFold(firstSegment, StateDirectory) {
 		return fmt.Errorf("the name %s is reserved; rename the key", StateDirectory)
 	}

@@ -52,3 +52,13 @@ func TestOverlongNameIsForgotten(t *testing.T) {
 	applyUpdate(directory, buildUpdate(true))
 	require.Equal(t, map[string]FileAction{"a": FileWritten, "b": FileWritten}, applyUpdate(directory, buildUpdate(true, "a", "b")))
 }
+
+func TestRestoredFileKeepsItsPathAgainstAConflictingKey(t *testing.T) {
+	for _, removed := range []string{"a", ""} {
+		directory := openTestDirectory(t)
+		applyUpdate(directory, buildUpdate(true, "a/b"))
+		require.Equal(t, map[string]FileAction{"a": FileFailed}, applyUpdate(directory, buildUpdate(false, "a")))
+		require.NoError(t, os.RemoveAll(filepath.Join(directory.path, removed)))
+		require.Equal(t, map[string]FileAction{"a": FileFailed, "a/b": FileWritten}, applyUpdate(directory, Update{}))
+	}
+}

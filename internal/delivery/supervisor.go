@@ -14,6 +14,14 @@ import (
 // groupPollInterval applies after the leader's exit: a member that is not our child causes no SIGCHLD.
 const groupPollInterval = 10 * time.Millisecond
 
+// maxSignal is Linux's SIGRTMAX. Package signal ignores a number that the system lacks.
+const maxSignal = 64
+
+// unforwardedSignals cannot be caught, belong to job control, or arise from this process's own activity.
+var unforwardedSignals = []syscall.Signal{
+	syscall.SIGKILL, syscall.SIGSTOP, syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU, syscall.SIGCONT, syscall.SIGCHLD, syscall.SIGURG, syscall.SIGPIPE, syscall.SIGPROF,
+}
+
 // Supervisor runs a command in a process group of its own, and restarts it when its environment changes.
 // It reaps every child of this process, as process 1 must, so nothing else here may start one.
 type Supervisor struct {
@@ -46,8 +54,9 @@ func (s Supervisor) CheckEnvironment(environment []string) error {
 // arrived before forwarding began.
 func (s Supervisor) Run(ctx context.Context, initial []string, replacements <-chan []string) (exitStatus int, err error) {
 	signals, childSignals := make(chan os.Signal, 16), make(chan os.Signal, 1)
-	for _, number := range []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGWINCH} {
-		if !signal.Ignored(number) { // Under nohup, the command inherits that SIGHUP is ignored.
+	for number := syscall.SIGHUP; number <= maxSignal; number++ {
+		// Under nohup, the command inherits that SIGHUP is ignored.
+		if !slices.Contains(unforwardedSignals, number) && !signal.Ignored(number) {
 			signal.Notify(signals, number)
 		}
 	}

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"strconv"
@@ -49,4 +50,17 @@ func TestEnvironmentCheckAgreesWithTheKernel(t *testing.T) {
 	}
 	require.NoError(t, runCommand(environment[:len(environment)-1]))
 	require.ErrorIs(t, runCommand(append(environment, "LAST="+strings.Repeat("x", 4000))), syscall.E2BIG)
+}
+
+func TestUncommonSignalsAreForwarded(t *testing.T) {
+	numbers := []syscall.Signal{syscall.SIGALRM, syscall.SIGPWR, syscall.SIGABRT, 37}
+	script := ""
+	for _, number := range numbers {
+		script += fmt.Sprintf("trap 'echo received %d.' %[1]d; ", number)
+	}
+	p := startSupervisor(t, "1m", "ulimit -c 0; "+script+idleLoop)
+	for _, number := range numbers {
+		p.sendSignal(number)
+		p.waitForOutput(fmt.Sprintf("received %d.", number))
+	}
 }
