@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
@@ -21,6 +22,7 @@ func Open(configPath string) (*Session, error) {
 // OpenContext returns the session that a client configuration file describes, on a Client of its own.
 // ctx bounds only the first login with a jwt_file. A renewed certificate replaces the credential file
 // atomically while that holds the same identity, and a new member list replaces the trust file.
+// A failure of either is logged to slog.Default.
 func OpenContext(ctx context.Context, configPath string) (*Session, error) {
 	file, err := config.LoadClient(configPath)
 	if err != nil {
@@ -30,7 +32,10 @@ func OpenContext(ctx context.Context, configPath string) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	client, err := New(trust, Options{ReplicaAddresses: file.DialAddresses, OnTrustChange: func(changed *Trust) error { return changed.Save(file.TrustFile) }})
+	client, err := New(trust, Options{
+		ReplicaAddresses: file.DialAddresses, Logger: slog.Default(),
+		OnTrustChange: func(changed *Trust) error { return changed.Save(file.TrustFile) },
+	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", configPath, err)
 	}

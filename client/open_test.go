@@ -1,14 +1,18 @@
 package client_test
 
 import (
+	"log"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/devcluster/porttest"
 	"github.com/rivenmoor/heptad/internal/pki"
 )
 
@@ -52,4 +56,25 @@ func TestReplacementThatReplicasWouldRefuseKeepsTheCredential(t *testing.T) {
 	require.ErrorIs(t, session.SetCredential(issue(time.Now().Add(time.Hour))), client.ErrInvalid)
 	require.NoError(t, session.CheckAdmission(c.ctx))
 	require.NoError(t, session.SetCredential(issue(time.Now())))
+}
+
+func TestOpenLogsAFailedRenewal(t *testing.T) {
+	c := startCluster(t)
+	directory := t.TempDir()
+	output, err := os.Create(filepath.Join(directory, "log"))
+	require.NoError(t, err)
+	defer output.Close()
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(output) // slog.Default writes there.
+	configPath := filepath.Join(directory, "client.toml")
+	file := config.Client{TrustFile: c.trustFile, CredentialFile: filepath.Join(directory, "operator.pem"), IssuerAddress: config.AddressList{porttest.ReserveAddress(t)}}
+	require.NoError(t, config.Save(configPath, &file))
+	require.NoError(t, convertKey(c.Companies[0].IssueFor(pki.RoleOperator, "admin", time.Now().Add(-50*time.Minute), time.Hour)).Save(file.CredentialFile))
+	session, err := client.Open(configPath)
+	require.NoError(t, err)
+	defer session.Close()
+	require.Eventually(t, func() bool {
+		content, err := os.ReadFile(output.Name())
+		return err == nil && strings.Contains(string(content), "WARN certificate renewal failed")
+	}, testTimeout, 10*time.Millisecond)
 }

@@ -185,6 +185,9 @@ func (r *operationRecord) buildPut() (client.Operation, error) {
 		operation = client.NewPut(r.Key, []byte(*r.Value))
 	}
 	if r.ExpiresAt != nil {
+		if !r.ExpiresAt.After(time.Now()) { // The put would hide the key's value at once.
+			return client.Operation{}, fmt.Errorf("expires_at is %s, expected a future time", r.ExpiresAt.Format(time.RFC3339))
+		}
 		operation = operation.WithExpiry(*r.ExpiresAt)
 	}
 	return operation, nil

@@ -136,6 +136,8 @@ func (a versionAction) applyToPrefix(session *client.Session, call *invocation, 
 		switch err := applyToPage(); {
 		case err == nil:
 			isDone, progressTime = options.After == "", time.Now()
+		case errors.Is(err, client.ErrTooMuchWork) && options.Limit > 1: // The keys have large metadata or many versions.
+			options.Limit /= 2
 		case errors.Is(err, client.ErrRateLimited) && time.Since(progressTime) < call.timeout:
 			time.Sleep(rateLimitDelay)
 		case keyCount > 0:

@@ -5,6 +5,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"regexp"
 	"strings"
@@ -19,6 +20,7 @@ func Run(arguments []string) int {
 	ctx, stop := newInterruptContext()
 	defer stop()
 
+	slog.SetLogLoggerLevel(slog.LevelWarn) // A session logs there, such as a renewal that it cannot save.
 	root := newRootCommand()
 	root.SetArgs(arguments)
 	root.SetOut(protectTerminal(os.Stdout))
@@ -64,6 +66,7 @@ Exit status: 0 success, 1 other error, 2 usage or invalid input, 3 not found, 4 
 	root.SilenceErrors = true
 	root.SilenceUsage = true
 	addCompletions(root)
+	requireDecimalIntegers(root)
 	return root
 }
 

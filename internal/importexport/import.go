@@ -72,8 +72,8 @@ func ValidateEntries(prefix string, entries []secretfile.Entry) error {
 	return nil
 }
 
-// ImportEntries puts each entry whose key does not already have its value. The entries must have
-// passed ValidateEntries.
+// ImportEntries puts each entry whose key does not already have its value, or has it only until an expiry.
+// The entries must have passed ValidateEntries.
 func (i *Importer) ImportEntries(ctx context.Context, entries []secretfile.Entry) error {
 	if err := i.checkAccess(ctx); err != nil {
 		return err
@@ -88,7 +88,7 @@ func (i *Importer) ImportEntries(ctx context.Context, entries []secretfile.Entry
 		batches[len(batches)-1], byteCount = entries[startIndex:index+1], byteCount+entryBytes
 	}
 	return runConcurrently(ctx, batchConcurrency, len(batches), func(ctx context.Context, index int) error {
-		return retryOnConflict(func() error { return i.importBatch(ctx, batches[index]) })
+		return i.importBatch(ctx, batches[index])
 	})
 }
 
@@ -101,6 +101,17 @@ func retryOnConflict(write func() error) error {
 }
 
 func (i *Importer) importBatch(ctx context.Context, entries []secretfile.Entry) error {
+	err := retryOnConflict(func() error { return i.commitBatch(ctx, entries) })
+	if !errors.Is(err, client.ErrTooMuchWork) || len(entries) == 1 { // A put also rewrites its key's metadata, and prunes.
+		return err
+	}
+	if err := i.importBatch(ctx, entries[:len(entries)/2]); err != nil {
+		return err
+	}
+	return i.importBatch(ctx, entries[len(entries)/2:])
+}
+
+func (i *Importer) commitBatch(ctx context.Context, entries []secretfile.Entry) error {
 	keys := make([]string, len(entries))
 	for index, entry := range entries {
 		keys[index] = i.Prefix + entry.Name
@@ -112,7 +123,7 @@ func (i *Importer) importBatch(ctx context.Context, entries []secretfile.Entry) 
 	var operations []client.Operation
 	outcomes := make([]Outcome, len(entries))
 	for index, current := range results {
-		if current.Err == nil && bytes.Equal(current.Value, entries[index].Value) {
+		if current.Err == nil && bytes.Equal(current.Value, entries[index].Value) && current.DeletionTime.IsZero() {
 			outcomes[index] = Outcome{Key: current.Key, Action: ActionUnchanged}
 			continue
 		}

@@ -151,7 +151,14 @@ func (k *keyImport) fetchValue(ctx context.Context, version uint64) ([]byte, err
 // destroyed placeholder, which keeps the numbers of its successors.
 func (k *keyImport) copyVersions(ctx context.Context, firstVersion uint64) error {
 	var operations []client.Operation
-	byteCount := maxMetadataBytes
+	byteCount, pending := maxMetadataBytes, k.Outcome
+	commit := func() error { // The outcome counts only saved versions.
+		err := k.commitVersions(ctx, operations)
+		if err == nil {
+			k.Outcome, operations, byteCount = pending, nil, maxMetadataBytes
+		}
+		return err
+	}
 	for version := firstVersion; version <= k.original.CurrentVersion; version++ {
 		value, err := k.fetchValue(ctx, version)
 		if err != nil {
@@ -159,24 +166,23 @@ func (k *keyImport) copyVersions(ctx context.Context, firstVersion uint64) error
 		}
 		versionBytes := len(value) + 2*(len(k.Key)+operationOverheadBytes)
 		if len(operations) > 2*(maxVersionsPerTransaction-1) || byteCount+versionBytes > maxBatchBytes {
-			if err := k.commitVersions(ctx, operations); err != nil {
+			if err := commit(); err != nil {
 				return err
 			}
-			operations, byteCount = nil, maxMetadataBytes
 		}
 		byteCount += versionBytes
 		state, isRetained := k.original.Versions[version]
 		if value != nil {
 			operations = append(operations, client.NewPut(k.Key, value).WithDefaultExpiry(state.DeletionTime.value).WithImportID(k.baseImportID+version))
-			k.VersionCount++
+			pending.VersionCount++
 			continue
 		}
 		operations = append(operations, client.NewPut(k.Key, nil).WithImportID(k.baseImportID+version), client.NewDestroy(k.Key))
 		if isRetained && !state.IsDestroyed {
-			k.DeletedVersionCount++
+			pending.DeletedVersionCount++
 		}
 	}
-	return k.commitVersions(ctx, operations)
+	return commit()
 }
 
 // commitVersions applies operations and the key's settings in one transaction, unless the key has a new

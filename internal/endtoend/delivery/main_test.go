@@ -37,6 +37,7 @@ func TestCommands(t *testing.T) {
 			"Completion": f.testCompletion, "CertificateReplacement": f.testCertificateReplacement,
 			"ReimportKeepsOtherVersions": f.testReimportKeepsOtherVersions, "ImportedExpiry": f.testImportedExpiry, "VaultImportAtLimits": f.testVaultImportAtLimits,
 			"RestartNeedsAUsableEnvironment": f.testRestartNeedsAUsableEnvironment, "WriterChoosesVariableNames": f.testWriterChoosesVariableNames,
+			"ImportReplacesAnExpiringValue": f.testImportReplacesAnExpiringValue, "ImportOverLargeMetadata": f.testImportOverLargeMetadata,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
