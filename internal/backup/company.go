@@ -209,16 +209,22 @@ func (c *Company) useStore(path string, genesis *membership.Genesis, use func(*d
 }
 
 // useUntilDiskIsFull closes store after use, or as soon as a write waits for space as a replica's does (C6).
-func useUntilDiskIsFull(store *kvstore.Store, use func() error) error {
-	result := make(chan error, 1)
-	go func() { result <- use() }()
-	for !store.IsDiskFull() {
-		select {
-		case err := <-result:
-			return errors.Join(err, store.Close())
-		case <-time.After(diskCheckInterval):
+func useUntilDiskIsFull(store *kvstore.Store, use func() error) (err error) {
+	done, closeErr := make(chan struct{}), make(chan error, 1)
+	go func() {
+		for !store.IsDiskFull() {
+			select {
+			case <-done:
+				closeErr <- store.Close()
+				return
+			case <-time.After(diskCheckInterval):
+			}
 		}
-	}
-	closeErr := store.Close()
-	return errors.Join(fmt.Errorf("write a temporary copy of the state: %w", diskfile.ErrDiskFull), <-result, closeErr)
+		closeErr <- errors.Join(fmt.Errorf("write a temporary copy of the state: %w", diskfile.ErrDiskFull), store.Close())
+	}()
+	defer func() {
+		close(done)
+		err = errors.Join(<-closeErr, err)
+	}()
+	return use()
 }
