@@ -1,8 +1,11 @@
 package operation
 
 import (
+	"bytes"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -20,6 +23,8 @@ const (
 	// purgeCost covers the versions that a key has by default. The quota of work limits the rest.
 	purgeCost       = wire.DefaultMaxVersions * keyCost
 	certificateCost = 2 << 10
+	// ecdsaSignatureCost keeps the verification of a block, during which a backup hears nothing of the primary, far below the timeout.
+	ecdsaSignatureCost = 4 << 10
 	// certifiedByteCost is the weight of a byte of an operation that consists of certificates.
 	certifiedByteCost = 8
 )
@@ -40,10 +45,21 @@ var (
 // ComputeCost returns the cost of the request.
 func (r *Request) ComputeCost() int {
 	cost := len(r.Encoded)
+	var previous *wire.RequestBody
 	for _, write := range r.Writes {
-		cost += computeBodyCost(write.Body)
+		body := write.Body
+		cost += computeBodyCost(body)
+		if len(body.SignerKey) > signature.Ed25519KeySize && !hasSameDelegation(previous, body) {
+			cost += ecdsaSignatureCost
+		}
+		previous = body
 	}
 	return max(minRequestCost, cost)
+}
+
+func hasSameDelegation(first, second *wire.RequestBody) bool {
+	return first != nil && bytes.Equal(first.SignerKey, second.SignerKey) && bytes.Equal(first.Delegation, second.Delegation) &&
+		first.DelegationNotAfterNs == second.DelegationNotAfterNs
 }
 
 // IsRevocation reports whether the request is one write that only withdraws access, so that it may
@@ -71,7 +87,7 @@ func computeBodyCost(body *wire.RequestBody) int {
 			cost += keyCost
 		}
 	})
-	return cost
+	return max(keyCost, cost) // That also covers an Ed25519 signature.
 }
 
 // countSelectedVersions bounds the versions that an encoded wire.VersionSelection names by the bytes after its key.

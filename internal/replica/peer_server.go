@@ -34,13 +34,18 @@ type peerServer struct {
 	limiter   transport.HandshakeLimiter
 }
 
+// computeUnboundPeerLimit leaves most descriptors that client connections cannot take to the disk and the bound peers.
+func computeUnboundPeerLimit(fileLimit int) int {
+	return max(1, min(maxUnboundPeerConnections, fileLimit/8))
+}
+
 func (r *replica) servePeers(ctx context.Context, listener net.Listener) {
 	server := &peerServer{
 		replica:   r,
 		tlsConfig: transport.NewServerConfig(transport.PeerProtocol, r.getCertificate),
 		limiter:   transport.NewHandshakeLimiter(getCoreCount() / 2),
 	}
-	acceptor := &acceptor{listener: listener, maxUnauthenticated: maxUnboundPeerConnections, timeout: peerBindingTimeout, monitor: r.monitor}
+	acceptor := &acceptor{listener: listener, maxUnauthenticated: computeUnboundPeerLimit(r.fileLimit), timeout: peerBindingTimeout, monitor: r.monitor}
 	acceptor.run(ctx, server.serveConnection)
 }
 
@@ -130,6 +135,8 @@ func (s *peerServer) receiveMessages(conn *transport.Conn, source *peerSource, p
 			s.deliverBinding(conn, source, body.Binding)
 		case *wire.PeerMessage_LogResponse:
 			logResponses <- message
+		case *wire.PeerMessage_Proposal:
+			progress.reportDuring(len(frame), func() { s.deliverMessage(source, message, len(frame)) })
 		default:
 			s.deliverMessage(source, message, len(frame))
 		}

@@ -39,3 +39,14 @@ func (p *progressReporter) recordMessage(byteCount int) {
 		p.byteCount, p.reportTime = 0, time.Time{}
 	}
 }
+
+// reportDuring counts a slow verification as a part of the message's arrival, because the sender's later messages
+// stay unread meanwhile.
+func (p *progressReporter) reportDuring(byteCount int, verify func()) {
+	if byteCount > maxOvertakingBytes {
+		defer time.AfterFunc(progressInterval, func() {
+			p.inbox.pushPeerEvent(p.source, node.BytesArriving{Member: p.source.member, ByteCount: byteCount}, 0)
+		}).Stop()
+	}
+	verify()
+}

@@ -26,5 +26,9 @@ func TestOnlySlowMessagesReportProgress(t *testing.T) {
 		time.Sleep(progressInterval)
 		progress.recordBytes(partBytes)
 		require.Equal(t, []node.Event{node.BytesArriving{Member: 2, ByteCount: 2 * partBytes}}, progress.inbox.takeBatch(nil))
+
+		progress.reportDuring(2*partBytes, func() {})
+		progress.reportDuring(3*partBytes, func() { time.Sleep(2 * progressInterval) })
+		require.Equal(t, []node.Event{node.BytesArriving{Member: 2, ByteCount: 3 * partBytes}}, progress.inbox.takeBatch(nil))
 	})
 }

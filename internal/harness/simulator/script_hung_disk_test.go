@@ -43,7 +43,7 @@ func TestReplicaThatCannotVoteIsStalled(t *testing.T) {
 			waitForIdleCheckpointLanes(t, s)
 			require.False(t, s.GetStatus(3).IsStalled)
 			hangDisk(s)
-			require.NoError(t, s.RunFor(14*time.Second))
+			require.NoError(t, s.RunFor(12*time.Second))
 			require.True(t, s.GetStatus(3).IsStalled)
 			require.False(t, s.GetStatus(2).IsStalled)
 		})
