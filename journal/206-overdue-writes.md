@@ -1,0 +1,24 @@
+# A write took effect long after its two minutes
+
+**Found** by a model tester (`history-1`). A block was prepared just before a partition. Two minutes later a quorum answered "not found", and after the repair the value appeared.
+
+**Cause.** Deadlines compare with the block's time, and a locked block must commit however late.
+
+**Options.**
+
+| Option | Verdict |
+|---|---|
+| State the bound in log time | A weaker promise |
+| Refuse all reads while log time is old, or while any old block is undecided | A full disk leaves such a block at every replica, and reads must continue then |
+| **Refuse only the reads that an overdue prepared write could change** | Kept |
+
+That alone is not enough. Two correct members and two liars can prepare a block that no member of a read's quorum holds, and their PREPAREs later vouch for its time (O8).
+So vouching no longer covers an overdue write. Then each block that can commit was prepared in time by f+1 correct members, one of which is in every quorum of answers.
+
+A backup cannot refuse a write at its deadline, or a client could depose a primary by a millisecond. Both rules start one clock skew later, so a client now signs a deadline of
+at most 85 s.
+
+**Cost.** In an outage of over a minute, keys with a write in flight cannot be read. A write that is not ordered within 85 s fails. A pending revocation of a single certificate is
+shown to that reader and to `workload list`, but does not hold an issuer's admission check.
+
+**Tests.** `TestW7ReadWaitsForOverdueWriteThatCanStillCommit`, `TestW7OverdueWriteThatQuorumHasNotSeenNeverCommits`.
