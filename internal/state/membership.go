@@ -114,7 +114,8 @@ func (e *executor) chargeCommand(command *wire.MembershipCommand, record *wire.M
 		}
 		meter.chargeWork()
 	}
-	return isAllowed
+	// Neither a stolen key nor a primary that holds log time back may keep a company from locking a member out.
+	return isAllowed || !e.predatesRevision2 && (command.GetRevokeKey() != nil || command.GetSuspend() != nil) && meter.takeFreeSlot()
 }
 
 // takeEpochToken reports whether the signer's company may end the epoch (M8).

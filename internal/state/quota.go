@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -42,6 +43,9 @@ const (
 	freeWorkPerOperation    = 8
 	requestBytesPerFreeWork = 16
 	workBurstDuration       = time.Second
+	// A primary can hold log time back by twice the allowed skew (O8). So each block lends a token bucket
+	// workCreditPerBlock, up to that total, which log time then repays.
+	workCreditPerBlock = 8 * time.Millisecond
 
 	comparedPrincipalsPerWork = 64
 
@@ -194,6 +198,7 @@ type transactionMeter struct {
 	operations   []*wire.Operation
 	account      *companyAccount
 	refillTimeNs *int64
+	credit       **wire.WorkCredit
 	// These are the executor's work counts at the transaction's start, and where its free work is used up.
 	initialWork, initialDecodingWork, freeWorkEnd int64
 }
@@ -202,29 +207,44 @@ type transactionMeter struct {
 // bucket, so that none of them can delay its own revocation.
 func (e *executor) startMeter(requestBytes int, operations []*wire.Operation) (meter transactionMeter, isAllowed bool) {
 	meter = transactionMeter{executor: e, operations: operations, account: e.openAccount(e.getCompanyName(e.signer.Member))}
-	meter.refillTimeNs = &meter.account.record.OperatorRefillTimeNs
+	meter.refillTimeNs, meter.credit = &meter.account.record.OperatorRefillTimeNs, &meter.account.record.OperatorCredit
 	if e.signer.Role == pki.RoleWorkload {
-		meter.refillTimeNs = &meter.account.record.WorkloadRefillTimeNs
+		meter.refillTimeNs, meter.credit = &meter.account.record.WorkloadRefillTimeNs, &meter.account.record.WorkloadCredit
 	}
 	meter.initialWork, meter.initialDecodingWork = e.writes.workCount, e.namespaces.workCount
 	meter.freeWorkEnd = meter.initialWork + int64(freeWorkPerOperation*len(operations)+requestBytes/requestBytesPerFreeWork)
 	for _, account := range e.accounts {
 		account.initialByteCount, account.initialKeyCount, account.initialTokenByteCount = account.record.ByteCount, account.record.KeyCount, account.record.TokenByteCount
 	}
-	return meter, *meter.refillTimeNs <= e.head.TimeNs+int64(workBurstDuration)
+	return meter, *meter.refillTimeNs <= e.head.TimeNs+int64(workBurstDuration)+meter.computeCredit()
+}
+
+// computeCredit never exceeds the bucket's debt, so an idle company saves none up.
+func (m *transactionMeter) computeCredit() int64 {
+	e, credit := m.executor, *m.credit
+	if e.predatesRevision2 || credit == nil {
+		return 0
+	}
+	limitNs := min(2*e.parameters.MaxClockSkewNs, max(0, *m.refillTimeNs-e.head.TimeNs))
+	blockCount := int64(min(e.head.Sequence-credit.Sequence, math.MaxInt32))
+	return min(limitNs, credit.CreditNs+blockCount*int64(workCreditPerBlock))
 }
 
 // takeFreeRevocation lets an operator revoke once per block while the token bucket is in debt. A stolen operator
 // or issuer key shares that bucket with the operator that revokes it. It counts IDs, because a thief can renew a key.
 func (m *transactionMeter) takeFreeRevocation() bool {
-	signer, account := m.executor.signer, m.account
 	maxCount := maxFreeRevocationCount
 	if m.executor.predatesRevision2 {
 		maxCount = 2
 	}
 	isRevocation := len(m.operations) <= maxCount && !slices.ContainsFunc(m.operations, func(entry *wire.Operation) bool { return entry.GetRevoke() == nil })
-	if m.executor.hasOriginalRules || signer.Role != pki.RoleOperator || !isRevocation ||
-		len(account.freeRevokers) == maxFreeRevokerCount || slices.Contains(account.freeRevokers, signer.ID) {
+	return isRevocation && m.takeFreeSlot()
+}
+
+// takeFreeSlot admits each operator once per block.
+func (m *transactionMeter) takeFreeSlot() bool {
+	signer, account := m.executor.signer, m.account
+	if m.executor.hasOriginalRules || signer.Role != pki.RoleOperator || len(account.freeRevokers) == maxFreeRevokerCount || slices.Contains(account.freeRevokers, signer.ID) {
 		return false
 	}
 	account.freeRevokers = append(account.freeRevokers, signer.ID)
@@ -279,6 +299,9 @@ func (m *transactionMeter) chargeWork() {
 		work += min(m.getDecodingWork(), max(0, account.decodingWork-freeDecodingWork))
 	}
 	if work > 0 {
+		if !m.executor.predatesRevision2 {
+			*m.credit = &wire.WorkCredit{CreditNs: m.computeCredit(), Sequence: head.Sequence}
+		}
 		*m.refillTimeNs = max(*m.refillTimeNs, head.TimeNs) + work*int64(time.Second)/int64(getMaxWork(account.record.Quota))
 		account.record.ChangeSequence = head.Sequence
 	}

@@ -249,10 +249,12 @@ type UsageRecord struct {
 	ByteCount      int64                  `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	KeyCount       int64                  `protobuf:"varint,4,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
 	// The log time at which each token bucket for work is full again.
-	WorkloadRefillTimeNs int64 `protobuf:"varint,5,opt,name=workload_refill_time_ns,json=workloadRefillTimeNs,proto3" json:"workload_refill_time_ns,omitempty"`
-	OperatorRefillTimeNs int64 `protobuf:"varint,6,opt,name=operator_refill_time_ns,json=operatorRefillTimeNs,proto3" json:"operator_refill_time_ns,omitempty"`
-	SignerByteCount      int64 `protobuf:"varint,7,opt,name=signer_byte_count,json=signerByteCount,proto3" json:"signer_byte_count,omitempty"` // Of the company's SignerRecords. Not part of byte_count.
-	TokenByteCount       int64 `protobuf:"varint,20,opt,name=token_byte_count,json=tokenByteCount,proto3" json:"token_byte_count,omitempty"`   // Of the records of spent enrollment tokens, which have a quota of their own.
+	WorkloadRefillTimeNs int64       `protobuf:"varint,5,opt,name=workload_refill_time_ns,json=workloadRefillTimeNs,proto3" json:"workload_refill_time_ns,omitempty"`
+	OperatorRefillTimeNs int64       `protobuf:"varint,6,opt,name=operator_refill_time_ns,json=operatorRefillTimeNs,proto3" json:"operator_refill_time_ns,omitempty"`
+	SignerByteCount      int64       `protobuf:"varint,7,opt,name=signer_byte_count,json=signerByteCount,proto3" json:"signer_byte_count,omitempty"` // Of the company's SignerRecords. Not part of byte_count.
+	TokenByteCount       int64       `protobuf:"varint,20,opt,name=token_byte_count,json=tokenByteCount,proto3" json:"token_byte_count,omitempty"`   // Of the records of spent enrollment tokens, which have a quota of their own.
+	WorkloadCredit       *WorkCredit `protobuf:"bytes,21,opt,name=workload_credit,json=workloadCredit,proto3" json:"workload_credit,omitempty"`
+	OperatorCredit       *WorkCredit `protobuf:"bytes,22,opt,name=operator_credit,json=operatorCredit,proto3" json:"operator_credit,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -343,6 +345,73 @@ func (x *UsageRecord) GetTokenByteCount() int64 {
 	return 0
 }
 
+func (x *UsageRecord) GetWorkloadCredit() *WorkCredit {
+	if x != nil {
+		return x.WorkloadCredit
+	}
+	return nil
+}
+
+func (x *UsageRecord) GetOperatorCredit() *WorkCredit {
+	if x != nil {
+		return x.OperatorCredit
+	}
+	return nil
+}
+
+// WorkCredit is the part of a token bucket's debt that blocks have covered ahead of log time.
+type WorkCredit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CreditNs      int64                  `protobuf:"varint,1,opt,name=credit_ns,json=creditNs,proto3" json:"credit_ns,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"` // The last block that has added to it.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkCredit) Reset() {
+	*x = WorkCredit{}
+	mi := &file_heptad_v1_quota_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkCredit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkCredit) ProtoMessage() {}
+
+func (x *WorkCredit) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_quota_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkCredit.ProtoReflect.Descriptor instead.
+func (*WorkCredit) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_quota_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WorkCredit) GetCreditNs() int64 {
+	if x != nil {
+		return x.CreditNs
+	}
+	return 0
+}
+
+func (x *WorkCredit) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 var File_heptad_v1_quota_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_quota_proto_rawDesc = "" +
@@ -362,7 +431,7 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\x05quota\x18\x01 \x01(\v2\x10.heptad.v1.QuotaR\x05quota\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x03R\tbyteCount\x12\x1b\n" +
-	"\tkey_count\x18\x03 \x01(\x03R\bkeyCount\"\xde\x02\n" +
+	"\tkey_count\x18\x03 \x01(\x03R\bkeyCount\"\xde\x03\n" +
 	"\vUsageRecord\x12'\n" +
 	"\x0fchange_sequence\x18\x01 \x01(\x04R\x0echangeSequence\x12&\n" +
 	"\x05quota\x18\x02 \x01(\v2\x10.heptad.v1.QuotaR\x05quota\x12\x1d\n" +
@@ -372,7 +441,13 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\x17workload_refill_time_ns\x18\x05 \x01(\x03R\x14workloadRefillTimeNs\x125\n" +
 	"\x17operator_refill_time_ns\x18\x06 \x01(\x03R\x14operatorRefillTimeNs\x12*\n" +
 	"\x11signer_byte_count\x18\a \x01(\x03R\x0fsignerByteCount\x12(\n" +
-	"\x10token_byte_count\x18\x14 \x01(\x03R\x0etokenByteCountB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
+	"\x10token_byte_count\x18\x14 \x01(\x03R\x0etokenByteCount\x12>\n" +
+	"\x0fworkload_credit\x18\x15 \x01(\v2\x15.heptad.v1.WorkCreditR\x0eworkloadCredit\x12>\n" +
+	"\x0foperator_credit\x18\x16 \x01(\v2\x15.heptad.v1.WorkCreditR\x0eoperatorCredit\"E\n" +
+	"\n" +
+	"WorkCredit\x12\x1b\n" +
+	"\tcredit_ns\x18\x01 \x01(\x03R\bcreditNs\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequenceB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
 	file_heptad_v1_quota_proto_rawDescOnce sync.Once
@@ -386,23 +461,26 @@ func file_heptad_v1_quota_proto_rawDescGZIP() []byte {
 	return file_heptad_v1_quota_proto_rawDescData
 }
 
-var file_heptad_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_heptad_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_heptad_v1_quota_proto_goTypes = []any{
 	(*Quota)(nil),       // 0: heptad.v1.Quota
 	(*SetQuota)(nil),    // 1: heptad.v1.SetQuota
 	(*QuotaQuery)(nil),  // 2: heptad.v1.QuotaQuery
 	(*QuotaStatus)(nil), // 3: heptad.v1.QuotaStatus
 	(*UsageRecord)(nil), // 4: heptad.v1.UsageRecord
+	(*WorkCredit)(nil),  // 5: heptad.v1.WorkCredit
 }
 var file_heptad_v1_quota_proto_depIdxs = []int32{
 	0, // 0: heptad.v1.SetQuota.quota:type_name -> heptad.v1.Quota
 	0, // 1: heptad.v1.QuotaStatus.quota:type_name -> heptad.v1.Quota
 	0, // 2: heptad.v1.UsageRecord.quota:type_name -> heptad.v1.Quota
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 3: heptad.v1.UsageRecord.workload_credit:type_name -> heptad.v1.WorkCredit
+	5, // 4: heptad.v1.UsageRecord.operator_credit:type_name -> heptad.v1.WorkCredit
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_quota_proto_init() }
@@ -416,7 +494,7 @@ func file_heptad_v1_quota_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_quota_proto_rawDesc), len(file_heptad_v1_quota_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
