@@ -11,6 +11,6 @@ and does not exist on macOS.
 **Elsewhere.** New segments, key files, index files and the owner file get their names only after a sync, so a failed one leaves a temporary file. The audit log
 already writes its unsynced frames again, to new segments. The issuer's store is Pebble's, which was not examined.
 
-**Cost.** One write of up to 16 MiB at a start that follows a crash. On a full copy-on-write file system that start waits for space.
+**Cost.** One write of up to 16 MiB at a start that follows a crash. On a full copy-on-write file system that start fails until there is space.
 
 **Test.** `TestFrameOfFailedSyncIsDurableAfterRestart`, on a file system that models the clean pages. The simulator replaces the WAL by a list of records, so it cannot show this.

@@ -73,7 +73,7 @@ func (n *Node) executeNextBatch() {
 func (n *Node) finishBatch(batch []executedBlock) {
 	n.reporter.observeDiskLatency(n.clock.Now.Sub(n.execution.jobStartTime))
 	n.execution.jobStartTime = time.Time{}
-	if !n.areCheckpointsStuck() {
+	if !n.areCheckpointsStuck() && n.isHeardByQuorum() {
 		n.execution.progressTime = n.clock.Now
 	}
 	clear(n.execution.committed[:len(batch)])

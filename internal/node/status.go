@@ -48,6 +48,11 @@ func (n *Node) measureDiskLatency() {
 	n.core.SetDiskLatency(n.reporter.diskLatency)
 }
 
+// isHeardByQuorum reports that q members, this replica included, accept its messages: each echoes its status.
+func (n *Node) isHeardByQuorum() bool {
+	return n.countMembers(func(status *wire.Status) bool { return status.EchoTimeNs > 0 })+1 >= n.members.GetQuorumSize()
+}
+
 // getUptime is positive, because zero means "absent" in a status.
 func (n *Node) getUptime() time.Duration { return n.clock.Now.Sub(n.startTime) + 1 }
 
@@ -161,7 +166,7 @@ type Status struct {
 
 	IsRecovering bool
 	IsVoting     bool
-	// IsStalled reports that the replica has executed no block for stallTimeout. Even an idle cluster commits blocks,
+	// IsStalled reports that the replica has executed no block for stallTimeout while it could vote. Even an idle cluster commits blocks,
 	// and each needs a sync, a quorum and room for checkpoints, so this covers every cause.
 	IsStalled bool
 	// IsFetchingSnapshot reports a state transfer in progress.

@@ -15,7 +15,7 @@ const diskFullPeriod = time.Second
 
 var (
 	errStarting = errors.New("the replica is waiting for its issuer or opening its disk")
-	errStalled  = errors.New("the replica executes no blocks: its disk, or the quorum, makes no progress")
+	errStalled  = errors.New("the replica takes no part in new blocks: check its disk, the quorum, and whether its peers accept its certificates")
 )
 
 func (r *replica) checkServing(now time.Time) error {

@@ -33,8 +33,9 @@ func waitForIdleCheckpointLanes(t *testing.T, s *Simulation) {
 }
 
 func TestReplicaThatCannotVoteIsStalled(t *testing.T) {
-	for name, hangDisk := range map[string]func(s *Simulation){
+	for name, injectFault := range map[string]func(s *Simulation){
 		"WAL":         func(s *Simulation) { s.SetDiskLatency(3, time.Hour) },
+		"unheard":     func(s *Simulation) { s.blockLinks(func(from, _ *machine) bool { return from.member == 3 }) },
 		"checkpoints": func(s *Simulation) { hangCheckpoints(s, 3) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -42,7 +43,7 @@ func TestReplicaThatCannotVoteIsStalled(t *testing.T) {
 			require.NoError(t, s.RunFor(6*time.Second))
 			waitForIdleCheckpointLanes(t, s)
 			require.False(t, s.GetStatus(3).IsStalled)
-			hangDisk(s)
+			injectFault(s)
 			require.NoError(t, s.RunFor(12*time.Second))
 			require.True(t, s.GetStatus(3).IsStalled)
 			require.False(t, s.GetStatus(2).IsStalled)

@@ -48,8 +48,8 @@ func TestVariedProposalsStopNoCorrectReplica(t *testing.T) {
 		s := New(options)
 		waitForCode(t, s, s.RevokeKey(0, 3, s.genesis.Epoch.GetActiveKey(3)), wire.Code_CODE_OK)
 		s.adversary.lies.VariationProbability = 1
-		write := s.Put(0)
-		require.NoError(t, s.RunUntil(stepTimeout, func() bool { return write.IsDone }), "seed=%d", seed)
+		t.Logf("seed=%d", seed)
+		requireSavedPut(t, s, 0)
 	}
 }
 
