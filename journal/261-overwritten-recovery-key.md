@@ -8,7 +8,7 @@
 
 **Wrong at first.** The runbook piped all key files into `rewrap`, which broke its previous command after a new root. `--recovery-key NAME.pem` now reads `NAME-*.pem` too, also if `NAME.pem` is lost.
 
-**Same mistake elsewhere.** `install-files` replaced an issuer's wrapping keys with the company directory's, which may have lost some; it now keeps them behind the new ones. The set-up's `mv` asks before it replaces a file.
+**Same mistake elsewhere.** `install-files` replaced an issuer's wrapping keys with the company directory's, which may have lost some; it now renames such a file. It first merged the two, which kept a damaged key for good (journal 288). The set-up's `mv` asks before it replaces a file.
 `create-operator`, `sign`, `assemble` and `sign-workload-ca` already refused. Journal 265 has the restore's commands.
 
 **Cost.** A script that expects the old name in the output of `create-root` must change.

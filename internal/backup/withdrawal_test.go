@@ -26,6 +26,11 @@ func (c *testCluster) signBlock(principal string, isBlocked bool) *operation.Req
 	return c.signOperation(0, &wire.Operation{Kind: &wire.Operation_SetBlock{SetBlock: &wire.SetBlock{Namespace: "org1/default", Principal: principal, IsBlocked: isBlocked}}})
 }
 
+func (c *testCluster) signPublication(member int, description *wire.CompanyDescription) *operation.Request {
+	publish := &wire.PublishWrappingKeys{IssuerKey: description.Keys.IssuerWrappingKey}
+	return c.signOperation(member, &wire.Operation{Kind: &wire.Operation_PublishWrappingKeys{PublishWrappingKeys: publish}})
+}
+
 func (c *testCluster) loadDescription(path string) *wire.CompanyDescription {
 	description, err := provisioning.LoadDescription(path)
 	require.NoError(c, err)
@@ -101,11 +106,22 @@ func TestRestoreKeepsReplacedWrappingKey(t *testing.T) {
 			require.NoError(t, provisioning.ReplaceWrappingKey(c.getPath(member), c.getPath(member, provisioning.RootFile), c.now))
 			description := c.loadDescription(path)
 			require.NoError(t, os.WriteFile(path, earlier, 0o600))
-			publish := &wire.Operation{Kind: &wire.Operation_PublishWrappingKeys{PublishWrappingKeys: &wire.PublishWrappingKeys{IssuerKey: description.Keys.IssuerWrappingKey}}}
-			c.planEarlierSource(nil, []*operation.Request{c.signOperation(member, publish)}).
+			c.planEarlierSource(nil, []*operation.Request{c.signPublication(member, description)}).
 				approveByMembers(quorumMembers...).inspectRestoredState(func(machine *state.Machine) { c.requireWrappingKeys(machine, description) })
 		})
 	}
+}
+
+func TestRestoreKeepsReplacedWrappingKeyOfRemovedCompany(t *testing.T) {
+	c := newTestCluster(t)
+	require.NoError(t, provisioning.ReplaceWrappingKey(c.getPath(lastMember), c.getPath(lastMember, provisioning.RootFile), c.now))
+	description := c.loadDescription(c.getPath(lastMember, provisioning.DescriptionFile))
+	first := c.buildBlock(nil)
+	publication := c.buildBlock(first, c.signPublication(lastMember, description))
+	removal := c.buildBlock(publication, c.signDecision(&wire.ClusterChange{Kind: &wire.ClusterChange_RemoveMember{RemoveMember: "org5"}})...)
+	c.writeWAL(0, c.buildDecisionRecords(0, first, publication, removal))
+	c.planRestore(0, c.exportDisk(0, first.Sequence)).copyServerTrust(1, 2).approveByMembers(0, 1, 2).
+		inspectRestoredState(func(machine *state.Machine) { c.requireWrappingKeys(machine, description) })
 }
 
 func TestRestoreKeepsNewRootThatThiefRevoked(t *testing.T) {

@@ -203,7 +203,14 @@ func (e *executor) selectWrappingKey(restore *membership.Restore, member int, cu
 	}
 	for _, key := range listWrappingKeys(restore, member, role) {
 		verified, identity := e.verifyWrappingKey(e.members, member, key, role)
-		if verified != nil && e.findRevocation(identity) == 0 && (!restore.Plan.KeepsWithdrawals() || canReplaceWrappingKey(verified, identity, current)) {
+		if verified == nil {
+			continue
+		}
+		isAccepted := e.findRevocation(identity) == 0
+		if restore.Plan.KeepsWithdrawals() { // Data keys are wrapped to a removed owner too.
+			isAccepted = !e.hasRevokedFingerprint(e.getCompanyName(member), identity.Fingerprints) && canReplaceWrappingKey(verified, identity, current)
+		}
+		if isAccepted {
 			selected, current = verified, verified
 		}
 	}

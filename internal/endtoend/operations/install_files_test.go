@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,6 +54,13 @@ func TestInstallFilesKeepsLaterMemberListAndEarlierWrappingKey(t *testing.T) {
 		require.Equal(t, step.expected.Members.Digest, actual.Members.Digest)
 		actualKeys, err := os.ReadFile(filepath.Join(outputDirectory, provisioning.IssuerWrappingKeyFile))
 		require.NoError(t, err)
-		require.Equal(t, string(keys[1])+string(keys[0]), string(actualKeys))
+		require.Equal(t, keys[1], actualKeys, "a damaged key of the host must not stop the issuer")
 	}
+	installIssuerFiles(t, outputDirectory, restored, slices.Concat(keys[0], keys[1]))
+	archivePaths, err := filepath.Glob(filepath.Join(outputDirectory, provisioning.IssuerWrappingKeyFile+".replaced-*"))
+	require.NoError(t, err)
+	require.Len(t, archivePaths, 1)
+	archivedKey, err := os.ReadFile(archivePaths[0])
+	require.NoError(t, err)
+	require.Equal(t, keys[0], archivedKey)
 }
