@@ -13,17 +13,25 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// Keys change and 2 s pass during each round trip, so no read finds its point.
-func TestSnapshotCompletesBesideAWriterThatOutpacesItsRounds(t *testing.T) {
+// readSnapshotBesideWriter changes keyCount keys during each round trip, and lets each point lapse before
+// a read can reach it. It checks the values of a snapshot that succeeds.
+func readSnapshotBesideWriter(t *testing.T, keyCount int) error {
 	c := startCluster(t)
 	reader, writer := c.openOperator(0), c.openOperator(0)
-	keys := c.putKeys(writer, 3)
+	keys := c.putKeys(writer, keyCount)
 	var mutex sync.Mutex
 	numbers, number := map[uint64]int{}, 0
 	isSeen := map[uint64]bool{}
+	refusePoints := replicatest.EditResults(func(read *wire.Read, result *wire.QueryResult) bool {
+		if read.Query.Point != nil {
+			result.Code, result.List, result.Values = wire.Code_CODE_CURSOR_TOO_OLD, nil, nil
+		}
+		return read.Query.Point != nil
+	})
 	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
 		if !replicatest.HasQuery(request, func(query *wire.Query) bool {
 			return query.GetChanges() != nil || query.GetList() != nil || query.GetMultiGet() != nil
@@ -35,22 +43,36 @@ func TestSnapshotCompletesBesideAWriterThatOutpacesItsRounds(t *testing.T) {
 		if frameNumber := request.GetRead().GetNumber(); !isSeen[frameNumber] {
 			isSeen[frameNumber] = true
 			number++
-			value := fmt.Append(nil, number)
-			result, err := writer.Commit(c.ctx, client.NewPut(keys[0], value), client.NewPut(keys[2], value))
+			var puts []client.Operation
+			for _, key := range keys {
+				puts = append(puts, client.NewPut(key, fmt.Append(nil, number)))
+			}
+			result, err := writer.Commit(c.ctx, puts...)
 			assert.NoError(t, err)
-			assert.NoError(t, c.ExecuteBlock(2*time.Second))
-			numbers[result.Sequence], numbers[result.Sequence+1] = number, number
+			numbers[result.Sequence] = number
 		}
-		return reply
+		return refusePoints(request, reply)
 	}, allMembers...)
 	snapshot, err := reader.ReadSnapshot(c.ctx, "org1/default", client.SnapshotOptions{})
-	require.NoError(t, err)
+	if err != nil {
+		return err
+	}
 	mutex.Lock()
 	defer mutex.Unlock()
 	require.Len(t, snapshot.Secrets, len(keys))
-	for _, key := range []string{keys[0], keys[2]} {
-		require.Equal(t, fmt.Sprint(numbers[snapshot.Sequence]), string(snapshot.Secrets[key].Value))
+	for _, secret := range snapshot.Secrets {
+		require.Equal(t, fmt.Sprint(numbers[snapshot.Sequence]), string(secret.Value))
 	}
+	return nil
+}
+
+func TestSnapshotCompletesBesideAWriterThatOutpacesItsRounds(t *testing.T) {
+	require.NoError(t, readSnapshotBesideWriter(t, 3))
+}
+
+func TestSnapshotCompletesWithMoreContendedKeysThanAPointOutlasts(t *testing.T) {
+	err := readSnapshotBesideWriter(t, client.MaxGetManyKeys+1)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func TestSnapshotReadsEveryPageOfChanges(t *testing.T) {

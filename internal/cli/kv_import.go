@@ -64,8 +64,8 @@ func newImportCommand() *cobra.Command {
 		Short: "Save each entry of a .env or JSON file as a key",
 		Long: `Save each entry of a .env file or a JSON object as the key PREFIX/NAME. Nothing is expanded or run.
 
-The whole file is validated before the first write. A key that already has its value is not written,
-so an interrupted import can be run again. --timeout applies to each request.`,
+The whole file is validated before the first write. A key that already has its value, without an expiry time,
+is not written, so an interrupted import can be run again. --timeout applies to each request.`,
 		Example: `  heptad kv import org1/default/billing .env
   heptad kv import org1/default/billing secrets.json --dry-run`,
 		Args: cobra.ExactArgs(2),
