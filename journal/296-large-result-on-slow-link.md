@@ -13,3 +13,6 @@ and the write timeout of a connection now counts progress, with a floor of 16 Ki
 **Cost.** A result that needs more than 500 ms crosses the link up to f+1 times. A liar that trickles delays a read by up to 0.6 s, where it was 20 ms.
 
 **Tests.** `TestLargeResultCrossesSlowLinkAtMostFPlusOneTimes` and `TestLiarsThatTrickleBytesDelayReadBriefly` use a simulated link of 2 to 100 Mbit/s. `TestWriteTimeoutSparesSlowReceiverAboveMinimumRate` covers the transport.
+
+**A flaw of the first version.** It also counted members that held a request for a liar's floor as owing an answer, so a second liar that trickled bytes kept the round from moving on
+(`TestLiarThatTricklesBytesProlongsNoWaitForFutureFloor`). Only first answers and results count now.

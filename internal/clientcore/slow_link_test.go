@@ -182,3 +182,36 @@ func TestReadsAdaptToSlowReplies(t *testing.T) {
 		})
 	}
 }
+
+// Correct members hold a request for a liar's floor, which must not pass for a slow link.
+func TestLiarThatTricklesBytesProlongsNoWaitForFutureFloor(t *testing.T) {
+	const futureSequence = 1 << 60
+	f := newFixture(t, wideRoundTrip)
+	f.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		if request.GetRead().GetMinSequence() == futureSequence {
+			return nil
+		}
+		return reply
+	}, allMembers...)
+	f.SetScript(replicatest.ForgeReplies, 0)
+	f.getReplyDelay = func(member int, _ *wire.ClientMessage) time.Duration { return time.Duration(member) * time.Millisecond }
+	f.SetScript(replicatest.DropReplies, 1)
+	f.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		switch frame := request.GetRead(); {
+		case frame.GetMinSequence() == futureSequence:
+			return nil
+		case frame != nil && frame.MinSequence == 0: // It is one block behind at first.
+			answer := reply.GetReadReply().Answers[0]
+			answer.Sequence--
+			answer.Statements[1]++
+		}
+		return reply
+	}, 2)
+	read := f.startDefaultGet()
+	for !read.isDone {
+		require.Less(t, f.now.Sub(read.startTime), 2*time.Second)
+		f.host.HandleProgress(f.now, 1)
+		f.runFor(10 * time.Millisecond)
+	}
+	require.NoError(t, read.err)
+}

@@ -59,3 +59,17 @@ func TestWatchReadOvertakesBacklogOfItsSession(t *testing.T) {
 	f.requireSuccess(poll)
 	require.Less(t, poll.latency, 3*frameDelay)
 }
+
+func TestOutageAfterOverloadRefusesNothing(t *testing.T) {
+	runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
+		startRequest := func() *request { return start(f.session) }
+		f.delayReplies(slowFrameDelay)
+		flood := f.startRepeatedly(5000, floodInterval, startRequest)
+		require.Less(t, len(listAdmitted(t, flood)), len(flood), "expected an overload")
+		f.stopMembers(0, 1, 2)
+		requests := f.startRepeatedly(100, 50*time.Millisecond, startRequest)
+		f.isDown = [7]bool{}
+		f.delayReplies(0)
+		f.requireSuccess(requests...)
+	})
+}

@@ -37,11 +37,12 @@ func (h *Host) findTransferringMembers(candidates quorum.MemberSet, duration tim
 	return transferring
 }
 
+// getAwaitedMembers leaves out those that may be holding a request for a liar's floor.
 func (f *readFrame) getAwaitedMembers() quorum.MemberSet {
 	if f.relay != noRelay {
 		return 1 << f.relay
 	}
-	return f.round.GetPendingMembers()
+	return f.round.GetPendingMembers() &^ f.round.GetAligningMembers()
 }
 
 // findOpenRead returns the first read that is not done, or nil.

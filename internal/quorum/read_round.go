@@ -103,6 +103,9 @@ func (r *ReadRound) TakeRequests() []ReadRequest {
 // GetPendingMembers returns the members whose answer is due.
 func (r *ReadRound) GetPendingMembers() MemberSet { return r.pending }
 
+// GetAligningMembers returns the members that have answered, and owe only statements as of another sequence number.
+func (r *ReadRound) GetAligningMembers() MemberSet { return r.pending & r.answered &^ r.withResults }
+
 // GetFailedMembers returns the members that are not asked again.
 func (r *ReadRound) GetFailedMembers() MemberSet { return r.failed }
 
