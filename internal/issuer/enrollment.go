@@ -11,6 +11,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// maxAttemptedTokenCount bounds service.firstKeyDigests.
+const maxAttemptedTokenCount = 1 << 16
+
 var errSpentToken = fmt.Errorf("%w: the enrollment token has already been used", issuerapi.ErrDenied)
 
 // enrollment is an entry of an EnrollCall whose token is valid, unless it is spent.
@@ -109,26 +112,38 @@ func (c *call) verifyEnrollment(ctx context.Context, entry *wire.EnrollCall_Entr
 // spendTokensInLog returns one error, or nil, for each candidate. The store alone would not do: a snapshot or
 // clone of its disk does not know of later enrollments.
 func (c *call) spendTokensInLog(ctx context.Context, candidates []enrollment) []error {
-	if len(candidates) == 0 {
-		return nil
-	}
-	operations, errs := make([]*wire.Operation, len(candidates)), make([]error, len(candidates))
+	errs := make([]error, len(candidates))
+	var operations []*wire.Operation
+	var candidateIndexes []int
 	for index, candidate := range candidates {
-		keyDigest := sha256.Sum256(candidate.request.PublicKey)
-		operations[index] = &wire.Operation{Kind: &wire.Operation_SpendToken{SpendToken: &wire.SpendToken{TokenId: candidate.tokenID[:], KeyDigest: keyDigest[:]}}}
+		var enrolledKey []byte
+		if enrolledKey, errs[index] = c.store.loadEnrolledKey(candidate.tokenID); enrolledKey != nil || errs[index] != nil {
+			continue
+		}
+		// An earlier attempt's write may execute after its timeout, so a retry with another key repeats that write.
+		keyDigest := wire.Digest(sha256.Sum256(candidate.request.PublicKey))
+		if earlier, isRetry, _ := c.firstKeyDigests.PeekOrAdd(candidate.tokenID, keyDigest); isRetry {
+			keyDigest = earlier
+		}
+		spend := &wire.SpendToken{TokenId: candidate.tokenID[:], KeyDigest: keyDigest[:]}
+		operations, candidateIndexes = append(operations, &wire.Operation{Kind: &wire.Operation_SpendToken{SpendToken: spend}}), append(candidateIndexes, index)
+	}
+	if len(operations) == 0 {
+		return errs
 	}
 	results, err := c.writeCluster(ctx, operations)
-	for index := range errs {
+	for operationIndex, index := range candidateIndexes {
 		if err != nil {
 			errs[index] = fmt.Errorf("%w: record the enrollment token in the cluster: %w", issuerapi.ErrUnavailable, err)
-		} else if results[index].Version == 0 {
+		} else if results[operationIndex].Version == 0 {
 			errs[index] = errSpentToken
+			c.firstKeyDigests.Remove(candidates[index].tokenID)
 		}
 	}
 	return errs
 }
 
-// enrollWorkload also spends the token in the store, which alone knows the enrollments of earlier releases.
+// enrollWorkload spends the token in the store, which decides among the keys of this process's attempts.
 func (c *call) enrollWorkload(candidate enrollment, spendErr error) (*wire.IssuerResult, error) {
 	if spendErr != nil {
 		return nil, spendErr

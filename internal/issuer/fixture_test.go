@@ -6,6 +6,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
@@ -37,7 +39,8 @@ type fixture struct {
 	// editService, if set, changes the service before it starts.
 	editService func(*service)
 	// spentTokens is the scripted cluster's record of each token's key.
-	spentTokens sync.Map
+	spentTokens       sync.Map
+	losesWriteReplies atomic.Bool
 
 	mutex       sync.Mutex
 	answerQuery func(*wire.Query) (*wire.QueryResult, error)
@@ -87,6 +90,9 @@ func (f *fixture) startService(connectionCapacity int) {
 				result.Version = 1
 			}
 			results = append(results, result)
+		}
+		if f.losesWriteReplies.Load() {
+			return nil, connpool.ErrOutcomeUnknown
 		}
 		return results, nil
 	}

@@ -72,7 +72,9 @@ type service struct {
 
 	store  *store
 	tokens tokenCodec
-	logins *jwtlogin.Verifier
+	// firstKeyDigests holds what this process first sent to the cluster for each token. No copy of the disk has it.
+	firstKeyDigests *lru.Cache[tokenID, wire.Digest]
+	logins          *jwtlogin.Verifier
 	// recentLogins is keyed by the digest of the encoded chain.
 	recentLogins *lru.Cache[wire.Digest, *membership.Identity]
 	// registeredIDs also holds those in queuedRegistrations.
@@ -191,6 +193,9 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 		return nil, err
 	}
 	if s.subjectPermits, err = lru.New[string, *semaphore.Weighted](maxConnectionCount); err != nil {
+		return nil, err
+	}
+	if s.firstKeyDigests, err = lru.New[tokenID, wire.Digest](maxAttemptedTokenCount); err != nil {
 		return nil, err
 	}
 	s.queuedRegistrations = make(chan string, maxQueuedRegistrationCount)

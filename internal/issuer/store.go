@@ -157,6 +157,11 @@ func (s *store) loadTokenCreator(id tokenID, workloadName string) (encodedSubjec
 	return s.getValue(append([]byte(creatorPrefix), id[:]...)) // The key of earlier releases, which is shorter.
 }
 
+// loadEnrolledKey returns nil if the token is not spent.
+func (s *store) loadEnrolledKey(id tokenID) ([]byte, error) {
+	return s.getValue(append([]byte(spentTokenPrefix), id[:]...))
+}
+
 // spendToken ties a token to publicKey, unless it is tied to another key. The caller calls syncWrites
 // before it reveals a certificate.
 func (s *store) spendToken(id tokenID, publicKey []byte) error {

@@ -62,6 +62,23 @@ func TestSnapshotOfDiskAcceptsNoTokenThatWasSpentLater(t *testing.T) {
 	require.NoError(t, err, "an enrollment can be repeated with its key")
 }
 
+func TestEnrollmentWhoseWriteTimesOutDoesNotWasteItsToken(t *testing.T) {
+	f := newFixture(t)
+	token, signer := f.createToken("web", time.Hour), f.generateSigner()
+	f.losesWriteReplies.Store(true)
+	firstSigner := f.generateSigner()
+	_, err := f.caller.Enroll(t.Context(), token, firstSigner)
+	require.ErrorIs(t, err, issuerapi.ErrUnavailable)
+	f.losesWriteReplies.Store(false)
+	for range 2 {
+		_, err = f.caller.Enroll(t.Context(), token, signer)
+		require.NoError(t, err)
+		_, err = f.caller.Enroll(t.Context(), token, firstSigner)
+		require.ErrorContains(t, err, "already been used")
+		f.crashAndRestart()
+	}
+}
+
 func TestCopyWithTheOriginalsInodeNumbersHasAnotherSecret(t *testing.T) {
 	originalPath, copyPath := t.TempDir(), t.TempDir()
 	original, err := openTestStore(vfs.Default, originalPath, wire.Digest{})
