@@ -118,8 +118,6 @@ func (o *Operation) validate() error {
 		return nil
 	case o.kind != kindPut && !o.hasDefaultExpiry:
 		return errors.New("only a put can have an expiry time")
-	case time.Until(o.expiryTime) > wire.MaxVersionLifetime:
-		return fmt.Errorf("expiry time %s is more than %d days ahead", o.expiryTime.Format(time.RFC3339), wire.MaxVersionLifetime/(24*time.Hour))
 	case !o.expiryTime.After(time.Unix(0, 0)) || o.expiryTime.After(time.Unix(0, math.MaxInt64)):
 		return fmt.Errorf("expiry time %s, expected a time between the years 1970 and 2262", o.expiryTime.Format(time.RFC3339))
 	}

@@ -20,9 +20,7 @@ func TestDeniedNamespaceNamesItsFirstPut(t *testing.T) {
 func TestLifetimeAboveLimitIsRefused(t *testing.T) {
 	c, lifetime := startCluster(t), 36_501*24*time.Hour
 	session := c.openOperator(0)
-	_, err := session.Commit(c.ctx, client.NewPut(testKey, nil).WithExpiry(time.Now().Add(lifetime)))
-	require.ErrorContains(t, err, "more than 36500 days")
-	_, err = session.UpdateMetadata(c.ctx, testKey, client.MetadataUpdate{DeleteVersionAfter: &lifetime})
+	_, err := session.UpdateMetadata(c.ctx, testKey, client.MetadataUpdate{DeleteVersionAfter: &lifetime})
 	require.ErrorContains(t, err, "delete_version_after")
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/secretfile"
 	"github.com/rivenmoor/heptad/internal/vaultdata"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func newKVCommand() *cobra.Command {
@@ -142,6 +143,8 @@ func parseExpiry(command *cobra.Command, lifetime time.Duration, expiryText stri
 		return time.Time{}, newUsageError("--ttl and --expires-at exclude each other")
 	case hasLifetime && lifetime <= 0:
 		return time.Time{}, newUsageError("--ttl is %s, expected a positive duration such as 1h", lifetime)
+	case lifetime > wire.MaxVersionLifetime:
+		return time.Time{}, newUsageError("--ttl is %s, limit %s", lifetime, wire.MaxVersionLifetime)
 	case hasLifetime:
 		return time.Now().Add(lifetime), nil
 	case !hasTime:

@@ -21,3 +21,11 @@ func TestTransactionRefusesKeyThatDecodesLikeAnother(t *testing.T) {
 	_, err := parseOperations([]byte(`[{"op":"delete","key":"org1/default/\ud800"}]`))
 	require.ErrorContains(t, err, "key is not valid UTF-8")
 }
+
+func TestTTLAboveLimitIsRefused(t *testing.T) {
+	command := &cobra.Command{}
+	lifetime := command.Flags().Duration("ttl", 0, "")
+	require.NoError(t, command.Flags().Set("ttl", "1000000h"))
+	_, err := parseExpiry(command, *lifetime, "")
+	require.ErrorContains(t, err, "limit 876000h")
+}
