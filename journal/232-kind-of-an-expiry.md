@@ -9,7 +9,10 @@ key's setting, or a whole number of seconds, after the put or the key's last cha
 
 **Rejected.** Treating every unmarked expiry as a default would drop the explicit ones of both releases. Marking them in the upgrade step would rewrite up to all keys in one block.
 
-**Limits.** No record shows the kind of an expiry that an undelete under v0.1.0 restarted, if the key changed afterwards. It counts as explicit, as does a deadline that 508d104 has already copied. One put ends both.
+**A case that the first fix missed** (`fixes1-2`, from a model tester). An undelete under v0.1.0 restarted the deadline, and a later change overwrote the time of that undelete. So in a cluster with a root of v0.1.0, a deadline is also a default if the
+setting leads back to a time between the put and the key's last change, unless it is a whole second. An unmarked explicit expiry in that range is misread, and a patch then lasts for the setting, as in v0.1.0: that keeps the value.
+
+**Limits.** A deadline counts as explicit if 508d104 has already copied it, or if the setting changed after such an undelete. One put ends both.
 
 **Cost.** Two bytes per version with an explicit expiry.
 

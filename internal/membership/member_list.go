@@ -186,6 +186,11 @@ func (l *MemberList) VerifySigningChainAtIssuance(encoded *wire.CertificateChain
 	return l.VerifyChain(encoded, issuanceTime, pki.RoleReplicaSigning)
 }
 
+// HasFirstReleaseRoot reports whether the first release created the member's root.
+func (l *MemberList) HasFirstReleaseRoot(member int) bool {
+	return member >= 0 && pki.IsFirstReleaseRoot(l.roots[member].certificate)
+}
+
 // WithOriginalRules returns a copy that verifies chains as a block of rules revision 0 requires.
 func (l *MemberList) WithOriginalRules() *MemberList {
 	list := *l

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -34,6 +33,13 @@ func TestExpiryOfOriginalRulesKeepsItsKind(t *testing.T) {
 			f.advanceTime(7)
 			f.applyOperations(buildDelete(testKey), buildUndelete(testKey))
 		}, true},
+		"undeleted, then changed": {func(f *fixture) {
+			putDefault(f)
+			f.advanceTime(7)
+			f.applyOperations(buildDelete(testKey), buildUndelete(testKey))
+			f.advanceTime(7)
+			f.applyOperations(buildSetLifetime(testKey, lifetime))
+		}, true},
 		"explicit": {func(f *fixture) {
 			put := f.buildExpiringPut(testKey, lifetime)
 			f.advanceTime(7)
@@ -41,7 +47,7 @@ func TestExpiryOfOriginalRulesKeepsItsKind(t *testing.T) {
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{}), mvcc.NewMemoryStore())
+			f, _ := newFirstReleaseFixture(t)
 			f.hasOriginalRules, f.now = true, f.now.Add(123_456_789)
 			f.installDataKey(f.owner, testNamespace)
 			test.writeKey(f)
@@ -54,6 +60,15 @@ func TestExpiryOfOriginalRulesKeepsItsKind(t *testing.T) {
 			require.Equal(t, test.isDefault, f.readVersion(1).DeletionTimeNs == f.now.Add(time.Minute).UnixNano())
 		})
 	}
+}
+
+func TestExplicitExpiryOfRevision1StaysExplicitAfterLaterChange(t *testing.T) {
+	f := newFixture(t)
+	f.hasRevision1Rules = true
+	f.applyOperations(buildSetLifetime(testKey, time.Minute), f.buildExpiringPut(testKey, 2*time.Minute+7))
+	f.advanceTime(90 * time.Second)
+	f.applyOperations(buildPut(testKey, "y"))
+	require.False(t, f.readVersion(1).HasDefaultExpiry)
 }
 
 func TestExplicitExpiryThatEqualsTheSettingStaysExplicit(t *testing.T) {

@@ -41,14 +41,9 @@ func (e *executor) removePrivilegedSigners() {
 // removeUntracedSigners makes each signer under a CA of a first-release root send its chain again. Its record
 // lacks the fingerprints of an untraced series.
 func (e *executor) removeUntracedSigners() {
-	isAffected := map[string]bool{}
-	for _, member := range e.members.Members {
-		root, err := pki.ParseCertificate(member.RootCertificate)
-		isAffected[member.Name] = err == nil && pki.IsFirstReleaseRoot(root)
-	}
 	e.scanRange([]byte{tableSigner}, []byte{tableSigner + 1}, func(key, value []byte) bool {
 		var record wire.SignerRecord
-		if e.decodeRecord(key, value, &record) && isAffected[record.Company] && len(record.Fingerprints) > 2 {
+		if e.decodeRecord(key, value, &record) && e.members.HasFirstReleaseRoot(e.members.FindMember(record.Company)) && len(record.Fingerprints) > 2 {
 			e.deleteSigner(key[1:], &record)
 		}
 		return true
@@ -88,9 +83,24 @@ func (r *recordReader) classifyExpiry(record *wire.KeyRecord, version *wire.Vers
 		lifetimeNs := expiresAtNs - startNs
 		// A setting that has changed since is unknown, but was in all likelihood a number of seconds.
 		isSetting := lifetimeNs == record.DeleteVersionAfterNs || lifetimeNs%int64(time.Second) == 0 && startNs%int64(time.Second) != 0
-		isDefault = isDefault || lifetimeNs > 0 && isSetting && record.PurgeTimeNs == 0
+		isDefault = isDefault || lifetimeNs > 0 && isSetting
 	}
+	// A later change has overwritten the time of such an undelete. A client's time would rather be a whole second.
+	if undeleteNs := expiresAtNs - record.DeleteVersionAfterNs; metadata.CreatedAtNs < undeleteNs && undeleteNs < min(record.UpdatedAtNs, expiresAtNs) {
+		isDefault = isDefault || expiresAtNs%int64(time.Second) != 0 && r.mayHaveOriginalVersions()
+	}
+	isDefault = isDefault && record.PurgeTimeNs == 0
 	if metadata.HasDefaultExpiry, version.HasExplicitExpiry = isDefault, !isDefault; isDefault {
 		version.SuspendedExpiryNs = 0
 	}
+}
+
+// mayHaveOriginalVersions is false in a cluster that a later release has founded.
+func (r *recordReader) mayHaveOriginalVersions() bool {
+	for member := range r.members.Members {
+		if r.members.HasFirstReleaseRoot(member) {
+			return true
+		}
+	}
+	return false
 }
