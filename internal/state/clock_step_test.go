@@ -133,3 +133,21 @@ func TestUpgradeDuringProbationKeepsStepReversible(t *testing.T) {
 	f.leapTime(-year)
 	f.readAsOwner(buildGet(testKey, 0))
 }
+
+func TestDeleteOfExpiredVersionChangesNothing(t *testing.T) {
+	f := newFixture(t)
+	f.putExpiringValue(time.Second)
+	f.advanceTime(time.Second)
+	expected := f.readAsOwner(buildMetadataQuery(testKey))
+	f.advanceTime(time.Second)
+	require.True(t, f.applyOperations(buildDelete(testKey)).Operations[0].IsUnchanged)
+	require.Equal(t, expected, f.readAsOwner(buildMetadataQuery(testKey)))
+}
+
+func TestO8DeleteAheadOfExpiryTimerOutlastsCorrection(t *testing.T) {
+	f := newFixture(t)
+	f.leapTime(time.Hour)
+	f.applyOperations(f.buildExpiringPut(testKey, -time.Minute), buildDelete(testKey))
+	f.leapTime(-time.Hour)
+	f.requireRead(wire.Code_CODE_NOT_FOUND, f.owner, buildGet(testKey, 0))
+}

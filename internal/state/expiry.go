@@ -54,6 +54,17 @@ func (e *executor) clearExpiredMark(key *mutableKey, version *wire.VersionRecord
 	}
 }
 
+// makeExpiryPermanent follows the delete of an expired version, which must outlast a correction of log time. It changes the
+// key only in place of a timer that has not fired yet.
+func (e *executor) makeExpiryPermanent(key *mutableKey, version *wire.VersionRecord) {
+	hasPendingTimer := e.getBytes(buildExpiryKey(key, version)) != nil
+	if e.cancelExpiry(key, version); hasPendingTimer {
+		e.saveVersion(key, version)
+		e.saveKey(key)
+		e.addChange(key, wire.ChangeKind_CHANGE_KIND_EXPIRE, version.Metadata.Version)
+	}
+}
+
 // openExpiryTimer returns a nil version if the key no longer retains it.
 func (e *executor) openExpiryTimer(timerKey []byte) (*mutableKey, *wire.VersionRecord) {
 	subject := timerKey[timerKindOffset+1:]

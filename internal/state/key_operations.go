@@ -160,10 +160,8 @@ func removeRepeatedNumbers(numbers []uint64) []uint64 {
 }
 
 func (e *executor) deleteVersion(key *mutableKey, version *wire.VersionRecord) bool {
-	if version.IsExpired { // No reader sees a change, but the delete must outlast a correction of log time.
-		e.clearExpiredMark(key, version)
-		e.saveVersion(key, version)
-		e.saveKey(key)
+	if version.IsExpired {
+		e.makeExpiryPermanent(key, version)
 	}
 	if !hasValue(version) {
 		return false
