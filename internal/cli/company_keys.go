@@ -61,10 +61,10 @@ func newCreateRootCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "create-root",
 		Short: "Generate a root that replaces a lost or stolen one",
-		Long: `Generate a new root and recovery key, and all credentials under them, in a separate directory. Once q
+		Long: `Generate a new root and wrapping keys, and all credentials under them, in a separate directory. Once q
 companies have run "heptad member replace-root" on its company.json, copy its files over your company's,
 run "heptad member list", restart the issuer and the replica, and run "heptad company rewrap". The new
-recovery key has a name of its own. Keep the earlier ones, which open the existing data keys and backups.`,
+keys have names of their own. Keep the earlier ones, which open the existing data keys and backups.`,
 		Example: "  heptad company create-root --dir org3 --output org3-new",
 		Args:    cobra.NoArgs,
 	}
@@ -229,7 +229,7 @@ Without it, it restores the access of a grantee that lost its own. It can be rep
 		if *recoveryPath == standardInputName {
 			recoveryKey, err = call.readInput(*recoveryPath, maxKeyFileBytes)
 		} else if *recoveryPath != "" {
-			recoveryKey, err = provisioning.ReadRecoveryKeys(*recoveryPath)
+			recoveryKey, err = config.ReadKeyFiles(*recoveryPath)
 		}
 		if err != nil {
 			return classifyProvisioningError(err)

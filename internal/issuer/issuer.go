@@ -185,7 +185,7 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 	if s.authority, err = config.LoadAuthority(settings.AuthorityFile); err != nil {
 		return nil, config.NewFieldError("authority_file", err)
 	}
-	if s.wrappingKeys, err = config.LoadFile(settings.WrappingKeyFile, envelope.DecodePrivateWrappingKeys); err != nil {
+	if s.wrappingKeys, err = loadWrappingKeys(settings.WrappingKeyFile); err != nil {
 		return nil, config.NewFieldError("wrapping_key_file", err)
 	}
 	s.checkWrappingKeyOffline(genesis)

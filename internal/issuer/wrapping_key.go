@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -92,4 +94,16 @@ func (s *service) pollWrappingKey(ctx context.Context) {
 			}
 		}
 	}
+}
+
+func loadWrappingKeys(path string) (envelope.PrivateWrappingKeys, error) {
+	content, err := config.ReadKeyFiles(path)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := envelope.DecodePrivateWrappingKeys(content)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s, or a later key file beside it: %w", config.ErrInvalid, path, err)
+	}
+	return keys, nil
 }

@@ -17,8 +17,8 @@ import (
 )
 
 // CreateRoot writes to outputDirectory, which must not exist, the files of the company in directory that
-// depend on its root: a new root and recovery key, new credentials, and a description that certifies
-// the issuer's present wrapping key. They replace the company's files once q companies have approved.
+// depend on its root: a new root, new wrapping keys and credentials, and their description.
+// They replace the company's files once q companies have approved.
 func CreateRoot(directory, outputDirectory string, now time.Time) error {
 	description, err := LoadDescription(filepath.Join(directory, DescriptionFile))
 	if err != nil {
@@ -38,32 +38,16 @@ func CreateRoot(directory, outputDirectory string, now time.Time) error {
 	}
 	keys := description.Keys
 	description.Member.RootCertificate, keys.ActiveKey, keys.StandbyKey = builder.root.Certificate.Raw, nil, nil
-	if keys.IssuerWrappingKey, err = builder.certifyWrappingKey(pki.RoleIssuer, keys.IssuerWrappingKey.GetPublicKey()); err != nil {
+	// Only the previous keys open the existing data keys and backups, so no copy of these may replace them.
+	suffix := fmt.Sprintf("-%.16s.pem", pki.ComputeFingerprint(builder.root.Certificate).String())
+	// The issuer's present key may be replaced before the decision, which would then bring it back.
+	if keys.IssuerWrappingKey, err = builder.createWrappingKey(pki.RoleIssuer, strings.TrimSuffix(IssuerWrappingKeyFile, ".pem")+suffix); err != nil {
 		return err
 	}
-	// Only the previous recovery key opens the existing data keys and backups, so no copy of this one may replace it.
-	recoveryKeyFile := fmt.Sprintf("%s-%.16s.pem", recoveryKeyPrefix, pki.ComputeFingerprint(builder.root.Certificate).String())
-	if keys.RecoveryWrappingKey, err = builder.createWrappingKey(pki.RoleRecovery, recoveryKeyFile); err != nil {
+	if keys.RecoveryWrappingKey, err = builder.createWrappingKey(pki.RoleRecovery, recoveryKeyPrefix+suffix); err != nil {
 		return err
 	}
 	return errors.Join(config.SaveKeyPair(builder.getPath(RootFile), builder.root.GetKeyPair()), config.SaveDescription(builder.getPath(DescriptionFile), description))
-}
-
-// ReadRecoveryKeys returns the keys in path, and those that CreateRoot has named after it in the same directory.
-func ReadRecoveryKeys(path string) (content []byte, err error) {
-	directory, name := filepath.Split(path)
-	content, err = config.ReadFile(path)
-	entries, _ := os.ReadDir(directory + ".") // A directory that cannot be listed offers no further key.
-	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), strings.TrimSuffix(name, ".pem")+"-") || filepath.Ext(entry.Name()) != ".pem" {
-			continue
-		}
-		later, laterErr := config.ReadFile(directory + entry.Name())
-		if content = append(append(content, '\n'), later...); laterErr != nil || errors.Is(err, fs.ErrNotExist) {
-			err = laterErr
-		}
-	}
-	return content, err
 }
 
 // ReplaceWrappingKey gives the issuer in directory a new wrapping key, and puts it in the company's

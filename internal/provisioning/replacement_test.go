@@ -34,7 +34,7 @@ func TestRecoveryKeyFileStandsForLaterKeysToo(t *testing.T) {
 	require.NoError(t, CreateCompany(directory, newOptions("org1"), time.Now()))
 	require.NoError(t, CreateRoot(directory, outputDirectory, time.Now()))
 	requireKeyCount := func(directory string, expectedCount int) {
-		content, err := ReadRecoveryKeys(filepath.Join(directory, RecoveryKeyFile))
+		content, err := config.ReadKeyFiles(filepath.Join(directory, RecoveryKeyFile))
 		require.NoError(t, err)
 		keys, err := envelope.DecodePrivateWrappingKeys(content)
 		require.NoError(t, err)
@@ -44,7 +44,7 @@ func TestRecoveryKeyFileStandsForLaterKeysToo(t *testing.T) {
 	requireKeyCount(outputDirectory, 1)
 	require.NoError(t, os.Rename(filepath.Join(directory, RecoveryKeyFile), filepath.Join(outputDirectory, RecoveryKeyFile)))
 	requireKeyCount(outputDirectory, 2)
-	_, err := ReadRecoveryKeys(filepath.Join(directory, RecoveryKeyFile))
+	_, err := config.ReadKeyFiles(filepath.Join(directory, RecoveryKeyFile))
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
 
