@@ -10,7 +10,7 @@ suspend a member once per block.
 **Rejected.** A burst of 61 s would let one company occupy execution for 15 s at once. Credit only for a block that repeats its parent's time would not stop a liar that adds a nanosecond.
 
 **Limit.** A slowed log of moderate load equals a true log of excessive load, so no rule of execution can separate them. Under such a primary a company keeps 2,000 units of work per block at the default quota: all of its quota
-from 125 blocks a second, and 16% at 20.
+from 125 blocks a second, and 16% at 20. `TestFullWorkQuotaIsAvailableWhileLogTimeStands` is expected to fail.
 
 **Cost.** Under a correct primary, a company can use 2 ms more per block until it is 60 s of its rate ahead. Its long-run rate is unchanged.
 

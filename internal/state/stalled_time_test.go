@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -60,4 +61,14 @@ func TestLeapWithinReachOfLiarDelaysNoExpiryChange(t *testing.T) {
 	f.putExpiringValue(time.Second)
 	f.advanceTime(time.Second)
 	require.Equal(t, []wire.ChangeKind{wire.ChangeKind_CHANGE_KIND_EXPIRE}, f.listChangeKinds(testKey, f.machine.GetHead().Sequence))
+}
+
+// The blocks are 100 ms apart, so the load is within the quota. Log time does not show that.
+func TestFullWorkQuotaIsAvailableWhileLogTimeStands(t *testing.T) {
+	f := newLowWorkQuotaFixture(t)
+	var code wire.Code
+	for index := range 30 {
+		code = f.executeBlock(f.signTransaction(f.owner, buildUnusedRevocations(fmt.Sprint("unused", index, "-"), 10)...))[0].Code
+	}
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, wire.Code_CODE_OK, code) })
 }
