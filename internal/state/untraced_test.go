@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
@@ -82,4 +83,17 @@ func TestRevocationCoversWhatFirstReleaseMayHaveRenewed(t *testing.T) {
 		f.requireWrite(wire.Code_CODE_DENIED, renewKey(enrolled), buildDelete(testKey))
 		f.requireWrite(wire.Code_CODE_OK, rescue, buildDelete(testKey))
 	}
+}
+
+// Nothing distinguishes such a renewal from an enrollment, so covering it would end every earlier enrollment of the company.
+func TestRevokedExternalAuthorityCoversRenewalByFirstRelease(t *testing.T) {
+	f, root := newFirstReleaseFixture(t)
+	external := f.Companies[0].GetExternalRoot().CreateAuthority("external", f.Companies[0].GenerateKey()).Certificate
+	operations := []*wire.Operation{buildRevokeFingerprint(pki.ComputeFingerprint(external))}
+	if fingerprint, isFound := pki.FindUntracedDescendants(external, root); isFound {
+		operations = append(operations, buildRevokeFingerprint(fingerprint))
+	}
+	f.applyOperations(operations...)
+	code := f.executeBlock(f.signTransaction(f.issueKey(0, pki.RoleWorkload, "renewed"), buildDelete(testKey)))[0].Code
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, wire.Code_CODE_NOT_ADMITTED, code) })
 }
