@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,14 +18,17 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// installIssuerFiles runs install-files on a company directory that has only trust and wrappingKey.
-func installIssuerFiles(t *testing.T, outputDirectory string, trust *config.Trust, wrappingKey []byte) {
+// installIssuerFiles runs install-files on a company directory that has only trust, wrappingKey and the keys of later roots.
+func installIssuerFiles(t *testing.T, outputDirectory string, trust *config.Trust, wrappingKey []byte, laterKeys ...[]byte) {
 	directory := t.TempDir()
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "keys"), 0o700))
 	for _, name := range []string{provisioning.IssuerConfigFile, provisioning.GenesisFile, provisioning.IssuerAuthorityFile, provisioning.EnrollmentCertificateFile} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(directory, provisioning.IssuerWrappingKeyFile), wrappingKey, 0o600))
+	for index, key := range laterKeys {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("keys/issuer-wrapping-key-%d.pem", index)), key, 0o600))
+	}
 	require.NoError(t, config.SaveTrust(filepath.Join(directory, provisioning.TrustFile), trust))
 	output, err := exec.CommandContext(t.Context(), filepath.Join(repositoryRoot, "deploy/install-files"), "issuer", directory, outputDirectory).CombinedOutput()
 	require.NoError(t, err, string(output))
@@ -63,4 +67,19 @@ func TestInstallFilesKeepsLaterMemberListAndEarlierWrappingKey(t *testing.T) {
 	archivedKey, err := os.ReadFile(archivePaths[0])
 	require.NoError(t, err)
 	require.Equal(t, keys[0], archivedKey)
+}
+
+func TestInstallFilesIncludesWrappingKeyOfNewRoot(t *testing.T) {
+	trust, err := config.LoadTrust(filepath.Join(repositoryRoot, "internal/backup/testdata/format-1/trust.toml"))
+	require.NoError(t, err)
+	outputDirectory := t.TempDir()
+	for range 2 {
+		installIssuerFiles(t, outputDirectory, trust, []byte("first\n"), []byte("later\n"))
+	}
+	paths, err := filepath.Glob(filepath.Join(outputDirectory, "keys/issuer-wrapping-key*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	actual, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	require.Equal(t, "first\nlater\n", string(actual))
 }
