@@ -174,17 +174,19 @@ func (s *Session) getDataKeys(ctx context.Context, names []issuerapi.DataKeyName
 		if err := s.replicas.CheckOpen(); err != nil {
 			return nil, err
 		}
-		results, err := s.unwrapCommittedKeys(ctx, missingNames)
-		for index, result := range results {
-			name := missingNames[index]
-			if result.Err != nil {
-				err = fmt.Errorf("namespace=%s data_key_version=%d: %w", name.Namespace, name.Version, result.Err)
-				continue
+		return keys, s.renewer.runAdmitted(ctx, func() error {
+			results, err := s.unwrapCommittedKeys(ctx, missingNames)
+			for index, result := range results {
+				name := missingNames[index]
+				if result.Err != nil {
+					err = fmt.Errorf("namespace=%s data_key_version=%d: %w", name.Namespace, name.Version, result.Err)
+					continue
+				}
+				keys[missingIndexes[index]] = result.Key
+				s.client.dataKeys.addEntry(name, cachedKey{key: result.Key})
 			}
-			keys[missingIndexes[index]] = result.Key
-			s.client.dataKeys.addEntry(name, cachedKey{key: result.Key})
-		}
-		return keys, err
+			return err
+		})
 	})
 	if err != nil && !errors.Is(err, ErrDenied) {
 		return nil, fmt.Errorf("%w: %w", ErrDataKey, err)

@@ -26,7 +26,7 @@ const (
 	maxRenewalRetryDelay = time.Minute
 	// expiryMargin keeps a login's certificate from expiring while a request is on its way.
 	expiryMargin = 500 * time.Millisecond
-	// forcedLoginInterval is the least time between two logins that refusals by the cluster cause.
+	// forcedLoginInterval is the least time between two logins that refusals cause.
 	forcedLoginInterval = time.Second
 )
 
@@ -169,7 +169,7 @@ func (r *renewer) logInIf(ctx context.Context, isNeeded func() bool) error {
 	return err
 }
 
-// runAdmitted runs request, which must be repeatable, after logInIfExpired. If the cluster does not admit the
+// runAdmitted runs request, which must be repeatable, after logInIfExpired. If the cluster or the issuer refuses the
 // certificate of a login, because it expired meanwhile or its CA is revoked, it repeats request with a new one.
 func (r *renewer) runAdmitted(ctx context.Context, request func() error) error {
 	for hasLoggedIn := false; ; hasLoggedIn = true {
@@ -178,7 +178,7 @@ func (r *renewer) runAdmitted(ctx context.Context, request func() error) error {
 		}
 		usedNotAfter := r.notAfter.Load() // Each certificate has its own pointer.
 		err := request()
-		if r.getJWT == nil || !isNotAdmitted(err) || hasLoggedIn && time.Until(*usedNotAfter) >= expiryMargin {
+		if r.getJWT == nil || !isNotAdmitted(err) && !errors.Is(err, issuerapi.ErrDenied) || hasLoggedIn && time.Until(*usedNotAfter) >= expiryMargin {
 			return err
 		}
 		if err := r.replaceRefusedLogin(ctx, usedNotAfter, err); err != nil {
@@ -188,7 +188,7 @@ func (r *renewer) runAdmitted(ctx context.Context, request func() error) error {
 }
 
 // replaceRefusedLogin returns nil once the session has another certificate than the one of usedNotAfter,
-// which the cluster has refused with cause.
+// which was refused with cause.
 func (r *renewer) replaceRefusedLogin(ctx context.Context, usedNotAfter *time.Time, cause error) error {
 	isUnchanged := func() bool { return r.notAfter.Load() == usedNotAfter }
 	if last := r.forcedLoginTime.Load(); last != nil && time.Since(*last) < forcedLoginInterval && isUnchanged() && !r.needsLogin() {
@@ -202,7 +202,7 @@ func (r *renewer) replaceRefusedLogin(ctx context.Context, usedNotAfter *time.Ti
 	case errors.Is(err, ErrRejected):
 		return fmt.Errorf("%w; a new login failed too: %v", cause, err)
 	case err != nil:
-		return fmt.Errorf("the cluster refuses the certificate of %s; log in again: %w", r.session.id, err)
+		return fmt.Errorf("the certificate of %s was refused; log in again: %w", r.session.id, err)
 	case isUnchanged():
 		return cause
 	default:

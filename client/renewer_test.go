@@ -101,10 +101,22 @@ func TestSessionLogsInAgainOnceItsAuthorityIsRevoked(t *testing.T) {
 		require.NoError(t, err)
 		return session
 	}
-	writer, reader, deleter := logIn(), logIn(), logIn()
-	forwarder.target.Store(new(c.getIssuerAddress(0)))
-	c.requireWritten(owner.RevokeCertificate(c.ctx, oldAuthority.Certificate))
+	writer, reader, deleter, unwrapper := logIn(), logIn(), logIn(), logIn()
+
+	// One session has read a value, and waits for an issuer, when the CA is revoked.
+	c.requirePut(c.openOperator(0), "earlier")
+	forwarder.target.Store(nil)
 	forwarder.closeConnections()
+	done := make(chan error, 1)
+	go func() {
+		_, err := unwrapper.Get(c.ctx, testKey)
+		done <- err
+	}()
+	require.Eventually(t, func() bool { return forwarder.discardedCount.Load() > 0 }, testTimeout, time.Millisecond)
+	c.requireWritten(owner.RevokeCertificate(c.ctx, oldAuthority.Certificate))
+	forwarder.target.Store(new(c.getIssuerAddress(0)))
+	forwarder.closeConnections()
+	c.requireNoErrorFrom(done)
 
 	c.requirePut(writer, "value")
 	c.requireValue(reader, "value")
