@@ -14,4 +14,14 @@ Its first run, at 100 Mbit/s and 50 ms, before the fixes of catch-up:
 | Catch-up of 40 MiB | **19.2 s** | 15.1 s | 239 MiB | 0 |
 | Backup of 40 MiB | 3.9 s | 15.1 s | 40 MiB | 0 |
 
+After those fixes, at 745f77d, one run on four cores of a busy machine had no view change. Each cell is the time and its limit, in seconds:
+
+| Mbit/s | Put | Get | Catch-up | Backup |
+|---|---|---|---|---|
+| 100 | 1.4 of 8.3 | 0.16 of 5.3 | 7.3 of 15.1 | 3.9 of 15.1 |
+| 50 | 2.4 of 11.5 | 0.32 of 5.5 | 10.6 of 25.1 | 7.2 of 25.1 |
+| 10 | 11.1 of 37.7 | 2.1 of 7.5 | 40.3 of 105.7 | 34.2 of 105.7 |
+
+A catch-up sent 41 to 50 MiB.
+
 `TestConnectionsShareBandwidthOfTheirEndpoint` checks the limiter in simulated time.
