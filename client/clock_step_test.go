@@ -17,9 +17,7 @@ func (c *testCluster) executeWriteAt(logTime time.Time) {
 		SignerChain: operator.Chain, SessionId: make([]byte, operation.SessionIDSize), RequestNumber: head.Sequence, DeadlineNs: logTime.Add(time.Minute).UnixNano(),
 		Transaction: wire.Encode(&wire.Transaction{Operations: []*wire.Operation{{}}}),
 	})
-	header := operation.BlockHeader{Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: logTime.UnixNano()}
-	_, err := c.Machine.Execute(operation.NewBlock(header, []*operation.Request{request}))
-	require.NoError(c.t, err)
+	require.NoError(c.t, c.ExecuteBlockAt(logTime, request))
 }
 
 func TestO8WritesResumeAfterLongClockStepIsCorrected(t *testing.T) {

@@ -94,9 +94,19 @@ func (c *Cluster) ExecuteBlock(timeOffset time.Duration, requests ...*operation.
 	return c.executeBlock(timeOffset, requests...)
 }
 
+// ExecuteBlockAt is ExecuteBlock with any log time.
+func (c *Cluster) ExecuteBlockAt(logTime time.Time, requests ...*operation.Request) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.executeBlockAt(logTime.UnixNano(), requests)
+}
+
 func (c *Cluster) executeBlock(timeOffset time.Duration, requests ...*operation.Request) error {
+	return c.executeBlockAt(max(c.Machine.GetHead().Time, c.getTime().UnixNano())+int64(timeOffset), requests)
+}
+
+func (c *Cluster) executeBlockAt(logTime int64, requests []*operation.Request) error {
 	head := c.Machine.GetHead()
-	logTime := max(head.Time, c.getTime().UnixNano()) + int64(timeOffset)
 	block := operation.NewBlock(operation.BlockHeader{Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: logTime}, requests)
 	execution, err := c.Machine.Execute(block)
 	if err != nil {
