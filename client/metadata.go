@@ -48,6 +48,8 @@ type KeyMetadata struct {
 	DeleteVersionAfter time.Duration `json:"delete_version_after_ns"`
 	// CustomMetadata is not encrypted. It is nil if it is empty.
 	CustomMetadata map[string]string `json:"custom_metadata"`
+	// ImportID is from Operation.WithImportID on the last metadata update.
+	ImportID uint64 `json:"import_id,omitzero"`
 	// Versions holds the retained versions, oldest first.
 	Versions []VersionInfo `json:"versions"`
 }
@@ -79,8 +81,8 @@ func (s *Session) GetMetadata(ctx context.Context, key string) (KeyMetadata, err
 		CurrentVersion: record.GetCurrentVersion(), OldestVersion: record.GetOldestVersion(), BaseVersion: record.GetBaseVersion(),
 		CreatedAt: convertLogTime(record.GetCreatedAtNs()), UpdatedAt: convertLogTime(record.GetUpdatedAtNs()),
 		MaxVersions: record.GetMaxVersions(), CASRequired: record.GetCasRequired(), DeleteVersionAfter: time.Duration(record.GetDeleteVersionAfterNs()),
-		CustomMetadata: convertCustomMetadata(record.GetCustomMetadata()),
-		Versions:       make([]VersionInfo, len(record.GetVersions())),
+		CustomMetadata: convertCustomMetadata(record.GetCustomMetadata()), ImportID: record.GetImportId(),
+		Versions: make([]VersionInfo, len(record.GetVersions())),
 	}
 	for index, version := range record.GetVersions() {
 		metadata.Versions[index] = convertVersion(version)
@@ -118,10 +120,10 @@ func (u *MetadataUpdate) validate() error {
 	return nil
 }
 
-func (u *MetadataUpdate) buildMessage(key string) *wire.UpdateMetadata {
+func (u *MetadataUpdate) buildMessage(key string, importID uint64) *wire.UpdateMetadata {
 	message := &wire.UpdateMetadata{
 		Key: key, MaxVersions: u.MaxVersions, CasRequired: u.CASRequired, DeleteVersionAfterNs: (*int64)(u.DeleteVersionAfter),
-		ClearCustomMetadata: u.ClearCustomMetadata, RemoveCustomMetadata: u.RemoveCustomMetadata,
+		ClearCustomMetadata: u.ClearCustomMetadata, RemoveCustomMetadata: u.RemoveCustomMetadata, ImportId: importID,
 	}
 	for _, name := range slices.Sorted(maps.Keys(u.SetCustomMetadata)) {
 		message.SetCustomMetadata = append(message.SetCustomMetadata, &wire.MetadataEntry{Name: name, Value: u.SetCustomMetadata[name]})

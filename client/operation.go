@@ -31,6 +31,7 @@ type Operation struct {
 	update          *MetadataUpdate
 	expectedVersion *uint64
 	hasValue        *bool
+	expectedChange  *wire.LastChange
 	// conditionVersion is the version to which hasValue refers, or 0 for the current one.
 	conditionVersion uint64
 	expiryTime       time.Time
@@ -75,6 +76,12 @@ func NewValueCondition(key string, hasValue bool) Operation {
 	return Operation{kind: kindCondition, key: key, hasValue: &hasValue}
 }
 
+// NewChangeCondition is like NewVersionCondition, and requires that the key's last change of any kind is still
+// the one in Secret.ChangeSequence and ChangeIndex, or in WriteResult.Sequence and Index.
+func NewChangeCondition(key string, sequence uint64, index uint32) Operation {
+	return Operation{kind: kindCondition, key: key, expectedChange: &wire.LastChange{Sequence: sequence, Index: index}}
+}
+
 // WithExpectedVersion returns a copy that fails its transaction with ErrConflict unless the key's
 // current version is version.
 func (o Operation) WithExpectedVersion(version uint64) Operation {
@@ -96,7 +103,8 @@ func (o Operation) WithDefaultExpiry(expiryTime time.Time) Operation {
 	return o
 }
 
-// WithImportID returns a copy of a put, a delete or an undelete that sets VersionInfo.ImportID.
+// WithImportID returns a copy of a put, a delete or an undelete that sets VersionInfo.ImportID, or of a metadata
+// update that sets KeyMetadata.ImportID.
 func (o Operation) WithImportID(importID uint64) Operation {
 	o.importID = importID
 	return o
@@ -108,8 +116,8 @@ func (o *Operation) validate() error {
 		return fmt.Errorf("the value has %d bytes, limit %d", len(o.value), MaxValueBytes)
 	case slices.Contains(o.versions, 0):
 		return errors.New("version=0, expected at least 1")
-	case o.importID != 0 && o.kind != kindPut && o.kind != kindDelete && o.kind != kindUndelete:
-		return errors.New("only a put, a delete or an undelete can have an import ID")
+	case o.importID != 0 && o.kind != kindPut && o.kind != kindDelete && o.kind != kindUndelete && o.kind != kindUpdateMetadata:
+		return errors.New("only a put, a delete, an undelete or a metadata update can have an import ID")
 	case o.hasDefaultExpiry && o.kind != kindPut && o.kind != kindUndelete:
 		return errors.New("only a put or an undelete can have a default expiry time")
 	case o.update != nil && o.expiryTime.IsZero():
@@ -133,10 +141,10 @@ func (o *Operation) getExpiryNs() int64 {
 
 // buildCondition returns nil if there is none. A put carries its own expected version.
 func (o *Operation) buildCondition() *wire.Operation {
-	if o.kind == kindPut || o.expectedVersion == nil && o.hasValue == nil {
+	if o.kind == kindPut || o.expectedVersion == nil && o.hasValue == nil && o.expectedChange == nil {
 		return nil
 	}
-	return &wire.Operation{Kind: &wire.Operation_Condition{Condition: &wire.Condition{Key: o.key, ExpectedVersion: o.expectedVersion, HasValue: o.hasValue, Version: o.conditionVersion}}}
+	return &wire.Operation{Kind: &wire.Operation_Condition{Condition: &wire.Condition{Key: o.key, ExpectedVersion: o.expectedVersion, HasValue: o.hasValue, Version: o.conditionVersion, ExpectedChange: o.expectedChange}}}
 }
 
 // buildUnencryptedStep is for every kind but a put and a condition.
@@ -153,7 +161,7 @@ func (o *Operation) buildUnencryptedStep() *wire.Operation {
 	case kindPurge:
 		return &wire.Operation{Kind: &wire.Operation_Purge{Purge: &wire.Purge{Key: o.key}}}
 	case kindUpdateMetadata:
-		return &wire.Operation{Kind: &wire.Operation_UpdateMetadata{UpdateMetadata: o.update.buildMessage(o.key)}}
+		return &wire.Operation{Kind: &wire.Operation_UpdateMetadata{UpdateMetadata: o.update.buildMessage(o.key, o.importID)}}
 	default:
 		return &wire.Operation{Kind: &wire.Operation_Delete{Delete: selection}}
 	}

@@ -69,3 +69,24 @@ func TestPendingSuspensionIsListedAndWithdrawn(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, approval.Version)
 }
+
+func TestChangeConditionFailsAfterAnyChange(t *testing.T) {
+	c := startCluster(t)
+	session := c.openOperator(0)
+	put := c.requirePut(session, "value")
+	condition := client.NewChangeCondition(testKey, put.Sequence, put.Index)
+	c.requireWritten(session.Commit(c.ctx, condition, client.NewDelete(testKey)))
+	_, err := session.Commit(c.ctx, condition, client.NewUndelete(testKey))
+	require.ErrorIs(t, err, client.ErrConflict)
+}
+
+func TestImportIDOfMetadataLastsUntilNextUpdate(t *testing.T) {
+	c := startCluster(t)
+	session, update := c.openOperator(0), client.NewUpdateMetadata(testKey, client.MetadataUpdate{})
+	for _, importID := range []uint64{7, 0} {
+		c.requireWritten(session.Commit(c.ctx, update.WithImportID(importID), client.NewPut(testKey, nil)))
+		metadata, err := session.GetMetadata(c.ctx, testKey)
+		require.NoError(t, err)
+		require.Equal(t, importID, metadata.ImportID)
+	}
+}

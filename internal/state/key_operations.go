@@ -255,6 +255,9 @@ func (e *executor) executeCondition(condition *wire.Condition, result *wire.Oper
 	if !e.predatesRevision2 {
 		version = e.loadVersion(key.name, key.record, condition.Version)
 		applyExpiry(version, e.head.TimeNs)
+		if change := condition.ExpectedChange; change != nil && (change.Sequence != key.record.ChangeSequence || change.Index != key.record.ChangeIndex) {
+			return wire.Code_CODE_CONFLICT
+		}
 	}
 	if condition.ExpectedVersion != nil && *condition.ExpectedVersion != result.Version ||
 		condition.HasValue != nil && *condition.HasValue != hasValue(version) {
@@ -284,6 +287,9 @@ func (e *executor) executeUpdateMetadata(update *wire.UpdateMetadata, result *wi
 	}
 	e.cancelPurge(key)
 	e.createKeyIfAbsent(key)
+	if !e.predatesRevision2 {
+		record.MetadataImportId = update.ImportId
+	}
 	if update.MaxVersions != nil {
 		record.MaxVersions = *update.MaxVersions
 	}

@@ -288,6 +288,7 @@ func (q *queryEvaluator) readMetadata(query *wire.MetadataQuery) *wire.QueryResu
 		CasRequired:          record.CasRequired,
 		DeleteVersionAfterNs: record.DeleteVersionAfterNs,
 		CustomMetadata:       record.CustomMetadata,
+		ImportId:             record.MetadataImportId,
 	}
 	for number := max(record.OldestVersion, 1); number <= metadata.CurrentVersion; number = getNextVersion(record, number) {
 		version := q.loadVersion(query.Key, record, number)

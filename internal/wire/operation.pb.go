@@ -796,6 +796,7 @@ type UpdateMetadata struct {
 	ClearCustomMetadata  bool             `protobuf:"varint,5,opt,name=clear_custom_metadata,json=clearCustomMetadata,proto3" json:"clear_custom_metadata,omitempty"`
 	RemoveCustomMetadata []string         `protobuf:"bytes,6,rep,name=remove_custom_metadata,json=removeCustomMetadata,proto3" json:"remove_custom_metadata,omitempty"`
 	SetCustomMetadata    []*MetadataEntry `protobuf:"bytes,7,rep,name=set_custom_metadata,json=setCustomMetadata,proto3" json:"set_custom_metadata,omitempty"`
+	ImportId             uint64           `protobuf:"varint,8,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"` // Opaque; replaces that of the key's metadata.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -879,6 +880,13 @@ func (x *UpdateMetadata) GetSetCustomMetadata() []*MetadataEntry {
 	return nil
 }
 
+func (x *UpdateMetadata) GetImportId() uint64 {
+	if x != nil {
+		return x.ImportId
+	}
+	return 0
+}
+
 // Condition fails the transaction with CODE_CONFLICT unless every field that is present holds.
 type Condition struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -886,6 +894,7 @@ type Condition struct {
 	ExpectedVersion *uint64                `protobuf:"varint,2,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"` // As in Put.
 	HasValue        *bool                  `protobuf:"varint,3,opt,name=has_value,json=hasValue,proto3,oneof" json:"has_value,omitempty"`                      // Whether a get of version returns CODE_OK.
 	Version         uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`                                              // 0 selects the current version.
+	ExpectedChange  *LastChange            `protobuf:"bytes,5,opt,name=expected_change,json=expectedChange,proto3" json:"expected_change,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -948,6 +957,66 @@ func (x *Condition) GetVersion() uint64 {
 	return 0
 }
 
+func (x *Condition) GetExpectedChange() *LastChange {
+	if x != nil {
+		return x.ExpectedChange
+	}
+	return nil
+}
+
+// LastChange holds KeyValue.change_sequence and change_index.
+type LastChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastChange) Reset() {
+	*x = LastChange{}
+	mi := &file_heptad_v1_operation_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastChange) ProtoMessage() {}
+
+func (x *LastChange) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_operation_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastChange.ProtoReflect.Descriptor instead.
+func (*LastChange) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LastChange) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *LastChange) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // CreateNamespace creates a namespace with access version 1, no grant and no data key, or fails with
 // CODE_CONFLICT. Every company has the namespace "default" from genesis.
 type CreateNamespace struct {
@@ -959,7 +1028,7 @@ type CreateNamespace struct {
 
 func (x *CreateNamespace) Reset() {
 	*x = CreateNamespace{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[8]
+	mi := &file_heptad_v1_operation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1040,7 @@ func (x *CreateNamespace) String() string {
 func (*CreateNamespace) ProtoMessage() {}
 
 func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[8]
+	mi := &file_heptad_v1_operation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1053,7 @@ func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespace.ProtoReflect.Descriptor instead.
 func (*CreateNamespace) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateNamespace) GetNamespace() string {
@@ -1009,7 +1078,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[9]
+	mi := &file_heptad_v1_operation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1090,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[9]
+	mi := &file_heptad_v1_operation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1103,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Grant) GetPrincipal() string {
@@ -1081,7 +1150,7 @@ type SetGrant struct {
 
 func (x *SetGrant) Reset() {
 	*x = SetGrant{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[10]
+	mi := &file_heptad_v1_operation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1162,7 @@ func (x *SetGrant) String() string {
 func (*SetGrant) ProtoMessage() {}
 
 func (x *SetGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[10]
+	mi := &file_heptad_v1_operation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1175,7 @@ func (x *SetGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGrant.ProtoReflect.Descriptor instead.
 func (*SetGrant) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetGrant) GetNamespace() string {
@@ -1142,7 +1211,7 @@ type RemoveGrant struct {
 
 func (x *RemoveGrant) Reset() {
 	*x = RemoveGrant{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[11]
+	mi := &file_heptad_v1_operation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1223,7 @@ func (x *RemoveGrant) String() string {
 func (*RemoveGrant) ProtoMessage() {}
 
 func (x *RemoveGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[11]
+	mi := &file_heptad_v1_operation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1236,7 @@ func (x *RemoveGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGrant.ProtoReflect.Descriptor instead.
 func (*RemoveGrant) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveGrant) GetNamespace() string {
@@ -1198,7 +1267,7 @@ type SetBlock struct {
 
 func (x *SetBlock) Reset() {
 	*x = SetBlock{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[12]
+	mi := &file_heptad_v1_operation_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1279,7 @@ func (x *SetBlock) String() string {
 func (*SetBlock) ProtoMessage() {}
 
 func (x *SetBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[12]
+	mi := &file_heptad_v1_operation_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1292,7 @@ func (x *SetBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBlock.ProtoReflect.Descriptor instead.
 func (*SetBlock) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetBlock) GetNamespace() string {
@@ -1268,7 +1337,7 @@ type KeyWrap struct {
 
 func (x *KeyWrap) Reset() {
 	*x = KeyWrap{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[13]
+	mi := &file_heptad_v1_operation_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1349,7 @@ func (x *KeyWrap) String() string {
 func (*KeyWrap) ProtoMessage() {}
 
 func (x *KeyWrap) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[13]
+	mi := &file_heptad_v1_operation_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1362,7 @@ func (x *KeyWrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyWrap.ProtoReflect.Descriptor instead.
 func (*KeyWrap) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeyWrap) GetDataKeyVersion() uint64 {
@@ -1347,7 +1416,7 @@ type InstallDataKey struct {
 
 func (x *InstallDataKey) Reset() {
 	*x = InstallDataKey{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[14]
+	mi := &file_heptad_v1_operation_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1428,7 @@ func (x *InstallDataKey) String() string {
 func (*InstallDataKey) ProtoMessage() {}
 
 func (x *InstallDataKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[14]
+	mi := &file_heptad_v1_operation_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1441,7 @@ func (x *InstallDataKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallDataKey.ProtoReflect.Descriptor instead.
 func (*InstallDataKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InstallDataKey) GetNamespace() string {
@@ -1427,7 +1496,7 @@ type RepairWraps struct {
 
 func (x *RepairWraps) Reset() {
 	*x = RepairWraps{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[15]
+	mi := &file_heptad_v1_operation_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1508,7 @@ func (x *RepairWraps) String() string {
 func (*RepairWraps) ProtoMessage() {}
 
 func (x *RepairWraps) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[15]
+	mi := &file_heptad_v1_operation_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1521,7 @@ func (x *RepairWraps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairWraps.ProtoReflect.Descriptor instead.
 func (*RepairWraps) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RepairWraps) GetNamespace() string {
@@ -1498,7 +1567,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[16]
+	mi := &file_heptad_v1_operation_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1579,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[16]
+	mi := &file_heptad_v1_operation_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1592,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Revoke) GetTarget() isRevoke_Target {
@@ -1579,7 +1648,7 @@ type PublishWrappingKeys struct {
 
 func (x *PublishWrappingKeys) Reset() {
 	*x = PublishWrappingKeys{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[17]
+	mi := &file_heptad_v1_operation_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1660,7 @@ func (x *PublishWrappingKeys) String() string {
 func (*PublishWrappingKeys) ProtoMessage() {}
 
 func (x *PublishWrappingKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[17]
+	mi := &file_heptad_v1_operation_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1673,7 @@ func (x *PublishWrappingKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishWrappingKeys.ProtoReflect.Descriptor instead.
 func (*PublishWrappingKeys) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{17}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PublishWrappingKeys) GetIssuerKey() *WrappingKey {
@@ -1632,7 +1701,7 @@ type RegisterWorkload struct {
 
 func (x *RegisterWorkload) Reset() {
 	*x = RegisterWorkload{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[18]
+	mi := &file_heptad_v1_operation_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1713,7 @@ func (x *RegisterWorkload) String() string {
 func (*RegisterWorkload) ProtoMessage() {}
 
 func (x *RegisterWorkload) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[18]
+	mi := &file_heptad_v1_operation_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1726,7 @@ func (x *RegisterWorkload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterWorkload.ProtoReflect.Descriptor instead.
 func (*RegisterWorkload) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{18}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RegisterWorkload) GetId() string {
@@ -1679,7 +1748,7 @@ type SpendToken struct {
 
 func (x *SpendToken) Reset() {
 	*x = SpendToken{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[19]
+	mi := &file_heptad_v1_operation_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1760,7 @@ func (x *SpendToken) String() string {
 func (*SpendToken) ProtoMessage() {}
 
 func (x *SpendToken) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[19]
+	mi := &file_heptad_v1_operation_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1773,7 @@ func (x *SpendToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendToken.ProtoReflect.Descriptor instead.
 func (*SpendToken) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{19}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SpendToken) GetTokenId() []byte {
@@ -1735,7 +1804,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[20]
+	mi := &file_heptad_v1_operation_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1816,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[20]
+	mi := &file_heptad_v1_operation_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1829,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{20}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OperationResult) GetVersion() uint64 {
@@ -1797,7 +1866,7 @@ type MembershipCommand struct {
 
 func (x *MembershipCommand) Reset() {
 	*x = MembershipCommand{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[21]
+	mi := &file_heptad_v1_operation_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1878,7 @@ func (x *MembershipCommand) String() string {
 func (*MembershipCommand) ProtoMessage() {}
 
 func (x *MembershipCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[21]
+	mi := &file_heptad_v1_operation_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1891,7 @@ func (x *MembershipCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipCommand.ProtoReflect.Descriptor instead.
 func (*MembershipCommand) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{21}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MembershipCommand) GetKind() isMembershipCommand_Kind {
@@ -1954,7 +2023,7 @@ type InstallKeys struct {
 
 func (x *InstallKeys) Reset() {
 	*x = InstallKeys{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[22]
+	mi := &file_heptad_v1_operation_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2035,7 @@ func (x *InstallKeys) String() string {
 func (*InstallKeys) ProtoMessage() {}
 
 func (x *InstallKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[22]
+	mi := &file_heptad_v1_operation_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2048,7 @@ func (x *InstallKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallKeys.ProtoReflect.Descriptor instead.
 func (*InstallKeys) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{22}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *InstallKeys) GetGeneration() uint64 {
@@ -2015,7 +2084,7 @@ type RevokeKey struct {
 
 func (x *RevokeKey) Reset() {
 	*x = RevokeKey{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[23]
+	mi := &file_heptad_v1_operation_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2096,7 @@ func (x *RevokeKey) String() string {
 func (*RevokeKey) ProtoMessage() {}
 
 func (x *RevokeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[23]
+	mi := &file_heptad_v1_operation_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2109,7 @@ func (x *RevokeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKey.ProtoReflect.Descriptor instead.
 func (*RevokeKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{23}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RevokeKey) GetMember() uint32 {
@@ -2071,7 +2140,7 @@ type Suspend struct {
 
 func (x *Suspend) Reset() {
 	*x = Suspend{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[24]
+	mi := &file_heptad_v1_operation_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2152,7 @@ func (x *Suspend) String() string {
 func (*Suspend) ProtoMessage() {}
 
 func (x *Suspend) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[24]
+	mi := &file_heptad_v1_operation_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2165,7 @@ func (x *Suspend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspend.ProtoReflect.Descriptor instead.
 func (*Suspend) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{24}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Suspend) GetMember() uint32 {
@@ -2129,7 +2198,7 @@ type RequestRotation struct {
 
 func (x *RequestRotation) Reset() {
 	*x = RequestRotation{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[25]
+	mi := &file_heptad_v1_operation_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2210,7 @@ func (x *RequestRotation) String() string {
 func (*RequestRotation) ProtoMessage() {}
 
 func (x *RequestRotation) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[25]
+	mi := &file_heptad_v1_operation_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2223,7 @@ func (x *RequestRotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRotation.ProtoReflect.Descriptor instead.
 func (*RequestRotation) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{25}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{26}
 }
 
 var File_heptad_v1_operation_proto protoreflect.FileDescriptor
@@ -2209,7 +2278,7 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"9\n" +
 	"\rMetadataEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xa0\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xbd\x03\n" +
 	"\x0eUpdateMetadata\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\fmax_versions\x18\x02 \x01(\rH\x00R\vmaxVersions\x88\x01\x01\x12&\n" +
@@ -2217,18 +2286,24 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x17delete_version_after_ns\x18\x04 \x01(\x03H\x02R\x14deleteVersionAfterNs\x88\x01\x01\x122\n" +
 	"\x15clear_custom_metadata\x18\x05 \x01(\bR\x13clearCustomMetadata\x124\n" +
 	"\x16remove_custom_metadata\x18\x06 \x03(\tR\x14removeCustomMetadata\x12H\n" +
-	"\x13set_custom_metadata\x18\a \x03(\v2\x18.heptad.v1.MetadataEntryR\x11setCustomMetadataB\x0f\n" +
+	"\x13set_custom_metadata\x18\a \x03(\v2\x18.heptad.v1.MetadataEntryR\x11setCustomMetadata\x12\x1b\n" +
+	"\timport_id\x18\b \x01(\x04R\bimportIdB\x0f\n" +
 	"\r_max_versionsB\x0f\n" +
 	"\r_cas_requiredB\x1a\n" +
-	"\x18_delete_version_after_ns\"\xac\x01\n" +
+	"\x18_delete_version_after_ns\"\xec\x01\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x10expected_version\x18\x02 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12 \n" +
 	"\thas_value\x18\x03 \x01(\bH\x01R\bhasValue\x88\x01\x01\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversionB\x13\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12>\n" +
+	"\x0fexpected_change\x18\x05 \x01(\v2\x15.heptad.v1.LastChangeR\x0eexpectedChangeB\x13\n" +
 	"\x11_expected_versionB\f\n" +
 	"\n" +
-	"_has_value\"/\n" +
+	"_has_value\">\n" +
+	"\n" +
+	"LastChange\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"/\n" +
 	"\x0fCreateNamespace\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"v\n" +
 	"\x05Grant\x12\x1c\n" +
@@ -2356,7 +2431,7 @@ func file_heptad_v1_operation_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_operation_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_operation_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_heptad_v1_operation_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_heptad_v1_operation_proto_goTypes = []any{
 	(Code)(0),                   // 0: heptad.v1.Code
 	(*Transaction)(nil),         // 1: heptad.v1.Transaction
@@ -2367,28 +2442,29 @@ var file_heptad_v1_operation_proto_goTypes = []any{
 	(*MetadataEntry)(nil),       // 6: heptad.v1.MetadataEntry
 	(*UpdateMetadata)(nil),      // 7: heptad.v1.UpdateMetadata
 	(*Condition)(nil),           // 8: heptad.v1.Condition
-	(*CreateNamespace)(nil),     // 9: heptad.v1.CreateNamespace
-	(*Grant)(nil),               // 10: heptad.v1.Grant
-	(*SetGrant)(nil),            // 11: heptad.v1.SetGrant
-	(*RemoveGrant)(nil),         // 12: heptad.v1.RemoveGrant
-	(*SetBlock)(nil),            // 13: heptad.v1.SetBlock
-	(*KeyWrap)(nil),             // 14: heptad.v1.KeyWrap
-	(*InstallDataKey)(nil),      // 15: heptad.v1.InstallDataKey
-	(*RepairWraps)(nil),         // 16: heptad.v1.RepairWraps
-	(*Revoke)(nil),              // 17: heptad.v1.Revoke
-	(*PublishWrappingKeys)(nil), // 18: heptad.v1.PublishWrappingKeys
-	(*RegisterWorkload)(nil),    // 19: heptad.v1.RegisterWorkload
-	(*SpendToken)(nil),          // 20: heptad.v1.SpendToken
-	(*OperationResult)(nil),     // 21: heptad.v1.OperationResult
-	(*MembershipCommand)(nil),   // 22: heptad.v1.MembershipCommand
-	(*InstallKeys)(nil),         // 23: heptad.v1.InstallKeys
-	(*RevokeKey)(nil),           // 24: heptad.v1.RevokeKey
-	(*Suspend)(nil),             // 25: heptad.v1.Suspend
-	(*RequestRotation)(nil),     // 26: heptad.v1.RequestRotation
-	(*WrappingKey)(nil),         // 27: heptad.v1.WrappingKey
-	(*Approve)(nil),             // 28: heptad.v1.Approve
-	(*PendingApproval)(nil),     // 29: heptad.v1.PendingApproval
-	(*CertificateChain)(nil),    // 30: heptad.v1.CertificateChain
+	(*LastChange)(nil),          // 9: heptad.v1.LastChange
+	(*CreateNamespace)(nil),     // 10: heptad.v1.CreateNamespace
+	(*Grant)(nil),               // 11: heptad.v1.Grant
+	(*SetGrant)(nil),            // 12: heptad.v1.SetGrant
+	(*RemoveGrant)(nil),         // 13: heptad.v1.RemoveGrant
+	(*SetBlock)(nil),            // 14: heptad.v1.SetBlock
+	(*KeyWrap)(nil),             // 15: heptad.v1.KeyWrap
+	(*InstallDataKey)(nil),      // 16: heptad.v1.InstallDataKey
+	(*RepairWraps)(nil),         // 17: heptad.v1.RepairWraps
+	(*Revoke)(nil),              // 18: heptad.v1.Revoke
+	(*PublishWrappingKeys)(nil), // 19: heptad.v1.PublishWrappingKeys
+	(*RegisterWorkload)(nil),    // 20: heptad.v1.RegisterWorkload
+	(*SpendToken)(nil),          // 21: heptad.v1.SpendToken
+	(*OperationResult)(nil),     // 22: heptad.v1.OperationResult
+	(*MembershipCommand)(nil),   // 23: heptad.v1.MembershipCommand
+	(*InstallKeys)(nil),         // 24: heptad.v1.InstallKeys
+	(*RevokeKey)(nil),           // 25: heptad.v1.RevokeKey
+	(*Suspend)(nil),             // 26: heptad.v1.Suspend
+	(*RequestRotation)(nil),     // 27: heptad.v1.RequestRotation
+	(*WrappingKey)(nil),         // 28: heptad.v1.WrappingKey
+	(*Approve)(nil),             // 29: heptad.v1.Approve
+	(*PendingApproval)(nil),     // 30: heptad.v1.PendingApproval
+	(*CertificateChain)(nil),    // 31: heptad.v1.CertificateChain
 }
 var file_heptad_v1_operation_proto_depIdxs = []int32{
 	2,  // 0: heptad.v1.Transaction.operations:type_name -> heptad.v1.Operation
@@ -2399,36 +2475,37 @@ var file_heptad_v1_operation_proto_depIdxs = []int32{
 	5,  // 5: heptad.v1.Operation.purge:type_name -> heptad.v1.Purge
 	7,  // 6: heptad.v1.Operation.update_metadata:type_name -> heptad.v1.UpdateMetadata
 	8,  // 7: heptad.v1.Operation.condition:type_name -> heptad.v1.Condition
-	15, // 8: heptad.v1.Operation.install_data_key:type_name -> heptad.v1.InstallDataKey
-	9,  // 9: heptad.v1.Operation.create_namespace:type_name -> heptad.v1.CreateNamespace
-	11, // 10: heptad.v1.Operation.set_grant:type_name -> heptad.v1.SetGrant
-	12, // 11: heptad.v1.Operation.remove_grant:type_name -> heptad.v1.RemoveGrant
-	13, // 12: heptad.v1.Operation.set_block:type_name -> heptad.v1.SetBlock
-	16, // 13: heptad.v1.Operation.repair_wraps:type_name -> heptad.v1.RepairWraps
-	17, // 14: heptad.v1.Operation.revoke:type_name -> heptad.v1.Revoke
-	18, // 15: heptad.v1.Operation.publish_wrapping_keys:type_name -> heptad.v1.PublishWrappingKeys
-	19, // 16: heptad.v1.Operation.register_workload:type_name -> heptad.v1.RegisterWorkload
-	20, // 17: heptad.v1.Operation.spend_token:type_name -> heptad.v1.SpendToken
+	16, // 8: heptad.v1.Operation.install_data_key:type_name -> heptad.v1.InstallDataKey
+	10, // 9: heptad.v1.Operation.create_namespace:type_name -> heptad.v1.CreateNamespace
+	12, // 10: heptad.v1.Operation.set_grant:type_name -> heptad.v1.SetGrant
+	13, // 11: heptad.v1.Operation.remove_grant:type_name -> heptad.v1.RemoveGrant
+	14, // 12: heptad.v1.Operation.set_block:type_name -> heptad.v1.SetBlock
+	17, // 13: heptad.v1.Operation.repair_wraps:type_name -> heptad.v1.RepairWraps
+	18, // 14: heptad.v1.Operation.revoke:type_name -> heptad.v1.Revoke
+	19, // 15: heptad.v1.Operation.publish_wrapping_keys:type_name -> heptad.v1.PublishWrappingKeys
+	20, // 16: heptad.v1.Operation.register_workload:type_name -> heptad.v1.RegisterWorkload
+	21, // 17: heptad.v1.Operation.spend_token:type_name -> heptad.v1.SpendToken
 	6,  // 18: heptad.v1.UpdateMetadata.set_custom_metadata:type_name -> heptad.v1.MetadataEntry
-	10, // 19: heptad.v1.SetGrant.grant:type_name -> heptad.v1.Grant
-	14, // 20: heptad.v1.SetGrant.wraps:type_name -> heptad.v1.KeyWrap
-	14, // 21: heptad.v1.SetBlock.wraps:type_name -> heptad.v1.KeyWrap
-	14, // 22: heptad.v1.InstallDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	14, // 23: heptad.v1.RepairWraps.wraps:type_name -> heptad.v1.KeyWrap
-	27, // 24: heptad.v1.PublishWrappingKeys.issuer_key:type_name -> heptad.v1.WrappingKey
-	27, // 25: heptad.v1.PublishWrappingKeys.recovery_key:type_name -> heptad.v1.WrappingKey
-	23, // 26: heptad.v1.MembershipCommand.install_keys:type_name -> heptad.v1.InstallKeys
-	24, // 27: heptad.v1.MembershipCommand.revoke_key:type_name -> heptad.v1.RevokeKey
-	25, // 28: heptad.v1.MembershipCommand.suspend:type_name -> heptad.v1.Suspend
-	26, // 29: heptad.v1.MembershipCommand.request_rotation:type_name -> heptad.v1.RequestRotation
-	28, // 30: heptad.v1.MembershipCommand.approve:type_name -> heptad.v1.Approve
-	29, // 31: heptad.v1.MembershipCommand.withdraw:type_name -> heptad.v1.PendingApproval
-	30, // 32: heptad.v1.InstallKeys.standby_chain:type_name -> heptad.v1.CertificateChain
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	9,  // 19: heptad.v1.Condition.expected_change:type_name -> heptad.v1.LastChange
+	11, // 20: heptad.v1.SetGrant.grant:type_name -> heptad.v1.Grant
+	15, // 21: heptad.v1.SetGrant.wraps:type_name -> heptad.v1.KeyWrap
+	15, // 22: heptad.v1.SetBlock.wraps:type_name -> heptad.v1.KeyWrap
+	15, // 23: heptad.v1.InstallDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	15, // 24: heptad.v1.RepairWraps.wraps:type_name -> heptad.v1.KeyWrap
+	28, // 25: heptad.v1.PublishWrappingKeys.issuer_key:type_name -> heptad.v1.WrappingKey
+	28, // 26: heptad.v1.PublishWrappingKeys.recovery_key:type_name -> heptad.v1.WrappingKey
+	24, // 27: heptad.v1.MembershipCommand.install_keys:type_name -> heptad.v1.InstallKeys
+	25, // 28: heptad.v1.MembershipCommand.revoke_key:type_name -> heptad.v1.RevokeKey
+	26, // 29: heptad.v1.MembershipCommand.suspend:type_name -> heptad.v1.Suspend
+	27, // 30: heptad.v1.MembershipCommand.request_rotation:type_name -> heptad.v1.RequestRotation
+	29, // 31: heptad.v1.MembershipCommand.approve:type_name -> heptad.v1.Approve
+	30, // 32: heptad.v1.MembershipCommand.withdraw:type_name -> heptad.v1.PendingApproval
+	31, // 33: heptad.v1.InstallKeys.standby_chain:type_name -> heptad.v1.CertificateChain
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_operation_proto_init() }
@@ -2461,11 +2538,11 @@ func file_heptad_v1_operation_proto_init() {
 	file_heptad_v1_operation_proto_msgTypes[3].OneofWrappers = []any{}
 	file_heptad_v1_operation_proto_msgTypes[6].OneofWrappers = []any{}
 	file_heptad_v1_operation_proto_msgTypes[7].OneofWrappers = []any{}
-	file_heptad_v1_operation_proto_msgTypes[16].OneofWrappers = []any{
+	file_heptad_v1_operation_proto_msgTypes[17].OneofWrappers = []any{
 		(*Revoke_Fingerprint)(nil),
 		(*Revoke_Id)(nil),
 	}
-	file_heptad_v1_operation_proto_msgTypes[21].OneofWrappers = []any{
+	file_heptad_v1_operation_proto_msgTypes[22].OneofWrappers = []any{
 		(*MembershipCommand_InstallKeys)(nil),
 		(*MembershipCommand_RevokeKey)(nil),
 		(*MembershipCommand_Suspend)(nil),
@@ -2480,7 +2557,7 @@ func file_heptad_v1_operation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_operation_proto_rawDesc), len(file_heptad_v1_operation_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1178,6 +1178,7 @@ type KeyMetadata struct {
 	DeleteVersionAfterNs int64              `protobuf:"varint,8,opt,name=delete_version_after_ns,json=deleteVersionAfterNs,proto3" json:"delete_version_after_ns,omitempty"`
 	CustomMetadata       []*MetadataEntry   `protobuf:"bytes,9,rep,name=custom_metadata,json=customMetadata,proto3" json:"custom_metadata,omitempty"` // Sorted by name.
 	Versions             []*VersionMetadata `protobuf:"bytes,10,rep,name=versions,proto3" json:"versions,omitempty"`                                  // Oldest first.
+	ImportId             uint64             `protobuf:"varint,11,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`                 // Of the last UpdateMetadata.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1280,6 +1281,13 @@ func (x *KeyMetadata) GetVersions() []*VersionMetadata {
 		return x.Versions
 	}
 	return nil
+}
+
+func (x *KeyMetadata) GetImportId() uint64 {
+	if x != nil {
+		return x.ImportId
+	}
+	return 0
 }
 
 // ListQuery reads one page of the names under a prefix, in byte order.
@@ -3054,7 +3062,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x0fchange_sequence\x18\a \x01(\x04R\x0echangeSequence\x12!\n" +
 	"\fchange_index\x18\b \x01(\rR\vchangeIndex\"!\n" +
 	"\rMetadataQuery\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"\xc0\x03\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\xdd\x03\n" +
 	"\vKeyMetadata\x12'\n" +
 	"\x0fcurrent_version\x18\x01 \x01(\x04R\x0ecurrentVersion\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\x04R\roldestVersion\x12!\n" +
@@ -3066,7 +3074,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x17delete_version_after_ns\x18\b \x01(\x03R\x14deleteVersionAfterNs\x12A\n" +
 	"\x0fcustom_metadata\x18\t \x03(\v2\x18.heptad.v1.MetadataEntryR\x0ecustomMetadata\x126\n" +
 	"\bversions\x18\n" +
-	" \x03(\v2\x1a.heptad.v1.VersionMetadataR\bversions\"\x9b\x01\n" +
+	" \x03(\v2\x1a.heptad.v1.VersionMetadataR\bversions\x12\x1b\n" +
+	"\timport_id\x18\v \x01(\x04R\bimportId\"\x9b\x01\n" +
 	"\tListQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12!\n" +
 	"\fis_recursive\x18\x02 \x01(\bR\visRecursive\x12'\n" +

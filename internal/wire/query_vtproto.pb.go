@@ -466,6 +466,7 @@ func (m *KeyMetadata) CloneVT() *KeyMetadata {
 	r.MaxVersions = m.MaxVersions
 	r.CasRequired = m.CasRequired
 	r.DeleteVersionAfterNs = m.DeleteVersionAfterNs
+	r.ImportId = m.ImportId
 	if rhs := m.CustomMetadata; rhs != nil {
 		tmpContainer := make([]*MetadataEntry, len(rhs))
 		for k, v := range rhs {
@@ -2027,6 +2028,9 @@ func (this *KeyMetadata) EqualVT(that *KeyMetadata) bool {
 				return false
 			}
 		}
+	}
+	if this.ImportId != that.ImportId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3965,6 +3969,11 @@ func (m *KeyMetadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ImportId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportId))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.Versions) > 0 {
 		for iNdEx := len(m.Versions) - 1; iNdEx >= 0; iNdEx-- {
@@ -6146,6 +6155,9 @@ func (m *KeyMetadata) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ImportId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ImportId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9670,6 +9682,25 @@ func (m *KeyMetadata) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportId", wireType)
+			}
+			m.ImportId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16243,6 +16274,25 @@ func (m *KeyMetadata) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportId", wireType)
+			}
+			m.ImportId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -264,11 +264,12 @@ type KeyRecord struct {
 	Gaps                   []*VersionGap          `protobuf:"bytes,15,rep,name=gaps,proto3" json:"gaps,omitempty"`                                                                      // Between retained versions, oldest first.
 	// Two bytes, big-endian, for each of the newest earlier versions, oldest first: the length of its ciphertext,
 	// or 0 if its record must be read before it is removed.
-	VersionLengths []byte `protobuf:"bytes,16,opt,name=version_lengths,json=versionLengths,proto3" json:"version_lengths,omitempty"`
-	PurgeTimeNs    int64  `protobuf:"varint,17,opt,name=purge_time_ns,json=purgeTimeNs,proto3" json:"purge_time_ns,omitempty"`          // Set while the key has no settings and each of its puts had an explicit expiry.
-	PurgeSkippedNs int64  `protobuf:"varint,18,opt,name=purge_skipped_ns,json=purgeSkippedNs,proto3" json:"purge_skipped_ns,omitempty"` // TimerRecord.skipped_ns of that purge.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	VersionLengths   []byte `protobuf:"bytes,16,opt,name=version_lengths,json=versionLengths,proto3" json:"version_lengths,omitempty"`
+	PurgeTimeNs      int64  `protobuf:"varint,17,opt,name=purge_time_ns,json=purgeTimeNs,proto3" json:"purge_time_ns,omitempty"`          // Set while the key has no settings and each of its puts had an explicit expiry.
+	PurgeSkippedNs   int64  `protobuf:"varint,18,opt,name=purge_skipped_ns,json=purgeSkippedNs,proto3" json:"purge_skipped_ns,omitempty"` // TimerRecord.skipped_ns of that purge.
+	MetadataImportId uint64 `protobuf:"varint,19,opt,name=metadata_import_id,json=metadataImportId,proto3" json:"metadata_import_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *KeyRecord) Reset() {
@@ -423,6 +424,13 @@ func (x *KeyRecord) GetPurgeTimeNs() int64 {
 func (x *KeyRecord) GetPurgeSkippedNs() int64 {
 	if x != nil {
 		return x.PurgeSkippedNs
+	}
+	return 0
+}
+
+func (x *KeyRecord) GetMetadataImportId() uint64 {
+	if x != nil {
+		return x.MetadataImportId
 	}
 	return 0
 }
@@ -1568,7 +1576,7 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"skipped_ns\x18# \x01(\x03R\tskippedNs\x122\n" +
 	"\x15deferred_timer_cursor\x18$ \x01(\fR\x13deferredTimerCursor\x12'\n" +
 	"\x0freversal_cursor\x18% \x01(\fR\x0ereversalCursor\x12&\n" +
-	"\x0freversal_end_ns\x18& \x01(\x03R\rreversalEndNs\"\x89\x06\n" +
+	"\x0freversal_end_ns\x18& \x01(\x03R\rreversalEndNs\"\xb7\x06\n" +
 	"\tKeyRecord\x122\n" +
 	"\acurrent\x18\x01 \x01(\v2\x18.heptad.v1.VersionRecordR\acurrent\x12'\n" +
 	"\x0fchange_sequence\x18\x02 \x01(\x04R\x0echangeSequence\x12!\n" +
@@ -1588,7 +1596,8 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x04gaps\x18\x0f \x03(\v2\x15.heptad.v1.VersionGapR\x04gaps\x12'\n" +
 	"\x0fversion_lengths\x18\x10 \x01(\fR\x0eversionLengths\x12\"\n" +
 	"\rpurge_time_ns\x18\x11 \x01(\x03R\vpurgeTimeNs\x12(\n" +
-	"\x10purge_skipped_ns\x18\x12 \x01(\x03R\x0epurgeSkippedNs\"W\n" +
+	"\x10purge_skipped_ns\x18\x12 \x01(\x03R\x0epurgeSkippedNs\x12,\n" +
+	"\x12metadata_import_id\x18\x13 \x01(\x04R\x10metadataImportId\"W\n" +
 	"\rDiscardRecord\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\"E\n" +

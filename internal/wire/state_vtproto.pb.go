@@ -103,6 +103,7 @@ func (m *KeyRecord) CloneVT() *KeyRecord {
 	r.PreviousChangeSequence = m.PreviousChangeSequence
 	r.PurgeTimeNs = m.PurgeTimeNs
 	r.PurgeSkippedNs = m.PurgeSkippedNs
+	r.MetadataImportId = m.MetadataImportId
 	if rhs := m.CustomMetadata; rhs != nil {
 		tmpContainer := make([]*MetadataEntry, len(rhs))
 		for k, v := range rhs {
@@ -710,6 +711,9 @@ func (this *KeyRecord) EqualVT(that *KeyRecord) bool {
 		return false
 	}
 	if this.PurgeSkippedNs != that.PurgeSkippedNs {
+		return false
+	}
+	if this.MetadataImportId != that.MetadataImportId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1493,6 +1497,13 @@ func (m *KeyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MetadataImportId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetadataImportId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.PurgeSkippedNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeSkippedNs))
@@ -2794,6 +2805,9 @@ func (m *KeyRecord) SizeVT() (n int) {
 	}
 	if m.PurgeSkippedNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgeSkippedNs))
+	}
+	if m.MetadataImportId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MetadataImportId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4211,6 +4225,25 @@ func (m *KeyRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PurgeSkippedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetadataImportId", wireType)
+			}
+			m.MetadataImportId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetadataImportId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7698,6 +7731,25 @@ func (m *KeyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PurgeSkippedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetadataImportId", wireType)
+			}
+			m.MetadataImportId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetadataImportId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
