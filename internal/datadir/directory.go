@@ -30,6 +30,7 @@ const (
 	walDirectoryName        = "wal"
 	stateDirectoryName      = "state"
 	auditSpoolDirectoryName = "audit-spool"
+	movedPrefix             = "corrupt-"
 	corruptionFileName      = "CORRUPT"
 
 	ownerMagic = "HEPTADOW"
@@ -182,7 +183,7 @@ func MoveAside(fileSystem vfs.FS, path string) (string, error) {
 		return "", err
 	}
 	for number := 1; ; number++ {
-		if name := fmt.Sprintf("corrupt-%d", number); !slices.Contains(names, name) {
+		if name := fmt.Sprint(movedPrefix, number); !slices.Contains(names, name) {
 			movedPath := fileSystem.PathJoin(path, name)
 			return movedPath, diskfile.RenameDurably(fileSystem, fileSystem.PathJoin(path, currentDirectoryName), movedPath)
 		}

@@ -4,9 +4,12 @@
 package diskfile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
@@ -15,6 +18,8 @@ import (
 var (
 	// ErrCorrupt reports damage to synced data. The remedy is MoveAside and recovery (C5).
 	ErrCorrupt = mvcc.ErrCorrupt
+	// ErrUnreadable is an ErrCorrupt that the disk reports, and that may therefore end.
+	ErrUnreadable = fmt.Errorf("%w: the disk cannot read it", ErrCorrupt)
 	// ErrDiskFull reports a write that lost nothing and may be repeated once there is space (C6).
 	ErrDiskFull = errors.New("disk is full")
 	// ErrFatal reports a failed write or sync. The kernel may have dropped the data, so the replica
@@ -45,3 +50,20 @@ func ClassifyFatalError(err error) error {
 	}
 	return fmt.Errorf("%w: %w", ErrFatal, err)
 }
+
+// WriteCorruptionMarker records cause, which is an ErrCorrupt, for the next start.
+func WriteCorruptionMarker(fileSystem vfs.FS, path string, cause error) error {
+	text := cause.Error() + "\n"
+	if errors.Is(cause, ErrUnreadable) {
+		text = unreadableLine + text
+	}
+	return WriteFileAtomically(fileSystem, path, []byte(text))
+}
+
+// IsUnreadableMarker reports whether the marker at path exists and records an ErrUnreadable.
+func IsUnreadableMarker(fileSystem vfs.FS, path string) bool {
+	content, _ := ReadFile(fileSystem, path)
+	return bytes.HasPrefix(content, []byte(unreadableLine))
+}
+
+const unreadableLine = "unreadable\n"

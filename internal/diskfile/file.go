@@ -98,7 +98,7 @@ func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	return data, ReadAt(file, data, 0)
 }
 
-// ReadAt fills data from offset. It returns ErrCorrupt if the disk keeps reporting EIO, as it does for a bad sector
+// ReadAt fills data from offset. It returns ErrUnreadable if the disk keeps reporting EIO, as it does for a bad sector
 // or a failed checksum of the file system. If the whole volume has failed, nothing can be moved aside either.
 func ReadAt(file io.ReaderAt, data []byte, offset int64) error {
 	const attemptCount, retryDelay = 5, 200 * time.Millisecond
@@ -108,7 +108,7 @@ func ReadAt(file io.ReaderAt, data []byte, offset int64) error {
 			return err
 		}
 		if attempt == attemptCount {
-			return fmt.Errorf("%w: %d reads failed: %w", ErrCorrupt, attemptCount, err)
+			return fmt.Errorf("%w: %d reads failed: %w", ErrUnreadable, attemptCount, err)
 		}
 		time.Sleep(retryDelay)
 	}

@@ -91,8 +91,7 @@ func Open(fileSystem vfs.FS, path string, options Options) (*Store, error) {
 func (s *Store) recordIfCorrupt(err error) error {
 	if errors.Is(err, diskfile.ErrCorrupt) {
 		s.corruptionOnce.Do(func() {
-			markerError := diskfile.WriteFileAtomically(s.files.fileSystem, s.corruptionMarkerPath, []byte(err.Error()+"\n"))
-			_ = s.guard.recordFailure(errors.Join(err, markerError))
+			_ = s.guard.recordFailure(errors.Join(err, diskfile.WriteCorruptionMarker(s.files.fileSystem, s.corruptionMarkerPath, err)))
 		})
 	}
 	return err

@@ -2,11 +2,14 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/datadir"
@@ -17,11 +20,14 @@ import (
 	"github.com/rivenmoor/heptad/internal/wal"
 )
 
+const movedDataInterval = 3 * time.Second
+
 // disk is the open data directory.
 type disk struct {
-	directory *datadir.Directory
-	wal       *wal.WAL
-	store     *kvstore.Store
+	fileSystem vfs.FS
+	directory  *datadir.Directory
+	wal        *wal.WAL
+	store      *kvstore.Store
 	// closeStore may be called early, to end the jobs that wait for disk space.
 	closeStore func() error
 	preloader  sync.WaitGroup
@@ -48,11 +54,35 @@ func (r *replica) openNode(settings *config.Replica, dependencies Dependencies, 
 	nodeConfig := node.Config{Genesis: r.genesis, Self: r.self, TrustedMembers: r.members.Load(), Verifier: r.verifier, IssuerPosition: issuerPosition, Limits: limits}
 	nodeConfig.PauseCheckpoint, nodeConfig.CoreCount = pauseCheckpoint, getCoreCount()
 	nodeConfig.IsSaturated = func() bool { return r.driver != nil && r.driver.isSaturated(time.Now()) }
+	d, err := r.openOrMoveAside(settings, dependencies, nodeConfig)
+	if err != nil || !r.node.GetStatus(time.Now()).IsRecovering {
+		return d, err
+	}
+	// More than f recoveries halt the cluster, so a disk whose read errors have ended takes over again (C5).
+	movedPath := datadir.FindReadableAgain(dependencies.FileSystem, settings.DataDirectory)
+	if movedPath == "" {
+		return d, nil
+	}
+	r.node.Close()
+	if err := d.close(); err != nil {
+		return nil, err
+	}
+	if err := datadir.PutBack(dependencies.FileSystem, settings.DataDirectory, movedPath); err != nil {
+		return nil, fmt.Errorf("put %s back: %w", movedPath, err)
+	}
+	r.monitor.logWarning("the data that was moved aside is readable again and was put back", "moved_path", movedPath)
+	return r.openOrMoveAside(settings, dependencies, nodeConfig)
+}
+
+func (r *replica) openOrMoveAside(settings *config.Replica, dependencies Dependencies, nodeConfig node.Config) (*disk, error) {
 	d, err := r.openNodeOnce(settings, dependencies, nodeConfig)
 	if !errors.Is(err, diskfile.ErrCorrupt) && !errors.Is(err, node.ErrCorruptLog) {
 		return d, err
 	}
 	movedPath, moveErr := datadir.MoveAside(dependencies.FileSystem, settings.DataDirectory)
+	if moveErr == nil && errors.Is(err, diskfile.ErrUnreadable) {
+		moveErr = datadir.MarkUnreadable(dependencies.FileSystem, movedPath, err)
+	}
 	if moveErr != nil {
 		return nil, fmt.Errorf("%w; moving it aside failed: %w", err, moveErr)
 	}
@@ -61,12 +91,26 @@ func (r *replica) openNode(settings *config.Replica, dependencies Dependencies, 
 	return r.openNodeOnce(settings, dependencies, nodeConfig)
 }
 
+// watchMovedData stops a replica whose recovery has no quorum once its next start can put its own data back.
+func (r *replica) watchMovedData(ctx context.Context, fileSystem vfs.FS, path string) error {
+	for sleepFor(ctx, movedDataInterval) {
+		status, err := r.getNodeStatus(ctx)
+		if err != nil || !status.IsRecovering {
+			break
+		}
+		if status.IsStalled && !status.IsFetchingSnapshot && datadir.FindReadableAgain(fileSystem, path) != "" {
+			return errors.New("the data that was moved aside is readable again; start the replica again to use it")
+		}
+	}
+	return nil
+}
+
 func (r *replica) openNodeOnce(settings *config.Replica, dependencies Dependencies, nodeConfig node.Config) (_ *disk, err error) {
 	directory, err := datadir.OpenDirectory(dependencies.FileSystem, settings.DataDirectory, datadir.Owner{ClusterID: r.genesis.ClusterID, Member: settings.Company})
 	if err != nil {
 		return nil, err
 	}
-	d := &disk{directory: directory}
+	d := &disk{fileSystem: dependencies.FileSystem, directory: directory}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, d.close())

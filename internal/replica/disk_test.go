@@ -140,3 +140,36 @@ func TestReadsOutlastCertificatesOfKeysThatFullDisksCannotReplace(t *testing.T) 
 	isFull.Store(false)
 	c.waitForMember(0, func(status client.MemberStatus) bool { return !status.IsKeyOverdue })
 }
+
+func TestDisksResumeOnceTheirReadErrorsEnd(t *testing.T) {
+	c := startCluster(t, time.Hour)
+	c.requireRoundTrip("saved")
+	var isFailing atomic.Bool
+	isFailing.Store(true)
+	dependencies := replica.NewDependencies()
+	dependencies.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && strings.HasSuffix(operation.Path, ".wal") && (operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	affected := []int{2, 3}
+	for _, member := range affected {
+		require.NoError(t, c.replicas[member].stop())
+	}
+	for _, member := range affected {
+		c.startReplica(member, dependencies)
+	}
+	for _, member := range affected {
+		c.waitForMember(member, func(status client.MemberStatus) bool { return status.IsRecovering })
+	}
+	isFailing.Store(false)
+	for _, member := range affected {
+		require.ErrorContains(t, c.replicas[member].wait(), "readable again")
+	}
+	for _, member := range affected {
+		c.startReplica(member, dependencies)
+	}
+	c.requireValue("saved")
+	c.requireRoundTrip("later")
+}

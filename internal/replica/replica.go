@@ -188,6 +188,7 @@ func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, 
 	group.Go(func() error { return r.walWriter.run(ctx) })
 	group.Go(func() error { return r.createKeys(ctx, disk.directory) })
 	group.Go(func() error { return r.eraseKeys(ctx, disk.directory) })
+	group.Go(func() error { return r.watchMovedData(ctx, disk.fileSystem, settings.DataDirectory) })
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for _, lane := range r.lanes {

@@ -1,0 +1,60 @@
+package datadir
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivenmoor/heptad/internal/diskfile"
+)
+
+// MarkUnreadable records in data that was moved to movedPath that only read errors, which may end, were the cause.
+func MarkUnreadable(fileSystem vfs.FS, movedPath string, cause error) error {
+	return diskfile.WriteCorruptionMarker(fileSystem, fileSystem.PathJoin(movedPath, corruptionFileName), cause)
+}
+
+// FindReadableAgain returns the path of data that was moved aside for read errors and has none now, or "".
+func FindReadableAgain(fileSystem vfs.FS, path string) string {
+	names, _ := fileSystem.List(path)
+	slices.Sort(names)
+	for _, name := range slices.Backward(names) {
+		movedPath := fileSystem.PathJoin(path, name)
+		if strings.HasPrefix(name, movedPrefix) && diskfile.IsUnreadableMarker(fileSystem, fileSystem.PathJoin(movedPath, corruptionFileName)) &&
+			readAllFiles(fileSystem, movedPath) == nil {
+			return movedPath
+		}
+	}
+	return ""
+}
+
+func readAllFiles(fileSystem vfs.FS, path string) error {
+	if info, err := fileSystem.Stat(path); err != nil || !info.IsDir() {
+		file, err := fileSystem.Open(path)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(io.Discard, file)
+		return errors.Join(err, file.Close())
+	}
+	names, err := fileSystem.List(path)
+	for index := 0; err == nil && index < len(names); index++ {
+		err = readAllFiles(fileSystem, fileSystem.PathJoin(path, names[index]))
+	}
+	return err
+}
+
+// PutBack exchanges the data of the closed data directory at path for the result of FindReadableAgain.
+func PutBack(fileSystem vfs.FS, path, movedPath string) error {
+	if _, err := MoveAside(fileSystem, path); err != nil {
+		return err
+	}
+	current := fileSystem.PathJoin(path, currentDirectoryName)
+	if err := diskfile.RenameDurably(fileSystem, movedPath, current); err != nil {
+		return err
+	}
+	// After a crash here, the marker moves the data aside again, and the next start repeats this.
+	return errors.Join(fileSystem.Remove(fileSystem.PathJoin(current, corruptionFileName)), diskfile.SyncDirectory(fileSystem, current))
+}
