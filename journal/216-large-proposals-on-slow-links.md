@@ -18,6 +18,10 @@ time as disk latency, so backups that already have the block wait exactly when a
 have a budget: 20 s per view, restored at a fifth of the time. A lying primary can therefore stall writes for about 20 s once, where it was 0.5 s. A correct one whose link stays
 saturated for longer is replaced. The status has two more fields.
 
+**A tester's find.** Six concurrent puts at 10 Mbit/s outlasted that budget, and four failed (`fixes3-4`). The guess was that each view change discarded the progress. A log of the messages
+showed 24 proposals for six puts: the clients signed a new attempt every 8 s while a quorum still held the last one. A large frame now waits 40 s per MiB longer.
+Repaying the budget for committed client bytes was rejected, since a liar's own workloads could then delay every write for good.
+
 **Result.** The script: no view change, 6 MiB and 2.5 s at 20 Mbit/s; no view change, 12 MiB and 5.1 s at 10 Mbit/s. One run each.
 
 **Tests.** `TestO9LargePutCrossesSlowLinksOnce`, `TestO9SimultaneousLargeWritesRaiseNoSuspicion`, which has the simultaneous writes that `TestV4AllowsTimeToTransferFullBlocks` avoids,

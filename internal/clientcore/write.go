@@ -21,6 +21,8 @@ const (
 	// A frame above expensiveFrameCost gets maxAttemptInterval at once while a quorum holds it. It most likely
 	// waits in their queues, which a copy would lengthen.
 	expensiveFrameCost = 64 << 10
+	// queueTimePerByte adds what a primary needs to send such a frame and a few others on a slow link (O9).
+	queueTimePerByte = 40 * time.Second >> 20
 	// retainedAttemptCount bounds the attempts of a frame whose receipts still count.
 	retainedAttemptCount = 3
 )
@@ -391,13 +393,14 @@ func (h *Host) repeatWriteFrame(frame *writeFrame) {
 		}
 		return write.isDone
 	})
+	queueTime := maxAttemptInterval + time.Duration(len(last.request.Encoded))*queueTimePerByte
 	switch inTransit := h.findMembersInTransit(frame.attempts); {
 	case len(frame.writes) == 0:
 		h.dissolveWriteFrame(frame)
 	case inTransit != 0 && !h.hasQuorum(h.getUsableMembers()&^inTransit): // A copy would only queue behind it.
 		last.sendTime, frame.attemptTime = h.now, h.now.Add(minAttemptInterval)
-	case h.hasQuorum(last.pending) && h.now.Sub(last.sendTime) < maxAttemptInterval && last.request.ComputeCost() > expensiveFrameCost:
-		frame.attemptTime = last.sendTime.Add(maxAttemptInterval)
+	case h.hasQuorum(last.pending) && h.now.Sub(last.sendTime) < queueTime && last.request.ComputeCost() > expensiveFrameCost:
+		frame.attemptTime = last.sendTime.Add(queueTime)
 	case !h.hasQuorum(h.getUsableMembers()) || !h.takeRetry(true):
 		frame.attemptTime = h.now.Add(retryInterval)
 	case len(last.blamed) > 0 || last.hasOldCredentials(): // With their chains, the writes may not fit one frame.
