@@ -7,4 +7,5 @@
 **Cost.** The 0 to 4% that 162 measured for it. It was not measured again by itself.
 
 **Tests.** `TestW6SessionDoesNotStandInForSignature` and `TestW6TipWithInvalidSignatureIsPrepared` replace the tests in which correct backups prepared such a block.
+A model tester found them weaker, so `TestW6LockedBlockWithInvalidSignatureSurvivesUpgradeAndCatchUp` now starts from the log that the previous release would leave.
 `TestEndorsementCoversOnlyItsOwnCertificate` now kills a mutant that only the shortcut had exposed.

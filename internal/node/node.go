@@ -133,7 +133,7 @@ func (n *Node) advance() {
 	n.core.SetLogFetchSequence(n.getLogFetchSequence())
 	n.applyCheckpointLag()
 	n.core.Advance()
-	n.prepared.removeDecided(n.getEpoch().Number, n.execution.head.Sequence)
+	n.prepared.removeDecided(n.getEpoch().Number, getReference(n.execution.head))
 	n.executeNextBatch()
 	n.persistNextCheckpoint()
 	n.sendStatuses()

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/consensus"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -16,7 +17,7 @@ import (
 // ErrWriteUndecided reports a read whose answer an overdue write could still change (W7).
 var ErrWriteUndecided = fmt.Errorf("%w: an overdue write that concerns the read is not executed yet", ErrNotServing)
 
-// PreparedWrites holds the blocks with requests that the replica has prepared and not executed. Such a block can
+// PreparedWrites holds the blocks that the replica has prepared and not executed. Such a block can
 // commit after an outage of any length. It is safe for concurrent use.
 type PreparedWrites struct {
 	maxClockSkew time.Duration
@@ -46,20 +47,31 @@ func (p *PreparedWrites) listBlocks() []*preparedBlock {
 
 func (p *PreparedWrites) addBlock(block *operation.Block) {
 	blocks := p.listBlocks()
-	if len(block.Requests) > 0 && !slices.ContainsFunc(blocks, func(other *preparedBlock) bool { return other.Digest == block.Digest }) {
+	if !slices.ContainsFunc(blocks, func(other *preparedBlock) bool { return other.Digest == block.Digest }) {
 		listTargets := sync.OnceValue(func() []writeTarget { return listWriteTargets(block) })
 		p.blocks.Store(new(append(slices.Clip(blocks), &preparedBlock{Block: block, listTargets: listTargets})))
 	}
 }
 
-// removeDecided removes the blocks that were executed, or no longer can be.
-func (p *PreparedWrites) removeDecided(epoch, executedSequence uint64) {
-	isDecided := func(block *preparedBlock) bool {
-		return block.Sequence <= executedSequence || !block.IsExecutableIn(epoch)
+// removeDecided removes the blocks that were executed, and the branches that no longer can be.
+func (p *PreparedWrites) removeDecided(epoch uint64, executed consensus.Reference) {
+	isAbandoned := func(block *preparedBlock) bool {
+		return !block.IsExecutableIn(epoch) || block.Sequence == executed.Sequence+1 && block.Parent != executed.Digest
 	}
-	if blocks := p.listBlocks(); slices.ContainsFunc(blocks, isDecided) {
-		p.blocks.Store(new(slices.DeleteFunc(slices.Clone(blocks), isDecided)))
+	isDecided := func(block *preparedBlock) bool { return block.Sequence <= executed.Sequence || isAbandoned(block) }
+	blocks := p.listBlocks()
+	if !slices.ContainsFunc(blocks, isDecided) {
+		return
 	}
+	var kept, abandoned []*preparedBlock
+	for _, block := range blocks { // A parent precedes its children.
+		if isAbandoned(block) || slices.ContainsFunc(abandoned, func(other *preparedBlock) bool { return other.Digest == block.Parent }) {
+			abandoned = append(abandoned, block)
+		} else if !isDecided(block) {
+			kept = append(kept, block)
+		}
+	}
+	p.blocks.Store(&kept)
 }
 
 // CheckRead returns ErrWriteUndecided if an overdue write could change the answer. Every quorum of answers has

@@ -101,3 +101,18 @@ func TestDisksThatBecomeSlowDeposeNoPrimary(t *testing.T) {
 	require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, s.GetNotices(node.NoticeViewEntered)) })
 }
+
+// Two members have prepared the put, and the disks of the others take no record.
+func TestKeyWithOverdueWriteIsReadableOnFullDisks(t *testing.T) {
+	s := startCluster(t, 4)
+	requireSavedPut(t, s, 1)
+	require.NoError(t, s.RunFor(20*time.Millisecond))
+	s.SetDiskLatency(2, time.Hour)
+	s.SetDiskLatency(3, time.Hour)
+	s.startWrite(s.clients[0], s.buildTransaction(s.buildPut(0, nil)), nil, time.Second)
+	require.NoError(t, s.RunFor(5*time.Second))
+	requireVersion(t, s, 1, 1)
+	read := s.Get(0)
+	require.NoError(t, s.RunFor(5*time.Second))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, read.Result) })
+}

@@ -37,8 +37,6 @@ type company struct {
 	// A member whose disk was lost or rolled back is faulty until it serves in an epoch after damageEpoch.
 	isDamaged   bool
 	damageEpoch uint64
-	// It also stays faulty below lostKeyGeneration: an INSTALL-KEYS for keys that it has lost may still be ordered.
-	lostKeyGeneration uint64
 	// isSuspensionPending holds from the first SUSPEND command until the lift.
 	isSuspensionPending bool
 	// isApproved holds for the founders, and for a spare company from its first time as a candidate.
@@ -161,11 +159,6 @@ func (s *Simulation) replaceDisk(target *machine, replacement *disk) {
 	s.crashMachine(target, s.random.drawBool(0.5))
 	target.saveOldDisk() // A later rollback may put the right disk back (C5).
 	owner := target.company
-	for _, key := range target.disk.keys {
-		if !slices.ContainsFunc(replacement.keys, func(kept node.SigningKey) bool { return kept.Chain == key.Chain }) {
-			owner.lostKeyGeneration = max(owner.lostKeyGeneration, key.Generation)
-		}
-	}
 	target.disk = replacement
 	owner.isDamaged, owner.damageEpoch = true, s.ledger.getLatestEpoch().Number
 	isDetectable := len(replacement.keys) == 0 || replacement.isCorrupt || replacement.getPosition().IsBefore(owner.issuerPosition)
@@ -179,8 +172,7 @@ func (s *Simulation) replaceDisk(target *machine, replacement *disk) {
 func (s *Simulation) isFaulty(owner *company) bool {
 	if running := owner.machine.process; owner.isDamaged && running != nil {
 		serving := running.node.GetServingState()
-		owner.isDamaged = serving.ActiveKey == nil || serving.Epoch.Number <= owner.damageEpoch ||
-			serving.Epoch.GetMemberKeys(owner.Index).Generation < owner.lostKeyGeneration
+		owner.isDamaged = serving.ActiveKey == nil || serving.Epoch.Number <= owner.damageEpoch
 	}
 	// New keys are of no use until a quorum has executed their barrier and started the epoch.
 	isKeyless := slices.ContainsFunc(s.ledger.epochs[s.startedEpoch:], func(epoch *membership.Epoch) bool {

@@ -46,6 +46,7 @@ func requireRejectedBlock(t *testing.T, s *Simulation, block *operation.Block) {
 	t.Helper()
 	write := s.Put(0)
 	require.NoError(t, s.RunUntil(stepTimeout, func() bool { return write.IsDone }), "W6 violated")
+	require.Equal(t, wire.Code_CODE_OK, write.Result.GetCode())
 	require.NotEqual(t, block.Digest, s.GetCommittedBlock(block.Sequence).Digest, "W6 violated")
 	require.True(t, hasNotice(s, 1, node.NoticeMessageRejected, "O3"), "expected a rejection for the invalid signature")
 }

@@ -114,3 +114,34 @@ func TestClusterThatHaltedAtBlockOfPreviousEpochResumes(t *testing.T) {
 		})
 	}
 }
+
+// Under rules revision 1, correct backups could lock a request with an invalid signature. Member 6 has to fetch it.
+func TestW6LockedBlockWithInvalidSignatureSurvivesUpgradeAndCatchUp(t *testing.T) {
+	for _, lockedCount := range []int{1, 5} {
+		s := New(DefaultOptions(7))
+		dropMessages(s, func(Packet) bool { return true })
+		require.NoError(t, s.RunFor(20*time.Millisecond))
+		request := s.newByzantineHost(s.companies[byzantineCompany]).buildUnsignedWrite(ownSession)
+		header := operation.BlockHeader{Sequence: 1, Parent: s.genesis.ClusterID, Time: s.GetTime().UnixNano(), HasRevision1Rules: true}
+		block := s.ledger.addBlock(operation.NewBlock(header, []*operation.Request{request}).Encoded)
+		lock := &wire.Certificate{Ballot: buildBallot(wire.Phase_PHASE_PREPARE, 0, block)}
+		for member := range 5 {
+			lock.Signatures = append(lock.Signatures, &wire.MemberSignature{Member: uint32(member), Signature: s.SignBallot(member, lock.Ballot).Signature})
+		}
+		voting := &wire.VotingState{Anchor: &wire.BlockReference{Sequence: 1, Digest: block.Digest[:]}, HasPreparedAnchor: true, HighestSequence: 1}
+		for member := range 7 {
+			s.Kill(member)
+			if member < 5 {
+				appendSyncedRecords(s, member, &wire.Record{Body: &wire.Record_Block{Block: block.Encoded}}, &wire.Record{Body: &wire.Record_VotingState{VotingState: voting}})
+			}
+			if member < lockedCount {
+				appendSyncedRecords(s, member, &wire.Record{Body: &wire.Record_Lock{Lock: lock}})
+			}
+		}
+		require.NoError(t, s.Converge(), "W6 violated")
+		require.Equal(t, block.Digest, s.GetCommittedBlock(1).Digest)
+		s.Kill(0)
+		s.Kill(2) // Members 5 and 6 are now part of every quorum.
+		requireSavedPut(t, s, 0)
+	}
+}

@@ -66,3 +66,20 @@ func TestW7OverdueWriteThatQuorumHasNotSeenNeverCommits(t *testing.T) {
 	requireSavedPut(t, s, 1)
 	requireVersion(t, s, 0, 1)
 }
+
+func TestW7AbandonedBranchHoldsNoReadAfterRepair(t *testing.T) {
+	options := DefaultOptions(7)
+	options.MaxClockSkew = 30 * time.Second
+	s := startClusterWithOptions(t, options)
+	s.Partition(4, 5, 6)
+	for range 20 {
+		s.addClient()
+		s.startWrite(s.clients[len(s.clients)-1], s.buildTransaction(s.buildPut(0, nil)), nil, time.Second)
+		require.NoError(t, s.RunFor(10*time.Millisecond))
+	}
+	require.NoError(t, s.RunFor(35*time.Second))
+	s.Heal()
+	requireSavedPut(t, s, 1)
+	read := s.Get(0)
+	require.NoError(t, s.RunUntil(time.Second, func() bool { return read.Result != nil }))
+}
