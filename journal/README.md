@@ -129,3 +129,180 @@ then. [The docs](../README.md#documentation) describe today's, and [performance.
 | [194-review-of-the-poller-and-blocked-writes](194-review-of-the-poller-and-blocked-writes.md) | A review of the poller, blocked writes and repeated watch pages |
 | [195-review-of-execution-and-storage](195-review-of-execution-and-storage.md) | A review of the faster execution, checkpoints and staging |
 | [196-figures-after-the-isolation-work](196-figures-after-the-isolation-work.md) | Figures after the work on isolation and overload |
+
+## Bugs
+
+Each file has one bug: who found it, its cause, the attempts, the fix, its cost and its test.
+
+| File | Subject |
+|---|---|
+| [200-frame-of-a-failed-sync](200-frame-of-a-failed-sync.md) | A restart took the frame of a failed sync for durable |
+| [201-right-disks-put-back](201-right-disks-put-back.md) | Putting the right disks back halted the cluster |
+| [202-unsynced-end-of-a-recovery](202-unsynced-end-of-a-recovery.md) | A recovered replica was healthy before that was durable |
+| [203-list-without-a-committed-block](203-list-without-a-committed-block.md) | Replicas never caught up on a member list without a committed block |
+| [204-lifted-suspensions-in-a-catch-up](204-lifted-suspensions-in-a-catch-up.md) | A catch-up stopped at suspensions that had been lifted |
+| [205-health-from-progress](205-health-from-progress.md) | Health checks passed for replicas with hung disks |
+| [206-overdue-writes](206-overdue-writes.md) | A write took effect long after its two minutes |
+| [207-full-audit-spool](207-full-audit-spool.md) | A full disk did not show while checkpoints waited for the audit spool |
+| [208-votes-beyond-execution](208-votes-beyond-execution.md) | With full disks, replicas stopped executing at different blocks |
+| [209-certificates-on-a-full-disk](209-certificates-on-a-full-disk.md) | With f+1 full disks, reads stopped when the certificates expired |
+| [210-requests-of-a-suspended-member](210-requests-of-a-suspended-member.md) | A suspended member had requests ordered |
+| [211-lapse-reports](211-lapse-reports.md) | A removed member made every replica renew its channel keys |
+| [212-proof-under-a-retired-key](212-proof-under-a-retired-key.md) | A retired key put a proof of equivocation on a correct member |
+| [213-pin-of-an-overtaken-transfer](213-pin-of-an-overtaken-transfer.md) | A transfer that the log overtook pinned a checkpoint |
+| [214-read-errors](214-read-errors.md) | A bad sector made every start fail |
+| [215-rotation-before-a-ca-expires](215-rotation-before-a-ca-expires.md) | A replica rotated continuously in its CA's last interval |
+| [216-large-proposals-on-slow-links](216-large-proposals-on-slow-links.md) | One large put stalled all writes on slow links |
+| [217-block-fetches-on-slow-links](217-block-fetches-on-slow-links.md) | A lagging replica flooded its link with block fetches |
+| [218-catch-up-on-slow-links](218-catch-up-on-slow-links.md) | A catch-up of 40 MiB took minutes on a slow link |
+| [219-every-signature-is-verified](219-every-signature-is-verified.md) | A client could save a write under an invalid signature |
+| [220-deadline-of-a-frame](220-deadline-of-a-frame.md) | A backup dropped a frame at the deadline of its first write |
+| [221-erasure-across-restarts](221-erasure-across-restarts.md) | Restarts postponed erasure |
+| [222-downgrade](222-downgrade.md) | Going back to an earlier release lost writes |
+| [223-lock-without-its-block](223-lock-without-its-block.md) | A replica could reply for a block that was not on its disk |
+| [224-signatures-of-a-block](224-signatures-of-a-block.md) | A lying backup deposed correct primaries with costly signatures |
+| [225-descriptors-of-unbound-peers](225-descriptors-of-unbound-peers.md) | Idle connections took the WAL's descriptors |
+| [226-rollback-without-a-witness](226-rollback-without-a-witness.md) | Open: a rollback that nobody witnessed |
+| [227-hand-over-and-return](227-hand-over-and-return.md) | Open: two halts around a change of the member list |
+| [228-faults-back-in-the-simulator](228-faults-back-in-the-simulator.md) | Faults that had been removed from the simulator's mix |
+| [230-rules-revision-2](230-rules-revision-2.md) | Execution rules revision 2 |
+| [231-oversized-change-record](231-oversized-change-record.md) | One burst of undeletes broke backups and snapshot transfers |
+| [232-kind-of-an-expiry](232-kind-of-an-expiry.md) | A patch inherited a default deadline from v0.1.0 |
+| [233-certificate-that-predates-its-root](233-certificate-that-predates-its-root.md) | One member could void every receipt that it signed |
+| [234-long-clock-steps](234-long-clock-steps.md) | A long step of the clocks had permanent effects |
+| [235-blocked-grants-after-removal](235-blocked-grants-after-removal.md) | A blocked company kept its grants through its removal |
+| [236-replaced-key-after-return](236-replaced-key-after-return.md) | A company's return reinstated a replaced wrapping key |
+| [237-wrapping-key-of-a-replaced-issuer](237-wrapping-key-of-a-replaced-issuer.md) | New data keys went to the wrapping key of a revoked issuer |
+| [238-renewals-of-the-first-release](238-renewals-of-the-first-release.md) | A certificate that v0.1.0 renewed outlived its origin's revocation |
+| [239-signing-keys-of-a-revoked-ca](239-signing-keys-of-a-revoked-ca.md) | Signing keys of a revoked CA kept completing quorums |
+| [240-pending-suspensions](240-pending-suspensions.md) | An approval of a suspension could not be seen or withdrawn |
+| [241-last-key](241-last-key.md) | Revoking a member's last key stays deferred |
+| [242-wraps-charged-again](242-wraps-charged-again.md) | A repeated first grant was charged again for its wraps |
+| [243-identities-of-the-first-release](243-identities-of-the-first-release.md) | `workload list` omitted the identities of v0.1.0 |
+| [244-watches-after-an-outage](244-watches-after-an-outage.md) | A long outage ended watches that had missed nothing |
+| [245-quota-and-separate-install](245-quota-and-separate-install.md) | The quota refused a transaction that freed bytes |
+| [246-small-deviations](246-small-deviations.md) | Six small deviations from the documented results |
+| [247-four-mebibytes](247-four-mebibytes.md) | `GetMany` refused values that totaled 4 MiB |
+| [248-cofactorless-receipts](248-cofactorless-receipts.md) | One liar made receipts that standard libraries refused |
+| [249-limits-that-stay](249-limits-that-stay.md) | Versions after a restore, and records outside the quotas |
+| [250-stalled-log-time](250-stalled-log-time.md) | A primary that held log time back failed requests |
+| [251-false-clock-step](251-false-clock-step.md) | One block of a liar delayed expiries for watchers |
+| [252-delete-of-an-expired-version](252-delete-of-an-expired-version.md) | A delete that changed nothing moved a key's `updated_at` |
+| [253-replaced-key-after-a-new-root](253-replaced-key-after-a-new-root.md) | A new root reinstated a replaced wrapping key |
+| [260-export-of-locked-blocks](260-export-of-locked-blocks.md) | Two survivors confirmed blocks that never committed |
+| [261-overwritten-recovery-key](261-overwritten-recovery-key.md) | A new root's files replaced the only recovery key |
+| [262-keys-of-a-sent-approval](262-keys-of-a-sent-approval.md) | A failed approval destroyed the keys of the one that was sent |
+| [263-genesis-record-above-the-file-limit](263-genesis-record-above-the-file-limit.md) | A restore wrote a genesis file that no process could load |
+| [264-wrapping-keys-after-a-restore](264-wrapping-keys-after-a-restore.md) | A restore brought back an obsolete wrapping key |
+| [265-output-that-replaces-a-key](265-output-that-replaces-a-key.md) | `restore plan` and `restore approve` replaced any file |
+| [266-removed-company-after-a-restore](266-removed-company-after-a-restore.md) | A restore brought back a removed company |
+| [267-withdrawals-of-trust-after-a-restore](267-withdrawals-of-trust-after-a-restore.md) | A restore lifted a suspension |
+| [268-revocations-that-no-approver-knows](268-revocations-that-no-approver-knows.md) | Open: a restore loses what no approver knows |
+| [269-false-withdrawals-by-one-approver](269-false-withdrawals-by-one-approver.md) | Open: one approver can list false withdrawals |
+| [270-revoked-proposed-root-after-a-restore](270-revoked-proposed-root-after-a-restore.md) | A restore brought back a thief's revocation of the new root |
+| [271-recovery-wraps-after-a-restore](271-recovery-wraps-after-a-restore.md) | A restore undid the rewrap to a new recovery key |
+| [272-audit-exports-after-a-restore](272-audit-exports-after-a-restore.md) | A restore made audit exports look forged |
+| [273-endless-read-log](273-endless-read-log.md) | One liar kept `audit reads` running for ever |
+| [274-slow-liars-in-an-audit](274-slow-liars-in-an-audit.md) | Two slow liars made `audit` fail |
+| [275-mount-points-in-a-restore](275-mount-points-in-a-restore.md) | `restore apply` failed on a mount point |
+| [276-restart-marker-of-a-quiet-company](276-restart-marker-of-a-quiet-company.md) | A crash lost a read without a marker |
+| [277-backup-and-audit-on-a-slow-link](277-backup-and-audit-on-a-slow-link.md) | A backup and an audit never finished at 2 Mbit/s |
+| [278-deleted-read-records](278-deleted-read-records.md) | Deleted read records looked like no reads |
+| [279-expiry-of-a-second-plan](279-expiry-of-a-second-plan.md) | The plan of a second restore expired early |
+| [280-lost-key-directory](280-lost-key-directory.md) | `company reissue` failed without `keys/` |
+| [281-trust-file-of-an-intermediate-cluster](281-trust-file-of-an-intermediate-cluster.md) | An intermediate cluster's trust file timed out |
+| [282-return-after-a-restore](282-return-after-a-restore.md) | A company that was out during a restore could not return |
+| [283-added-issuer-after-a-restore](283-added-issuer-after-a-restore.md) | An added issuer blocked its replica after a restore |
+| [284-offline-commands-on-a-full-disk](284-offline-commands-on-a-full-disk.md) | Offline commands waited for ever on a full disk |
+| [285-limited-links-in-the-harness](285-limited-links-in-the-harness.md) | Limited links in the harness |
+| [286-review-of-changed-fault-tests](286-review-of-changed-fault-tests.md) | Review of fault tests that had changed without a second reader |
+| [287-contradictions-in-the-documents](287-contradictions-in-the-documents.md) | Statements that contradicted each other |
+| [288-damaged-key-kept-by-install-files](288-damaged-key-kept-by-install-files.md) | `install-files` kept a damaged wrapping key |
+| [289-wrapping-key-of-a-removed-company](289-wrapping-key-of-a-removed-company.md) | A restore discarded a removed company's latest wrapping key |
+| [290-future-floors](290-future-floors.md) | Two liars that answer as of future blocks made reads time out |
+| [291-false-hints](291-false-hints.md) | A watch remembered false hints for ever |
+| [292-retained-replies](292-retained-replies.md) | One liar made a client retain 8 MiB per session |
+| [293-uncounted-completion](293-uncounted-completion.md) | A canceled member check corrupted the client |
+| [294-settle-timeout-before-send](294-settle-timeout-before-send.md) | With SettleTimeout, a canceled write was sent after the outage |
+| [295-unsent-write-of-revoked-signer](295-unsent-write-of-revoked-signer.md) | Queued writes of a revoked workload matched no documented error |
+| [296-large-result-on-slow-link](296-large-result-on-slow-link.md) | A large value could never be read over a slow link |
+| [297-large-write-on-slow-link](297-large-write-on-slow-link.md) | A large put never got its receipt over a slow uplink |
+| [298-slow-replies](298-slow-replies.md) | No get completed once replies took more than 1.1 s |
+| [299-repeated-tickets](299-repeated-tickets.md) | A lying relay multiplied a company's request rate |
+| [300-stored-tickets](300-stored-tickets.md) | Stored relay tickets emptied a company's bucket |
+| [301-skipped-reads](301-skipped-reads.md) | One session's large reads starved the others on its host |
+| [302-expired-sessions-at-reconnect](302-expired-sessions-at-reconnect.md) | A host with 16 expired watching sessions could not reconnect |
+| [303-watches-under-request-quota](303-watches-under-request-quota.md) | Watches stopped under a request quota that they did not exceed |
+| [304-renewal-ends-watch](304-renewal-ends-watch.md) | A renewal could end a watch with ErrDenied |
+| [305-member-list-for-idle-clients](305-member-list-for-idle-clients.md) | A connected client never learned a new member list |
+| [306-calls-after-member-list-change](306-calls-after-member-list-change.md) | The first status after a change of members reported healthy replicas as unreachable |
+| [307-revoked-client-during-shortage](307-revoked-client-during-shortage.md) | A revoked client got "no quorum" instead of "denied" |
+| [308-prefetch-beside-silent-member](308-prefetch-beside-silent-member.md) | Prefetch failed beside one silent replica |
+| [309-blocked-jobs-and-writes](309-blocked-jobs-and-writes.md) | A blocked job or write stalled other clients |
+| [310-refusals-of-a-load-that-fits](310-refusals-of-a-load-that-fits.md) | Hosts refuse a load that the cluster can carry |
+| [311-floods-without-a-share](311-floods-without-a-share.md) | Floods of handshakes and keepalives had no share |
+| [312-watchers-in-an-overload](312-watchers-in-an-overload.md) | Watchers lagged beside an overload of lists |
+| [313-reads-during-a-split](313-reads-during-a-split.md) | With replicas split 3 to 4, the last written keys cannot be read |
+| [314-refusals-in-an-outage](314-refusals-in-an-outage.md) | An outage after an overload refused requests |
+| [330-import-destroyed-a-native-version](330-import-destroyed-a-native-version.md) | A repeated Vault import destroyed a version that it had not written |
+| [331-patch-inherited-an-imported-expiry](331-patch-inherited-an-imported-expiry.md) | A patch inherited an imported expiry |
+| [332-import-kept-an-outdated-expiry](332-import-kept-an-outdated-expiry.md) | A repeated Vault import kept an outdated expiry |
+| [333-renewal-overwrote-another-identity](333-renewal-overwrote-another-identity.md) | A renewal overwrote another identity's credential |
+| [334-field-of-a-json-file](334-field-of-a-json-file.md) | `kv get --field` read the Vault wrapper |
+| [335-control-escapes-in-env-files](335-control-escapes-in-env-files.md) | `kv import` stored control characters for paths and passwords |
+| [336-sync-trusted-modification-times](336-sync-trusted-modification-times.md) | `sync` trusted sizes and modification times |
+| [337-nested-restart-left-its-command](337-nested-restart-left-its-command.md) | A nested `exec --restart` left its command running |
+| [338-one-unreadable-value-stopped-sync](338-one-unreadable-value-stopped-sync.md) | One unreadable value stopped `sync` |
+| [339-agent-closed-before-answering](339-agent-closed-before-answering.md) | The agent closed connections before their writes had an outcome |
+| [340-incremental-snapshot-kept-expired-keys](340-incremental-snapshot-kept-expired-keys.md) | An incremental snapshot kept expired keys |
+| [341-recreated-subdirectory-kept-tokens](341-recreated-subdirectory-kept-tokens.md) | A recreated subdirectory kept its tokens |
+| [342-interpreted-variable-names](342-interpreted-variable-names.md) | `exec` cannot know every interpreted name |
+| [343-snapshot-beside-a-writer](343-snapshot-beside-a-writer.md) | A snapshot failed beside a writer on a slow link |
+| [344-data-keys-one-at-a-time](344-data-keys-one-at-a-time.md) | A multi-get fetched its data keys one at a time |
+| [345-leaked-connections-locked-the-agent](345-leaked-connections-locked-the-agent.md) | Leaked connections locked everyone out of the agent |
+| [346-logins-shared-one-queue](346-logins-shared-one-queue.md) | All logins shared one queue |
+| [347-patches-bypassed-the-byte-budget](347-patches-bypassed-the-byte-budget.md) | Patches bypassed the byte budget |
+| [348-restart-into-an-oversized-environment](348-restart-into-an-oversized-environment.md) | `exec --restart` stopped its command for an environment that cannot start |
+| [349-login-failed-during-a-restore](349-login-failed-during-a-restore.md) | With `jwt_file`, long-running commands exited during a restore |
+| [350-sync-denied-after-an-outage](350-sync-denied-after-an-outage.md) | With `jwt_file`, `sync` exited as denied after an outage |
+| [351-import-after-a-restore](351-import-after-a-restore.md) | After a restore, a Vault import changed version numbers |
+| [352-chain-without-its-ca](352-chain-without-its-ca.md) | A chain without its CA replaced a working credential |
+| [353-exec-discarded-a-signal](353-exec-discarded-a-signal.md) | `exec` discarded a signal |
+| [354-unlisted-differences-from-vault](354-unlisted-differences-from-vault.md) | Unlisted differences from Vault |
+| [355-sync-left-directories-and-names](355-sync-left-directories-and-names.md) | `sync` left an empty directory, and kept an overlong name |
+| [356-restart-without-any-secret](356-restart-without-any-secret.md) | `exec --restart` restarted without any secret |
+| [357-imports-exceeded-the-work-limit](357-imports-exceeded-the-work-limit.md) | Imports exceeded the work limit on keys with large metadata |
+| [358-vault-escapes-exceeded-the-size-limit](358-vault-escapes-exceeded-the-size-limit.md) | Vault's escapes made a value too large |
+| [359-renewed-file-lost-its-permissions](359-renewed-file-lost-its-permissions.md) | The agent renewed a file into one that it refused |
+| [360-failed-renewals-were-silent](360-failed-renewals-were-silent.md) | Failed renewals were silent |
+| [361-login-used-a-leafs-first-chain](361-login-used-a-leafs-first-chain.md) | Certificate login used a leaf's first chain |
+| [362-eighth-renewal-ended-a-token](362-eighth-renewal-ended-a-token.md) | The eighth renewal ended a certificate login's token |
+| [363-signals-were-not-forwarded](363-signals-were-not-forwarded.md) | `exec --restart` forwarded only seven signals |
+| [364-octal-flags-and-past-expiries](364-octal-flags-and-past-expiries.md) | Flags read 010 as octal, and a transaction took a past expiry |
+| [370-origin-id-from-the-cluster](370-origin-id-from-the-cluster.md) | A hand-edited trust file saved unreadable values |
+| [371-rollback-after-destroy](371-rollback-after-destroy.md) | A rollback brought back a destroyed value |
+| [372-verifiable-wraps](372-verifiable-wraps.md) | A writer could install a data key that others cannot unwrap |
+| [373-wraps-follow-their-grant](373-wraps-follow-their-grant.md) | The company of a rejected first grant could decrypt |
+| [374-grant-beside-a-publication](374-grant-beside-a-publication.md) | A first grant used a wrapping key that had just been replaced |
+| [375-revoked-enrollment-credential](375-revoked-enrollment-credential.md) | A revoked enrollment credential still obtained signing keys |
+| [376-tokens-from-a-stolen-store](376-tokens-from-a-stolen-store.md) | A copy of a replaced issuer's data directory yielded tokens |
+| [377-copy-with-the-same-inodes](377-copy-with-the-same-inodes.md) | A file-level copy of an issuer's directory accepted a spent token |
+| [378-tokens-spent-in-the-log](378-tokens-spent-in-the-log.md) | A clone or snapshot of an issuer's disk accepted a token once more |
+| [379-subject-decided-the-revocation](379-subject-decided-the-revocation.md) | An external certificate's subject decided what was revoked |
+| [380-removed-jwt-key](380-removed-jwt-key.md) | One failed load kept a removed JWT key valid |
+| [381-providers-with-one-issuer-text](381-providers-with-one-issuer-text.md) | Two providers with one `issuer` text yielded each other's workloads |
+| [382-claims-in-another-case](382-claims-in-another-case.md) | An expired JWT logged in with a claim `Exp` |
+| [383-revoked-issuer-collects-secrets](383-revoked-issuer-collects-secrets.md) | A revoked issuer CA could collect tokens and JWTs |
+| [384-dropped-issuer-connections](384-dropped-issuer-connections.md) | A second of dropped traffic blocked issuer calls for 30 s |
+| [385-rewrap-timeout](385-rewrap-timeout.md) | `company rewrap` timed out and made no progress |
+| [386-close-of-many-sessions](386-close-of-many-sessions.md) | `Client.Close` waited for each session in turn |
+| [387-calls-from-callbacks](387-calls-from-callbacks.md) | `Close` and `SetCredential` deadlocked in callbacks |
+| [388-login-after-a-refusal](388-login-after-a-refusal.md) | A login session stayed denied after its CA was revoked |
+| [389-revoked-issuer-was-ready](389-revoked-issuer-was-ready.md) | An issuer under a revoked CA was ready and denied its callers |
+| [390-start-with-an-issuer-down](390-start-with-an-issuer-down.md) | A replica does not start while its second issuer stays down |
+| [391-unusable-wrapping-key](391-unusable-wrapping-key.md) | A grantee's wrapping key stopped the owner's writes |
+| [392-readiness-before-the-key-check](392-readiness-before-the-key-check.md) | An issuer without the published wrapping key was ready for five minutes |
+| [393-signers-of-the-first-release](393-signers-of-the-first-release.md) | Receipts and backups of v0.1.0 were refused |
+| [394-issuer-of-the-previous-cluster](394-issuer-of-the-previous-cluster.md) | An issuer with the previous genesis record kept its replica from starting |
+| [395-withdrawals-of-trust](395-withdrawals-of-trust.md) | Every way to withdraw trust, against everything that could outlive or undo it |
+| [396-login-while-the-issuer-is-down](396-login-while-the-issuer-is-down.md) | A login that expired during an issuer's outage ended `sync` |

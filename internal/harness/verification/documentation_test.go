@@ -12,10 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// findTestPackages returns the directories that define each test or fuzz target, by its name.
-func findTestPackages(t *testing.T) map[string][]string {
-	root, definition := os.DirFS(repositoryRoot), regexp.MustCompile(`(?m)^func ((?:Test|Fuzz)\w+)\(`)
-	packages := map[string][]string{}
+func visitTestFiles(t *testing.T, visit func(filePath string, content []byte)) {
+	root := os.DirFS(repositoryRoot)
 	require.NoError(t, fs.WalkDir(root, ".", func(filePath string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
@@ -26,11 +24,19 @@ func findTestPackages(t *testing.T) map[string][]string {
 			return nil
 		}
 		content, err := fs.ReadFile(root, filePath)
+		visit(filePath, content)
+		return err
+	}))
+}
+
+// findTestPackages returns the directories that define each test or fuzz target, by its name.
+func findTestPackages(t *testing.T) map[string][]string {
+	definition, packages := regexp.MustCompile(`(?m)^func ((?:Test|Fuzz)\w+)\(`), map[string][]string{}
+	visitTestFiles(t, func(filePath string, content []byte) {
 		for _, match := range definition.FindAllSubmatch(content, -1) {
 			packages[string(match[1])] = append(packages[string(match[1])], path.Dir(filePath))
 		}
-		return err
-	}))
+	})
 	return packages
 }
 
