@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -254,13 +255,19 @@ func explainMissingVersion(err error, key string, secret client.Secret) error {
 	}
 }
 
-// selectField gives a value that is no JSON object the field that a Vault client sees, such as "value".
+// selectField also offers the field that a Vault client sees. For that client, any text but a JSON object
+// from its first byte to its last is the content of the field "value".
 func selectField(value []byte, name string) ([]byte, error) {
 	fields, isObject := secretfile.ParseFields(value)
-	if !isObject {
-		if secretfile.HasDuplicateFields(value) {
-			return nil, addHint(newUsageError("the value is a JSON object with a duplicate name"), "Run the command without --field to see the whole value.")
-		}
+	isPadded := isObject && (value[0] != '{' || value[len(value)-1] != '}')
+	hasField := slices.ContainsFunc(fields, func(field secretfile.Entry) bool { return field.Name == name })
+	const hint = "Run the command without --field to see the whole value."
+	switch {
+	case secretfile.HasDuplicateFields(value):
+		return nil, addHint(newUsageError("the value is a JSON object with a duplicate name"), hint)
+	case isPadded && hasField && name == vaultdata.TextField:
+		return nil, addHint(newUsageError(`the value is a JSON file with a member "value", and to a Vault client the whole file is the field "value"`), hint)
+	case !isObject || isPadded && !hasField:
 		fields, _ = secretfile.ParseFields(vaultdata.AppendObject(nil, value))
 	}
 	for _, field := range fields {
@@ -269,5 +276,5 @@ func selectField(value []byte, name string) ([]byte, error) {
 		}
 	}
 	// The names of the other fields are part of the secret.
-	return nil, addHint(fmt.Errorf("%w: the value has no field %q", client.ErrNotFound, name), "Run the command without --field to see the whole value.")
+	return nil, addHint(fmt.Errorf("%w: the value has no field %q", client.ErrNotFound, name), hint)
 }
