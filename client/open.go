@@ -21,7 +21,7 @@ func Open(configPath string) (*Session, error) {
 
 // OpenContext returns the session that a client configuration file describes, on a Client of its own.
 // ctx bounds only the first login with a jwt_file. A renewed certificate replaces the credential file
-// atomically while that holds the same identity, and a new member list replaces the trust file.
+// atomically while that holds the same enrollment, and a new member list replaces the trust file.
 // A failure of either is logged to slog.Default.
 func OpenContext(ctx context.Context, configPath string) (*Session, error) {
 	file, err := config.LoadClient(configPath)
@@ -59,8 +59,12 @@ func (c *Client) openConfiguredSession(ctx context.Context, file *config.Client)
 	if err != nil {
 		return nil, err
 	}
-	session, err := c.NewSession(SessionConfig{Credential: credential, IssuerAddress: file.IssuerAddress.String(), OnRenew: func(renewed Credential) error {
-		return c.saveRenewedCredential(renewed, file.CredentialFile)
+	var session *Session
+	isAssigned := make(chan struct{})
+	defer close(isAssigned)
+	session, err = c.NewSession(SessionConfig{Credential: credential, IssuerAddress: file.IssuerAddress.String(), OnRenew: func(renewed Credential) error {
+		<-isAssigned
+		return session.saveRenewedCredential(renewed, file.CredentialFile)
 	}})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file.CredentialFile, err)
@@ -68,20 +72,18 @@ func (c *Client) openConfiguredSession(ctx context.Context, file *config.Client)
 	return session, nil
 }
 
-func (c *Client) saveRenewedCredential(renewed Credential, path string) error {
-	_, chain, err := renewed.parse()
-	if err != nil {
-		return err
-	}
-	err = config.CheckRenewalTarget(chain.GetUnverifiedIdentity().ID, func() ([][]byte, error) {
-		stored, err := LoadCredential(path)
-		return stored.Chain, err
-	})
-	if errors.Is(err, config.ErrCredentialWithdrawn) {
-		c.logger.Warn("the renewed credential stays in memory", "path", path, "error", err)
+// saveRenewedCredential instead adopts a new enrollment that it finds at path, which then needs the renewals.
+func (s *Session) saveRenewedCredential(renewed Credential, path string) error {
+	stored, err := LoadCredential(path)
+	err = config.CheckRenewalTarget(renewed.Chain, func() ([][]byte, error) { return stored.Chain, err })
+	switch {
+	case err == nil:
+		return renewed.Save(path)
+	case errors.Is(err, config.ErrEnrolledAgain) && s.SetCredential(stored) == nil:
 		return nil
-	} else if err != nil {
-		return err
+	case errors.Is(err, config.ErrCredentialWithdrawn):
+		s.client.logger.Warn("the renewed credential stays in memory", "path", path, "error", err)
+		return nil
 	}
-	return renewed.Save(path)
+	return err
 }

@@ -1,4 +1,4 @@
 package client
 
 // SaveRenewedCredential is the OnRenew of a session from Open.
-var SaveRenewedCredential = (*Client).saveRenewedCredential
+var SaveRenewedCredential = (*Session).saveRenewedCredential

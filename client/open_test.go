@@ -18,7 +18,7 @@ import (
 
 func TestRenewalReplacesOnlyAFileOfItsIdentity(t *testing.T) {
 	c := startCluster(t)
-	host, path := c.openOperator(0).GetClient(), filepath.Join(t.TempDir(), "credential.pem")
+	session, path := c.openWorkload(0), filepath.Join(t.TempDir(), "credential.pem")
 	issue := func(name string) client.Credential {
 		return convertKey(c.Companies[0].Issue(pki.RoleWorkload, name, time.Now()))
 	}
@@ -28,20 +28,22 @@ func TestRenewalReplacesOnlyAFileOfItsIdentity(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected.Chain, stored.Chain)
 	}
-	renewed, other := issue("payroll"), issue("web")
-	require.NoError(t, client.SaveRenewedCredential(host, renewed, path))
+	renewed, other := issue("billing"), issue("web")
+	require.NoError(t, client.SaveRenewedCredential(session, renewed, path))
 	require.NoFileExists(t, path)
 
 	require.NoError(t, os.WriteFile(path, []byte("a copy in progress"), 0o600))
-	require.Error(t, client.SaveRenewedCredential(host, renewed, path))
+	require.Error(t, client.SaveRenewedCredential(session, renewed, path))
 
 	require.NoError(t, other.Save(path))
-	require.NoError(t, client.SaveRenewedCredential(host, renewed, path))
+	require.NoError(t, client.SaveRenewedCredential(session, renewed, path))
 	requireStored(other)
 
-	require.NoError(t, issue("payroll").Save(path))
-	require.NoError(t, client.SaveRenewedCredential(host, renewed, path))
-	requireStored(renewed)
+	enrolled := convertKey(c.Companies[0].IssueFor(pki.RoleWorkload, "billing", time.Now(), 7*time.Hour))
+	require.NoError(t, enrolled.Save(path))
+	require.NoError(t, client.SaveRenewedCredential(session, renewed, path))
+	requireStored(enrolled)
+	require.WithinDuration(t, time.Now().Add(7*time.Hour), session.GetExpiryTime(), 10*time.Minute, "the session must renew the new enrollment")
 }
 
 func TestReplacementThatReplicasWouldRefuseKeepsTheCredential(t *testing.T) {

@@ -77,10 +77,10 @@ func TestAgent(t *testing.T) {
 	t.Run("ConcurrentPatches", f.testConcurrentPatches)
 	t.Run("JWTLoginLimit", f.testJWTLoginLimit)
 	t.Run("LargeReadBacklog", f.testLargeReadBacklog)
-	t.Run("LargePatchBacklog", f.testLargePatchBacklog)
-	t.Run("LoginAfterNewClusterID", f.testLoginAfterNewClusterID)
 	t.Run("UnknownOutcome", f.testUnknownOutcome)
 	t.Run("NoQuorum", f.testNoQuorum)
+	t.Run("LargePatchBacklog", f.testLargePatchBacklog)
+	t.Run("LoginAfterNewClusterID", f.testLoginAfterNewClusterID)
 	t.Run("ShutdownAnswersEveryRequest", f.testShutdownAnswersEveryRequest)
 }
 

@@ -57,9 +57,9 @@ func (f credentialFiles) readFile(name string) ([]byte, error) {
 	return directory.readFile(name)
 }
 
-// saveCredential replaces only a file that holds a credential of id.
-func (f credentialFiles) saveCredential(id string, credential client.Credential) error {
-	if err := config.CheckRenewalTarget(id, func() ([][]byte, error) {
+// saveCredential replaces only a file that holds an earlier credential of the same enrollment.
+func (f credentialFiles) saveCredential(credential client.Credential) error {
+	if err := config.CheckRenewalTarget(credential.Chain, func() ([][]byte, error) {
 		stored, err := f.loadCertificate(nil)
 		if err != nil {
 			return nil, err

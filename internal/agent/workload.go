@@ -164,7 +164,7 @@ func (s *workloadSet) addWorkload(name string, files credentialFiles, certificat
 	sessionConfig.IsRenewalDisabled = files.isExternal()
 	sessionConfig.OnRenew = func(renewed client.Credential) error {
 		w.renewedLeaf.Store(&renewed.Chain[0])
-		err := files.saveCredential(certificate.identity.ID, renewed)
+		err := files.saveCredential(renewed)
 		if errors.Is(err, config.ErrCredentialWithdrawn) { // A reload notices that.
 			return nil
 		}
