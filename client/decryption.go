@@ -25,11 +25,11 @@ type encryptedResult struct {
 	value     *wire.KeyValue
 }
 
-// buildMultiGetQuery reads the latest state if point is nil.
-func buildMultiGetQuery(keys []string, point *wire.LogPoint) *wire.Query {
+// buildMultiGetQuery reads the latest state if point is nil, and the current version of a key that versions lacks.
+func buildMultiGetQuery(keys []string, point *wire.LogPoint, versions map[string]uint64) *wire.Query {
 	query := &wire.MultiGetQuery{Gets: make([]*wire.GetQuery, len(keys))}
 	for index, key := range keys {
-		query.Gets[index] = &wire.GetQuery{Key: key}
+		query.Gets[index] = &wire.GetQuery{Key: key, Version: versions[key]}
 	}
 	return &wire.Query{Kind: &wire.Query_MultiGet{MultiGet: query}, Point: point}
 }

@@ -63,7 +63,7 @@ type GetResult struct {
 // GetMany returns the current versions of 1 to MaxGetManyKeys keys, in the order given and as of one
 // sequence number, so it sees all of a transaction or none. The values and their custom metadata may total 4 MiB.
 func (s *Session) GetMany(ctx context.Context, keys ...string) ([]GetResult, error) {
-	encrypted, err := s.readEncryptedValues(ctx, nil, keys)
+	encrypted, err := s.readEncryptedValues(ctx, nil, keys, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -75,8 +75,8 @@ func (s *Session) GetMany(ctx context.Context, keys ...string) ([]GetResult, err
 	return results, nil
 }
 
-// readEncryptedValues reads the latest state if point is nil.
-func (s *Session) readEncryptedValues(ctx context.Context, point *wire.LogPoint, keys []string) ([]*encryptedResult, error) {
+// readEncryptedValues takes point and versions as buildMultiGetQuery does.
+func (s *Session) readEncryptedValues(ctx context.Context, point *wire.LogPoint, keys []string, versions map[string]uint64) ([]*encryptedResult, error) {
 	if len(keys) == 0 || len(keys) > MaxGetManyKeys {
 		return nil, fmt.Errorf("%w: %d keys, expected 1 to %d", ErrInvalid, len(keys), MaxGetManyKeys)
 	}
@@ -85,7 +85,7 @@ func (s *Session) readEncryptedValues(ctx context.Context, point *wire.LogPoint,
 			return nil, newInvalidError(err)
 		}
 	}
-	answer, err := s.read(ctx, fmt.Sprintf("%d keys from %s", len(keys), keys[0]), buildMultiGetQuery(keys, point))
+	answer, err := s.read(ctx, fmt.Sprintf("%d keys from %s", len(keys), keys[0]), buildMultiGetQuery(keys, point, versions))
 	if answer.Result.GetCode() == wire.Code_CODE_LIMIT_EXCEEDED {
 		return nil, fmt.Errorf("%d keys from %s: %w", len(keys), keys[0], ErrResultTooLarge)
 	}

@@ -20,7 +20,7 @@ type SnapshotOptions struct {
 	// FromSequence, if not 0, selects only the keys that this block or a later one changed. Pass an
 	// earlier snapshot's Sequence plus 1, within 10 minutes, to bring that snapshot up to date.
 	FromSequence uint64
-	// RequestTimeout, if not 0, bounds each request, for a prefix whose total time is unknown.
+	// RequestTimeout, if not 0, bounds each wait in which no answer arrives, for a prefix whose total time is unknown.
 	RequestTimeout time.Duration
 }
 

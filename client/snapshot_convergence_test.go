@@ -17,14 +17,14 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// readSnapshotBesideWriter changes keyCount keys during each round trip, and lets each point lapse before
-// a read can reach it. It checks the values of a snapshot that succeeds.
-func readSnapshotBesideWriter(t *testing.T, keyCount int) error {
+// readSnapshotBesideWriter puts the keys that selectKeys returns, putCount times, during each round trip, and lets
+// each point lapse before a read can reach it. It checks the values of a snapshot that succeeds.
+func readSnapshotBesideWriter(t *testing.T, keyCount, putCount int, selectKeys func(keys []string, number int) []string) error {
 	c := startCluster(t)
 	reader, writer := c.openOperator(0), c.openOperator(0)
 	keys := c.putKeys(writer, keyCount)
 	var mutex sync.Mutex
-	numbers, number := map[uint64]int{}, 0
+	values, valuesBySequence, number := map[string]string{}, map[uint64]map[string]string{}, 0
 	isSeen := map[uint64]bool{}
 	refusePoints := replicatest.EditResults(func(read *wire.Read, result *wire.QueryResult) bool {
 		if read.Query.Point != nil {
@@ -44,12 +44,14 @@ func readSnapshotBesideWriter(t *testing.T, keyCount int) error {
 			isSeen[frameNumber] = true
 			number++
 			var puts []client.Operation
-			for _, key := range keys {
-				puts = append(puts, client.NewPut(key, fmt.Append(nil, number)))
+			for _, key := range selectKeys(keys, number) {
+				puts, values[key] = append(puts, client.NewPut(key, fmt.Append(nil, number))), fmt.Sprint(number)
 			}
-			result, err := writer.Commit(c.ctx, puts...)
-			assert.NoError(t, err)
-			numbers[result.Sequence] = number
+			for range putCount {
+				result, err := writer.Commit(c.ctx, puts...)
+				assert.NoError(t, err)
+				valuesBySequence[result.Sequence] = maps.Clone(values)
+			}
 		}
 		return refusePoints(request, reply)
 	}, allMembers...)
@@ -60,18 +62,32 @@ func readSnapshotBesideWriter(t *testing.T, keyCount int) error {
 	mutex.Lock()
 	defer mutex.Unlock()
 	require.Len(t, snapshot.Secrets, len(keys))
-	for _, secret := range snapshot.Secrets {
-		require.Equal(t, fmt.Sprint(numbers[snapshot.Sequence]), string(secret.Value))
+	for key, secret := range snapshot.Secrets {
+		require.Equal(t, valuesBySequence[snapshot.Sequence][key], string(secret.Value), key)
+		require.Equal(t, secret.Version, secret.CurrentVersion)
+		require.LessOrEqual(t, secret.ChangeSequence, snapshot.Sequence)
 	}
 	return nil
 }
 
+func selectAllKeys(keys []string, _ int) []string { return keys }
+
+// pruningPutCount puts per round trip prune a version, of the ten that a key retains, before it can be read.
+const pruningPutCount = 4
+
 func TestSnapshotCompletesBesideAWriterThatOutpacesItsRounds(t *testing.T) {
-	require.NoError(t, readSnapshotBesideWriter(t, 3))
+	require.NoError(t, readSnapshotBesideWriter(t, 3, pruningPutCount, selectAllKeys))
+}
+
+// Each round has other keys to read, and some of those change again before they are read.
+func TestSnapshotCompletesBesideAWriterOfChangingKeys(t *testing.T) {
+	require.NoError(t, readSnapshotBesideWriter(t, 200, 1, func(keys []string, number int) []string {
+		return keys[number%190:][:8]
+	}))
 }
 
 func TestSnapshotCompletesWithMoreContendedKeysThanAPointOutlasts(t *testing.T) {
-	err := readSnapshotBesideWriter(t, client.MaxGetManyKeys+1)
+	err := readSnapshotBesideWriter(t, client.MaxGetManyKeys+1, pruningPutCount, selectAllKeys)
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }
 

@@ -26,11 +26,18 @@ func (r *snapshotRound) listKeys(ctx context.Context, includesDeleted bool) (key
 	return keys, nil
 }
 
-// readLastChanges returns the last block that changed each key, from fromSequence through the point. After a full
-// first page it reads several ranges of blocks at once, since one page per round trip can be slower than the writers.
-func (r *snapshotRound) readLastChanges(ctx context.Context) (map[string]uint64, error) {
+// keyChanges summarizes one key's changes in a range of blocks.
+type keyChanges struct {
+	last wire.PagedChange
+	// hasOnlyPuts reports that none has altered an earlier version or the key's metadata.
+	hasOnlyPuts bool
+}
+
+// readChanges returns the changes of the blocks from fromSequence through lastSequence, by key. After a full first
+// page it reads several ranges of blocks at once, since one page per round trip can be slower than the writers.
+func (r *snapshotRead) readChanges(ctx context.Context, fromSequence, lastSequence uint64) (map[string]keyChanges, error) {
 	var mutex sync.Mutex
-	lastChanges := map[string]uint64{}
+	changes := map[string]keyChanges{}
 	readPage := func(ctx context.Context, cursor *wire.ChangeCursor, throughSequence uint64) (next *wire.ChangeCursor, err error) {
 		query := &wire.ChangesQuery{KeyOrPrefix: r.prefix, From: cursor, ThroughSequence: &throughSequence}
 		var page *wire.ChangePage
@@ -45,17 +52,22 @@ func (r *snapshotRound) readLastChanges(ctx context.Context) (map[string]uint64,
 		defer mutex.Unlock()
 		for change := range page.IterateChanges() {
 			key := r.prefix + change.Suffix
-			lastChanges[key] = max(lastChanges[key], change.Sequence)
+			summary, isKnown := changes[key]
+			if change.Sequence >= summary.last.Sequence { // The changes of one block arrive in order.
+				summary.last = change
+			}
+			summary.hasOnlyPuts = (summary.hasOnlyPuts || !isKnown) && change.Kind == wire.ChangeKind_CHANGE_KIND_PUT
+			changes[key] = summary
 		}
 		return page.GetNext(), nil
 	}
-	first, err := readPage(ctx, &wire.ChangeCursor{Sequence: r.fromSequence}, r.point.Sequence)
-	if err != nil || first == nil || first.Sequence > r.point.Sequence {
-		return lastChanges, err
+	first, err := readPage(ctx, &wire.ChangeCursor{Sequence: fromSequence}, lastSequence)
+	if err != nil || first == nil || first.Sequence > lastSequence {
+		return changes, err
 	}
 	readers, readContext := errgroup.WithContext(ctx)
-	for blockCount := (r.point.Sequence-first.Sequence)/snapshotConcurrency + 1; first.Sequence <= r.point.Sequence; first = (&wire.ChangeCursor{Sequence: first.Sequence + blockCount}) {
-		cursor, throughSequence := first, min(first.Sequence+blockCount-1, r.point.Sequence)
+	for blockCount := (lastSequence-first.Sequence)/snapshotConcurrency + 1; first.Sequence <= lastSequence; first = (&wire.ChangeCursor{Sequence: first.Sequence + blockCount}) {
+		cursor, throughSequence := first, min(first.Sequence+blockCount-1, lastSequence)
 		readers.Go(func() (err error) {
 			for cursor != nil && err == nil {
 				cursor, err = readPage(readContext, cursor, throughSequence)
@@ -63,5 +75,5 @@ func (r *snapshotRound) readLastChanges(ctx context.Context) (map[string]uint64,
 			return err
 		})
 	}
-	return lastChanges, readers.Wait()
+	return changes, readers.Wait()
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -14,12 +15,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const (
-	// snapshotConcurrency is the number of multi-gets, and of pages of changes, that a snapshot has in flight.
-	snapshotConcurrency = 8
-	// snapshotRetryDelay is the wait before a request that exceeded the company's rate is repeated.
-	snapshotRetryDelay = 100 * time.Millisecond
-)
+// snapshotConcurrency is the number of multi-gets, and of pages of changes, that a snapshot has in flight.
+const snapshotConcurrency = 8
 
 // snapshotRead is what the rounds of one ReadSnapshot share.
 type snapshotRead struct {
@@ -33,6 +30,8 @@ type snapshotRead struct {
 	unloggedExpiryTimeNs int64
 	// laterDeletions holds, by key, the deletion times that have followed a round's point.
 	laterDeletions map[string]time.Time
+	// answerCount counts the requests that have succeeded.
+	answerCount atomic.Uint64
 }
 
 // snapshotRound brings results to the state at point, or at least to that state (R9). Replicas keep a point
@@ -55,12 +54,18 @@ func (r *snapshotRound) run(ctx context.Context) (next *snapshotRound, err error
 	if err != nil {
 		return nil, err
 	}
-	if err := r.readKeys(ctx, unreadKeys); err != nil {
+	earlyResults, err := r.readKeys(ctx, unreadKeys, nil)
+	if err != nil {
 		return nil, err
+	}
+	for _, result := range earlyResults {
+		if result.ChangeSequence <= r.point.Sequence { // Otherwise the previous result may still hold for the point.
+			r.results[result.Key] = result
+		}
 	}
 
 	var keys []string
-	var lastChanges map[string]uint64
+	var changes map[string]keyChanges
 	isListComplete := true
 	// An expiry enters the change log late if many fall together. Only the key itself then shows it.
 	if !r.hasListedKeys && (r.fromSequence == 0 || start.GetDueTimerTimeNs() != 0) {
@@ -70,20 +75,22 @@ func (r *snapshotRound) run(ctx context.Context) (next *snapshotRound, err error
 		r.hasListedKeys, r.unloggedExpiryTimeNs, isListComplete = true, start.GetDueTimerTimeNs(), !r.hasLostPoint.Load()
 	}
 	if r.fromSequence != 0 {
-		if lastChanges, err = r.readLastChanges(ctx); err != nil {
+		if changes, err = r.readChanges(ctx, r.fromSequence, r.point.Sequence); err != nil {
 			return nil, err
 		}
 	}
-	for key, sequence := range lastChanges {
-		if result := r.results[key]; result == nil || result.ChangeSequence < sequence {
+	for key, summary := range changes {
+		if result := r.results[key]; result == nil || result.ChangeSequence < summary.last.Sequence {
 			keys = append(keys, key)
 		}
 	}
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
-	if err := r.readKeys(ctx, keys); err != nil {
+	results, err := r.readKeys(ctx, keys, nil)
+	if err != nil {
 		return nil, err
 	}
+	r.addResults(results)
 
 	contended := map[string]struct{}{}
 	for _, key := range slices.Concat(r.contendedKeys, keys) {
@@ -91,11 +98,13 @@ func (r *snapshotRound) run(ctx context.Context) (next *snapshotRound, err error
 			contended[key] = struct{}{}
 		}
 	}
-	if isListComplete && len(contended) == 0 {
-		return nil, nil
+	if isListComplete {
+		if isComplete, err := r.readVersionsAtPoint(ctx, slices.Sorted(maps.Keys(contended)), changes); isComplete || err != nil {
+			return nil, err
+		}
 	}
 	for _, key := range r.contendedKeys {
-		if lastChanges[key] != 0 {
+		if _, isChanged := changes[key]; isChanged {
 			contended[key] = struct{}{}
 		}
 	}
@@ -108,7 +117,7 @@ func (r *snapshotRound) readStart(ctx context.Context) (start *wire.ChangePage, 
 	batch := r.contendedKeys[:min(len(r.contendedKeys), MaxGetManyKeys)]
 	queries := []*wire.Query{{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: r.prefix, IsStart: true}}}}
 	if len(batch) > 0 {
-		queries = append(queries, buildMultiGetQuery(batch, nil))
+		queries = append(queries, buildMultiGetQuery(batch, nil, nil))
 	}
 	var answers []connpool.ReadResult
 	if err := r.sendRequest(ctx, func(ctx context.Context) error {
@@ -131,7 +140,8 @@ func (r *snapshotRound) readStart(ctx context.Context) (start *wire.ChangePage, 
 	if err != nil {
 		return nil, nil, err
 	}
-	return start, r.contendedKeys[len(batch):], r.addResults(results)
+	r.addResults(results)
+	return start, r.contendedKeys[len(batch):], checkResults(results)
 }
 
 // isAfterPoint reports a result that shows a change or an expiry that follows the point. A deletion's time can
@@ -144,68 +154,43 @@ func (r *snapshotRound) isAfterPoint(result *encryptedResult) bool {
 	return result.ChangeSequence > r.point.Sequence
 }
 
-// sendRequest repeats request while it exceeds the company's rate, for up to the timeout if there is one.
-func (r *snapshotRound) sendRequest(ctx context.Context, request func(ctx context.Context) error) error {
-	ctx, cancel := applyOptionalTimeout(ctx, r.options.RequestTimeout)
-	defer cancel()
-	for {
-		err := request(ctx)
-		if !errors.Is(err, ErrRateLimited) {
-			return err
-		}
-		select {
-		case <-time.After(snapshotRetryDelay):
-		case <-ctx.Done():
-			return err
-		}
-	}
-}
-
-// sendPointRequest passes a nil point, which selects the latest state, once the replicas refuse the round's.
-func (r *snapshotRound) sendPointRequest(ctx context.Context, request func(ctx context.Context, point *wire.LogPoint) error) error {
-	if !r.hasLostPoint.Load() {
-		if err := r.sendRequest(ctx, func(ctx context.Context) error { return request(ctx, r.point) }); !errors.Is(err, ErrCursorTooOld) {
-			return err
-		}
-		r.hasLostPoint.Store(true)
-	}
-	return r.sendRequest(ctx, func(ctx context.Context) error { return request(ctx, nil) })
-}
-
-// readKeys adds the keys to results.
-func (r *snapshotRound) readKeys(ctx context.Context, keys []string) error {
+// readKeys reads the versions that versions has, and otherwise the current ones. Each result's Err is nil or ErrNotFound.
+func (r *snapshotRound) readKeys(ctx context.Context, keys []string, versions map[string]uint64) ([]*encryptedResult, error) {
 	batches := slices.Collect(slices.Chunk(keys, MaxGetManyKeys))
 	batchResults := make([][]*encryptedResult, len(batches))
 	readers, readContext := errgroup.WithContext(ctx)
 	readers.SetLimit(snapshotConcurrency)
 	for index, batch := range batches {
 		readers.Go(func() (err error) {
-			batchResults[index], err = r.readBatch(readContext, batch)
-			return err
+			batchResults[index], err = r.readBatch(readContext, batch, versions)
+			return cmp.Or(err, checkResults(batchResults[index]))
 		})
 	}
-	if err := readers.Wait(); err != nil {
-		return err
-	}
-	return r.addResults(slices.Concat(batchResults...))
+	err := readers.Wait()
+	return slices.Concat(batchResults...), err
 }
 
-func (r *snapshotRound) addResults(results []*encryptedResult) error {
+func checkResults(results []*encryptedResult) error {
 	for _, result := range results {
 		if result.Err != nil && !errors.Is(result.Err, ErrNotFound) {
 			return result.Err
 		}
-		r.results[result.Key] = result
 	}
 	return nil
 }
 
+func (r *snapshotRound) addResults(results []*encryptedResult) {
+	for _, result := range results {
+		r.results[result.Key] = result
+	}
+}
+
 // readBatch reads fewer keys at a time while their values exceed the size of one result.
-func (r *snapshotRound) readBatch(ctx context.Context, keys []string) (results []*encryptedResult, err error) {
+func (r *snapshotRound) readBatch(ctx context.Context, keys []string, versions map[string]uint64) (results []*encryptedResult, err error) {
 	for keyCount := len(keys); len(keys) > 0; {
 		var part []*encryptedResult
 		err := r.sendPointRequest(ctx, func(ctx context.Context, point *wire.LogPoint) (err error) {
-			part, err = r.session.readEncryptedValues(ctx, point, keys[:min(keyCount, len(keys))])
+			part, err = r.session.readEncryptedValues(ctx, point, keys[:min(keyCount, len(keys))], versions)
 			return err
 		})
 		if errors.Is(err, ErrResultTooLarge) && keyCount > 1 {

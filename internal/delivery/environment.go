@@ -38,9 +38,6 @@ func (e *Environment) Apply(update Update) ([]string, error) {
 	for _, entry := range update.Entries {
 		e.values[entry.Name] = entry.Value
 	}
-	if len(e.values) == 0 {
-		return nil, ErrNoValue
-	}
 	var entries []secretfile.Entry
 	for _, name := range slices.Sorted(maps.Keys(e.values)) {
 		entries = append(entries, secretfile.Entry{Name: name, Value: e.values[name]})
@@ -56,6 +53,9 @@ func (e *Environment) Apply(update Update) ([]string, error) {
 	variables, err := secretfile.ConvertToVariables(entries, options)
 	if err != nil {
 		return nil, err
+	}
+	if len(variables) == 0 { // With SplitsFields, an empty object has none either.
+		return nil, ErrNoValue
 	}
 	for _, variable := range variables {
 		assignment := variable.Name + "=" + string(variable.Value)

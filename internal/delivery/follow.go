@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
@@ -15,8 +16,7 @@ import (
 )
 
 const (
-	// idleInterval is the longest time between updates while a quorum answers. It exceeds the time in
-	// which a watcher reports an outage.
+	// idleInterval is the longest time between updates.
 	idleInterval = 15 * time.Second
 	retryDelay   = time.Second
 )
@@ -32,25 +32,62 @@ type Update struct {
 	IsComplete bool
 }
 
-// FollowPrefix passes a complete update to apply, then one for each batch of changes, and an empty one
-// after each idleInterval. After a failed read it passes an empty one and starts over, unless
-// handleError returns an error. It returns nil when ctx ends.
+// FollowPrefix passes a complete update to apply, then one for each batch of changes. In between it passes
+// an empty one each idleInterval, also while a read waits. After a failed read it starts over with a
+// complete update, unless handleError returns an error. It returns nil when ctx ends, and never calls
+// apply or handleError concurrently.
 func FollowPrefix(ctx context.Context, store importexport.Store, apply func(Update), handleError func(error) error) error {
+	follower := &serialFollower{apply: apply, handleError: handleError}
+	defer follower.stop()
 	for {
-		err := followWatch(ctx, store, apply, handleError)
+		err := followWatch(ctx, store, follower.applyUpdate, follower.reportError)
 		if ctx.Err() != nil {
 			return nil
 		}
-		if err := handleError(err); err != nil {
+		if err := follower.reportError(err); err != nil {
 			return err
 		}
-		apply(Update{})
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-time.After(retryDelay):
 		}
 	}
+}
+
+// serialFollower adds the empty updates, from the first other one on.
+type serialFollower struct {
+	apply       func(Update)
+	handleError func(error) error
+
+	mutex     sync.Mutex
+	idleTimer *time.Timer
+	isStopped bool
+}
+
+func (f *serialFollower) applyUpdate(update Update) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isStopped {
+		return
+	}
+	f.apply(update)
+	if f.idleTimer != nil {
+		f.idleTimer.Stop()
+	}
+	f.idleTimer = time.AfterFunc(idleInterval, func() { f.applyUpdate(Update{}) })
+}
+
+func (f *serialFollower) reportError(err error) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.handleError(err)
+}
+
+func (f *serialFollower) stop() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isStopped = true
 }
 
 func followWatch(ctx context.Context, store importexport.Store, apply func(Update), handleError func(error) error) error {
@@ -67,20 +104,17 @@ func followWatch(ctx context.Context, store importexport.Store, apply func(Updat
 		return err
 	}
 	for ctx.Err() == nil {
-		idleContext, cancel := context.WithTimeout(ctx, idleInterval)
-		changes, err := watcher.Next(idleContext)
-		isIdle := idleContext.Err() != nil
-		cancel()
+		changes, err := watcher.Next(ctx)
 		// A watch survives an outage, which spares the replicas a complete read by every follower.
-		if err != nil && !isIdle && (!errors.Is(err, client.ErrNoQuorum) || handleError(err) != nil) {
+		if err != nil && (ctx.Err() != nil || !errors.Is(err, client.ErrNoQuorum) || handleError(err) != nil) {
 			return err
 		}
 		// Reading only the keys of changes would mix their latest values with the earlier values of keys
 		// whose changes are yet to arrive.
-		if index := slices.IndexFunc(changes, func(change client.Change) bool { return change.Sequence > sequence }); index < 0 {
-			apply(Update{})
-		} else if sequence, err = applySnapshot(ctx, store, changes[index].Sequence, apply); err != nil {
-			return err
+		if index := slices.IndexFunc(changes, func(change client.Change) bool { return change.Sequence > sequence }); index >= 0 {
+			if sequence, err = applySnapshot(ctx, store, changes[index].Sequence, apply); err != nil {
+				return err
+			}
 		}
 	}
 	return ctx.Err()

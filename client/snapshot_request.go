@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// snapshotRetryDelay is the wait before a request that exceeded the company's rate is repeated.
+	snapshotRetryDelay = 100 * time.Millisecond
+	// progressCheckCount is the number of checks for progress within a request's timeout.
+	progressCheckCount = 10
+)
+
+// sendRequest repeats request while it exceeds the company's rate, for up to the timeout if there is one.
+func (r *snapshotRead) sendRequest(ctx context.Context, request func(ctx context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if r.options.RequestTimeout > 0 {
+		go r.cancelWithoutProgress(ctx, cancel)
+	}
+	for {
+		err := request(idleContext{ctx})
+		if err == nil {
+			r.answerCount.Add(1)
+		}
+		if !errors.Is(err, ErrRateLimited) {
+			return err
+		}
+		select {
+		case <-time.After(snapshotRetryDelay):
+		case <-ctx.Done():
+			return err
+		}
+	}
+}
+
+// idleContext ends with context.DeadlineExceeded if that is the cause of its cancellation.
+type idleContext struct{ context.Context }
+
+func (c idleContext) Err() error {
+	if errors.Is(context.Cause(c.Context), context.DeadlineExceeded) {
+		return context.DeadlineExceeded
+	}
+	return c.Context.Err()
+}
+
+// cancelWithoutProgress restarts a request's timeout while answers arrive. The requests of a snapshot share one
+// link, so each waits for the bytes of the others too.
+func (r *snapshotRead) cancelWithoutProgress(ctx context.Context, cancel context.CancelCauseFunc) {
+	answerCount := r.answerCount.Load()
+	for idleCount := 0; idleCount < progressCheckCount; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(r.options.RequestTimeout / progressCheckCount):
+		}
+		if idleCount++; answerCount != r.answerCount.Load() || r.session.client.pool.HasReadInTransit() {
+			idleCount, answerCount = 0, r.answerCount.Load()
+		}
+	}
+	cancel(context.DeadlineExceeded)
+}
+
+// sendPointRequest passes a nil point, which selects the latest state, once the replicas refuse the round's.
+func (r *snapshotRound) sendPointRequest(ctx context.Context, request func(ctx context.Context, point *wire.LogPoint) error) error {
+	if !r.hasLostPoint.Load() {
+		if err := r.sendRequest(ctx, func(ctx context.Context) error { return request(ctx, r.point) }); !errors.Is(err, ErrCursorTooOld) {
+			return err
+		}
+		r.hasLostPoint.Store(true)
+	}
+	return r.sendRequest(ctx, func(ctx context.Context) error { return request(ctx, nil) })
+}
