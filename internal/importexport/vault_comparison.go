@@ -31,12 +31,16 @@ func (k *keyImport) compareVersions(ctx context.Context, hasNewVersions bool) (o
 		if err != nil {
 			return nil, err
 		}
-		if isImported || expected != nil {
+		state, isRetained := k.original.Versions[number]
+		switch {
+		case isImported || expected != nil:
 			unknownNumber = 0
-		} else if !version.IsDestroyed {
+		case version.IsDestroyed:
+		case !isRetained && hasNewVersions:
+			return nil, fmt.Errorf("%w: version %d was written or changed here, and Vault's new versions would prune it", ErrDiverged, number)
+		default:
 			unknownNumber = number
 		}
-		state, isRetained := k.original.Versions[number]
 		var change client.Operation
 		switch undelete := client.NewUndelete(k.Key, version.Version).WithDefaultExpiry(state.DeletionTime.value); {
 		case version.IsDestroyed || !isRetained:

@@ -71,8 +71,10 @@ type keyImport struct {
 	source   *VaultSource
 	name     string
 	original vaultMetadata
-	// existing is the key in the cluster. Its CurrentVersion advances with each transaction.
+	// existing is the key in the cluster before this attempt.
 	existing client.KeyMetadata
+	// isUnchanged is the condition that nobody else has changed the key since.
+	isUnchanged client.Operation
 	// baseImportID plus Vault's version number is the ImportID of that version's copy. It derives from the
 	// key's creation time, so it differs for another mount's key, and for one that Vault has created anew.
 	baseImportID uint64
@@ -87,12 +89,7 @@ func (k *keyImport) copyKey(ctx context.Context, mountSettings vaultSettings) (e
 		return fmt.Errorf("%w: current_version=%d, limit %d; max_versions=%d and %d retained versions, limit %d", client.ErrInvalid,
 			k.original.CurrentVersion, maxVaultVersion, k.original.MaxVersions, len(k.original.Versions), wire.MaxVersionCount)
 	}
-	k.existing, err = sendRequest(ctx, k.importer.Timeout, func(ctx context.Context) (client.KeyMetadata, error) {
-		return k.importer.Session.GetMetadata(ctx, k.Key)
-	})
-	if k.Action = ActionUpdate; errors.Is(err, client.ErrNotFound) {
-		k.Action = ActionCreate
-	} else if err != nil {
+	if err := k.readExisting(ctx); err != nil {
 		return err
 	}
 	digest := sha256.Sum256([]byte(k.original.CreatedTime))
@@ -108,6 +105,9 @@ func (k *keyImport) copyKey(ctx context.Context, mountSettings vaultSettings) (e
 	if err != nil {
 		return err
 	}
+	if k.Action == ActionUpdate && !k.hasSameSettings() && k.existing.ImportID != k.baseImportID {
+		return fmt.Errorf("%w: its settings or custom metadata differ from Vault's, and no import of this key has set them", ErrDiverged)
+	}
 	if k.Action == ActionUpdate && len(operations) == 0 && copiedCount == k.original.CurrentVersion && k.hasSameSettings() {
 		k.Action = ActionUnchanged
 		return nil
@@ -118,6 +118,22 @@ func (k *keyImport) copyKey(ctx context.Context, mountSettings vaultSettings) (e
 		}
 	}
 	return k.copyVersions(ctx, copiedCount+1)
+}
+
+// readExisting reads the key's last change first, so that isUnchanged covers all that the comparison reads.
+func (k *keyImport) readExisting(ctx context.Context) error {
+	secret, err := sendRequest(ctx, k.importer.Timeout, func(ctx context.Context) (client.Secret, error) { return k.importer.Session.Get(ctx, k.Key) })
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	k.isUnchanged = client.NewChangeCondition(k.Key, secret.ChangeSequence, secret.ChangeIndex)
+	k.existing, err = sendRequest(ctx, k.importer.Timeout, func(ctx context.Context) (client.KeyMetadata, error) {
+		return k.importer.Session.GetMetadata(ctx, k.Key)
+	})
+	if k.Action = ActionUpdate; errors.Is(err, client.ErrNotFound) {
+		k.Action, err = ActionCreate, nil
+	}
+	return err
 }
 
 func (k *keyImport) hasSameSettings() bool {
@@ -185,8 +201,8 @@ func (k *keyImport) copyVersions(ctx context.Context, firstVersion uint64) error
 	return commit()
 }
 
-// commitVersions applies operations and the key's settings in one transaction, unless the key has a new
-// version. The settings are suspended during the puts, which they would refuse, expire or prune.
+// commitVersions applies operations and the key's settings in one transaction, unless someone else has
+// changed the key. The settings are suspended during the puts, which they would refuse, expire or prune.
 func (k *keyImport) commitVersions(ctx context.Context, operations []client.Operation) error {
 	if k.importer.IsDryRun {
 		return nil
@@ -200,10 +216,10 @@ func (k *keyImport) commitVersions(ctx context.Context, operations []client.Oper
 		ClearCustomMetadata: true, SetCustomMetadata: k.original.CustomMetadata,
 	}
 	result, err := k.importer.commitOperations(ctx, slices.Concat(
-		[]client.Operation{client.NewUpdateMetadata(k.Key, suspended).WithExpectedVersion(k.existing.CurrentVersion)},
-		operations, []client.Operation{client.NewUpdateMetadata(k.Key, settings)}))
+		[]client.Operation{k.isUnchanged, client.NewUpdateMetadata(k.Key, suspended)},
+		operations, []client.Operation{client.NewUpdateMetadata(k.Key, settings).WithImportID(k.baseImportID)}))
 	if err == nil {
-		k.existing.CurrentVersion = result.Versions[len(result.Versions)-1]
+		k.isUnchanged = client.NewChangeCondition(k.Key, result.Sequence, result.Index)
 	}
 	return err
 }

@@ -38,6 +38,7 @@ func TestCommands(t *testing.T) {
 			"ReimportKeepsOtherVersions": f.testReimportKeepsOtherVersions, "ImportedExpiry": f.testImportedExpiry, "VaultImportAtLimits": f.testVaultImportAtLimits,
 			"RestartNeedsAUsableEnvironment": f.testRestartNeedsAUsableEnvironment, "WriterChoosesVariableNames": f.testWriterChoosesVariableNames,
 			"ImportReplacesAnExpiringValue": f.testImportReplacesAnExpiringValue, "ImportOverLargeMetadata": f.testImportOverLargeMetadata,
+			"ReimportKeepsAConcurrentDelete": f.testReimportKeepsAConcurrentDelete,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

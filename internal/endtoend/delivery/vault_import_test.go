@@ -15,7 +15,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/endtoend"
 )
 
-// mockVault maps a request's decoded path and query to the data member of its response, or to a status.
+// mockVault maps a request's decoded path and query to the data member of its response, a function that returns it, or a status.
 type mockVault struct{ responses sync.Map }
 
 func (v *mockVault) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -26,6 +26,8 @@ func (v *mockVault) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	switch response := response.(type) {
 	case string:
 		fmt.Fprintf(writer, `{"data":%s}`, response)
+	case func() string:
+		fmt.Fprintf(writer, `{"data":%s}`, response())
 	case int:
 		writer.WriteHeader(response)
 	default:

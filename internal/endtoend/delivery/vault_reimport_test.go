@@ -5,9 +5,11 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
@@ -38,8 +40,13 @@ func (f *fixture) testReimportKeepsOtherVersions(t *testing.T) {
 		"destroyed": {[]client.Operation{client.NewPut("org1/default/destroyed/key", []byte("native"))}, "", []string{first, "destroyed"}, "native"},
 		"deleted":   {[]client.Operation{client.NewPut("org1/default/deleted/key", []byte("native"))}, "", []string{first, "deleted"}, "native"},
 		"pruned":    {[]client.Operation{client.NewPut("org1/default/pruned/key", []byte("native"))}, "", []string{first, "pruned", first}, "native"},
-		"undeleted": {[]client.Operation{client.NewDelete("org1/default/undeleted/key"), client.NewUndelete("org1/default/undeleted/key")}, "", []string{"deleted"}, "first"},
-		"recreated": {nil, `"created_time":"2024-01-01T00:00:00Z",`, []string{"destroyed"}, "first"},
+		"superseded": {
+			[]client.Operation{client.NewPut("org1/default/superseded/key", []byte("native")), client.NewPut("org1/default/superseded/key", []byte("first"))},
+			"", []string{"pruned", "pruned", first, `{"value":"fourth"}`}, "first",
+		},
+		"undeleted":  {[]client.Operation{client.NewDelete("org1/default/undeleted/key"), client.NewUndelete("org1/default/undeleted/key")}, "", []string{"deleted"}, "first"},
+		"configured": {[]client.Operation{client.NewUpdateMetadata("org1/default/configured/key", client.MetadataUpdate{CASRequired: new(true)})}, "", []string{first}, "first"},
+		"recreated":  {nil, `"created_time":"2024-01-01T00:00:00Z",`, []string{"destroyed"}, "first"},
 	} {
 		vault, importVault := f.startVault(t, "org1/default/"+name)
 		vault.storeKey("key", "", first)
@@ -82,9 +89,26 @@ func (f *fixture) testImportedExpiry(t *testing.T) {
 	importExpiry(expiryTime)
 
 	// The previous release imported the time as an explicit expiry.
-	_, err := f.session.Commit(endtoend.NewContext(t), client.NewPurge(prefix+"key"), client.NewPut(prefix+"key", []byte("first")).WithExpiry(expiryTime))
+	_, err := f.session.Commit(endtoend.NewContext(t), client.NewPurge(prefix+"key"), client.NewPut(prefix+"key", []byte("first")).WithExpiry(expiryTime),
+		client.NewUpdateMetadata(prefix+"key", client.MetadataUpdate{DeleteVersionAfter: new(time.Hour)}))
 	require.NoError(t, err)
 	importExpiry(expiryTime)
+}
+
+// testReimportKeepsAConcurrentDelete deletes version 1 after the import has compared it, and before its transaction.
+func (f *fixture) testReimportKeepsAConcurrentDelete(t *testing.T) {
+	const prefix = "org1/default/raced/"
+	vault, importVault := f.startVault(t, prefix)
+	vault.storeKey("key", "", `{"value":"one"}`, `{"value":"two"}`)
+	importVault(0)
+	vault.responses.Store("metadata/key?", `{"current_version":2,"versions":{"1":{"deletion_time":"`+time.Now().Add(time.Hour).UTC().Format(time.RFC3339)+`"},"2":{}}}`)
+	vault.responses.Store("data/key?version=2", sync.OnceValue(func() string {
+		_, err := f.session.Delete(endtoend.NewContext(t), prefix+"key", 1)
+		assert.NoError(t, err)
+		return `{"data":{"value":"two"}}`
+	}))
+	require.Contains(t, importVault(1), "1 skipped")
+	f.requireStatus(t, 3, "kv", "get", prefix+"key", "--version", "1")
 }
 
 func (f *fixture) testVaultImportAtLimits(t *testing.T) {
