@@ -67,7 +67,7 @@ func buildMultiGet(keys ...string) *wire.Read {
 func TestValuesThatAreLoadedButNotSentFillAnswer(t *testing.T) {
 	for name, prepareFrame := range map[string]func(c *testClient, principal string) *wire.ReadFrame{
 		"multi-get over the limit": func(c *testClient, _ string) *wire.ReadFrame {
-			read := buildMultiGet(testKey, testKey, testKey, testKey)
+			read := buildMultiGet(testKey, testKey, testKey, testKey, testKey)
 			return c.buildFrame(read, read)
 		},
 		"access ended after the point": func(c *testClient, principal string) *wire.ReadFrame {

@@ -57,11 +57,7 @@ func (m *maliciousCompany) buildBlock(head state.Head, decisionCounter uint64) *
 		}
 		switch entry, command := (&wire.Operation{}), (&wire.MembershipCommand{}); m.random.IntN(8) {
 		case 0:
-			change := &wire.ClusterChange{}
-			m.fillMessage(change.ProtoReflect())
-			approve := &wire.Approve{DecisionCounter: decisionCounter, Change: wire.Encode(change)}
-			approve.Approval = head.Epoch.SignApproval(m.clusterID, approve.Change, m.drawCredential(pki.RoleOperator))
-			body.MembershipCommand = wire.Encode(&wire.MembershipCommand{Kind: &wire.MembershipCommand_Approve{Approve: approve}})
+			body.MembershipCommand = m.drawApproval(head, decisionCounter, m.drawCredential(pki.RoleOperator))
 		case 1:
 			m.fillMessage(command.ProtoReflect())
 			body.MembershipCommand = wire.Encode(command)
@@ -75,7 +71,19 @@ func (m *maliciousCompany) buildBlock(head state.Head, decisionCounter uint64) *
 		}
 		requests = append(requests, m.signRequest(signer, body))
 	}
+	// Few drawn credentials are valid, so only an approval by the real operator reliably reaches the checks of its change.
+	operator := m.company.Operator.Credential
+	requests = append(requests, m.signRequest(operator, &wire.RequestBody{MembershipCommand: m.drawApproval(head, decisionCounter, operator)}))
 	return operation.NewBlock(operation.BlockHeader{Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: m.now.UnixNano()}, requests)
+}
+
+// drawApproval returns an encoded command that approves a random change.
+func (m *maliciousCompany) drawApproval(head state.Head, decisionCounter uint64, approver membership.Credential) []byte {
+	change := &wire.ClusterChange{}
+	m.fillMessage(change.ProtoReflect())
+	approve := &wire.Approve{DecisionCounter: decisionCounter, Change: wire.Encode(change)}
+	approve.Approval = head.Epoch.SignApproval(m.clusterID, approve.Change, approver)
+	return wire.Encode(&wire.MembershipCommand{Kind: &wire.MembershipCommand_Approve{Approve: approve}})
 }
 
 // encodeSetUp returns a transaction that gives the later operations a namespace and a key to work on.
