@@ -197,7 +197,8 @@ func (f *fixture) testSystemRoutes(t *testing.T) {
 // testUnknownOutcome pauses two successive primaries, so reads succeed and writes wait for two view changes.
 func (f *fixture) testUnknownOutcome(t *testing.T) {
 	agentConfig := f.config
-	agentConfig.SettleTimeout = 10 * time.Millisecond
+	// The read before the DELETE can outlast both view changes, so the timeout must be below any write's latency.
+	agentConfig.SettleTimeout = time.Microsecond
 	caller := agenttest.StartAgent(t, agentConfig)
 	f.Require(t, 200, "PUT", dataPath+"settled", smallWrite)
 	primaries := f.cluster.SelectFromPrimary(0, 1)
