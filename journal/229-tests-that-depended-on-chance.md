@@ -8,4 +8,5 @@ Each malicious block now also holds a random change that the real operator appro
 
 **`TestAgent/UnknownOutcome`** pauses two primaries and expects 424 from a DELETE whose write may wait 10 ms. It got 204 in 1 of 20 runs at a load average of 95.
 The first suspicion was a false confirmation, but the handler answers 204 only after a quorum has signed the result. The DELETE reads before it writes, and that read can wait for a paused replica (290) until both
-primaries are replaced; a write can then be saved within 10 ms. That explanation is from reading: the failed run was not traced. The timeout is now 1 µs, below any write's latency. The fault and the assertions are unchanged.
+primaries are replaced; a write can then be saved within 10 ms. The first repair lowered the timeout to 1 µs. A second reader rejected it: every write then has an unknown outcome, with or without the fault.
+The test now keeps its 10 ms, accepts a 204 only if the view has passed both primaries, and repeats the fault until it has seen the 424.

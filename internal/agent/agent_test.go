@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -197,16 +198,30 @@ func (f *fixture) testSystemRoutes(t *testing.T) {
 // testUnknownOutcome pauses two successive primaries, so reads succeed and writes wait for two view changes.
 func (f *fixture) testUnknownOutcome(t *testing.T) {
 	agentConfig := f.config
-	// The read before the DELETE can outlast both view changes, so the timeout must be below any write's latency.
-	agentConfig.SettleTimeout = time.Microsecond
+	agentConfig.SettleTimeout = 10 * time.Millisecond
 	caller := agenttest.StartAgent(t, agentConfig)
 	f.Require(t, 200, "PUT", dataPath+"settled", smallWrite)
-	primaries := f.cluster.SelectFromPrimary(0, 1)
-	f.cluster.PauseReplicas(primaries...)
-	require.Contains(t, string(caller.Require(t, 424, "DELETE", dataPath+"unsettled", "").Body), "may have been applied")
-	require.Equal(t, "2", f.Require(t, 200, "PUT", dataPath+"settled", smallWrite).GetJSON(t, "data.version"))
-	f.cluster.ResumeReplicas(primaries...)
-	f.cluster.WaitUntilServing(endtoend.AllMembers...)
+	const maxAttemptCount = 10
+	for attempt := range maxAttemptCount {
+		view, epoch := f.cluster.GetStatus().View, f.cluster.Genesis.Epoch
+		primaries := []int{epoch.GetPrimary(view), epoch.GetPrimary(view + 1)}
+		f.cluster.PauseReplicas(primaries...)
+		response, err := caller.Send(t.Context(), "DELETE", dataPath+"unsettled", "")
+		require.NoError(t, err)
+		if response.Status == 204 { // The read before the DELETE's write can outlast both view changes.
+			require.GreaterOrEqual(t, f.cluster.GetStatus().View, view+2, "a write was confirmed under a paused primary")
+		} else {
+			require.Equal(t, 424, response.Status)
+			require.Contains(t, string(response.Body), "may have been applied")
+		}
+		require.Equal(t, strconv.Itoa(attempt+2), f.Require(t, 200, "PUT", dataPath+"settled", smallWrite).GetJSON(t, "data.version"))
+		f.cluster.ResumeReplicas(primaries...)
+		f.cluster.WaitUntilServing(endtoend.AllMembers...)
+		if response.Status == 424 {
+			return
+		}
+	}
+	t.Fatalf("no write had an unknown outcome in attempt_count=%d", maxAttemptCount)
 }
 
 func (f *fixture) testNoQuorum(t *testing.T) {
