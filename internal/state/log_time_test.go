@@ -81,13 +81,16 @@ func TestValueThatReturnsAfterClockCorrectionHasLaterLastChange(t *testing.T) {
 	f := newFixture(t)
 	f.putExpiringValue(time.Minute)
 	for _, query := range []*wire.Query{buildGet(testKey, 0), buildMetadataQuery(testKey), wrapList(&wire.ListQuery{Prefix: testPrefix})} {
-		_, before := f.readAt(f.owner, query, mvcc.Latest)
+		expected, before := f.readAt(f.owner, query, mvcc.Latest)
 		f.stepClock(time.Hour)
 		_, during := f.readAt(f.owner, query, mvcc.Latest)
 		f.stepClock(-time.Hour)
-		_, after := f.readAt(f.owner, query, mvcc.Latest)
+		actual, after := f.readAt(f.owner, query, mvcc.Latest)
 		require.NotEqual(t, before.Result, during.Result)
-		require.NotEqual(t, during.Result, after.Result)
+		if expected.Value != nil { // The return is the key's last change.
+			expected.Value.ChangeSequence = after.ExecutedSequence
+		}
+		require.Equal(t, wire.Encode(expected), wire.Encode(actual))
 		require.Greater(t, after.LastChange, before.LastChange, "R4 violated: two answers match, but not the state between them")
 	}
 }
