@@ -18,11 +18,12 @@ import (
 
 const (
 	// maxConcurrentLoginCount bounds what callers without a token can make the issuer verify.
-	maxConcurrentLoginCount = 32
-	// A login first waits among those with its JWT, and then with its subject, so that the backlog of one
-	// workload is in front of no other's.
-	maxSubjectLoginCount  = maxConcurrentLoginCount / 2
-	maxJWTLoginCount      = maxSubjectLoginCount / 2
+	maxConcurrentLoginCount = 64
+	// A login first waits among those with its JWT, then with its subject and then with its provider, so that
+	// neither one workload's backlog nor one provider's outage is in front of the others.
+	maxProviderLoginCount = 24
+	maxSubjectLoginCount  = 16
+	maxJWTLoginCount      = 8
 	maxLoginWorkloadCount = 1024
 	// maxLoginSessionCount bounds a workload's sessions, each of which also takes memory on every replica.
 	maxLoginSessionCount = 4
@@ -47,9 +48,9 @@ type loginWorkload struct {
 
 // loginSet holds the workloads that have logged in with a JWT.
 type loginSet struct {
-	queue                    *fairQueue
-	jwtQueues, subjectQueues *keyedQueues
-	tokens                   *tokenStore
+	queue                                    *fairQueue
+	jwtQueues, subjectQueues, providerQueues *keyedQueues
+	tokens                                   *tokenStore
 
 	mutex sync.Mutex
 	byID  map[string]*loginWorkload
@@ -58,7 +59,7 @@ type loginSet struct {
 func newLoginSet(tokens *tokenStore) *loginSet {
 	return &loginSet{
 		queue: newFairQueue(maxConcurrentLoginCount), jwtQueues: newKeyedQueues(maxJWTLoginCount), subjectQueues: newKeyedQueues(maxSubjectLoginCount),
-		tokens: tokens, byID: map[string]*loginWorkload{},
+		providerQueues: newKeyedQueues(maxProviderLoginCount), tokens: tokens, byID: map[string]*loginWorkload{},
 	}
 }
 
@@ -89,13 +90,16 @@ func logInWithJWT(c *call) error {
 
 func (c *call) runInLoginQueues(jwt string, run func() error) error {
 	logins, digest := c.agent.logins, sha256.Sum256([]byte(jwt))
+	provider, subject := getUnverifiedClaims(jwt)
 	return c.runInKeyedQueue(logins.jwtQueues, string(digest[:]), func() error {
-		return c.runInKeyedQueue(logins.subjectQueues, getUnverifiedSubject(jwt), func() error { return c.runInQueue(logins.queue, run) })
+		return c.runInKeyedQueue(logins.subjectQueues, provider+" "+subject, func() error {
+			return c.runInKeyedQueue(logins.providerQueues, provider, func() error { return c.runInQueue(logins.queue, run) })
+		})
 	})
 }
 
-// getUnverifiedSubject selects only a queue. All malformed JWTs share one.
-func getUnverifiedSubject(encoded string) string {
+// getUnverifiedClaims selects only queues. All malformed JWTs share them.
+func getUnverifiedClaims(encoded string) (issuer, subject string) {
 	var claims struct {
 		Issuer  string `json:"iss"`
 		Subject string `json:"sub"`
@@ -104,7 +108,7 @@ func getUnverifiedSubject(encoded string) string {
 		payload, _ := base64.RawURLEncoding.DecodeString(parts[1])
 		_ = json.Unmarshal(payload, &claims)
 	}
-	return claims.Issuer + " " + claims.Subject
+	return claims.Issuer, claims.Subject
 }
 
 func (c *call) createLoginToken(jwt string) (t *token, secret string, err error) {

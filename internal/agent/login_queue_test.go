@@ -14,12 +14,13 @@ import (
 )
 
 func TestLoginBacklogDelaysNoOtherWorkload(t *testing.T) {
-	buildJWT := func(subject string, number int) string {
-		return "header." + base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, `{"sub":%q,"jti":"%d"}`, subject, number)) + ".signature"
+	buildJWT := func(issuer, subject string, number int) string {
+		return "header." + base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, `{"iss":%q,"sub":%q,"jti":"%d"}`, issuer, subject, number)) + ".signature"
 	}
 	for name, buildBacklogJWT := range map[string]func(index int) string{
-		"one JWT with the same subject": func(int) string { return buildJWT("billing", 1) },
-		"a fresh JWT for each login":    func(index int) string { return buildJWT("batch", index) },
+		"one JWT with the same subject": func(int) string { return buildJWT("healthy", "billing", 1) },
+		"a fresh JWT for each login":    func(index int) string { return buildJWT("healthy", "batch", index) },
+		"two failing providers":         func(index int) string { return buildJWT(fmt.Sprint("failing", index%2), fmt.Sprint(index), 0) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			a := &Agent{config: Config{Timeout: time.Minute}, logins: newLoginSet(nil)}
@@ -37,7 +38,7 @@ func TestLoginBacklogDelaysNoOtherWorkload(t *testing.T) {
 			}
 			synctest.Wait()
 			startTime := time.Now()
-			require.NoError(t, logIn(buildJWT("billing", 0), 0), name)
+			require.NoError(t, logIn(buildJWT("healthy", "billing", 0), 0), name)
 			require.Zero(t, time.Since(startTime), name)
 		})
 	}
