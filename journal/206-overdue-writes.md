@@ -19,14 +19,14 @@ A backup cannot refuse a write at its deadline, or a client could depose a prima
 at most 85 s.
 
 **A tester's finds.** After a repair, an abandoned branch held reads until heartbeats had passed its sequence numbers: 30 s (`fixes3-1`). A branch now ends with the first executed block
-that it does not follow.
+that it does not follow. And the audit log still answered, without the write (`fixes4-2`): its head is now refused while any write is overdue.
 
 Open (`fixes3-2`): with f+1 full disks, such a key and the lists that cover it stay unreadable, although reads should continue. The tester suggests ending the refusal once q members state a later
 view and no lock. But a liar can keep a lock to itself and show it in any later view, so only q members that never prepared the block exclude it, and here fewer exist. One of the two promises must give way, and
 a refusal is safer than a wrong "not found". The check also ignores the writer's access, which an earlier pending block could change.
 
-**Cost.** In an outage of over a minute, keys with a write in flight cannot be read, nor can the lists that cover them. A write that is not ordered within 85 s fails. A pending revocation of a single certificate is
+**Cost.** In an outage of over a minute, keys with a write in flight cannot be read, nor can the lists that cover them or the audit log. A write that is not ordered within 85 s fails. A pending revocation of a single certificate is
 shown to that reader and to `workload list`, but does not hold an issuer's admission check.
 
 **Tests.** `TestW7ReadWaitsForOverdueWriteThatCanStillCommit`, `TestW7OverdueWriteThatQuorumHasNotSeenNeverCommits`,
-`TestW7AbandonedBranchHoldsNoReadAfterRepair`. `TestKeyWithOverdueWriteIsReadableOnFullDisks` is expected to fail.
+`TestW7AbandonedBranchHoldsNoReadAfterRepair`, `TestW7AuditHeadWaitsForOverdueWrite`. `TestKeyWithOverdueWriteIsReadableOnFullDisks` is expected to fail.

@@ -11,9 +11,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/diskfile"
 )
 
-// MarkUnreadable records in data that was moved to movedPath that only read errors, which may end, were the cause.
-func MarkUnreadable(fileSystem vfs.FS, movedPath string, cause error) error {
-	return diskfile.WriteCorruptionMarker(fileSystem, fileSystem.PathJoin(movedPath, corruptionFileName), cause)
+// MarkUnreadable records that only read errors, which may end, are the cause of the MoveAside that follows it.
+func MarkUnreadable(fileSystem vfs.FS, path string, cause error) error {
+	return diskfile.WriteCorruptionMarker(fileSystem, fileSystem.PathJoin(path, currentDirectoryName, corruptionFileName), cause)
 }
 
 // FindReadableAgain returns the path of data that was moved aside for read errors and has none now, or "".

@@ -85,9 +85,10 @@ func (p *PreparedWrites) CheckRead(reader *membership.Identity, query *wire.Quer
 		if block.Time >= cutoffTime.UnixNano() {
 			continue
 		}
-		names := listReadNames(query)
+		// An audit log can record any write, and its reader starts at the head.
+		names, isAuditHead := listReadNames(query), query.GetAudit() != nil && query.GetAudit().Selector == nil
 		if slices.ContainsFunc(block.listTargets(), func(target writeTarget) bool {
-			return target.deadline.Before(cutoffTime) && (target.revokes(reader) || slices.ContainsFunc(names, target.overlaps))
+			return target.deadline.Before(cutoffTime) && (isAuditHead || target.revokes(reader) || slices.ContainsFunc(names, target.overlaps))
 		}) {
 			return fmt.Errorf("%w: sequence=%d", ErrWriteUndecided, block.Sequence)
 		}

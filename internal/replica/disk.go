@@ -79,10 +79,12 @@ func (r *replica) openOrMoveAside(settings *config.Replica, dependencies Depende
 	if !errors.Is(err, diskfile.ErrCorrupt) && !errors.Is(err, node.ErrCorruptLog) {
 		return d, err
 	}
-	movedPath, moveErr := datadir.MoveAside(dependencies.FileSystem, settings.DataDirectory)
-	if moveErr == nil && errors.Is(err, diskfile.ErrUnreadable) {
-		moveErr = datadir.MarkUnreadable(dependencies.FileSystem, movedPath, err)
+	if errors.Is(err, diskfile.ErrUnreadable) { // Without the marker, intact data would never be put back.
+		if markErr := datadir.MarkUnreadable(dependencies.FileSystem, settings.DataDirectory, err); markErr != nil {
+			return nil, fmt.Errorf("%w; marking it as unreadable failed: %w", err, markErr)
+		}
 	}
+	movedPath, moveErr := datadir.MoveAside(dependencies.FileSystem, settings.DataDirectory)
 	if moveErr != nil {
 		return nil, fmt.Errorf("%w; moving it aside failed: %w", err, moveErr)
 	}

@@ -141,6 +141,35 @@ func TestReadsOutlastCertificatesOfKeysThatFullDisksCannotReplace(t *testing.T) 
 	c.waitForMember(0, func(status client.MemberStatus) bool { return !status.IsKeyOverdue })
 }
 
+func isWALRead(operation errorfs.Op) bool {
+	return strings.HasSuffix(operation.Path, ".wal") && (operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt)
+}
+
+func TestUnreadableDiskStaysInPlaceIfItCannotBeMarked(t *testing.T) {
+	c := startCluster(t, time.Hour)
+	c.requireRoundTrip("saved")
+	dependencies := replica.NewDependencies()
+	dependencies.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isWALRead(operation) || strings.Contains(operation.Path, "CORRUPT") && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	affected := []int{2, 3}
+	for _, member := range affected {
+		require.NoError(t, c.replicas[member].stop())
+	}
+	for _, member := range affected {
+		c.startReplica(member, dependencies)
+		require.ErrorIs(t, c.replicas[member].wait(), syscall.EIO)
+	}
+	for _, member := range affected {
+		c.startReplica(member, replica.NewDependencies())
+	}
+	c.requireValue("saved")
+	c.requireRoundTrip("later")
+}
+
 func TestDisksResumeOnceTheirReadErrorsEnd(t *testing.T) {
 	c := startCluster(t, time.Hour)
 	c.requireRoundTrip("saved")
@@ -148,7 +177,7 @@ func TestDisksResumeOnceTheirReadErrorsEnd(t *testing.T) {
 	isFailing.Store(true)
 	dependencies := replica.NewDependencies()
 	dependencies.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFailing.Load() && strings.HasSuffix(operation.Path, ".wal") && (operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt) {
+		if isFailing.Load() && isWALRead(operation) {
 			return syscall.EIO
 		}
 		return nil
