@@ -4,16 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/datadir"
-	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/kvstore"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
@@ -22,8 +19,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-const diskCheckInterval = 100 * time.Millisecond
 
 // Company is a company's directory, in the layout of package provisioning.
 type Company struct {
@@ -201,30 +196,10 @@ func (c *Company) useStore(path string, genesis *membership.Genesis, use func(*d
 		return err
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
-	store, err := directory.OpenStore(slog.Default())
+	store, err := directory.OpenTemporaryStore()
 	if err != nil {
 		return err
 	}
-	return useUntilDiskIsFull(store, func() error { return use(directory, store) })
-}
-
-// useUntilDiskIsFull closes store after use, or as soon as a write waits for space as a replica's does (C6).
-func useUntilDiskIsFull(store *kvstore.Store, use func() error) (err error) {
-	done, closeErr := make(chan struct{}), make(chan error, 1)
-	go func() {
-		for !store.IsDiskFull() {
-			select {
-			case <-done:
-				closeErr <- store.Close()
-				return
-			case <-time.After(diskCheckInterval):
-			}
-		}
-		closeErr <- errors.Join(fmt.Errorf("write a temporary copy of the state: %w", diskfile.ErrDiskFull), store.Close())
-	}()
-	defer func() {
-		close(done)
-		err = errors.Join(<-closeErr, err)
-	}()
-	return use()
+	defer func() { err = errors.Join(err, store.Close()) }()
+	return use(directory, store)
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/datadir"
 	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/diskfile/disktest"
-	"github.com/rivenmoor/heptad/internal/kvstore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -20,14 +20,26 @@ func TestOfflineCommandFailsOnFullDisk(t *testing.T) {
 	source, err := f.OpenSource(f.backupPath)
 	require.NoError(t, err)
 	defer source.Close()
-	var isFull atomic.Bool
-	store, err := kvstore.Open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFull.Load() && disktest.NeedsSpace(operation) {
-			return syscall.ENOSPC
-		}
-		return nil
-	})), "/", kvstore.Options{CorruptionMarkerPath: "/marker"})
-	require.NoError(t, err)
-	isFull.Store(true)
-	require.ErrorIs(t, useUntilDiskIsFull(store, func() error { return source.copyChunks(t.Context(), store, nil) }), diskfile.ErrDiskFull)
+	for name, isFullAtOpen := range map[string]bool{"open": true, "copy": false} {
+		t.Run(name, func(t *testing.T) {
+			var isFull atomic.Bool
+			directory, err := datadir.OpenDirectory(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isFull.Load() && disktest.NeedsSpace(operation) {
+					return syscall.ENOSPC
+				}
+				return nil
+			})), "/data", datadir.Owner{ClusterID: f.genesis.ClusterID, Member: "org1"})
+			require.NoError(t, err)
+			defer directory.Close()
+			isFull.Store(isFullAtOpen)
+			store, err := directory.OpenTemporaryStore()
+			if !isFullAtOpen {
+				require.NoError(t, err)
+				defer store.Close()
+				isFull.Store(true)
+				err = source.copyChunks(t.Context(), store, nil)
+			}
+			require.ErrorIs(t, err, diskfile.ErrDiskFull)
+		})
+	}
 }

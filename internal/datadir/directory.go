@@ -164,6 +164,11 @@ func (d *Directory) OpenStore(logger *slog.Logger) (*kvstore.Store, error) {
 	return kvstore.Open(d.fileSystem, d.joinPath(stateDirectoryName), kvstore.Options{Logger: logger, CorruptionMarkerPath: d.joinPath(corruptionFileName)})
 }
 
+// OpenTemporaryStore is OpenStore for an offline command's copy, whose writes fail on a full disk.
+func (d *Directory) OpenTemporaryStore() (*kvstore.Store, error) {
+	return kvstore.Open(d.fileSystem, d.joinPath(stateDirectoryName), kvstore.Options{IsTemporary: true, CorruptionMarkerPath: d.joinPath(corruptionFileName)})
+}
+
 // GetAuditSpoolPath returns the value for auditlog.Options.SpoolDirectory.
 func (d *Directory) GetAuditSpoolPath() string { return d.joinPath(auditSpoolDirectoryName) }
 

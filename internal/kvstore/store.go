@@ -32,6 +32,8 @@ type Options struct {
 	// CorruptionMarkerPath names the file that marks damage found after Open. Without that file a restart
 	// would succeed and then stop at the same value again.
 	CorruptionMarkerPath string
+	// IsTemporary makes a write fail instead of waiting for disk space or a file descriptor.
+	IsTemporary bool
 }
 
 // Store implements mvcc.Store with an index of all keys in memory and the values in append-only
@@ -79,6 +81,7 @@ func Open(fileSystem vfs.FS, path string, options Options) (*Store, error) {
 	s := &Store{corruptionMarkerPath: options.CorruptionMarkerPath, staged: map[wire.Digest]stagedRange{}}
 	s.writeSlots = semaphore.NewWeighted(maxBackgroundWriteCount)
 	s.guard.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	s.guard.isTemporary = options.IsTemporary
 	s.files = storeFiles{fileSystem: fileSystem, path: path, guard: &s.guard, directory: directory}
 	s.values = valueLog{directory: &s.files, targetFileBytes: defaultValueFileBytes, files: map[uint64]*valueFile{}}
 	if err := s.loadFiles(); err != nil {

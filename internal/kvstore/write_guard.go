@@ -16,6 +16,7 @@ const writeRetryInterval = 50 * time.Millisecond
 // failure no write is attempted, so the files stay as after a crash.
 type writeGuard struct {
 	logger       *slog.Logger
+	isTemporary  bool
 	waitingCount atomic.Int32
 	failure      atomic.Pointer[error]
 }
@@ -38,7 +39,7 @@ func (g *writeGuard) getFailure() error {
 func (g *writeGuard) retryWrite(write func() error) error {
 	for isWaiting := false; g.getFailure() == nil; time.Sleep(writeRetryInterval) {
 		err := write()
-		if !errors.Is(err, diskfile.ErrDiskFull) && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
+		if g.isTemporary || !errors.Is(err, diskfile.ErrDiskFull) && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
 			return err
 		}
 		if !isWaiting {
