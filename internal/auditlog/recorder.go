@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/heptad/internal/audit"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
@@ -29,6 +30,8 @@ func IsLogName(name string) bool { return name == changeLogName || name == readL
 type Options struct {
 	FileSystem vfs.FS
 	Directory  string
+	// ClusterID marks the logs in Directory. Those of another cluster are archived.
+	ClusterID wire.Digest
 	// SpoolDirectory is on the disk of the checkpoints. It holds the changes that Directory cannot take.
 	SpoolDirectory string
 	// These are the disk budgets of the two logs; 0 selects 1 GiB.

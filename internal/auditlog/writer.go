@@ -55,10 +55,8 @@ type writer struct {
 
 func newWriter(options Options, name string, maxBytes int64) *writer {
 	return &writer{
-		name: name,
-		open: func() (*Segments, error) {
-			return OpenSegments(options.FileSystem, options.FileSystem.PathJoin(options.Directory, name), maxBytes)
-		},
+		name:           name,
+		open:           func() (*Segments, error) { return openClusterLog(options, name, maxBytes) },
 		maxQueuedBytes: min(maxQueuedBytes, maxBytes),
 		tasks:          make(chan writeTask, maxQueuedTaskCount),
 		gaps:           map[string]uint64{},

@@ -24,6 +24,7 @@ func (r *replica) newAuditRecorder(settings *config.Replica, fileSystem vfs.FS, 
 	return auditlog.NewRecorder(auditlog.Options{
 		FileSystem:     fileSystem,
 		Directory:      settings.GetAuditDirectory(),
+		ClusterID:      r.genesis.ClusterID,
 		SpoolDirectory: spoolDirectory,
 		ChangeLogBytes: settings.AuditChangeLogBytes,
 		ReadLogBytes:   settings.AuditReadLogBytes,
