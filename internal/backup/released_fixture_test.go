@@ -101,7 +101,21 @@ func TestReleasedWALReplaysToItsResultsAndDigest(t *testing.T) {
 			return wal.Close()
 		}))
 		require.Equal(t, f.expected.Results, actual)
-		require.Equal(t, f.expected.Disk.Sequence, max(info.Sequence, info.LockedSequence))
+
+		// Both WALs end with one locked block, which the releases' exports executed.
+		require.Equal(t, f.expected.Disk.Sequence-1, info.Sequence)
+		require.Equal(t, f.expected.Disk.Sequence, info.LockedSequence)
+		export, err := f.OpenSource(f.buildPath("export"))
+		require.NoError(t, err)
+		defer export.Close()
+		require.Equal(t, info.StateDigest, export.StateDigest)
+		require.NoError(t, f.useStore(f.buildPath("copy"), f.genesis, func(_ *datadir.Directory, store *kvstore.Store) error {
+			require.NoError(t, export.copyInto(t.Context(), store, f.genesis, nil))
+			return useCheckpoint(store, func(snapshot *mvcc.Snapshot) error {
+				require.Equal(t, f.expected.Disk.StateDigest, snapshot.Digest.String())
+				return nil
+			})
+		}))
 	})
 }
 
