@@ -83,3 +83,31 @@ func TestInstallFilesIncludesWrappingKeyOfNewRoot(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "first\nlater\n", string(actual))
 }
+
+func TestInstallFilesAfterLossOfCompanyKeys(t *testing.T) {
+	directory, outputDirectory := t.TempDir(), t.TempDir()
+	hostKeyPath := filepath.Join(outputDirectory, provisioning.IssuerWrappingKeyFile)
+	writeFile := func(path, content string) {
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	}
+	requireResult := func(expectedExitStatus int, expectedHostKey string) {
+		command := exec.CommandContext(t.Context(), filepath.Join(repositoryRoot, "deploy/install-files"), "issuer", directory, outputDirectory)
+		output, _ := command.CombinedOutput()
+		require.Equal(t, expectedExitStatus, command.ProcessState.ExitCode(), string(output))
+		actual, err := os.ReadFile(hostKeyPath)
+		require.NoError(t, err)
+		require.Equal(t, expectedHostKey, string(actual))
+	}
+	writeFile(hostKeyPath, "first\n")
+	for _, name := range []string{provisioning.IssuerConfigFile, provisioning.GenesisFile, provisioning.TrustFile, provisioning.EnrollmentCertificateFile, provisioning.IssuerAuthorityFile} {
+		requireResult(1, "first\n")
+		writeFile(filepath.Join(directory, name), "")
+	}
+	requireResult(1, "first\n")
+	writeFile(filepath.Join(directory, "keys/issuer-wrapping-key-1.pem"), "later\n")
+	requireResult(0, "later\n")
+	archivePaths, err := filepath.Glob(hostKeyPath + ".replaced-*")
+	require.NoError(t, err)
+	require.Len(t, archivePaths, 1)
+}
