@@ -38,6 +38,7 @@ type testCluster struct {
 	issuerAddresses map[int]string
 	enrollments     map[int]pkitest.Key
 	jwtLogins       []config.JWTLogin
+	wrappingKeyFile []byte // If not nil, the content for issuers that start later.
 	conns           sync.Map
 	goroutines      sync.WaitGroup
 }
@@ -94,6 +95,9 @@ func (c *testCluster) getIssuerAddress(member int) string {
 	settings.GenesisFile = writeFile("genesis", c.Genesis.Encoded)
 	settings.AuthorityFile = writeFile("authority.pem", authority)
 	settings.WrappingKeyFile = writeFile("wrapping.pem", company.IssuerWrappingKey.Encode())
+	if c.wrappingKeyFile != nil {
+		settings.WrappingKeyFile = writeFile("other-wrapping.pem", c.wrappingKeyFile)
+	}
 	c.enrollments[member] = company.Issue(pki.RoleReplicaEnrollment, "", time.Now())
 	settings.EnrollmentCertificateFile = writeFile("enrollment.pem", pki.EncodeChain(c.enrollments[member].Chain))
 	settings.JWTLogins = c.jwtLogins

@@ -23,7 +23,8 @@ func (s *Session) PublishWrappingKeys(ctx context.Context, description []byte) (
 // RewrapDataKeys wraps every version of a namespace's data key to the current wrapping keys of all its
 // recipients, and returns the number of versions. It needs an operator of a recipient. The keys come
 // from the session's issuer or, for the owner, from recoveryKey: the content of its recovery key file.
-// If some versions cannot be unwrapped, it wraps the others and returns ErrDataKey.
+// If some versions cannot be unwrapped, it wraps the others and returns ErrDataKey. It returns ErrInvalid
+// and writes nothing if the published key of the session's company is not its issuer's current one.
 func (s *Session) RewrapDataKeys(ctx context.Context, namespace string, recoveryKey []byte) (versionCount uint64, err error) {
 	return s.RewrapDataKeysWithTimeout(ctx, namespace, recoveryKey, 0)
 }

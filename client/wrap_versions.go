@@ -76,6 +76,8 @@ func (w *versionWrapper) saveBatch(ctx context.Context) error {
 			w.incompleteCompanies = slices.DeleteFunc(w.incompleteCompanies, func(company string) bool { return company == recipient.Company })
 		} else if err != nil {
 			return err
+		} else if err := w.confirmOwnKey(ctx, recipient); err != nil {
+			return err
 		}
 		repair.Wraps = append(repair.Wraps, wraps...)
 	}
@@ -89,6 +91,21 @@ func (w *versionWrapper) saveBatch(ctx context.Context) error {
 	}
 	w.remainingCount -= batchSize
 	w.skippedCount, w.firstSkipErr = w.skippedCount+batchSize-uint64(len(ids)), cmp.Or(w.firstSkipErr, skipErr)
+	return nil
+}
+
+// confirmOwnKey fails if recipient is the session's own issuer with a key that the issuer lacks or has replaced.
+// Wraps to such a key would overwrite those that the issuer opens, or give a thief of that key later versions.
+func (w *versionWrapper) confirmOwnKey(ctx context.Context, recipient *wire.Recipient) error {
+	if recipient.Company != w.session.company || recipient.IsRecovery {
+		return nil
+	}
+	_, err := callIssuer(ctx, func() (struct{}, error) {
+		return struct{}{}, w.session.issuer.ConfirmWrappingKey(ctx, w.session.replicas.GetCredential(), recipient.Key.PublicKey)
+	})
+	if err != nil {
+		return fmt.Errorf("%s: confirm the wrapping key of %s: %w", w.namespace, recipient.Company, err)
+	}
 	return nil
 }
 

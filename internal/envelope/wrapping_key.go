@@ -22,7 +22,9 @@ const (
 
 	wrappingKeyBlockType = "HEPTAD WRAPPING KEY"
 	// publicKeyHeader is a checksum: any 32 bytes are a valid seed.
-	publicKeyHeader  = "Public-Key"
+	publicKeyHeader = "Public-Key"
+	// newRootHeader marks a key that supersedes those of earlier roots, although it follows them in a key file.
+	newRootHeader    = "New-Root"
 	wrappingSeedSize = 32
 )
 
@@ -35,6 +37,7 @@ type PrivateWrappingKey struct {
 	seed        []byte
 	privateKey  hpke.PrivateKey
 	hasChecksum bool
+	isOfNewRoot bool
 }
 
 // NewPrivateWrappingKey derives a key from random.
@@ -56,6 +59,7 @@ func DecodePrivateWrappingKey(encoded []byte) (*PrivateWrappingKey, error) {
 	if err != nil {
 		return nil, err
 	}
+	_, key.isOfNewRoot = block.Headers[newRootHeader]
 	var checksum string
 	if checksum, key.hasChecksum = block.Headers[publicKeyHeader]; key.hasChecksum && checksum != key.encodePublicKey() {
 		return nil, fmt.Errorf("%w: the key is damaged: it does not match its %s header", ErrInvalidWrappingKey, publicKeyHeader)
@@ -79,8 +83,15 @@ func deriveWrappingKey(seed []byte) (*PrivateWrappingKey, error) {
 }
 
 // Encode returns the key as PEM.
-func (k *PrivateWrappingKey) Encode() []byte {
-	headers := map[string]string{publicKeyHeader: k.encodePublicKey()}
+func (k *PrivateWrappingKey) Encode() []byte { return k.encodeWithHeaders(map[string]string{}) }
+
+// EncodeForNewRoot is Encode for a key that is stored beside the keys of earlier roots.
+func (k *PrivateWrappingKey) EncodeForNewRoot() []byte {
+	return k.encodeWithHeaders(map[string]string{newRootHeader: "true"})
+}
+
+func (k *PrivateWrappingKey) encodeWithHeaders(headers map[string]string) []byte {
+	headers[publicKeyHeader] = k.encodePublicKey()
 	return pem.EncodeToMemory(&pem.Block{Type: wrappingKeyBlockType, Headers: headers, Bytes: append([]byte{formatVersion}, k.seed...)})
 }
 

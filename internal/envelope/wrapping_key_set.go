@@ -5,6 +5,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -29,6 +30,27 @@ func DecodePrivateWrappingKeys(encoded []byte) (PrivateWrappingKeys, error) {
 		return nil, fmt.Errorf("%w: a PEM %s block is damaged", ErrInvalidWrappingKey, wrappingKeyBlockType)
 	}
 	return keys, nil
+}
+
+// DecodeIntactWrappingKeys returns each key in encoded once, and skips damaged blocks.
+func DecodeIntactWrappingKeys(encoded []byte) (keys PrivateWrappingKeys) {
+	for block, rest := pem.Decode(encoded); block != nil; block, rest = pem.Decode(rest) {
+		if key, err := DecodePrivateWrappingKey(pem.EncodeToMemory(block)); err == nil && keys.findIndex(key.GetPublicKey()) < 0 {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// IsCurrent reports whether keys has publicKey and no replacement of it. A replacement is stored first,
+// and is followed by a copy of each earlier key without newRootHeader.
+func (keys PrivateWrappingKeys) IsCurrent(publicKey []byte) bool {
+	index := keys.findIndex(publicKey)
+	return index == 0 || index > 0 && keys[index].isOfNewRoot
+}
+
+func (keys PrivateWrappingKeys) findIndex(publicKey []byte) int {
+	return slices.IndexFunc(keys, func(key *PrivateWrappingKey) bool { return bytes.Equal(key.GetPublicKey(), publicKey) })
 }
 
 // UnwrapAny opens the first wrap that matches the commitment. Its error names each wrap's author.

@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -24,7 +25,9 @@ const (
 var (
 	errUnconfirmedWrappingKey = errors.New("the key in wrapping_key_file has no checksum, and the cluster has not confirmed it yet")
 	errWrongWrappingKey       = errors.New("wrapping_key_file is damaged or out of date: it lacks the key that the company has published")
-	errRevokedIssuer          = errors.New("the cluster does not admit this issuer: the CA in authority_file is revoked")
+	errReplacedWrappingKey    = errors.New("the company's published wrapping key is not the current one in the issuer's wrapping_key_file: " +
+		"run `heptad company publish-keys`, after `replace-wrapping-key` if company.json does not have that key")
+	errRevokedIssuer = errors.New("the cluster does not admit this issuer: the CA in authority_file is revoked")
 )
 
 // checkWrappingKeyOffline leaves it to the cluster to confirm a key that neither its checksum nor genesis does.
@@ -74,6 +77,16 @@ func (s *service) checkWrappingKey(ctx context.Context) error {
 		s.logger.Error("the issuer is not ready", "error", errWrongWrappingKey)
 	}
 	return fmt.Errorf("%w: %w", issuerapi.ErrUnavailable, errWrongWrappingKey)
+}
+
+func (c *call) confirmWrappingKey(publicKey []byte) ([]*wire.IssuerResult, error) {
+	if err := c.authenticateCaller(pki.RoleWorkload, pki.RoleOperator); err != nil {
+		return nil, err
+	}
+	if !c.wrappingKeys.IsCurrent(publicKey) {
+		return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, errReplacedWrappingKey)
+	}
+	return []*wire.IssuerResult{{}}, nil
 }
 
 // pollWrappingKey keeps the issuer's readiness current until ctx ends.

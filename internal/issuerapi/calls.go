@@ -144,6 +144,14 @@ func (c *Caller) UnwrapDataKeys(ctx context.Context, credential membership.Crede
 		})
 }
 
+// ConfirmWrappingKey returns ErrInvalid unless publicKey is the issuer's current wrapping key.
+func (c *Caller) ConfirmWrappingKey(ctx context.Context, credential membership.Credential, publicKey []byte) error {
+	_, err := c.callAnyIssuer(ctx, pendingCall{&credential, 1, func(Channel) *wire.IssuerCall {
+		return &wire.IssuerCall{Kind: &wire.IssuerCall_ConfirmWrappingKey{ConfirmWrappingKey: publicKey}}
+	}})
+	return err
+}
+
 func callInBatches[Entry, Result any](ctx context.Context, caller *Caller, credential *membership.Credential, entries []Entry,
 	buildCall func(Channel, []Entry) *wire.IssuerCall, decodeResult func(Entry, *wire.IssuerResult) (Result, error),
 ) ([]Result, error) {

@@ -97,6 +97,7 @@ func CreateCompany(directory string, options CompanyOptions, now time.Time) erro
 }
 
 type companyBuilder struct {
+	isNewRoot bool
 	directory string
 	options   CompanyOptions
 	now       time.Time
@@ -207,7 +208,11 @@ func (b *companyBuilder) createWrappingKey(role pki.Role, fileName string) (*wir
 	if err != nil {
 		return nil, err
 	}
-	if err := config.WriteFile(b.getPath(fileName), key.Encode(), config.PrivateFileMode); err != nil {
+	content := key.Encode()
+	if b.isNewRoot {
+		content = key.EncodeForNewRoot()
+	}
+	if err := config.WriteFile(b.getPath(fileName), content, config.PrivateFileMode); err != nil {
 		return nil, err
 	}
 	return b.certifyWrappingKey(role, key.GetPublicKey())

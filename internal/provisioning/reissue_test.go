@@ -1,6 +1,7 @@
 package provisioning
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -40,4 +41,43 @@ func TestNewRootBringsNewWrappingKeyBesideThePrevious(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, keys, 2)
 	require.Equal(t, description.Keys.IssuerWrappingKey.PublicKey, keys[1].GetPublicKey())
+}
+
+func loadIssuerWrappingKeys(t *testing.T, directory string) envelope.PrivateWrappingKeys {
+	content, err := config.ReadKeyFiles(filepath.Join(directory, IssuerWrappingKeyFile))
+	require.NoError(t, err)
+	keys, err := envelope.DecodePrivateWrappingKeys(content)
+	require.NoError(t, err)
+	return keys
+}
+
+func TestWrappingKeyOfNewRootIsCurrentUntilItIsReplaced(t *testing.T) {
+	directory, outputDirectory := filepath.Dir(createCompanies(t)[0]), filepath.Join(t.TempDir(), "new")
+	require.NoError(t, CreateRoot(directory, outputDirectory, time.Now()))
+	require.NoError(t, os.Link(filepath.Join(directory, IssuerWrappingKeyFile), filepath.Join(outputDirectory, IssuerWrappingKeyFile)))
+	keys := loadIssuerWrappingKeys(t, outputDirectory)
+	publicKey := keys[1].GetPublicKey()
+	require.True(t, keys.IsCurrent(publicKey))
+	require.NoError(t, ReplaceWrappingKey(outputDirectory, filepath.Join(outputDirectory, RootFile), time.Now()))
+	require.False(t, loadIssuerWrappingKeys(t, outputDirectory).IsCurrent(publicKey))
+}
+
+func TestReissueKeepsIntactKeysOfDamagedFile(t *testing.T) {
+	directory := filepath.Dir(createCompanies(t)[0])
+	keyPath, rootPath := filepath.Join(directory, IssuerWrappingKeyFile), filepath.Join(directory, RootFile)
+	require.NoError(t, ReplaceWrappingKey(directory, rootPath, time.Now()))
+	previous := loadIssuerWrappingKeys(t, directory)
+	damaged := append(bytes.Replace(previous[0].Encode(), []byte("\n\n"), []byte("\n\n!"), 1), previous[1].Encode()...)
+	require.NoError(t, os.WriteFile(keyPath, damaged, 0o600))
+
+	require.NoError(t, ReissueCredentials(directory, rootPath, time.Now()))
+	keys := loadIssuerWrappingKeys(t, directory)
+	require.Len(t, keys, 2)
+	require.Equal(t, previous[1].GetPublicKey(), keys[1].GetPublicKey())
+	copyPaths, err := filepath.Glob(keyPath + ".damaged-*")
+	require.NoError(t, err)
+	require.Len(t, copyPaths, 1)
+	actual, err := os.ReadFile(copyPaths[0])
+	require.NoError(t, err)
+	require.Equal(t, damaged, actual)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -24,7 +25,7 @@ func CreateRoot(directory, outputDirectory string, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	builder := &companyBuilder{directory: outputDirectory, now: now}
+	builder := &companyBuilder{directory: outputDirectory, now: now, isNewRoot: true}
 	for _, name := range []string{"", keyDirectory, OfflineDirectory} {
 		if err := os.Mkdir(builder.getPath(name), config.PrivateDirectoryMode); err != nil {
 			return err
@@ -58,8 +59,8 @@ func ReplaceWrappingKey(directory, rootPath string, now time.Time) error {
 		return err
 	}
 	keyPath := builder.getPath(IssuerWrappingKeyFile)
-	earlierKeys, err := config.LoadFile(keyPath, envelope.DecodePrivateWrappingKeys)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	earlierKeys, err := loadEarlierWrappingKeys(keyPath, now)
+	if err != nil {
 		return err
 	}
 	key, err := envelope.NewPrivateWrappingKey(rand.Reader)
@@ -77,6 +78,26 @@ func ReplaceWrappingKey(directory, rootPath string, now time.Time) error {
 		return err
 	}
 	return config.SaveDescription(builder.getPath(DescriptionFile), description)
+}
+
+// loadEarlierWrappingKeys returns the intact keys at path and beside it. Damage must not prevent the
+// replacement of a stolen key, so damaged content is copied to a file that no server reads.
+func loadEarlierWrappingKeys(path string, now time.Time) (envelope.PrivateWrappingKeys, error) {
+	content, err := config.ReadKeyFiles(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if _, decodeErr := envelope.DecodePrivateWrappingKeys(content); decodeErr != nil {
+		copyPath := path + ".damaged-" + now.UTC().Format("20060102T150405.000Z")
+		if err := config.WriteFile(copyPath, content, config.PrivateFileMode); err != nil {
+			return nil, err
+		}
+		slog.Warn("an earlier wrapping key is damaged: append an intact copy to the key file, or run `heptad company rewrap --recovery-key` after `publish-keys`",
+			"key_file", path, "damaged_copy", copyPath, "error", decodeErr)
+	}
+	return envelope.DecodeIntactWrappingKeys(content), nil
 }
 
 // CreateOperator writes an operator's credential to outputPath, which must not exist. The root signs

@@ -175,6 +175,7 @@ type IssuerCall struct {
 	//	*IssuerCall_ReportPosition
 	//	*IssuerCall_Unwrap
 	//	*IssuerCall_Login
+	//	*IssuerCall_ConfirmWrappingKey
 	Kind          isIssuerCall_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -289,6 +290,15 @@ func (x *IssuerCall) GetLogin() *LoginCall {
 	return nil
 }
 
+func (x *IssuerCall) GetConfirmWrappingKey() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*IssuerCall_ConfirmWrappingKey); ok {
+			return x.ConfirmWrappingKey
+		}
+	}
+	return nil
+}
+
 type isIssuerCall_Kind interface {
 	isIssuerCall_Kind()
 }
@@ -327,6 +337,11 @@ type IssuerCall_Login struct {
 	Login *LoginCall `protobuf:"bytes,8,opt,name=login,proto3,oneof"`
 }
 
+type IssuerCall_ConfirmWrappingKey struct {
+	// Fails unless this public key is the issuer's current wrapping key. The result is empty.
+	ConfirmWrappingKey []byte `protobuf:"bytes,9,opt,name=confirm_wrapping_key,json=confirmWrappingKey,proto3,oneof"`
+}
+
 func (*IssuerCall_CreateTokens) isIssuerCall_Kind() {}
 
 func (*IssuerCall_Enroll) isIssuerCall_Kind() {}
@@ -342,6 +357,8 @@ func (*IssuerCall_ReportPosition) isIssuerCall_Kind() {}
 func (*IssuerCall_Unwrap) isIssuerCall_Kind() {}
 
 func (*IssuerCall_Login) isIssuerCall_Kind() {}
+
+func (*IssuerCall_ConfirmWrappingKey) isIssuerCall_Kind() {}
 
 // CertificateRequest asks to certify a key.
 type CertificateRequest struct {
@@ -1003,7 +1020,7 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\fcaller_chain\x18\x03 \x01(\v2\x1b.heptad.v1.CertificateChainR\vcallerChain\x12)\n" +
 	"\x10caller_signature\x18\x04 \x01(\fR\x0fcallerSignature\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\fR\tclusterId\"\x84\x04\n" +
+	"cluster_id\x18\x05 \x01(\fR\tclusterId\"\xb8\x04\n" +
 	"\n" +
 	"IssuerCall\x12B\n" +
 	"\rcreate_tokens\x18\x01 \x01(\v2\x1b.heptad.v1.CreateTokensCallH\x00R\fcreateTokens\x12/\n" +
@@ -1013,7 +1030,8 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\x13certify_signing_key\x18\x05 \x01(\v2\x1d.heptad.v1.CertificateRequestH\x00R\x11certifySigningKey\x12A\n" +
 	"\x0freport_position\x18\x06 \x01(\v2\x16.heptad.v1.WalPositionH\x00R\x0ereportPosition\x12/\n" +
 	"\x06unwrap\x18\a \x01(\v2\x15.heptad.v1.UnwrapCallH\x00R\x06unwrap\x12,\n" +
-	"\x05login\x18\b \x01(\v2\x14.heptad.v1.LoginCallH\x00R\x05loginB\x06\n" +
+	"\x05login\x18\b \x01(\v2\x14.heptad.v1.LoginCallH\x00R\x05login\x122\n" +
+	"\x14confirm_wrapping_key\x18\t \x01(\fH\x00R\x12confirmWrappingKeyB\x06\n" +
 	"\x04kind\"^\n" +
 	"\x12CertificateRequest\x12\x1d\n" +
 	"\n" +
@@ -1139,6 +1157,7 @@ func file_heptad_v1_issuer_proto_init() {
 		(*IssuerCall_ReportPosition)(nil),
 		(*IssuerCall_Unwrap)(nil),
 		(*IssuerCall_Login)(nil),
+		(*IssuerCall_ConfirmWrappingKey)(nil),
 	}
 	file_heptad_v1_issuer_proto_msgTypes[9].OneofWrappers = []any{
 		(*IssuerResult_Failure)(nil),

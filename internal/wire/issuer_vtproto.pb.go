@@ -144,6 +144,19 @@ func (m *IssuerCall_Login) CloneVT() isIssuerCall_Kind {
 	return r
 }
 
+func (m *IssuerCall_ConfirmWrappingKey) CloneVT() isIssuerCall_Kind {
+	if m == nil {
+		return (*IssuerCall_ConfirmWrappingKey)(nil)
+	}
+	r := new(IssuerCall_ConfirmWrappingKey)
+	if rhs := m.ConfirmWrappingKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ConfirmWrappingKey = tmpBytes
+	}
+	return r
+}
+
 func (m *CertificateRequest) CloneVT() *CertificateRequest {
 	if m == nil {
 		return (*CertificateRequest)(nil)
@@ -678,6 +691,23 @@ func (this *IssuerCall_Login) EqualVT(thatIface isIssuerCall_Kind) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *IssuerCall_ConfirmWrappingKey) EqualVT(thatIface isIssuerCall_Kind) bool {
+	that, ok := thatIface.(*IssuerCall_ConfirmWrappingKey)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if string(this.ConfirmWrappingKey) != string(that.ConfirmWrappingKey) {
+		return false
 	}
 	return true
 }
@@ -1345,6 +1375,20 @@ func (m *IssuerCall_Login) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x42
 	}
+	return len(dAtA) - i, nil
+}
+func (m *IssuerCall_ConfirmWrappingKey) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *IssuerCall_ConfirmWrappingKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.ConfirmWrappingKey)
+	copy(dAtA[i:], m.ConfirmWrappingKey)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConfirmWrappingKey)))
+	i--
+	dAtA[i] = 0x4a
 	return len(dAtA) - i, nil
 }
 func (m *CertificateRequest) MarshalVT() (dAtA []byte, err error) {
@@ -2092,6 +2136,16 @@ func (m *IssuerCall_Login) SizeVT() (n int) {
 		l = m.Login.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *IssuerCall_ConfirmWrappingKey) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.ConfirmWrappingKey)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *CertificateRequest) SizeVT() (n int) {
@@ -2905,6 +2959,39 @@ func (m *IssuerCall) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Kind = &IssuerCall_Login{Login: v}
 			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmWrappingKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Kind = &IssuerCall_ConfirmWrappingKey{ConfirmWrappingKey: v}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4787,6 +4874,38 @@ func (m *IssuerCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Kind = &IssuerCall_Login{Login: v}
 			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmWrappingKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := dAtA[iNdEx:postIndex]
+			m.Kind = &IssuerCall_ConfirmWrappingKey{ConfirmWrappingKey: v}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
