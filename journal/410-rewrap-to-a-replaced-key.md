@@ -14,3 +14,4 @@ With several issuers, the first answer counts.
 
 **Tests.** `TestRewrapRefusesPublishedKeyThatIssuerHasReplaced`, `TestWrappingKeyOfNewRootIsCurrentUntilItIsReplaced`, `TestChangelogListsDependentStepsInOrder`.
 The tester's script passes unedited, in the old order, for a stolen and a lost key. So does a copy in the new order.
+The check also showed that `TestMemberListChangesUnderLoadWithByzantineReplica` did not copy a new root's issuer wrapping key, as the docs require. It now does.

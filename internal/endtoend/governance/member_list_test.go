@@ -149,8 +149,11 @@ func (c *cluster) replaceRoot(member int) {
 	recoveryKeyFiles, err := fs.Glob(os.DirFS(outputDirectory), provisioning.RecoveryKeyPattern)
 	require.NoError(t, err)
 	require.Len(t, recoveryKeyFiles, 1)
+	issuerKeyFiles, err := fs.Glob(os.DirFS(outputDirectory), "keys/issuer-wrapping-key-*.pem")
+	require.NoError(t, err)
+	require.Len(t, issuerKeyFiles, 1)
 	for _, name := range []string{
-		provisioning.DescriptionFile, provisioning.RootFile, recoveryKeyFiles[0], provisioning.OperatorFile,
+		provisioning.DescriptionFile, provisioning.RootFile, recoveryKeyFiles[0], issuerKeyFiles[0], provisioning.OperatorFile,
 		provisioning.IssuerAuthorityFile, provisioning.EnrollmentFile, provisioning.EnrollmentCertificateFile,
 	} {
 		copyFile(t, filepath.Join(outputDirectory, name), c.getPath(member, name))
