@@ -17,6 +17,8 @@ const (
 	// reservedDescriptorCount is for credential directories, files, and connections to replicas and issuers.
 	reservedDescriptorCount = maxWorkloadCount + 256
 	evictionLogInterval     = time.Minute
+	// minEvictionAge exempts a connection that was just accepted, or is between two requests, from eviction.
+	minEvictionAge = time.Second
 )
 
 // computeConnectionLimit stays below the limit of open files, at which Accept would fail and evict nothing.
@@ -28,7 +30,7 @@ func computeConnectionLimit() int {
 }
 
 // connectionLimiter is a listener that makes room at its limit: it closes the least recently used connection
-// that has no request within a workload's budget. So leaked connections lock nobody out.
+// that has been unprotected for minEvictionAge. So leaked connections lock nobody out.
 type connectionLimiter struct {
 	net.Listener
 	limit  int
@@ -50,6 +52,7 @@ type limitedConnection struct {
 	limiter *connectionLimiter
 	// element is nil unless the connection is evictable.
 	element        *list.Element
+	evictionTime   time.Time
 	cancelRequests context.CancelFunc
 	isClosed       bool
 }
@@ -60,7 +63,7 @@ func newConnectionLimiter(listener net.Listener, limit int, logger *slog.Logger)
 	return limiter
 }
 
-// Accept waits while every connection is protected.
+// Accept waits at the limit until a connection closes or reaches its evictionTime.
 func (l *connectionLimiter) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
 	if err != nil {
@@ -74,6 +77,12 @@ func (l *connectionLimiter) Accept() (net.Conn, error) {
 			continue
 		}
 		oldest := l.evictable.Front().Value.(*limitedConnection)
+		if delay := time.Until(oldest.evictionTime); delay > 0 {
+			timer := time.AfterFunc(delay, l.wakeAccept)
+			l.hasRoom.Wait()
+			timer.Stop()
+			continue
+		}
 		oldest.release()
 		oldest.cancelRequests() // A request that has just arrived must send no write.
 		_ = oldest.Conn.Close() // It has no response to lose.
@@ -83,9 +92,22 @@ func (l *connectionLimiter) Accept() (net.Conn, error) {
 		}
 	}
 	connection := &limitedConnection{Conn: accepted, limiter: l, cancelRequests: func() {}}
-	connection.element = l.evictable.PushBack(connection)
+	connection.appendToEvictable()
 	l.connectionCount++
 	return connection, nil
+}
+
+// wakeAccept takes the mutex, so that its signal cannot precede the Wait in Accept.
+func (l *connectionLimiter) wakeAccept() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.hasRoom.Signal()
+}
+
+func (l *connectionLimiter) isAtLimit() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.connectionCount >= l.limit
 }
 
 func (l *connectionLimiter) Close() error {
@@ -109,6 +131,15 @@ func (c *limitedConnection) release() {
 		c.removeFromEvictable()
 		c.isClosed = true
 		c.limiter.connectionCount--
+		c.limiter.hasRoom.Signal()
+	}
+}
+
+// appendToEvictable needs the mutex.
+func (c *limitedConnection) appendToEvictable() {
+	if !c.isClosed {
+		c.removeFromEvictable()
+		c.element, c.evictionTime = c.limiter.evictable.PushBack(c), time.Now().Add(minEvictionAge)
 		c.limiter.hasRoom.Signal()
 	}
 }
@@ -146,10 +177,8 @@ func recordConnectionState(connection net.Conn, state http.ConnState) {
 	defer c.limiter.mutex.Unlock()
 	if state == http.StateClosed {
 		c.cancelRequests()
-	} else if !c.isClosed {
-		c.removeFromEvictable()
-		c.element = c.limiter.evictable.PushBack(c)
-		c.limiter.hasRoom.Signal()
+	} else {
+		c.appendToEvictable()
 	}
 }
 
@@ -159,4 +188,12 @@ func protectConnection(ctx context.Context) {
 	c.limiter.mutex.Lock()
 	defer c.limiter.mutex.Unlock()
 	c.removeFromEvictable()
+}
+
+// unprotectConnection ends the exemption before the response is flushed, which a caller that does not read can block.
+func unprotectConnection(ctx context.Context) {
+	c := ctx.Value(connectionKey{}).(*limitedConnection)
+	c.limiter.mutex.Lock()
+	defer c.limiter.mutex.Unlock()
+	c.appendToEvictable()
 }

@@ -81,6 +81,9 @@ var keyRoutes = map[string]methodTable{
 
 // handleRequest uses no http.ServeMux, which would redirect an invalid name such as a//b to another key.
 func (a *Agent) handleRequest(writer http.ResponseWriter, request *http.Request) {
+	if a.connections.isAtLimit() { // Busy keep-alive connections are never evicted, and would starve those in the listen backlog.
+		writer.Header().Set("Connection", "close")
+	}
 	c := &call{agent: a, writer: writer, request: request, body: request.Body}
 	if err := c.dispatchRequest(); err != nil {
 		if a.isAborting.Load() && !errors.Is(err, client.ErrOutcomeUnknown) && (errors.Is(err, client.ErrClosed) || !isAnswered(err)) {
@@ -135,12 +138,14 @@ func (c *call) dispatchRequest() error {
 				return err
 			}
 		}
+		protectConnection(request.Context()) // Only after parseBody, which a caller without a token can block.
 		c.restartTimeout()
 		defer func() { c.cancel() }()
 		return handler(c)
 	}
 	// The mount routes read nothing, and Vault Agent assumes KV version 1 for good after one failed preflight.
 	if c.token == nil || strings.HasPrefix(path, "sys/") {
+		defer unprotectConnection(request.Context())
 		return runHandler()
 	}
 	protectConnection(request.Context())
