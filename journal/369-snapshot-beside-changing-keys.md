@@ -12,8 +12,10 @@ accepts the result if those were only puts, which leave an earlier version and t
 | 200 changes per second | Unfinished after 230 s | 63 s |
 | 1,000 changes per second, the tester's case | Not repeated | Unfinished after 230 s |
 
-So the tester's case stays open. That link reads about 430 keys per second, less than the writer changes, and by estimate some version is always pruned
-before it is read. It needs replicas that keep a state for a reader.
+So the tester's case stays open. Another model tester confirmed that (fixes5-2): in three runs the commands had all ended only 50 to 54 s after the
+writer stopped, although each key changes only once per 10 s. In its trace a round first spends 23 to 25 s on the 8,000 to 9,900 contended keys, and so reads
+versions 40 to 60 s after the point. One pruned version then discards the round. The multi-gets appear not to overlap, so the client's order of reads may be
+the limit rather than the link. Neither skipping that first read nor replicas that keep a state for a reader was tried.
 
 **Cost.** A second read of those keys and of the change log. It does not help if the version is pruned or deleted by then.
 
