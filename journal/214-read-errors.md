@@ -10,8 +10,8 @@ apart, so the move is now reversible. Data that was moved for read errors is mar
 if its recovery makes no progress. C3 still catches a disk that has become old meanwhile.
 
 The marker was first written after the move. A model tester made that write fail too (`fixes4-1`), which left intact data unmarked for good. It now precedes the move, and a failure moves nothing.
-The marker outlasts a finished recovery, so a later recovery first tries that old data, which C3 then treats as a rollback.
+The same tester saw a later recovery put such data back long after it had been replaced, so the end of a recovery now removes the marker.
 
 **Cost.** A read of a bad sector takes 0.8 s before the replica stops.
 
-**Tests.** `TestOnlyLastingReadErrorIsCorruption`, `TestDisksResumeOnceTheirReadErrorsEnd`, `TestUnreadableDiskStaysInPlaceIfItCannotBeMarked`.
+**Tests.** `TestOnlyLastingReadErrorIsCorruption`, `TestDisksResumeOnceTheirReadErrorsEnd`, `TestUnreadableDiskStaysInPlaceIfItCannotBeMarked`, `TestFinishedRecoveryOutdatesUnreadableDisk`.

@@ -10,8 +10,7 @@ import (
 
 // proposeBlock proposes the next block if this replica is the primary and the window has room (O1).
 func (c *Core) proposeBlock() {
-	// After a restart, the primary may have signed blocks above its anchor that it does not remember.
-	if !c.isPrimary() || c.voting.anchor.Sequence < c.voting.highestSequence {
+	if !c.isPrimary() || c.IsRestartedPrimary() {
 		return
 	}
 	c.updatePipelineShares()
@@ -39,6 +38,12 @@ func (c *Core) proposeBlock() {
 	c.round.proposalIndexes = indexes[max(0, len(indexes)-UnsyncedProposalCount):]
 	reservingIndex := indexes[0]
 	c.Outbox.runAfterRecord(reservingIndex, func() { c.Outbox.Broadcast(message) })
+}
+
+// IsRestartedPrimary reports that this replica cannot propose in its view, since it may have signed blocks above
+// its anchor that it does not remember.
+func (c *Core) IsRestartedPrimary() bool {
+	return c.isPrimary() && c.voting.anchor.Sequence < c.voting.highestSequence
 }
 
 // isProposalDue delays no request while requests arrive one at a time.

@@ -142,6 +142,8 @@ func (c *Core) monitorPrimary() {
 		c.suspectPrimary("V4", "it is recovering")
 	case primary.status.GetIsLeaving() && slices.ContainsFunc(c.statuses, func(status *wire.Status) bool { return status != nil && !status.IsLeaving }):
 		c.suspectPrimary("V4", "it is about to stop")
+	case primary.status.GetIsRestartedPrimary() && primary.status.Epoch == c.epoch.Number && primary.status.View == c.voting.view:
+		c.suspectPrimary("V4", "it has restarted")
 	case primary.status != nil && c.Clock.getRunningTime()-primary.messageTime >= maxSilence:
 		c.suspectPrimary("V4", "it has sent nothing within the timeout")
 	case monitor.lateTime == maxLateTime:

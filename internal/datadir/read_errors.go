@@ -18,16 +18,35 @@ func MarkUnreadable(fileSystem vfs.FS, path string, cause error) error {
 
 // FindReadableAgain returns the path of data that was moved aside for read errors and has none now, or "".
 func FindReadableAgain(fileSystem vfs.FS, path string) string {
-	names, _ := fileSystem.List(path)
-	slices.Sort(names)
-	for _, name := range slices.Backward(names) {
-		movedPath := fileSystem.PathJoin(path, name)
-		if strings.HasPrefix(name, movedPrefix) && diskfile.IsUnreadableMarker(fileSystem, fileSystem.PathJoin(movedPath, corruptionFileName)) &&
-			readAllFiles(fileSystem, movedPath) == nil {
+	for _, movedPath := range slices.Backward(listUnreadablePaths(fileSystem, path)) {
+		if readAllFiles(fileSystem, movedPath) == nil {
 			return movedPath
 		}
 	}
 	return ""
+}
+
+// UnmarkUnreadable keeps FindReadableAgain from returning the data that a finished recovery has replaced.
+func UnmarkUnreadable(fileSystem vfs.FS, path string) (err error) {
+	for _, movedPath := range listUnreadablePaths(fileSystem, path) {
+		err = errors.Join(err, removeMarker(fileSystem, movedPath))
+	}
+	return err
+}
+
+func listUnreadablePaths(fileSystem vfs.FS, path string) (movedPaths []string) {
+	names, _ := fileSystem.List(path)
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.HasPrefix(name, movedPrefix) && diskfile.IsUnreadableMarker(fileSystem, fileSystem.PathJoin(path, name, corruptionFileName)) {
+			movedPaths = append(movedPaths, fileSystem.PathJoin(path, name))
+		}
+	}
+	return movedPaths
+}
+
+func removeMarker(fileSystem vfs.FS, directory string) error {
+	return errors.Join(fileSystem.Remove(fileSystem.PathJoin(directory, corruptionFileName)), diskfile.SyncDirectory(fileSystem, directory))
 }
 
 func readAllFiles(fileSystem vfs.FS, path string) error {
@@ -56,5 +75,5 @@ func PutBack(fileSystem vfs.FS, path, movedPath string) error {
 		return err
 	}
 	// After a crash here, the marker moves the data aside again, and the next start repeats this.
-	return errors.Join(fileSystem.Remove(fileSystem.PathJoin(current, corruptionFileName)), diskfile.SyncDirectory(fileSystem, current))
+	return removeMarker(fileSystem, current)
 }

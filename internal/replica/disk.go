@@ -97,7 +97,13 @@ func (r *replica) openOrMoveAside(settings *config.Replica, dependencies Depende
 func (r *replica) watchMovedData(ctx context.Context, fileSystem vfs.FS, path string) error {
 	for sleepFor(ctx, movedDataInterval) {
 		status, err := r.getNodeStatus(ctx)
-		if err != nil || !status.IsRecovering {
+		if err != nil {
+			break
+		}
+		if !status.IsRecovering {
+			if err := datadir.UnmarkUnreadable(fileSystem, path); err != nil {
+				r.monitor.logWarning("cannot remove the marker of data that was moved aside", "error", err)
+			}
 			break
 		}
 		if status.IsStalled && !status.IsFetchingSnapshot && datadir.FindReadableAgain(fileSystem, path) != "" {

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/datadir"
 	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/diskfile/disktest"
 	"github.com/rivenmoor/heptad/internal/replica"
@@ -168,6 +169,27 @@ func TestUnreadableDiskStaysInPlaceIfItCannotBeMarked(t *testing.T) {
 	}
 	c.requireValue("saved")
 	c.requireRoundTrip("later")
+}
+
+func TestFinishedRecoveryOutdatesUnreadableDisk(t *testing.T) {
+	c := startCluster(t, time.Hour)
+	c.requireRoundTrip("saved")
+	path := c.Companies[3].Replica.DataDirectory
+	require.NoError(t, c.replicas[3].stop())
+	require.NoError(t, datadir.MarkUnreadable(vfs.Default, path, diskfile.ErrUnreadable))
+	movedPath, err := datadir.MoveAside(vfs.Default, path)
+	require.NoError(t, err)
+	require.Equal(t, movedPath, datadir.FindReadableAgain(vfs.Default, path))
+	dependencies := replica.NewDependencies()
+	dependencies.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isWALRead(operation) && strings.HasPrefix(operation.Path, movedPath) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	c.startReplica(3, dependencies)
+	require.Eventually(t, func() bool { return datadir.FindReadableAgain(vfs.Default, path) == "" }, time.Minute, 50*time.Millisecond)
+	require.DirExists(t, movedPath)
 }
 
 func TestDisksResumeOnceTheirReadErrorsEnd(t *testing.T) {

@@ -983,6 +983,7 @@ type Status struct {
 	IsLeaving             bool                   `protobuf:"varint,16,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`                                        // The sender is about to stop.
 	IsReceiving           bool                   `protobuf:"varint,17,opt,name=is_receiving,json=isReceiving,proto3" json:"is_receiving,omitempty"`                                  // A large message of the receiver is arriving at the sender (O9).
 	LogFetchSequence      uint64                 `protobuf:"varint,18,opt,name=log_fetch_sequence,json=logFetchSequence,proto3" json:"log_fetch_sequence,omitempty"`                 // The sender is fetching the blocks up to this one, and needs no votes for them (O9).
+	IsRestartedPrimary    bool                   `protobuf:"varint,19,opt,name=is_restarted_primary,json=isRestartedPrimary,proto3" json:"is_restarted_primary,omitempty"`           // The sender cannot propose in its epoch and view (O2).
 	MemberListVersion     uint64                 `protobuf:"varint,30,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"`              // Of the list whose members the sender asks (R7).
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -1142,6 +1143,13 @@ func (x *Status) GetLogFetchSequence() uint64 {
 		return x.LogFetchSequence
 	}
 	return 0
+}
+
+func (x *Status) GetIsRestartedPrimary() bool {
+	if x != nil {
+		return x.IsRestartedPrimary
+	}
+	return false
 }
 
 func (x *Status) GetMemberListVersion() uint64 {
@@ -1827,7 +1835,7 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fstate_digest\x18\x02 \x01(\fR\vstateDigest\x12\x1f\n" +
 	"\vis_released\x18\x03 \x01(\bR\n" +
-	"isReleased\"\xfb\x05\n" +
+	"isReleased\"\xad\x06\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x12%\n" +
@@ -1851,7 +1859,8 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"is_leaving\x18\x10 \x01(\bR\tisLeaving\x12!\n" +
 	"\fis_receiving\x18\x11 \x01(\bR\visReceiving\x12,\n" +
-	"\x12log_fetch_sequence\x18\x12 \x01(\x04R\x10logFetchSequence\x12.\n" +
+	"\x12log_fetch_sequence\x18\x12 \x01(\x04R\x10logFetchSequence\x120\n" +
+	"\x14is_restarted_primary\x18\x13 \x01(\bR\x12isRestartedPrimary\x12.\n" +
 	"\x13member_list_version\x18\x1e \x01(\x04R\x11memberListVersion\"X\n" +
 	"\n" +
 	"LogRequest\x12%\n" +

@@ -387,6 +387,7 @@ func (m *Status) CloneVT() *Status {
 	r.IsLeaving = m.IsLeaving
 	r.IsReceiving = m.IsReceiving
 	r.LogFetchSequence = m.LogFetchSequence
+	r.IsRestartedPrimary = m.IsRestartedPrimary
 	r.MemberListVersion = m.MemberListVersion
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]*Checkpoint, len(rhs))
@@ -1209,6 +1210,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.LogFetchSequence != that.LogFetchSequence {
+		return false
+	}
+	if this.IsRestartedPrimary != that.IsRestartedPrimary {
 		return false
 	}
 	if this.MemberListVersion != that.MemberListVersion {
@@ -2683,6 +2687,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.IsRestartedPrimary {
+		i--
+		if m.IsRestartedPrimary {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.LogFetchSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogFetchSequence))
 		i--
@@ -3819,6 +3835,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.LogFetchSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogFetchSequence))
+	}
+	if m.IsRestartedPrimary {
+		n += 3
 	}
 	if m.MemberListVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemberListVersion))
@@ -6543,6 +6562,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestartedPrimary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestartedPrimary = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemberListVersion", wireType)
@@ -10219,6 +10258,26 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestartedPrimary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestartedPrimary = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemberListVersion", wireType)
