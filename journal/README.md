@@ -165,6 +165,7 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [226-rollback-without-a-witness](226-rollback-without-a-witness.md) | Open: a rollback that nobody witnessed |
 | [227-hand-over-and-return](227-hand-over-and-return.md) | Open: two halts around a change of the member list |
 | [228-faults-back-in-the-simulator](228-faults-back-in-the-simulator.md) | Faults that had been removed from the simulator's mix |
+| [229-tests-that-depended-on-chance](229-tests-that-depended-on-chance.md) | Two tests depended on chance |
 | [230-rules-revision-2](230-rules-revision-2.md) | Execution rules revision 2 |
 | [231-oversized-change-record](231-oversized-change-record.md) | One burst of undeletes broke backups and snapshot transfers |
 | [232-kind-of-an-expiry](232-kind-of-an-expiry.md) | A patch inherited a default deadline from v0.1.0 |
@@ -279,6 +280,11 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [362-eighth-renewal-ended-a-token](362-eighth-renewal-ended-a-token.md) | The eighth renewal ended a certificate login's token |
 | [363-signals-were-not-forwarded](363-signals-were-not-forwarded.md) | `exec --restart` forwarded only seven signals |
 | [364-octal-flags-and-past-expiries](364-octal-flags-and-past-expiries.md) | Flags read 010 as octal, and a transaction took a past expiry |
+| [365-field-value-has-two-readings](365-field-value-has-two-readings.md) | `--field value` of a JSON file has two readings |
+| [366-import-overwrote-settings](366-import-overwrote-settings.md) | A repeated Vault import overwrote settings, and pruned a native version |
+| [367-renewal-overwrote-a-new-enrollment](367-renewal-overwrote-a-new-enrollment.md) | A renewal overwrote a new enrollment of the same workload |
+| [368-snapshot-timeout-on-a-slow-link](368-snapshot-timeout-on-a-slow-link.md) | A snapshot's requests timed out behind one another |
+| [369-snapshot-beside-changing-keys](369-snapshot-beside-changing-keys.md) | A snapshot never ended beside a writer of random keys |
 | [370-origin-id-from-the-cluster](370-origin-id-from-the-cluster.md) | A hand-edited trust file saved unreadable values |
 | [371-rollback-after-destroy](371-rollback-after-destroy.md) | A rollback brought back a destroyed value |
 | [372-verifiable-wraps](372-verifiable-wraps.md) | A writer could install a data key that others cannot unwrap |
@@ -306,3 +312,12 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [394-issuer-of-the-previous-cluster](394-issuer-of-the-previous-cluster.md) | An issuer with the previous genesis record kept its replica from starting |
 | [395-withdrawals-of-trust](395-withdrawals-of-trust.md) | Every way to withdraw trust, against everything that could outlive or undo it |
 | [396-login-while-the-issuer-is-down](396-login-while-the-issuer-is-down.md) | A login that expired during an issuer's outage ended `sync` |
+| [410-rewrap-to-a-replaced-key](410-rewrap-to-a-replaced-key.md) | The upgrade's rewrap used a replaced wrapping key |
+| [411-going-back-lost-revocations](411-going-back-lost-revocations.md) | The way back from the upgrade lost revocations |
+| [412-full-disk-while-a-temporary-store-opens](412-full-disk-while-a-temporary-store-opens.md) | `restore apply` waited without end if the disk filled while its store opened |
+| [413-audit-directory-outlived-a-restore](413-audit-directory-outlived-a-restore.md) | A separate audit directory kept the previous cluster's reads |
+| [414-weakened-replay-test](414-weakened-replay-test.md) | The replay test of released WALs no longer checked the export |
+| [415-install-files-failed-halfway](415-install-files-failed-halfway.md) | `install-files` renamed the host's wrapping key and then failed |
+| [416-reissue-with-a-damaged-wrapping-key](416-reissue-with-a-damaged-wrapping-key.md) | A damaged wrapping key file stopped `company reissue` |
+| [420-eviction-of-active-connections](420-eviction-of-active-connections.md) | At its connection limit the agent closed active connections |
+| [430-restarted-primary](430-restarted-primary.md) | After a restart of all replicas, backups waited for a primary that could not propose |
