@@ -24,7 +24,9 @@ const (
 	// publicKeyHeader is a checksum: any 32 bytes are a valid seed.
 	publicKeyHeader = "Public-Key"
 	// newRootHeader marks a key that supersedes those of earlier roots, although it follows them in a key file.
-	newRootHeader    = "New-Root"
+	newRootHeader = "New-Root"
+	// replacedHeader marks a key that has a replacement, at any index of a concatenation of key files.
+	replacedHeader   = "Replaced"
 	wrappingSeedSize = 32
 )
 
@@ -38,6 +40,7 @@ type PrivateWrappingKey struct {
 	privateKey  hpke.PrivateKey
 	hasChecksum bool
 	isOfNewRoot bool
+	isReplaced  bool
 }
 
 // NewPrivateWrappingKey derives a key from random.
@@ -60,6 +63,7 @@ func DecodePrivateWrappingKey(encoded []byte) (*PrivateWrappingKey, error) {
 		return nil, err
 	}
 	_, key.isOfNewRoot = block.Headers[newRootHeader]
+	_, key.isReplaced = block.Headers[replacedHeader]
 	var checksum string
 	if checksum, key.hasChecksum = block.Headers[publicKeyHeader]; key.hasChecksum && checksum != key.encodePublicKey() {
 		return nil, fmt.Errorf("%w: the key is damaged: it does not match its %s header", ErrInvalidWrappingKey, publicKeyHeader)
@@ -88,6 +92,11 @@ func (k *PrivateWrappingKey) Encode() []byte { return k.encodeWithHeaders(map[st
 // EncodeForNewRoot is Encode for a key that is stored beside the keys of earlier roots.
 func (k *PrivateWrappingKey) EncodeForNewRoot() []byte {
 	return k.encodeWithHeaders(map[string]string{newRootHeader: "true"})
+}
+
+// EncodeAsReplaced is Encode for a key that is stored after its replacement.
+func (k *PrivateWrappingKey) EncodeAsReplaced() []byte {
+	return k.encodeWithHeaders(map[string]string{replacedHeader: "true"})
 }
 
 func (k *PrivateWrappingKey) encodeWithHeaders(headers map[string]string) []byte {

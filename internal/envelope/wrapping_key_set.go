@@ -42,11 +42,13 @@ func DecodeIntactWrappingKeys(encoded []byte) (keys PrivateWrappingKeys) {
 	return keys
 }
 
-// IsCurrent reports whether keys has publicKey and no replacement of it. A replacement is stored first,
-// and is followed by a copy of each earlier key without newRootHeader.
+// IsCurrent reports whether keys has publicKey and no replacement of it. One copy with replacedHeader
+// excludes a key. Of the other keys, the first is current, and so is one whose first copy has newRootHeader.
 func (keys PrivateWrappingKeys) IsCurrent(publicKey []byte) bool {
-	index := keys.findIndex(publicKey)
-	return index == 0 || index > 0 && keys[index].isOfNewRoot
+	replacedKeys := slices.DeleteFunc(slices.Clone(keys), func(key *PrivateWrappingKey) bool { return !key.isReplaced })
+	candidates := slices.DeleteFunc(slices.Clone(keys), func(key *PrivateWrappingKey) bool { return replacedKeys.findIndex(key.GetPublicKey()) >= 0 })
+	index := candidates.findIndex(publicKey)
+	return index == 0 || index > 0 && candidates[index].isOfNewRoot
 }
 
 func (keys PrivateWrappingKeys) findIndex(publicKey []byte) int {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,6 +78,42 @@ func TestReissueKeepsIntactKeysOfDamagedFile(t *testing.T) {
 	copyPaths, err := filepath.Glob(keyPath + ".damaged-*")
 	require.NoError(t, err)
 	require.Len(t, copyPaths, 1)
+	actual, err := os.ReadFile(copyPaths[0])
+	require.NoError(t, err)
+	require.Equal(t, damaged, actual)
+}
+
+func TestReplacementIsCurrentInAnyConcatenationWithEarlierFile(t *testing.T) {
+	directory := filepath.Dir(createCompanies(t)[0])
+	keyPath := filepath.Join(directory, IssuerWrappingKeyFile)
+	earlier, err := os.ReadFile(keyPath)
+	require.NoError(t, err)
+	require.NoError(t, ReplaceWrappingKey(directory, filepath.Join(directory, RootFile), time.Now()))
+	later, err := os.ReadFile(keyPath)
+	require.NoError(t, err)
+	laterKeys := loadIssuerWrappingKeys(t, directory)
+	for _, content := range [][]byte{slices.Concat(earlier, later), slices.Concat(later, earlier)} {
+		keys, err := envelope.DecodePrivateWrappingKeys(content)
+		require.NoError(t, err)
+		require.True(t, keys.IsCurrent(laterKeys[0].GetPublicKey()))
+		require.False(t, keys.IsCurrent(laterKeys[1].GetPublicKey()))
+	}
+}
+
+func TestReissueMovesDamagedKeyFileOfNewRoot(t *testing.T) {
+	directory := filepath.Dir(createCompanies(t)[0])
+	previous := loadIssuerWrappingKeys(t, directory)
+	damagedPath, damaged := filepath.Join(directory, keyDirectory, "issuer-wrapping-key-0123456789abcdef.pem"), previous[0].EncodeForNewRoot()[:100]
+	require.NoError(t, os.WriteFile(damagedPath, damaged, 0o600))
+
+	require.NoError(t, ReissueCredentials(directory, filepath.Join(directory, RootFile), time.Now()))
+	keys := loadIssuerWrappingKeys(t, directory)
+	require.Len(t, keys, 2)
+	require.Equal(t, previous[0].GetPublicKey(), keys[1].GetPublicKey())
+	copyPaths, err := filepath.Glob(filepath.Join(directory, keyDirectory, "*.damaged-*"))
+	require.NoError(t, err)
+	require.Len(t, copyPaths, 1)
+	require.Contains(t, copyPaths[0], damagedPath)
 	actual, err := os.ReadFile(copyPaths[0])
 	require.NoError(t, err)
 	require.Equal(t, damaged, actual)

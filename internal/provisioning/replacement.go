@@ -59,7 +59,7 @@ func ReplaceWrappingKey(directory, rootPath string, now time.Time) error {
 		return err
 	}
 	keyPath := builder.getPath(IssuerWrappingKeyFile)
-	earlierKeys, err := loadEarlierWrappingKeys(keyPath, now)
+	earlierKeys, damagedPaths, err := loadEarlierWrappingKeys(keyPath, now)
 	if err != nil {
 		return err
 	}
@@ -72,32 +72,46 @@ func ReplaceWrappingKey(directory, rootPath string, now time.Time) error {
 	}
 	content := key.Encode()
 	for _, earlier := range earlierKeys {
-		content = append(content, earlier.Encode()...)
+		content = append(content, earlier.EncodeAsReplaced()...)
 	}
 	if err := config.ReplaceFile(keyPath, content, config.PrivateFileMode); err != nil {
 		return err
+	}
+	// Only now does keyPath hold the intact keys of these files.
+	for _, path := range damagedPaths {
+		if path == keyPath {
+			continue
+		}
+		if err := os.Remove(path); err != nil {
+			return err
+		}
 	}
 	return config.SaveDescription(builder.getPath(DescriptionFile), description)
 }
 
 // loadEarlierWrappingKeys returns the intact keys at path and beside it. Damage must not prevent the
 // replacement of a stolen key, so damaged content is copied to a file that no server reads.
-func loadEarlierWrappingKeys(path string, now time.Time) (envelope.PrivateWrappingKeys, error) {
-	content, err := config.ReadKeyFiles(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	if _, decodeErr := envelope.DecodePrivateWrappingKeys(content); decodeErr != nil {
-		copyPath := path + ".damaged-" + now.UTC().Format("20060102T150405.000Z")
-		if err := config.WriteFile(copyPath, content, config.PrivateFileMode); err != nil {
-			return nil, err
+func loadEarlierWrappingKeys(keyPath string, now time.Time) (keys envelope.PrivateWrappingKeys, damagedPaths []string, err error) {
+	var concatenation []byte
+	for _, path := range append([]string{keyPath}, config.ListNewRootKeyFiles(keyPath)...) {
+		content, err := config.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, nil, err
 		}
-		slog.Warn("an earlier wrapping key is damaged: append an intact copy to the key file, or run `heptad company rewrap --recovery-key` after `publish-keys`",
-			"key_file", path, "damaged_copy", copyPath, "error", decodeErr)
+		concatenation = append(append(concatenation, '\n'), content...)
+		if _, decodeErr := envelope.DecodePrivateWrappingKeys(content); decodeErr != nil {
+			copyPath := path + ".damaged-" + now.UTC().Format("20060102T150405.000Z")
+			if err := config.WriteFile(copyPath, content, config.PrivateFileMode); err != nil {
+				return nil, nil, err
+			}
+			slog.Warn("an earlier wrapping key is damaged: append an intact copy to key_file, or run `heptad company rewrap --recovery-key` after `publish-keys`",
+				"key_file", keyPath, "damaged_file", path, "damaged_copy", copyPath, "error", decodeErr)
+			damagedPaths = append(damagedPaths, path)
+		}
 	}
-	return envelope.DecodeIntactWrappingKeys(content), nil
+	return envelope.DecodeIntactWrappingKeys(concatenation), damagedPaths, nil
 }
 
 // CreateOperator writes an operator's credential to outputPath, which must not exist. The root signs
