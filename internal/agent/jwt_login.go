@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -27,6 +28,9 @@ const (
 	maxLoginWorkloadCount = 1024
 	// maxLoginSessionCount bounds a workload's sessions, each of which also takes memory on every replica.
 	maxLoginSessionCount = 4
+	// excessLoginTimeout is the queue timeout of a login that arrives while logins hold a quarter of the
+	// connection limit. It frees the connections of a stalled queue, and fails no queue that makes progress.
+	excessLoginTimeout = 500 * time.Millisecond
 )
 
 var jwtLoginRoute = methodTable{http.MethodPut: logInWithJWT}
@@ -51,6 +55,7 @@ type loginSet struct {
 	queue                                    *fairQueue
 	jwtQueues, subjectQueues, providerQueues *keyedQueues
 	tokens                                   *tokenStore
+	pendingCount                             atomic.Int64
 
 	mutex sync.Mutex
 	byID  map[string]*loginWorkload
@@ -90,6 +95,10 @@ func logInWithJWT(c *call) error {
 
 func (c *call) runInLoginQueues(jwt string, run func() error) error {
 	logins, digest := c.agent.logins, sha256.Sum256([]byte(jwt))
+	defer logins.pendingCount.Add(-1)
+	if logins.pendingCount.Add(1) > int64(c.agent.connections.limit/4) {
+		c.queueTimeout = min(excessLoginTimeout, c.agent.config.Timeout)
+	}
 	provider, subject := getUnverifiedClaims(jwt)
 	return c.runInKeyedQueue(logins.jwtQueues, string(digest[:]), func() error {
 		return c.runInKeyedQueue(logins.subjectQueues, provider+" "+subject, func() error {

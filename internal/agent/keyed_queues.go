@@ -1,6 +1,9 @@
 package agent
 
-import "sync"
+import (
+	"cmp"
+	"sync"
+)
 
 // keyedQueues has one fairQueue for each key that a call uses.
 type keyedQueues struct {
@@ -48,7 +51,7 @@ func (c *call) runInKeyedQueue(queues *keyedQueues, key string, run func() error
 
 // runInQueue calls run, with a new timeout, once queue has room for it.
 func (c *call) runInQueue(queue *fairQueue, run func() error) (err error) {
-	if err := queue.acquire(c.request.Context(), 1, c.agent.config.Timeout); err != nil {
+	if err := queue.acquire(c.request.Context(), 1, cmp.Or(c.queueTimeout, c.agent.config.Timeout)); err != nil {
 		return err
 	}
 	defer func() { queue.release(1, isAnswered(err)) }()

@@ -23,7 +23,7 @@ func TestLoginBacklogDelaysNoOtherWorkload(t *testing.T) {
 		"two failing providers":         func(index int) string { return buildJWT(fmt.Sprint("failing", index%2), fmt.Sprint(index), 0) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			a := &Agent{config: Config{Timeout: time.Minute}, logins: newLoginSet(nil)}
+			a := &Agent{config: Config{Timeout: time.Minute}, logins: newLoginSet(nil), connections: &connectionLimiter{limit: maxConnectionCount}}
 			logIn := func(jwt string, duration time.Duration) error {
 				c := &call{agent: a, request: httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/", nil)}
 				return c.runInLoginQueues(jwt, func() error {

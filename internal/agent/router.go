@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/operation"
@@ -40,6 +41,8 @@ type call struct {
 	path, key string
 	// readsValue is set for the routes that read a secret's value.
 	readsValue bool
+	// queueTimeout, unless zero, replaces the agent's timeout for the waits of runInQueue.
+	queueTimeout time.Duration
 }
 
 // methodTable maps methods to handlers. PUT stands for POST too, and GET for HEAD.
