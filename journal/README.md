@@ -319,5 +319,9 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [414-weakened-replay-test](414-weakened-replay-test.md) | The replay test of released WALs no longer checked the export |
 | [415-install-files-failed-halfway](415-install-files-failed-halfway.md) | `install-files` renamed the host's wrapping key and then failed |
 | [416-reissue-with-a-damaged-wrapping-key](416-reissue-with-a-damaged-wrapping-key.md) | A damaged wrapping key file stopped `company reissue` |
+| [417-appended-key-file-hid-the-current-key](417-appended-key-file-hid-the-current-key.md) | After an append to the key file, `rewrap` refused the current wrapping key |
+| [418-damaged-key-file-of-a-new-root](418-damaged-key-file-of-a-new-root.md) | `company reissue` left a new root's damaged key file in place |
 | [420-eviction-of-active-connections](420-eviction-of-active-connections.md) | At its connection limit the agent closed active connections |
+| [421-stalled-logins-hold-connections](421-stalled-logins-hold-connections.md) | Stalled logins held all of the agent's connections |
 | [430-restarted-primary](430-restarted-primary.md) | After a restart of all replicas, backups waited for a primary that could not propose |
+| [431-cost-of-the-fixes](431-cost-of-the-fixes.md) | What this round's fixes cost |

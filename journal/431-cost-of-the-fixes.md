@@ -1,0 +1,26 @@
+# What this round's fixes cost
+
+Commits 508d104 and 00a4ba7 ran alternately on an otherwise idle 32-core machine, each with its own harness, 3 cores per replica, 400,000 keys and 20,000 sessions at 33,000 op/s. No run had an error or a violation.
+
+| `rivenmoor` for 20 s | 508d104 | 00a4ba7 |
+|---|---|---|
+| Read p99, ms | 19.8, 13.0, 12.1 | 20.8, 26.6, 14.2 |
+| Write p99, ms | 32.2, 24.1, 21.7 | 40.1, 38.1, 25.8 |
+| Late requests of 659,836 | 5, 0, 0 | 1, 299, 0 |
+| Busiest replica, cores | 2.30, 2.22, 2.19 | 2.24, 2.25, 2.21 |
+| Disk at the end, MiB | 534, 520, 521 | 657, 631, 626 |
+| Whole run, s | 43.0, 36.9, 36.9 | 51.1, 49.2, 48.8 |
+| Whole run, CPU s | 858, 765, 767 | 1,135, 1,119, 1,110 |
+
+| `rivenmoor-faults`, its first five faults in 68 s | 508d104 | 00a4ba7 |
+|---|---|---|
+| On time, % | 99.994, 99.996, 99.996 | 99.994, 99.996, 99.997 |
+| Read p99, ms | 23.2, 9.9, 8.8 | 16.4, 8.7, 9.9 |
+| Write p99, ms | 48.0, 22.0, 20.6 | 31.5, 19.8, 23.5 |
+| Longest write stall, ms | 117, 114, 120 | 119, 117, 112 |
+| Whole run, s | 98.5, 87.5, 86.8 | 101.2, 99.3, 99.9 |
+
+Both series take about 12 s and 350 CPU s longer, whatever the length of the measured phase, so that cost is outside it: in the enrollment of the sessions, the loading of the keys or the checks at the end.
+It was not profiled. The likely causes are that every replica now verifies every signature, and that an enrollment is now a write. Write capacity was not measured.
+
+`rivenmoor-faults` also ran once at full size at 00a4ba7, unpinned on 22 cores beside other work: no violation in 3,884,596 operations, but only 11.8% were on time and 77,272 were refused. 508d104 was not run that way.
