@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/heptad/internal/audit"
+	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -32,6 +33,8 @@ type Options struct {
 	Directory  string
 	// ClusterID marks the logs in Directory. Those of another cluster are archived.
 	ClusterID wire.Digest
+	// Restore is nil unless one has created the cluster.
+	Restore *membership.Restore
 	// SpoolDirectory is on the disk of the checkpoints. It holds the changes that Directory cannot take.
 	SpoolDirectory string
 	// These are the disk budgets of the two logs; 0 selects 1 GiB.
