@@ -77,7 +77,7 @@ func Enroll(ctx context.Context, trust *Trust, issuerAddress, token string) (Cre
 	if err := trust.checkIssuer(company, issuerAddress); err != nil {
 		return Credential{}, err
 	}
-	issuer := trust.newIssuerCaller(company, issuerAddress)
+	issuer := issuerapi.NewCaller(trust.buildIssuerConfig(company, issuerAddress))
 	defer issuer.Close()
 	privateKey, signer := generateKey()
 	certified, err := callIssuer(ctx, func() (issuerapi.Certified, error) {
@@ -120,7 +120,7 @@ func (s *Session) RevokeWorkload(ctx context.Context, id string) (WriteResult, e
 func callIssuer[T any](ctx context.Context, call func() (T, error)) (T, error) {
 	for delay := minIssuerRetryDelay; ; delay = min(2*delay, maxIssuerRetryDelay) {
 		result, err := call()
-		if !errors.Is(err, issuerapi.ErrUnavailable) {
+		if !errors.Is(err, issuerapi.ErrUnavailable) || errors.Is(err, ErrClosed) {
 			return result, convertIssuerError(err)
 		}
 		select {

@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/signature"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // MaxJWTBytes bounds the JWT of a login.
@@ -48,6 +51,7 @@ func NewJWTFileReader(path string) func() (string, error) {
 }
 
 // LogIn exchanges a JWT for a session, whose name the issuer's jwt_login rules derive from the claims.
+// An issuer receives the JWT only after a quorum of replicas has confirmed that its CA is not revoked.
 // A refused JWT yields ErrDenied. The session logs in again before its certificate expires, or at its
 // next request if it could not. Its private key stays in memory.
 func (c *Client) LogIn(ctx context.Context, loginConfig LoginConfig) (*Session, error) {
@@ -98,7 +102,27 @@ func (c *Client) getIssuerCaller(company, address string) (*issuerapi.Caller, er
 	}
 	name := issuerName{company: company, address: address}
 	if c.issuers[name] == nil {
-		c.issuers[name] = c.trust.newIssuerCaller(company, address)
+		settings := c.trust.buildIssuerConfig(company, address)
+		settings.CheckAdmission = func(ctx context.Context, chain *wire.CertificateChain) error {
+			return c.checkIssuerAdmission(ctx, company, chain)
+		}
+		c.issuers[name] = issuerapi.NewCaller(settings)
 	}
 	return c.issuers[name], nil
+}
+
+// checkIssuerAdmission returns issuerapi.ErrDenied if no issuer of company can serve. After any other error, the
+// login tries again, because a revoked issuer is about to be replaced.
+func (c *Client) checkIssuerAdmission(ctx context.Context, company string, chain *wire.CertificateChain) error {
+	err := c.pool.CheckIssuer(ctx, chain)
+	switch members := c.pool.GetMembers(); {
+	case errors.Is(err, clientcore.ErrHistoryChanged):
+		return fmt.Errorf("%w: the cluster was restored; obtain the new trust file", issuerapi.ErrWrongCluster)
+	case errors.Is(err, clientcore.ErrNotAdmitted) && !members.IsVoter(members.FindMember(company)):
+		return fmt.Errorf("%w: company %s does not vote", issuerapi.ErrDenied, company)
+	case errors.Is(err, clientcore.ErrNotAdmitted):
+		return errors.New("the cluster does not admit this issuer: its CA is revoked, its root is replaced or its company is removed")
+	default:
+		return err
+	}
 }

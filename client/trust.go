@@ -85,6 +85,6 @@ func (t *Trust) checkIssuer(company, address string) error {
 	return err
 }
 
-func (t *Trust) newIssuerCaller(company, address string) *issuerapi.Caller {
-	return issuerapi.NewCaller(issuerapi.Config{Address: address, ClusterID: t.clusterID, GetMembers: t.getMembers, Company: company})
+func (t *Trust) buildIssuerConfig(company, address string) issuerapi.Config {
+	return issuerapi.Config{Address: address, ClusterID: t.clusterID, GetMembers: t.getMembers, Company: company}
 }

@@ -3,17 +3,12 @@ package connpool
 import (
 	"context"
 	"fmt"
-	"sync"
-	"time"
 
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-// signatureRepeatInterval is how soon a member is asked again, in case the epoch has changed.
-const signatureRepeatInterval = 200 * time.Millisecond
 
 // FetchBackupPart asks one member about the checkpoint that the session's company requested at
 // sequence: for a part, or for its signature if part is nil. The reply is not verified.
@@ -37,43 +32,23 @@ type checkpointStatement struct {
 // CertifyCheckpoint collects, directly from q members, signatures of one epoch on the checkpoint that
 // the session's company requested at sequence.
 func (s *Session) CertifyCheckpoint(ctx context.Context, sequence uint64) (*wire.CheckpointCertificate, error) {
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	members, arrivals := s.pool.GetMembers(), make(chan checkpointStatement)
-	for _, member := range members.GetVoters() {
-		workers.Go(func() {
-			for ctx.Err() == nil {
-				select {
-				case arrivals <- s.fetchStatement(ctx, member, sequence):
-				case <-ctx.Done():
-				}
-				select {
-				case <-time.After(signatureRepeatInterval):
-				case <-ctx.Done():
-				}
-			}
-		})
-	}
+	members := s.pool.GetMembers()
 	statements := make([]checkpointStatement, members.GetMemberCount())
-	for {
-		select {
-		case latest := <-arrivals:
-			statements[latest.member] = latest
-			if certificate := assembleCertificate(statements, latest); certificate != nil {
-				return certificate, nil
-			}
-		case <-ctx.Done():
-			err := fmt.Errorf("%w: fewer than %d members signed the checkpoint at sequence %d: %w", ErrNoQuorum, members.GetQuorumSize(), sequence, DescribeContextEnd(ctx))
-			for _, statement := range statements {
-				if statement.err != nil {
-					err = fmt.Errorf("%w; %s: %w", err, members.Members[statement.member].Name, statement.err)
-				}
-			}
-			return nil, err
+	for latest := range pollVoters(ctx, members, func(ctx context.Context, member int) checkpointStatement {
+		return s.fetchStatement(ctx, member, sequence)
+	}) {
+		statements[latest.member] = latest
+		if certificate := assembleCertificate(statements, latest); certificate != nil {
+			return certificate, nil
 		}
 	}
+	err := fmt.Errorf("%w: fewer than %d members signed the checkpoint at sequence %d: %w", ErrNoQuorum, members.GetQuorumSize(), sequence, DescribeContextEnd(ctx))
+	for _, statement := range statements {
+		if statement.err != nil {
+			err = fmt.Errorf("%w; %s: %w", err, members.Members[statement.member].Name, statement.err)
+		}
+	}
+	return nil, err
 }
 
 func (s *Session) fetchStatement(ctx context.Context, member int, sequence uint64) checkpointStatement {

@@ -43,13 +43,18 @@ func (s *Session) runOperation(ctx context.Context, operation *clientcore.Operat
 // callMember sends message to one member once, and returns the reply, the refusal or why ctx ended.
 func (s *Session) callMember(ctx context.Context, member int, message *wire.ClientMessage) (*wire.ReplicaMessage, error) {
 	call := &clientcore.Call{Member: member, Message: &wire.ClientMessage{Body: message.Body}}
-	if err := s.runOperation(ctx, &call.Operation, func(now time.Time) { s.pool.host.StartCall(now, s.core, call) }, func() error {
-		s.pool.host.CancelCall(call)
-		return DescribeContextEnd(ctx)
-	}); err != nil {
+	if err := s.runCall(ctx, call); err != nil {
 		return nil, err
 	}
 	return call.Reply, nil
+}
+
+// runCall proves no identity if s.core is nil.
+func (s *Session) runCall(ctx context.Context, call *clientcore.Call) error {
+	return s.runOperation(ctx, &call.Operation, func(now time.Time) { s.pool.host.StartCall(now, s.core, call) }, func() error {
+		s.pool.host.CancelCall(call)
+		return DescribeContextEnd(ctx)
+	})
 }
 
 // askMember is callMember, repeated after a temporary refusal.

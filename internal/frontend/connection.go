@@ -233,6 +233,8 @@ func (j *messageJob) handleBody(effects *Effects) error {
 			c.failedAuthenticationCount++
 		}
 		return err
+	case *wire.ClientMessage_IssuerCheck:
+		return c.handleIssuerCheck(requestID, body.IssuerCheck, effects)
 	case *wire.ClientMessage_CloseSession:
 		c.closeSession(body.CloseSession)
 	case *wire.ClientMessage_Ping:

@@ -55,7 +55,7 @@ func (c *Connection) addSession(requestID uint64, message *wire.OpenSession, ide
 		if err := c.server.checkAccountHolder(identity, effects.Now); err != nil {
 			return err
 		}
-		c.memberListVersion.Store(message.MemberListVersion)
+		c.raiseMemberListVersion(message.MemberListVersion)
 		if err := c.joinAccount(identity); err != nil {
 			return err
 		}

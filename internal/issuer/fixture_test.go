@@ -120,7 +120,10 @@ func (f *fixture) crashAndRestart() {
 }
 
 func (f *fixture) newCaller(company string, clusterID wire.Digest) *issuerapi.Caller {
-	caller := issuerapi.NewCaller(issuerapi.Config{Address: f.settings.ListenAddress, ClusterID: clusterID, Members: f.cluster.Genesis.Epoch.MemberList, Company: company})
+	caller := issuerapi.NewCaller(issuerapi.Config{
+		Address: f.settings.ListenAddress, ClusterID: clusterID, Members: f.cluster.Genesis.Epoch.MemberList, Company: company,
+		CheckAdmission: func(context.Context, *wire.CertificateChain) error { return nil },
+	})
 	f.Cleanup(caller.Close)
 	return caller
 }

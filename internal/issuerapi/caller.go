@@ -28,6 +28,8 @@ type Config struct {
 	GetMembers func() *membership.MemberList
 	// Company is the member whose root must vouch for the issuers.
 	Company string
+	// CheckAdmission returns nil if the cluster admits an issuer's chain (R10). Only LogIn needs it.
+	CheckAdmission func(ctx context.Context, chain *wire.CertificateChain) error
 }
 
 // Caller calls one company's issuers for any number of identities. It is safe for concurrent use.
@@ -43,6 +45,8 @@ type pendingCall struct {
 	credential   *membership.Credential
 	resultCount  int
 	buildMessage func(Channel) *wire.IssuerCall
+	// admissionTime, unless it is zero, restricts the call to issuers that the cluster has admitted since then.
+	admissionTime time.Time
 }
 
 // endpointAnswer is the outcome of a call at one issuer.

@@ -90,12 +90,13 @@ func (c *Caller) EnrollAll(ctx context.Context, enrollments []Enrollment) ([]Cer
 		})
 }
 
-// LogIn exchanges a platform's JWT for a workload certificate for signer's key.
+// LogIn exchanges a platform's JWT for a workload certificate for signer's key. The JWT is a bearer
+// token, so only an issuer that passes Config.CheckAdmission during this call receives it.
 func (c *Caller) LogIn(ctx context.Context, jwt string, signer signature.Signer) (Certified, error) {
 	if err := CheckJWTSize(len(jwt)); err != nil {
 		return Certified{}, err
 	}
-	return c.certifyKey(ctx, nil, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
+	return c.certifyKey(ctx, pendingCall{admissionTime: time.Now()}, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
 		return &wire.IssuerCall{Kind: &wire.IssuerCall_Login{Login: &wire.LoginCall{Jwt: []byte(jwt), Request: request}}}
 	})
 }
@@ -103,7 +104,7 @@ func (c *Caller) LogIn(ctx context.Context, jwt string, signer signature.Signer)
 // Renew certifies signer's key under the ID of a workload or operator whose certificate is still
 // valid and that the cluster has not revoked.
 func (c *Caller) Renew(ctx context.Context, credential membership.Credential, signer signature.Signer) (Certified, error) {
-	return c.certifyKey(ctx, &credential, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
+	return c.certifyKey(ctx, pendingCall{credential: &credential}, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
 		return &wire.IssuerCall{Kind: &wire.IssuerCall_Renew{Renew: request}}
 	})
 }
@@ -114,7 +115,7 @@ func (c *Caller) CertifyReplicaKey(ctx context.Context, enrollment membership.Cr
 	if role != pki.RoleReplicaChannel && role != pki.RoleReplicaSigning {
 		return Certified{}, fmt.Errorf("%w: role %s is not that of a replica key", ErrInvalid, role)
 	}
-	return c.certifyKey(ctx, &enrollment, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
+	return c.certifyKey(ctx, pendingCall{credential: &enrollment}, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
 		if role == pki.RoleReplicaChannel {
 			return &wire.IssuerCall{Kind: &wire.IssuerCall_CertifyChannelKey{CertifyChannelKey: request}}
 		}
@@ -146,7 +147,7 @@ func (c *Caller) UnwrapDataKeys(ctx context.Context, credential membership.Crede
 
 // ConfirmWrappingKey returns ErrInvalid unless publicKey is the issuer's current wrapping key.
 func (c *Caller) ConfirmWrappingKey(ctx context.Context, credential membership.Credential, publicKey []byte) error {
-	_, err := c.callAnyIssuer(ctx, pendingCall{&credential, 1, func(Channel) *wire.IssuerCall {
+	_, err := c.callAnyIssuer(ctx, pendingCall{credential: &credential, resultCount: 1, buildMessage: func(Channel) *wire.IssuerCall {
 		return &wire.IssuerCall{Kind: &wire.IssuerCall_ConfirmWrappingKey{ConfirmWrappingKey: publicKey}}
 	}})
 	return err
@@ -157,7 +158,9 @@ func callInBatches[Entry, Result any](ctx context.Context, caller *Caller, crede
 ) ([]Result, error) {
 	decodedResults := make([]Result, 0, len(entries))
 	for batch := range slices.Chunk(entries, MaxBatchSize) {
-		results, err := caller.callAnyIssuer(ctx, pendingCall{credential, len(batch), func(channel Channel) *wire.IssuerCall { return buildCall(channel, batch) }})
+		results, err := caller.callAnyIssuer(ctx, pendingCall{credential: credential, resultCount: len(batch), buildMessage: func(channel Channel) *wire.IssuerCall {
+			return buildCall(channel, batch)
+		}})
 		if err != nil {
 			return nil, err
 		}
@@ -172,10 +175,10 @@ func callInBatches[Entry, Result any](ctx context.Context, caller *Caller, crede
 	return decodedResults, nil
 }
 
-func (c *Caller) certifyKey(ctx context.Context, credential *membership.Credential, signer signature.Signer, buildCall func(*wire.CertificateRequest) *wire.IssuerCall) (Certified, error) {
-	results, err := c.callAnyIssuer(ctx, pendingCall{credential, 1, func(channel Channel) *wire.IssuerCall {
-		return buildCall(buildCertificateRequest(channel, signer))
-	}})
+func (c *Caller) certifyKey(ctx context.Context, call pendingCall, signer signature.Signer, buildCall func(*wire.CertificateRequest) *wire.IssuerCall) (Certified, error) {
+	call.resultCount = 1
+	call.buildMessage = func(channel Channel) *wire.IssuerCall { return buildCall(buildCertificateRequest(channel, signer)) }
+	results, err := c.callAnyIssuer(ctx, call)
 	if err != nil {
 		return Certified{}, err
 	}

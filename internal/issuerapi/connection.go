@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/pki"
@@ -33,7 +34,8 @@ type endpoint struct {
 	config  *Config
 	address string
 	// permits holds one element per call in progress.
-	permits chan struct{}
+	permits       chan struct{}
+	lastAdmission atomic.Pointer[admission]
 
 	mutex           sync.Mutex
 	idleConnections []*connection
@@ -62,29 +64,21 @@ func (e *endpoint) close() {
 
 // callIssuer returns call.resultCount results, or the failure of the whole call.
 func (e *endpoint) callIssuer(ctx context.Context, call pendingCall) ([]*wire.IssuerResult, error) {
-	credential, resultCount := call.credential, call.resultCount
-	response, err := e.exchangeOnAnyConnection(ctx, func(channel Channel) *wire.IssuerRequest {
-		request := &wire.IssuerRequest{FormatVersion: wire.FormatVersion, Call: wire.Encode(call.buildMessage(channel)), ClusterId: e.config.ClusterID[:]}
-		if credential != nil {
-			request.CallerChain = credential.Chain
-			request.CallerSignature = credential.Signer.Sign(channel.BuildCallBytes(request.Call))
-		}
-		return request
-	})
+	response, err := e.exchangeOnAnyConnection(ctx, call)
 	switch {
-	case errors.Is(err, ErrUntrusted), errors.Is(err, ErrInvalid):
+	case errors.Is(err, ErrUntrusted), errors.Is(err, ErrInvalid), errors.Is(err, ErrDenied):
 		return nil, err
 	case err != nil:
 		return nil, fmt.Errorf("%w: address=%s: %w", ErrUnavailable, e.address, err)
 	case response.Failure != nil:
 		return nil, decodeFailure(response.Failure)
-	case len(response.Results) != resultCount:
-		return nil, fmt.Errorf("%w: %d results, expected %d", ErrUnavailable, len(response.Results), resultCount)
+	case len(response.Results) != call.resultCount:
+		return nil, fmt.Errorf("%w: %d results, expected %d", ErrUnavailable, len(response.Results), call.resultCount)
 	}
 	return response.Results, nil
 }
 
-func (e *endpoint) exchangeOnAnyConnection(ctx context.Context, buildRequest func(Channel) *wire.IssuerRequest) (*wire.IssuerResponse, error) {
+func (e *endpoint) exchangeOnAnyConnection(ctx context.Context, call pendingCall) (*wire.IssuerResponse, error) {
 	select {
 	case e.permits <- struct{}{}:
 		defer func() { <-e.permits }()
@@ -100,11 +94,11 @@ func (e *endpoint) exchangeOnAnyConnection(ctx context.Context, buildRequest fun
 	// The first attempt keeps all its time, which a slow link or issuer needs, and only its failure is final.
 	outcomes := make(chan outcome, 2)
 	go func() {
-		response, err := e.exchangeOnce(ctx, buildRequest)
+		response, err := e.exchangeOnce(ctx, call)
 		outcomes <- outcome{response, err}
 	}()
 	repeater := time.AfterFunc(stallTimeout, func() {
-		if response := e.repeatExchange(ctx, buildRequest); response != nil {
+		if response := e.repeatExchange(ctx, call); response != nil {
 			outcomes <- outcome{response: response}
 		}
 	})
@@ -114,10 +108,10 @@ func (e *endpoint) exchangeOnAnyConnection(ctx context.Context, buildRequest fun
 }
 
 // repeatExchange returns nil if ctx ends without a response.
-func (e *endpoint) repeatExchange(ctx context.Context, buildRequest func(Channel) *wire.IssuerRequest) *wire.IssuerResponse {
+func (e *endpoint) repeatExchange(ctx context.Context, call pendingCall) *wire.IssuerResponse {
 	for ctx.Err() == nil {
 		attemptContext, cancel := context.WithTimeout(ctx, 2*stallTimeout)
-		response, err := e.exchangeOnNewConnection(attemptContext, buildRequest)
+		response, err := e.exchangeOnNewConnection(attemptContext, call)
 		if err != nil {
 			<-attemptContext.Done()
 		}
@@ -128,27 +122,31 @@ func (e *endpoint) repeatExchange(ctx context.Context, buildRequest func(Channel
 	return nil
 }
 
-func (e *endpoint) exchangeOnce(ctx context.Context, buildRequest func(Channel) *wire.IssuerRequest) (*wire.IssuerResponse, error) {
+func (e *endpoint) exchangeOnce(ctx context.Context, call pendingCall) (*wire.IssuerResponse, error) {
 	// An idle connection may have been closed by a restart of the issuer, so its failure is not final.
 	if idle := e.takeIdleConnection(); idle != nil {
-		if response, err := e.exchangeMessages(ctx, idle, buildRequest); err == nil || errors.Is(err, ErrInvalid) || ctx.Err() != nil {
+		if response, err := e.exchangeMessages(ctx, idle, call); err == nil || errors.Is(err, ErrInvalid) || ctx.Err() != nil {
 			return response, err
 		}
 	}
-	return e.exchangeOnNewConnection(ctx, buildRequest)
+	return e.exchangeOnNewConnection(ctx, call)
 }
 
-func (e *endpoint) exchangeOnNewConnection(ctx context.Context, buildRequest func(Channel) *wire.IssuerRequest) (*wire.IssuerResponse, error) {
+func (e *endpoint) exchangeOnNewConnection(ctx context.Context, call pendingCall) (*wire.IssuerResponse, error) {
 	dialed, err := e.dialIssuer(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return e.exchangeMessages(ctx, dialed, buildRequest)
+	return e.exchangeMessages(ctx, dialed, call)
 }
 
 // exchangeMessages takes ownership of the connection.
-func (e *endpoint) exchangeMessages(ctx context.Context, active *connection, buildRequest func(Channel) *wire.IssuerRequest) (*wire.IssuerResponse, error) {
-	request := buildRequest(NewChannel(e.config.ClusterID, active.Conn))
+func (e *endpoint) exchangeMessages(ctx context.Context, active *connection, call pendingCall) (*wire.IssuerResponse, error) {
+	if err := e.checkAdmission(ctx, active.certificates, call.admissionTime); err != nil {
+		active.Close()
+		return nil, err
+	}
+	request := e.buildRequest(call, NewChannel(e.config.ClusterID, active.Conn))
 	if size := request.SizeVT(); size > MaxRequestBytes {
 		e.releaseConnection(active)
 		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrInvalid, size, MaxRequestBytes)
@@ -172,6 +170,15 @@ func (e *endpoint) exchangeMessages(ctx context.Context, active *connection, bui
 	}
 	e.releaseConnection(active)
 	return response, nil
+}
+
+func (e *endpoint) buildRequest(call pendingCall, channel Channel) *wire.IssuerRequest {
+	request := &wire.IssuerRequest{FormatVersion: wire.FormatVersion, Call: wire.Encode(call.buildMessage(channel)), ClusterId: e.config.ClusterID[:]}
+	if call.credential != nil {
+		request.CallerChain = call.credential.Chain
+		request.CallerSignature = call.credential.Signer.Sign(channel.BuildCallBytes(request.Call))
+	}
+	return request
 }
 
 func (e *endpoint) dialIssuer(ctx context.Context) (*connection, error) {

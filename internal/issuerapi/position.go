@@ -73,7 +73,7 @@ func (c *Caller) ReportPosition(ctx context.Context, enrollment membership.Crede
 }
 
 func (c *Caller) startReports(ctx context.Context, enrollment membership.Credential, position *wire.WalPosition) <-chan endpointAnswer {
-	call := pendingCall{&enrollment, 1, func(Channel) *wire.IssuerCall {
+	call := pendingCall{credential: &enrollment, resultCount: 1, buildMessage: func(Channel) *wire.IssuerCall {
 		return &wire.IssuerCall{Kind: &wire.IssuerCall_ReportPosition{ReportPosition: position}}
 	}}
 	answers := make(chan endpointAnswer, len(c.endpoints))

@@ -50,7 +50,7 @@ const (
 	RefusalReason_REFUSAL_REASON_INTERNAL_ERROR RefusalReason = 12
 	// The company has exceeded its quota of requests per second. Retry after a delay.
 	RefusalReason_REFUSAL_REASON_RATE_LIMITED RefusalReason = 40
-	// The session proof names the cluster from which this one was restored (C5).
+	// The session proof or IssuerCheck names the cluster from which this one was restored (C5).
 	RefusalReason_REFUSAL_REASON_HISTORY_CHANGED RefusalReason = 60
 )
 
@@ -125,7 +125,7 @@ func (RefusalReason) EnumDescriptor() ([]byte, []int) {
 // A replica opens a session before it looks at the next message, so a client sends open_session and its
 // first request in one packet, directly after the handshake. Replies may come in any order.
 //
-// Everything but open_session requires that a session was opened on the connection. A replica closes
+// Everything but open_session, ping and issuer_check requires that a session was opened on the connection. A replica closes
 // a connection that has opened none within 10 seconds.
 type ClientMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -144,6 +144,7 @@ type ClientMessage struct {
 	//	*ClientMessage_Unsubscribe
 	//	*ClientMessage_BackupFetch
 	//	*ClientMessage_AuditFetch
+	//	*ClientMessage_IssuerCheck
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -283,6 +284,15 @@ func (x *ClientMessage) GetAuditFetch() *AuditFetch {
 	return nil
 }
 
+func (x *ClientMessage) GetIssuerCheck() *IssuerCheck {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_IssuerCheck); ok {
+			return x.IssuerCheck
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -329,6 +339,10 @@ type ClientMessage_AuditFetch struct {
 	AuditFetch *AuditFetch `protobuf:"bytes,40,opt,name=audit_fetch,json=auditFetch,proto3,oneof"` // One audit_page or Refusal.
 }
 
+type ClientMessage_IssuerCheck struct {
+	IssuerCheck *IssuerCheck `protobuf:"bytes,12,opt,name=issuer_check,json=issuerCheck,proto3,oneof"` // One issuer_admission or Refusal.
+}
+
 func (*ClientMessage_OpenSession) isClientMessage_Body() {}
 
 func (*ClientMessage_CloseSession) isClientMessage_Body() {}
@@ -349,6 +363,69 @@ func (*ClientMessage_BackupFetch) isClientMessage_Body() {}
 
 func (*ClientMessage_AuditFetch) isClientMessage_Body() {}
 
+func (*ClientMessage_IssuerCheck) isClientMessage_Body() {}
+
+// IssuerCheck asks whether the replica's latest state admits an issuer's certificate (R10).
+type IssuerCheck struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Chain             *CertificateChain      `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	ClusterId         []byte                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`                            // Lets the replica name the cause of a mismatch. Its binding covers its own ID.
+	MemberListVersion uint64                 `protobuf:"varint,3,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"` // As in OpenSession.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *IssuerCheck) Reset() {
+	*x = IssuerCheck{}
+	mi := &file_heptad_v1_client_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssuerCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssuerCheck) ProtoMessage() {}
+
+func (x *IssuerCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_client_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssuerCheck.ProtoReflect.Descriptor instead.
+func (*IssuerCheck) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *IssuerCheck) GetChain() *CertificateChain {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
+func (x *IssuerCheck) GetClusterId() []byte {
+	if x != nil {
+		return x.ClusterId
+	}
+	return nil
+}
+
+func (x *IssuerCheck) GetMemberListVersion() uint64 {
+	if x != nil {
+		return x.MemberListVersion
+	}
+	return 0
+}
+
 // OpenSession proves a certificate on this connection (R1). The session lapses with the certificate.
 type OpenSession struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -367,7 +444,7 @@ type OpenSession struct {
 
 func (x *OpenSession) Reset() {
 	*x = OpenSession{}
-	mi := &file_heptad_v1_client_proto_msgTypes[1]
+	mi := &file_heptad_v1_client_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +456,7 @@ func (x *OpenSession) String() string {
 func (*OpenSession) ProtoMessage() {}
 
 func (x *OpenSession) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[1]
+	mi := &file_heptad_v1_client_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +469,7 @@ func (x *OpenSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSession.ProtoReflect.Descriptor instead.
 func (*OpenSession) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{1}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OpenSession) GetSession() uint32 {
@@ -448,7 +525,7 @@ type HostProof struct {
 
 func (x *HostProof) Reset() {
 	*x = HostProof{}
-	mi := &file_heptad_v1_client_proto_msgTypes[2]
+	mi := &file_heptad_v1_client_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +537,7 @@ func (x *HostProof) String() string {
 func (*HostProof) ProtoMessage() {}
 
 func (x *HostProof) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[2]
+	mi := &file_heptad_v1_client_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +550,7 @@ func (x *HostProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostProof.ProtoReflect.Descriptor instead.
 func (*HostProof) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HostProof) GetPublicKey() []byte {
@@ -510,7 +587,7 @@ type ReadFrame struct {
 
 func (x *ReadFrame) Reset() {
 	*x = ReadFrame{}
-	mi := &file_heptad_v1_client_proto_msgTypes[3]
+	mi := &file_heptad_v1_client_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +599,7 @@ func (x *ReadFrame) String() string {
 func (*ReadFrame) ProtoMessage() {}
 
 func (x *ReadFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[3]
+	mi := &file_heptad_v1_client_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +612,7 @@ func (x *ReadFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFrame.ProtoReflect.Descriptor instead.
 func (*ReadFrame) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{3}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadFrame) GetNumber() uint64 {
@@ -602,7 +679,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_heptad_v1_client_proto_msgTypes[4]
+	mi := &file_heptad_v1_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +691,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[4]
+	mi := &file_heptad_v1_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +704,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{4}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Read) GetSession() uint32 {
@@ -674,7 +751,7 @@ type FrameAnswer struct {
 
 func (x *FrameAnswer) Reset() {
 	*x = FrameAnswer{}
-	mi := &file_heptad_v1_client_proto_msgTypes[5]
+	mi := &file_heptad_v1_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +763,7 @@ func (x *FrameAnswer) String() string {
 func (*FrameAnswer) ProtoMessage() {}
 
 func (x *FrameAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[5]
+	mi := &file_heptad_v1_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +776,7 @@ func (x *FrameAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FrameAnswer.ProtoReflect.Descriptor instead.
 func (*FrameAnswer) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FrameAnswer) GetMember() uint32 {
@@ -761,7 +838,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_heptad_v1_client_proto_msgTypes[6]
+	mi := &file_heptad_v1_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +850,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[6]
+	mi := &file_heptad_v1_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +863,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadReply) GetAnswers() []*FrameAnswer {
@@ -812,7 +889,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_heptad_v1_client_proto_msgTypes[7]
+	mi := &file_heptad_v1_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +901,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[7]
+	mi := &file_heptad_v1_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +914,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RelayRequest) GetHandle() uint64 {
@@ -893,7 +970,7 @@ type RelayResponse struct {
 
 func (x *RelayResponse) Reset() {
 	*x = RelayResponse{}
-	mi := &file_heptad_v1_client_proto_msgTypes[8]
+	mi := &file_heptad_v1_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +982,7 @@ func (x *RelayResponse) String() string {
 func (*RelayResponse) ProtoMessage() {}
 
 func (x *RelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[8]
+	mi := &file_heptad_v1_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +995,7 @@ func (x *RelayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
 func (*RelayResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RelayResponse) GetHandle() uint64 {
@@ -954,7 +1031,7 @@ type WatchRead struct {
 
 func (x *WatchRead) Reset() {
 	*x = WatchRead{}
-	mi := &file_heptad_v1_client_proto_msgTypes[9]
+	mi := &file_heptad_v1_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1043,7 @@ func (x *WatchRead) String() string {
 func (*WatchRead) ProtoMessage() {}
 
 func (x *WatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[9]
+	mi := &file_heptad_v1_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1056,7 @@ func (x *WatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRead.ProtoReflect.Descriptor instead.
 func (*WatchRead) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchRead) GetSession() uint32 {
@@ -1016,7 +1093,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_heptad_v1_client_proto_msgTypes[10]
+	mi := &file_heptad_v1_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1105,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[10]
+	mi := &file_heptad_v1_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1118,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Subscribe) GetSubscription() uint32 {
@@ -1076,7 +1153,7 @@ type Hints struct {
 
 func (x *Hints) Reset() {
 	*x = Hints{}
-	mi := &file_heptad_v1_client_proto_msgTypes[11]
+	mi := &file_heptad_v1_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1165,7 @@ func (x *Hints) String() string {
 func (*Hints) ProtoMessage() {}
 
 func (x *Hints) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[11]
+	mi := &file_heptad_v1_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1178,7 @@ func (x *Hints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hints.ProtoReflect.Descriptor instead.
 func (*Hints) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hints) GetSubscriptions() []uint32 {
@@ -1137,6 +1214,7 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_BackupPart
 	//	*ReplicaMessage_AuditPage
 	//	*ReplicaMessage_MemberListUpdate
+	//	*ReplicaMessage_IssuerAdmission
 	Body isReplicaMessage_Body `protobuf_oneof:"body"`
 	// With a read_reply or write_reply: the request waited for the replica's CPU. That tells an overload, which
 	// refusals relieve, from a slow network or disk.
@@ -1147,7 +1225,7 @@ type ReplicaMessage struct {
 
 func (x *ReplicaMessage) Reset() {
 	*x = ReplicaMessage{}
-	mi := &file_heptad_v1_client_proto_msgTypes[12]
+	mi := &file_heptad_v1_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1237,7 @@ func (x *ReplicaMessage) String() string {
 func (*ReplicaMessage) ProtoMessage() {}
 
 func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[12]
+	mi := &file_heptad_v1_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1250,7 @@ func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMessage.ProtoReflect.Descriptor instead.
 func (*ReplicaMessage) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaMessage) GetRequestId() uint64 {
@@ -1306,6 +1384,15 @@ func (x *ReplicaMessage) GetMemberListUpdate() *MemberListUpdate {
 	return nil
 }
 
+func (x *ReplicaMessage) GetIssuerAdmission() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_IssuerAdmission); ok {
+			return x.IssuerAdmission
+		}
+	}
+	return nil
+}
+
 func (x *ReplicaMessage) GetIsBusy() bool {
 	if x != nil {
 		return x.IsBusy
@@ -1374,6 +1461,10 @@ type ReplicaMessage_MemberListUpdate struct {
 	MemberListUpdate *MemberListUpdate `protobuf:"bytes,14,opt,name=member_list_update,json=memberListUpdate,proto3,oneof"`
 }
 
+type ReplicaMessage_IssuerAdmission struct {
+	IssuerAdmission []byte `protobuf:"bytes,16,opt,name=issuer_admission,json=issuerAdmission,proto3,oneof"` // An epoch's digest. A binding and that epoch precede it, as they do a read_reply.
+}
+
 func (*ReplicaMessage_Binding) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_NextBinding) isReplicaMessage_Body() {}
@@ -1400,6 +1491,8 @@ func (*ReplicaMessage_AuditPage) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_MemberListUpdate) isReplicaMessage_Body() {}
 
+func (*ReplicaMessage_IssuerAdmission) isReplicaMessage_Body() {}
+
 // WriteReply is one replica's part of a receipt (W3).
 type WriteReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1413,7 +1506,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_heptad_v1_client_proto_msgTypes[13]
+	mi := &file_heptad_v1_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1518,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[13]
+	mi := &file_heptad_v1_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1531,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteReply) GetProof() *RangeProof {
@@ -1467,7 +1560,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_heptad_v1_client_proto_msgTypes[14]
+	mi := &file_heptad_v1_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1572,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[14]
+	mi := &file_heptad_v1_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1585,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Refusal) GetReason() RefusalReason {
@@ -1554,7 +1647,7 @@ type StatusReport struct {
 
 func (x *StatusReport) Reset() {
 	*x = StatusReport{}
-	mi := &file_heptad_v1_client_proto_msgTypes[15]
+	mi := &file_heptad_v1_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1659,7 @@ func (x *StatusReport) String() string {
 func (*StatusReport) ProtoMessage() {}
 
 func (x *StatusReport) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[15]
+	mi := &file_heptad_v1_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1672,7 @@ func (x *StatusReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReport.ProtoReflect.Descriptor instead.
 func (*StatusReport) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StatusReport) GetEpoch() uint64 {
@@ -1772,7 +1865,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_heptad_v1_client_proto_msgTypes[16]
+	mi := &file_heptad_v1_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1877,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[16]
+	mi := &file_heptad_v1_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1890,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MemberReport) GetName() string {
@@ -1845,7 +1938,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_heptad_v1_client_proto_msgTypes[17]
+	mi := &file_heptad_v1_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1950,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[17]
+	mi := &file_heptad_v1_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1963,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{17}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Counter) GetName() string {
@@ -1891,7 +1984,7 @@ var File_heptad_v1_client_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_client_proto_rawDesc = "" +
 	"\n" +
-	"\x16heptad/v1/client.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x16heptad/v1/backup.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x14heptad/v1/peer.proto\x1a\x15heptad/v1/query.proto\x1a\x17heptad/v1/request.proto\"\xdf\x03\n" +
+	"\x16heptad/v1/client.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x16heptad/v1/backup.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x14heptad/v1/peer.proto\x1a\x15heptad/v1/query.proto\x1a\x17heptad/v1/request.proto\"\x9c\x04\n" +
 	"\rClientMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12;\n" +
@@ -1906,8 +1999,14 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\vunsubscribe\x18\v \x01(\rH\x00R\vunsubscribe\x12;\n" +
 	"\fbackup_fetch\x18< \x01(\v2\x16.heptad.v1.BackupFetchH\x00R\vbackupFetch\x128\n" +
 	"\vaudit_fetch\x18( \x01(\v2\x15.heptad.v1.AuditFetchH\x00R\n" +
-	"auditFetchB\x06\n" +
-	"\x04body\"\xfd\x01\n" +
+	"auditFetch\x12;\n" +
+	"\fissuer_check\x18\f \x01(\v2\x16.heptad.v1.IssuerCheckH\x00R\vissuerCheckB\x06\n" +
+	"\x04body\"\x8f\x01\n" +
+	"\vIssuerCheck\x121\n" +
+	"\x05chain\x18\x01 \x01(\v2\x1b.heptad.v1.CertificateChainR\x05chain\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\fR\tclusterId\x12.\n" +
+	"\x13member_list_version\x18\x03 \x01(\x04R\x11memberListVersion\"\xfd\x01\n" +
 	"\vOpenSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x121\n" +
 	"\x05chain\x18\x02 \x01(\v2\x1b.heptad.v1.CertificateChainR\x05chain\x12\x1c\n" +
@@ -1969,7 +2068,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\rkey_or_prefix\x18\x03 \x01(\tR\vkeyOrPrefix\"K\n" +
 	"\x05Hints\x12$\n" +
 	"\rsubscriptions\x18\x01 \x03(\rR\rsubscriptions\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xdd\x05\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\x8a\x06\n" +
 	"\x0eReplicaMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -1990,7 +2089,8 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"backupPart\x125\n" +
 	"\n" +
 	"audit_page\x18( \x01(\v2\x14.heptad.v1.AuditPageH\x00R\tauditPage\x12K\n" +
-	"\x12member_list_update\x18\x0e \x01(\v2\x1b.heptad.v1.MemberListUpdateH\x00R\x10memberListUpdate\x12\x17\n" +
+	"\x12member_list_update\x18\x0e \x01(\v2\x1b.heptad.v1.MemberListUpdateH\x00R\x10memberListUpdate\x12+\n" +
+	"\x10issuer_admission\x18\x10 \x01(\fH\x00R\x0fissuerAdmission\x12\x17\n" +
 	"\ais_busy\x18\v \x01(\bR\x06isBusyB\x06\n" +
 	"\x04body\"W\n" +
 	"\n" +
@@ -2074,75 +2174,78 @@ func file_heptad_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_heptad_v1_client_proto_goTypes = []any{
 	(RefusalReason)(0),        // 0: heptad.v1.RefusalReason
 	(*ClientMessage)(nil),     // 1: heptad.v1.ClientMessage
-	(*OpenSession)(nil),       // 2: heptad.v1.OpenSession
-	(*HostProof)(nil),         // 3: heptad.v1.HostProof
-	(*ReadFrame)(nil),         // 4: heptad.v1.ReadFrame
-	(*Read)(nil),              // 5: heptad.v1.Read
-	(*FrameAnswer)(nil),       // 6: heptad.v1.FrameAnswer
-	(*ReadReply)(nil),         // 7: heptad.v1.ReadReply
-	(*RelayRequest)(nil),      // 8: heptad.v1.RelayRequest
-	(*RelayResponse)(nil),     // 9: heptad.v1.RelayResponse
-	(*WatchRead)(nil),         // 10: heptad.v1.WatchRead
-	(*Subscribe)(nil),         // 11: heptad.v1.Subscribe
-	(*Hints)(nil),             // 12: heptad.v1.Hints
-	(*ReplicaMessage)(nil),    // 13: heptad.v1.ReplicaMessage
-	(*WriteReply)(nil),        // 14: heptad.v1.WriteReply
-	(*Refusal)(nil),           // 15: heptad.v1.Refusal
-	(*StatusReport)(nil),      // 16: heptad.v1.StatusReport
-	(*MemberReport)(nil),      // 17: heptad.v1.MemberReport
-	(*Counter)(nil),           // 18: heptad.v1.Counter
-	(*BackupFetch)(nil),       // 19: heptad.v1.BackupFetch
-	(*AuditFetch)(nil),        // 20: heptad.v1.AuditFetch
-	(*CertificateChain)(nil),  // 21: heptad.v1.CertificateChain
-	(*Query)(nil),             // 22: heptad.v1.Query
-	(*ChangeCursor)(nil),      // 23: heptad.v1.ChangeCursor
-	(*Binding)(nil),           // 24: heptad.v1.Binding
-	(*BackupPart)(nil),        // 25: heptad.v1.BackupPart
-	(*AuditPage)(nil),         // 26: heptad.v1.AuditPage
-	(*MemberListUpdate)(nil),  // 27: heptad.v1.MemberListUpdate
-	(*RangeProof)(nil),        // 28: heptad.v1.RangeProof
-	(*EquivocationProof)(nil), // 29: heptad.v1.EquivocationProof
-	(*MemberKeys)(nil),        // 30: heptad.v1.MemberKeys
+	(*IssuerCheck)(nil),       // 2: heptad.v1.IssuerCheck
+	(*OpenSession)(nil),       // 3: heptad.v1.OpenSession
+	(*HostProof)(nil),         // 4: heptad.v1.HostProof
+	(*ReadFrame)(nil),         // 5: heptad.v1.ReadFrame
+	(*Read)(nil),              // 6: heptad.v1.Read
+	(*FrameAnswer)(nil),       // 7: heptad.v1.FrameAnswer
+	(*ReadReply)(nil),         // 8: heptad.v1.ReadReply
+	(*RelayRequest)(nil),      // 9: heptad.v1.RelayRequest
+	(*RelayResponse)(nil),     // 10: heptad.v1.RelayResponse
+	(*WatchRead)(nil),         // 11: heptad.v1.WatchRead
+	(*Subscribe)(nil),         // 12: heptad.v1.Subscribe
+	(*Hints)(nil),             // 13: heptad.v1.Hints
+	(*ReplicaMessage)(nil),    // 14: heptad.v1.ReplicaMessage
+	(*WriteReply)(nil),        // 15: heptad.v1.WriteReply
+	(*Refusal)(nil),           // 16: heptad.v1.Refusal
+	(*StatusReport)(nil),      // 17: heptad.v1.StatusReport
+	(*MemberReport)(nil),      // 18: heptad.v1.MemberReport
+	(*Counter)(nil),           // 19: heptad.v1.Counter
+	(*BackupFetch)(nil),       // 20: heptad.v1.BackupFetch
+	(*AuditFetch)(nil),        // 21: heptad.v1.AuditFetch
+	(*CertificateChain)(nil),  // 22: heptad.v1.CertificateChain
+	(*Query)(nil),             // 23: heptad.v1.Query
+	(*ChangeCursor)(nil),      // 24: heptad.v1.ChangeCursor
+	(*Binding)(nil),           // 25: heptad.v1.Binding
+	(*BackupPart)(nil),        // 26: heptad.v1.BackupPart
+	(*AuditPage)(nil),         // 27: heptad.v1.AuditPage
+	(*MemberListUpdate)(nil),  // 28: heptad.v1.MemberListUpdate
+	(*RangeProof)(nil),        // 29: heptad.v1.RangeProof
+	(*EquivocationProof)(nil), // 30: heptad.v1.EquivocationProof
+	(*MemberKeys)(nil),        // 31: heptad.v1.MemberKeys
 }
 var file_heptad_v1_client_proto_depIdxs = []int32{
-	2,  // 0: heptad.v1.ClientMessage.open_session:type_name -> heptad.v1.OpenSession
-	4,  // 1: heptad.v1.ClientMessage.read:type_name -> heptad.v1.ReadFrame
-	11, // 2: heptad.v1.ClientMessage.subscribe:type_name -> heptad.v1.Subscribe
-	19, // 3: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
-	20, // 4: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
-	21, // 5: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
-	3,  // 6: heptad.v1.OpenSession.host:type_name -> heptad.v1.HostProof
-	22, // 7: heptad.v1.Read.query:type_name -> heptad.v1.Query
-	10, // 8: heptad.v1.Read.watch_reads:type_name -> heptad.v1.WatchRead
-	6,  // 9: heptad.v1.ReadReply.answers:type_name -> heptad.v1.FrameAnswer
-	4,  // 10: heptad.v1.RelayRequest.frame:type_name -> heptad.v1.ReadFrame
-	6,  // 11: heptad.v1.RelayResponse.answer:type_name -> heptad.v1.FrameAnswer
-	23, // 12: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
-	24, // 13: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
-	24, // 14: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
-	7,  // 15: heptad.v1.ReplicaMessage.read_reply:type_name -> heptad.v1.ReadReply
-	14, // 16: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
-	15, // 17: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
-	16, // 18: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
-	12, // 19: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
-	25, // 20: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
-	26, // 21: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
-	27, // 22: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
-	28, // 23: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
-	0,  // 24: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
-	17, // 25: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
-	18, // 26: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
-	29, // 27: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
-	30, // 28: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	3,  // 0: heptad.v1.ClientMessage.open_session:type_name -> heptad.v1.OpenSession
+	5,  // 1: heptad.v1.ClientMessage.read:type_name -> heptad.v1.ReadFrame
+	12, // 2: heptad.v1.ClientMessage.subscribe:type_name -> heptad.v1.Subscribe
+	20, // 3: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
+	21, // 4: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
+	2,  // 5: heptad.v1.ClientMessage.issuer_check:type_name -> heptad.v1.IssuerCheck
+	22, // 6: heptad.v1.IssuerCheck.chain:type_name -> heptad.v1.CertificateChain
+	22, // 7: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
+	4,  // 8: heptad.v1.OpenSession.host:type_name -> heptad.v1.HostProof
+	23, // 9: heptad.v1.Read.query:type_name -> heptad.v1.Query
+	11, // 10: heptad.v1.Read.watch_reads:type_name -> heptad.v1.WatchRead
+	7,  // 11: heptad.v1.ReadReply.answers:type_name -> heptad.v1.FrameAnswer
+	5,  // 12: heptad.v1.RelayRequest.frame:type_name -> heptad.v1.ReadFrame
+	7,  // 13: heptad.v1.RelayResponse.answer:type_name -> heptad.v1.FrameAnswer
+	24, // 14: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
+	25, // 15: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
+	25, // 16: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
+	8,  // 17: heptad.v1.ReplicaMessage.read_reply:type_name -> heptad.v1.ReadReply
+	15, // 18: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
+	16, // 19: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
+	17, // 20: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
+	13, // 21: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
+	26, // 22: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
+	27, // 23: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
+	28, // 24: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
+	29, // 25: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
+	0,  // 26: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
+	18, // 27: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
+	19, // 28: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
+	30, // 29: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
+	31, // 30: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_client_proto_init() }
@@ -2168,8 +2271,9 @@ func file_heptad_v1_client_proto_init() {
 		(*ClientMessage_Unsubscribe)(nil),
 		(*ClientMessage_BackupFetch)(nil),
 		(*ClientMessage_AuditFetch)(nil),
+		(*ClientMessage_IssuerCheck)(nil),
 	}
-	file_heptad_v1_client_proto_msgTypes[12].OneofWrappers = []any{
+	file_heptad_v1_client_proto_msgTypes[13].OneofWrappers = []any{
 		(*ReplicaMessage_Binding)(nil),
 		(*ReplicaMessage_NextBinding)(nil),
 		(*ReplicaMessage_Epoch)(nil),
@@ -2183,6 +2287,7 @@ func file_heptad_v1_client_proto_init() {
 		(*ReplicaMessage_BackupPart)(nil),
 		(*ReplicaMessage_AuditPage)(nil),
 		(*ReplicaMessage_MemberListUpdate)(nil),
+		(*ReplicaMessage_IssuerAdmission)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2190,7 +2295,7 @@ func file_heptad_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_client_proto_rawDesc), len(file_heptad_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

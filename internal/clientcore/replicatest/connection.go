@@ -10,8 +10,10 @@ import (
 	"github.com/rivenmoor/heptad/internal/channel"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/state"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -70,6 +72,8 @@ func (c *Connection) buildReply(request *wire.ClientMessage) *wire.ReplicaMessag
 		return c.answerFrame(body.Read, max(body.Read.MinSequence, c.cluster.Machine.GetExecutedSequence()))
 	case *wire.ClientMessage_Write:
 		return c.answerWrite(body.Write)
+	case *wire.ClientMessage_IssuerCheck:
+		return c.answerIssuerCheck(body.IssuerCheck)
 	case *wire.ClientMessage_Ping:
 		return &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Pong{Pong: true}}
 	case *wire.ClientMessage_Status:
@@ -81,6 +85,16 @@ func (c *Connection) buildReply(request *wire.ClientMessage) *wire.ReplicaMessag
 		return &wire.ReplicaMessage{Body: &wire.ReplicaMessage_StatusReport{StatusReport: report}}
 	}
 	return nil
+}
+
+func (c *Connection) answerIssuerCheck(check *wire.IssuerCheck) *wire.ReplicaMessage {
+	if issuer, err := c.cluster.Machine.VerifyChain(check.Chain, c.cluster.getTime(), pki.RoleIssuer); err == nil {
+		if answer, err := c.cluster.Machine.Read(issuer, &wire.Query{}, mvcc.Latest); err == nil && !answer.IsReaderRevoked {
+			c.sendContext(answer.Epoch)
+			return &wire.ReplicaMessage{Body: &wire.ReplicaMessage_IssuerAdmission{IssuerAdmission: answer.Epoch.Digest[:]}}
+		}
+	}
+	return BuildRefusal(0, wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED)
 }
 
 // answerFrame requires c.mutex.
