@@ -13,4 +13,5 @@ already writes its unsynced frames again, to new segments. The issuer's store is
 
 **Cost.** One write of up to 16 MiB at a start that follows a crash. On a full copy-on-write file system that start fails until there is space.
 
-**Test.** `TestFrameOfFailedSyncIsDurableAfterRestart`, on a file system that models the clean pages. The simulator replaces the WAL by a list of records, so it cannot show this.
+**Test.** `TestFrameOfFailedSyncIsDurableAfterRestart`, on a file system that models the clean pages. It fails each sync of the WAL's crash scenario in turn, across new and reused segments,
+then restarts and reboots. That sweep guards the kind, because the simulator replaces the WAL by a list of records, in which a surviving record is durable by definition.

@@ -1,6 +1,9 @@
 package wal
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -16,54 +19,93 @@ import (
 // writebackFS models Linux: a failed sync marks the written pages clean, so they stay readable and no later sync writes them.
 type writebackFS struct {
 	vfs.FS
-	// disk holds the synced bytes of the only file.
-	disk        []byte
-	dirtyWrites map[int64][]byte
-	syncError   error
+	// files holds each file's pages by path.
+	files map[string]*filePages
+	// The sync with the number failedSync fails.
+	syncCount, failedSync int
+}
+
+type filePages struct {
+	syncedBytes []byte
+	dirtyWrites []fileWrite
+}
+
+type fileWrite struct {
+	offset int
+	data   []byte
 }
 
 type writebackFile struct {
 	vfs.File
 	owner *writebackFS
+	pages *filePages
 }
 
 func (f *writebackFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.FS.OpenReadWrite(name, category, options...)
-	return writebackFile{File: file, owner: f}, err
+	f.files[name] = cmp.Or(f.files[name], &filePages{})
+	return writebackFile{File: file, owner: f, pages: f.files[name]}, err
+}
+
+func (f *writebackFS) Rename(oldName, newName string) error {
+	f.files[newName] = f.files[oldName]
+	delete(f.files, oldName)
+	return f.FS.Rename(oldName, newName)
+}
+
+func (f *writebackFS) Remove(name string) error {
+	delete(f.files, name)
+	return f.FS.Remove(name)
+}
+
+// copySyncedFiles returns the disk after a reboot.
+func (f *writebackFS) copySyncedFiles(t *testing.T) vfs.FS {
+	rebooted := createDirectory(t, vfs.NewMem())
+	for _, path := range slices.Sorted(maps.Keys(f.files)) {
+		require.NoError(t, diskfile.WriteFileAtomically(rebooted, path, f.files[path].syncedBytes))
+	}
+	return rebooted
 }
 
 func (f writebackFile) WriteAt(data []byte, offset int64) (int, error) {
-	f.owner.dirtyWrites[offset] = append([]byte(nil), data...)
+	f.pages.dirtyWrites = append(f.pages.dirtyWrites, fileWrite{offset: int(offset), data: slices.Clone(data)})
 	return f.File.WriteAt(data, offset)
 }
 
 func (f writebackFile) SyncData() error {
-	defer clear(f.owner.dirtyWrites)
-	if f.owner.syncError == nil {
-		for offset, data := range f.owner.dirtyWrites {
-			copy(f.owner.disk[offset:], data)
-		}
+	pages, writes := f.pages, f.pages.dirtyWrites
+	pages.dirtyWrites = nil
+	if f.owner.syncCount++; f.owner.syncCount == f.owner.failedSync {
+		return syscall.EIO
 	}
-	return f.owner.syncError
+	for _, write := range writes {
+		pages.syncedBytes = append(pages.syncedBytes, make([]byte, max(0, write.offset+len(write.data)-len(pages.syncedBytes)))...)
+		copy(pages.syncedBytes[write.offset:], write.data)
+	}
+	return nil
 }
 
+// Each sync of the scenario fails in turn. The process restarts, and the machine reboots only later.
 func TestFrameOfFailedSyncIsDurableAfterRestart(t *testing.T) {
-	fileSystem := &writebackFS{FS: createDirectory(t, vfs.NewMem()), disk: make([]byte, 1<<20), dirtyWrites: map[int64][]byte{}}
-	wal, _ := openWAL(t, fileSystem)
-	require.NoError(t, wal.Append(buildRecords(1, 1, 100)))
-	fileSystem.syncError = syscall.EIO
-	require.ErrorIs(t, wal.Append(buildRecords(2, 2, 100)), diskfile.ErrFatal)
-	require.NoError(t, wal.Close())
+	for failedSync := 1; ; failedSync++ {
+		fileSystem := &writebackFS{FS: createDirectory(t, vfs.NewMem()), files: map[string]*filePages{}, failedSync: failedSync}
+		wal, _ := openWAL(t, fileSystem)
+		completedSteps := 0
+		err := runWALScenario(wal, func() { completedSteps++ })
+		if err == nil {
+			require.Greater(t, failedSync, walStepCount)
+			return
+		}
+		require.ErrorIs(t, err, diskfile.ErrFatal)
+		require.NoError(t, wal.Close())
 
-	fileSystem.syncError = nil
-	wal, records := openWAL(t, fileSystem)
-	requireRecords(t, buildRecords(1, 2, 100), records)
-	require.NoError(t, wal.Append(buildRecords(3, 3, 100)))
-
-	rebooted := createDirectory(t, vfs.NewMem())
-	require.NoError(t, diskfile.WriteFileAtomically(rebooted, wal.getSegmentPath(1), fileSystem.disk))
-	_, records = openWAL(t, rebooted)
-	requireRecords(t, buildRecords(1, 3, 100), records)
+		wal, records := openWAL(t, fileSystem)
+		require.GreaterOrEqual(t, int(wal.lastIndex), completedSteps*walStepRecords)
+		appended := buildRecords(wal.lastIndex+1, wal.lastIndex+1, 10)
+		require.NoError(t, wal.Append(appended))
+		_, rebootedRecords := openWAL(t, fileSystem.copySyncedFiles(t))
+		requireRecords(t, slices.Concat(records, appended), rebootedRecords)
+	}
 }
 
 func TestOnlyLastingReadErrorIsCorruption(t *testing.T) {
