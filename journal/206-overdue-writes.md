@@ -26,7 +26,8 @@ view and no lock. But a liar can keep a lock to itself and show it in any later 
 a refusal is safer than a wrong "not found". The check also ignores the writer's access, which an earlier pending block could change.
 
 **Cost.** In an outage of over a minute, keys with a write in flight cannot be read, nor can the lists that cover them or the audit log. A write that is not ordered within 85 s fails. A pending revocation of a single certificate is
-shown to that reader and to `workload list`, but does not hold an issuer's admission check.
+shown to that reader and to `workload list`, but does not hold an issuer's admission check. Nor is a query for data keys, epochs or the head held: one overdue put would then
+keep every new host from reading its namespace. `TestW7ExemptsOnlyQueriesForKeysAndVerification` lists them, and ordering and reads share one predicate, `IsOverdue`.
 
 **Tests.** `TestW7ReadWaitsForOverdueWriteThatCanStillCommit`, `TestW7OverdueWriteThatQuorumHasNotSeenNeverCommits`,
 `TestW7AbandonedBranchHoldsNoReadAfterRepair`, `TestW7AuditHeadWaitsForOverdueWrite`. `TestKeyWithOverdueWriteIsReadableOnFullDisks` is expected to fail.

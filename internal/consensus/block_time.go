@@ -40,10 +40,10 @@ func (c *Core) isBlockTimePlausible(blockTime, parentTime int64) bool {
 // hasOverdueWrite reports whether a block would execute a write whose client may already have concluded from a read
 // that it failed (W7). A block with a plausible time has none.
 func (c *Core) hasOverdueWrite(block *operation.Block) bool {
-	now := c.Clock.GetWallTime().UnixNano()
+	now := c.Clock.GetWallTime()
 	for _, request := range block.Requests {
 		for _, write := range request.Writes {
-			if deadline := write.Body.DeadlineNs; deadline >= block.Time && c.isFarAhead(now, deadline) {
+			if block.IsOverdue(write.Body.DeadlineNs, now, c.MaxClockSkew) {
 				return true
 			}
 		}

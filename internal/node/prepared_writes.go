@@ -32,7 +32,7 @@ type preparedBlock struct {
 
 // writeTarget is what one operation can change.
 type writeTarget struct {
-	deadline time.Time
+	deadlineNs int64
 	// name is a key or a namespace with a trailing "/". It is empty for a company's or the cluster's records.
 	name       string
 	revocation *wire.Revoke
@@ -80,15 +80,14 @@ func (p *PreparedWrites) CheckRead(reader *membership.Identity, query *wire.Quer
 	if p == nil {
 		return nil
 	}
-	cutoffTime := now.Add(-p.maxClockSkew)
 	for _, block := range p.listBlocks() {
-		if block.Time >= cutoffTime.UnixNano() {
+		if !block.IsOverdue(block.Time, now, p.maxClockSkew) { // The block executes no write with an earlier deadline.
 			continue
 		}
 		// An audit log can record any write, and its reader starts at the head.
 		names, isAuditHead := listReadNames(query), query.GetAudit() != nil && query.GetAudit().Selector == nil
 		if slices.ContainsFunc(block.listTargets(), func(target writeTarget) bool {
-			return target.deadline.Before(cutoffTime) && (isAuditHead || target.revokes(reader) || slices.ContainsFunc(names, target.overlaps))
+			return block.IsOverdue(target.deadlineNs, now, p.maxClockSkew) && (isAuditHead || target.revokes(reader) || slices.ContainsFunc(names, target.overlaps))
 		}) {
 			return fmt.Errorf("%w: sequence=%d", ErrWriteUndecided, block.Sequence)
 		}
@@ -111,19 +110,18 @@ func (t writeTarget) overlaps(name string) bool {
 func listWriteTargets(block *operation.Block) (targets []writeTarget) {
 	for _, request := range block.Requests {
 		for _, write := range request.Writes {
-			deadline := time.Unix(0, write.Body.DeadlineNs)
+			deadlineNs := write.Body.DeadlineNs
 			var transaction wire.Transaction
 			var command wire.MembershipCommand
 			switch {
-			case write.Body.DeadlineNs < block.Time:
 			case !request.IsMembershipCommand():
 				_ = wire.DecodeBounded(write.Body.Transaction, &transaction) // Execution rejects what does not decode.
 			case wire.DecodeBounded(write.Body.MembershipCommand, &command) == nil && command.GetInstallKeys() == nil:
-				targets = append(targets, writeTarget{deadline: deadline})
+				targets = append(targets, writeTarget{deadlineNs: deadlineNs})
 			}
 			for _, entry := range transaction.Operations {
 				if name, isVisible := getWrittenName(entry); isVisible {
-					targets = append(targets, writeTarget{deadline: deadline, name: name, revocation: entry.GetRevoke()})
+					targets = append(targets, writeTarget{deadlineNs: deadlineNs, name: name, revocation: entry.GetRevoke()})
 				}
 			}
 		}

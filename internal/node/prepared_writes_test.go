@@ -11,8 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-func TestW7AuditHeadWaitsForOverdueWrite(t *testing.T) {
-	deadline := time.Unix(1_800_000_000, 0)
+func buildPreparedPut(deadline time.Time) *PreparedWrites {
 	put := &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{Key: "org1/default/key"}}}
 	body := &wire.RequestBody{DeadlineNs: deadline.UnixNano(), Transaction: wire.Encode(&wire.Transaction{Operations: []*wire.Operation{put}})}
 	writes := &PreparedWrites{maxClockSkew: time.Second}
@@ -20,7 +19,30 @@ func TestW7AuditHeadWaitsForOverdueWrite(t *testing.T) {
 		BlockHeader: operation.BlockHeader{Sequence: 1, Time: deadline.Add(-time.Minute).UnixNano()},
 		Requests:    []*operation.Request{{Body: body, Writes: []operation.Write{{Body: body}}}},
 	})
+	return writes
+}
+
+func TestW7AuditHeadWaitsForOverdueWrite(t *testing.T) {
+	deadline := time.Unix(1_800_000_000, 0)
+	writes := buildPreparedPut(deadline)
 	reader, head := &membership.Identity{}, &wire.Query{Kind: &wire.Query_Audit{Audit: &wire.AuditQuery{}}}
 	require.NoError(t, writes.CheckRead(reader, head, deadline))
 	require.ErrorIs(t, writes.CheckRead(reader, head, deadline.Add(2*time.Second)), ErrWriteUndecided)
+}
+
+// A new kind of query must name what it reads, or be added to these.
+func TestW7ExemptsOnlyQueriesForKeysAndVerification(t *testing.T) {
+	var exemptKinds []string
+	fields := (&wire.Query{}).ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields()
+	for index := range fields.Len() {
+		query, field := &wire.Query{}, fields.Get(index)
+		query.ProtoReflect().Mutable(field)
+		if query.GetMultiGet() != nil {
+			query.GetMultiGet().Gets = []*wire.GetQuery{{}}
+		}
+		if len(listReadNames(query)) == 0 && query.GetAudit() == nil {
+			exemptKinds = append(exemptKinds, string(field.Name()))
+		}
+	}
+	require.ElementsMatch(t, []string{"data_key_status", "commitments", "wraps", "admission", "epoch", "head"}, exemptKinds)
 }

@@ -3,6 +3,7 @@ package operation
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -45,6 +46,11 @@ func (h BlockHeader) GetRulesRevision() uint32 {
 // original rules could commit a block that names an earlier epoch, and their log must still execute.
 func (h BlockHeader) IsExecutableIn(epoch uint64) bool {
 	return h.Epoch == epoch || h.HasOriginalRules && h.Epoch < epoch
+}
+
+// IsOverdue reports whether the block would execute a write whose deadline is more than maxClockSkew before now (W7).
+func (h BlockHeader) IsOverdue(deadlineNs int64, now time.Time, maxClockSkew time.Duration) bool {
+	return deadlineNs >= h.Time && now.Sub(time.Unix(0, deadlineNs)) > maxClockSkew
 }
 
 // Block is an immutable block.
