@@ -13,6 +13,6 @@ also accepts f+1 statements of one. Reads are held meanwhile, since no client co
 
 **Test.** `TestR7ListIsNotSavedBeforeItHasCommittedBlock`.
 
-**The script's set-up** holds a candidate's INSTALL-KEYS back past its crash. Peers now drop that command when its sender's connection closes (C5), so the set-up succeeds only if the old primary's proposal survives the view change.
-Under load it did so in 1 of 9 runs, and that run passed. The first suspicion was a request lost by the new rules for forwarding; traces showed that it reached all three voters and left their queues at the disconnection.
-A copy that pauses the candidate until the promotion shows the bug at 508d104, and passed in the 3 of 6 runs whose set-up succeeded.
+**The script's set-up** holds a candidate's INSTALL-KEYS back past its crash. The fix of [201](201-right-disks-put-back.md) made peers drop that command when its sender's connection closes, and the set-up then failed in 8 of 9 runs.
+The first suspicion was a request lost by the new rules for forwarding; traces showed that it reached all three voters and left their queues at the disconnection. That rule protects a previous disk that may be put back, and a
+candidate has none, so it now applies to voters only. The unedited script then passed in 6 of 6 runs.

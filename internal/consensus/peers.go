@@ -47,8 +47,10 @@ func (c *Core) ForgetMember(member int, isDisconnected bool) {
 	c.round.prepares.removeMember(member)
 	c.round.viewChanges[member] = nil
 	c.commits.removeMember(member)
-	// The member's next process may not hold the keys that this one asked to install (C5).
-	c.queue.removeOwnedBy(c.queue.getSource(replicaCommands, member))
+	// A voter's next process may run on its previous disk, which lacks the keys that this one asked to install (C5).
+	if c.members.IsVoter(member) {
+		c.queue.removeOwnedBy(c.queue.getSource(replicaCommands, member))
+	}
 	c.countStatuses()
 }
 
@@ -57,6 +59,9 @@ func (c *Core) HandleStatus(member int, status *wire.Status, roundTrip time.Dura
 	sender := &c.peers[member]
 	if previous := sender.status; previous != nil && status.CommittedSequence > previous.CommittedSequence {
 		sender.resendTime = c.Clock.Now
+	}
+	if c.isAbsent(sender.status) && !c.isAbsent(status) {
+		c.timeout.handleReturn(member)
 	}
 	sender.status, sender.messageTime = status, c.Clock.getRunningTime()
 	if roundTrip > 0 {

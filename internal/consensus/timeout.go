@@ -22,6 +22,21 @@ type timeoutState struct {
 	sampleTime      time.Time
 	// failedViewCount counts the recent views that timed out without a commit.
 	failedViewCount int
+	// hasReturned marks the members whose return has reset failedViewCount since commits last brought it to zero.
+	hasReturned [wire.MaxMemberCount]bool
+}
+
+// isAbsent reports that a member cannot vote or is more than f views behind. status may be nil.
+func (c *Core) isAbsent(status *wire.Status) bool {
+	return !status.GetIsSynchronized() || status.View+uint64(c.members.GetFaultCount()) < c.voting.view
+}
+
+// handleReturn forgets the failed views, which the member's absence may explain. That happens once
+// per member, so liars that leave and return cannot keep the timeout from growing.
+func (t *timeoutState) handleReturn(member int) {
+	if t.failedViewCount > 0 && !t.hasReturned[member] {
+		t.failedViewCount, t.hasReturned[member] = 0, true
+	}
 }
 
 // SetDiskLatency sets how long this replica currently takes to sync or execute a block.
@@ -75,6 +90,9 @@ func (c *Core) finishCommitSample() {
 	if state := &c.timeout; state.sampledSequence != 0 && state.sampledSequence <= c.head.Sequence {
 		state.sampledSequence, state.commitLatencies = 0, [2]time.Duration{state.commitLatencies[1], c.Clock.Now.Sub(state.sampleTime)}
 		state.expiryTime = c.Clock.Now.Add(3 * slices.Min(state.commitLatencies[:]))
+		if state.failedViewCount == 0 {
+			clear(state.hasReturned[:])
+		}
 		state.failedViewCount = max(0, state.failedViewCount-c.members.GetFaultCount()-1)
 	}
 }

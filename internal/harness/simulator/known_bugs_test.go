@@ -9,7 +9,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/node"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // The issuer has missed the last reports, and the peers have restarted since they saw the votes.
@@ -69,26 +68,6 @@ func TestReturningReplicaFollowsListsThatItsVotersHaveLeft(t *testing.T) {
 	require.NoError(t, s.RunFor(10*time.Second))
 	require.True(t, running.isRunning())
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, s.ledger.getLatestEpoch().IsVoter(returning)) })
-}
-
-// The next two primaries state slow disks and never vote, while a third member is paused.
-func TestLiarsThatStateSlowDisksDoNotProlongOutage(t *testing.T) {
-	longestDelay := time.Duration(0)
-	for first := range 7 {
-		liars := []int{first, (first + 1) % 7}
-		s := startClusterWithOptions(t, buildLocalOptions(liars...))
-		rewriteStatuses(s, liars, func(_ int, status *wire.Status) { status.DiskLatencyNs = int64(time.Minute) })
-		dropMessages(s, func(packet Packet) bool {
-			return slices.Contains(liars, packet.From) && !isMessageKind(packet, "status")
-		})
-		resume, write := s.Pause((first+4)%7), s.Put(0)
-		require.NoError(t, s.RunFor(6*time.Second))
-		resume()
-		startTime := s.now
-		require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
-		longestDelay = max(longestDelay, s.now-startTime)
-	}
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, longestDelay, 10*time.Second) })
 }
 
 // Two members state fast disks and do not vote, so the quorum needs two slow ones.

@@ -1,0 +1,54 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// Two successive primaries state slow disks and never vote, while a third member is absent.
+func TestLiarsThatStateSlowDisksDoNotProlongOutage(t *testing.T) {
+	for name, startOutage := range map[string]func(s *Simulation, member int) (repair func()){
+		"pause": (*Simulation).Pause,
+		"restart": func(s *Simulation, member int) func() {
+			s.Kill(member)
+			return func() { s.Start(member) }
+		},
+		"one-way cut": func(s *Simulation, member int) func() {
+			_, repair := dropMessages(s, func(packet Packet) bool { return packet.To == member })
+			return repair
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for first := range 7 {
+				liars := []int{first, (first + 1) % 7}
+				s := startClusterWithOptions(t, buildLocalOptions(liars...))
+				rewriteStatuses(s, liars, func(_ int, status *wire.Status) { status.DiskLatencyNs = int64(time.Minute) })
+				dropMessages(s, func(packet Packet) bool {
+					return slices.Contains(liars, packet.From) && !isMessageKind(packet, "status")
+				})
+				repair, write := startOutage(s, (first+4)%7), s.Put(0)
+				require.NoError(t, s.RunFor(6*time.Second))
+				require.False(t, write.IsDone)
+				repair()
+				require.NoError(t, s.RunUntil(3*time.Second, func() bool { return write.IsDone }), "first=%d", first)
+			}
+		})
+	}
+}
+
+// The liars state fast disks and never vote, so the quorum needs two slow disks and a longer timeout.
+func TestLiarsThatLeaveAndReturnDoNotKeepTimeoutShort(t *testing.T) {
+	liars := []int{5, 6}
+	s := startClusterWithOptions(t, buildLocalOptions(liars...))
+	rewriteStatuses(s, liars, func(_ int, status *wire.Status) { status.IsSynchronized = s.now/(300*time.Millisecond)%2 == 0 })
+	dropMessages(s, func(packet Packet) bool { return packet.From >= 5 && !isMessageKind(packet, "status") })
+	s.SetDiskLatency(3, 1500*time.Millisecond)
+	s.SetDiskLatency(4, 1500*time.Millisecond)
+	write := s.Put(0)
+	require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
+}
