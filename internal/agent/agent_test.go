@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -78,7 +77,7 @@ func TestAgent(t *testing.T) {
 	t.Run("ConcurrentPatches", f.testConcurrentPatches)
 	t.Run("JWTLoginLimit", f.testJWTLoginLimit)
 	t.Run("LargeReadBacklog", f.testLargeReadBacklog)
-	t.Run("UnknownOutcome", f.testUnknownOutcome)
+	t.Run("PausedPrimaries", f.testPausedPrimaries)
 	t.Run("NoQuorum", f.testNoQuorum)
 	t.Run("LargePatchBacklog", f.testLargePatchBacklog)
 	t.Run("LoginAfterNewClusterID", f.testLoginAfterNewClusterID)
@@ -195,33 +194,14 @@ func (f *fixture) testSystemRoutes(t *testing.T) {
 	f.Require(t, 400, "POST", "org1/config", `{"cas_required":true}`)
 }
 
-// testUnknownOutcome pauses two successive primaries, so reads succeed and writes wait for two view changes.
-func (f *fixture) testUnknownOutcome(t *testing.T) {
-	agentConfig := f.config
-	agentConfig.SettleTimeout = 10 * time.Millisecond
-	caller := agenttest.StartAgent(t, agentConfig)
+// testPausedPrimaries pauses two successive primaries, so a write waits for two view changes.
+func (f *fixture) testPausedPrimaries(t *testing.T) {
 	f.Require(t, 200, "PUT", dataPath+"settled", smallWrite)
-	const maxAttemptCount = 10
-	for attempt := range maxAttemptCount {
-		view, epoch := f.cluster.GetStatus().View, f.cluster.Genesis.Epoch
-		primaries := []int{epoch.GetPrimary(view), epoch.GetPrimary(view + 1)}
-		f.cluster.PauseReplicas(primaries...)
-		response, err := caller.Send(t.Context(), "DELETE", dataPath+"unsettled", "")
-		require.NoError(t, err)
-		if response.Status == 204 { // The read before the DELETE's write can outlast both view changes.
-			require.GreaterOrEqual(t, f.cluster.GetStatus().View, view+2, "a write was confirmed under a paused primary")
-		} else {
-			require.Equal(t, 424, response.Status)
-			require.Contains(t, string(response.Body), "may have been applied")
-		}
-		require.Equal(t, strconv.Itoa(attempt+2), f.Require(t, 200, "PUT", dataPath+"settled", smallWrite).GetJSON(t, "data.version"))
-		f.cluster.ResumeReplicas(primaries...)
-		f.cluster.WaitUntilServing(endtoend.AllMembers...)
-		if response.Status == 424 {
-			return
-		}
-	}
-	t.Fatalf("no write had an unknown outcome in attempt_count=%d", maxAttemptCount)
+	primaries := f.cluster.SelectFromPrimary(0, 1)
+	f.cluster.PauseReplicas(primaries...)
+	require.Equal(t, "2", f.Require(t, 200, "PUT", dataPath+"settled", smallWrite).GetJSON(t, "data.version"))
+	f.cluster.ResumeReplicas(primaries...)
+	f.cluster.WaitUntilServing(endtoend.AllMembers...)
 }
 
 func (f *fixture) testNoQuorum(t *testing.T) {

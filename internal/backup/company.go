@@ -26,11 +26,13 @@ type Company struct {
 	replica   *config.Replica
 	genesis   *membership.Genesis
 	trust     *config.Trust
+	// storeFileSystem holds the data directories that useStore opens.
+	storeFileSystem vfs.FS
 }
 
 // LoadCompany reads the configuration of the replica in a company's directory.
 func LoadCompany(directory string) (company *Company, err error) {
-	company = &Company{directory: directory}
+	company = &Company{directory: directory, storeFileSystem: vfs.Default}
 	if company.replica, err = config.LoadReplica(filepath.Join(directory, provisioning.ReplicaConfigFile)); err != nil {
 		return nil, err
 	}
@@ -191,7 +193,7 @@ func (c *Company) useLockedState(ctx context.Context, file *File, use func(mvcc.
 }
 
 func (c *Company) useStore(path string, genesis *membership.Genesis, use func(*datadir.Directory, *kvstore.Store) error) (err error) {
-	directory, err := datadir.OpenDirectory(vfs.Default, path, datadir.Owner{ClusterID: genesis.ClusterID, Member: c.replica.Company})
+	directory, err := datadir.OpenDirectory(c.storeFileSystem, path, datadir.Owner{ClusterID: genesis.ClusterID, Member: c.replica.Company})
 	if err != nil {
 		return err
 	}

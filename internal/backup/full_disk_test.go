@@ -1,9 +1,12 @@
 package backup
 
 import (
+	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -12,6 +15,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/datadir"
 	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/diskfile/disktest"
+	"github.com/rivenmoor/heptad/internal/kvstore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -23,23 +27,24 @@ func TestOfflineCommandFailsOnFullDisk(t *testing.T) {
 	for name, isFullAtOpen := range map[string]bool{"open": true, "copy": false} {
 		t.Run(name, func(t *testing.T) {
 			var isFull atomic.Bool
-			directory, err := datadir.OpenDirectory(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if isFull.Load() && disktest.NeedsSpace(operation) {
+			isFull.Store(isFullAtOpen)
+			// A write that waits for space succeeds after this timer, so the test fails instead of hanging.
+			startSpaceTimer := sync.OnceFunc(func() { time.AfterFunc(30*time.Second, func() { isFull.Store(false) }) })
+			f.storeFileSystem = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isFull.Load() && strings.Contains(operation.Path, "/state/") && disktest.NeedsSpace(operation) {
+					startSpaceTimer()
 					return syscall.ENOSPC
 				}
 				return nil
-			})), "/data", datadir.Owner{ClusterID: f.genesis.ClusterID, Member: "org1"})
-			require.NoError(t, err)
-			defer directory.Close()
-			isFull.Store(isFullAtOpen)
-			store, err := directory.OpenTemporaryStore()
-			if !isFullAtOpen {
-				require.NoError(t, err)
-				defer store.Close()
-				isFull.Store(true)
-				err = source.copyChunks(t.Context(), store, nil)
-			}
+			}))
+			isOpen := false
+			err := f.useStore("/data", f.genesis, func(_ *datadir.Directory, store *kvstore.Store) error {
+				isOpen = true
+				isFull.Store(!isFullAtOpen)
+				return source.copyChunks(t.Context(), store, nil)
+			})
 			require.ErrorIs(t, err, diskfile.ErrDiskFull)
+			require.Equal(t, !isFullAtOpen, isOpen)
 		})
 	}
 }

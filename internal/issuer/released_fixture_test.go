@@ -13,6 +13,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
+	"github.com/rivenmoor/heptad/internal/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -52,4 +53,11 @@ func TestReleasedIssuerDirectoryOpensWhole(t *testing.T) {
 		require.Contains(t, string(creator), "spiffe://org1.example/heptad/operator/admin")
 		require.ErrorIs(t, s.store.spendToken(id, make([]byte, 32)), expectedErr)
 	}
+
+	// The upgrade has recorded the CA, so a later one ends the release's tokens.
+	require.NoError(t, s.store.close())
+	s.authority = pkitest.NewCluster(pkitest.Options{MemberCount: 4}).Companies[0].Issuer
+	require.NoError(t, s.openStore(vfs.Default))
+	_, _, err = verifyUnboundToken(s.tokens, expected.UnspentToken, expected.Time)
+	require.ErrorIs(t, err, issuerapi.ErrUnknownToken)
 }

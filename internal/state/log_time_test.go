@@ -56,6 +56,16 @@ func TestRequestDoesNotExecuteAgainAfterLogTimeWentBackward(t *testing.T) {
 	f.applyOperations(buildPut(testKey, "value"))
 }
 
+func TestRequestDoesNotExecuteAgainAfterRestartWithWrongClock(t *testing.T) {
+	f := newFixture(t)
+	request := f.signTransaction(f.owner, buildPut(testKey, "value"))
+	expected := f.requireResult(wire.Code_CODE_OK, request)
+	f.leapTime(time.Hour) // A leap is no running time, so the outcome stays.
+	f.stepClock(-time.Hour + time.Second)
+	require.Equal(t, expected.Sequence, f.requireResult(wire.Code_CODE_OK, request).Sequence, "P3 violated: a replayed request executed again")
+	require.EqualValues(t, 2, f.applyOperations(buildPut(testKey, "value")).Operations[0].Version)
+}
+
 func buildRequestCheckpoint() *wire.MembershipCommand {
 	return &wire.MembershipCommand{Kind: &wire.MembershipCommand_RequestCheckpoint{RequestCheckpoint: true}}
 }

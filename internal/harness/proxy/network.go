@@ -58,7 +58,8 @@ type Network struct {
 	// HostAddresses holds the host's dial addresses, by company.
 	HostAddresses map[string]string
 	// endpoints is indexed by member, and ends with the host.
-	endpoints []*endpoint
+	endpoints  []*endpoint
+	peerRelays []*relay
 }
 
 // StartNetwork serves until ctx ends, without a limit at first. It changes the replicas' dial addresses, which apply from their next start.
@@ -81,6 +82,9 @@ func StartNetwork(ctx context.Context, cluster *devcluster.Cluster, roundTrip ti
 			return nil, err
 		}
 		addresses[link] = started.listener.Addr().String()
+		if !link.IsHost {
+			network.peerRelays = append(network.peerRelays, started)
+		}
 	}
 	network.HostAddresses = addresses.getDialAddresses(cluster, Link{IsHost: true})
 	return network, addresses.redirectReplicas(cluster)
@@ -96,6 +100,17 @@ func (n *Network) SetBandwidth(bitsPerSecond int) {
 		endpoint.uplink.SetLimit(limit)
 		endpoint.downlink.SetLimit(limit)
 	}
+}
+
+// CutPeerLinks drops all bytes between replicas until repair is called.
+func (n *Network) CutPeerLinks() (repair func()) {
+	setRules := func(next rule) {
+		for _, peerRelay := range n.peerRelays {
+			peerRelay.setRule(next)
+		}
+	}
+	setRules(rule{treatment: cutLink, fault: &activeFault{details: map[string]int{}}})
+	return func() { setRules(rule{}) }
 }
 
 // GetSentBytes returns the traffic of all endpoints so far.

@@ -118,7 +118,7 @@ func (a *adversary) drawPlan() {
 		func(string) bool { return a.random.drawBool(0.5) })
 	a.statusLie = a.drawStatusLie()
 	a.replyStrategy = replyStrategy(a.random.IntN(int(replyStrategyCount)))
-	if a.replyStrategy == copyLaggingReplica && a.simulation.options.Seed%3 == 2 {
+	if a.replyStrategy == copyLaggingReplica && a.simulation.options.Seed%3 == 2 && a.random.drawBool(0.5) {
 		a.replyStrategy = stateFutureFloors
 	}
 	a.simulation.tracef("adversary is_victim=%v dropped_kinds=%v reply_strategy=%d", a.isVictim, a.droppedKinds, a.replyStrategy)

@@ -28,8 +28,8 @@ const (
 	varyReplies
 	replyStrategyCount
 	// stateFutureFloors forges results as of blocks that do not exist yet. A liar that is not asked for the results
-	// answers late, so that its floor becomes a target after the others' floors. Every third seed has it in place
-	// of copyLaggingReplica, so that the other seeds keep their runs.
+	// answers late, so that its floor becomes a target after the others' floors. In every third seed it replaces half
+	// of the plans with copyLaggingReplica, so that the other seeds keep their runs.
 	stateFutureFloors
 )
 
