@@ -13,26 +13,19 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
-	"github.com/rivenmoor/heptad/internal/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // readSnapshotBesideWriter puts the keys that selectKeys returns, putCount times, during each round trip, and lets
-// each point lapse before a read can reach it. It checks the values of a snapshot that succeeds.
-func readSnapshotBesideWriter(t *testing.T, keyCount, putCount int, selectKeys func(keys []string, number int) []string) error {
+// each state leave the history before a read can reach it. It checks the values of a snapshot that succeeds.
+func readSnapshotBesideWriter(t *testing.T, keyCount, putCount int, membersWithoutPins []int, selectKeys func(keys []string, number int) []string) error {
 	c := startCluster(t)
 	reader, writer := c.openOperator(0), c.openOperator(0)
 	keys := c.putKeys(writer, keyCount)
 	var mutex sync.Mutex
 	values, valuesBySequence, number := map[string]string{}, map[uint64]map[string]string{}, 0
 	isSeen := map[uint64]bool{}
-	refusePoints := replicatest.EditResults(func(read *wire.Read, result *wire.QueryResult) bool {
-		if read.Query.Point != nil {
-			result.Code, result.List, result.Values = wire.Code_CODE_CURSOR_TOO_OLD, nil, nil
-		}
-		return read.Query.Point != nil
-	})
-	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+	runWriter := func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
 		if !replicatest.HasQuery(request, func(query *wire.Query) bool {
 			return query.GetChanges() != nil || query.GetList() != nil || query.GetMultiGet() != nil
 		}) {
@@ -52,9 +45,17 @@ func readSnapshotBesideWriter(t *testing.T, keyCount, putCount int, selectKeys f
 				assert.NoError(t, err)
 				valuesBySequence[result.Sequence] = maps.Clone(values)
 			}
+			if replicatest.HasQuery(request, func(query *wire.Query) bool { return query.GetChanges().GetIsStart() }) {
+				assert.NoError(t, c.ExecuteBlock(2100*time.Millisecond))
+				valuesBySequence[c.Machine.GetExecutedSequence()] = maps.Clone(values)
+			}
 		}
-		return refusePoints(request, reply)
-	}, allMembers...)
+		return reply
+	}
+	c.SetScript(runWriter, allMembers...)
+	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		return replicatest.RefusePinnedReads(request, runWriter(request, reply))
+	}, membersWithoutPins...)
 	snapshot, err := reader.ReadSnapshot(c.ctx, "org1/default", client.SnapshotOptions{})
 	if err != nil {
 		return err
@@ -76,19 +77,18 @@ func selectAllKeys(keys []string, _ int) []string { return keys }
 const pruningPutCount = 4
 
 func TestSnapshotCompletesBesideAWriterThatOutpacesItsRounds(t *testing.T) {
-	require.NoError(t, readSnapshotBesideWriter(t, 3, pruningPutCount, selectAllKeys))
+	require.NoError(t, readSnapshotBesideWriter(t, 3, pruningPutCount, allMembers, selectAllKeys))
 }
 
 // Each round has other keys to read, and some of those change again before they are read.
 func TestSnapshotCompletesBesideAWriterOfChangingKeys(t *testing.T) {
-	require.NoError(t, readSnapshotBesideWriter(t, 200, 1, func(keys []string, number int) []string {
+	require.NoError(t, readSnapshotBesideWriter(t, 200, 1, allMembers, func(keys []string, number int) []string {
 		return keys[number%190:][:8]
 	}))
 }
 
 func TestSnapshotCompletesWithMoreContendedKeysThanAPointOutlasts(t *testing.T) {
-	err := readSnapshotBesideWriter(t, client.MaxGetManyKeys+1, pruningPutCount, selectAllKeys)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, readSnapshotBesideWriter(t, client.MaxGetManyKeys+1, pruningPutCount, []int{0, 1}, selectAllKeys))
 }
 
 func TestSnapshotReadsEveryPageOfChanges(t *testing.T) {

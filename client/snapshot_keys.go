@@ -35,17 +35,23 @@ type keyChanges struct {
 
 // readChanges returns the changes of the blocks from fromSequence through lastSequence, by key. After a full first
 // page it reads several ranges of blocks at once, since one page per round trip can be slower than the writers.
-func (r *snapshotRead) readChanges(ctx context.Context, fromSequence, lastSequence uint64) (map[string]keyChanges, error) {
+func (r *snapshotRound) readChanges(ctx context.Context, fromSequence, lastSequence uint64) (map[string]keyChanges, error) {
 	var mutex sync.Mutex
 	changes := map[string]keyChanges{}
 	readPage := func(ctx context.Context, cursor *wire.ChangeCursor, throughSequence uint64) (next *wire.ChangeCursor, err error) {
 		query := &wire.ChangesQuery{KeyOrPrefix: r.prefix, From: cursor, ThroughSequence: &throughSequence}
 		var page *wire.ChangePage
-		if err := r.sendRequest(ctx, func(ctx context.Context) error {
-			answer, err := r.session.read(ctx, r.prefix, &wire.Query{Kind: &wire.Query_Changes{Changes: query}})
+		request := func(ctx context.Context, point *wire.LogPoint) error {
+			answer, err := r.session.read(ctx, r.prefix, &wire.Query{Kind: &wire.Query_Changes{Changes: query}, Point: point})
 			page = answer.Result.GetChanges()
 			return err
-		}); err != nil {
+		}
+		if r.isPinned && lastSequence == r.point.Sequence { // Any later state has the same page, but the pin must not become idle.
+			err = r.sendPointRequest(ctx, request)
+		} else {
+			err = r.sendRequest(ctx, func(ctx context.Context) error { return request(ctx, nil) })
+		}
+		if err != nil {
 			return nil, err
 		}
 		mutex.Lock()

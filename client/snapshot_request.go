@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -68,7 +69,8 @@ func (r *snapshotRead) cancelWithoutProgress(ctx context.Context, cancel context
 // sendPointRequest passes a nil point, which selects the latest state, once the replicas refuse the round's.
 func (r *snapshotRound) sendPointRequest(ctx context.Context, request func(ctx context.Context, point *wire.LogPoint) error) error {
 	if !r.hasLostPoint.Load() {
-		if err := r.sendRequest(ctx, func(ctx context.Context) error { return request(ctx, r.point) }); !errors.Is(err, ErrCursorTooOld) {
+		err := r.sendRequest(ctx, func(ctx context.Context) error { return request(ctx, r.point) })
+		if !errors.Is(err, ErrCursorTooOld) && !errors.Is(err, clientcore.ErrPinUnavailable) {
 			return err
 		}
 		r.hasLostPoint.Store(true)

@@ -34,15 +34,16 @@ type snapshotRead struct {
 	answerCount atomic.Uint64
 }
 
-// snapshotRound brings results to the state at point, or at least to that state (R9). Replicas keep a point
-// only briefly, so a round that outlasts it reads the rest in later states. Such a result still holds for
-// the point unless its key has changed since.
+// snapshotRound brings results to the state at point, or at least to that state (R9). A round that outlasts
+// its point reads the rest in later states. Such a result still holds for the point unless its key has changed since.
 type snapshotRound struct {
 	*snapshotRead
 	// fromSequence is the first block whose changes results may lack, or 0 if the keys are yet to be listed.
 	fromSequence uint64
-	// contendedKeys changed during earlier rounds. They are read first, without a wait for the change log.
+	// contendedKeys changed during earlier rounds, or were left unread. They are read first, without a wait for the change log.
 	contendedKeys []string
+	// isPinned asks the replicas to keep the point's state. That costs them memory, so the first round does without.
+	isPinned bool
 
 	point        *wire.LogPoint
 	hasLostPoint atomic.Bool
@@ -59,7 +60,7 @@ func (r *snapshotRound) run(ctx context.Context) (next *snapshotRound, err error
 		return nil, err
 	}
 	for _, result := range earlyResults {
-		if result.ChangeSequence <= r.point.Sequence { // Otherwise the previous result may still hold for the point.
+		if result.ChangeSequence <= r.point.Sequence || r.results[result.Key] == nil { // Otherwise the previous result may still hold for the point.
 			r.results[result.Key] = result
 		}
 	}
@@ -86,6 +87,12 @@ func (r *snapshotRound) run(ctx context.Context) (next *snapshotRound, err error
 	}
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
+	if !isListComplete { // Another round must follow, and its pin spares a second read of the keys that change meanwhile.
+		for _, key := range keys {
+			delete(r.results, key) // The next round's changes would not show that it is outdated.
+		}
+		return r.buildNextRound(slices.Concat(r.contendedKeys, keys)), nil
+	}
 	results, err := r.readKeys(ctx, keys, nil)
 	if err != nil {
 		return nil, err
@@ -98,24 +105,27 @@ func (r *snapshotRound) run(ctx context.Context) (next *snapshotRound, err error
 			contended[key] = struct{}{}
 		}
 	}
-	if isListComplete {
-		if isComplete, err := r.readVersionsAtPoint(ctx, slices.Sorted(maps.Keys(contended)), changes); isComplete || err != nil {
-			return nil, err
-		}
+	if isComplete, err := r.readVersionsAtPoint(ctx, slices.Sorted(maps.Keys(contended)), changes); isComplete || err != nil {
+		return nil, err
 	}
 	for _, key := range r.contendedKeys {
 		if _, isChanged := changes[key]; isChanged {
 			contended[key] = struct{}{}
 		}
 	}
-	return &snapshotRound{snapshotRead: r.snapshotRead, fromSequence: r.point.Sequence + 1, contendedKeys: slices.Sorted(maps.Keys(contended))}, nil
+	return r.buildNextRound(slices.Collect(maps.Keys(contended))), nil
+}
+
+func (r *snapshotRound) buildNextRound(contendedKeys []string) *snapshotRound {
+	slices.Sort(contendedKeys)
+	return &snapshotRound{snapshotRead: r.snapshotRead, fromSequence: r.point.Sequence + 1, contendedKeys: slices.Compact(contendedKeys), isPinned: true}
 }
 
 // readStart sets the point. It reads one batch of contendedKeys in the same frame, and so usually in the same
 // state, which works also if a round trip exceeds a point's lifetime. It returns the other contendedKeys.
 func (r *snapshotRound) readStart(ctx context.Context) (start *wire.ChangePage, unreadKeys []string, err error) {
 	batch := r.contendedKeys[:min(len(r.contendedKeys), MaxGetManyKeys)]
-	queries := []*wire.Query{{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: r.prefix, IsStart: true}}}}
+	queries := []*wire.Query{{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: r.prefix, IsStart: true, PinsStart: r.isPinned}}}}
 	if len(batch) > 0 {
 		queries = append(queries, buildMultiGetQuery(batch, nil, nil))
 	}
@@ -131,7 +141,7 @@ func (r *snapshotRound) readStart(ctx context.Context) (start *wire.ChangePage, 
 		return nil, nil, err
 	}
 	start = answers[0].Result.GetChanges()
-	r.point = &wire.LogPoint{Sequence: start.GetNext().GetSequence() - 1, TimeNs: start.GetStartTimeNs()}
+	r.point = &wire.LogPoint{Sequence: start.GetNext().GetSequence() - 1, TimeNs: start.GetStartTimeNs(), IsPinned: r.isPinned}
 	// readKeys splits a batch that is too large, and reports any other refusal.
 	if len(batch) == 0 || answers[1].Result.Code != wire.Code_CODE_OK || answers[1].LastChange > r.point.Sequence {
 		return start, r.contendedKeys, nil

@@ -37,6 +37,8 @@ var (
 	ErrRateLimited = errors.New("the company has exceeded its quota of requests per second")
 	// ErrHistoryChanged reports that q replicas refused the session because their cluster ID is new.
 	ErrHistoryChanged = errors.New("history changed: the cluster was restored and has a new cluster ID")
+	// ErrPinUnavailable reports a read at a pinned point for which no quorum was found, while a member lacks the pin (R9).
+	ErrPinUnavailable = errors.New("too few replicas have the pinned state")
 	ErrClosed         = errors.New("the client or session is closed")
 )
 

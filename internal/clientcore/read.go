@@ -46,7 +46,7 @@ type Read struct {
 
 	// frame is the one that is expected to answer the read. An earlier, late one still may.
 	frame *readFrame
-	// needsDirect is set after a relay could not settle the read.
+	// needsDirect is set after a relay could not settle the read, and for a read that uses a pin.
 	needsDirect bool
 	// matchCount is the most answers that have matched.
 	matchCount int
@@ -90,6 +90,7 @@ func (h *Host) StartRead(now time.Time, session *Session, read *Read, isExempt b
 	}
 	h.statistics.ReadCount++
 	read.read, read.isRefusable, read.Message.Session = read, !isExempt, session.number
+	read.needsDirect = query.UsesPin() // Every member must keep the pin, or f faulty ones could end it.
 	h.startOperation(&read.Operation, session, h.lanes[kind])
 	// A read for running watches serves the whole host, so it must not wait for the backlog of the session that carries it.
 	if isExempt && (query == nil || query.GetChanges() != nil) {

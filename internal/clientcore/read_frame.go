@@ -340,6 +340,10 @@ func (h *Host) handleRefusals(frame *readFrame, index int, read *Read) {
 		h.completeOperation(&read.Operation, fmt.Errorf("%w (%s)", ErrHistoryChanged, h.DescribeMembers()))
 	case counts[wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED] >= quorumSize:
 		h.completeOperation(&read.Operation, fmt.Errorf("%w (%s)", ErrNotAdmitted, h.DescribeMembers()))
+	// Correct members differ in their pins, so a retry may never find a quorum. A liar alone cannot prevent one.
+	case counts[wire.RefusalReason_REFUSAL_REASON_HISTORY_UNAVAILABLE] > 0 && read.Message.Query.GetPoint().GetIsPinned() &&
+		frame.relay == noRelay && frame.round.GetLargestMatchCount(index) < quorumSize:
+		h.completeOperation(&read.Operation, ErrPinUnavailable)
 	case !frame.round.IsRateLimited(index):
 	case frame.relay != noRelay: // A relay can spend the rate of relayed reads, but not that of direct ones (R8).
 		h.reads.directTime = h.now.Add(minFrameLifetime)

@@ -53,7 +53,12 @@ func (m *Machine) answerQuery(reader *membership.Identity, query *wire.Query, se
 
 // answerInState fails with errAccessEnded if later, which may be nil, denies what the state at sequence allows.
 func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, sequence uint64, later *recordReader, includesResult bool) (Answer, error) {
-	state, err := m.acquireView(sequence)
+	var owner mvcc.PinOwner
+	isPinned := query.UsesPin()
+	if isPinned {
+		owner = mvcc.PinOwner{Company: reader.Member, ID: reader.ID}
+	}
+	state, err := m.acquirePinnedView(owner, sequence)
 	if err != nil {
 		return Answer{}, err
 	}
@@ -79,6 +84,9 @@ func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, 
 	result := evaluator.evaluateQuery(query)
 	if state.err != nil {
 		return Answer{EvaluatedBytes: evaluator.loadedValueBytes, NamespaceWork: evaluator.getNamespaceWork()}, state.err
+	}
+	if isPinned && !evaluator.isReaderRevoked {
+		m.database.Pin(owner, state.view.Sequence)
 	}
 	answer.LastChange, answer.Rejections, answer.NamespaceWork = evaluator.lastChange, listRejections(query, result), evaluator.getNamespaceWork()
 	var encoded []byte

@@ -17,6 +17,7 @@ var errAccessEnded = errors.New("the reader's access has ended since the point")
 
 // answerAtPoint serves R9. The state at sequence decides whether the point can be read, so that replicas
 // agree on that whatever history each has. One that has lost the point early returns an error until then.
+// So does one that lacks the pin of a pinned point, because each replica has its own pins.
 func (m *Machine) answerAtPoint(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (Answer, error) {
 	state, err := m.acquireView(sequence)
 	if err != nil {
@@ -27,7 +28,7 @@ func (m *Machine) answerAtPoint(reader *membership.Identity, query *wire.Query, 
 	isReaderRevoked, discarded := state.findRevocation(reader) != 0, Answer{}
 	if query.Point.Sequence > head.Sequence {
 		result.Code = wire.Code_CODE_INVALID
-	} else if !isReaderRevoked && time.Duration(head.TimeNs-query.Point.TimeNs).Abs() <= pointLifetime {
+	} else if !isReaderRevoked && (query.UsesPin() || time.Duration(head.TimeNs-query.Point.TimeNs).Abs() <= pointLifetime) {
 		answer, err := m.answerInState(reader, query, query.Point.Sequence, &state.recordReader, includesResult)
 		if state.err == nil && !errors.Is(err, errAccessEnded) {
 			return answer, err

@@ -22,10 +22,14 @@ type stateView struct {
 var stateViewPool = sync.Pool{New: func() any { return &stateView{} }}
 
 func (m *Machine) acquireView(sequence uint64) (*stateView, error) {
+	return m.acquirePinnedView(mvcc.PinOwner{}, sequence)
+}
+
+func (m *Machine) acquirePinnedView(owner mvcc.PinOwner, sequence uint64) (*stateView, error) {
 	state, latest := stateViewPool.Get().(*stateView), m.latest.Load()
 	if isLatest := sequence == mvcc.Latest || sequence == latest.head.Sequence; !isLatest || !latest.version.TryAcquire(&state.view) {
 		m.commitMutex.RLock()
-		view, err := m.database.Acquire(sequence)
+		view, err := m.database.AcquirePinned(owner, sequence)
 		latest = m.latest.Load()
 		m.commitMutex.RUnlock()
 		if err != nil {

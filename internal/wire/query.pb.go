@@ -442,9 +442,12 @@ func (*Query_WorkloadList) isQuery_Kind() {}
 // LogPoint names a block that q replicas have executed. A query gets CODE_INVALID before that block,
 // and CODE_CURSOR_TOO_OLD once log time is 1.5 s past time_ns or the reader's access has ended.
 type LogPoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	TimeNs        int64                  `protobuf:"varint,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	TimeNs   int64                  `protobuf:"varint,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// Exempts a list, a multi-get or a page of changes from the 1.5 s, and renews the reader's pin. A replica
+	// that has neither the pin nor the state refuses with REFUSAL_REASON_HISTORY_UNAVAILABLE.
+	IsPinned      bool `protobuf:"varint,3,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +494,13 @@ func (x *LogPoint) GetTimeNs() int64 {
 		return x.TimeNs
 	}
 	return 0
+}
+
+func (x *LogPoint) GetIsPinned() bool {
+	if x != nil {
+		return x.IsPinned
+	}
+	return false
 }
 
 // QueryResult is the answer to a Query. Its encoding is identical on all correct replicas. Only the
@@ -1481,7 +1491,8 @@ type ChangesQuery struct {
 	Limit       uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// If present, the last block to read. Replicas that are at different later blocks then agree.
 	ThroughSequence *uint64 `protobuf:"varint,4,opt,name=through_sequence,json=throughSequence,proto3,oneof" json:"through_sequence,omitempty"`
-	IsStart         bool    `protobuf:"varint,5,opt,name=is_start,json=isStart,proto3" json:"is_start,omitempty"` // Asks only for the cursor that follows the last executed block, and for its time.
+	IsStart         bool    `protobuf:"varint,5,opt,name=is_start,json=isStart,proto3" json:"is_start,omitempty"`       // Asks only for the cursor that follows the last executed block, and for its time.
+	PinsStart       bool    `protobuf:"varint,6,opt,name=pins_start,json=pinsStart,proto3" json:"pins_start,omitempty"` // With is_start, asks the replica to keep that block's state for this reader (R9).
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1547,6 +1558,13 @@ func (x *ChangesQuery) GetThroughSequence() uint64 {
 func (x *ChangesQuery) GetIsStart() bool {
 	if x != nil {
 		return x.IsStart
+	}
+	return false
+}
+
+func (x *ChangesQuery) GetPinsStart() bool {
+	if x != nil {
+		return x.PinsStart
 	}
 	return false
 }
@@ -2990,10 +3008,11 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x05audit\x18) \x01(\v2\x15.heptad.v1.AuditQueryH\x00R\x05audit\x12C\n" +
 	"\rworkload_list\x18* \x01(\v2\x1c.heptad.v1.WorkloadListQueryH\x00R\fworkloadList\x12)\n" +
 	"\x05point\x18< \x01(\v2\x13.heptad.v1.LogPointR\x05pointB\x06\n" +
-	"\x04kind\"?\n" +
+	"\x04kind\"\\\n" +
 	"\bLogPoint\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
-	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\xb8\a\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x1b\n" +
+	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\"\xb8\a\n" +
 	"\vQueryResult\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.heptad.v1.KeyValueR\x05value\x12+\n" +
@@ -3088,13 +3107,15 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\bListPage\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1d\n" +
 	"\n" +
-	"next_after\x18\x02 \x01(\tR\tnextAfter\"\xd5\x01\n" +
+	"next_after\x18\x02 \x01(\tR\tnextAfter\"\xf4\x01\n" +
 	"\fChangesQuery\x12\"\n" +
 	"\rkey_or_prefix\x18\x01 \x01(\tR\vkeyOrPrefix\x12+\n" +
 	"\x04from\x18\x02 \x01(\v2\x17.heptad.v1.ChangeCursorR\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12.\n" +
 	"\x10through_sequence\x18\x04 \x01(\x04H\x00R\x0fthroughSequence\x88\x01\x01\x12\x19\n" +
-	"\bis_start\x18\x05 \x01(\bR\aisStartB\x13\n" +
+	"\bis_start\x18\x05 \x01(\bR\aisStart\x12\x1d\n" +
+	"\n" +
+	"pins_start\x18\x06 \x01(\bR\tpinsStartB\x13\n" +
 	"\x11_through_sequence\"B\n" +
 	"\fChangeCursor\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +

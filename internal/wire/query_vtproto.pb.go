@@ -209,6 +209,7 @@ func (m *LogPoint) CloneVT() *LogPoint {
 	r := new(LogPoint)
 	r.Sequence = m.Sequence
 	r.TimeNs = m.TimeNs
+	r.IsPinned = m.IsPinned
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -562,6 +563,7 @@ func (m *ChangesQuery) CloneVT() *ChangesQuery {
 	r.From = m.From.CloneVT()
 	r.Limit = m.Limit
 	r.IsStart = m.IsStart
+	r.PinsStart = m.PinsStart
 	if rhs := m.ThroughSequence; rhs != nil {
 		tmpVal := *rhs
 		r.ThroughSequence = &tmpVal
@@ -1608,6 +1610,9 @@ func (this *LogPoint) EqualVT(that *LogPoint) bool {
 	if this.TimeNs != that.TimeNs {
 		return false
 	}
+	if this.IsPinned != that.IsPinned {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2142,6 +2147,9 @@ func (this *ChangesQuery) EqualVT(that *ChangesQuery) bool {
 		return false
 	}
 	if this.IsStart != that.IsStart {
+		return false
+	}
+	if this.PinsStart != that.PinsStart {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3279,6 +3287,16 @@ func (m *LogPoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPinned {
+		i--
+		if m.IsPinned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.TimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeNs))
 		i--
@@ -4244,6 +4262,16 @@ func (m *ChangesQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PinsStart {
+		i--
+		if m.PinsStart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsStart {
 		i--
@@ -5845,6 +5873,9 @@ func (m *LogPoint) SizeVT() (n int) {
 	if m.TimeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeNs))
 	}
+	if m.IsPinned {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6249,6 +6280,9 @@ func (m *ChangesQuery) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ThroughSequence))
 	}
 	if m.IsStart {
+		n += 2
+	}
+	if m.PinsStart {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7642,6 +7676,26 @@ func (m *LogPoint) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPinned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPinned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10283,6 +10337,26 @@ func (m *ChangesQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStart = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinsStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PinsStart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14246,6 +14320,26 @@ func (m *LogPoint) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPinned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPinned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16903,6 +16997,26 @@ func (m *ChangesQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsStart = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinsStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PinsStart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

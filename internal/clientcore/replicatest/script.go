@@ -78,6 +78,25 @@ func editAnswer(answer *wire.FrameAnswer, edit func(position int, result *wire.Q
 	}
 }
 
+// RefusePinnedReads is the Script of a replica that has no pins.
+func RefusePinnedReads(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+	for _, answer := range reply.GetReadReply().GetAnswers() {
+		results, _ := wire.SplitPacked(nil, answer.Results) // answerFrame has packed them.
+		for position, read := range DecodeReads(request.GetRead()) {
+			if statement := answer.GetStatement(position); read.Query.GetPoint().GetIsPinned() && statement.GetRefusal() == 0 {
+				if *statement = wire.NewRefusedStatement(wire.RefusalReason_REFUSAL_REASON_HISTORY_UNAVAILABLE); results != nil {
+					results[position] = nil
+				}
+			}
+		}
+		answer.Results = nil
+		for _, result := range results {
+			answer.Results = protowire.AppendBytes(answer.Results, result)
+		}
+	}
+	return reply
+}
+
 // ForgeAnswer states that no key exists, as of a sequence number far ahead.
 func ForgeAnswer(answer *wire.FrameAnswer) {
 	answer.Sequence = 1 << 60

@@ -92,6 +92,7 @@ func (b *Batch) Commit(sequence uint64, timeNs int64) {
 	d.history = append(d.history, historyEntry{version: d.current, sequence: sequence, timeNs: timeNs, byteCount: b.byteCount})
 	d.historyBytes += b.byteCount
 	expired := d.trimHistory(timeNs)
+	d.removeExpiredPins(timeNs)
 	d.mutex.Unlock()
 	releaseEntries(expired)
 	*b = Batch{}

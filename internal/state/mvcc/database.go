@@ -46,6 +46,7 @@ type Database struct {
 	// history is ordered by sequence number. Each entry holds a reference to its base.
 	history      []historyEntry
 	historyBytes int
+	pins         []pin
 }
 
 type historyEntry struct {
@@ -77,6 +78,7 @@ func (d *Database) Close() {
 	d.mutex.Lock()
 	history, durable := d.history, d.current.base
 	d.history = nil
+	d.removeAllPins()
 	d.mutex.Unlock()
 	if history != nil {
 		releaseEntries(history)
@@ -90,6 +92,7 @@ func (d *Database) resetToBase(durable *base) {
 	history, previous := d.history, d.current.base
 	d.current = version{overlays: []*overlay{newOverlay(0)}, base: durable}
 	d.history, d.historyBytes = []historyEntry{{version: d.current, sequence: durable.retain().table.sequence}}, 0
+	d.removeAllPins()
 	d.mutex.Unlock()
 	releaseEntries(history)
 	if previous != nil {
@@ -144,21 +147,21 @@ func (v *View) Release() {
 
 // Acquire returns the version as of sequence, or the newest one for Latest.
 func (d *Database) Acquire(sequence uint64) (*View, error) {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	entry := d.getNewestEntry()
-	switch {
+	return d.AcquirePinned(PinOwner{}, sequence)
+}
+
+func (d *Database) findEntry(sequence uint64) (historyEntry, error) {
+	switch newest := d.getNewestEntry(); {
 	case sequence == Latest:
-		sequence = entry.sequence
-	case sequence > entry.sequence:
-		return nil, ErrNotExecuted
+		return newest, nil
+	case sequence > newest.sequence:
+		return historyEntry{}, ErrNotExecuted
 	case sequence < d.history[0].sequence:
-		return nil, ErrHistoryUnavailable
-	default:
-		entry = d.history[sort.Search(len(d.history), func(index int) bool { return d.history[index].sequence > sequence })-1]
+		return historyEntry{}, ErrHistoryUnavailable
 	}
-	entry.base.retain()
-	return &View{version: entry.version, Sequence: sequence}, nil
+	entry := d.history[sort.Search(len(d.history), func(index int) bool { return d.history[index].sequence > sequence })-1]
+	entry.sequence = sequence
+	return entry, nil
 }
 
 // Version refers to a version without keeping it readable.
