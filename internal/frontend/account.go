@@ -40,10 +40,11 @@ type quotas struct {
 // they have no share of their own.
 type account struct {
 	quotas
-	flows     [jobClassCount]jobFlow
-	id        string
-	company   *companyAccount
-	pacedTime *timeBudget
+	flows               [jobClassCount]jobFlow
+	id                  string
+	company             *companyAccount
+	pacedTime           *timeBudget
+	subscriptionChanges subscriptionAllowance
 	// accountIndex.mutex guards connectionCount.
 	connectionCount int
 	// writeTracker.mutex guards blockedWrites, which is in order of arrival.

@@ -245,9 +245,10 @@ func (j *messageJob) handleBody(effects *Effects) error {
 		if c.firstIdentity == nil {
 			return ErrNoSession
 		}
-		subscriptionBytes := c.account.subscriptionBytes.used.Load()
+		previousBytes := c.account.subscriptionBytes.used.Load()
 		err := c.client.HandleRequest(&j.message, effects)
-		j.isPaced = c.account.subscriptionBytes.used.Load() == subscriptionBytes
+		usedBytes := c.account.subscriptionBytes.used.Load()
+		j.isPaced = usedBytes == previousBytes || !c.account.subscriptionChanges.takeChange(usedBytes, effects.Now)
 		return err
 	}
 	return nil

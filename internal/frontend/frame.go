@@ -78,8 +78,10 @@ func (j *frameJob) start(effects *Effects) {
 }
 
 // moveToBulkClass blocks a client's connection until the job's next turn, because the frame has already left its window.
+// No correct host sends such a frame, so it is paced.
 func (j *frameJob) moveToBulkClass() {
 	c := j.connection
+	j.isPaced = true
 	if j.blocksConnection = j.request == nil; j.blocksConnection {
 		c.queuedWeight.Add(maxQueuedFrames)
 	}

@@ -19,7 +19,8 @@ const (
 )
 
 // pacingState counts a connection's paced messages: those that no window of a correct host bounds. They are the
-// frames that fill the connection's window, and the other messages unless they add a session or change the subscriptions.
+// frames that fill the connection's window or hide bulk reads, and the other messages unless they add a session or are
+// within the subscriptionAllowance.
 type pacingState struct {
 	// The next overrunCount of the queued messages to run are paced.
 	queuedCount, overrunCount atomic.Int32

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -59,5 +58,5 @@ func TestFloodOfSubscriptionChangesIsPaced(t *testing.T) {
 	for index := 0; index < 20_000 && client.connection.GetReadDelay(f.now) <= 0; index++ {
 		client.sendMessage(&wire.ClientMessage{Body: &wire.ClientMessage_Subscribe{Subscribe: &wire.Subscribe{}}})
 	}
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Positive(t, client.connection.GetReadDelay(f.now)) })
+	require.Positive(t, client.connection.GetReadDelay(f.now))
 }

@@ -34,8 +34,6 @@ const (
 	// maxChangeBatches bounds the changes that wait for the hint goroutine.
 	maxChangeBatches = 4096
 
-	// subscriptionOverheadBytes is the memory of a subscription apart from its key.
-	subscriptionOverheadBytes         = 384
 	maxSubscriptionBytesPerConnection = 16 << 20
 )
 
@@ -162,7 +160,7 @@ func (h *hintSender) subscribe(client *clientConn, request *wire.Subscribe) erro
 	entry := &subscription{subscriber: client.subscriber, id: request.GetSubscription(), session: request.GetSession(), reader: reader}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if len(entry.subscriber.subscriptions) >= wire.MaxSubscriptionsPerConnection || !entry.subscriber.quota.Acquire(subscriptionOverheadBytes+len(request.GetKeyOrPrefix())) {
+	if len(entry.subscriber.subscriptions) >= wire.MaxSubscriptionsPerConnection || !entry.subscriber.quota.Acquire(frontend.SubscriptionOverheadBytes+len(request.GetKeyOrPrefix())) {
 		return fmt.Errorf("%w: too many subscriptions", frontend.ErrOverloaded)
 	}
 	if entry.topic = h.topics[request.GetKeyOrPrefix()]; entry.topic == nil {
@@ -210,7 +208,7 @@ func (h *hintSender) removeSubscription(entry *subscription) {
 		delete(h.topics, entry.topic.keyOrPrefix)
 	}
 	h.subscriptionCount.Add(-1)
-	owner.quota.Release(subscriptionOverheadBytes + len(entry.topic.keyOrPrefix))
+	owner.quota.Release(frontend.SubscriptionOverheadBytes + len(entry.topic.keyOrPrefix))
 }
 
 // markPending requires h.mutex.
