@@ -26,7 +26,7 @@ func TestDocumentedLimitsEqualTheirConstants(t *testing.T) {
 	patterns := []string{"./client"}
 	for _, row := range rows {
 		if row[3] != "client" {
-			patterns = append(patterns, "./internal/"+row[3])
+			patterns = append(patterns, "./internal/"+strings.Replace(row[3], "mvcc", "state/mvcc", 1))
 		}
 	}
 	loaded, err := packages.Load(&packages.Config{Dir: repositoryRoot, Mode: packages.NeedName | packages.NeedSyntax | packages.NeedTypes}, patterns...)
