@@ -116,7 +116,9 @@ func TestS4TransactionChecksEachKeyInOneFrame(t *testing.T) {
 		c.requireWritten(owner.CreateNamespace(c.ctx, namespace, grant))
 		puts = append(puts, client.NewPut(namespace+"/key", []byte("value")))
 	}
-	c.requireWritten(owner.Commit(c.ctx, puts...))
+	// A writer without the keys would read each namespace again, whatever its check had shown.
+	writer := c.openSessionWithOptions(0, convertKey(c.Companies[0].Operator), client.Options{HasDirectReads: true})
+	c.requireWritten(writer.Commit(c.ctx, puts...))
 	c.requireWritten(owner.RevokeGrant(c.ctx, "org1/c", grant.Grantee))
 	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
 		if request.GetRead().GetIsKeyCheck() {
@@ -124,7 +126,7 @@ func TestS4TransactionChecksEachKeyInOneFrame(t *testing.T) {
 		}
 		return reply
 	}, allMembers...)
-	writer, requestCount := c.openSessionWithOptions(0, convertKey(c.Companies[0].Operator), client.Options{HasDirectReads: true}), len(c.ListExecutedRequests())
+	requestCount := len(c.ListExecutedRequests())
 	// The condition fails the first attempt for good, whichever keys it uses.
 	_, err := writer.Commit(c.ctx, append([]client.Operation{client.NewVersionCondition(testKey, 1)}, puts...)...)
 	require.ErrorIs(t, err, client.ErrConflict)

@@ -38,7 +38,7 @@ func TestCommands(t *testing.T) {
 			"ReimportKeepsOtherVersions": f.testReimportKeepsOtherVersions, "ImportedExpiry": f.testImportedExpiry, "VaultImportAtLimits": f.testVaultImportAtLimits,
 			"RestartNeedsAUsableEnvironment": f.testRestartNeedsAUsableEnvironment, "WriterChoosesVariableNames": f.testWriterChoosesVariableNames,
 			"ImportReplacesAnExpiringValue": f.testImportReplacesAnExpiringValue, "ImportOverLargeMetadata": f.testImportOverLargeMetadata,
-			"ReimportKeepsAConcurrentDelete": f.testReimportKeepsAConcurrentDelete,
+			"ReimportKeepsAConcurrentDelete": f.testReimportKeepsAConcurrentDelete, "IdleSyncRestoresFile": f.testIdleSyncRestoresFile,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

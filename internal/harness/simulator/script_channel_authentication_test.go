@@ -110,6 +110,13 @@ func TestW6HostKeyEndsWithTheCertificateThatEndorsedIt(t *testing.T) {
 	h.keys[foreignSession] = owner.Certify(pki.RoleWorkload, "victim", first.PrivateKey, s.GetTime(), time.Hour)
 	stolenProof := channel.Exporter{}.SignSession(s.genesis.ClusterID, foreignSession, first.Credential, h.hostKey)
 	h.keys[foreignSession].Signer = replayingSigner{Signer: h.hostKey, signature: stolenProof.Signature}
+	var answers []*wire.FrameAnswer
+	h.handleReply = func(reply *wire.ReplicaMessage) { answers = append(answers, reply.GetReadReply().GetAnswers()...) }
+	h.sendMessage(1, h.buildReadFrame(0, ownSession, foreignSession))
+	waitUntil(t, s, func() bool { return len(answers) > 0 })
+	require.Zero(t, answers[0].GetStatement(0).GetRefusal())
+	require.NotZero(t, answers[0].GetStatement(1).GetRefusal(), "R1 violated")
+
 	request := h.buildUnsignedWrite(foreignSession)
 	sendToBackups(t, h, wrapWrite(request))
 	requireRejectedBlock(t, s, proposeAsLiar(s, request))

@@ -23,14 +23,22 @@ func TestStaleMinorityCannotAnswerRead(t *testing.T) {
 	requireSavedPut(t, s, 0)
 	startCopyingLaggingReplica(t, s)
 	s.BlockClients(0, 1, 2, 3)
-	read := s.Get(0)
-	require.NoError(t, s.RunFor(time.Second), "P2 violated: the client accepted the stale answer of f+1 members")
-	require.Nil(t, read.Result)
+	// Only one member is asked for a frame's results. Over several frames, that is also one of the stale three.
+	var reads []*Read
+	for range 7 {
+		reads = append(reads, s.Get(0))
+		require.NoError(t, s.RunFor(time.Second), "P2 violated: the client accepted the stale answer of f+1 members")
+	}
+	for _, read := range reads {
+		require.Nil(t, read.Result)
+	}
 	require.Positive(t, s.statistics.LieCount)
 	reconnect()
 	s.BlockClients()
-	waitUntil(t, s, func() bool { return read.Result != nil })
-	require.EqualValues(t, 2, read.Result.Value.CurrentVersion)
+	for _, read := range reads {
+		waitUntil(t, s, func() bool { return read.Result != nil })
+		require.EqualValues(t, 2, read.Result.Value.CurrentVersion)
+	}
 }
 
 // TestR4AbsenceBeforeCreationDoesNotMatchAbsenceAfterDeletion has a client hear "no keys" from a
