@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/signature"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -139,7 +140,7 @@ func (p *RestorePlan) VerifyApproval(encoded []byte) (member int, body *wire.Res
 		return 0, nil, fmt.Errorf("%w: the root of %s has not signed this approval for plan %s", ErrInvalidRestore, body.Company, p.Digest)
 	}
 	if index := slices.IndexFunc(body.Revocations, func(revocation *wire.KnownRevocation) bool { return !p.isRevocable(revocation) }); index >= 0 {
-		return 0, nil, fmt.Errorf("%w: revocation %d of approver %s names no identity of its company, or a root in force", ErrInvalidRestore, index, body.Company)
+		return 0, nil, fmt.Errorf("%w: revocation %d of approver %s names no workload, operator or certificate of its company, or a root in force", ErrInvalidRestore, index, body.Company)
 	}
 	if len(body.WrappingKeys) > maxKnownWrappingKeyCount {
 		return 0, nil, fmt.Errorf("%w: approver %s lists %d wrapping keys, limit %d", ErrInvalidRestore, body.Company, len(body.WrappingKeys), maxKnownWrappingKeyCount)
@@ -153,7 +154,10 @@ func (p *RestorePlan) isRevocable(revocation *wire.KnownRevocation) bool {
 	case member < 0:
 		return false
 	case revocation.Id != "":
-		return len(revocation.Id) <= wire.MaxPrincipalBytes && strings.HasPrefix(revocation.Id, "spiffe://"+p.Members.Members[member].TrustDomain+"/")
+		path, isInDomain := strings.CutPrefix(revocation.Id, "spiffe://"+p.Members.Members[member].TrustDomain+"/")
+		// No cluster revokes a server's ID, which no new certificate or root could replace.
+		role, _ := pki.ParseRole("/" + path)
+		return len(revocation.Id) <= wire.MaxPrincipalBytes && isInDomain && (role == pki.RoleWorkload || role == pki.RoleOperator || !p.KeepsWithdrawals())
 	default:
 		fingerprint, err := wire.ParseDigest(revocation.Fingerprint)
 		return err == nil && fingerprint != p.Members.GetRootFingerprint(member)

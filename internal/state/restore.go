@@ -59,9 +59,11 @@ func ApplyRestore(store mvcc.Store, genesis *membership.Genesis) error {
 	if restore.Plan.KeepsWithdrawals() {
 		e.clearProposedKeyRevocations(restore, summary.Members)
 	}
-	e.restoreRevocations(restore)
+	// A false revocation of another company's latest wrapping key must not bring back the one that it replaced.
+	e.restoreRevocations(restore, restore.Plan.KeepsWithdrawals())
 	e.restoreMembers(restore, summary.Epoch)
 	if restore.Plan.KeepsWithdrawals() {
+		e.restoreRevocations(restore, false)
 		e.restoreAccessWithdrawals(restore)
 	}
 	epoch, err := genesis.Epoch.BuildNext(floor, genesis.ClusterID, e.members, e.keys)
@@ -99,9 +101,12 @@ func (e *executor) restoreAuditChains() {
 // buildRestoreAnchorKey names a copy of the last restore's anchor. No other anchor is stored at index 0.
 func buildRestoreAnchorKey(company string) []byte { return buildNumberedKey(tableAudit, company, 0) }
 
-func (e *executor) restoreRevocations(restore *membership.Restore) {
+func (e *executor) restoreRevocations(restore *membership.Restore, skipsOtherCompanies bool) {
 	for _, approval := range restore.Approvals {
 		for _, revocation := range approval.GetRevocations() {
+			if skipsOtherCompanies && revocation.Company != approval.Company {
+				continue
+			}
 			key := buildRevocationKey(revocation.Company, revokedID, revocation.Id)
 			if revocation.Id == "" {
 				key = buildRevocationKey(revocation.Company, revokedFingerprint, revocation.Fingerprint)

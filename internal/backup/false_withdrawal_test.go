@@ -1,0 +1,55 @@
+package backup
+
+import (
+	"crypto/x509"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/provisioning"
+	"github.com/rivenmoor/heptad/internal/state"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+func TestApproverCannotRevokeIDOfServer(t *testing.T) {
+	restore := newTestCluster(t).planEarlierSource(nil, nil)
+	approveRevocation := func(role pki.Role) error {
+		id := "spiffe://org1.example" + pki.BuildPath(role, "name")
+		return restore.approvePlan(3, ApprovalOptions{Revocations: []*wire.KnownRevocation{{Company: "org1", Id: id}}})
+	}
+	for _, role := range []pki.Role{pki.RoleReplicaSigning, pki.RoleReplicaChannel, pki.RoleReplicaEnrollment, pki.RoleIssuer, pki.RoleRecovery} {
+		require.ErrorIs(t, approveRevocation(role), membership.ErrInvalidRestore, role)
+	}
+	require.NoError(t, approveRevocation(pki.RoleWorkload))
+	require.NoError(t, approveRevocation(pki.RoleOperator))
+}
+
+// replaceWrappingKey returns the member's new description, and a revocation of its wrapping key.
+func (c *testCluster) replaceWrappingKey(member int) (*wire.CompanyDescription, []*wire.KnownRevocation) {
+	require.NoError(c, provisioning.ReplaceWrappingKey(c.getPath(member), c.getPath(member, provisioning.RootFile), c.now))
+	description := c.loadDescription(c.getPath(member, provisioning.DescriptionFile))
+	certificate, err := x509.ParseCertificate(description.Keys.IssuerWrappingKey.Chain.Certificates[0])
+	require.NoError(c, err)
+	fingerprint := pki.ComputeFingerprint(certificate)
+	return description, []*wire.KnownRevocation{{Company: description.Member.Name, Fingerprint: fingerprint[:]}}
+}
+
+func TestFalseRevocationReinstatesNoReplacedWrappingKey(t *testing.T) {
+	c := newTestCluster(t)
+	description, revocations := c.replaceWrappingKey(1)
+	restore := c.planEarlierSource(nil, []*operation.Request{c.signPublication(1, description)}).approveByMembers(0, 1, 2)
+	require.NoError(t, restore.approvePlan(3, ApprovalOptions{Revocations: revocations}))
+	restore.inspectRestoredState(func(machine *state.Machine) { c.requireWrappingKeys(machine, description) })
+}
+
+func TestRestoreSkipsWrappingKeyThatItsOwnerRevokes(t *testing.T) {
+	c := newTestCluster(t)
+	published := c.loadDescription(c.getPath(1, provisioning.DescriptionFile))
+	_, revocations := c.replaceWrappingKey(1)
+	restore := c.planEarlierSource(nil, nil).approveByMembers(0, 2, 3)
+	require.NoError(t, restore.approvePlan(1, ApprovalOptions{Revocations: revocations}))
+	restore.inspectRestoredState(func(machine *state.Machine) { c.requireWrappingKeys(machine, published) })
+}
