@@ -33,6 +33,8 @@ type ApplyOptions struct {
 	SourcePath string
 	// IsDryRun builds the replica's data and discards it.
 	IsDryRun bool
+	// SkipsOwnDisk accepts the loss of the withdrawals of trust that only the replica's data directory holds.
+	SkipsOwnDisk bool
 	// isReturn skips the checks of the plan for a company that had no part in it.
 	isReturn bool
 }
@@ -125,10 +127,19 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 				return err
 			}
 		}
+		checkOmissions := func(source mvcc.Reader) error {
+			if options.SkipsOwnDisk || options.isReturn || !plan.KeepsWithdrawals() {
+				return nil
+			}
+			return c.checkOmissions(genesis.Restore, source)
+		}
 		if source == nil {
-			return nil
+			return checkOmissions(nil)
 		}
 		if err := source.copyInto(ctx, store, c.genesis, progress); err != nil {
+			return err
+		}
+		if err := useCheckpoint(store, func(snapshot *mvcc.Snapshot) error { return checkOmissions(snapshot) }); err != nil {
 			return err
 		}
 		return state.ApplyRestore(store, genesis)

@@ -129,10 +129,7 @@ func (c *Company) collectWithdrawals(ctx context.Context, approval *Approval, so
 		return err
 	}
 	if disk != nil {
-		if err := state.AdvanceCheckpoint(disk.store, c.genesis, disk.history.lockedBlocks); err != nil {
-			return err
-		}
-		if err := useCheckpoint(disk.store, func(snapshot *mvcc.Snapshot) error { return addState(snapshot) }); err != nil {
+		if err := c.useLockedDisk(disk, addState); err != nil {
 			return err
 		}
 		approval.LatestSequence = disk.history.getLastSequence()

@@ -174,6 +174,14 @@ func useCheckpoint(store mvcc.Store, use func(*mvcc.Snapshot) error) error {
 	return use(snapshot)
 }
 
+// useLockedDisk passes the disk's state after its locked blocks. It can be called once per disk.
+func (c *Company) useLockedDisk(disk *diskState, use func(mvcc.Reader) error) error {
+	if err := state.AdvanceCheckpoint(disk.store, c.genesis, disk.history.lockedBlocks); err != nil {
+		return err
+	}
+	return useCheckpoint(disk.store, func(snapshot *mvcc.Snapshot) error { return use(snapshot) })
+}
+
 // useLockedState passes the file's state after its locked blocks, for which it may need a temporary copy.
 func (c *Company) useLockedState(ctx context.Context, file *File, use func(mvcc.Reader) error) (err error) {
 	if file.history.findLastLockedWrite() == nil {

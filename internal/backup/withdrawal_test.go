@@ -168,8 +168,7 @@ func TestOneApproverCannotRevokeFalsely(t *testing.T) {
 // Known issue: a revocation is lost with the last disk that holds it.
 func TestRestoreKeepsRevocationThatNoApproverKnows(t *testing.T) {
 	c := newTestCluster(t)
-	revoke := &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{Target: &wire.Revoke_Id{Id: stalePrincipal}}}}
-	restore := c.planEarlierSource(nil, []*operation.Request{c.signOperation(0, revoke)})
+	restore := c.planEarlierSource(nil, []*operation.Request{c.signRevocation(stalePrincipal)})
 	require.NoError(t, os.RemoveAll(c.getPath(0, provisioning.ReplicaDataDirectory)))
 	restore.approveByMembers(quorumMembers...).inspectRestoredState(func(machine *state.Machine) {
 		ids := c.listRevocations(machine)

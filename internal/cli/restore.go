@@ -153,6 +153,7 @@ has not approved may omit --source, and its replica then fetches a snapshot. The
 	addRequiredFlag(command, &planPath, "plan", planUsage)
 	var options backup.ApplyOptions
 	command.Flags().StringVar(&options.SourcePath, "source", "", sourceUsage)
+	command.Flags().BoolVar(&options.SkipsOwnDisk, "skip-own-disk", false, "apply although the replica's data directory holds withdrawals of trust that the approvals lack")
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "make every check and print the result, but replace nothing")
 	return newCompanyDirectoryCommand(command, func(call *invocation, company *backup.Company) error {
 		plan, err := config.LoadFile(planPath, membership.DecodeRestorePlan)

@@ -11,8 +11,44 @@ import (
 )
 
 // ListRevocations returns the revocations in source, in a canonical order.
-func ListRevocations(source mvcc.Reader) (revocations []*wire.KnownRevocation, err error) {
-	err = source.Scan([]byte{tableRevocation}, []byte{tableRevocation + 1}, func(key, _ []byte) bool {
+func ListRevocations(source mvcc.Reader) ([]*wire.KnownRevocation, error) {
+	return listRevocations(source, func(*wire.RevocationRecord) bool { return true })
+}
+
+// ListLaterRevocations returns the revocations that ListWithdrawals would return for known's own state at sequence.
+func ListLaterRevocations(known mvcc.Reader, sequence uint64, members *membership.MemberList) ([]*wire.KnownRevocation, error) {
+	summary, err := ReadSummary(known)
+	if err != nil {
+		return nil, err
+	}
+	revocations, err := listRevocations(known, func(record *wire.RevocationRecord) bool { return record.Sequence > sequence })
+	return removeVoidRevocations(revocations, summary.Members, members), err
+}
+
+// RemoveReplacedRoots drops the revocations that a decision on a new root has written to known.
+func RemoveReplacedRoots(known mvcc.Reader, revocations []*wire.KnownRevocation) ([]*wire.KnownRevocation, error) {
+	records := &recordReader{source: known}
+	revocations = slices.DeleteFunc(revocations, func(revocation *wire.KnownRevocation) bool {
+		return records.getBytes(buildRevocationKey(revocation.Company, replacedRoot, revocation.Fingerprint)) != nil
+	})
+	return revocations, records.err
+}
+
+// removeVoidRevocations drops the fingerprints of a company whose root in known is not its latest.
+// A later root has voided the certificates of the known one, whose thief may have revoked that later root.
+func removeVoidRevocations(revocations []*wire.KnownRevocation, known, latest *membership.MemberList) []*wire.KnownRevocation {
+	return slices.DeleteFunc(revocations, func(revocation *wire.KnownRevocation) bool {
+		member := known.FindMember(revocation.Company)
+		return revocation.Id == "" && member >= 0 && latest.GetRootFingerprint(member) != known.GetRootFingerprint(member)
+	})
+}
+
+func listRevocations(source mvcc.Reader, isSelected func(*wire.RevocationRecord) bool) (revocations []*wire.KnownRevocation, err error) {
+	records := &recordReader{source: source}
+	records.scanRange([]byte{tableRevocation}, []byte{tableRevocation + 1}, func(key, value []byte) bool {
+		if record := (&wire.RevocationRecord{}); !records.decodeRecord(key, value, record) || !isSelected(record) {
+			return records.err == nil
+		}
 		company, target, _ := bytes.Cut(key[1:], []byte{0})
 		if id, isID := bytes.CutPrefix(target, []byte{revokedID}); isID {
 			revocations = append(revocations, &wire.KnownRevocation{Company: string(company), Id: string(id)})
@@ -21,7 +57,7 @@ func ListRevocations(source mvcc.Reader) (revocations []*wire.KnownRevocation, e
 		}
 		return true
 	})
-	return revocations, err
+	return revocations, records.err
 }
 
 // ListWithdrawals returns, as the fields of an approval, the withdrawals of trust that known holds and
@@ -40,11 +76,8 @@ func ListWithdrawals(source, known mvcc.Reader, members *membership.MemberList) 
 	for _, revocation := range sourceRevocations {
 		isInSource[string(wire.Encode(revocation))] = true
 	}
-	for _, revocation := range knownRevocations {
-		// A later root has voided the certificates of the known one, whose thief may have revoked that later root.
-		member := summary.Members.FindMember(revocation.Company)
-		isVoid := revocation.Id == "" && member >= 0 && members.GetRootFingerprint(member) != summary.Members.GetRootFingerprint(member)
-		if !isVoid && !isInSource[string(wire.Encode(revocation))] {
+	for _, revocation := range removeVoidRevocations(knownRevocations, summary.Members, members) {
+		if !isInSource[string(wire.Encode(revocation))] {
 			body.Revocations = append(body.Revocations, revocation)
 		}
 	}

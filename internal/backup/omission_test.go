@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/provisioning"
+	"github.com/rivenmoor/heptad/internal/state"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+func (c *testCluster) signRevocation(id string) *operation.Request {
+	return c.signOperation(0, &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{Target: &wire.Revoke_Id{Id: id}}}})
+}
+
+func TestApplyRefusesToLoseWithdrawalsOnOwnDisk(t *testing.T) {
+	c := newTestCluster(t)
+	const grantee, revokedInSource = "spiffe://org2.example/", "spiffe://org1.example/earlier"
+	description, _ := c.replaceWrappingKey(0)
+	suspend := &wire.MembershipCommand{Kind: &wire.MembershipCommand_Suspend{Suspend: &wire.Suspend{}}}
+	first := c.buildBlock(nil, c.signGrant(grantee, true, true), c.signRevocation(revokedInSource))
+	second := c.buildBlock(first, c.signRevocation(stalePrincipal), c.signGrant(grantee, true, false), c.signBlock(grantee+"thief", true), c.signPublication(0, description))
+	c.writeWAL(0, c.buildDecisionRecords(0, first, second, c.buildBlock(second, c.signCommand(0, suspend))))
+	restore := c.planRestore(0, c.exportDisk(0, first.Sequence)).approveByMembers(1, 2, 3, 4)
+	withSource := ApplyOptions{SourcePath: restore.source.GetPath()}
+
+	err := restore.applyRestore(0, withSource)
+	for _, expected := range []string{`revoked: "` + stalePrincipal, "grant limited", "blocked: ", "suspended", "wrapping key replaced"} {
+		require.ErrorContains(t, err, expected)
+	}
+	err = restore.applyRestore(0, ApplyOptions{})
+	require.ErrorContains(t, err, stalePrincipal)
+	require.NotContains(t, err.Error(), revokedInSource)
+	require.NoError(t, restore.applyRestore(0, ApplyOptions{SkipsOwnDisk: true, IsDryRun: true}))
+
+	restore.approvals = restore.approvals[:3]
+	require.NoError(t, restore.approvePlan(4, ApprovalOptions{KnownPaths: []string{c.exportDisk(0, mvcc.Latest)}}))
+	require.NoError(t, restore.applyRestore(0, ApplyOptions{IsDryRun: true}))
+	restore.inspectRestoredState(func(machine *state.Machine) { require.Contains(t, c.listRevocations(machine), stalePrincipal) })
+}
+
+func TestApplyRefusesToLoseRemovalOnOwnDisk(t *testing.T) {
+	c := newTestCluster(t)
+	source := c.planEarlierSource(nil, c.signDecision(&wire.ClusterChange{Kind: &wire.ClusterChange_RemoveMember{RemoveMember: "org5"}})).source
+	restore := c.planRestore(1, source.GetPath()).approveByMembers(1, 2, 3, 4)
+	require.ErrorContains(t, restore.applyRestore(0, ApplyOptions{}), "this company knows version 1")
+}
+
+func TestApplyAcceptsDiskThatApproversHaveOvertaken(t *testing.T) {
+	c := newTestCluster(t)
+	const grantee = "spiffe://org2.example/"
+	first := c.buildBlock(nil, c.signGrant(grantee, true, true))
+	second := c.buildBlock(first, c.signGrant(grantee, true, false))
+	c.writeWAL(0, c.buildDecisionRecords(0, first, second, c.buildBlock(second, c.signGrant(grantee, false, false))))
+	c.writeWAL(lastMember, c.buildDecisionRecords(0, first, second))
+	restore := c.planRestore(0, c.exportDisk(0, first.Sequence)).approveByMembers(quorumMembers...)
+	require.NoError(t, restore.applyRestore(lastMember, ApplyOptions{SourcePath: restore.source.GetPath()}))
+}
+
+func TestApplyAcceptsDamagedDisk(t *testing.T) {
+	c := newTestCluster(t)
+	restore := c.planEarlierSource(nil, nil).approveByMembers(1, 2, 3, 4)
+	require.NoError(t, os.WriteFile(filepath.Join(c.getPath(0, provisioning.ReplicaDataDirectory), "current", "wal", "00000000000000000001.wal"), []byte("damaged"), 0o600))
+	require.NoError(t, restore.applyRestore(0, ApplyOptions{SourcePath: restore.source.GetPath()}))
+}
