@@ -9,4 +9,6 @@ A host ignores hints on a connection without an unexpired binding, and a replica
 
 **Cost.** One pass over a host's watches per periodic read and per closed connection. A replica that does not serve sends no hints.
 
-**Tests.** `TestR6FalseHintsDoNotStopWatchForGood` and `TestR6HintNeedsBinding` fail without the fix. The simulator has no watches, because they are part of `connpool`, so it cannot show this.
+**Tests.** `TestR6FalseHintsDoNotStopWatchForGood` and `TestR6HintNeedsBinding` fail without the fix. The simulator has no watches, because they are part of `connpool`.
+`TestR6RandomFalseHintsDelayNoChangeBeyondBound` therefore runs the real `connpool` on a simulated clock, with changing liars, reconnects, and past, future and huge hints. It fails for each of its four seeds
+if a periodic read keeps the hints, and does not notice if a closed connection does. Former liars that stay connected can delay a change by one read timeout of 5 s beyond the poll interval.

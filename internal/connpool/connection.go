@@ -31,7 +31,8 @@ func (p *Pool) getAddress(members *membership.MemberList, member int) string {
 
 func (p *Pool) runConnection(dial clientcore.Dial) {
 	address := p.getAddress(dial.Members, dial.Member)
-	err := p.dialAndReceive(dial, address)
+	err := p.serveConnection(dial, address)
+	p.watches.forgetHints(func(hints *quorum.HintTally) { hints.ForgetMember(dial.Member) })
 	p.config.Logger.Debug("replica is disconnected", "address", address, "error", err)
 	now := p.lockHost()
 	if errors.Is(err, pki.ErrUntrustedChain) || errors.Is(err, pki.ErrWrongRole) || errors.Is(err, transport.ErrWrongMember) {
@@ -75,7 +76,6 @@ func (p *Pool) dialAndReceive(dial clientcore.Dial, address string) error {
 		})
 	}
 	p.unlockHost(now)
-	defer p.watches.forgetHints(func(hints *quorum.HintTally) { hints.ForgetMember(dial.Member) })
 	for err == nil {
 		err = p.receiveMessage(conn, dial.Member)
 	}

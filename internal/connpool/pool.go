@@ -49,6 +49,8 @@ type Pool struct {
 	members atomic.Pointer[membership.MemberList]
 	watches watchSet
 	rewind  rewindTracker
+	// serveConnection is dialAndReceive, except in tests.
+	serveConnection func(dial clientcore.Dial, address string) error
 
 	lifetime   context.Context // Ends at Close, under mutex.
 	cancel     context.CancelFunc
@@ -76,6 +78,7 @@ func NewPool(config Config) *Pool {
 	}
 	rand.Read(hostConfig.Seed[:])
 	pool := &Pool{config: config, host: clientcore.NewHost(hostConfig)}
+	pool.serveConnection = pool.dialAndReceive
 	pool.watches.initialize(pool)
 	pool.lifetime, pool.cancel = context.WithCancel(context.Background())
 	pool.members.Store(config.Members)
