@@ -215,3 +215,22 @@ func TestLiarThatTricklesBytesProlongsNoWaitForFutureFloor(t *testing.T) {
 	}
 	require.NoError(t, read.err)
 }
+
+func TestTransferHidesNoOutage(t *testing.T) {
+	f := newFixture(t, wideRoundTrip)
+	f.enlargeValues(allMembers...)
+	f.downlink = &sharedLink{bytesPerSecond: largeValueBytes / 20}
+	read := f.startDefaultGet()
+	f.runFor(3 * time.Second)
+	require.True(t, f.host.HasReadInTransit(f.now))
+	var idle []int
+	for _, member := range allMembers {
+		if !f.host.IsTransferring(f.now, member) {
+			idle = append(idle, member)
+		}
+	}
+	f.stopMembers(idle[:3]...)
+	f.runFor(3 * time.Second)
+	require.False(t, f.host.HasReadInTransit(f.now))
+	require.False(t, f.host.IsReadInTransit(f.now, read.read))
+}

@@ -80,7 +80,18 @@ func (h *Host) awaitsTransfer(frame *readFrame) bool {
 // IsReadInTransit reports that the read is delayed by the bandwidth of a link, and not by an outage.
 func (h *Host) IsReadInTransit(now time.Time, read *Read) bool {
 	h.now = now
-	return read.frame != nil && h.awaitsTransfer(read.frame)
+	return read.frame != nil && h.isFrameInTransit(read.frame)
+}
+
+// HasReadInTransit is IsReadInTransit for any read. It also explains the delay of those that wait behind that one.
+func (h *Host) HasReadInTransit(now time.Time) bool {
+	h.now = now
+	return slices.ContainsFunc(h.reads.frames, h.isFrameInTransit)
+}
+
+// isFrameInTransit requires a quorum of connections, so that the bytes of the remaining members hide no outage.
+func (h *Host) isFrameInTransit(frame *readFrame) bool {
+	return !frame.isOver && h.hasQuorum(h.getUsableMembers()) && h.awaitsTransfer(frame)
 }
 
 // findMembersInTransit returns the members that may still be receiving one of the attempts.

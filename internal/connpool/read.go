@@ -101,3 +101,10 @@ func (p *Pool) decodeRead(read *clientcore.Read) (ReadResult, error) {
 	p.rewind.observeResult(result)
 	return ReadResult{Result: result, LastChange: read.LastChange, Epoch: read.Epoch}, nil
 }
+
+// HasReadInTransit reports that reads are delayed by the bandwidth of a link, and not by an outage.
+func (p *Pool) HasReadInTransit() bool {
+	now := p.lockHost()
+	defer p.mutex.Unlock()
+	return p.host.HasReadInTransit(now)
+}
