@@ -14,4 +14,5 @@ The same tester saw a later recovery put such data back long after it had been r
 
 **Cost.** A read of a bad sector takes 0.8 s before the replica stops.
 
-**Tests.** `TestOnlyLastingReadErrorIsCorruption`, `TestDisksResumeOnceTheirReadErrorsEnd`, `TestUnreadableDiskStaysInPlaceIfItCannotBeMarked`, `TestFinishedRecoveryOutdatesUnreadableDisk`.
+**Tests.** `TestOnlyLastingReadErrorIsCorruption`, `TestDisksResumeOnceTheirReadErrorsEnd`, `TestUnreadableDiskStaysInPlaceIfItCannotBeMarked`, `TestFinishedRecoveryOutdatesUnreadableDisk`,
+`TestReadErrorAfterOpenMarksStoreAsUnreadable`.

@@ -25,4 +25,4 @@ Repaying the budget for committed client bytes was rejected, since a liar's own 
 **Result.** The script: no view change, 6 MiB and 2.5 s at 20 Mbit/s; no view change, 12 MiB and 5.1 s at 10 Mbit/s. One run each.
 
 **Tests.** `TestO9LargePutCrossesSlowLinksOnce`, `TestO9SimultaneousLargeWritesRaiseNoSuspicion`, which has the simultaneous writes that `TestV4AllowsTimeToTransferFullBlocks` avoids,
-`TestO9PrimaryThatTricklesBytesIsReplaced`, `TestOnlySlowMessagesReportProgress`.
+`TestO9PrimaryThatTricklesBytesIsReplaced`, `TestOnlySlowMessagesReportProgress`, and for the tester's find `TestLargeWriteBehindSlowPrimaryIsNotSignedAgain`.

@@ -9,4 +9,4 @@ Each malicious block now also holds a random change that the real operator appro
 **`TestAgent/UnknownOutcome`** pauses two primaries and expects 424 from a DELETE whose write may wait 10 ms. It got 204 in 1 of 20 runs at a load average of 95.
 The first suspicion was a false confirmation, but the handler answers 204 only after a quorum has signed the result. The DELETE reads before it writes, and that read can wait for a paused replica (290) until both
 primaries are replaced; a write can then be saved within 10 ms. The first repair lowered the timeout to 1 µs. A second reader rejected it: every write then has an unknown outcome, with or without the fault.
-The test now keeps its 10 ms, accepts a 204 only if the view has passed both primaries, and repeats the fault until it has seen the 424.
+The second repair kept the 10 ms, accepted a 204 only if the view had passed both primaries, and repeated the fault until it saw the 424. A third removed the race ([500](500-review-of-changed-tests.md)).

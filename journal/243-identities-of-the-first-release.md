@@ -6,7 +6,7 @@
 
 **Fix.** The upgrade registers the identity of every signer record.
 
-**Limit.** A workload that has only read since v0.1.0 has no record, and appears at its first write.
+**Limit.** A workload that has only read since v0.1.0 has no record, and appears at its first write or renewal (`TestRenewalRegistersItsWorkloadOnce`).
 
 **Cost.** One scan of the signers at the upgrade, and the usual quota for each listed identity.
 

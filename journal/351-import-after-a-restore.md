@@ -9,4 +9,4 @@ import takes Vault's number from the `import_id` (330), so it continues across t
 
 **Cost.** Versions that follow such a gap keep their high numbers through the agent.
 
-**Test.** `TestVersionAfterRestoreFits`.
+**Test.** The first assertion of `TestVersionAfterRestoreFits32Bits`, which precedes its expected failure.

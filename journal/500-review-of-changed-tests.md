@@ -1,0 +1,35 @@
+# Review of the tests that the fixes changed
+
+A model that wrote none of them read every change to an existing test, fixture, harness or checker file between 508d104 and 3cd96b3 (89 files).
+[286](286-review-of-changed-fault-tests.md) already has a verdict for each earlier unchecked change, and its weaker rows are repaired:
+`TestVariedProposalsStopNoCorrectReplica` requires a saved put, and [228](228-faults-back-in-the-simulator.md) has the seeds. The exception is the simulator's restart of a
+returning company, which stays for as long as that is a known issue ([227](227-hand-over-and-return.md)).
+
+## Weaker, and repaired
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `TestOfflineCommandFailsOnFullDisk` | It opened the store itself, so the commands could use a waiting store unnoticed | It calls `useStore`, and fails with `OpenStore` there. Space returns after 30 s, so it fails instead of hanging |
+| The agent's unknown outcome | It accepted a 204, because the read before a DELETE races two view changes | `TestSentWriteWithoutReceiptHasUnknownOutcome` cuts all peer links, so the read succeeds and the write cannot. It accepts only 424, and the same agent must get 204 before and after. 8 of 8 runs passed beside other load. `TestAgent/PausedPrimaries` keeps the write across two view changes |
+| `TestRequestDoesNotExecuteAgainAfterLogTimeWentBackward` | The fixture's `advanceTime` became running time, so no test replayed a request across one leap | `TestRequestDoesNotExecuteAgainAfterRestartWithWrongClock` has that case |
+| `TestW6HostKeyEndsWithTheCertificateThatEndorsedIt` | Unchanged, but every unsigned write is now refused, so it passed whatever the endorsement covered | It also requires that the stolen proof reads nothing, and fails with the mutation `endorsement_without_certificate` |
+| The simulator's liars | In every third seed, future floors replaced each plan that copies the lagging replica | They replace half of those plans, so every seed can have that lie |
+
+Pausing a third replica was no option for the agent's test: the DELETE's read would fail first, with 503.
+
+## Not weaker
+
+| Change | Why |
+|---|---|
+| Deleted: `TestW6InvalidSignaturesExhaustTheAllowanceAndPauseDeferral`, `TestW6SessionStandsOnlyForItsOwnCertificate`, and six mutations | They tested the unverified signatures that [219](219-every-signature-is-verified.md) removed. The two tests of queueing now require an empty queue |
+| Deleted: `TestW6BlockWithInvalidSignatureSurvivesPowerLossAndCatchUp`, `TestW6BlockThatOnlySomeBackupsCanAuthenticateHaltsNobody` | No correct backup prepares such a block now. `TestW6LockedBlockWithInvalidSignatureSurvivesUpgradeAndCatchUp` starts from the disks that a release could leave, with one lock and with five |
+| Deleted: `TestMemberIsFaultyUntilEndOfRecoveryIsSynced`, `TestClockStepBecomesPermanentAfterProbation` | They asserted bugs. The simulator now counts more members as correct |
+| `TestOutcomeRemovalIsBoundedPerBlock`, `TestChangesAreFoundAfterRestartsAndExpiry`, other users of `advanceTime` | The same assertions. With a single leap again, 12 tests of `state` fail, as they should: a leap is no running time (234) |
+| The other tests of log time | They follow revision 2. The returned value is compared in every field but its change sequence |
+| `TestInstallNeedsExactlyTheRecipients`, `TestBlockedCompanyBecomesRecipientOnlyByUnblockWithWraps`, `TestInvalidDataKeyVersionBlocksNeitherGrantNorRewrap` | A grant without wraps, and a writer's install over another author's key, are now allowed. `state/wraps_test.go` has their limits |
+| `TestRestoreAfterFiveDisksAreDestroyed`, `TestReleasedWALReplaysToItsResultsAndDigest` | The same saved writes and digests. The survivors' exports are still compared, at their last common decision |
+| `TestPlanTimeKeepsFloorAboveLostNumbers` | One row is now accepted, and the floor itself is checked instead |
+| Multi-gets of five values, `TestAudit`, `namespace.txtar`, `TestCostlyReadsOfUnmarkedFrameTakeTurns`, messages and signatures of functions | Exact expectations that follow a raised limit, a further write or a removed query |
+| `TestDeletedValuesLeaveFilesOfIdleStore` | Its deletion still follows the start of a pass, which now comes earlier |
+| The independent checker | It verifies a chain at the time that receipts.md now states, and its corruption always has an effect |
+| The harness's retry of an epoch read | It repeats only its own auditor's `ErrOverloaded`, and no request of the workload |
