@@ -4,12 +4,17 @@ import (
 	"crypto/rand"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/knownbugtest"
+	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func TestRewrapRefusesPublishedKeyThatIssuerHasReplaced(t *testing.T) {
@@ -36,17 +41,49 @@ func TestRewrapRefusesPublishedKeyThatIssuerHasReplaced(t *testing.T) {
 	}
 }
 
-func TestRewrapSkipsKeyThatGranteeHasReplaced(t *testing.T) {
-	c := startCluster(t)
-	owner := c.openOperator(0)
-	replacement, err := envelope.NewPrivateWrappingKey(rand.Reader)
+// startUpgradedCluster lets org2 publish a key under the rules of the second release, which could reinstate it.
+func startUpgradedCluster(t *testing.T) (c *testCluster, publish *wire.Operation) {
+	c = startCluster(t)
+	grantee := c.Companies[1]
+	pair, err := grantee.Root.IssueKeyPair(pki.RoleIssuer, "", grantee.GenerateKey(), pki.NewValidity(time.Now(), time.Hour, time.Hour))
 	require.NoError(t, err)
-	c.wrappingKeyFile = slices.Concat(replacement.Encode(), c.Companies[1].IssuerWrappingKey.Encode())
-	c.requireWritten(owner.Grant(c.ctx, "org1/default", client.Grant{Grantee: c.openWorkload(1).GetID(), Permission: client.PermissionRead}))
+	credential, err := membership.NewCredential(pair)
+	require.NoError(t, err)
+	key := envelope.SignWrappingKey(credential, grantee.IssuerWrappingKey.GetPublicKey())
+	publish = &wire.Operation{Kind: &wire.Operation_PublishWrappingKeys{PublishWrappingKeys: &wire.PublishWrappingKeys{IssuerKey: key}}}
+	header := operation.BlockHeader{Sequence: 1, Parent: c.Machine.GetHead().Digest, Time: time.Now().UnixNano(), HasRevision1Rules: true}
+	_, err = c.Machine.Execute(operation.NewBlock(header, []*operation.Request{c.signOperation(grantee.Operator, publish)}))
+	require.NoError(t, err)
+	require.NoError(t, c.ExecuteBlock(0))
+	return c, publish
+}
+
+func TestRewrapSkipsKeyThatGranteeHasReplaced(t *testing.T) {
+	c, publish := startUpgradedCluster(t)
+	owner, reader := c.openOperator(0), c.openWorkload(1)
 	c.requirePut(owner, "value")
-	expectedCount := c.countSentWraps("org2")
+	_, err := owner.Grant(c.ctx, "org1/default", client.Grant{Grantee: reader.GetID(), Permission: client.PermissionRead})
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.ErrorContains(t, err, "org2 has not run `heptad company publish-keys`")
+	ownWrapCount := c.countSentWraps("org1")
+	_, err = owner.RewrapDataKeys(c.ctx, "org1/default", nil)
+	require.ErrorIs(t, err, client.ErrDataKey)
+	require.ErrorContains(t, err, "org2 has not run `heptad company publish-keys`")
+	require.Zero(t, c.countSentWraps("org2"))
+	require.Greater(t, c.countSentWraps("org1"), ownWrapCount)
+
+	c.executeOperation(c.Companies[1].Operator, publish)
 	_, err = owner.RewrapDataKeys(c.ctx, "org1/default", nil)
 	require.NoError(t, err)
-	actualCount := c.countSentWraps("org2")
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expectedCount, actualCount) })
+	c.requireValue(reader, "value")
+}
+
+// Known issue: a writer that skipped the key would lock out every grantee that has merely not confirmed it yet.
+func TestWriterSkipsKeyThatEarlierReleaseReinstated(t *testing.T) {
+	c, _ := startUpgradedCluster(t)
+	owner := c.openOperator(0)
+	c.requireWritten(owner.Grant(c.ctx, "org1/default", client.Grant{Grantee: "spiffe://org2.example/", Permission: client.PermissionRead}))
+	c.requirePut(owner, "value")
+	_, err := c.openWorkload(1).Get(c.ctx, testKey) // Its issuer has only the unconfirmed key.
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
 }

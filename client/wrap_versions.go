@@ -70,7 +70,7 @@ func (w *versionWrapper) saveBatch(ctx context.Context) error {
 	}
 	repair := &wire.RepairWraps{Namespace: w.namespace, AccessVersion: record.AccessVersion}
 	for _, recipient := range recipients {
-		wraps, err := w.session.client.trust.wrapDataKeys(recipient, ids, keys)
+		wraps, err := w.wrapKeys(recipient, ids, keys)
 		if errors.Is(err, errUnusableWrappingKey) {
 			w.recipientErr = err
 			w.incompleteCompanies = slices.DeleteFunc(w.incompleteCompanies, func(company string) bool { return company == recipient.Company })
@@ -92,6 +92,14 @@ func (w *versionWrapper) saveBatch(ctx context.Context) error {
 	w.remainingCount -= batchSize
 	w.skippedCount, w.firstSkipErr = w.skippedCount+batchSize-uint64(len(ids)), cmp.Or(w.firstSkipErr, skipErr)
 	return nil
+}
+
+// wrapKeys refuses another company's key that an earlier release may have reinstated. confirmOwnKey covers the own one.
+func (w *versionWrapper) wrapKeys(recipient *wire.Recipient, ids []envelope.DataKeyID, keys []envelope.DataKey) ([]*wire.KeyWrap, error) {
+	if recipient.IsUnconfirmed && recipient.Company != w.session.company {
+		return nil, fmt.Errorf("%w: %s has not run `heptad company publish-keys` since the upgrade", errUnusableWrappingKey, recipient.Company)
+	}
+	return w.session.client.trust.wrapDataKeys(recipient, ids, keys)
 }
 
 // confirmOwnKey fails if recipient is the session's own issuer with a key that the issuer lacks or has replaced.

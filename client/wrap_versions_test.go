@@ -28,12 +28,16 @@ func (c *testCluster) installInvalidDataKey(owner *client.Session) {
 
 // executeOperation executes a step that package client would not send, or at a time of a script's choice.
 func (c *testCluster) executeOperation(signer pkitest.Key, step *wire.Operation) {
+	assert.NoError(c.t, c.ExecuteBlock(0, c.signOperation(signer, step)))
+}
+
+func (c *testCluster) signOperation(signer pkitest.Key, step *wire.Operation) *operation.Request {
 	sessionID := make([]byte, operation.SessionIDSize)
 	rand.Read(sessionID)
-	assert.NoError(c.t, c.ExecuteBlock(0, operation.SignRequest(c.Genesis.ClusterID, signer.Signer, &wire.RequestBody{
+	return operation.SignRequest(c.Genesis.ClusterID, signer.Signer, &wire.RequestBody{
 		SignerChain: signer.Chain, SessionId: sessionID, RequestNumber: 1, DeadlineNs: time.Now().Add(time.Minute).UnixNano(),
 		Transaction: wire.Encode(&wire.Transaction{Operations: []*wire.Operation{step}}),
-	})))
+	})
 }
 
 // putUnderNewDataKey uses a revocation to make the current data key stale.

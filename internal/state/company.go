@@ -155,6 +155,9 @@ func (e *executor) executePublishWrappingKeys(publish *wire.PublishWrappingKeys)
 		return wire.Code_CODE_RATE_LIMITED
 	}
 	e.invalidateDataKeys(e.getCompanyName(e.signer.Member), issuerKey, recoveryKey)
+	if issuerKey != nil && company.GetIsIssuerKeyUnconfirmed() {
+		e.updateSignerCompany(func(record *wire.CompanyRecord) { record.IsIssuerKeyUnconfirmed = false })
+	}
 	return wire.Code_CODE_OK
 }
 

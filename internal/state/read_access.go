@@ -86,7 +86,7 @@ func (q *queryEvaluator) buildRecipient(company string, isRecovery bool) *wire.R
 	if isRecovery {
 		return &wire.Recipient{Company: company, IsRecovery: true, Key: record.GetRecoveryKey()}
 	}
-	return &wire.Recipient{Company: company, Key: record.GetIssuerKey()}
+	return &wire.Recipient{Company: company, Key: record.GetIssuerKey(), IsUnconfirmed: record.GetIsIssuerKeyUnconfirmed()}
 }
 
 func (q *queryEvaluator) readWrappingKeys(query *wire.WrappingKeysQuery) *wire.QueryResult {

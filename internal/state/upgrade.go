@@ -22,6 +22,7 @@ func (e *executor) upgradeRecords(revision uint32) {
 		e.removeGrantsOfRemovedCompanies()
 		e.registerSigners()
 		e.removeUntracedSigners()
+		e.markUnconfirmedWrappingKeys()
 	}
 }
 
@@ -48,6 +49,18 @@ func (e *executor) removeUntracedSigners() {
 		}
 		return true
 	})
+}
+
+// markUnconfirmedWrappingKeys marks each issuer key that was set after genesis. A restore, a return or a new root
+// could reinstate a replaced key, which only its company knows. A removed company could not confirm its key.
+func (e *executor) markUnconfirmedWrappingKeys() {
+	for member, entry := range e.members.Members {
+		if record := e.loadCompany(entry.Name); record.GetInvalidationCount() > record.GetRevocationCount() && !e.members.IsRemoved(member) {
+			record = record.CloneVT()
+			record.IsIssuerKeyUnconfirmed, record.InvalidationSequence = true, e.head.Sequence
+			e.saveAccessRecord(buildKey(tableCompany, entry.Name), record)
+		}
+	}
 }
 
 // removeUnverifiableApprovals keeps such an approval out of a step, which no client could then follow (R7).

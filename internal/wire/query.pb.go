@@ -1992,8 +1992,9 @@ type Recipient struct {
 	IsRecovery bool                   `protobuf:"varint,2,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
 	Key        *WrappingKey           `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// These are set only in a Namespace.
-	CurrentWrap   []byte `protobuf:"bytes,4,opt,name=current_wrap,json=currentWrap,proto3" json:"current_wrap,omitempty"`     // The original wrap of the current data key, if there is one.
-	IsIncomplete  bool   `protobuf:"varint,5,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"` // The wraps that follow the company's first grant are not all saved.
+	CurrentWrap   []byte `protobuf:"bytes,4,opt,name=current_wrap,json=currentWrap,proto3" json:"current_wrap,omitempty"`        // The original wrap of the current data key, if there is one.
+	IsIncomplete  bool   `protobuf:"varint,5,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`    // The wraps that follow the company's first grant are not all saved.
+	IsUnconfirmed bool   `protobuf:"varint,6,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"` // CompanyRecord.is_issuer_key_unconfirmed.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2059,6 +2060,13 @@ func (x *Recipient) GetCurrentWrap() []byte {
 func (x *Recipient) GetIsIncomplete() bool {
 	if x != nil {
 		return x.IsIncomplete
+	}
+	return false
+}
+
+func (x *Recipient) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
 	}
 	return false
 }
@@ -3147,14 +3155,15 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"namespaces\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\".\n" +
 	"\x0eNamespaceQuery\x12\x1c\n" +
-	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"\xb8\x01\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"\xdf\x01\n" +
 	"\tRecipient\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
 	"isRecovery\x12(\n" +
 	"\x03key\x18\x03 \x01(\v2\x16.heptad.v1.WrappingKeyR\x03key\x12!\n" +
 	"\fcurrent_wrap\x18\x04 \x01(\fR\vcurrentWrap\x12#\n" +
-	"\ris_incomplete\x18\x05 \x01(\bR\fisIncomplete\"[\n" +
+	"\ris_incomplete\x18\x05 \x01(\bR\fisIncomplete\x12%\n" +
+	"\x0eis_unconfirmed\x18\x06 \x01(\bR\risUnconfirmed\"[\n" +
 	"\aDataKey\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1e\n" +
 	"\n" +

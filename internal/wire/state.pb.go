@@ -1039,6 +1039,7 @@ type CompanyRecord struct {
 	InvalidationSequence    uint64                 `protobuf:"varint,4,opt,name=invalidation_sequence,json=invalidationSequence,proto3" json:"invalidation_sequence,omitempty"`
 	RevocationCount         uint64                 `protobuf:"varint,5,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`                             // Those of invalidation_count that void no InstallDataKey.
 	PublicationRefillTimeNs int64                  `protobuf:"varint,6,opt,name=publication_refill_time_ns,json=publicationRefillTimeNs,proto3" json:"publication_refill_time_ns,omitempty"` // When the token bucket of PublishWrappingKeys is full again.
+	IsIssuerKeyUnconfirmed  bool                   `protobuf:"varint,7,opt,name=is_issuer_key_unconfirmed,json=isIssuerKeyUnconfirmed,proto3" json:"is_issuer_key_unconfirmed,omitempty"`    // An earlier release may have reinstated issuer_key, and the company has published none since.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1113,6 +1114,13 @@ func (x *CompanyRecord) GetPublicationRefillTimeNs() int64 {
 		return x.PublicationRefillTimeNs
 	}
 	return 0
+}
+
+func (x *CompanyRecord) GetIsIssuerKeyUnconfirmed() bool {
+	if x != nil {
+		return x.IsIssuerKeyUnconfirmed
+	}
+	return false
 }
 
 type RevocationRecord struct {
@@ -1646,7 +1654,7 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x15incomplete_recipients\x18\r \x03(\tR\x14incompleteRecipients\"h\n" +
 	"\vWrapsRecord\x12(\n" +
 	"\x05wraps\x18\x01 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\x12/\n" +
-	"\x13repairing_companies\x18\x02 \x03(\tR\x12repairingCompanies\"\xcd\x02\n" +
+	"\x13repairing_companies\x18\x02 \x03(\tR\x12repairingCompanies\"\x88\x03\n" +
 	"\rCompanyRecord\x125\n" +
 	"\n" +
 	"issuer_key\x18\x01 \x01(\v2\x16.heptad.v1.WrappingKeyR\tissuerKey\x129\n" +
@@ -1654,7 +1662,8 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x12invalidation_count\x18\x03 \x01(\x04R\x11invalidationCount\x123\n" +
 	"\x15invalidation_sequence\x18\x04 \x01(\x04R\x14invalidationSequence\x12)\n" +
 	"\x10revocation_count\x18\x05 \x01(\x04R\x0frevocationCount\x12;\n" +
-	"\x1apublication_refill_time_ns\x18\x06 \x01(\x03R\x17publicationRefillTimeNs\".\n" +
+	"\x1apublication_refill_time_ns\x18\x06 \x01(\x03R\x17publicationRefillTimeNs\x129\n" +
+	"\x19is_issuer_key_unconfirmed\x18\a \x01(\bR\x16isIssuerKeyUnconfirmed\".\n" +
 	"\x10RevocationRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\xb2\x01\n" +
 	"\fSignerRecord\x12\x0e\n" +

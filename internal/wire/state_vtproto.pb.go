@@ -360,6 +360,7 @@ func (m *CompanyRecord) CloneVT() *CompanyRecord {
 	r.InvalidationSequence = m.InvalidationSequence
 	r.RevocationCount = m.RevocationCount
 	r.PublicationRefillTimeNs = m.PublicationRefillTimeNs
+	r.IsIssuerKeyUnconfirmed = m.IsIssuerKeyUnconfirmed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1057,6 +1058,9 @@ func (this *CompanyRecord) EqualVT(that *CompanyRecord) bool {
 		return false
 	}
 	if this.PublicationRefillTimeNs != that.PublicationRefillTimeNs {
+		return false
+	}
+	if this.IsIssuerKeyUnconfirmed != that.IsIssuerKeyUnconfirmed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2201,6 +2205,16 @@ func (m *CompanyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsIssuerKeyUnconfirmed {
+		i--
+		if m.IsIssuerKeyUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.PublicationRefillTimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PublicationRefillTimeNs))
 		i--
@@ -3052,6 +3066,9 @@ func (m *CompanyRecord) SizeVT() (n int) {
 	}
 	if m.PublicationRefillTimeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PublicationRefillTimeNs))
+	}
+	if m.IsIssuerKeyUnconfirmed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5700,6 +5717,26 @@ func (m *CompanyRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIssuerKeyUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIssuerKeyUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9219,6 +9256,26 @@ func (m *CompanyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIssuerKeyUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIssuerKeyUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
