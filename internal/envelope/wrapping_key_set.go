@@ -10,6 +10,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// ErrAmbiguousKeyOrder reports a concatenation of key files that an earlier release wrote.
+var ErrAmbiguousKeyOrder = errors.New("the first wrapping key occurs again after another one, so either may be the replaced one")
+
 // PrivateWrappingKeys is a recipient's current key, then the earlier ones that old wraps still need.
 type PrivateWrappingKeys []*PrivateWrappingKey
 
@@ -44,11 +47,20 @@ func DecodeIntactWrappingKeys(encoded []byte) (keys PrivateWrappingKeys) {
 
 // IsCurrent reports whether keys has publicKey and no replacement of it. One copy with replacedHeader
 // excludes a key. Of the other keys, the first is current, and so is one whose first copy has newRootHeader.
-func (keys PrivateWrappingKeys) IsCurrent(publicKey []byte) bool {
+// It returns ErrAmbiguousKeyOrder if the first key also follows another, as earlier releases stored a replaced one.
+func (keys PrivateWrappingKeys) IsCurrent(publicKey []byte) (bool, error) {
 	replacedKeys := slices.DeleteFunc(slices.Clone(keys), func(key *PrivateWrappingKey) bool { return !key.isReplaced })
 	candidates := slices.DeleteFunc(slices.Clone(keys), func(key *PrivateWrappingKey) bool { return replacedKeys.findIndex(key.GetPublicKey()) >= 0 })
 	index := candidates.findIndex(publicKey)
-	return index == 0 || index > 0 && candidates[index].isOfNewRoot
+	if index < 0 || candidates[index].isOfNewRoot {
+		return index >= 0, nil
+	}
+	ordered := slices.DeleteFunc(candidates, func(key *PrivateWrappingKey) bool { return key.isOfNewRoot })
+	ordered = slices.CompactFunc(ordered, func(first, second *PrivateWrappingKey) bool { return bytes.Equal(first.seed, second.seed) })
+	if ordered[1:].findIndex(ordered[0].GetPublicKey()) >= 0 {
+		return false, ErrAmbiguousKeyOrder
+	}
+	return index == 0, nil
 }
 
 func (keys PrivateWrappingKeys) findIndex(publicKey []byte) int {

@@ -83,7 +83,11 @@ func (c *call) confirmWrappingKey(publicKey []byte) ([]*wire.IssuerResult, error
 	if err := c.authenticateCaller(pki.RoleWorkload, pki.RoleOperator); err != nil {
 		return nil, err
 	}
-	if !c.wrappingKeys.IsCurrent(publicKey) {
+	isCurrent, err := c.wrappingKeys.IsCurrent(publicKey)
+	if err != nil {
+		return nil, fmt.Errorf("%w: wrapping_key_file: %w: run `heptad company replace-wrapping-key`, then `publish-keys`", issuerapi.ErrInvalid, err)
+	}
+	if !isCurrent {
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, errReplacedWrappingKey)
 	}
 	return []*wire.IssuerResult{{}}, nil

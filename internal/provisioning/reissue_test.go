@@ -52,15 +52,21 @@ func loadIssuerWrappingKeys(t *testing.T, directory string) envelope.PrivateWrap
 	return keys
 }
 
+func isCurrent(t *testing.T, keys envelope.PrivateWrappingKeys, publicKey []byte) bool {
+	result, err := keys.IsCurrent(publicKey)
+	require.NoError(t, err)
+	return result
+}
+
 func TestWrappingKeyOfNewRootIsCurrentUntilItIsReplaced(t *testing.T) {
 	directory, outputDirectory := filepath.Dir(createCompanies(t)[0]), filepath.Join(t.TempDir(), "new")
 	require.NoError(t, CreateRoot(directory, outputDirectory, time.Now()))
 	require.NoError(t, os.Link(filepath.Join(directory, IssuerWrappingKeyFile), filepath.Join(outputDirectory, IssuerWrappingKeyFile)))
 	keys := loadIssuerWrappingKeys(t, outputDirectory)
 	publicKey := keys[1].GetPublicKey()
-	require.True(t, keys.IsCurrent(publicKey))
+	require.True(t, isCurrent(t, keys, publicKey))
 	require.NoError(t, ReplaceWrappingKey(outputDirectory, filepath.Join(outputDirectory, RootFile), time.Now()))
-	require.False(t, loadIssuerWrappingKeys(t, outputDirectory).IsCurrent(publicKey))
+	require.False(t, isCurrent(t, loadIssuerWrappingKeys(t, outputDirectory), publicKey))
 }
 
 func TestReissueKeepsIntactKeysOfDamagedFile(t *testing.T) {
@@ -95,8 +101,8 @@ func TestReplacementIsCurrentInAnyConcatenationWithEarlierFile(t *testing.T) {
 	for _, content := range [][]byte{slices.Concat(earlier, later), slices.Concat(later, earlier)} {
 		keys, err := envelope.DecodePrivateWrappingKeys(content)
 		require.NoError(t, err)
-		require.True(t, keys.IsCurrent(laterKeys[0].GetPublicKey()))
-		require.False(t, keys.IsCurrent(laterKeys[1].GetPublicKey()))
+		require.True(t, isCurrent(t, keys, laterKeys[0].GetPublicKey()))
+		require.False(t, isCurrent(t, keys, laterKeys[1].GetPublicKey()))
 	}
 }
 

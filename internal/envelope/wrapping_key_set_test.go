@@ -1,0 +1,52 @@
+package envelope
+
+import (
+	"crypto/rand"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/knownbugtest"
+)
+
+func generateWrappingKey(t *testing.T) *PrivateWrappingKey {
+	key, err := NewPrivateWrappingKey(rand.Reader)
+	require.NoError(t, err)
+	return key
+}
+
+func checkCurrent(t *testing.T, key *PrivateWrappingKey, blocks ...[]byte) (bool, error) {
+	keys, err := DecodePrivateWrappingKeys(slices.Concat(blocks...))
+	require.NoError(t, err)
+	return keys.IsCurrent(key.GetPublicKey())
+}
+
+// Earlier releases stored a replaced key after its replacement, without a header.
+func TestContradictoryOrderOfUnmarkedKeysMakesNoKeyCurrent(t *testing.T) {
+	earlier, later, ofNewRoot := generateWrappingKey(t), generateWrappingKey(t), generateWrappingKey(t)
+	earlierFile, laterFile := earlier.Encode(), slices.Concat(later.Encode(), earlier.Encode())
+	for _, key := range []*PrivateWrappingKey{earlier, later} {
+		_, err := checkCurrent(t, key, earlierFile, laterFile)
+		require.ErrorIs(t, err, ErrAmbiguousKeyOrder)
+		isCurrent, err := checkCurrent(t, key, laterFile, earlierFile)
+		require.NoError(t, err)
+		require.Equal(t, key == later, isCurrent)
+	}
+	for key, blocks := range map[*PrivateWrappingKey][][]byte{
+		earlier:   {earlierFile, ofNewRoot.EncodeForNewRoot(), earlierFile},
+		ofNewRoot: {earlierFile, laterFile, ofNewRoot.EncodeForNewRoot()},
+	} {
+		isCurrent, err := checkCurrent(t, key, blocks...)
+		require.NoError(t, err)
+		require.True(t, isCurrent)
+	}
+}
+
+// Known issue: a key that was lost at its replacement has no mark, and the same bytes are a correct file of an earlier release.
+func TestLostKeyBeforeItsReplacementIsNotCurrent(t *testing.T) {
+	lost, replacement := generateWrappingKey(t), generateWrappingKey(t)
+	isCurrent, err := checkCurrent(t, lost, lost.Encode(), replacement.Encode())
+	require.NoError(t, err)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.False(t, isCurrent) })
+}
