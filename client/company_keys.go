@@ -21,10 +21,11 @@ func (s *Session) PublishWrappingKeys(ctx context.Context, description []byte) (
 }
 
 // RewrapDataKeys wraps every version of a namespace's data key to the current wrapping keys of all its
-// recipients, and returns the number of versions. It needs an operator of a recipient. The keys come
-// from the session's issuer or, for the owner, from recoveryKey: the content of its recovery key file.
-// If some versions cannot be unwrapped, it wraps the others and returns ErrDataKey. It returns ErrInvalid
-// and writes nothing if the published key of the session's company is not its issuer's current one.
+// recipients, and returns the number of versions that it saved, also with an error. It needs an operator of a
+// recipient. The keys come from the session's issuer or, for the owner, from recoveryKey: the content of its recovery key file.
+// If some versions cannot be unwrapped, or a company must publish its keys first, it wraps the others and returns
+// ErrDataKey. It returns ErrInvalid and writes nothing if the published key of the session's company is not its
+// issuer's current one.
 func (s *Session) RewrapDataKeys(ctx context.Context, namespace string, recoveryKey []byte) (versionCount uint64, err error) {
 	return s.RewrapDataKeysWithTimeout(ctx, namespace, recoveryKey, 0)
 }
@@ -38,11 +39,8 @@ func (s *Session) RewrapDataKeysWithTimeout(ctx context.Context, namespace strin
 			return 0, fmt.Errorf("%w: recovery key: %w", ErrInvalid, err)
 		}
 	}
-	if err := wrapper.saveWraps(ctx); err != nil {
-		return 0, err
-	}
-	if wrapper.skippedCount > 0 {
+	if err = wrapper.saveWraps(ctx); err == nil && wrapper.skippedCount > 0 {
 		err = fmt.Errorf("%s: skipped %d of %d data key versions: %w", namespace, wrapper.skippedCount, wrapper.versionCount, wrapper.firstSkipErr)
 	}
-	return wrapper.versionCount - wrapper.skippedCount, err
+	return wrapper.versionCount - wrapper.remainingCount - wrapper.skippedCount, err
 }

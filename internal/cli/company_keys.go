@@ -259,7 +259,9 @@ func rewrapNamespaces(ctx context.Context, session *client.Session, call *invoca
 		}
 		record.DataKeyCount, errs = record.DataKeyCount+versionCount, append(errs, err)
 	}
-	if err := errors.Join(errs...); err != nil {
+	if err := errors.Join(errs...); err != nil && record.DataKeyCount > 0 {
+		return markPartialWrite(err, call.command)
+	} else if err != nil {
 		return err
 	}
 	return call.printResult(record, "Rewrapped %d data keys in %d namespaces", record.DataKeyCount, len(record.Namespaces))

@@ -179,6 +179,8 @@ func testRecoveryKey(c *cluster) {
 	require.Contains(t, c.requireExitStatus(1, member, "company", "rewrap", "--recovery-key", c.getPath(0, provisioning.RecoveryKeyFile)), "the recovery key does not open it")
 	c.RequireCommand(member, "company", "rewrap", "--recovery-key", c.getPath(member, provisioning.RecoveryKeyFile))
 	endtoend.RequireValue(t, c.OpenSession(member), ownKey, []byte("own"))
+	c.requireExitStatus(3, 0, "company", "rewrap", "org1/missing")
+	c.requireExitStatus(1, 0, "company", "rewrap", "org1/default", "org1/shared", "org1/missing") // It has saved wraps.
 	c.RequireCommand(0, "company", "rewrap", "org1/shared")
 	endtoend.RequireValue(t, c.OpenSession(member), sharedKey, []byte("shared"))
 }
