@@ -112,7 +112,7 @@ func ListenAfter(previous *Agent, agentConfig Config, logger *slog.Logger) (*Age
 	if err != nil {
 		return nil, err
 	}
-	a := &Agent{config: agentConfig, logger: logger, tokens: newTokenStore(), bytes: newFairQueue(maxAgentBytes), keyLocks: newKeyedQueues(1)}
+	a := &Agent{config: agentConfig, logger: logger, tokens: newTokenStore(), bytes: newFairQueue(maxAgentBytes), keyLocks: newKeyedQueues(newFairQueue, 1)}
 	a.logins = newLoginSet(a.tokens)
 	if a.configuredMounts, err = parseMounts(agentConfig.Mounts, trust.GetCompanies()); err != nil {
 		return nil, fmt.Errorf("%w: %w", config.ErrInvalid, err)

@@ -36,12 +36,19 @@ var errBacklog = newStatusError(http.StatusTooManyRequests, "nothing was changed
 // A caller with a long backlog is therefore slowed, and not failed.
 type fairQueue struct {
 	semaphore    *semaphore.Weighted
+	waitingLimit int64
 	waitingCount atomic.Int64
 	successCount atomic.Uint64
 }
 
 func newFairQueue(capacity int64) *fairQueue {
-	return &fairQueue{semaphore: semaphore.NewWeighted(capacity)}
+	return &fairQueue{semaphore: semaphore.NewWeighted(capacity), waitingLimit: maxWaitingCount}
+}
+
+// newAnonymousQueue is for a queue that anyone can join, and so could fill to have others refused. Only the
+// connection limit bounds its waiters.
+func newAnonymousQueue(capacity int64) *fairQueue {
+	return &fairQueue{semaphore: semaphore.NewWeighted(capacity), waitingLimit: math.MaxInt64}
 }
 
 // acquire fails after an interval of timeout in which no holder succeeded.
@@ -50,7 +57,7 @@ func (q *fairQueue) acquire(ctx context.Context, weight int64, timeout time.Dura
 		return nil
 	}
 	defer q.waitingCount.Add(-1)
-	if q.waitingCount.Add(1) > maxWaitingCount {
+	if q.waitingCount.Add(1) > q.waitingLimit {
 		return errBacklog
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -63,8 +63,9 @@ type loginSet struct {
 
 func newLoginSet(tokens *tokenStore) *loginSet {
 	return &loginSet{
-		queue: newFairQueue(maxConcurrentLoginCount), jwtQueues: newKeyedQueues(maxJWTLoginCount), subjectQueues: newKeyedQueues(maxSubjectLoginCount),
-		providerQueues: newKeyedQueues(maxProviderLoginCount), tokens: tokens, byID: map[string]*loginWorkload{},
+		queue: newAnonymousQueue(maxConcurrentLoginCount), jwtQueues: newKeyedQueues(newFairQueue, maxJWTLoginCount),
+		subjectQueues: newKeyedQueues(newAnonymousQueue, maxSubjectLoginCount), providerQueues: newKeyedQueues(newAnonymousQueue, maxProviderLoginCount),
+		tokens: tokens, byID: map[string]*loginWorkload{},
 	}
 }
 

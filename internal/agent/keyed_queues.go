@@ -7,6 +7,7 @@ import (
 
 // keyedQueues has one fairQueue for each key that a call uses.
 type keyedQueues struct {
+	newQueue func(capacity int64) *fairQueue
 	capacity int64
 	mutex    sync.Mutex
 	byKey    map[string]*keyedQueue
@@ -18,8 +19,8 @@ type keyedQueue struct {
 	callCount int
 }
 
-func newKeyedQueues(capacity int64) *keyedQueues {
-	return &keyedQueues{capacity: capacity, byKey: map[string]*keyedQueue{}}
+func newKeyedQueues(newQueue func(capacity int64) *fairQueue, capacity int64) *keyedQueues {
+	return &keyedQueues{newQueue: newQueue, capacity: capacity, byKey: map[string]*keyedQueue{}}
 }
 
 func (q *keyedQueues) addCall(key string) *keyedQueue {
@@ -27,7 +28,7 @@ func (q *keyedQueues) addCall(key string) *keyedQueue {
 	defer q.mutex.Unlock()
 	queue := q.byKey[key]
 	if queue == nil {
-		queue = &keyedQueue{fairQueue: newFairQueue(q.capacity)}
+		queue = &keyedQueue{fairQueue: q.newQueue(q.capacity)}
 		q.byKey[key] = queue
 	}
 	queue.callCount++
