@@ -161,5 +161,5 @@ func (b *changeBacklog) copyFrames(log *Segments, company string, frames []Frame
 			return err
 		}
 	}
-	return b.syncLog(log, log.Sync)
+	return b.syncLog(log, log.Close) // After a restart, the next frames may repeat earlier entries.
 }
