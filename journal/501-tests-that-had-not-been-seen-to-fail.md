@@ -23,3 +23,5 @@ Each of the 113 reproductions is named in a journal file that names an existing 
 |---|---|---|
 | `read_accepted_on_f_plus_1` | Only one member is now asked for the results (296), so one read did not get them from the stale three | The test makes seven reads |
 | `only_first_data_key_checked` | A writer without a verified key now reads the namespace again (372), which hid the wrong status | The writer has the keys already |
+
+`invalid_signature_prepared` was killed, but its entry expected the output of the test that had been replaced.

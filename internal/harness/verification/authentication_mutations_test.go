@@ -18,7 +18,7 @@ var authenticationMutations = []mutation{
 		name:  "invalid_signature_prepared",
 		edits: []edit{{"internal/consensus/prepare.go", "if block.HasInvalidSignature {", "if false {"}},
 		detectors: []detector{
-			{simulatorPackage, "TestW6SessionDoesNotStandInForSignature", "no client signed"},
+			{simulatorPackage, "TestW6SessionDoesNotStandInForSignature", "Should not be: wire.Digest.*W6 violated"},
 			{simulatorPackage, "TestW6RejectedBlockStaysRejectedAfterLogResponseAndRestart", "no client signed.*W6 violated"},
 		},
 	},
