@@ -38,6 +38,6 @@ var authenticationMutations = []mutation{
 			{"internal/operation/request.go", "bodyDigest[:], message.Signature))\n", "bodyDigest[:]))\n"},
 			{"internal/operation/request.go", "bodyDigest[:], message.Signature)), entries", "bodyDigest[:])), entries"},
 		},
-		detectors: []detector{{simulatorPackage, "TestW6CopyWithInvalidSignatureDoesNotBlockValidRequest", "W6 violated"}},
+		detectors: []detector{{"internal/backup", "TestReleasedBackupAndReceiptVerify", "the signatures cover another request"}},
 	},
 }
