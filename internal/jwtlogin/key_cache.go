@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -141,6 +142,9 @@ func (c *keyCache) runLoad() {
 			c.logger.Warn("cannot load the JWT provider's keys", "error", err)
 		}
 		c.state.loadErr, c.state.failureTime = err, time.Now()
+		if unusable, isWellFormed := errors.AsType[unusableKeySetError](err); isWellFormed {
+			c.state.keys = slices.DeleteFunc(slices.Clone(c.state.keys), unusable.lacksKey)
+		}
 	}
 	close(c.loadDone)
 	c.loadDone = nil

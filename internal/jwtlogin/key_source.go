@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"reflect"
+	"slices"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4"
@@ -87,11 +89,17 @@ func discoverKeys(ctx context.Context, issuerURL string) ([]jose.JSONWebKey, err
 	return decodeKeySet(content)
 }
 
+// unusableKeySetError reports a well-formed JWK Set that cannot be adopted. It still withdraws the keys that it lacks.
+type unusableKeySetError struct {
+	error
+	keys []jose.JSONWebKey
+}
+
 // decodeKeySet returns the signature keys of a JWK Set. It skips the others, as RFC 7517 advises,
 // unless none is usable. An empty set is valid, and withdraws every key.
 func decodeKeySet(content []byte) ([]jose.JSONWebKey, error) {
 	var set struct {
-		Keys []json.RawMessage `json:"keys"`
+		Keys json.RawMessage `json:"keys"`
 	}
 	content, err := config.DecodeText(content)
 	if err == nil {
@@ -100,22 +108,31 @@ func decodeKeySet(content []byte) ([]jose.JSONWebKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("expected a JWK Set in JSON: %w", err)
 	}
-	if set.Keys == nil || len(set.Keys) > maxKeyCount {
-		return nil, fmt.Errorf(`expected a JWK Set: an object with an array "keys" of at most %d keys`, maxKeyCount)
+	var entries []json.RawMessage // A provider in Go encodes an empty set as null.
+	if json.Unmarshal(set.Keys, &entries) != nil {
+		return nil, errors.New(`expected a JWK Set: an object with an array "keys"`)
 	}
 	var keys []jose.JSONWebKey
 	var errs []error
-	for index, encoded := range set.Keys {
-		if key, err := decodeSignatureKey(encoded); err != nil {
-			errs = append(errs, fmt.Errorf("keys[%d]: %w", index, err))
-		} else {
+	for index, encoded := range entries {
+		if key, err := decodeSignatureKey(encoded); err == nil {
 			keys = append(keys, key)
+		} else if index < maxKeyCount {
+			errs = append(errs, fmt.Errorf("keys[%d]: %w", index, err))
 		}
 	}
-	if len(keys) == 0 {
-		return nil, errors.Join(errs...)
+	switch {
+	case len(entries) > maxKeyCount:
+		return nil, unusableKeySetError{fmt.Errorf("the JWK Set has %d keys, limit %d", len(entries), maxKeyCount), keys}
+	case len(keys) == 0 && len(errs) > 0:
+		return nil, unusableKeySetError{errors.Join(errs...), nil}
+	default:
+		return keys, nil
 	}
-	return keys, nil
+}
+
+func (e unusableKeySetError) lacksKey(cached jose.JSONWebKey) bool {
+	return !slices.ContainsFunc(e.keys, func(key jose.JSONWebKey) bool { return reflect.DeepEqual(key.Key, cached.Key) })
 }
 
 func decodeSignatureKey(encoded []byte) (key jose.JSONWebKey, err error) {
