@@ -169,8 +169,23 @@ func (r *renewer) logInIf(ctx context.Context, isNeeded func() bool) error {
 	return err
 }
 
-// runAdmitted runs request, which must be repeatable, after logInIfExpired. If the cluster or the issuer refuses the
-// certificate of a login, because it expired meanwhile or its CA is revoked, it repeats request with a new one.
+// isReplaceable reports that a new certificate may be accepted in place of the refused one of usedNotAfter: that of
+// a login, which may have expired or have a revoked CA, or one that was renewed while the clocks were ahead (O8).
+func (r *renewer) isReplaceable(usedNotAfter *time.Time) bool {
+	if r.getJWT != nil {
+		return true
+	}
+	encoded := r.session.replicas.GetCredential().Chain
+	chain, err := pki.ParseChain(encoded)
+	isFromFuture := err == nil && chain.GetNotBefore().After(time.Now())
+	if isFromFuture && !r.isStopped.Load() && pki.CheckRenewable(encoded) == nil {
+		return true
+	}
+	return r.notAfter.Load() != usedNotAfter // A concurrent request may have replaced it.
+}
+
+// runAdmitted runs request, which must be repeatable, after logInIfExpired. If the cluster or the issuer refuses a
+// certificate for which isReplaceable holds, it repeats request with a new one.
 func (r *renewer) runAdmitted(ctx context.Context, request func() error) error {
 	for hasLoggedIn := false; ; hasLoggedIn = true {
 		if err := r.logInIfExpired(ctx); err != nil {
@@ -178,7 +193,7 @@ func (r *renewer) runAdmitted(ctx context.Context, request func() error) error {
 		}
 		usedNotAfter := r.notAfter.Load() // Each certificate has its own pointer.
 		err := request()
-		if r.getJWT == nil || !isNotAdmitted(err) && !errors.Is(err, issuerapi.ErrDenied) || hasLoggedIn && time.Until(*usedNotAfter) >= expiryMargin {
+		if !isNotAdmitted(err) && !errors.Is(err, issuerapi.ErrDenied) || !r.isReplaceable(usedNotAfter) || hasLoggedIn && time.Until(*usedNotAfter) >= expiryMargin {
 			return err
 		}
 		if err := r.replaceRefusedLogin(ctx, usedNotAfter, err); err != nil {
@@ -199,14 +214,14 @@ func (r *renewer) replaceRefusedLogin(ctx context.Context, usedNotAfter *time.Ti
 		r.forcedLoginTime.Store(new(time.Now()))
 	}
 	switch {
-	case errors.Is(err, ErrRejected):
-		return fmt.Errorf("%w; a new login failed too: %v", cause, err)
-	case err != nil:
-		return fmt.Errorf("the certificate of %s was refused; log in again: %w", r.session.id, err)
-	case isUnchanged():
-		return cause
-	default:
+	case !isUnchanged(): // Even if onRenew has failed.
 		return nil
+	case errors.Is(err, ErrRejected):
+		return fmt.Errorf("%w; a new login or renewal failed too: %v", cause, err)
+	case err != nil:
+		return fmt.Errorf("the certificate of %s was refused; obtain another: %w", r.session.id, err)
+	default:
+		return cause
 	}
 }
 

@@ -248,7 +248,7 @@ func (s *Session) submitRequest(ctx context.Context, payload connpool.Payload) (
 	payload.SettleTimeout = s.settleTimeout
 	usedNotAfter := s.renewer.notAfter.Load()
 	outcome, err := s.replicas.Write(ctx, payload)
-	if s.renewer.getJWT != nil && isNotAdmitted(err) {
+	if isNotAdmitted(err) && s.renewer.isReplaceable(usedNotAfter) {
 		_ = s.renewer.replaceRefusedLogin(ctx, usedNotAfter, err) // For the next write: this one may have been applied.
 	}
 	if errors.Is(err, clientcore.ErrNotAdmitted) && !errors.Is(err, ErrOutcomeUnknown) {

@@ -146,15 +146,18 @@ func (w *Watcher) receivePages(ctx context.Context) ([]*wire.ChangePage, error) 
 	}
 }
 
-// resumeWatch replaces a watch that the expiry or revocation of a login's certificate has ended, and otherwise returns cause.
+// resumeWatch replaces a watch that the refusal of a replaceable certificate has ended, and otherwise returns cause.
 func (w *Watcher) resumeWatch(ctx context.Context, ended *connpool.Watch, cause error) error {
-	if !isNotAdmitted(cause) || w.session.renewer.getJWT == nil {
+	if !isNotAdmitted(cause) {
 		return cause
 	}
 	w.resumeMutex.Lock()
 	defer w.resumeMutex.Unlock()
 	if w.watch.Load() != ended { // A concurrent Next has replaced it.
 		return nil
+	}
+	if !w.session.renewer.isReplaceable(w.notAfter) {
+		return cause
 	}
 	if err := w.session.renewer.replaceRefusedLogin(ctx, w.notAfter, cause); err != nil {
 		return err

@@ -23,6 +23,8 @@ type call struct {
 	caller *membership.Identity
 	// isAuthenticated is also set by a login, which has no caller.
 	isAuthenticated bool
+	// acceptsFutureCaller lets a renewal replace a certificate that was issued while the clocks were ahead (O8).
+	acceptsFutureCaller bool
 	// kind is the name of the call's field in IssuerCall, once that is decoded.
 	kind string
 	// creatorVerdicts lets the tokens of one batch share a read for each encoded wire.Subject.
@@ -137,6 +139,7 @@ func newFailureResult(err error) *wire.IssuerResult {
 }
 
 func (c *call) renewCertificate(ctx context.Context, request *wire.CertificateRequest) ([]*wire.IssuerResult, error) {
+	c.acceptsFutureCaller = true
 	if err := c.authenticateCaller(pki.RoleWorkload, pki.RoleOperator); err != nil {
 		return nil, err
 	}

@@ -21,7 +21,13 @@ func (c *call) verifyCallerChain(roles []pki.Role) (*membership.Identity, error)
 	if identity, isRecent := c.recentLogins.Get(sha256.Sum256(wire.Encode(c.request.CallerChain))); isRecent {
 		return identity, errors.Join(identity.CheckRole(roles...), identity.CheckValidity(c.now))
 	}
-	return c.verifyOwnChain(c.request.CallerChain, c.now, roles...)
+	verificationTime := c.now
+	if c.acceptsFutureCaller {
+		if chain, err := pki.ParseChain(c.request.CallerChain); err == nil && chain.GetNotBefore().After(c.now) {
+			verificationTime = chain.GetNotBefore()
+		}
+	}
+	return c.verifyOwnChain(c.request.CallerChain, verificationTime, roles...)
 }
 
 // logInWorkload writes nothing to disk, so any issuer with the same rules can serve a login.
