@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -28,8 +27,8 @@ const (
 	maxLoginWorkloadCount = 1024
 	// maxLoginSessionCount bounds a workload's sessions, each of which also takes memory on every replica.
 	maxLoginSessionCount = 4
-	// excessLoginTimeout is the queue timeout of a login that arrives while logins hold a quarter of the
-	// connection limit. It frees the connections of a stalled queue, and fails no queue that makes progress.
+	// excessLoginTimeout is the queue timeout of a login beyond the shares of loginShares.
+	// It frees the connections of a stalled queue, and fails no queue that makes progress.
 	excessLoginTimeout = 500 * time.Millisecond
 )
 
@@ -55,7 +54,7 @@ type loginSet struct {
 	queue                                    *fairQueue
 	jwtQueues, subjectQueues, providerQueues *keyedQueues
 	tokens                                   *tokenStore
-	pendingCount                             atomic.Int64
+	shares                                   loginShares
 
 	mutex sync.Mutex
 	byID  map[string]*loginWorkload
@@ -96,11 +95,12 @@ func logInWithJWT(c *call) error {
 
 func (c *call) runInLoginQueues(jwt string, run func() error) error {
 	logins, digest := c.agent.logins, sha256.Sum256([]byte(jwt))
-	defer logins.pendingCount.Add(-1)
-	if logins.pendingCount.Add(1) > int64(c.agent.connections.limit/4) {
+	provider, subject := getUnverifiedClaims(jwt)
+	if logins.shares.tryAcquire(provider, c.agent.connections.limit) {
+		defer logins.shares.release(provider)
+	} else {
 		c.queueTimeout = min(excessLoginTimeout, c.agent.config.Timeout)
 	}
-	provider, subject := getUnverifiedClaims(jwt)
 	return c.runInKeyedQueue(logins.jwtQueues, string(digest[:]), func() error {
 		return c.runInKeyedQueue(logins.subjectQueues, provider+" "+subject, func() error {
 			return c.runInKeyedQueue(logins.providerQueues, provider, func() error { return c.runInQueue(logins.queue, run) })

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 func TestStalledLoginsHoldAtMostQuarterOfConnections(t *testing.T) {
@@ -43,5 +44,26 @@ func TestStalledLoginsHoldAtMostQuarterOfConnections(t *testing.T) {
 		startLogins("healthy", 100*time.Millisecond, nil)
 		logins.Wait()
 		require.EqualValues(t, loginCount, successCount.Load(), "expected no timeout in a queue that makes progress")
+	})
+}
+
+func TestStalledProvidersDoNotShortenTimeoutOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const connectionLimit = 512
+		a := newLoginAgent(connectionLimit)
+		var stalled sync.WaitGroup
+		defer stalled.Wait()
+		for index := range 2 * connectionLimit {
+			jwt := buildJWT(fmt.Sprint("failing", index%2), fmt.Sprint(index), 0)
+			stalled.Go(func() { _ = a.runLogin(t, jwt, a.config.Timeout, errShuttingDown) })
+		}
+		synctest.Wait()
+		var healthy errgroup.Group
+		for index := range 60 {
+			healthy.Go(func() error {
+				return a.runLogin(t, buildJWT("healthy", fmt.Sprint(index), 0), 2*excessLoginTimeout, nil)
+			})
+		}
+		require.NoError(t, healthy.Wait())
 	})
 }

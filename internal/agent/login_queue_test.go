@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,12 +64,15 @@ func TestWaitingLoginsLeaveConnectionsFree(t *testing.T) {
 		a := newLoginAgent(connectionLimit)
 		var logins sync.WaitGroup
 		defer logins.Wait()
+		var endedCount atomic.Int64 // A login protects its connection until it ends.
 		for index := range connectionLimit {
-			logins.Go(func() { _ = a.runLogin(t, buildJWT("healthy", fmt.Sprint(index), 0), 100*time.Millisecond, nil) })
+			logins.Go(func() {
+				defer endedCount.Add(1)
+				_ = a.runLogin(t, buildJWT("healthy", fmt.Sprint(index), 0), 100*time.Millisecond, nil)
+			})
 		}
 		synctest.Wait()
-		pendingCount := int(a.logins.pendingCount.Load()) // Each protects its connection.
-		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, pendingCount, connectionLimit) })
+		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, endedCount.Load()) })
 	})
 }
 
