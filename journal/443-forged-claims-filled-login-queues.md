@@ -4,7 +4,7 @@
 
 **Cause.** Those queues are selected by unverified claims. Their limit protected nothing against such a caller, who can hold 2,048 connections for each subject that it makes up.
 
-**Fix.** Only the queue of one JWT, which nobody else can join, keeps that limit. The others are first in, first out and bounded by the connection limit, so forged logins delay a correct one and never fail it.
+**Fix.** Only the queue of one JWT, which nobody else can join, keeps that limit. The others are first in, first out and bounded by the connection limit, so forged logins delay a correct one and fail it only through the short timeout of journal 421, if its queue stalls.
 The agent cannot do better, because only the issuer can tell them apart.
 
 **Open** (journals 420 and 421). Waiting logins can hold every connection, and a new connection then waits for one of them to end. Refusing the excess would fail a burst of correct logins, so the delay stays
