@@ -1,6 +1,6 @@
 # Audit logs that an earlier release wrote outlived a restore, or were archived whole
 
-**Found by** a model tester (fixes6-4; journal 413 fixed marked logs), and as its lead. On real processes with a separate `audit_directory`:
+**Found by** a model tester (fixes6-4; journal 413 fixed marked logs). The last row was its lead, which another showed (operator2-3). On real processes with a separate `audit_directory`:
 
 | Order | Before: reads of the previous, and of the current cluster | After |
 |---|---|---|

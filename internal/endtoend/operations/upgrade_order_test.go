@@ -14,7 +14,7 @@ func TestChangelogListsDependentStepsInOrder(t *testing.T) {
 	require.NoError(t, err)
 	for heading, steps := range map[string][]string{
 		"### Upgrade to this release": {"company reissue", "backup create", "Stop all replicas", "company publish-keys", "company rewrap"},
-		"### Going back":              {"restore approve", "--skip-own-disk", "--revoke"},
+		"### Going back":              {"restore approve", "install-files", "--skip-own-disk", "--revoke", "recovery-wrapping-key"},
 	} {
 		_, section, _ := strings.Cut(string(content), heading)
 		section, _, _ = strings.Cut(section, "\n#")
