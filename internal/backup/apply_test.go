@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/config"
@@ -121,7 +122,7 @@ func TestReleasedRestoreYieldsItsDigest(t *testing.T) {
 	restored, err := Open(directory+"restored.backup", config.NewTrust(genesis, genesis.Epoch.MemberList))
 	require.NoError(t, err)
 	defer restored.Close()
-	company := &Company{replica: &config.Replica{Company: "org1"}}
+	company := &Company{replica: &config.Replica{Company: "org1"}, storeFileSystem: vfs.Default}
 	require.NoError(t, company.useStore(t.TempDir(), genesis, func(_ *datadir.Directory, store *kvstore.Store) error {
 		require.NoError(t, source.copyChunks(t.Context(), store, nil))
 		require.NoError(t, state.ApplyRestore(store, genesis))
