@@ -3,10 +3,16 @@ package backup
 import (
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/diskfile/disktest"
+	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/provisioning"
 	"github.com/rivenmoor/heptad/internal/state"
@@ -67,4 +73,18 @@ func TestApplyAcceptsDamagedDisk(t *testing.T) {
 	restore := c.planEarlierSource(nil, nil).approveByMembers(1, 2, 3, 4)
 	require.NoError(t, os.WriteFile(filepath.Join(c.getPath(0, provisioning.ReplicaDataDirectory), "current", "wal", "00000000000000000001.wal"), []byte("damaged"), 0o600))
 	require.NoError(t, restore.applyRestore(0, ApplyOptions{SourcePath: restore.source.GetPath()}))
+}
+
+func TestApplyDoesNotSkipDiskWithoutSpaceForItsReplay(t *testing.T) {
+	c := newTestCluster(t)
+	restore, company := c.planEarlierSource(nil, nil).approveByMembers(1, 2, 3, 4), c.loadCompany(0)
+	company.storeFileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if strings.Contains(operation.Path, "/replay-") && disktest.NeedsSpace(operation) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	genesis, err := membership.BuildRestoredGenesis(restore.plan, restore.approvals)
+	require.NoError(t, err)
+	require.ErrorIs(t, company.Apply(t.Context(), genesis, ApplyOptions{}, c.now, nil), syscall.ENOSPC)
 }
