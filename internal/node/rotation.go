@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// unusableKeyInterval bounds the keys that pile up while the issuer's clock is wrong.
+	// unusableKeyInterval bounds the requests for keys while the issuer's clock is wrong.
 	unusableKeyInterval   = 2 * time.Second
 	minKeyRequestInterval = 50 * time.Millisecond
 	minInstallInterval    = 250 * time.Millisecond
@@ -33,6 +33,8 @@ type keyring struct {
 	requestTime    time.Time
 	// pending is the pair that the replica is trying to install.
 	pending *KeysCreated
+	// unsubmitted holds the latest pair until an INSTALL-KEYS names it.
+	unsubmitted []SigningKey
 	// submitTime and submitSequence are from the last INSTALL-KEYS for pending.
 	submitTime     time.Time
 	submitSequence uint64
@@ -54,6 +56,8 @@ func containsKey(publicKeys [][]byte, publicKey []byte) bool {
 func (e KeysCreated) applyTo(n *Node) {
 	n.keys.keys = append(n.keys.keys, e.Active, e.Standby)
 	n.keys.isAwaitingKeys, n.keys.pending, n.keys.submitTime = false, &e, time.Time{}
+	n.eraseKeys(func(key SigningKey) bool { return findKey(n.keys.unsubmitted, key.Signer.GetPublicKey()) != nil })
+	n.keys.unsubmitted = []SigningKey{e.Active, e.Standby}
 	if n.recovery.isRecovering {
 		n.recovery.freshKeys = append(n.recovery.freshKeys, e.Active, e.Standby)
 	}
@@ -161,30 +165,33 @@ func (n *Node) submitInstallKeys(generation uint64) {
 		DeadlineNs:        n.clock.GetWallTime().Add(installDeadline).UnixNano(),
 		MembershipCommand: wire.Encode(command),
 	})
-	n.keys.submitTime, n.keys.submitSequence = n.clock.Now, n.execution.head.Sequence
+	n.keys.submitTime, n.keys.submitSequence, n.keys.unsubmitted = n.clock.Now, n.execution.head.Sequence, nil
 	n.core.EnqueueReplicaCommand(n.self, request)
 	n.outbox.Broadcast(&wire.PeerMessage{Body: &wire.PeerMessage_OwnRequest{OwnRequest: request.Encoded}})
 }
 
-// eraseUnusableKeys erases the keys that are retired or can no longer be installed (M2).
+// eraseUnusableKeys erases the keys that are retired or can no longer be installed (M2). An expiry does not
+// suffice, because log time can go backward (O8), and any member may hold the command.
 func (n *Node) eraseUnusableKeys() {
-	head := n.execution.head
-	started, latest := n.getEpoch().GetMemberKeys(n.self), head.Epoch.GetMemberKeys(n.self)
+	started, latest := n.getEpoch().GetMemberKeys(n.self), n.execution.head.Epoch.GetMemberKeys(n.self)
 	keysInForce := [][]byte{started.ActiveKey, started.StandbyKey, latest.ActiveKey, latest.StandbyKey}
-	var erased [][]byte
-	n.keys.keys = slices.DeleteFunc(n.keys.keys, func(key SigningKey) bool {
-		publicKey := key.Signer.GetPublicKey()
-		isInForce := containsKey(keysInForce, publicKey)
-		isInstallable := key.Generation > latest.Generation && key.NotAfter.UnixNano() >= head.Time
-		if !isInForce && !isInstallable {
-			erased = append(erased, publicKey)
-		}
-		return !isInForce && !isInstallable
+	n.eraseKeys(func(key SigningKey) bool {
+		return key.Generation <= latest.Generation && !containsKey(keysInForce, key.Signer.GetPublicKey())
 	})
+}
+
+func (n *Node) eraseKeys(shouldErase func(SigningKey) bool) {
+	var erased [][]byte
+	for _, key := range n.keys.keys {
+		if shouldErase(key) {
+			erased = append(erased, key.Signer.GetPublicKey())
+		}
+	}
 	if len(erased) == 0 {
 		return
 	}
 	isErased := func(key SigningKey) bool { return containsKey(erased, key.Signer.GetPublicKey()) }
+	n.keys.keys = slices.DeleteFunc(n.keys.keys, isErased)
 	n.recovery.freshKeys, n.keys.recertified = slices.DeleteFunc(n.recovery.freshKeys, isErased), slices.DeleteFunc(n.keys.recertified, isErased)
 	// A restart before the sync would resume the epoch of these keys.
 	n.outbox.RunAfterSync(func() { n.effects.ErasedKeys = append(n.effects.ErasedKeys, erased...) })

@@ -158,12 +158,18 @@ func (s *Simulation) SetDiskLatency(member int, latency time.Duration) {
 
 // StepClocks steps the wall clock of every replica and issuer.
 func (s *Simulation) StepClocks(step time.Duration) {
-	for _, owner := range s.companies {
-		owner.wallStep += step
+	for member := range s.companies {
+		s.StepClock(member, step)
 	}
+}
+
+// StepClock steps the wall clock of one company's replica and issuer.
+func (s *Simulation) StepClock(member int, step time.Duration) {
+	owner := s.companies[member]
+	owner.wallStep += step
 	for _, target := range s.machines {
-		if running := target.process; running != nil {
-			running.handleEvent(node.ClockStepped{Offset: target.company.wallStep - running.startWallStep})
+		if running := target.process; running != nil && target.company == owner {
+			running.handleEvent(node.ClockStepped{Offset: owner.wallStep - running.startWallStep})
 		}
 	}
 }

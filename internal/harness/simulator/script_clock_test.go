@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/node"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // A step of 20 minutes also makes every replica install keys whose certificates are not valid after the correction.
@@ -27,4 +30,43 @@ func TestWritesResumeSoonAfterClockStepIsCorrected(t *testing.T) {
 			requireVersion(t, s, 0, 2)
 		})
 	}
+}
+
+// Log time goes back and forth while the companies disagree, so keys expire and become valid again.
+func TestClocksThatAreCorrectedInTurnLoseNoKey(t *testing.T) {
+	for seed := range uint64(10) {
+		options := DefaultOptions(4 + 3*int(seed%2))
+		options.Seed = seed
+		s := startClusterWithOptions(t, options)
+		step := drawElement(s.random, 5*time.Minute, 20*time.Minute, time.Hour, time.Hour, 24*time.Hour, -5*time.Minute, -time.Hour)
+		s.StepClocks(step)
+		require.NoError(t, s.RunFor(3*time.Second), "seed=%d", seed)
+		for _, member := range s.random.Perm(options.MemberCount) {
+			isRestarted := s.random.drawBool(0.2)
+			if isRestarted {
+				s.Crash(member)
+			}
+			if s.StepClock(member, -step); isRestarted {
+				s.Start(member)
+			}
+			require.NoError(t, s.RunFor(s.random.drawDuration(0, 3*time.Second)), "seed=%d", seed)
+		}
+		require.NoError(t, s.RunUntil(5*time.Second, func() bool {
+			return !slices.ContainsFunc(s.machines, func(target *machine) bool { return !s.isServing(target, 0) })
+		}), "seed=%d", seed)
+		requireSavedPut(t, s, 0)
+		require.Empty(t, s.GetNotices(node.NoticeRecoveryStarted), "seed=%d", seed)
+	}
+}
+
+func TestKeysThatAreNeverSubmittedDoNotPileUp(t *testing.T) {
+	const member = 3
+	s := startCluster(t, 4)
+	disk := s.companies[member].machine.disk
+	s.SetIssuerDown(member, true)
+	waitForCode(t, s, s.RequestRotation(member), wire.Code_CODE_OK)
+	s.StepClock(member, -time.Hour)
+	s.SetIssuerDown(member, false)
+	require.NoError(t, s.RunFor(20*time.Second))
+	require.Len(t, disk.keys, 4)
 }
