@@ -151,3 +151,15 @@ func TestO8DeleteAheadOfExpiryTimerOutlastsCorrection(t *testing.T) {
 	f.leapTime(-time.Hour)
 	f.requireRead(wire.Code_CODE_NOT_FOUND, f.owner, buildGet(testKey, 0))
 }
+
+func TestO8UndeleteAfterCorrectionKeepsExplicitExpiry(t *testing.T) {
+	f := newFixture(t)
+	f.putExpiringValue(time.Minute)
+	f.stepClock(time.Hour)
+	f.applyOperations(buildDelete(testKey))
+	f.stepClock(-time.Hour)
+	f.applyOperations(buildUndelete(testKey, 1))
+	f.requireRead(wire.Code_CODE_OK, f.owner, buildGet(testKey, 1))
+	f.advanceTime(time.Minute)
+	f.requireRead(wire.Code_CODE_NOT_FOUND, f.owner, buildGet(testKey, 1))
+}

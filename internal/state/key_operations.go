@@ -199,6 +199,9 @@ func (e *executor) undeleteVersion(key *mutableKey, version *wire.VersionRecord)
 	}
 	e.cancelExpiry(key, version)
 	expiresAtNs := version.SuspendedExpiryNs
+	if expiresAtNs == 0 && version.HasExplicitExpiry {
+		expiresAtNs = version.Metadata.DeletionTimeNs // It has expired, but log time may have gone back since.
+	}
 	if expiresAtNs <= e.head.TimeNs {
 		expiresAtNs = 0
 		e.cancelPurge(key)
