@@ -192,6 +192,12 @@ func (c *Core) Advance() {
 // signer is nil.
 func (c *Core) SetSigner(signer signature.Signer) {
 	c.measureElapsed()
+	// A member that has sent nothing yet is silent from now on, since this replica has heard a quorum (C4).
+	for member := range c.peers {
+		if c.signer == nil && c.peers[member].status == nil {
+			c.peers[member].messageTime = c.Clock.getRunningTime()
+		}
+	}
 	c.signer = signer
 }
 

@@ -17,7 +17,7 @@ type peer struct {
 	futureBytes    int
 
 	isDisconnected bool
-	// messageTime is the running time at which the latest status or vote arrived.
+	// messageTime is the running time at which the latest status or vote arrived, or since which one is awaited.
 	messageTime time.Duration
 	// transferEnd is how long the bytes that have arrived show a transfer in progress (O9).
 	transferEnd time.Time
@@ -43,7 +43,7 @@ type sentVote struct {
 // ForgetMember discards every statement of a member whose binding has ended, so that the statements
 // of members that were faulty at different times never add up (K6).
 func (c *Core) ForgetMember(member int, isDisconnected bool) {
-	c.peers[member] = peer{isDisconnected: isDisconnected, highestVote: c.peers[member].highestVote, budget: c.peers[member].budget}
+	c.peers[member] = peer{isDisconnected: isDisconnected, messageTime: c.Clock.getRunningTime(), highestVote: c.peers[member].highestVote, budget: c.peers[member].budget}
 	c.round.prepares.removeMember(member)
 	c.round.viewChanges[member] = nil
 	c.commits.removeMember(member)

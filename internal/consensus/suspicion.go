@@ -148,6 +148,8 @@ func (c *Core) monitorPrimary() {
 		c.suspectPrimary("V4", "it has sent nothing within the timeout")
 	case monitor.lateTime == maxLateTime:
 		c.suspectPrimary("V5", "it keeps forwarded requests waiting")
+	case primary.status == nil && c.Clock.getRunningTime()-primary.messageTime >= c.GetBaseTimeout()+IdleStatusInterval:
+		c.suspectPrimary("V4", "it has not been heard within the timeout")
 	case monitor.elapsed-monitor.progressStart >= maxStall:
 		c.suspectPrimary("V4", "no block was committed within the timeout")
 	}

@@ -27,3 +27,27 @@ func TestV4RestartedPrimaryIsSuspectedWithoutTimeout(t *testing.T) {
 	requireSavedPut(t, s, 0)
 	require.False(t, slices.ContainsFunc(s.GetNotices(node.NoticePrimarySuspected), func(notice Notice) bool { return notice.Member != 0 }))
 }
+
+// The backups hold a prepared block, so the cluster counts as busy, and have never heard the primary since their start.
+func TestV4PrimaryThatStaysDownAfterRestartOfAllIsSuspected(t *testing.T) {
+	options := DefaultOptions(7)
+	options.NetworkLatency = 150 * time.Millisecond
+	s := startClusterWithOptions(t, options)
+	primary := s.GetPrimary()
+	_, deliverPrepares := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "prepare", "status") })
+	s.Put(0)
+	require.NoError(t, s.RunFor(time.Second))
+	for member := range 7 {
+		s.Kill(member)
+	}
+	deliverPrepares()
+	_, deliverCommits := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "prepare", "commit") })
+	for member := range 7 {
+		if member != primary {
+			s.Start(member)
+		}
+	}
+	require.NoError(t, s.RunUntil(5*time.Second, func() bool { return s.GetPrimary() != primary }))
+	deliverCommits()
+	requireSavedPut(t, s, 0)
+}
