@@ -203,6 +203,11 @@ func (e *evaluator) runQuery(reader *membership.Identity, query *wire.Query, inc
 	if answer.IsReaderRevoked {
 		return answer, nil
 	}
+	if answer.NextExpiryNs != 0 {
+		if err := s.node.GetServingState().LogFreshness.CheckExpiry(time.Unix(0, answer.NextExpiryNs), e.sequence, e.now); err != nil {
+			return nil, err
+		}
+	}
 	if answer.ExecutedSequence > e.sequence {
 		if err := e.checkLatestAdmission(reader); err != nil {
 			return nil, err

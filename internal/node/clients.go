@@ -50,6 +50,7 @@ func (n *Node) Read(reader *membership.Identity, query *wire.Query, sequence uin
 	reply.EpochDigest, reply.ExecutedSequence, reply.LastChange = answer.Epoch.Digest[:], answer.ExecutedSequence, answer.LastChange
 	reply.ResultDigest, reply.Result, reply.Rejections = reply.resultDigest[:], answer.Result, answer.Rejections
 	reply.EvaluatedBytes, reply.IsReaderRevoked, reply.NamespaceWork = uint32(answer.EvaluatedBytes), answer.IsReaderRevoked, answer.NamespaceWork
+	reply.NextExpiryNs = answer.NextExpiryNs
 	return &reply.ReadAnswer, nil
 }
 

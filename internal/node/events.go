@@ -229,6 +229,7 @@ type ServingState struct {
 	// These two are the same in every ServingState of a node.
 	RequestedCheckpoints *RequestedCheckpoints
 	PreparedWrites       *PreparedWrites
+	LogFreshness         *LogFreshness
 	// ActiveKey binds client channels (R3). It is nil while the replica must not answer.
 	ActiveKey *SigningKey
 }

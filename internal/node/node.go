@@ -75,6 +75,7 @@ type Node struct {
 	checkpoints checkpointState
 	backups     RequestedCheckpoints
 	prepared    PreparedWrites
+	freshness   LogFreshness
 	keys        keyring
 	recovery    recoveryState
 	peers       []*peer
@@ -133,6 +134,7 @@ func (n *Node) advance() {
 	n.core.SetLogFetchSequence(n.getLogFetchSequence())
 	n.applyCheckpointLag()
 	n.core.Advance()
+	n.freshness.observeExecution(n.execution.head.Sequence, n.prepared.getPrepareTime(n.execution.head.Digest), n.clock.GetWallTime())
 	n.prepared.removeDecided(n.getEpoch().Number, getReference(n.execution.head))
 	n.executeNextBatch()
 	n.persistNextCheckpoint()

@@ -104,7 +104,7 @@ func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.Mem
 	for _, block := range replay.blocks {
 		if block.Sequence > head.Sequence {
 			durable.Blocks = append(durable.Blocks, block)
-			n.prepared.addBlock(block)
+			n.prepared.addBlock(block, time.Time{})
 		}
 	}
 	n.outbox = consensus.NewOutbox(replay.lastIndex)
@@ -115,7 +115,7 @@ func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.Mem
 		Verifier:         n.verifier,
 		Clock:            &n.clock,
 		Outbox:           n.outbox,
-		HandlePrepare:    n.prepared.addBlock,
+		HandlePrepare:    func(block *operation.Block) { n.prepared.addBlock(block, n.clock.GetWallTime()) },
 		HandleDecision:   n.handleDecision,
 		ReleaseDecisions: n.releaseDecisions,
 	}, durable)

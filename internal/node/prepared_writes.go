@@ -26,6 +26,8 @@ type PreparedWrites struct {
 
 type preparedBlock struct {
 	*operation.Block
+	// prepareTime is when this process first prepared the block. It is zero if an earlier process did.
+	prepareTime time.Time
 	// listTargets decodes the writes only once the block is old, which takes an outage.
 	listTargets func() []writeTarget
 }
@@ -45,12 +47,22 @@ func (p *PreparedWrites) listBlocks() []*preparedBlock {
 	return nil
 }
 
-func (p *PreparedWrites) addBlock(block *operation.Block) {
+func (p *PreparedWrites) addBlock(block *operation.Block, prepareTime time.Time) {
 	blocks := p.listBlocks()
 	if !slices.ContainsFunc(blocks, func(other *preparedBlock) bool { return other.Digest == block.Digest }) {
 		listTargets := sync.OnceValue(func() []writeTarget { return listWriteTargets(block) })
-		p.blocks.Store(new(append(slices.Clip(blocks), &preparedBlock{Block: block, listTargets: listTargets})))
+		p.blocks.Store(new(append(slices.Clip(blocks), &preparedBlock{Block: block, prepareTime: prepareTime, listTargets: listTargets})))
 	}
+}
+
+// getPrepareTime returns the zero time for a block that is not held.
+func (p *PreparedWrites) getPrepareTime(digest wire.Digest) time.Time {
+	for _, block := range p.listBlocks() {
+		if block.Digest == digest {
+			return block.prepareTime
+		}
+	}
+	return time.Time{}
 }
 
 // removeDecided removes the blocks that were executed, and the branches that no longer can be.

@@ -18,7 +18,7 @@ func buildPreparedPut(deadline time.Time) *PreparedWrites {
 	writes.addBlock(&operation.Block{
 		BlockHeader: operation.BlockHeader{Sequence: 1, Time: deadline.Add(-time.Minute).UnixNano()},
 		Requests:    []*operation.Request{{Body: body, Writes: []operation.Write{{Body: body}}}},
-	})
+	}, time.Time{})
 	return writes
 }
 

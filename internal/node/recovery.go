@@ -117,7 +117,7 @@ func (n *Node) isUpToDate() bool {
 // updateVoting is the only place that lets the replica sign with its active key.
 func (n *Node) updateVoting() {
 	serving := &ServingState{Epoch: n.getEpoch(), Members: n.core.GetMembers(), MemberListSteps: n.getConfirmedSteps(), RequestedCheckpoints: &n.backups, PreparedWrites: &n.prepared}
-	serving.IsMemberListConfirmed = n.confirmedListVersion >= serving.Members.Version
+	serving.IsMemberListConfirmed, serving.LogFreshness = n.confirmedListVersion >= serving.Members.Version, &n.freshness
 	var signer signature.Signer
 	if key := findKey(n.keys.keys, serving.Epoch.GetActiveKey(n.self)); key != nil && n.isUpToDate() && !n.isAwaitingReplacement() {
 		if signer = key.Signer; !n.core.IsBehindRestoredLock() {

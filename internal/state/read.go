@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/rivenmoor/heptad/internal/membership"
@@ -27,6 +28,8 @@ type Answer struct {
 	IsReaderRevoked bool
 	// NamespaceWork is wire.ReadAnswer.NamespaceWork.
 	NamespaceWork int64
+	// NextExpiryNs is wire.ReadAnswer.NextExpiryNs.
+	NextExpiryNs int64
 }
 
 // GetExecutedSequence returns the sequence number of the latest state. It is safe for concurrent use.
@@ -89,6 +92,7 @@ func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, 
 		m.database.Pin(owner, state.view.Sequence)
 	}
 	answer.LastChange, answer.Rejections, answer.NamespaceWork = evaluator.lastChange, listRejections(query, result), evaluator.getNamespaceWork()
+	answer.NextExpiryNs = evaluator.nextExpiryNs
 	var encoded []byte
 	if byteCount := result.SizeVT(); includesResult || byteCount > len(state.resultBuffer) {
 		encoded = make([]byte, byteCount)
@@ -118,6 +122,7 @@ type queryEvaluator struct {
 	changeCache     *changeCache
 	changeIndex     *changeIndex
 	lastChange      uint64
+	nextExpiryNs    int64
 	isReaderRevoked bool
 	// loadedValueBytes counts the values of a multi-get, which may end without them.
 	loadedValueBytes int
@@ -212,7 +217,9 @@ func (q *queryEvaluator) evaluateQuery(query *wire.Query) *wire.QueryResult {
 // that moves log time backward undoes that, so no other is a last change.
 func (q *queryEvaluator) applyExpiry(version *wire.VersionRecord) {
 	if hasPendingExpiry(version) {
-		applyExpiry(version, q.getHeadRecord().TimeNs)
+		if expiryNs := version.Metadata.DeletionTimeNs; !applyExpiry(version, q.getHeadRecord().TimeNs) {
+			q.nextExpiryNs = min(cmp.Or(q.nextExpiryNs, expiryNs), expiryNs)
+		}
 		q.observeChange(q.getHeadRecord().RewindSequence)
 	}
 }

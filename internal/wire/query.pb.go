@@ -715,6 +715,7 @@ type ReadAnswer struct {
 	EvaluatedBytes  uint32 `protobuf:"varint,41,opt,name=evaluated_bytes,json=evaluatedBytes,proto3" json:"evaluated_bytes,omitempty"` // The length of the result or of the values loaded for it, unless its digest came from a cache.
 	IsReaderRevoked bool   `protobuf:"varint,42,opt,name=is_reader_revoked,json=isReaderRevoked,proto3" json:"is_reader_revoked,omitempty"`
 	NamespaceWork   int64  `protobuf:"varint,43,opt,name=namespace_work,json=namespaceWork,proto3" json:"namespace_work,omitempty"` // The units of work to decode the query's large namespaces, cached or not.
+	NextExpiryNs    int64  `protobuf:"varint,44,opt,name=next_expiry_ns,json=nextExpiryNs,proto3" json:"next_expiry_ns,omitempty"`  // The earliest expiry ahead of log time among the versions that the query saw, or 0.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -808,6 +809,13 @@ func (x *ReadAnswer) GetIsReaderRevoked() bool {
 func (x *ReadAnswer) GetNamespaceWork() int64 {
 	if x != nil {
 		return x.NamespaceWork
+	}
+	return 0
+}
+
+func (x *ReadAnswer) GetNextExpiryNs() int64 {
+	if x != nil {
+		return x.NextExpiryNs
 	}
 	return 0
 }
@@ -3044,7 +3052,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\rwatch_results\x18\x14 \x03(\fR\fwatchResults\x12,\n" +
 	"\x05quota\x18( \x01(\v2\x16.heptad.v1.QuotaStatusR\x05quota\x12,\n" +
 	"\x05audit\x18) \x01(\v2\x16.heptad.v1.AuditAnchorR\x05audit\x121\n" +
-	"\tworkloads\x18* \x03(\v2\x13.heptad.v1.WorkloadR\tworkloads\"\xd6\x02\n" +
+	"\tworkloads\x18* \x03(\v2\x13.heptad.v1.WorkloadR\tworkloads\"\xfc\x02\n" +
 	"\n" +
 	"ReadAnswer\x12!\n" +
 	"\fepoch_digest\x18\x01 \x01(\fR\vepochDigest\x12+\n" +
@@ -3058,7 +3066,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"rejections\x12'\n" +
 	"\x0fevaluated_bytes\x18) \x01(\rR\x0eevaluatedBytes\x12*\n" +
 	"\x11is_reader_revoked\x18* \x01(\bR\x0fisReaderRevoked\x12%\n" +
-	"\x0enamespace_work\x18+ \x01(\x03R\rnamespaceWork\"6\n" +
+	"\x0enamespace_work\x18+ \x01(\x03R\rnamespaceWork\x12$\n" +
+	"\x0enext_expiry_ns\x18, \x01(\x03R\fnextExpiryNs\"6\n" +
 	"\bGetQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"8\n" +

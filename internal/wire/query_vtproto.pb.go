@@ -305,6 +305,7 @@ func (m *ReadAnswer) CloneVT() *ReadAnswer {
 	r.EvaluatedBytes = m.EvaluatedBytes
 	r.IsReaderRevoked = m.IsReaderRevoked
 	r.NamespaceWork = m.NamespaceWork
+	r.NextExpiryNs = m.NextExpiryNs
 	if rhs := m.EpochDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1785,6 +1786,9 @@ func (this *ReadAnswer) EqualVT(that *ReadAnswer) bool {
 		return false
 	}
 	if this.NamespaceWork != that.NamespaceWork {
+		return false
+	}
+	if this.NextExpiryNs != that.NextExpiryNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3577,6 +3581,13 @@ func (m *ReadAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextExpiryNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextExpiryNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.NamespaceWork != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamespaceWork))
@@ -6028,6 +6039,9 @@ func (m *ReadAnswer) SizeVT() (n int) {
 	}
 	if m.NamespaceWork != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NamespaceWork))
+	}
+	if m.NextExpiryNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextExpiryNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8713,6 +8727,25 @@ func (m *ReadAnswer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NamespaceWork |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextExpiryNs", wireType)
+			}
+			m.NextExpiryNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextExpiryNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15360,6 +15393,25 @@ func (m *ReadAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NamespaceWork |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextExpiryNs", wireType)
+			}
+			m.NextExpiryNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextExpiryNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
