@@ -189,7 +189,7 @@ func (e *evaluator) chargeReader(reader *membership.Identity, cost int) {
 
 func (e *evaluator) runQuery(reader *membership.Identity, query *wire.Query, includesResult bool) (*wire.ReadAnswer, error) {
 	s := e.connection.server
-	if err := s.node.GetServingState().PreparedWrites.CheckRead(reader, query, e.now); err != nil {
+	if err := s.node.GetServingState().PreparedWrites.CheckRead(reader, query, e.sequence, e.now); err != nil {
 		return nil, err
 	}
 	answer, err := s.node.Read(reader, query, e.sequence, includesResult)

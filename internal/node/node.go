@@ -135,7 +135,7 @@ func (n *Node) advance() {
 	n.applyCheckpointLag()
 	n.core.Advance()
 	n.freshness.observeExecution(n.execution.head.Sequence, n.prepared.getPrepareTime(n.execution.head.Digest), n.clock.GetWallTime())
-	n.prepared.removeDecided(n.getEpoch().Number, getReference(n.execution.head))
+	n.prepared.removeDecided(n.getEpoch().Number, getReference(n.execution.head), n.clock.GetWallTime())
 	n.executeNextBatch()
 	n.persistNextCheckpoint()
 	n.sendStatuses()

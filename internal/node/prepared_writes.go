@@ -22,6 +22,8 @@ var ErrWriteUndecided = fmt.Errorf("%w: an overdue write that concerns the read 
 type PreparedWrites struct {
 	maxClockSkew time.Duration
 	blocks       atomic.Pointer[[]*preparedBlock]
+	// minReadSequence is the last decided block that held an overdue write. A frame can still ask for an earlier state (R5).
+	minReadSequence atomic.Uint64
 }
 
 type preparedBlock struct {
@@ -66,7 +68,7 @@ func (p *PreparedWrites) getPrepareTime(digest wire.Digest) time.Time {
 }
 
 // removeDecided removes the blocks that were executed, and the branches that no longer can be.
-func (p *PreparedWrites) removeDecided(epoch uint64, executed consensus.Reference) {
+func (p *PreparedWrites) removeDecided(epoch uint64, executed consensus.Reference, now time.Time) {
 	isAbandoned := func(block *preparedBlock) bool {
 		return !block.IsExecutableIn(epoch) || block.Sequence == executed.Sequence+1 && block.Parent != executed.Digest
 	}
@@ -81,30 +83,45 @@ func (p *PreparedWrites) removeDecided(epoch uint64, executed consensus.Referenc
 			abandoned = append(abandoned, block)
 		} else if !isDecided(block) {
 			kept = append(kept, block)
+		} else if p.hasOverdueTarget(block, now, func(writeTarget) bool { return true }) {
+			p.minReadSequence.Store(executed.Sequence)
 		}
 	}
 	p.blocks.Store(&kept)
 }
 
-// CheckRead returns ErrWriteUndecided if an overdue write could change the answer. Every quorum of answers has
-// one of a correct member that prepared each block that can still commit. p may be nil.
-func (p *PreparedWrites) CheckRead(reader *membership.Identity, query *wire.Query, now time.Time) error {
+// CheckRead returns ErrWriteUndecided if an overdue write could change the answer as of sequence. Every quorum of
+// answers has one of a correct member that prepared each block that can still commit. p may be nil.
+func (p *PreparedWrites) CheckRead(reader *membership.Identity, query *wire.Query, sequence uint64, now time.Time) error {
 	if p == nil {
 		return nil
 	}
-	for _, block := range p.listBlocks() {
-		if !block.IsOverdue(block.Time, now, p.maxClockSkew) { // The block executes no write with an earlier deadline.
-			continue
+	var names []string
+	changesAnswer := func(target writeTarget) bool {
+		if names == nil {
+			names = listReadNames(query)
 		}
 		// An audit log can record any write, and its reader starts at the head.
-		names, isAuditHead := listReadNames(query), query.GetAudit() != nil && query.GetAudit().Selector == nil
-		if slices.ContainsFunc(block.listTargets(), func(target writeTarget) bool {
-			return block.IsOverdue(target.deadlineNs, now, p.maxClockSkew) && (isAuditHead || target.revokes(reader) || slices.ContainsFunc(names, target.overlaps))
-		}) {
+		isAuditHead := query.GetAudit() != nil && query.GetAudit().Selector == nil
+		return isAuditHead || target.revokes(reader) || slices.ContainsFunc(names, target.overlaps)
+	}
+	for _, block := range p.listBlocks() {
+		if p.hasOverdueTarget(block, now, changesAnswer) {
 			return fmt.Errorf("%w: sequence=%d", ErrWriteUndecided, block.Sequence)
 		}
 	}
+	// This follows the blocks, because removeDecided raises it before it removes one.
+	if minSequence := p.minReadSequence.Load(); sequence < minSequence {
+		return fmt.Errorf("%w: the read is as of sequence=%d, expected at least %d", ErrWriteUndecided, sequence, minSequence)
+	}
 	return nil
+}
+
+func (p *PreparedWrites) hasOverdueTarget(block *preparedBlock, now time.Time, isMatch func(writeTarget) bool) bool {
+	// The block executes no write whose deadline precedes its time.
+	return block.IsOverdue(block.Time, now, p.maxClockSkew) && slices.ContainsFunc(block.listTargets(), func(target writeTarget) bool {
+		return block.IsOverdue(target.deadlineNs, now, p.maxClockSkew) && isMatch(target)
+	})
 }
 
 func (t writeTarget) revokes(reader *membership.Identity) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/consensus"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -26,8 +27,8 @@ func TestW7AuditHeadWaitsForOverdueWrite(t *testing.T) {
 	deadline := time.Unix(1_800_000_000, 0)
 	writes := buildPreparedPut(deadline)
 	reader, head := &membership.Identity{}, &wire.Query{Kind: &wire.Query_Audit{Audit: &wire.AuditQuery{}}}
-	require.NoError(t, writes.CheckRead(reader, head, deadline))
-	require.ErrorIs(t, writes.CheckRead(reader, head, deadline.Add(2*time.Second)), ErrWriteUndecided)
+	require.NoError(t, writes.CheckRead(reader, head, 0, deadline))
+	require.ErrorIs(t, writes.CheckRead(reader, head, 0, deadline.Add(2*time.Second)), ErrWriteUndecided)
 }
 
 // A new kind of query must name what it reads, or be added to these.
@@ -45,4 +46,17 @@ func TestW7ExemptsOnlyQueriesForKeysAndVerification(t *testing.T) {
 		}
 	}
 	require.ElementsMatch(t, []string{"data_key_status", "commitments", "wraps", "admission", "epoch", "head"}, exemptKinds)
+}
+
+// A frame that was held through the repair is still answered as of the block before the write (R5).
+func TestW7StateBeforeExecutedOverdueWriteIsNotRead(t *testing.T) {
+	deadline := time.Unix(1_800_000_000, 0)
+	reader, get := &membership.Identity{}, &wire.Query{Kind: &wire.Query_Get{Get: &wire.GetQuery{Key: "org1/default/key"}}}
+	for delay, expected := range map[time.Duration]error{0: nil, 2 * time.Second: ErrWriteUndecided} {
+		writes, now := buildPreparedPut(deadline), deadline.Add(delay)
+		writes.removeDecided(0, consensus.Reference{Sequence: 1}, now)
+		require.Empty(t, writes.listBlocks())
+		require.ErrorIs(t, writes.CheckRead(reader, get, 0, now), expected)
+		require.NoError(t, writes.CheckRead(reader, get, 1, now))
+	}
 }
