@@ -162,6 +162,7 @@ func (c *Core) setHead(head Head) {
 	maps.DeleteFunc(c.round.proposals, func(sequence uint64, _ *proposal) bool { return sequence < head.Sequence })
 	c.round.prepares.dropQuorumsBelow(head.Sequence)
 	c.monitor.progressStart, c.monitor.hasProgress = c.measureElapsed(), true
+	c.monitor.heartbeatWait, c.monitor.heartbeatElapsed = 0, 0
 	c.finishCommitSample()
 }
 

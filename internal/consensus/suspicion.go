@@ -33,6 +33,9 @@ type primaryMonitor struct {
 	// progressStart is when the view began, the last block was committed, or the empty window got a block.
 	progressStart time.Duration
 	hasProgress   bool
+	// heartbeatWait is the running time spent waiting for the next block, up to the heartbeat interval, which
+	// must not grow with the timeout. heartbeatElapsed is the same on the monitor's clock.
+	heartbeatWait, heartbeatElapsed time.Duration
 	// fullBlockTime is when this replica last prepared a full block in this view.
 	fullBlockTime time.Time
 	// isBusy is the result of Core.isClusterBusy at the last step.
@@ -73,6 +76,7 @@ func (c *Core) measureElapsed() time.Duration {
 		return monitor.elapsed
 	}
 	c.chargeTransferTime(step)
+	runningStep := step
 	step = time.Duration(float64(step) * float64(minTimeout) / float64(c.GetTimeout()))
 	switch {
 	case c.signer == nil || c.isPaused || c.isBacklogFull() || c.arePreparesPaused || c.IsReceivingProposal():
@@ -81,6 +85,9 @@ func (c *Core) measureElapsed() time.Duration {
 		step /= time.Duration(c.members.GetVoterCount() + 1)
 	}
 	monitor.elapsed, monitor.runningTime = monitor.elapsed+step, runningTime
+	if step > 0 && c.voting.hasTip && !c.isAwaitingCommit() && monitor.heartbeatWait < c.getHeartbeatInterval() {
+		monitor.heartbeatWait, monitor.heartbeatElapsed = monitor.heartbeatWait+runningStep, monitor.heartbeatElapsed+step
+	}
 	lateStep := time.Duration(0)
 	if len(monitor.forwarded) > 0 && !c.isForwardInTransit() {
 		lateStep = min(step, max(0, monitor.elapsed-monitor.forwarded[0].forwardStart-lateDelay))
@@ -126,7 +133,7 @@ func (c *Core) monitorPrimary() {
 	if c.voting.hasTip {
 		maxSilence = silenceTimeouts * c.GetTimeout()
 		if !c.isAwaitingCommit() {
-			maxStall += c.getHeartbeatInterval()
+			maxStall += monitor.heartbeatElapsed
 		}
 	}
 	// A primary that has failed also keeps requests waiting, but the notice must not report it as a censor.
@@ -144,6 +151,8 @@ func (c *Core) monitorPrimary() {
 		c.suspectPrimary("V4", "it is about to stop")
 	case primary.status.GetIsRestartedPrimary() && primary.status.Epoch == c.epoch.Number && primary.status.View == c.voting.view:
 		c.suspectPrimary("V4", "it has restarted")
+	case time.Duration(primary.status.GetDiskLatencyNs()) >= maxTimeout && computeTimeout(c.timeout.statedLatency) < maxTimeout:
+		c.suspectPrimary("V4", "its disk hangs")
 	case primary.status != nil && c.Clock.getRunningTime()-primary.messageTime >= maxSilence:
 		c.suspectPrimary("V4", "it has sent nothing within the timeout")
 	case monitor.lateTime == maxLateTime:

@@ -103,7 +103,10 @@ func (c *Core) getLatency() time.Duration {
 	// far as both commit latencies confirm it, so a liar that states one cannot keep the timeout of an outage.
 	state := &c.timeout
 	latency := slices.Min(state.commitLatencies[:]) / 2
-	if c.Clock.Now.After(state.expiryTime) {
+	switch {
+	case c.Clock.Now.After(state.expiryTime.Add(maxTimeout)): // Else a primary that commits nothing could keep them.
+		latency = 0
+	case c.Clock.Now.After(state.expiryTime):
 		latency = min(latency, state.maxDiskLatency)
 	}
 	return max(state.statedLatency, latency)
