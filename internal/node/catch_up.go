@@ -35,6 +35,10 @@ type catchUpState struct {
 
 	// nearTime is when the replica was last at most smallLag blocks behind.
 	nearTime time.Time
+	// After a snapshot, the log gets transferDuration at a time to reduce the lag from previousLag. Another
+	// transfer would take as long, and share the link.
+	transferDuration time.Duration
+	previousLag      uint64
 	// stalledSequence is the last checkpoint whose transfer stalled.
 	stalledSequence uint64
 
@@ -68,9 +72,15 @@ func (n *Node) advanceCatchUp() {
 		}
 		n.abandonLogRequest()
 	}
-	if catchUp.nearTime.IsZero() || target <= n.execution.head.Sequence+smallLag {
+	switch lag := target - min(target, n.execution.head.Sequence); {
+	case lag <= smallLag:
+		catchUp.nearTime, catchUp.transferDuration, catchUp.previousLag = n.clock.Now, 0, 0
+	case catchUp.nearTime.IsZero():
 		catchUp.nearTime = n.clock.Now
-	} else if n.clock.Now.Sub(catchUp.nearTime) > longLagDuration && target > head {
+	case n.clock.Now.Sub(catchUp.nearTime) <= max(longLagDuration, catchUp.transferDuration) || target <= head:
+	case lag < catchUp.previousLag-catchUp.previousLag/8:
+		catchUp.nearTime, catchUp.previousLag = n.clock.Now, lag
+	default:
 		n.startTransfer()
 	}
 	if catchUp.lagSequence <= head {
@@ -112,6 +122,18 @@ func (n *Node) getLogFetchSequence() uint64 {
 		return n.getConfirmedSequence()
 	}
 	return 0
+}
+
+// getLeasedLogSequence returns the block after which the peers should keep the log for this replica, or 0 (C2).
+func (n *Node) getLeasedLogSequence() uint64 {
+	switch {
+	case n.transfer != nil:
+		return n.transfer.sequence
+	case n.catchUp.transferDuration > 0:
+		return n.core.GetHead().Sequence
+	default:
+		return 0
+	}
 }
 
 func (n *Node) getFetchTimeout(failureCount int) time.Duration {

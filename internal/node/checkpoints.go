@@ -140,9 +140,27 @@ func (n *Node) maintainCheckpoints() {
 	for len(n.checkpoints.digests) > 0 && n.checkpoints.digests[0].Sequence < certified {
 		n.checkpoints.digests = n.checkpoints.digests[1:]
 	}
-	n.log.truncate(certified, n.limits.RetainedLogBytes)
-	n.log.truncate(latest, logOverrunFactor*max(n.limits.RetainedLogBytes, DefaultLimits().RetainedLogBytes))
+	leasedSequence, leasedBytes := n.findLeasedLog(certified)
+	n.log.truncate(leasedSequence, n.limits.RetainedLogBytes)
+	n.log.truncate(certified, n.limits.RetainedLogBytes+leasedBytes)
+	n.log.truncate(latest, logOverrunFactor*max(n.limits.RetainedLogBytes, DefaultLimits().RetainedLogBytes)+leasedBytes)
 	n.truncateWAL(max(certified, min(latest, n.log.base.Sequence)))
+}
+
+// findLeasedLog returns the block after which a member needs the log beside a checkpoint, and how many more bytes the log
+// may then have: those of the state. Otherwise a member whose transfer outlasts the log would fetch checkpoints forever (C2).
+func (n *Node) findLeasedLog(certifiedSequence uint64) (sequence uint64, byteCount int) {
+	sequence = certifiedSequence
+	for member := range n.peers {
+		status, _ := n.core.GetPeerStatus(member)
+		if leased := status.GetLeasedLogSequence(); leased != 0 && leased >= n.log.base.Sequence && !n.members.IsRemoved(member) {
+			sequence = min(sequence, leased)
+		}
+	}
+	if pinned := n.checkpoints.pinned; sequence < certifiedSequence && len(pinned) > 0 {
+		byteCount = int(min(pinned[len(pinned)-1].GetByteCount(), uint64(n.limits.MaxLeasedLogBytes)))
+	}
+	return sequence, byteCount
 }
 
 func getLatestStatedCheckpoint(status *wire.Status) uint64 {

@@ -46,13 +46,15 @@ type Config struct {
 type Limits struct {
 	// RetainedLogBytes is how much of the committed log stays in memory for lagging peers (O7).
 	RetainedLogBytes int
+	// MaxLeasedLogBytes bounds how much more stays for a peer that has fetched a checkpoint and needs the blocks after it (C2).
+	MaxLeasedLogBytes int
 	// SegmentBytes is the size at which a new WAL segment starts.
 	SegmentBytes int
 }
 
 // DefaultLimits returns the limits of a production replica.
 func DefaultLimits() Limits {
-	return Limits{RetainedLogBytes: 96 << 20, SegmentBytes: 32 << 20}
+	return Limits{RetainedLogBytes: 96 << 20, MaxLeasedLogBytes: 256 << 20, SegmentBytes: 32 << 20}
 }
 
 // Node is one replica. HandleEvent, TakeEffects, GetStatus and Close belong to one goroutine.

@@ -34,11 +34,11 @@ type snapshotTransfer struct {
 	missingParts []uint32
 	requests     []*partRequest
 	// lateRequests have timed out, but their responses are still accepted (O9).
-	lateRequests []*partRequest
-	hasManifest  bool
-	nextSource   int
-	progressTime time.Time
-	isInstalling bool
+	lateRequests            []*partRequest
+	hasManifest             bool
+	nextSource              int
+	startTime, progressTime time.Time
+	isInstalling            bool
 }
 
 type partRequest struct {
@@ -79,7 +79,7 @@ func (n *Node) chooseCheckpoint(sequenceLimit uint64) *snapshotTransfer {
 			}
 			candidate := &snapshotTransfer{sequence: checkpoint.Sequence, digest: wire.Digest(checkpoint.StateDigest)}
 			if n.countMembers(candidate.isStatedBy) >= n.getWeakQuorumSize() {
-				candidate.missingParts, candidate.progressTime = []uint32{manifestPart}, n.clock.Now
+				candidate.missingParts, candidate.startTime, candidate.progressTime = []uint32{manifestPart}, n.clock.Now, n.clock.Now
 				best, sequence = candidate, checkpoint.Sequence
 			}
 		}
@@ -238,7 +238,8 @@ func (n *Node) installSnapshot() {
 			return nil, err
 		}
 		return func() {
-			n.transfer, n.catchUp, n.execution.head = nil, catchUpState{}, head
+			n.catchUp = catchUpState{transferDuration: n.clock.Now.Sub(n.transfer.startTime), previousLag: max(n.getConfirmedSequence(), head.Sequence) - head.Sequence}
+			n.transfer, n.execution.head = nil, head
 			n.checkpoints.addSnapshot(snapshot)
 			n.releaseCheckpoints(1) // An earlier checkpoint may share no file with this one.
 			n.log.reset(getReference(head))

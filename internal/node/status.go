@@ -106,6 +106,7 @@ func (n *Node) sendStatuses() {
 			IsRestartedPrimary: n.core.IsRestartedPrimary(),
 			IsReceiving:        n.core.IsTransferring(member),
 			LogFetchSequence:   n.getLogFetchSequence(),
+			LeasedLogSequence:  n.getLeasedLogSequence(),
 			DiskLatencyNs:      int64(reporter.diskLatency),
 			SendTimeNs:         int64(n.getUptime()),
 			WallTimeNs:         n.clock.GetWallTime().UnixNano(),

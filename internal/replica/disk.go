@@ -45,11 +45,15 @@ func (d *disk) close() error {
 	return errors.Join(err, d.directory.Close())
 }
 
+// leasedLogMemoryDivisor gives the part of the memory that the log may take for peers that fetch a checkpoint.
+const leasedLogMemoryDivisor = 8
+
 // openNode opens the disk and replays it into r.node. A corrupt disk is moved aside, never deleted,
 // and the node recovers on an empty one (C5).
 func (r *replica) openNode(settings *config.Replica, dependencies Dependencies, issuerPosition node.Position) (*disk, error) {
 	limits := node.DefaultLimits()
 	limits.RetainedLogBytes = cmp.Or(int(settings.RetainedLogBytes), limits.RetainedLogBytes)
+	limits.MaxLeasedLogBytes = cmp.Or(int(runtimeconfig.GetMemoryBytes()/leasedLogMemoryDivisor), limits.MaxLeasedLogBytes)
 	limits.SegmentBytes = cmp.Or(int(settings.SegmentBytes), limits.SegmentBytes)
 	nodeConfig := node.Config{Genesis: r.genesis, Self: r.self, TrustedMembers: r.members.Load(), Verifier: r.verifier, IssuerPosition: issuerPosition, Limits: limits}
 	nodeConfig.PauseCheckpoint, nodeConfig.CoreCount = pauseCheckpoint, getCoreCount()

@@ -389,6 +389,7 @@ func (m *Status) CloneVT() *Status {
 	r.LogFetchSequence = m.LogFetchSequence
 	r.IsRestartedPrimary = m.IsRestartedPrimary
 	r.MemberListVersion = m.MemberListVersion
+	r.LeasedLogSequence = m.LeasedLogSequence
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]*Checkpoint, len(rhs))
 		for k, v := range rhs {
@@ -1216,6 +1217,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.MemberListVersion != that.MemberListVersion {
+		return false
+	}
+	if this.LeasedLogSequence != that.LeasedLogSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2680,6 +2684,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeasedLogSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeasedLogSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.MemberListVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberListVersion))
 		i--
@@ -3841,6 +3852,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.MemberListVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemberListVersion))
+	}
+	if m.LeasedLogSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeasedLogSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6597,6 +6611,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MemberListVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeasedLogSequence", wireType)
+			}
+			m.LeasedLogSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeasedLogSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10293,6 +10326,25 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MemberListVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeasedLogSequence", wireType)
+			}
+			m.LeasedLogSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeasedLogSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/node"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const bytesPerMegabit = 1_000_000 / 8
@@ -110,4 +111,37 @@ func TestO9SimultaneousLargeWritesRaiseNoSuspicion(t *testing.T) {
 		require.NoError(t, s.RunUntil(time.Minute, func() bool { return !slices.ContainsFunc(writes, func(write *Write) bool { return !write.IsDone }) }))
 		require.Empty(t, s.GetNotices(node.NoticePrimarySuspected), "%+v", testCase)
 	}
+}
+
+// The writes of one transfer exceed the retained log.
+func TestC2TransferThatOutlastsRetainedLogIsTheOnlyOne(t *testing.T) {
+	const lagging, megabits = 3, 10
+	options := DefaultOptions(4)
+	options.NetworkLatency, options.MaxClockSkew, options.ValuePaddingBytes = 5*time.Millisecond, 30*time.Second, 400<<10
+	options.Limits.RetainedLogBytes, options.CheckpointIntervalBlocks = 64<<10, 32
+	s := startClusterWithOptions(t, options)
+	s.Kill(lagging)
+	for index := range 10 {
+		requireSavedPut(t, s, 1+index%3)
+	}
+	s.options.ValuePaddingBytes, s.options.LinkBytesPerSecond = 2<<10, megabits*bytesPerMegabit
+	s.scheduleEvery(20*time.Millisecond, func() { s.Put(0) })
+	require.NoError(t, s.RunFor(3*time.Second))
+	s.Start(lagging)
+	require.NoError(t, s.RunUntil(15*time.Second, func() bool { return s.GetStatus(lagging).ExecutedSequence+10 >= s.GetCommittedSequence() }))
+	require.Len(t, s.GetNotices(node.NoticeSnapshotInstalled), 1)
+}
+
+func TestC2LeaseKeepsNoMoreLogThanTheStateHas(t *testing.T) {
+	const liar = 3
+	s := startCluster(t, 4, liar)
+	rewriteStatuses(s, []int{liar}, func(_ int, status *wire.Status) { status.LeasedLogSequence = 1 })
+	var logStartSequence uint64
+	observeMessages(s, func(packet Packet) {
+		if status := packet.Message.GetStatus(); status != nil && packet.From == 0 {
+			logStartSequence = status.LogStartSequence
+		}
+	})
+	require.NoError(t, s.RunFor(10*time.Second))
+	require.Greater(t, logStartSequence, s.GetCommittedSequence()/2)
 }

@@ -34,6 +34,14 @@ func (d *Database) OpenDurableSnapshot() *Snapshot {
 // GetChunkCount returns the number of chunks, which is at least 1.
 func (s *Snapshot) GetChunkCount() int { return len(s.base.table.chunks) }
 
+// GetByteCount returns the length of all encoded chunks.
+func (s *Snapshot) GetByteCount() (byteCount uint64) {
+	for _, entry := range s.base.table.chunks {
+		byteCount += entry.byteCount
+	}
+	return byteCount
+}
+
 // ReadManifest returns the immutable argument of Database.BeginRestore.
 func (s *Snapshot) ReadManifest() []byte { return s.base.table.manifest }
 

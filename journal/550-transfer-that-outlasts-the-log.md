@@ -1,0 +1,19 @@
+# A replica fetched snapshots without end
+
+**Found by** a model tester (`operator2-1`). With 2 million keys, 2,300 writes a second and a link of 200 Mbit/s, a replica that had been down for a minute installed a snapshot every 85 s and never served.
+
+**Cause.** Sources pinned the checkpoint, but kept only 96 MiB of log, about 40 s of that load. Random writes change every chunk, so no round was shorter than the last. And had the log been there, the rule for
+a lag of 2 s would have started another transfer beside it.
+
+**Fix.** A replica states the block after which it needs the log. Its peers keep that log up to the size of the state, which suffices while the writes take less than half of the link, and up to an eighth of their memory.
+After a snapshot, the log gets as long as the transfer took to reduce the lag by an eighth, again and again.
+
+| Attempt or option | Verdict |
+|---|---|
+| Keep the log at the sources that served a part | In the simulator one source served them all, because the others had released the checkpoint. C1 needs f+1 with the log |
+| Spool blocks at the receiver | It cannot verify those of later epochs yet |
+| Serve the log from the WAL | No limit by memory, but a second path for reading, serving and confirming blocks |
+
+**Cost.** One field in `Status`. A liar can make every replica hold that much more log. **Limit:** a transfer whose writes exceed an eighth of the memory still repeats.
+
+**Tests.** `TestC2TransferThatOutlastsRetainedLogIsTheOnlyOne` did not catch up within a minute without the fix, and takes 6.4 s with it. `TestC2LeaseKeepsNoMoreLogThanTheStateHas`.
