@@ -5,7 +5,7 @@
 **Cause.** Sources pinned the checkpoint, but kept only 96 MiB of log, about 40 s of that load. Random writes change every chunk, so no round was shorter than the last. And had the log been there, the rule for
 a lag of 2 s would have started another transfer beside it.
 
-**Fix.** A replica states the block after which it needs the log. Its peers keep that log up to the size of the state, which suffices while the writes take less than half of the link, and up to an eighth of their memory.
+**Fix.** A replica states the block after which it needs the log. Its peers keep that log up to twice the size of the state, which suffices while the writes take less than half of the link, and up to an eighth of their memory.
 After a snapshot, the log gets as long as the transfer took to reduce the lag by an eighth, again and again.
 
 | Attempt or option | Verdict |
@@ -16,4 +16,4 @@ After a snapshot, the log gets as long as the transfer took to reduce the lag by
 
 **Cost.** One field in `Status`. A liar can make every replica hold that much more log. **Limit:** a transfer whose writes exceed an eighth of the memory still repeats.
 
-**Tests.** `TestC2TransferThatOutlastsRetainedLogIsTheOnlyOne` did not catch up within a minute without the fix, and takes 6.4 s with it. `TestC2LeaseKeepsNoMoreLogThanTheStateHas`.
+**Tests.** `TestC2TransferThatOutlastsRetainedLogIsTheOnlyOne` did not catch up within a minute without the fix, and gets one snapshot with it. `TestC2LeaseKeepsLogInProportionToState`.

@@ -148,7 +148,7 @@ func (n *Node) maintainCheckpoints() {
 }
 
 // findLeasedLog returns the block after which a member needs the log beside a checkpoint, and how many more bytes the log
-// may then have: those of the state. Otherwise a member whose transfer outlasts the log would fetch checkpoints forever (C2).
+// may then have: twice the state. Otherwise a member whose transfer outlasts the log would fetch checkpoints forever (C2).
 func (n *Node) findLeasedLog(certifiedSequence uint64) (sequence uint64, byteCount int) {
 	sequence = certifiedSequence
 	for member := range n.peers {
@@ -158,7 +158,7 @@ func (n *Node) findLeasedLog(certifiedSequence uint64) (sequence uint64, byteCou
 		}
 	}
 	if pinned := n.checkpoints.pinned; sequence < certifiedSequence && len(pinned) > 0 {
-		byteCount = int(min(pinned[len(pinned)-1].GetByteCount(), uint64(n.limits.MaxLeasedLogBytes)))
+		byteCount = int(min(2*pinned[len(pinned)-1].GetByteCount(), uint64(n.limits.MaxLeasedLogBytes)))
 	}
 	return sequence, byteCount
 }

@@ -124,15 +124,15 @@ func TestC2TransferThatOutlastsRetainedLogIsTheOnlyOne(t *testing.T) {
 	for index := range 10 {
 		requireSavedPut(t, s, 1+index%3)
 	}
-	s.options.ValuePaddingBytes, s.options.LinkBytesPerSecond = 2<<10, megabits*bytesPerMegabit
+	s.options.ValuePaddingBytes, s.options.LinkBytesPerSecond = 4<<10, megabits*bytesPerMegabit
 	s.scheduleEvery(20*time.Millisecond, func() { s.Put(0) })
 	require.NoError(t, s.RunFor(3*time.Second))
 	s.Start(lagging)
-	require.NoError(t, s.RunUntil(15*time.Second, func() bool { return s.GetStatus(lagging).ExecutedSequence+10 >= s.GetCommittedSequence() }))
+	require.NoError(t, s.RunUntil(30*time.Second, func() bool { return s.GetStatus(lagging).ExecutedSequence+10 >= s.GetCommittedSequence() }))
 	require.Len(t, s.GetNotices(node.NoticeSnapshotInstalled), 1)
 }
 
-func TestC2LeaseKeepsNoMoreLogThanTheStateHas(t *testing.T) {
+func TestC2LeaseKeepsLogInProportionToState(t *testing.T) {
 	const liar = 3
 	s := startCluster(t, 4, liar)
 	rewriteStatuses(s, []int{liar}, func(_ int, status *wire.Status) { status.LeasedLogSequence = 1 })

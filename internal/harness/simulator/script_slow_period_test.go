@@ -28,7 +28,9 @@ func TestV4TimeoutOfSlowDisksEndsWithThem(t *testing.T) {
 		if areLiars {
 			limit = 25 * time.Second
 			rewriteStatuses(s, failed, func(_ int, status *wire.Status) { status.DiskLatencyNs = int64(9 * time.Second) })
-			dropMessages(s, func(packet Packet) bool { return slices.Contains(failed, packet.From) && !isMessageKind(packet, "status") })
+			dropMessages(s, func(packet Packet) bool {
+				return slices.Contains(failed, packet.From) && !isMessageKind(packet, "status")
+			})
 		}
 		for _, member := range failed {
 			s.SetDiskLatency(member, time.Hour)
