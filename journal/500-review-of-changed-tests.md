@@ -16,6 +16,7 @@ returning company, which stays for as long as that is a known issue ([227](227-h
 | The simulator's liars | In every third seed, future floors replaced each plan that copies the lagging replica | They replace half of those plans, so every seed can have that lie |
 
 Pausing a third replica was no option for the agent's test: the DELETE's read would fail first, with 503.
+The file system that `Company` gained for the first test was nil in `TestReleasedRestoreYieldsItsDigest`, which panicked until b6ce7ff: only the new tests had been run.
 
 ## Not weaker
 

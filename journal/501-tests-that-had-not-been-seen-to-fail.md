@@ -17,7 +17,7 @@ Each of the 113 reproductions is named in a journal file that names an existing 
 
 ## Mutations
 
-`make mutation-test` had not run since the fixes. Every edit still applied, and three of 51 mutants survived. In each case a fix had made the test miss its subject.
+`make mutation-test` had not run since the fixes. Every edit still applied, and three of 49 mutants survived. In each case a fix had made the test miss its subject.
 
 | Mutant | Why it survived | Repair |
 |---|---|---|
@@ -25,4 +25,4 @@ Each of the 113 reproductions is named in a journal file that names an existing 
 | `only_first_data_key_checked` | A writer without a verified key now reads the namespace again (372), which hid the wrong status | The writer has the keys already |
 | `request_digest_without_signature` | An invalid copy no longer enters a queue (219). A new test with a liar that proposes such a copy passed too, because the cache compares bytes, and was dropped | The digest is part of a receipt, so the released receipts detect it |
 
-`invalid_signature_prepared` was killed, but its entry expected the output of the test that had been replaced.
+`invalid_signature_prepared` was killed, but its entry expected the output of the test that had been replaced. At 4fa6820 all 49 are killed, in 19 minutes on six shared cores.

@@ -5,7 +5,7 @@ A reviewing model compared the 17 contradictions of [287](287-contradictions-in-
 | | What remained | Repair |
 |---|---|---|
 | 2 | The table of errors said "No" for a rewrap, and did not cover a saved grant without its wraps | A paragraph below it |
-| 4 | `company rewrap` of several namespaces could exit with 2 to 5 after it had saved wraps | Behavior; reported to the command's owner |
+| 4 | `company rewrap` of several namespaces could exit with 2 to 5 after it had saved wraps | Behavior: it now exits with 1 |
 | 9 | The changelog said "within about an hour" | The whole bound |
 | 10 | governance.md said to upgrade one replica at a time | A link to the runbook, which has both cases |
 | 11 | The changelog said that all credentials open | It names the exception |
