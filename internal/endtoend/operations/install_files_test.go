@@ -18,8 +18,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// installIssuerFiles runs install-files on a company directory that has only trust, wrappingKey and the keys of later roots.
-func installIssuerFiles(t *testing.T, outputDirectory string, trust *config.Trust, wrappingKey []byte, laterKeys ...[]byte) {
+// createCompanyDirectory returns a directory that has only trust, wrappingKey and the keys of later roots.
+func createCompanyDirectory(t *testing.T, trust *config.Trust, wrappingKey []byte, laterKeys ...[]byte) string {
 	directory := t.TempDir()
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "keys"), 0o700))
 	for _, name := range []string{provisioning.IssuerConfigFile, provisioning.GenesisFile, provisioning.IssuerAuthorityFile, provisioning.EnrollmentCertificateFile} {
@@ -30,6 +30,14 @@ func installIssuerFiles(t *testing.T, outputDirectory string, trust *config.Trus
 		require.NoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("keys/issuer-wrapping-key-%d.pem", index)), key, 0o600))
 	}
 	require.NoError(t, config.SaveTrust(filepath.Join(directory, provisioning.TrustFile), trust))
+	return directory
+}
+
+func installIssuerFiles(t *testing.T, outputDirectory string, trust *config.Trust, wrappingKey []byte, laterKeys ...[]byte) {
+	runInstallFiles(t, createCompanyDirectory(t, trust, wrappingKey, laterKeys...), outputDirectory)
+}
+
+func runInstallFiles(t *testing.T, directory, outputDirectory string) {
 	output, err := exec.CommandContext(t.Context(), filepath.Join(repositoryRoot, "deploy/install-files"), "issuer", directory, outputDirectory).CombinedOutput()
 	require.NoError(t, err, string(output))
 }
@@ -110,4 +118,21 @@ func TestInstallFilesAfterLossOfCompanyKeys(t *testing.T) {
 	archivePaths, err := filepath.Glob(hostKeyPath + ".replaced-*")
 	require.NoError(t, err)
 	require.Len(t, archivePaths, 1)
+}
+
+func TestInstallFilesCopiesKeySetsThatTheHostLacks(t *testing.T) {
+	trust, err := config.LoadTrust(filepath.Join(repositoryRoot, "internal/backup/testdata/format-1/trust.toml"))
+	require.NoError(t, err)
+	directory, outputDirectory := createCompanyDirectory(t, trust, []byte("key\n")), t.TempDir()
+	rules := "jwks_file = \"first keys.json\" # \"a\"\r\n  jwks_file='keys/second.json'\njwks_file = \"held.json\"\njwks_file = \"absent.json\"\n"
+	for name, content := range map[string]string{provisioning.IssuerConfigFile: rules, "first keys.json": "source", "keys/second.json": "source", "held.json": "source"} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(outputDirectory, "held.json"), []byte("host"), 0o600))
+	runInstallFiles(t, directory, outputDirectory)
+	for name, expected := range map[string]string{"first keys.json": "source", "keys/second.json": "source", "held.json": "host"} {
+		actual, err := os.ReadFile(filepath.Join(outputDirectory, name))
+		require.NoError(t, err)
+		require.Equal(t, expected, string(actual), name)
+	}
 }
