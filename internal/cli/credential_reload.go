@@ -34,7 +34,8 @@ func (i *invocation) runLongSession(ctx context.Context, action sessionAction) e
 				}
 				return action(ctx, session, call)
 			})
-			if isOpened || !hasStarted || errors.Is(err, client.ErrDenied) {
+			isRetriable := hasStarted || i.retriesFirstLogin && errors.Is(err, context.DeadlineExceeded)
+			if isOpened || !isRetriable || errors.Is(err, client.ErrDenied) {
 				return err
 			}
 			// A login needs the issuer and a quorum, which may start long after the new trust file arrives.

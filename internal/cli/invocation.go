@@ -30,6 +30,8 @@ type invocation struct {
 	configPath string
 	timeout    time.Duration
 	isJSON     bool
+	// retriesFirstLogin lets runLongSession outlast an outage at its start.
+	retriesFirstLogin bool
 }
 
 // sessionAction is the part of a command that talks to the cluster. ctx ends at --timeout.

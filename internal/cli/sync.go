@@ -31,6 +31,7 @@ removed. During an outage, and after the command exits, the files stay. --timeou
 		if err != nil {
 			return err
 		}
+		call.retriesFirstLogin = true
 		runSession := call.runLongSession
 		if *isOnce {
 			runSession = call.runSessionInContext
