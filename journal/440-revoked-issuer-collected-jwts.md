@@ -24,6 +24,7 @@ It cannot log in under a new root of its own company, as before, but the previou
 
 **Cost.** One round trip to the replicas per login, and one new message. A stranger who has an issuer's certificate learns whether it is revoked, the epoch record, and the steps of the member list, once per connection.
 Until its first request, a client that logs in occupies one of each replica's 1,024 connections without a session.
+`BenchmarkFleetLogin`, once each with everything on three cores of an overloaded machine, took 137 s against 126 s without the check for one workload per host, and 39 s against 25 s for 40. That is too noisy for a figure.
 
 **Tests.** `TestIssuerUnderRevokedAuthorityReceivesNoJWT` and `TestR10LoginNeedsQuorumWithActiveKeys`, which both fail without the check; `TestR10IssuerCheckNeedsNoSessionAndFollowsRevocation`,
 `TestR10IssuerCheckGetsMemberListOnceAndOnlyForValidChain` and, on real processes, `TestR10LoginWithOldTrustFileFollowsMemberListAndSeesRevocation`.
