@@ -35,6 +35,7 @@ type workload struct {
 	budget    *workloadBudget
 	// session follows the newest certificate, and serves the token in the workload's token file.
 	session   *client.Session
+	adoption  *adoption
 	fileToken *token
 	// certificates is ordered from oldest to newest. It is empty only for a workload that logs in with a JWT.
 	certificates []*heldCertificate
@@ -132,6 +133,20 @@ func (s *workloadSet) reloadAll() {
 }
 
 func (s *workloadSet) reloadWorkload(name string, files credentialFiles) error {
+	err := s.loadCertificate(name, files)
+	if w := s.byName[name]; w != nil {
+		if err := s.adoptNewestCertificate(name, w); err != nil {
+			return fmt.Errorf("%s: %w", files.getCertificatePath(), err)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return s.writeTokenFile(name, s.byName[name])
+}
+
+// loadCertificate makes the certificate in files available for logins.
+func (s *workloadSet) loadCertificate(name string, files credentialFiles) error {
 	var current *heldCertificate
 	w := s.byName[name]
 	if w != nil {
@@ -143,15 +158,14 @@ func (s *workloadSet) reloadWorkload(name string, files credentialFiles) error {
 	}
 	switch {
 	case w == nil || w.files != files || certificate.identity.ID != current.identity.ID:
-		w, err = s.addWorkload(name, files, certificate)
+		if w, err = s.addWorkload(name, files, certificate); err != nil {
+			return fmt.Errorf("%s: %w", files.getCertificatePath(), err)
+		}
 	case certificate != current:
-		err = w.addCertificate(certificate)
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", files.getCertificatePath(), err)
+		w.certificates = append(w.certificates, certificate)
 	}
 	w.removeOldCertificates(s.agent.tokens)
-	return s.writeTokenFile(name, w)
+	return nil
 }
 
 // addWorkload replaces any workload of that name, whose tokens must not act for another identity.
@@ -159,7 +173,7 @@ func (s *workloadSet) addWorkload(name string, files credentialFiles, certificat
 	if s.byName[name] == nil && name != ownWorkloadName && len(s.byName) >= maxWorkloadCount {
 		return nil, fmt.Errorf("the agent already serves the limit of %d workloads", maxWorkloadCount)
 	}
-	w := &workload{files: files, budget: newWorkloadBudget(), certificates: []*heldCertificate{certificate}}
+	w := &workload{files: files, budget: newWorkloadBudget(), certificates: []*heldCertificate{certificate}, adoption: &adoption{certificate: certificate}}
 	sessionConfig := s.buildSessionConfig(certificate)
 	sessionConfig.IsRenewalDisabled = files.isExternal()
 	sessionConfig.OnRenew = func(renewed client.Credential) error {
@@ -238,16 +252,6 @@ func (s *workloadSet) writeTokenFile(name string, w *workload) error {
 	return nil
 }
 
-func (w *workload) addCertificate(certificate *heldCertificate) error {
-	if leaf := w.renewedLeaf.Load(); leaf == nil || !bytes.Equal(*leaf, certificate.credential.Chain[0]) {
-		if err := w.session.SetCredential(certificate.credential); err != nil {
-			return err
-		}
-	}
-	w.certificates = append(w.certificates, certificate)
-	return nil
-}
-
 // removeOldCertificates keeps the newest. At the limit it removes the oldest that no valid token uses, if there is one.
 func (w *workload) removeOldCertificates(tokens *tokenStore) {
 	for len(w.certificates) > 1 {
@@ -282,7 +286,7 @@ func (s *workloadSet) prepareLoginToken(leaf []byte, id string) (*token, error) 
 		if w.session.GetID() != id || w.certificates == nil {
 			continue
 		}
-		_ = s.reloadWorkload(name, w.files) // The caller may have seen a renewal first. reloadAll logs errors.
+		_ = s.loadCertificate(name, w.files) // The caller may have seen a renewal first. reloadAll logs errors.
 		w = s.byName[name]
 		for _, certificate := range slices.Backward(w.certificates) { // A later file may have corrected the leaf's chain.
 			if !bytes.Equal(certificate.credential.Chain[0], leaf) {

@@ -1,0 +1,70 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/clientcore"
+)
+
+// expiryCheckPeriod is how long before its expiry a certificate is checked, after which the cluster gives no verdict.
+const expiryCheckPeriod = 5 * time.Second
+
+// adoption is the use of one certificate by a workload's session.
+type adoption struct {
+	certificate *heldCertificate
+	// replacementErr is the last refusal of a later certificate. It stays reported between attempts.
+	replacementErr error
+	// startRevocationCheck sets these. hasVerdict lasts for one reload, and isRevoked for good.
+	isChecking, hasVerdict, isRevoked atomic.Bool
+}
+
+// adoptNewestCertificate lets the session, and so the token file, use the workload's newest certificate. It waits for
+// a verdict on the previous one, because the tokens of a revoked certificate must not work under the next.
+func (s *workloadSet) adoptNewestCertificate(name string, w *workload) error {
+	newest, current := w.certificates[len(w.certificates)-1], w.adoption
+	remaining, hasVerdict, isRevoked := time.Until(w.session.GetExpiryTime()), current.hasVerdict.Swap(false), current.isRevoked.Load()
+	switch leaf := w.renewedLeaf.Load(); {
+	case newest == current.certificate:
+		if remaining > 0 && remaining < expiryCheckPeriod {
+			s.startRevocationCheck(w)
+		}
+		return nil
+	case leaf != nil && bytes.Equal(*leaf, newest.credential.Chain[0]): // The session has it already.
+	case isRevoked:
+		_, err := s.addWorkload(name, w.files, &heldCertificate{credential: newest.credential, identity: newest.identity, encoded: newest.encoded})
+		return err
+	case remaining > 0 && !hasVerdict:
+		s.startRevocationCheck(w)
+		return current.replacementErr
+	default:
+		if current.replacementErr = w.session.SetCredential(newest.credential); current.replacementErr != nil {
+			return current.replacementErr
+		}
+		w.renewedLeaf.Store(nil)
+	}
+	w.adoption = &adoption{certificate: newest}
+	return nil
+}
+
+// startRevocationCheck does not wait, so that an outage delays no reload.
+func (s *workloadSet) startRevocationCheck(w *workload) {
+	current := w.adoption
+	if current.isRevoked.Load() || current.isChecking.Swap(true) {
+		return
+	}
+	go func() {
+		defer current.isChecking.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), s.agent.config.Timeout)
+		defer cancel()
+		if err := w.session.CheckAdmission(ctx); err == nil || errors.Is(err, client.ErrDenied) {
+			// The replicas refuse the session of an expired or invalid chain, and answer that of a revoked one.
+			current.isRevoked.Store(err != nil && !errors.Is(err, clientcore.ErrNotAdmitted))
+			current.hasVerdict.Store(true)
+		}
+	}()
+}
