@@ -65,7 +65,8 @@ func TestClaimInAnotherCaseDoesNotChangeValidity(t *testing.T) {
 		return token
 	}
 	requireWorkloadName(t, verifier, signClaims(`"exp":FUTURE,"nbf":PAST`), "ci")
+	requireWorkloadName(t, verifier, signClaims(`"exp":FUTURE,"Exp":"soon","Iss":"other","AUD":"other","Nbf":FUTURE`), "ci")
 	requireRefusal(t, verifier, signClaims(`"exp":PAST,"Exp":FUTURE`), "expired")
-	requireRefusal(t, verifier, signClaims(`"EXP":FUTURE`), "expired")
+	requireRefusal(t, verifier, signClaims(`"EXP":FUTURE`), "lacks the claim exp")
 	requireRefusal(t, verifier, signClaims(`"exp":FUTURE,"nbf":FUTURE,"Nbf":PAST`), "not valid before")
 }

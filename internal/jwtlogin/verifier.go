@@ -4,6 +4,7 @@ package jwtlogin
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,7 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
 
@@ -115,12 +115,8 @@ func (v *Verifier) VerifyToken(ctx context.Context, token string) (Login, error)
 			refusal = fmt.Errorf("no jwt_login rule for issuer %q has the JWT's audience %.200q", unverified.Issuer, unverified.Audience[:min(len(unverified.Audience), 4)])
 			continue
 		}
-		login, err := v.applyRule(ctx, rule, token)
+		login, err := v.applyRule(ctx, rule, token, &unverified)
 		if err == nil {
-			err = checkValidity(&unverified)
-		}
-		if err == nil {
-			login.Subject = unverified.Subject
 			return login, nil
 		}
 		// A later rule must not name the workload just because this one cannot be evaluated now.
@@ -134,9 +130,11 @@ func (v *Verifier) VerifyToken(ctx context.Context, token string) (Login, error)
 	return Login{}, errors.Join(errs...)
 }
 
-// checkValidity repeats the checks of package oidc on claims that were decoded with regard to case. It would take
-// a custom claim "Exp" for "exp".
+// checkValidity takes the place of oidc.IDTokenVerifier, which would take a custom claim "Exp" for "exp".
 func checkValidity(claims *jwt.Claims) error {
+	if claims.Expiry == nil {
+		return errors.New("the JWT lacks the claim exp")
+	}
 	if expiry := claims.Expiry.Time(); expiry.Before(time.Now()) {
 		return fmt.Errorf("the JWT has expired: exp=%s", expiry.UTC().Format(time.RFC3339))
 	}
@@ -146,31 +144,17 @@ func checkValidity(claims *jwt.Claims) error {
 	return nil
 }
 
-// signatureChecker is the oidc.KeySet of one verification. It keeps the error, which oidc does not wrap.
-type signatureChecker struct {
-	keys *keyCache
-	err  error
-}
-
-func (c *signatureChecker) VerifySignature(ctx context.Context, token string) (payload []byte, err error) {
-	payload, c.err = c.keys.verifySignature(ctx, token)
-	return payload, c.err
-}
-
-func (v *Verifier) applyRule(ctx context.Context, applied *rule, token string) (Login, error) {
-	checker, settings := &signatureChecker{keys: applied.keys}, &oidc.Config{ClientID: applied.settings.Audience}
-	for _, algorithm := range signatureAlgorithms {
-		settings.SupportedSigningAlgs = append(settings.SupportedSigningAlgs, string(algorithm))
-	}
-	verified, err := oidc.NewVerifier(applied.settings.Issuer, checker, settings).Verify(ctx, token)
-	if checker.err != nil {
-		return Login{}, checker.err
-	}
+// applyRule takes the registered claims of token, whose issuer and audience match the rule.
+func (v *Verifier) applyRule(ctx context.Context, applied *rule, token string, registered *jwt.Claims) (Login, error) {
+	payload, err := applied.keys.verifySignature(ctx, token)
 	if err != nil {
 		return Login{}, err
 	}
+	if err := checkValidity(registered); err != nil {
+		return Login{}, err
+	}
 	var claims claimSet
-	if err := verified.Claims(&claims); err != nil {
+	if err := json.Unmarshal(payload, &claims); err != nil {
 		return Login{}, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(applied.settings.BoundClaims)) {
@@ -187,5 +171,5 @@ func (v *Verifier) applyRule(ctx context.Context, applied *rule, token string) (
 			return Login{}, fmt.Errorf("the workload name %q belongs to %s", name, other.label)
 		}
 	}
-	return Login{Rule: applied.settings, WorkloadName: name}, nil
+	return Login{Rule: applied.settings, WorkloadName: name, Subject: registered.Subject}, nil
 }
