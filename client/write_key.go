@@ -13,6 +13,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+var errUnverifiableWrap = errors.New("a wrap cannot be verified, which is normal if an earlier release wrote it, and otherwise means that its author is faulty")
+
 func (s *Session) readDataKeyStatus(ctx context.Context, namespace string) (*wire.DataKeyStatus, error) {
 	if _, err := operation.ParseNamespace(namespace); err != nil {
 		return nil, newInvalidError(err)
@@ -113,7 +115,7 @@ func (s *Session) prepareWriteKey(ctx context.Context, namespace string, status 
 		attempt.endFetches(s.client.dataKeys) // getDataKey would wait for this attempt itself.
 	}
 	key, err := s.verifyCurrentKey(ctx, namespace, record)
-	if isWrapUnusable(err) && s.canReplaceKey(namespace, record) {
+	if (isWrapUnusable(err) || errors.Is(err, errUnverifiableWrap)) && s.canReplaceKey(namespace, record) {
 		return s.replaceWriteKey(namespace, record, initial[namespace], err)
 	}
 	attempt.endFetches(s.client.dataKeys)
@@ -150,7 +152,7 @@ func (s *Session) verifyCurrentKey(ctx context.Context, namespace string, record
 			s.client.dataKeys.addEntry(name, cachedKey{key: key, author: s.id})
 			return key, nil
 		default:
-			return envelope.DataKey{}, fmt.Errorf("%w: it cannot be verified: company=%s is_recovery=%t", envelope.ErrInvalidWrap, wrap.Company, wrap.IsRecovery)
+			return envelope.DataKey{}, fmt.Errorf("%w: company=%s is_recovery=%t", errUnverifiableWrap, wrap.Company, wrap.IsRecovery)
 		}
 	}
 	s.client.dataKeys.addKey(name, key)
@@ -199,7 +201,7 @@ func (s *Session) prefetchWriteKey(ctx context.Context, name issuerapi.DataKeyNa
 	if err != nil || record.GetDataKeyStatus().GetIsStale() {
 		return err
 	}
-	if _, err := s.verifyCurrentKey(ctx, name.Namespace, record); !errors.Is(err, envelope.ErrInvalidWrap) {
+	if _, err := s.verifyCurrentKey(ctx, name.Namespace, record); !errors.Is(err, envelope.ErrInvalidWrap) && !errors.Is(err, errUnverifiableWrap) {
 		return err
 	}
 	return nil

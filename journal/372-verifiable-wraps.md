@@ -16,6 +16,9 @@ correct one. A large write, whose install is a request of its own, keeps the key
 | A writer uses only keys that it installed | One version per workload |
 | A proof of correct encryption that replicas check | No well-kept library, and a large cost in execution |
 
+**Review.** A model tester compared the construction with RFC 9180, by reading only, and found it sound: it is base mode, and a key and nonce repeat only for an identical wrap.
+Its secrecy needs a random data key and the random-oracle model, which the RFC's own proof does not cover.
+
 **What remains.** A faulty writer's own values can be unreadable, as they can with a garbage ciphertext. With two identities it can keep racing other
 writers' installs until it is blocked, as it could fill the quota. Wraps from before the upgrade cannot be checked; one `company rewrap` adds good
 ones.
