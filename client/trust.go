@@ -51,6 +51,14 @@ func (t *Trust) GetCompanies() []string {
 	return companies
 }
 
+// GetAllCompanies is GetCompanies with the candidates and the removed members, whose namespaces remain.
+func (t *Trust) GetAllCompanies() (companies []string) {
+	for _, member := range t.getMembers().Members {
+		companies = append(companies, member.Name)
+	}
+	return companies
+}
+
 // GetTrustDomain returns the SPIFFE trust domain of a company.
 func (t *Trust) GetTrustDomain(company string) (string, error) {
 	member, err := t.findMember(company)

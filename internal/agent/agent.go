@@ -114,7 +114,9 @@ func ListenAfter(previous *Agent, agentConfig Config, logger *slog.Logger) (*Age
 	}
 	a := &Agent{config: agentConfig, logger: logger, tokens: newTokenStore(), bytes: newFairQueue(maxAgentBytes), keyLocks: newKeyedQueues(newFairQueue, 1)}
 	a.logins = newLoginSet(a.tokens)
-	if a.configuredMounts, err = parseMounts(agentConfig.Mounts, trust.GetCompanies()); err != nil {
+	if previous != nil { // A restore may have lost a company that had joined, which must not end the other mounts.
+		a.configuredMounts = previous.configuredMounts
+	} else if a.configuredMounts, err = parseMounts(agentConfig.Mounts, trust.GetAllCompanies()); err != nil {
 		return nil, fmt.Errorf("%w: %w", config.ErrInvalid, err)
 	}
 	if a.host, err = client.New(trust, client.Options{

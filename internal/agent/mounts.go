@@ -52,7 +52,7 @@ func parseMounts(definitions, companies []string) ([]mount, error) {
 // getMounts returns the configured mounts, and then one for each company on the member list whose name
 // none of them starts with.
 func (a *Agent) getMounts() []mount {
-	companies := a.host.GetTrust().GetCompanies()
+	companies := a.host.GetTrust().GetAllCompanies()
 	mounts := append(make([]mount, 0, len(a.configuredMounts)+len(companies)), a.configuredMounts...)
 	for _, company := range companies {
 		if !slices.ContainsFunc(a.configuredMounts, func(m mount) bool { return isWithinPath(m.path, company) }) {
