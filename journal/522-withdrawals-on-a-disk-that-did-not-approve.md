@@ -8,11 +8,10 @@ The error lists them. `--skip-own-disk` applies anyway, for a company that comes
 
 **Failed attempt.** The first version also named the revocation of a replaced root, which the plan's member list covers. `TestLaterRecoveryKeyOpensRestoredSecrets` failed on it.
 
-**Limits.** Without `--source` there is no state to compare grants with, so only revocations, by their sequence numbers, and the member list are checked.
-A damaged disk is skipped, as before; a full one fails the command. A disk that lags the approvers' can name a block that was lifted later, which an approval from it would list too.
+**Limits.** The first version skipped a damaged disk, and all but revocations without `--source` ([552](552-apply-passed-a-disk-that-it-had-not-checked.md)). A disk that lags the approvers' can name a block that was lifted later, which an approval from it would list too.
 
 **Cost.** One replay of the WAL in each `apply`, and space for that clone beside the new data.
 
 **The rest of K21** stays open: the argument of journal 268 holds when no disk survives.
 
-**Tests.** `TestApplyRefusesToLoseWithdrawalsOnOwnDisk` and `TestApplyRefusesToLoseRemovalOnOwnDisk` fail without the fix. `TestApplyAcceptsDiskThatApproversHaveOvertaken` and `TestApplyAcceptsDamagedDisk` guard against false refusals.
+**Tests.** `TestApplyRefusesToLoseWithdrawalsOnOwnDisk` and `TestApplyRefusesToLoseRemovalOnOwnDisk` fail without the fix. `TestApplyAcceptsDiskThatApproversHaveOvertaken` guards against false refusals.

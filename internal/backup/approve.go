@@ -144,6 +144,7 @@ func (c *Company) collectWithdrawals(ctx context.Context, approval *Approval, so
 		}
 		approval.LatestSequence = max(approval.LatestSequence, known.history.getLastSequence())
 	}
+	body.KnownSequence = approval.LatestSequence
 	body.Revocations = removeDuplicates(append(body.Revocations, options.Revocations...))
 	body.AccessWithdrawals, body.Suspensions, body.WrappingKeys = removeDuplicates(body.AccessWithdrawals), removeDuplicates(body.Suspensions), removeDuplicates(body.WrappingKeys)
 	return nil

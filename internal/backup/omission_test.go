@@ -68,11 +68,41 @@ func TestApplyAcceptsDiskThatApproversHaveOvertaken(t *testing.T) {
 	require.NoError(t, restore.applyRestore(lastMember, ApplyOptions{SourcePath: restore.source.GetPath()}))
 }
 
-func TestApplyAcceptsDamagedDisk(t *testing.T) {
+func TestApplySkipsDamagedDiskOnlyIfItsOperatorHasChosenTo(t *testing.T) {
 	c := newTestCluster(t)
 	restore := c.planEarlierSource(nil, nil).approveByMembers(1, 2, 3, 4)
-	require.NoError(t, os.WriteFile(filepath.Join(c.getPath(0, provisioning.ReplicaDataDirectory), "current", "wal", "00000000000000000001.wal"), []byte("damaged"), 0o600))
-	require.NoError(t, restore.applyRestore(0, ApplyOptions{SourcePath: restore.source.GetPath()}))
+	for _, member := range []int{0, 1} {
+		walPath := filepath.Join(c.getPath(member, provisioning.ReplicaDataDirectory), "current", "wal")
+		require.NoError(t, os.WriteFile(filepath.Join(walPath, "00000000000000000001.wal"), []byte("damaged"), 0o600))
+	}
+	options := ApplyOptions{SourcePath: restore.source.GetPath()}
+	require.NoError(t, restore.applyRestore(1, options))
+	require.ErrorContains(t, restore.applyRestore(0, options), "--skip-own-disk")
+	options.SkipsOwnDisk = true
+	require.NoError(t, restore.applyRestore(0, options))
+}
+
+func TestApplyWithoutSourceLosesNoLaterWithdrawal(t *testing.T) {
+	const grantee = "spiffe://org2.example/"
+	for name, signWithdrawal := range map[string]func(c *testCluster) *operation.Request{
+		"grant": func(c *testCluster) *operation.Request { return c.signGrant(grantee, true, false) },
+		"block": func(c *testCluster) *operation.Request { return c.signBlock(grantee+"thief", true) },
+		"suspension": func(c *testCluster) *operation.Request {
+			return c.signCommand(0, &wire.MembershipCommand{Kind: &wire.MembershipCommand_Suspend{Suspend: &wire.Suspend{}}})
+		},
+		"wrapping key": func(c *testCluster) *operation.Request {
+			description, _ := c.replaceWrappingKey(0)
+			return c.signPublication(0, description)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			first := c.buildBlock(nil, c.signGrant(grantee, true, true))
+			c.writeWAL(0, c.buildDecisionRecords(0, first, c.buildBlock(first, signWithdrawal(c))))
+			restore := c.planRestore(0, c.exportDisk(0, first.Sequence)).approveByMembers(1, 2, 3, 4)
+			require.ErrorContains(t, restore.applyRestore(0, ApplyOptions{}), "Pass --source")
+		})
+	}
 }
 
 func TestApplyDoesNotSkipDiskWithoutSpaceForItsReplay(t *testing.T) {

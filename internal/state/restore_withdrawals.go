@@ -25,6 +25,26 @@ func ListLaterRevocations(known mvcc.Reader, sequence uint64, members *membershi
 	return removeVoidRevocations(revocations, summary.Members, members), err
 }
 
+// MayHaveLaterWithdrawals is false only if ListWithdrawals would return nothing but revocations for known's own state at sequence,
+// and wrapping keys for which isListed holds.
+func MayHaveLaterWithdrawals(known mvcc.Reader, sequence uint64, isListed func(*wire.WrappingKey) bool) (isPossible bool, err error) {
+	records, members := &recordReader{source: known}, &wire.MembershipRecord{}
+	isPossible = records.loadRequiredRecord(buildMembershipKey(), members) && members.ChangeSequence > sequence &&
+		slices.ContainsFunc(members.Members, func(status *wire.MemberState) bool { return status.IsSuspendedByOwner || status.IsSuspendedByApproval })
+	records.scanRange([]byte{tableNamespace}, []byte{tableNamespace + 1}, func(key, value []byte) bool {
+		record := &wire.NamespaceRecord{}
+		isPossible = isPossible || records.decodeRecord(key, value, record) && record.WithdrawalSequence > sequence
+		return !isPossible
+	})
+	records.scanRange([]byte{tableCompany}, []byte{tableCompany + 1}, func(key, value []byte) bool {
+		record := &wire.CompanyRecord{}
+		isPossible = isPossible || records.decodeRecord(key, value, record) && record.InvalidationSequence > sequence && record.InvalidationCount > record.RevocationCount &&
+			(!isListed(record.IssuerKey) || !isListed(record.RecoveryKey))
+		return !isPossible
+	})
+	return isPossible, records.err
+}
+
 // RemoveReplacedRoots drops the revocations that a decision on a new root has written to known.
 func RemoveReplacedRoots(known mvcc.Reader, revocations []*wire.KnownRevocation) ([]*wire.KnownRevocation, error) {
 	records := &recordReader{source: known}

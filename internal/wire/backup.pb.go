@@ -548,6 +548,7 @@ type RestoreApprovalBody struct {
 	AccessWithdrawals []*KnownAccessWithdrawal `protobuf:"bytes,4,rep,name=access_withdrawals,json=accessWithdrawals,proto3" json:"access_withdrawals,omitempty"`
 	Suspensions       []*KnownSuspension       `protobuf:"bytes,5,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	WrappingKeys      []*KnownWrappingKey      `protobuf:"bytes,6,rep,name=wrapping_keys,json=wrappingKeys,proto3" json:"wrapping_keys,omitempty"`
+	KnownSequence     uint64                   `protobuf:"varint,7,opt,name=known_sequence,json=knownSequence,proto3" json:"known_sequence,omitempty"` // The last block that the approver's disk and files hold. Only the checks of `apply` use it.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -622,6 +623,13 @@ func (x *RestoreApprovalBody) GetWrappingKeys() []*KnownWrappingKey {
 		return x.WrappingKeys
 	}
 	return nil
+}
+
+func (x *RestoreApprovalBody) GetKnownSequence() uint64 {
+	if x != nil {
+		return x.KnownSequence
+	}
+	return 0
 }
 
 // KnownAccessWithdrawal is a block, or else limits the principal's grant to the permissions that it names.
@@ -935,14 +943,15 @@ const file_heptad_v1_backup_proto_rawDesc = "" +
 	"\x0fRestoreApproval\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xec\x02\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x93\x03\n" +
 	"\x13RestoreApprovalBody\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12,\n" +
 	"\x04keys\x18\x02 \x01(\v2\x18.heptad.v1.GenesisMemberR\x04keys\x12<\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x1a.heptad.v1.KnownRevocationR\vrevocations\x12O\n" +
 	"\x12access_withdrawals\x18\x04 \x03(\v2 .heptad.v1.KnownAccessWithdrawalR\x11accessWithdrawals\x12<\n" +
 	"\vsuspensions\x18\x05 \x03(\v2\x1a.heptad.v1.KnownSuspensionR\vsuspensions\x12@\n" +
-	"\rwrapping_keys\x18\x06 \x03(\v2\x1b.heptad.v1.KnownWrappingKeyR\fwrappingKeys\"\xbf\x01\n" +
+	"\rwrapping_keys\x18\x06 \x03(\v2\x1b.heptad.v1.KnownWrappingKeyR\fwrappingKeys\x12%\n" +
+	"\x0eknown_sequence\x18\a \x01(\x04R\rknownSequence\"\xbf\x01\n" +
 	"\x15KnownAccessWithdrawal\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x19\n" +

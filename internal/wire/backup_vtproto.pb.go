@@ -258,6 +258,7 @@ func (m *RestoreApprovalBody) CloneVT() *RestoreApprovalBody {
 	r := new(RestoreApprovalBody)
 	r.Company = m.Company
 	r.Keys = m.Keys.CloneVT()
+	r.KnownSequence = m.KnownSequence
 	if rhs := m.Revocations; rhs != nil {
 		tmpContainer := make([]*KnownRevocation, len(rhs))
 		for k, v := range rhs {
@@ -706,6 +707,9 @@ func (this *RestoreApprovalBody) EqualVT(that *RestoreApprovalBody) bool {
 				return false
 			}
 		}
+	}
+	if this.KnownSequence != that.KnownSequence {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1319,6 +1323,11 @@ func (m *RestoreApprovalBody) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnownSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownSequence))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.WrappingKeys) > 0 {
 		for iNdEx := len(m.WrappingKeys) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.WrappingKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1872,6 +1881,9 @@ func (m *RestoreApprovalBody) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.KnownSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3517,6 +3529,25 @@ func (m *RestoreApprovalBody) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownSequence", wireType)
+			}
+			m.KnownSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5635,6 +5666,25 @@ func (m *RestoreApprovalBody) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownSequence", wireType)
+			}
+			m.KnownSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
