@@ -325,3 +325,40 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [421-stalled-logins-hold-connections](421-stalled-logins-hold-connections.md) | Stalled logins held all of the agent's connections |
 | [430-restarted-primary](430-restarted-primary.md) | After a restart of all replicas, backups waited for a primary that could not propose |
 | [431-cost-of-the-fixes](431-cost-of-the-fixes.md) | What this round's fixes cost |
+| [432-liars-with-slow-disks-after-an-outage](432-liars-with-slow-disks-after-an-outage.md) | Liars that state slow disks prolonged an outage |
+| [433-disks-that-become-slow](433-disks-that-become-slow.md) | Open: disks that become slow cost a correct primary its view |
+| [434-keys-erased-by-a-reversible-expiry](434-keys-erased-by-a-reversible-expiry.md) | Correcting a clock step halted the cluster for good |
+| [435-undelete-after-a-clock-step](435-undelete-after-a-clock-step.md) | An undelete after a clock step removed an expiry that was still ahead |
+| [436-primary-that-was-never-heard](436-primary-that-was-never-heard.md) | After a restart, backups waited long for a primary that stayed down |
+| [437-expired-values-after-an-outage](437-expired-values-after-an-outage.md) | Reads returned values that had expired during an outage |
+| [438-hung-primary-after-slow-disks](438-hung-primary-after-slow-disks.md) | After a period of slow disks, a primary whose disk hung stopped all writes for minutes |
+| [439-read-as-of-a-state-before-an-overdue-write](439-read-as-of-a-state-before-an-overdue-write.md) | A held read still missed an overdue write |
+| [440-revoked-issuer-collected-jwts](440-revoked-issuer-collected-jwts.md) | A revoked issuer CA could collect JWTs |
+| [441-rewrap-to-a-grantees-reinstated-key](441-rewrap-to-a-grantees-reinstated-key.md) | `rewrap` gave earlier data keys to a grantee's reinstated wrapping key |
+| [442-order-of-unmarked-wrapping-keys](442-order-of-unmarked-wrapping-keys.md) | The order of a key file could make a replaced wrapping key current |
+| [443-forged-claims-filled-login-queues](443-forged-claims-filled-login-queues.md) | Forged claims could get the agent's logins refused |
+| [444-exit-status-of-a-partial-rewrap](444-exit-status-of-a-partial-rewrap.md) | A partial `company rewrap` exited as if it had changed nothing |
+| [445-unusable-key-set-kept-a-removed-key](445-unusable-key-set-kept-a-removed-key.md) | A removed JWT key kept logging in if the remaining keys were unusable |
+| [446-renewal-during-a-clock-step](446-renewal-during-a-clock-step.md) | A workload that renewed while the clocks were ahead was denied afterward |
+| [447-one-provider-shortened-anothers-timeout](447-one-provider-shortened-anothers-timeout.md) | One provider's stalled logins made the agent refuse another's |
+| [448-two-limits-read-again](448-two-limits-read-again.md) | Two open limits, read again |
+| [449-next-certificate-revived-tokens](449-next-certificate-revived-tokens.md) | A workload's next certificate revived the tokens of its revoked one |
+| [450-file-returned-to-own-renewal](450-file-returned-to-own-renewal.md) | The agent ignored a credential file that returned to its own renewal |
+| [451-sync-started-without-a-quorum](451-sync-started-without-a-quorum.md) | With `jwt_file`, a `sync` that started without a quorum exited |
+| [452-custom-claims-refused-a-valid-jwt](452-custom-claims-refused-a-valid-jwt.md) | A custom claim `Iss`, `Aud` or `Exp` got a valid JWT refused |
+| [453-mounts-of-a-removed-company](453-mounts-of-a-removed-company.md) | The agent lost the mounts of a removed company |
+| [454-log-blamed-an-earlier-author](454-log-blamed-an-earlier-author.md) | The first write after the upgrade logged an invalid wrap |
+| [470-pinned-snapshots](470-pinned-snapshots.md) | Replicas keep a snapshot's state for its reader |
+| [471-subscription-floods](471-subscription-floods.md) | Floods of subscription changes and unmarked lists were not paced |
+| [472-transfer-hid-an-outage](472-transfer-hid-an-outage.md) | A transfer hid an outage from a snapshot's timeout |
+| [500-review-of-changed-tests](500-review-of-changed-tests.md) | Review of the tests that the fixes changed |
+| [501-tests-that-had-not-been-seen-to-fail](501-tests-that-had-not-been-seen-to-fail.md) | Tests that had not been seen to fail |
+| [502-documents-against-known-issues](502-documents-against-known-issues.md) | Documents that contradicted each other or a known issue |
+| [520-unmarked-audit-directory](520-unmarked-audit-directory.md) | Audit logs that an earlier release wrote outlived a restore, or were archived whole |
+| [521-false-revocations-beyond-denial](521-false-revocations-beyond-denial.md) | A false revocation could disable a company for good, or bring back a stolen key |
+| [522-withdrawals-on-a-disk-that-did-not-approve](522-withdrawals-on-a-disk-that-did-not-approve.md) | A restore lost withdrawals that a surviving disk held |
+| [523-replay-hid-spooled-entries](523-replay-hid-spooled-entries.md) | A partial replay hid spooled audit entries |
+| [524-going-back-after-a-new-root](524-going-back-after-a-new-root.md) | Going back left a new root's wrapping key off the issuer |
+| [550-transfer-that-outlasts-the-log](550-transfer-that-outlasts-the-log.md) | A replica fetched snapshots without end |
+| [551-install-files-omitted-key-sets](551-install-files-omitted-key-sets.md) | A rebuilt issuer lacked its `jwks_file` |
+| [552-apply-passed-a-disk-that-it-had-not-checked](552-apply-passed-a-disk-that-it-had-not-checked.md) | `restore apply` passed a disk that it had not checked |
