@@ -66,7 +66,7 @@ func TestAgent(t *testing.T) {
 			"AmbiguousParameters": f.testAmbiguousParameters, "CredentialLinks": f.testCredentialLinks, "Mounts": f.testMounts,
 			"ChunkedBodies": f.testChunkedBodies, "JWTLogin": f.testJWTLogin, "JWTFile": f.testJWTFile,
 			"ReplacedDirectory": f.testReplacedDirectory, "ExcludeDeleted": f.testExcludeDeleted, "CertificateHistory": f.testCertificateHistory,
-			"RevokedCertificateEndsFileTokens": f.testRevokedCertificateEndsFileTokens,
+			"RevokedCertificateEndsFileTokens": f.testRevokedCertificateEndsFileTokens, "LateRevocationEndsFileTokens": f.testLateRevocationEndsFileTokens,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
