@@ -44,8 +44,9 @@ removed. During an outage, and after the command exits, the files stay. --timeou
 			}
 			defer directory.Close()
 			printer := &fileEventPrinter{call: call}
+			applyUpdate := func(update delivery.Update) { printer.printEvents(directory.Apply(update)) }
 			if !*isOnce {
-				return delivery.FollowPrefix(ctx, store, func(update delivery.Update) { printer.printEvents(directory.Apply(update)) }, func(err error) error {
+				return delivery.FollowPrefix(ctx, store, applyUpdate, func(err error) error {
 					if errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) {
 						return err
 					}
@@ -57,11 +58,10 @@ removed. During an outage, and after the command exits, the files stay. --timeou
 					return nil
 				})
 			}
-			entries, err := store.ReadAll(command.Context())
-			if err != nil {
+			if _, err := delivery.ApplySnapshot(command.Context(), store, 0, applyUpdate); err != nil {
 				return err
 			}
-			if printer.printEvents(directory.Apply(delivery.Update{Entries: entries, IsComplete: true})); len(printer.failedNames) > 0 {
+			if len(printer.failedNames) > 0 {
 				return addHint(fmt.Errorf("files not updated: %d", len(printer.failedNames)), "Correct the causes above, then run the command again. The other files are current.")
 			}
 			return nil

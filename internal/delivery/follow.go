@@ -3,6 +3,7 @@
 package delivery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -99,7 +100,7 @@ func followWatch(ctx context.Context, store importexport.Store, apply func(Updat
 	}
 	defer watcher.Close()
 	// The watch starts first, so no change falls between it and this read.
-	sequence, err := applySnapshot(ctx, store, 0, apply)
+	sequence, err := ApplySnapshot(ctx, store, 0, apply)
 	if err != nil {
 		return err
 	}
@@ -112,7 +113,7 @@ func followWatch(ctx context.Context, store importexport.Store, apply func(Updat
 		// Reading only the keys of changes would mix their latest values with the earlier values of keys
 		// whose changes are yet to arrive.
 		if index := slices.IndexFunc(changes, func(change client.Change) bool { return change.Sequence > sequence }); index >= 0 {
-			if sequence, err = applySnapshot(ctx, store, changes[index].Sequence, apply); err != nil {
+			if sequence, err = ApplySnapshot(ctx, store, changes[index].Sequence, apply); err != nil {
 				return err
 			}
 		}
@@ -120,12 +121,12 @@ func followWatch(ctx context.Context, store importexport.Store, apply func(Updat
 	return ctx.Err()
 }
 
-// applySnapshot passes apply the changes from fromSequence, or all keys for 0, and returns the point that they
+// ApplySnapshot passes apply the changes from fromSequence, or all keys for 0, and returns the point that they
 // reach. It does so also before it fails for unreadable keys.
-func applySnapshot(ctx context.Context, store importexport.Store, fromSequence uint64, apply func(Update)) (sequence uint64, err error) {
+func ApplySnapshot(ctx context.Context, store importexport.Store, fromSequence uint64, apply func(Update)) (sequence uint64, err error) {
 	snapshot, entries, err := store.ReadSnapshot(ctx, fromSequence)
 	if ctx.Err() != nil || err != nil && len(snapshot.UnreadableKeys) == 0 {
-		return 0, err
+		return 0, cmp.Or(err, ctx.Err())
 	}
 	convertToNames := func(keys []string) (names []string) {
 		for _, key := range keys {

@@ -50,7 +50,8 @@ func (f *fixture) testUnavailableDataKey(t *testing.T) {
 	for _, name := range []string{"purged", "removed", "changed"} {
 		f.putValue(t, prefix+name, "one")
 	}
-	directory := t.TempDir()
+	directory, onceDirectory := t.TempDir(), t.TempDir()
+	f.requireStatus(t, 0, "sync", "--once", prefix, onceDirectory)
 	sync := f.startProcess(t, "sync", prefix, directory, "--timeout", "2s")
 	server := f.startProcess(t, "exec", prefix, "--restart", "--restart-jitter", "0", "--", "sh", "-c", `echo "started $changed $purged."; exec sleep 600`)
 	sync.waitForOutput(t, "written", 3)
@@ -67,6 +68,9 @@ func (f *fixture) testUnavailableDataKey(t *testing.T) {
 	sync.waitForOutput(t, "removed purged", 1)
 	sync.waitForOutput(t, "written removed", 2)
 	require.Equal(t, "one", agenttest.ReadFile(t, filepath.Join(directory, "changed")))
+	require.Contains(t, f.requireStatus(t, 1, "sync", "--once", prefix, onceDirectory, "--timeout", "2s"), "data key unavailable")
+	require.NoFileExists(t, filepath.Join(onceDirectory, "purged"))
+	require.Equal(t, "one", agenttest.ReadFile(t, filepath.Join(onceDirectory, "changed")))
 
 	f.StartIssuers(0)
 	sync.waitForOutput(t, "written changed", 2)
