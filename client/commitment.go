@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -19,9 +20,12 @@ func (s *Session) unwrapCommittedKeys(ctx context.Context, names []issuerapi.Dat
 	var reader errgroup.Group
 	var commitments [][]byte
 	var originID []byte
-	reader.Go(func() (err error) { // The issuer makes a read of its own meanwhile, so this one adds no latency.
-		commitments, originID, err = s.readCommitments(readContext, names)
-		return err
+	reader.Go(func() error { // The issuer makes a read of its own meanwhile, so this one adds no latency.
+		// The caller's request was admitted, and may itself have spent the company's rate.
+		return connpool.NewRetryGate().RunRequest(readContext, 0, ErrRateLimited, func() (err error) {
+			commitments, originID, err = s.readCommitments(readContext, names)
+			return err
+		})
 	})
 	results, err := s.issuer.UnwrapDataKeys(ctx, s.replicas.GetCredential(), names)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/operation"
 )
 
@@ -44,7 +45,9 @@ func (s *Session) ReadSnapshot(ctx context.Context, prefix string, options Snaps
 	if err != nil {
 		return Snapshot{}, newInvalidError(err)
 	}
-	read := &snapshotRead{session: s, prefix: prefix, options: options, results: map[string]*encryptedResult{}, laterDeletions: map[string]time.Time{}}
+	read := &snapshotRead{
+		session: s, prefix: prefix, options: options, results: map[string]*encryptedResult{}, laterDeletions: map[string]time.Time{}, retries: connpool.NewRetryGate(),
+	}
 	round := &snapshotRound{snapshotRead: read, fromSequence: options.FromSequence}
 	for range maxSnapshotRoundCount {
 		next, err := round.run(ctx)

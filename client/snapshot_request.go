@@ -9,12 +9,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const (
-	// snapshotRetryDelay is the wait before a request that exceeded the company's rate is repeated.
-	snapshotRetryDelay = 100 * time.Millisecond
-	// progressCheckCount is the number of checks for progress within a request's timeout.
-	progressCheckCount = 10
-)
+// progressCheckCount is the number of checks for progress within a request's timeout.
+const progressCheckCount = 10
 
 // sendRequest repeats request while it exceeds the company's rate, for up to the timeout if there is one.
 func (r *snapshotRead) sendRequest(ctx context.Context, request func(ctx context.Context) error) error {
@@ -23,20 +19,11 @@ func (r *snapshotRead) sendRequest(ctx context.Context, request func(ctx context
 	if r.options.RequestTimeout > 0 {
 		go r.cancelWithoutProgress(ctx, cancel)
 	}
-	for {
-		err := request(idleContext{ctx})
-		if err == nil {
-			r.answerCount.Add(1)
-		}
-		if !errors.Is(err, ErrRateLimited) {
-			return err
-		}
-		select {
-		case <-time.After(snapshotRetryDelay):
-		case <-ctx.Done():
-			return err
-		}
+	err := r.retries.RunRequest(ctx, 0, ErrRateLimited, func() error { return request(idleContext{ctx}) })
+	if err == nil {
+		r.answerCount.Add(1)
 	}
+	return err
 }
 
 // idleContext ends with context.DeadlineExceeded if that is the cause of its cancellation.

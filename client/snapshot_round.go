@@ -32,6 +32,7 @@ type snapshotRead struct {
 	laterDeletions map[string]time.Time
 	// answerCount counts the requests that have succeeded.
 	answerCount atomic.Uint64
+	retries     connpool.RetryGate
 }
 
 // snapshotRound brings results to the state at point, or at least to that state (R9). A round that outlasts

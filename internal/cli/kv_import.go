@@ -157,11 +157,12 @@ func (o *importOptions) runImport(call *invocation, store importexport.Store, ke
 		isBarVisible := o.showsProgress && keyCount > 0
 		bar := progressbar.NewOptions(keyCount, progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetVisibility(isBarVisible),
 			progressbar.OptionShowCount(), progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetDescription("Keys"))
-		err := importKeys(&importexport.Importer{Store: store, IsDryRun: o.isDryRun, OnOutcome: func(outcome importexport.Outcome) {
+		importer := &importexport.Importer{Store: store, IsDryRun: o.isDryRun, OnOutcome: func(outcome importexport.Outcome) {
 			record.addOutcome(outcome)
 			finishedCount++
 			_ = bar.Add(1) // A failed write to the terminal must not stop the import.
-		}})
+		}}
+		err := importKeys(importer)
 		if isBarVisible {
 			fmt.Fprintln(call.command.ErrOrStderr())
 		}
@@ -174,7 +175,7 @@ func (o *importOptions) runImport(call *invocation, store importexport.Store, ke
 				// Other transactions were in flight, so more keys than finishedCount may be saved.
 				hint = strings.TrimPrefix(hint, unchangedNotice) + " The keys imported so far stay saved. Running the import again continues it and adds no duplicate version."
 			}
-			if !o.isDryRun && record.CreatedCount+record.UpdatedCount > 0 {
+			if importer.MayHaveWritten() {
 				err = markPartialWrite(err, call.command)
 			}
 			return addHint(fmt.Errorf("after %d of %d keys: %w", finishedCount, keyCount, err), "%s", hint)

@@ -5,15 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/connpool"
 )
-
-// rateLimitDelay is the wait before a page that exceeded the company's rate is repeated.
-const rateLimitDelay = 100 * time.Millisecond
 
 // versionAction describes a command that changes existing versions of a key.
 type versionAction struct {
@@ -132,14 +129,12 @@ func (a versionAction) applyToPrefix(session *client.Session, call *invocation, 
 		}
 		return err
 	}
-	for isDone, progressTime := false, time.Now(); !isDone; {
-		switch err := applyToPage(); {
+	for isDone, retries := false, connpool.NewRetryGate(); !isDone; {
+		switch err := retries.RunRequest(call.command.Context(), call.timeout, client.ErrRateLimited, applyToPage); {
 		case err == nil:
-			isDone, progressTime = options.After == "", time.Now()
+			isDone = options.After == ""
 		case errors.Is(err, client.ErrTooMuchWork) && options.Limit > 1: // The keys have large metadata or many versions.
 			options.Limit /= 2
-		case errors.Is(err, client.ErrRateLimited) && time.Since(progressTime) < call.timeout:
-			time.Sleep(rateLimitDelay)
 		case keyCount > 0:
 			return addHint(markPartialWrite(err, call.command), "%s %d keys before this error. Run the command again for the rest.", a.pastTense, keyCount)
 		default:

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/secretfile"
 )
@@ -48,7 +50,18 @@ type Importer struct {
 	// OnOutcome is called once per finished key, and never concurrently.
 	OnOutcome func(Outcome)
 
-	mutex sync.Mutex
+	mutex          sync.Mutex
+	retries        connpool.RetryGate
+	mayHaveWritten atomic.Bool
+}
+
+// MayHaveWritten reports that a transaction was saved or has an unknown outcome, also one that another's error interrupted.
+func (i *Importer) MayHaveWritten() bool { return i.mayHaveWritten.Load() }
+
+// startImport precedes every other request.
+func (i *Importer) startImport(ctx context.Context) error {
+	i.retries = connpool.NewRetryGate()
+	return i.checkAccess(ctx)
 }
 
 func (i *Importer) reportOutcomes(outcomes ...Outcome) {
@@ -75,7 +88,7 @@ func ValidateEntries(prefix string, entries []secretfile.Entry) error {
 // ImportEntries puts each entry whose key does not already have its value, or has it only until an expiry.
 // The entries must have passed ValidateEntries.
 func (i *Importer) ImportEntries(ctx context.Context, entries []secretfile.Entry) error {
-	if err := i.checkAccess(ctx); err != nil {
+	if err := i.startImport(ctx); err != nil {
 		return err
 	}
 	var batches [][]secretfile.Entry

@@ -24,8 +24,6 @@ const (
 	operationOverheadBytes = 128
 	// maxBatchBytes leaves room for the wraps of a fresh data key.
 	maxBatchBytes = client.MaxTransactionBytes - 256<<10
-	// rateLimitDelay is the wait before a request that exceeded the company's rate is repeated.
-	rateLimitDelay = 100 * time.Millisecond
 )
 
 // Store is the keys under one prefix.
@@ -37,16 +35,15 @@ type Store struct {
 	Timeout time.Duration
 }
 
-// sendRequest repeats request while it exceeds the company's rate, for up to timeout.
-func sendRequest[Result any](ctx context.Context, timeout time.Duration, request func(context.Context) (Result, error)) (Result, error) {
-	for startTime := time.Now(); ; time.Sleep(rateLimitDelay) {
-		requestContext, cancel := context.WithTimeout(ctx, timeout)
-		result, err := request(requestContext)
-		cancel()
-		if !errors.Is(err, client.ErrRateLimited) || time.Since(startTime) > timeout {
-			return result, err
-		}
-	}
+// sendRequest repeats request while it exceeds the company's rate, for up to the timeout.
+func sendRequest[Result any](ctx context.Context, i *Importer, request func(context.Context) (Result, error)) (result Result, err error) {
+	err = i.retries.RunRequest(ctx, i.Timeout, client.ErrRateLimited, func() (err error) {
+		ctx, cancel := context.WithTimeout(ctx, i.Timeout)
+		defer cancel()
+		result, err = request(ctx)
+		return err
+	})
+	return result, err
 }
 
 // runConcurrently calls process for each index below count, and stops at the first error.
@@ -63,17 +60,21 @@ func runConcurrently(ctx context.Context, concurrency, count int, process func(c
 	return group.Wait()
 }
 
-func (s Store) commitOperations(ctx context.Context, operations []client.Operation) (client.WriteResult, error) {
-	return sendRequest(ctx, s.Timeout, func(ctx context.Context) (client.WriteResult, error) { return s.Session.Commit(ctx, operations...) })
+func (i *Importer) commitOperations(ctx context.Context, operations []client.Operation) (client.WriteResult, error) {
+	result, err := sendRequest(ctx, i, func(ctx context.Context) (client.WriteResult, error) { return i.Session.Commit(ctx, operations...) })
+	if err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
+		i.mayHaveWritten.Store(true)
+	}
+	return result, err
 }
 
 // readBatch is GetMany for values of any total size. A result's only possible Err is ErrNotFound.
-func (s Store) readBatch(ctx context.Context, keys []string) ([]client.GetResult, error) {
+func (i *Importer) readBatch(ctx context.Context, keys []string) ([]client.GetResult, error) {
 	results := make([]client.GetResult, 0, len(keys))
 	for keyCount := len(keys); len(results) < len(keys); {
 		remaining := keys[len(results):]
-		part, err := sendRequest(ctx, s.Timeout, func(ctx context.Context) ([]client.GetResult, error) {
-			return s.Session.GetMany(ctx, remaining[:min(keyCount, len(remaining))]...)
+		part, err := sendRequest(ctx, i, func(ctx context.Context) ([]client.GetResult, error) {
+			return i.Session.GetMany(ctx, remaining[:min(keyCount, len(remaining))]...)
 		})
 		switch {
 		case errors.Is(err, client.ErrResultTooLarge) && keyCount > 1:
@@ -108,9 +109,9 @@ func (s Store) ReadAll(ctx context.Context) ([]secretfile.Entry, error) {
 }
 
 // checkAccess fails if the namespace is missing or unreadable, which a read of keys reports as absent keys.
-func (s Store) checkAccess(ctx context.Context) error {
-	_, err := sendRequest(ctx, s.Timeout, func(ctx context.Context) (client.Page, error) {
-		return s.Session.ListPage(ctx, s.Prefix, client.ListOptions{Limit: 1})
+func (i *Importer) checkAccess(ctx context.Context) error {
+	_, err := sendRequest(ctx, i, func(ctx context.Context) (client.Page, error) {
+		return i.Session.ListPage(ctx, i.Prefix, client.ListOptions{Limit: 1})
 	})
 	return err
 }

@@ -71,7 +71,7 @@ func (k *keyImport) compareVersions(ctx context.Context, hasNewVersions bool) (o
 }
 
 func (k *keyImport) compareValue(ctx context.Context, version, vaultNumber uint64, expected []byte) error {
-	secret, err := sendRequest(ctx, k.importer.Timeout, func(ctx context.Context) (client.Secret, error) {
+	secret, err := sendRequest(ctx, k.importer, func(ctx context.Context) (client.Secret, error) {
 		return k.importer.Session.GetVersion(ctx, k.Key, version)
 	})
 	if errors.Is(err, client.ErrNotFound) || err == nil && !bytes.Equal(secret.Value, expected) {

@@ -39,7 +39,7 @@ func (i *Importer) ImportVault(ctx context.Context, source *VaultSource, names [
 			return fmt.Errorf("%w: Vault key %.200q: %w", client.ErrInvalid, name, err)
 		}
 	}
-	if err := i.checkAccess(ctx); err != nil {
+	if err := i.startImport(ctx); err != nil {
 		return err
 	}
 	mountSettings, err := fetchData[vaultSettings](ctx, source, "config", "")
@@ -122,12 +122,12 @@ func (k *keyImport) copyKey(ctx context.Context, mountSettings vaultSettings) (e
 
 // readExisting reads the key's last change first, so that isUnchanged covers all that the comparison reads.
 func (k *keyImport) readExisting(ctx context.Context) error {
-	secret, err := sendRequest(ctx, k.importer.Timeout, func(ctx context.Context) (client.Secret, error) { return k.importer.Session.Get(ctx, k.Key) })
+	secret, err := sendRequest(ctx, k.importer, func(ctx context.Context) (client.Secret, error) { return k.importer.Session.Get(ctx, k.Key) })
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
 	k.isUnchanged = client.NewChangeCondition(k.Key, secret.ChangeSequence, secret.ChangeIndex)
-	k.existing, err = sendRequest(ctx, k.importer.Timeout, func(ctx context.Context) (client.KeyMetadata, error) {
+	k.existing, err = sendRequest(ctx, k.importer, func(ctx context.Context) (client.KeyMetadata, error) {
 		return k.importer.Session.GetMetadata(ctx, k.Key)
 	})
 	if k.Action = ActionUpdate; errors.Is(err, client.ErrNotFound) {
