@@ -16,6 +16,6 @@
 A replica that first sees an old block as a view's tip takes it for new. But f+1 correct members prepared it earlier, and one of them is in every quorum of answers. A frame that is asked again as of a
 state from before the outage ended is refused too.
 
-**Cost.** Without a quorum for writes, a value that has expired meanwhile, and the lists that cover it, cannot be read. An expired value can still be read for up to 5 s plus the clocks' skew.
+**Cost.** Without a quorum for writes, a value that has expired meanwhile, and the lists that cover it, cannot be read. An expired value can still be read for up to 5 s plus two timeouts ([553](553-slow-disks-blocked-lists-of-expiring-values.md)) and the clocks' skew.
 
 **Tests.** `TestO8ValueThatExpiresDuringOutageIsNotRead` and `TestO8PrimaryWhoseClockIsBehindBlocksNoRead`.

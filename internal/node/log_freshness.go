@@ -16,16 +16,16 @@ type LogFreshness struct {
 	period atomic.Pointer[freshPeriod]
 }
 
-// freshPeriod covers the blocks from firstSequence on, and lasts until stallTimeout after the latest was prepared.
+// freshPeriod covers the blocks from firstSequence on, and lasts until the next is overdue.
 type freshPeriod struct {
 	firstSequence uint64
 	endTime       time.Time
 }
 
 // observeExecution takes the executed head and when this process prepared it. A block from before an outage says
-// nothing about the time, however recently it was executed.
-func (f *LogFreshness) observeExecution(sequence uint64, prepareTime, now time.Time) {
-	next := freshPeriod{firstSequence: sequence, endTime: prepareTime.Add(stallTimeout)}
+// nothing about the time, however recently it was executed. On slow disks or links, this commit and the next may each take a timeout.
+func (f *LogFreshness) observeExecution(sequence uint64, prepareTime, now time.Time, timeout time.Duration) {
+	next := freshPeriod{firstSequence: sequence, endTime: prepareTime.Add(stallTimeout + 2*timeout)}
 	if next.endTime.Before(now) {
 		return
 	}

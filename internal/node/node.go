@@ -136,7 +136,7 @@ func (n *Node) advance() {
 	n.core.SetLogFetchSequence(n.getLogFetchSequence())
 	n.applyCheckpointLag()
 	n.core.Advance()
-	n.freshness.observeExecution(n.execution.head.Sequence, n.prepared.getPrepareTime(n.execution.head.Digest), n.clock.GetWallTime())
+	n.freshness.observeExecution(n.execution.head.Sequence, n.prepared.getPrepareTime(n.execution.head.Digest), n.clock.GetWallTime(), n.core.GetBaseTimeout())
 	n.prepared.removeDecided(n.getEpoch().Number, getReference(n.execution.head), n.clock.GetWallTime())
 	n.executeNextBatch()
 	n.persistNextCheckpoint()

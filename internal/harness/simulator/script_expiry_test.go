@@ -59,3 +59,14 @@ func TestO8PrimaryWhoseClockIsBehindBlocksNoRead(t *testing.T) {
 	require.NoError(t, s.RunUntil(100*time.Millisecond, func() bool { return read.Result != nil }))
 	require.Equal(t, wire.Code_CODE_OK, read.Result.Code)
 }
+
+func TestO8SlowDisksBlockNoReadOfExpiringValue(t *testing.T) {
+	const lifetime = 40 * time.Second
+	s := startWithExpiringValue(t, lifetime)
+	for member := range 4 {
+		s.SetDiskLatency(member, 2500*time.Millisecond)
+	}
+	require.NoError(t, s.RunFor(lifetime+time.Second))
+	read := s.Get(1)
+	require.NoError(t, s.RunUntil(time.Second, func() bool { return read.Result != nil }))
+}
