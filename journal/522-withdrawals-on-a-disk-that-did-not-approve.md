@@ -8,7 +8,7 @@ The error lists them. `--skip-own-disk` applies anyway, for a company that comes
 
 **Failed attempt.** The first version also named the revocation of a replaced root, which the plan's member list covers. `TestLaterRecoveryKeyOpensRestoredSecrets` failed on it.
 
-**Limits.** The first version skipped a damaged disk, and all but revocations without `--source` ([552](552-apply-passed-a-disk-that-it-had-not-checked.md)). A disk that lags the approvers' can name a block that was lifted later, which an approval from it would list too.
+**Limits.** The first version skipped a damaged disk, and all but revocations without `--source` ([552](552-apply-passed-a-disk-that-it-had-not-checked.md)). It also refused a disk that lags the approvers' ([554](554-apply-refused-a-lagging-disk.md)).
 
 **Cost.** One replay of the WAL in each `apply`, and space for that clone beside the new data.
 

@@ -362,3 +362,5 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [550-transfer-that-outlasts-the-log](550-transfer-that-outlasts-the-log.md) | A replica fetched snapshots without end |
 | [551-install-files-omitted-key-sets](551-install-files-omitted-key-sets.md) | A rebuilt issuer lacked its `jwks_file` |
 | [552-apply-passed-a-disk-that-it-had-not-checked](552-apply-passed-a-disk-that-it-had-not-checked.md) | `restore apply` passed a disk that it had not checked |
+| [553-slow-disks-blocked-lists-of-expiring-values](553-slow-disks-blocked-lists-of-expiring-values.md) | Slow disks blocked the lists of expiring values |
+| [554-apply-refused-a-lagging-disk](554-apply-refused-a-lagging-disk.md) | `restore apply` refused a disk with a block that had been lifted |

@@ -34,6 +34,9 @@ func (c *Company) checkOmissions(restore *membership.Restore, source mvcc.Reader
 	diskErr := c.useOwnDisk(false, func(disk *diskState) error {
 		if disk != nil {
 			err = c.useLockedDisk(disk, listWithdrawals)
+			if disk.history.getLastSequence() < findKnownSequence(restore) {
+				body.AccessWithdrawals, body.Suspensions = nil, nil // An approver knows whether they were undone.
+			}
 		}
 		return nil
 	})

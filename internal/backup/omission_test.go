@@ -68,6 +68,17 @@ func TestApplyAcceptsDiskThatApproversHaveOvertaken(t *testing.T) {
 	require.NoError(t, restore.applyRestore(lastMember, ApplyOptions{SourcePath: restore.source.GetPath()}))
 }
 
+func TestApplyAcceptsDiskWithBlockThatApproverKnowsToBeLifted(t *testing.T) {
+	c := newTestCluster(t)
+	const grantee = "spiffe://org2.example/"
+	first := c.buildBlock(nil, c.signGrant(grantee, true, true))
+	second := c.buildBlock(first, c.signBlock(grantee+"suspect", true))
+	c.writeWAL(0, c.buildDecisionRecords(0, first, second, c.buildBlock(second, c.signBlock(grantee+"suspect", false))))
+	c.writeWAL(lastMember, c.buildDecisionRecords(0, first, second))
+	restore := c.planRestore(0, c.exportDisk(0, first.Sequence)).approveByMembers(quorumMembers...)
+	require.NoError(t, restore.applyRestore(lastMember, ApplyOptions{SourcePath: restore.source.GetPath()}))
+}
+
 func TestApplySkipsDamagedDiskOnlyIfItsOperatorHasChosenTo(t *testing.T) {
 	c := newTestCluster(t)
 	restore := c.planEarlierSource(nil, nil).approveByMembers(1, 2, 3, 4)
