@@ -69,6 +69,8 @@ func TestL2UnsolicitedBusyAnswersDoNotTurnStallIntoOverload(t *testing.T) {
 func TestL2RelayCannotProlongOverload(t *testing.T) {
 	const delay = 200 * time.Millisecond
 	f := newFixture(t, localRoundTrip)
+	f.startShortage(f.startDefaultGet)
+	f.startShortage(f.startDefaultGet) // It must not end by itself before the last reads begin.
 	f.delayReplies(delay)
 	reads := f.startRepeatedly(1000, 10*time.Millisecond, f.startDefaultGet)
 	require.Less(t, len(listAdmitted(t, reads[900:])), 100, "expected an overload")

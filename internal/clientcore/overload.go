@@ -13,13 +13,16 @@ const (
 	// A stall is not one, because no frame completes during it. One frame suffices if it waited a whole lifetime for CPU.
 	minSlowFrameCount   = 4
 	minOverloadDuration = 300 * time.Millisecond
-	// Frames that are not full and take longer than targetFrameDelay limit the part of each admissionPeriod in
-	// which their lane admits requests. That starts at twice the target after minShortageDuration above it, so a
-	// checkpoint causes no refusal, and at once at maxFrameDelay.
-	targetFrameDelay    = 75 * time.Millisecond
-	admissionPeriod     = time.Second
-	minShortageDuration = 2 * time.Second
-	maxFrameDelay       = 500 * time.Millisecond
+	// A frame that takes longer than maxFrameDelay starts or extends a shortage. During one, frames that are not full
+	// and take longer than targetFrameDelay limit the part of each admissionPeriod in which their lane admits requests.
+	targetFrameDelay = 75 * time.Millisecond
+	admissionPeriod  = time.Second
+	maxFrameDelay    = 500 * time.Millisecond
+	// While hosts refuse, a surge and a load that the cluster carries slowly look alike, and only admitting all tells
+	// them apart. So a shortage ends. Each such frame extends it by admissionPeriod plus shortageExtensionFactor
+	// times its excess, to at most maxShortageDuration from then.
+	shortageExtensionFactor = 20
+	maxShortageDuration     = 30 * time.Second
 
 	// The budget holds retryBurst retries. It gains one per retryInterval, and one per successesPerRetry frames.
 	retryBurst        = 8
@@ -31,10 +34,9 @@ const (
 // replica costs nearly as much as an answer.
 type overloadDetector struct {
 	// frameDelay is that of the frame that completed at frameTime, or zero until it limits admission.
-	frameDelay time.Duration
-	frameTime  time.Time
-	// shortageTime is since when every frame has exceeded targetFrameDelay, or zero.
-	shortageTime time.Time
+	frameDelay      time.Duration
+	frameTime       time.Time
+	shortageEndTime time.Time
 	// slowTime is when the first of slowFrameCount slow frames completed.
 	slowTime       time.Time
 	slowFrameCount int
@@ -62,13 +64,13 @@ func (d *overloadDetector) hasRecentlyRefused(now time.Time) bool {
 // recordFrame takes how much longer than the network needs the frame and its oldest operation took.
 func (d *overloadDetector) recordFrame(now time.Time, frameDelay, operationDelay time.Duration, isFull, isBusy bool, outstandingCount int) {
 	d.wasFrameFull, d.hasFlood, d.wasBusy = isFull || d.hasFlood, false, isBusy
-	if frameDelay <= targetFrameDelay {
-		d.shortageTime = time.Time{}
-	} else if d.shortageTime.IsZero() {
-		d.shortageTime = now
+	if frameDelay > maxFrameDelay {
+		extension := admissionPeriod + shortageExtensionFactor*(frameDelay-maxFrameDelay)
+		d.shortageEndTime = now.Add(min(max(0, d.shortageEndTime.Sub(now))+extension, maxShortageDuration))
 	}
-	isLasting := now.Sub(d.shortageTime) >= minShortageDuration || d.hasRecentlyRefused(now)
-	if d.frameDelay != 0 || frameDelay > maxFrameDelay || frameDelay > 2*targetFrameDelay && isLasting {
+	if now.After(d.shortageEndTime) {
+		d.frameDelay = 0
+	} else if d.frameDelay != 0 || frameDelay > maxFrameDelay || frameDelay > 2*targetFrameDelay && d.hasRecentlyRefused(now) {
 		d.frameDelay, d.frameTime = max(frameDelay, targetFrameDelay), now
 	}
 	if operationDelay <= targetWait {

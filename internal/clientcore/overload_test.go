@@ -79,8 +79,9 @@ func TestSlowNetworkIsNoOverloadUnlessMostFramesAreBusy(t *testing.T) {
 			runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
 				startTime := f.now
 				f.isBusy = func() bool { return f.now.Sub(startTime)%time.Second < busyDuration }
-				f.delayReplies(200 * time.Millisecond)
+				f.delayReplies(600 * time.Millisecond)
 				requests := f.startRepeatedly(150, 33*time.Millisecond, func() *request { return start(f.session) })
+				f.waitForCompletion(requests...)
 				admitted := listAdmitted(t, requests)
 				f.requireSuccess(admitted...)
 				require.Equal(t, isRefusalExpected, len(admitted) < len(requests))
@@ -153,8 +154,9 @@ func TestRetryBudgetBoundsTrafficAndRefillsWithTime(t *testing.T) {
 
 func TestSlowFramesThatAreNotFullLimitAdmissionToOneInterval(t *testing.T) {
 	const interval, readsPerSecond = 5 * time.Millisecond, 200
-	for delay, expectedShare := range map[time.Duration]float64{140 * time.Millisecond: 1, 160 * time.Millisecond: 0.22, 290 * time.Millisecond: 0.075} {
+	for delay, expectedShare := range map[time.Duration]float64{140 * time.Millisecond: 0.29, 160 * time.Millisecond: 0.22, 290 * time.Millisecond: 0.075} {
 		f := newFixture(t, localRoundTrip)
+		f.startShortage(f.startDefaultGet)
 		f.delayReplies(delay)
 		reads := f.startRepeatedly(8*readsPerSecond, interval, f.startDefaultGet)[5*readsPerSecond:]
 		require.InDelta(t, expectedShare, float64(len(listAdmitted(t, reads)))/float64(len(reads)), 0.02, "delay=%s", delay)

@@ -5,16 +5,18 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/clientcore"
 )
 
-func TestL2OnlyLastingOrSevereShortageOfCPUCausesRefusals(t *testing.T) {
+func TestL2OnlySevereShortageOfCPUCausesRefusals(t *testing.T) {
 	const readInterval = 10 * time.Millisecond
 	for name, shortage := range map[string]struct {
 		frameDelay, duration time.Duration
 		isRefusalExpected    bool
 	}{
 		"checkpoint": {250 * time.Millisecond, 1800 * time.Millisecond, false},
-		"lasting":    {250 * time.Millisecond, 5 * time.Second, true},
+		"lasting":    {250 * time.Millisecond, 5 * time.Second, false},
 		"severe":     {600 * time.Millisecond, 2200 * time.Millisecond, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -28,4 +30,22 @@ func TestL2OnlyLastingOrSevereShortageOfCPUCausesRefusals(t *testing.T) {
 			}
 		})
 	}
+}
+
+// startShortage has frames exceed the longest tolerated delay, for so long that the shortage outlasts them by 10 to 30 s.
+func (f *fixture) startShortage(start func() *request) {
+	f.delayReplies(600 * time.Millisecond)
+	f.startRepeatedly(450, 10*time.Millisecond, start)
+}
+
+func TestL2SteadyLoadIsAdmittedAgainAfterShortage(t *testing.T) {
+	runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
+		const interval = 50 * time.Millisecond
+		startRequest := func() *request { return start(f.session) }
+		f.startShortage(startRequest)
+		f.delayReplies(200 * time.Millisecond)
+		requests := f.startRepeatedly(int(31*time.Second/interval), interval, startRequest)
+		require.Less(t, len(listAdmitted(t, requests)), len(requests))
+		f.requireSuccess(f.startRepeatedly(100, interval, startRequest)...)
+	})
 }

@@ -39,11 +39,19 @@ func TestLoopsThatChangeTheirSessionAreSlowedButNotRefused(t *testing.T) {
 
 // The replicas are busy, but they carry the load: the latency is constant, and no queue grows.
 func TestSteadyLoadWithConstantLatencyIsNotRefused(t *testing.T) {
+	for _, delay := range []time.Duration{200 * time.Millisecond, 450 * time.Millisecond} {
+		f := newFixture(t, localRoundTrip)
+		f.delayReplies(delay)
+		f.requireSuccess(f.startRepeatedly(500, 10*time.Millisecond, f.startDefaultGet)...)
+	}
+}
+
+func TestSteadyLoadAboveHalfASecondIsNotRefused(t *testing.T) {
 	f := newFixture(t, localRoundTrip)
-	f.delayReplies(200 * time.Millisecond)
+	f.delayReplies(600 * time.Millisecond)
 	reads := f.startRepeatedly(500, 10*time.Millisecond, f.startDefaultGet)
+	f.waitForCompletion(reads...)
 	admitted := listAdmitted(t, reads)
-	f.requireSuccess(admitted...)
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, len(reads), len(admitted)) })
 }
 

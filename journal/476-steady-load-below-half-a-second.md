@@ -1,0 +1,37 @@
+# Hosts refused a steady load at 150 ms, and for good after a surge
+
+The rest of K7 ([310](310-refusals-of-a-load-that-fits.md)). **Partly fixed.**
+
+**Cause.** Hosts began to shed load after 2 s of busy frames above 150 ms, and stopped only once frames were fast. With many hosts a queue stands at any load that needs larger frames, so such a load was refused although it was carried.
+The simulator shows it with 101 hosts, a message cost of 1 ms and a read cost of 200 µs.
+
+**Why replicas state nothing new.** The hosts' windows make a replica's queue stand in a surge too, so it sees no more growth than they do. While hosts shed, both cases settle at about the same delay. Only admitting everything tells them apart.
+
+**Fix.** Shedding needs a frame above 500 ms, the latency that counts as on time. Each such frame allows it for one more second plus 20 times its excess, up to 30 s. After that the host admits everything again.
+
+| Simulator, share refused, one run each | 786 op/s | 983 op/s | 1,311 op/s | 983 op/s, 35 to 40 s after a surge | On-time reads per second in the surge |
+|---|---|---|---|---|---|
+| Before | 3.4% | 10.3% | 22.0% | 20.2% | 1,223 |
+| After | 0.6% | 1.1% | 11.2% | 9.1% | 1,215 |
+
+| `bench-overload`'s surge, alternating | Before | After |
+|---|---|---|
+| Reads within 500 ms over saturation | 0.90, 0.92, 1.22, 0.66 | 0.66, 0.73, 1.27, 0.97 |
+| The same for writes | 0.78, 0.76, 0.98, 0.56 | 0.64, 0.70, 1.21, 0.83 |
+| Refusals in the 3 s at half of saturation before it | 217, 828, 29, 293 | 0, 31, 69, 4 |
+
+These runs had four replicas on one core, 250 hosts on three others, and a machine that was busy with other work. They show no difference in a surge, but could not show one below about 20%. The full suite was not run.
+
+**Failed attempts**, in the simulator:
+
+- Only raising the threshold to 500 ms: after a surge, 21% of a steady load stayed refused.
+- A fixed 10 s per slow frame: single slow frames kept 13 to 16% refused.
+- An extension that grows with the shortage's age refused least (1.0% and 4.4%). But in the benchmark it reached 0.77, 1.06, 0.88 and 0.75, against 0.89, 0.31, 1.06 and 1.07 before, probably because a young shortage ends early in a surge.
+
+A first benchmark run with the generator on the replicas' cores was void: the generator lagged by 20 s.
+
+**Cost.** A load that keeps frames between 150 and 500 ms is no longer shed, so some of its requests take up to a second. A long surge exceeds 500 ms again about every 30 s.
+
+**Open.** A steady load above 500 ms per frame is still shed. Without any shedding, the simulated surge's on-time reads fell to a sixth. `TestSteadyLoadAboveHalfASecondIsNotRefused` is expected to fail.
+
+**Test.** `TestSteadyLoadWithConstantLatencyIsNotRefused` and `TestL2SteadyLoadIsAdmittedAgainAfterShortage`. Four tests that needed refusals at 160 to 290 ms now start with slower frames, or expect none.
