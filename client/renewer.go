@@ -19,7 +19,9 @@ import (
 )
 
 const (
-	renewalTimeout = 3 * time.Second
+	// A slow link needs more than renewalTimeout, so each timeout in a row doubles it, up to maxTimeoutDoublingCount times.
+	renewalTimeout          = 3 * time.Second
+	maxTimeoutDoublingCount = 2
 	// closeTimeout bounds how long Close waits for renewals and callbacks. A callback may be what calls Close.
 	closeTimeout         = renewalTimeout + time.Second
 	minRenewalRetryDelay = 100 * time.Millisecond
@@ -45,9 +47,10 @@ type renewer struct {
 	// forcedLoginTime is when replaceRefusedLogin last got an issuer's verdict.
 	forcedLoginTime atomic.Pointer[time.Time]
 
-	mutex      sync.Mutex // Held during a renewal, but not during onRenew.
-	timer      *time.Timer
-	retryDelay time.Duration
+	mutex        sync.Mutex // Held during a renewal, but not during onRenew.
+	timer        *time.Timer
+	retryDelay   time.Duration
+	timeoutCount int
 }
 
 func generateKey() (ed25519.PrivateKey, signature.Signer) {
@@ -227,7 +230,7 @@ func (r *renewer) replaceRefusedLogin(ctx context.Context, usedNotAfter *time.Ti
 
 func (r *renewer) renewCertificate() (pki.Identity, error) {
 	privateKey, signer := generateKey()
-	ctx, cancel := context.WithTimeout(context.Background(), renewalTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), renewalTimeout<<min(r.timeoutCount, maxTimeoutDoublingCount))
 	defer cancel()
 	var certified issuerapi.Certified
 	var err error
@@ -237,8 +240,12 @@ func (r *renewer) renewCertificate() (pki.Identity, error) {
 		certified, err = r.session.issuer.Renew(ctx, r.session.replicas.GetCredential(), signer)
 	}
 	if err != nil {
+		if ctx.Err() != nil {
+			r.timeoutCount++
+		}
 		return pki.Identity{}, err
 	}
+	r.timeoutCount = 0
 	// Another ID would make a repeated write count as a new one (W2).
 	if certified.Identity.ID != r.session.id {
 		return pki.Identity{}, fmt.Errorf("%w: the issuer returned a certificate for %s", ErrDenied, certified.Identity.ID)

@@ -128,3 +128,23 @@ func TestSessionLogsInAgainOnceItsAuthorityIsRevoked(t *testing.T) {
 	_, err = reader.Get(c.ctx, testKey)
 	require.ErrorIs(t, err, client.ErrDenied)
 }
+
+func TestLoginThatExceedsFirstTimeoutGetsLongerOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	provider := jwtlogintest.NewProvider(t)
+	rule := provider.BuildRule("ci")
+	rule.CertificateLifetime = &config.Duration{Duration: time.Second}
+	c.jwtLogins = []config.JWTLogin{rule}
+	token := provider.SignToken(nil)
+	var callCount atomic.Int64
+	session, err := c.newHost().LogIn(c.ctx, client.LoginConfig{Company: "org1", IssuerAddress: c.getIssuerAddress(0), GetJWT: func() (string, error) {
+		if callCount.Add(1) > 1 {
+			time.Sleep(3100 * time.Millisecond) // It stands for a slow link.
+		}
+		return token, nil
+	}})
+	require.NoError(t, err)
+	firstExpiry := session.GetExpiryTime()
+	require.Eventually(t, func() bool { return session.GetExpiryTime().After(firstExpiry) }, testTimeout/2, 10*time.Millisecond)
+}
