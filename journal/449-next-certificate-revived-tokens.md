@@ -6,7 +6,7 @@
 
 **Rejected.** Ending the tokens at every other enrollment would miss an external PKI, whose every certificate is another series, and would break clients that read their token once. Asking the cluster inside the reload would stop all reloads in an outage.
 
-**Fix.** Before the session takes a certificate that it has not renewed itself, the agent asks the cluster about the previous one, in the background. If that is revoked, it replaces the workload and its token file.
+**Fix.** Before the session takes a certificate that it has not renewed itself, the agent asks the cluster about the previous one, in the background. If that is revoked, it replaces the session and its token file (journal 456).
 It also asks during a certificate's last 5 s, because the cluster gives no verdict on an expired one. A certificate login can use the new certificate at once.
 
 **Limits.** A revocation that follows the replacement does not end the tokens. Neither does one that the agent could not learn before the certificate expired, or the refusal of a whole session, as after a new root.

@@ -25,7 +25,7 @@ type adoption struct {
 
 // adoptNewestCertificate lets the session, and so the token file, use the workload's newest certificate. It waits for
 // a verdict on the previous one, because the tokens of a revoked certificate must not work under the next.
-func (s *workloadSet) adoptNewestCertificate(name string, w *workload) error {
+func (s *workloadSet) adoptNewestCertificate(w *workload) error {
 	newest, current := w.certificates[len(w.certificates)-1], w.adoption
 	remaining, hasVerdict, isRevoked := time.Until(w.session.GetExpiryTime()), current.hasVerdict.Swap(false), current.isRevoked.Load()
 	switch leaf := w.renewedLeaf.Load(); {
@@ -35,9 +35,15 @@ func (s *workloadSet) adoptNewestCertificate(name string, w *workload) error {
 		}
 		return nil
 	case leaf != nil && bytes.Equal(*leaf, newest.credential.Chain[0]): // The session has it already.
-	case isRevoked:
-		_, err := s.addWorkload(name, w.files, &heldCertificate{credential: newest.credential, identity: newest.identity, encoded: newest.encoded})
-		return err
+	case isRevoked: // Requests in progress must not continue under newest either.
+		session, err := s.openRenewingSession(w, newest)
+		if err != nil {
+			return err
+		}
+		s.agent.tokens.revokeSessionTokens(w, w.session)
+		closeSession(w.session)
+		w.session = session
+		w.renewedLeaf.Store(nil)
 	case remaining > 0 && !hasVerdict:
 		s.startRevocationCheck(w)
 		return current.replacementErr
@@ -53,7 +59,7 @@ func (s *workloadSet) adoptNewestCertificate(name string, w *workload) error {
 
 // startRevocationCheck does not wait, so that an outage delays no reload.
 func (s *workloadSet) startRevocationCheck(w *workload) {
-	current := w.adoption
+	current, session := w.adoption, w.session
 	if current.isRevoked.Load() || current.isChecking.Swap(true) {
 		return
 	}
@@ -61,7 +67,7 @@ func (s *workloadSet) startRevocationCheck(w *workload) {
 		defer current.isChecking.Store(false)
 		ctx, cancel := context.WithTimeout(context.Background(), s.agent.config.Timeout)
 		defer cancel()
-		if err := w.session.CheckAdmission(ctx); err == nil || errors.Is(err, client.ErrDenied) {
+		if err := session.CheckAdmission(ctx); err == nil || errors.Is(err, client.ErrDenied) {
 			// The replicas refuse the session of an expired or invalid chain, and answer that of a revoked one.
 			current.isRevoked.Store(err != nil && !errors.Is(err, clientcore.ErrNotAdmitted))
 			current.hasVerdict.Store(true)

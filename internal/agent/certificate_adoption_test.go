@@ -21,7 +21,7 @@ func (f *fixture) testRevokedCertificateEndsFileTokens(t *testing.T) {
 	child := createChildToken(t, fromFile, "")
 	f.revokeLeaf(t, revoked.Certificate[0])
 
-	h.installCertificate(t, name, time.Hour)
+	fromLogin := h.logIn(t, h.installCertificate(t, name, time.Hour))
 	endtoend.WaitUntil(t, func() error {
 		fromFile.Require(t, 403, "GET", lookupPath, "")
 		child.Require(t, 403, "GET", lookupPath, "")
@@ -31,6 +31,7 @@ func (f *fixture) testRevokedCertificateEndsFileTokens(t *testing.T) {
 		return nil
 	})
 	h.waitForWorkload(t, name).Require(t, 200, "GET", lookupPath, "")
+	fromLogin.Require(t, 200, "GET", lookupPath, "")
 }
 
 // Known issue: the agent asks about a certificate only while its session uses it, and the cluster answers only before its expiry.

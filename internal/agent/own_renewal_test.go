@@ -34,7 +34,7 @@ func TestSessionFollowsFileThatReturnsToItsOwnRenewal(t *testing.T) {
 	for _, loaded := range []heldCertificate{renewed, other, renewed} {
 		w.certificates = append(w.certificates, &loaded)
 		w.adoption.hasVerdict.Store(true)
-		require.NoError(t, (&workloadSet{}).adoptNewestCertificate("app", w))
+		require.NoError(t, (&workloadSet{}).adoptNewestCertificate(w))
 		require.WithinDuration(t, loaded.identity.NotAfter, w.session.GetExpiryTime(), 0)
 	}
 }

@@ -142,6 +142,18 @@ func (s *tokenStore) revokeWorkloadTokens(w *workload) {
 	delete(s.byWorkload, w)
 }
 
+// revokeSessionTokens revokes the tokens of w that use session.
+func (s *tokenStore) revokeSessionTokens(w *workload, session *client.Session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, t := range s.byWorkload[w] {
+		if t.session == session {
+			t.isRevoked.Store(true)
+		}
+	}
+	s.removeInvalidTokens(w)
+}
+
 // hasValidToken searches from the newest token, which is the most likely to be valid.
 func (s *tokenStore) hasValidToken(w *workload) bool {
 	s.mutex.RLock()

@@ -135,7 +135,7 @@ func (s *workloadSet) reloadAll() {
 func (s *workloadSet) reloadWorkload(name string, files credentialFiles) error {
 	err := s.loadCertificate(name, files)
 	if w := s.byName[name]; w != nil {
-		if err := s.adoptNewestCertificate(name, w); err != nil {
+		if err := s.adoptNewestCertificate(w); err != nil {
 			return fmt.Errorf("%s: %w", files.getCertificatePath(), err)
 		}
 	}
@@ -174,23 +174,13 @@ func (s *workloadSet) addWorkload(name string, files credentialFiles, certificat
 		return nil, fmt.Errorf("the agent already serves the limit of %d workloads", maxWorkloadCount)
 	}
 	w := &workload{files: files, budget: newWorkloadBudget(), certificates: []*heldCertificate{certificate}, adoption: &adoption{certificate: certificate}}
-	sessionConfig := s.buildSessionConfig(certificate)
-	sessionConfig.IsRenewalDisabled = files.isExternal()
-	sessionConfig.OnRenew = func(renewed client.Credential) error {
-		w.renewedLeaf.Store(&renewed.Chain[0])
-		err := files.saveCredential(renewed)
-		if errors.Is(err, config.ErrCredentialWithdrawn) { // A reload notices that.
-			return nil
-		}
-		return err
-	}
 	var err error
 	if files.directory != "" {
 		if w.directory, err = pinDirectory(files.directory); err != nil {
 			return nil, err
 		}
 	}
-	if w.session, err = s.agent.host.NewSession(sessionConfig); err != nil {
+	if w.session, err = s.openRenewingSession(w, certificate); err != nil {
 		w.directory.close()
 		return nil, err
 	}
@@ -198,6 +188,21 @@ func (s *workloadSet) addWorkload(name string, files credentialFiles, certificat
 	s.byName[name] = w
 	s.agent.logger.Info("serving workload", "name", name, "id", certificate.identity.ID)
 	return w, nil
+}
+
+// openRenewingSession returns a session for w.session.
+func (s *workloadSet) openRenewingSession(w *workload, certificate *heldCertificate) (*client.Session, error) {
+	sessionConfig := s.buildSessionConfig(certificate)
+	sessionConfig.IsRenewalDisabled = w.files.isExternal()
+	sessionConfig.OnRenew = func(renewed client.Credential) error {
+		w.renewedLeaf.Store(&renewed.Chain[0])
+		err := w.files.saveCredential(renewed)
+		if errors.Is(err, config.ErrCredentialWithdrawn) { // A reload notices that.
+			return nil
+		}
+		return err
+	}
+	return s.agent.host.NewSession(sessionConfig)
 }
 
 func (s *workloadSet) buildSessionConfig(certificate *heldCertificate) client.SessionConfig {
