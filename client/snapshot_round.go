@@ -15,8 +15,12 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// snapshotConcurrency is the number of multi-gets, and of pages of changes, that a snapshot has in flight.
-const snapshotConcurrency = 8
+const (
+	// snapshotConcurrency is the number of multi-gets, and of pages of changes, that a snapshot has in flight.
+	snapshotConcurrency = 8
+	// If its first point is more than maxLogTimeLag behind the local clock, an incremental snapshot lists the keys.
+	maxLogTimeLag = 5 * time.Second
+)
 
 // snapshotRead is what the rounds of one ReadSnapshot share.
 type snapshotRead struct {
@@ -75,6 +79,12 @@ func (r *snapshotRound) run(ctx context.Context) (next *snapshotRound, err error
 			return nil, err
 		}
 		r.hasListedKeys, r.unloggedExpiryTimeNs, isListComplete = true, start.GetDueTimerTimeNs(), !r.hasLostPoint.Load()
+	} else if !r.isPinned && time.Since(time.Unix(0, r.point.TimeNs)) > maxLogTimeLag {
+		// Replicas refuse this list if a value has expired while log time stands (O8). No page of changes shows that.
+		if _, err = r.listKeys(ctx, false); err != nil {
+			return nil, err
+		}
+		isListComplete = !r.hasLostPoint.Load()
 	}
 	if r.fromSequence != 0 {
 		if changes, err = r.readChanges(ctx, r.fromSequence, r.point.Sequence); err != nil {
