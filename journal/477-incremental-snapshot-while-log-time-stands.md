@@ -9,3 +9,6 @@ A model tester found it (fixes9-2), as a remainder of [437](437-expired-values-a
 **Cost.** One list of the names per update in an idle cluster, or with a clock that is 5 s ahead of the primary's. A client whose clock is behind skips the check for that long.
 
 **Test.** `TestO8IncrementalSnapshotNeedsListWhileLogTimeStands` fails without the fix.
+
+The tester's script still fails in its second and third round. There `Get` returns the expired value too, because a block counts as recent for two view timeouts, which the first stall has raised.
+With that allowance removed for one run, the script passed.
