@@ -4,7 +4,7 @@
 
 **Cause.** The check compared the disk with the approvals' lists, which do not show that an approver has seen a withdrawal undone.
 
-**Fix.** If an approver knows a later block than the disk, only revocations, wrapping keys and the member list are compared. Those are never undone.
+**Fix.** If an approver knows a later block than the disk, only revocations and the member list are compared. Those are never undone.
 
 **Cost.** An approver that omits a block and overstates what it knows is not caught by this check. The company's own approval still keeps the block.
 

@@ -35,7 +35,7 @@ func (c *Company) checkOmissions(restore *membership.Restore, source mvcc.Reader
 		if disk != nil {
 			err = c.useLockedDisk(disk, listWithdrawals)
 			if disk.history.getLastSequence() < findKnownSequence(restore) {
-				body.AccessWithdrawals, body.Suspensions = nil, nil // An approver knows whether they were undone.
+				body.AccessWithdrawals, body.Suspensions, body.WrappingKeys = nil, nil, nil // An approver knows what has followed them.
 			}
 		}
 		return nil
