@@ -4,7 +4,8 @@
 
 **Cause.** A block counted as recent for 5 s from its PREPARE, and these commits took longer.
 
-**Fix.** It counts for 5 s plus two timeouts, which follow a quorum's latency. Counting a block that was prepared after the read's frame arrived would be exact, but a refused read returns in a new frame.
+**Fix.** It counts for 5 s plus twice its own commit time, up to two timeouts. The timeouts alone were too long: they stay high for a while after disks have hung, and `fixes9-2` then read expired values in its later rounds.
+Counting a block that was prepared after the read's frame arrived would be exact, but a refused read returns in a new frame.
 
 **Cost.** When disks hang, the timeout is 10 s, so a block that executes after a hang of under 25 s counts as recent.
 

@@ -73,11 +73,16 @@ func (n *Node) advanceCatchUp() {
 		n.abandonLogRequest()
 	}
 	switch lag := target - min(target, n.execution.head.Sequence); {
-	case lag <= smallLag:
-		catchUp.nearTime, catchUp.transferDuration, catchUp.previousLag = n.clock.Now, 0, 0
-	case catchUp.nearTime.IsZero():
+	case target == 0: // Too few members are connected to tell.
 		catchUp.nearTime = n.clock.Now
-	case n.clock.Now.Sub(catchUp.nearTime) <= max(longLagDuration, catchUp.transferDuration) || target <= head:
+	case target <= head:
+		catchUp.transferDuration, catchUp.previousLag = 0, 0
+		if lag <= smallLag || catchUp.nearTime.IsZero() {
+			catchUp.nearTime = n.clock.Now
+		}
+	case lag <= smallLag || catchUp.nearTime.IsZero():
+		catchUp.nearTime = n.clock.Now
+	case n.clock.Now.Sub(catchUp.nearTime) <= max(longLagDuration, catchUp.transferDuration):
 	case lag < catchUp.previousLag-catchUp.previousLag/8:
 		catchUp.nearTime, catchUp.previousLag = n.clock.Now, lag
 	default:

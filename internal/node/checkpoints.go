@@ -151,9 +151,11 @@ func (n *Node) maintainCheckpoints() {
 // may then have: twice the state. Otherwise a member whose transfer outlasts the log would fetch checkpoints forever (C2).
 func (n *Node) findLeasedLog(certifiedSequence uint64) (sequence uint64, byteCount int) {
 	sequence = certifiedSequence
-	for member := range n.peers {
-		status, _ := n.core.GetPeerStatus(member)
-		if leased := status.GetLeasedLogSequence(); leased != 0 && leased >= n.log.base.Sequence && !n.members.IsRemoved(member) {
+	for member, holder := range n.peers {
+		if status, _ := n.core.GetPeerStatus(member); status != nil {
+			holder.leasedLogSequence, holder.logLeaseEnd = status.LeasedLogSequence, n.clock.Now.Add(leaseDuration)
+		}
+		if leased := holder.leasedLogSequence; leased != 0 && leased >= n.log.base.Sequence && n.clock.Now.Before(holder.logLeaseEnd) && !n.members.IsRemoved(member) {
 			sequence = min(sequence, leased)
 		}
 	}

@@ -23,9 +23,9 @@ type freshPeriod struct {
 }
 
 // observeExecution takes the executed head and when this process prepared it. A block from before an outage says
-// nothing about the time, however recently it was executed. On slow disks or links, this commit and the next may each take a timeout.
+// nothing about the time, however recently it was executed. On slow disks or links, the next commit may take as long as this one.
 func (f *LogFreshness) observeExecution(sequence uint64, prepareTime, now time.Time, timeout time.Duration) {
-	next := freshPeriod{firstSequence: sequence, endTime: prepareTime.Add(stallTimeout + 2*timeout)}
+	next := freshPeriod{firstSequence: sequence, endTime: prepareTime.Add(stallTimeout + 2*min(timeout, now.Sub(prepareTime)))}
 	if next.endTime.Before(now) {
 		return
 	}

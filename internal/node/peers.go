@@ -44,6 +44,9 @@ type peer struct {
 	// The member is fetching the checkpoint at leasedSequence.
 	leasedSequence uint64
 	leaseEnd       time.Time
+	// leasedLogSequence is from its latest status, and outlasts a reconnection.
+	leasedLogSequence uint64
+	logLeaseEnd       time.Time
 
 	// penaltyEnd is when the member may serve this replica again after it failed to.
 	penaltyEnd time.Time

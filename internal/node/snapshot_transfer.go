@@ -22,6 +22,8 @@ const (
 	partTimeoutDoubles = 2
 	// A transfer that stores no part within stallPartTimeouts part timeouts starts over.
 	stallPartTimeouts = 4
+	// A transfer that has begun waits sourceAbsenceTimeout for its sources to reconnect.
+	sourceAbsenceTimeout = 5 * time.Second
 )
 
 // snapshotTransfer fetches one checkpoint from the members that state it (C2).
@@ -38,7 +40,11 @@ type snapshotTransfer struct {
 	hasManifest             bool
 	nextSource              int
 	startTime, progressTime time.Time
-	isInstalling            bool
+	// servedTime is when a member last stated that it serves the checkpoint.
+	servedTime time.Time
+	// absenceAllowance extends the stall timeout once, so that a liar cannot leave and return forever.
+	absenceAllowance time.Duration
+	isInstalling     bool
 }
 
 type partRequest struct {
@@ -93,18 +99,25 @@ func (n *Node) advanceTransfer() {
 		return
 	}
 	partTimeout := n.getFetchTimeout(partTimeoutDoubles)
+	progressTimeout := stallPartTimeouts*partTimeout + transfer.absenceAllowance
 	// No request that follows the stall timeout extends it, or liars could take turns forever.
 	isArriving := func(request *partRequest) bool {
-		return request.sendTime.Sub(transfer.progressTime) < stallPartTimeouts*partTimeout && n.core.IsAwaitingResponse(request.source, request.sendTime, 0)
+		return request.sendTime.Sub(transfer.progressTime) < progressTimeout && n.core.IsAwaitingResponse(request.source, request.sendTime, 0)
+	}
+	isServed := n.countMembers(transfer.isServedBy) > 0
+	if isServed {
+		transfer.servedTime = n.clock.Now
 	}
 	switch {
 	case transfer.sequence <= n.core.GetHead().Sequence:
 		n.abortTransfer()
 	case len(transfer.missingParts) == 0 && len(transfer.requests) == 0:
 		n.installSnapshot()
-	case n.countMembers(transfer.isServedBy) == 0:
+	case !isServed && transfer.hasManifest && !n.clock.IsDue(transfer.servedTime.Add(sourceAbsenceTimeout)):
+		transfer.absenceAllowance = sourceAbsenceTimeout
+	case !isServed:
 		n.abortTransfer()
-	case n.clock.IsDue(transfer.progressTime.Add(stallPartTimeouts*partTimeout)) && !slices.ContainsFunc(transfer.requests, isArriving):
+	case n.clock.IsDue(transfer.progressTime.Add(progressTimeout)) && !slices.ContainsFunc(transfer.requests, isArriving):
 		n.catchUp.stalledSequence = transfer.sequence
 		n.abortTransfer()
 	default:
@@ -210,7 +223,7 @@ func (n *Node) handleSnapshotResponse(member int, response *wire.SnapshotRespons
 		}
 		return func() {
 			transfer.removeRequest(request)
-			transfer.progressTime, transfer.hasManifest = n.clock.Now, true
+			transfer.progressTime, transfer.hasManifest, transfer.absenceAllowance = n.clock.Now, true, 0
 			for _, chunk := range missingChunks {
 				transfer.missingParts = append(transfer.missingParts, uint32(chunk)+1)
 			}

@@ -113,7 +113,7 @@ func TestO9SimultaneousLargeWritesRaiseNoSuspicion(t *testing.T) {
 	}
 }
 
-// The writes of one transfer exceed the retained log.
+// The writes of one transfer exceed the retained log. The link is cut once in the transfer, and once in the replay of the log.
 func TestC2TransferThatOutlastsRetainedLogIsTheOnlyOne(t *testing.T) {
 	const lagging, megabits = 3, 10
 	options := DefaultOptions(4)
@@ -128,6 +128,27 @@ func TestC2TransferThatOutlastsRetainedLogIsTheOnlyOne(t *testing.T) {
 	s.scheduleEvery(20*time.Millisecond, func() { s.Put(0) })
 	require.NoError(t, s.RunFor(3*time.Second))
 	s.Start(lagging)
+	cutLink := func() {
+		s.Partition(lagging)
+		for _, target := range s.machines {
+			for _, open := range s.listOutboundConnections(target.process, -1) {
+				if open.sender.member == lagging || open.receiver.member == lagging {
+					s.closeConnection(open)
+				}
+			}
+		}
+		require.NoError(t, s.RunFor(time.Second))
+		s.Heal()
+	}
+	hasStoredPart := false
+	observeMessages(s, func(packet Packet) {
+		hasStoredPart = hasStoredPart || packet.Message.GetSnapshotRequest().GetPart() > 2
+	})
+	require.NoError(t, s.RunUntil(20*time.Second, func() bool { return hasStoredPart }))
+	cutLink()
+	require.NoError(t, s.RunUntil(20*time.Second, func() bool { return hasNotice(s, lagging, node.NoticeSnapshotInstalled, "C2") }))
+	require.NoError(t, s.RunFor(100*time.Millisecond))
+	cutLink()
 	require.NoError(t, s.RunUntil(30*time.Second, func() bool { return s.GetStatus(lagging).ExecutedSequence+10 >= s.GetCommittedSequence() }))
 	require.Len(t, s.GetNotices(node.NoticeSnapshotInstalled), 1)
 }
