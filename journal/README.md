@@ -348,9 +348,16 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [452-custom-claims-refused-a-valid-jwt](452-custom-claims-refused-a-valid-jwt.md) | A custom claim `Iss`, `Aud` or `Exp` got a valid JWT refused |
 | [453-mounts-of-a-removed-company](453-mounts-of-a-removed-company.md) | The agent lost the mounts of a removed company |
 | [454-log-blamed-an-earlier-author](454-log-blamed-an-earlier-author.md) | The first write after the upgrade logged an invalid wrap |
+| [455-later-logins-over-a-slow-link](455-later-logins-over-a-slow-link.md) | Over a round trip of 1 s, a session never logged in again |
+| [456-revocation-ended-a-new-login](456-revocation-ended-a-new-login.md) | The verdict on a revoked certificate ended a login with its successor |
 | [470-pinned-snapshots](470-pinned-snapshots.md) | Replicas keep a snapshot's state for its reader |
 | [471-subscription-floods](471-subscription-floods.md) | Floods of subscription changes and unmarked lists were not paced |
 | [472-transfer-hid-an-outage](472-transfer-hid-an-outage.md) | A transfer hid an outage from a snapshot's timeout |
+| [473-sync-once-with-an-unreadable-key](473-sync-once-with-an-unreadable-key.md) | `sync --once` kept a purged file while another key was unreadable |
+| [474-import-status-after-a-canceled-batch](474-import-status-after-a-canceled-batch.md) | A failed import exited as if nothing was saved |
+| [475-transfers-under-a-request-quota](475-transfers-under-a-request-quota.md) | An export spent the request quota and then failed |
+| [476-steady-load-below-half-a-second](476-steady-load-below-half-a-second.md) | Hosts refused a steady load at 150 ms, and for good after a surge |
+| [477-incremental-snapshot-while-log-time-stands](477-incremental-snapshot-while-log-time-stands.md) | An incremental snapshot kept an expired key while log time stood |
 | [500-review-of-changed-tests](500-review-of-changed-tests.md) | Review of the tests that the fixes changed |
 | [501-tests-that-had-not-been-seen-to-fail](501-tests-that-had-not-been-seen-to-fail.md) | Tests that had not been seen to fail |
 | [502-documents-against-known-issues](502-documents-against-known-issues.md) | Documents that contradicted each other or a known issue |
@@ -364,3 +371,4 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [552-apply-passed-a-disk-that-it-had-not-checked](552-apply-passed-a-disk-that-it-had-not-checked.md) | `restore apply` passed a disk that it had not checked |
 | [553-slow-disks-blocked-lists-of-expiring-values](553-slow-disks-blocked-lists-of-expiring-values.md) | Slow disks blocked the lists of expiring values |
 | [554-apply-refused-a-lagging-disk](554-apply-refused-a-lagging-disk.md) | `restore apply` refused a disk with a block that had been lifted |
+| [555-reconnection-ended-a-catch-up](555-reconnection-ended-a-catch-up.md) | A reconnection discarded a catch-up |

@@ -140,17 +140,20 @@ func TestC2TransferThatOutlastsRetainedLogIsTheOnlyOne(t *testing.T) {
 		require.NoError(t, s.RunFor(time.Second))
 		s.Heal()
 	}
-	hasStoredPart := false
+	var firstCheckpoint uint64
 	observeMessages(s, func(packet Packet) {
-		hasStoredPart = hasStoredPart || packet.Message.GetSnapshotRequest().GetPart() > 2
+		if request := packet.Message.GetSnapshotRequest(); request.GetPart() > 2 {
+			firstCheckpoint = request.Sequence
+		}
 	})
-	require.NoError(t, s.RunUntil(20*time.Second, func() bool { return hasStoredPart }))
+	require.NoError(t, s.RunUntil(20*time.Second, func() bool { return firstCheckpoint != 0 }))
 	cutLink()
 	require.NoError(t, s.RunUntil(20*time.Second, func() bool { return hasNotice(s, lagging, node.NoticeSnapshotInstalled, "C2") }))
 	require.NoError(t, s.RunFor(100*time.Millisecond))
 	cutLink()
 	require.NoError(t, s.RunUntil(30*time.Second, func() bool { return s.GetStatus(lagging).ExecutedSequence+10 >= s.GetCommittedSequence() }))
 	require.Len(t, s.GetNotices(node.NoticeSnapshotInstalled), 1)
+	require.Contains(t, s.GetNotices(node.NoticeSnapshotInstalled)[0].Detail, fmt.Sprintf("sequence=%d ", firstCheckpoint))
 }
 
 func TestC2LeaseKeepsLogInProportionToState(t *testing.T) {
