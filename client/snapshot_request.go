@@ -39,15 +39,17 @@ func (c idleContext) Err() error {
 // cancelWithoutProgress restarts a request's timeout while answers arrive. The requests of a snapshot share one
 // link, so each waits for the bytes of the others too.
 func (r *snapshotRead) cancelWithoutProgress(ctx context.Context, cancel context.CancelCauseFunc) {
-	answerCount := r.answerCount.Load()
+	answerCount, waitStartTime := r.answerCount.Load(), time.Now()
 	for idleCount := 0; idleCount < progressCheckCount; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(r.options.RequestTimeout / progressCheckCount):
 		}
-		if idleCount++; answerCount != r.answerCount.Load() || r.session.client.pool.HasReadInTransit() {
-			idleCount, answerCount = 0, r.answerCount.Load()
+		if idleCount++; answerCount != r.answerCount.Load() {
+			idleCount, answerCount, waitStartTime = 0, r.answerCount.Load(), time.Now()
+		} else if r.session.client.pool.HasReadInTransit(waitStartTime) {
+			idleCount = 0
 		}
 	}
 	cancel(context.DeadlineExceeded)

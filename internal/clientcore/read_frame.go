@@ -432,8 +432,12 @@ func (h *Host) advanceReadFrames() {
 			if !h.hasQuorum(frame.round.GetAnsweredMembers()) && frame.findOpenRead() != nil {
 				frame.lane.frameDuration, frame.lane.isProbing = h.now.Sub(frame.sendTime), frame.lane.isProbing || frame.isInWindow
 			}
-			h.retryReads(frame)
-			h.endReadFrame(frame)
+			isKept := frame.isInWindow && h.shouldOutliveRetry(frame)
+			if h.retryReads(frame); isKept {
+				frame.deadline = h.now.Add(transferCheckInterval)
+			} else {
+				h.endReadFrame(frame)
+			}
 		case frame.relay == noRelay || h.isCorrectMemberSilent(frame.selector):
 			frame.timeout *= 2
 			frame.deadline = h.now.Add(min(frame.timeout, frame.expiryTime.Sub(h.now)))

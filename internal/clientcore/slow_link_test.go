@@ -222,7 +222,7 @@ func TestTransferHidesNoOutage(t *testing.T) {
 	f.downlink = &sharedLink{bytesPerSecond: largeValueBytes / 20}
 	read := f.startDefaultGet()
 	f.runFor(3 * time.Second)
-	require.True(t, f.host.HasReadInTransit(f.now))
+	require.True(t, f.host.HasReadInTransit(f.now, read.startTime))
 	var idle []int
 	for _, member := range allMembers {
 		if !f.host.IsTransferring(f.now, member) {
@@ -231,6 +231,6 @@ func TestTransferHidesNoOutage(t *testing.T) {
 	}
 	f.stopMembers(idle[:3]...)
 	f.runFor(3 * time.Second)
-	require.False(t, f.host.HasReadInTransit(f.now))
+	require.False(t, f.host.HasReadInTransit(f.now, read.startTime))
 	require.False(t, f.host.IsReadInTransit(f.now, read.read))
 }

@@ -55,6 +55,14 @@ func (f *readFrame) findOpenRead() *Read {
 	return nil
 }
 
+// findSenders returns the transferring members that owe an answer which can still settle one of the frame's reads.
+func (h *Host) findSenders(frame *readFrame) quorum.MemberSet {
+	if frame.isOver || frame.probe != nil || h.now.Sub(frame.sendTime) >= maxTransferDuration || frame.findOpenRead() == nil {
+		return 0
+	}
+	return h.findTransferringMembers(frame.getAwaitedMembers(), progressLifetime)
+}
+
 // awaitsTransfer reports that a frame's timeouts must wait, because its answers or requests are on their way.
 //
 // Nothing tells a slow link from a liar that trickles bytes. So the host soon asks further members, and waits only
@@ -62,7 +70,7 @@ func (f *readFrame) findOpenRead() *Read {
 func (h *Host) awaitsTransfer(frame *readFrame) bool {
 	read, awaited, age := frame.findOpenRead(), frame.getAwaitedMembers(), h.now.Sub(frame.sendTime)
 	switch {
-	case read == nil || frame.probe != nil || age >= maxTransferDuration || h.findTransferringMembers(awaited, progressLifetime) == 0:
+	case h.findSenders(frame) == 0:
 		return false
 	case !frame.isInWindow: // It holds up nothing, and its answer may still come first.
 		return true
@@ -77,21 +85,37 @@ func (h *Host) awaitsTransfer(frame *readFrame) bool {
 	return awaited.GetCount() > h.members.GetFaultCount()
 }
 
+// shouldOutliveRetry reports an expired frame that must still take its answer, because that is arriving. Its retry
+// could not finish sooner if the sender's statement is needed for the quorum. Each sender keeps one frame per read.
+func (h *Host) shouldOutliveRetry(frame *readFrame) bool {
+	senders, read := h.findSenders(frame), frame.findOpenRead()
+	for _, other := range h.reads.frames {
+		if !other.isOver && !other.isInWindow && slices.Contains(other.reads, read) {
+			senders &^= other.getAwaitedMembers()
+		}
+	}
+	return senders != 0
+}
+
 // IsReadInTransit reports that the read is delayed by the bandwidth of a link, and not by an outage.
 func (h *Host) IsReadInTransit(now time.Time, read *Read) bool {
 	h.now = now
-	return read.frame != nil && h.isFrameInTransit(read.frame)
+	return h.canExtendWait(read.startTime) && slices.ContainsFunc(h.reads.frames, func(frame *readFrame) bool {
+		return h.findSenders(frame) != 0 && slices.Contains(frame.reads, read)
+	})
 }
 
-// HasReadInTransit is IsReadInTransit for any read. It also explains the delay of those that wait behind that one.
-func (h *Host) HasReadInTransit(now time.Time) bool {
+// HasReadInTransit reports a transfer behind which reads may wait, to a caller that has had no answer since
+// waitStartTime. A further copy of a settled result counts too, because it occupies the link.
+func (h *Host) HasReadInTransit(now, waitStartTime time.Time) bool {
 	h.now = now
-	return slices.ContainsFunc(h.reads.frames, h.isFrameInTransit)
+	return h.canExtendWait(waitStartTime) && h.findTransferringMembers(h.getUsableMembers(), progressLifetime) != 0
 }
 
-// isFrameInTransit requires a quorum of connections, so that the bytes of the remaining members hide no outage.
-func (h *Host) isFrameInTransit(frame *readFrame) bool {
-	return !frame.isOver && h.hasQuorum(h.getUsableMembers()) && h.awaitsTransfer(frame)
+// canExtendWait keeps arriving bytes from hiding an outage: those of the remaining members if no quorum is connected,
+// and those that a liar trickles for one frame after another while nothing completes.
+func (h *Host) canExtendWait(waitStartTime time.Time) bool {
+	return h.hasQuorum(h.getUsableMembers()) && min(h.now.Sub(waitStartTime), h.now.Sub(h.completionTime)) < maxTransferDuration
 }
 
 // findMembersInTransit returns the members that may still be receiving one of the attempts.

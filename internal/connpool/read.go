@@ -102,9 +102,10 @@ func (p *Pool) decodeRead(read *clientcore.Read) (ReadResult, error) {
 	return ReadResult{Result: result, LastChange: read.LastChange, Epoch: read.Epoch}, nil
 }
 
-// HasReadInTransit reports that reads are delayed by the bandwidth of a link, and not by an outage.
-func (p *Pool) HasReadInTransit() bool {
+// HasReadInTransit reports that reads are delayed by the bandwidth of a link, and not by an outage. The caller has
+// had no answer since waitStartTime.
+func (p *Pool) HasReadInTransit(waitStartTime time.Time) bool {
 	now := p.lockHost()
 	defer p.mutex.Unlock()
-	return p.host.HasReadInTransit(now)
+	return p.host.HasReadInTransit(now, waitStartTime)
 }
