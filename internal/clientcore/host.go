@@ -245,6 +245,9 @@ func (h *Host) getUsableMembers() (usable quorum.MemberSet) {
 	return usable & h.connected
 }
 
+// IsQuorumConnected reports that q voters are connected, without which the host sends no frame.
+func (h *Host) IsQuorumConnected() bool { return h.hasQuorum(h.getUsableMembers()) }
+
 func (h *Host) hasQuorum(members quorum.MemberSet) bool {
 	return members.GetCount() >= h.members.GetQuorumSize()
 }

@@ -204,7 +204,7 @@ func (h *Host) canSendFrame(current *lane) bool {
 
 // dispatchLane sends nothing without a quorum of connections, so the backlog later leaves in full frames.
 func (h *Host) dispatchLane(current *lane) {
-	if !h.hasQuorum(h.getUsableMembers()) {
+	if !h.IsQuorumConnected() {
 		return
 	}
 	// A retry that does not block its lane leaves half of the budget to those that do.

@@ -122,7 +122,7 @@ func (h *Host) checkLoad(current *lane, session *Session) error {
 		// A session without a backlog gets into the next frame, unless there are too many like it.
 		isRefused = isRefused && !flow.IsEmpty() || isGrowing && (!flow.IsEmpty() && h.isBacklogged(current, flow) || current.queue.GetLength() >= wire.MaxFrameLength/2)
 	}
-	if !isRefused || !h.hasQuorum(h.getUsableMembers()) { // No frame would end the refusals of an outage.
+	if !isRefused || !h.IsQuorumConnected() { // No frame would end the refusals of an outage.
 		return nil
 	}
 	d.refusalTime, session.refusalTime, d.hasFlood = h.now, h.now, d.hasFlood || d.wasFrameFull && flow.GetLength() > current.queue.GetLength()

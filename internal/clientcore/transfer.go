@@ -115,7 +115,7 @@ func (h *Host) HasReadInTransit(now, waitStartTime time.Time) bool {
 // canExtendWait keeps arriving bytes from hiding an outage: those of the remaining members if no quorum is connected,
 // and those that a liar trickles for one frame after another while nothing completes.
 func (h *Host) canExtendWait(waitStartTime time.Time) bool {
-	return h.hasQuorum(h.getUsableMembers()) && min(h.now.Sub(waitStartTime), h.now.Sub(h.completionTime)) < maxTransferDuration
+	return h.IsQuorumConnected() && min(h.now.Sub(waitStartTime), h.now.Sub(h.completionTime)) < maxTransferDuration
 }
 
 // findMembersInTransit returns the members that may still be receiving one of the attempts.

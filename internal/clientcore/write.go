@@ -401,7 +401,7 @@ func (h *Host) repeatWriteFrame(frame *writeFrame) {
 		last.sendTime, frame.attemptTime = h.now, h.now.Add(minAttemptInterval)
 	case h.hasQuorum(last.pending) && h.now.Sub(last.sendTime) < queueTime && last.request.ComputeCost() > expensiveFrameCost:
 		frame.attemptTime = last.sendTime.Add(queueTime)
-	case !h.hasQuorum(h.getUsableMembers()) || !h.takeRetry(true):
+	case !h.IsQuorumConnected() || !h.takeRetry(true):
 		frame.attemptTime = h.now.Add(retryInterval)
 	case len(last.blamed) > 0 || last.hasOldCredentials(): // With their chains, the writes may not fit one frame.
 		h.dissolveWriteFrame(frame)

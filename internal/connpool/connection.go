@@ -2,11 +2,8 @@ package connpool
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"net"
-	"time"
 
 	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/membership"
@@ -14,14 +11,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
-)
-
-const (
-	// connectTimeout is short so that a healed network is noticed before TCP's own backoff ends.
-	connectTimeout   = 1500 * time.Millisecond
-	handshakeTimeout = 10 * time.Second
-	// maxQueuedBytes holds a window of the largest writes, in each of a few lanes.
-	maxQueuedBytes = 128 << 20
 )
 
 func (p *Pool) getAddress(members *membership.MemberList, member int) string {
@@ -42,29 +31,10 @@ func (p *Pool) runConnection(dial clientcore.Dial) {
 	p.unlockHost(now)
 }
 
-// measureRoundTrip prefers the kernel's figure. The duration of a dial includes the name lookup and the wait for
-// a processor, so a busy host would take its network for a wide-area one and multiply its messages.
-func measureRoundTrip(tcp net.Conn, dialTime time.Time) time.Duration {
-	return cmp.Or(readKernelRoundTrip(tcp.(*net.TCPConn)), time.Since(dialTime))
-}
-
 // dialAndReceive returns why the connection failed or ended.
 func (p *Pool) dialAndReceive(dial clientcore.Dial, address string) error {
-	ctx, cancel := context.WithTimeout(p.lifetime, handshakeTimeout)
-	defer cancel()
-	startTime := time.Now()
-	tcp, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return err
-	}
-	roundTrip, config := measureRoundTrip(tcp, startTime), transport.NewClientConfig(transport.ClientProtocol, dial.Chains, dial.Member)
-	conn, err := transport.Connect(ctx, tcp, config, transport.Options{
-		MaxFrameBytes: wire.MaxReplicaMessageBytes, MaxQueuedBytes: maxQueuedBytes,
-		OnProgress: func(int) {
-			p.host.HandleProgress(p.lockHost(), dial.Member)
-			p.mutex.Unlock()
-		},
-	})
+	result := p.connectMember(dial, address)
+	conn, err := result.conn, result.err
 	if err != nil {
 		return err
 	}
@@ -72,7 +42,7 @@ func (p *Pool) dialAndReceive(dial clientcore.Dial, address string) error {
 	now := p.lockHost()
 	if err = p.lifetime.Err(); err == nil {
 		err = p.host.HandleConnected(now, dial.Member, clientcore.Connection{
-			Sender: conn, Exporter: conn.GetExporterValue(), Members: dial.Members, RoundTrip: roundTrip, HandshakeDuration: now.Sub(startTime),
+			Sender: conn, Exporter: conn.GetExporterValue(), Members: dial.Members, RoundTrip: result.roundTrip, HandshakeDuration: now.Sub(result.startTime),
 		})
 	}
 	p.unlockHost(now)

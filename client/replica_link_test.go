@@ -1,0 +1,36 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/client"
+)
+
+func TestReadOutlastsHandshakesThatWereSilentlyDropped(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	members, options := c.Genesis.Epoch.MemberList.Members, client.Options{ReplicaAddresses: map[string]string{}}
+	var links []*forwarder
+	for _, member := range members {
+		link := startForwarder(t, member.ClientAddress)
+		link.target.Store(nil)
+		links, options.ReplicaAddresses[member.Name] = append(links, link), link.address
+	}
+	reader := c.openSessionWithOptions(0, convertKey(c.Companies[0].Operator), options)
+	ctx, cancel := context.WithTimeout(c.ctx, 9900*time.Millisecond) // The first handshakes time out after 10 s.
+	defer cancel()
+	done := make(chan error, 1)
+	go func() {
+		_, err := reader.Get(ctx, testKey)
+		done <- err
+	}()
+	for index, link := range links {
+		require.Eventually(t, func() bool { return link.discardedCount.Load() > 0 }, testTimeout, time.Millisecond)
+		link.target.Store(&members[index].ClientAddress)
+	}
+	require.ErrorIs(t, <-done, client.ErrNotFound)
+}
