@@ -70,6 +70,8 @@ type Operation struct {
 	position fairqueue.Position
 	// isRefusable is set for a read that is not exempt.
 	isRefusable, isDone bool
+	// followsCompletion is set for a read that started right after a completion in its session.
+	followsCompletion bool
 }
 
 // IsDone reports that the operation has completed or was canceled.

@@ -135,7 +135,11 @@ func (h *Host) isInLoop(current *lane, session *Session) bool {
 	if d := &current.overload; h.now.Sub(h.completionTime) <= congestionDelay && current.outstandingCount < d.limit && !d.hasRecentlyRefused(h.now) {
 		return true
 	}
-	return h.now.Sub(session.completionTime) <= congestionDelay && h.now.Sub(session.refusalTime) > admissionPeriod
+	return h.followsCompletion(session) && h.now.Sub(session.refusalTime) > admissionPeriod
+}
+
+func (h *Host) followsCompletion(session *Session) bool {
+	return h.now.Sub(session.completionTime) <= congestionDelay
 }
 
 // isAdmitting sheds load in one interval per admissionPeriod. With thousands of hosts, even one frame of each is too
@@ -153,10 +157,10 @@ func (h *Host) isAdmitting(d *overloadDetector) bool {
 }
 
 // isStale reports a read that an overloaded lane refuses after all. Serving a backlog first would make the
-// requests behind it late too.
+// requests behind it late too. A loop's read is no backlog.
 func (h *Host) isStale(waiting *Operation) bool {
-	d := &waiting.lane.overload
-	return waiting.isRefusable && d.wasBusy && d.isRefusing(h.now) && h.now.Sub(waiting.startTime) > 4*h.roundTrip+minOverloadDuration
+	d, isInLoop := &waiting.lane.overload, waiting.followsCompletion && h.now.Sub(waiting.session.refusalTime) > admissionPeriod
+	return waiting.isRefusable && !isInLoop && d.wasBusy && d.isRefusing(h.now) && h.now.Sub(waiting.startTime) > 4*h.roundTrip+minOverloadDuration
 }
 
 // isBacklogged reports that more operations wait than the next frame holds, or that the session's have waited long.

@@ -90,6 +90,7 @@ func (h *Host) StartRead(now time.Time, session *Session, read *Read, isExempt b
 	}
 	h.statistics.ReadCount++
 	read.read, read.isRefusable, read.Message.Session = read, !isExempt, session.number
+	read.followsCompletion = h.followsCompletion(session)
 	read.needsDirect = query.UsesPin() // Every member must keep the pin, or f faulty ones could end it.
 	h.startOperation(&read.Operation, session, h.lanes[kind])
 	// A read for running watches serves the whole host, so it must not wait for the backlog of the session that carries it.

@@ -49,3 +49,38 @@ func TestL2SteadyLoadIsAdmittedAgainAfterShortage(t *testing.T) {
 		f.requireSuccess(f.startRepeatedly(100, interval, startRequest)...)
 	})
 }
+
+// A shortage outlasts the slow frames, but the refusals must not.
+func TestL2RefusalsEndWithSlowFramesDuringShortage(t *testing.T) {
+	runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
+		const interval = 10 * time.Millisecond
+		startRequest := func() *request { return start(f.session) }
+		f.startShortage(startRequest)
+		requests := f.startRepeatedly(100, interval, startRequest)
+		require.Less(t, len(listAdmitted(t, requests)), len(requests), "expected an overload")
+		f.delayReplies(0)
+		f.startRepeatedly(int(2*time.Second/interval), interval, startRequest)
+		f.requireSuccess(f.startRepeatedly(200, interval, startRequest)...)
+	})
+}
+
+func TestL2LoopIsNotRefusedBesideSessionThatIs(t *testing.T) {
+	runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
+		const callCount = 8
+		looping := f.openSession(0, "looping")
+		var calls []*request
+		var startNextCall func()
+		startNextCall = func() {
+			if len(calls) < callCount {
+				calls = append(calls, start(looping))
+				calls[len(calls)-1].onCompletion = startNextCall
+			}
+		}
+		f.delayReplies(600 * time.Millisecond)
+		startNextCall()
+		requests := f.startRepeatedly(1200, 10*time.Millisecond, func() *request { return start(f.session) })
+		require.Less(t, len(listAdmitted(t, requests)), len(requests), "expected an overload")
+		f.requireSuccess(calls...)
+		require.Len(t, calls, callCount)
+	})
+}

@@ -12,14 +12,21 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// Only the longer delay starts a shortage.
 func TestLoopsThatChangeTheirSessionAreSlowedButNotRefused(t *testing.T) {
+	for _, delay := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond} {
+		t.Run(fmt.Sprint("delay=", delay), func(t *testing.T) { runLoopsThatChangeTheirSession(t, delay) })
+	}
+}
+
+func runLoopsThatChangeTheirSession(t *testing.T, delay time.Duration) {
 	runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
 		const callerCount, callCount = 8, 200
 		var sessions []*clientcore.Session
 		for index := range 5 * callerCount {
 			sessions = append(sessions, f.openSession(0, fmt.Sprint(index)))
 		}
-		f.delayReplies(300 * time.Millisecond)
+		f.delayReplies(delay)
 		var requests []*request
 		var startNextCall func()
 		startNextCall = func() {
@@ -31,7 +38,7 @@ func TestLoopsThatChangeTheirSessionAreSlowedButNotRefused(t *testing.T) {
 		for range callerCount {
 			startNextCall()
 		}
-		f.runFor(completionTimeout)
+		f.runFor(2 * completionTimeout)
 		f.requireSuccess(requests...)
 		require.Len(t, requests, callCount)
 	})
