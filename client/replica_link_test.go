@@ -13,7 +13,7 @@ import (
 func TestReadOutlastsHandshakesThatWereSilentlyDropped(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	members, options := c.Genesis.Epoch.MemberList.Members, client.Options{ReplicaAddresses: map[string]string{}}
+	members, options := c.Genesis.Epoch.Members, client.Options{ReplicaAddresses: map[string]string{}}
 	var links []*forwarder
 	for _, member := range members {
 		link := startForwarder(t, member.ClientAddress)
