@@ -35,3 +35,17 @@ A first benchmark run with the generator on the replicas' cores was void: the ge
 **Open.** A steady load above 500 ms per frame is still shed. Without any shedding, the simulated surge's on-time reads fell to a sixth. `TestSteadyLoadAboveHalfASecondIsNotRefused` is expected to fail.
 
 **Test.** `TestSteadyLoadWithConstantLatencyIsNotRefused` and `TestL2SteadyLoadIsAdmittedAgainAfterShortage`. Four tests that needed refusals at 160 to 290 ms now start with slower frames, or expect none.
+
+## Review
+
+A model that did not write the change reviewed it. **The rule stands; one guard had been lost, and is restored.**
+
+- By the code, a host now limits admission only where it did before. So no promise that something is never refused became weaker. Full frames are refused as before.
+- Of 14 mutations of the overload rules, the overload tests caught 8 before the change and 6 after it. The four changed tests still catch the mutations that they caught, except that the renamed one no longer
+  expects refusals at 250 ms, as intended. The loss was in an unchanged test: at 300 ms, `TestLoopsThatChangeTheirSessionAreSlowedButNotRefused` reached no shortage,
+  and passed without the exemption of loops. It now also runs at 600 ms.
+- No test showed that refusals end with the slow frames although the shortage goes on. `TestL2RefusalsEndWithSlowFramesDuringShortage` does.
+- A test for another surviving mutation found an older bug ([482](482-loop-refused-beside-a-shed-session.md)). The tests now catch 9. These survive, as before the change: trusting a busy relay, or one busy member;
+  evidence of busy members that never expires; and, with two rules that each end the limit on admission, removing either one.
+- One promise is narrower: between 150 and 500 ms per frame, a lasting load is slow instead of refused. The client's manual now says so. The changelog claimed the threshold for full frames too, and L2 omitted that fast frames end the limit.
+- **Not shown:** T12 under the new rule. Its figures in the performance page are marked as older.
