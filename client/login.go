@@ -31,6 +31,8 @@ type LoginConfig struct {
 	GetJWT func() (string, error)
 	// IsRenewalDisabled makes the session end with its first certificate.
 	IsRenewalDisabled bool
+	// IsRetryDisabled makes LogIn fail if no issuer can serve it, instead of trying again until its context ends.
+	IsRetryDisabled bool
 }
 
 // NewJWTFileReader returns a LoginConfig.GetJWT that reads the file at path.
@@ -68,7 +70,14 @@ func (c *Client) LogIn(ctx context.Context, loginConfig LoginConfig) (*Session, 
 		return nil, err
 	}
 	privateKey, signer := generateKey()
-	certified, err := callIssuer(ctx, func() (issuerapi.Certified, error) { return logInWithJWT(ctx, issuer, loginConfig.GetJWT, signer) })
+	logIn := func() (issuerapi.Certified, error) { return logInWithJWT(ctx, issuer, loginConfig.GetJWT, signer) }
+	var certified issuerapi.Certified
+	if loginConfig.IsRetryDisabled {
+		certified, err = logIn()
+		err = convertIssuerError(err)
+	} else {
+		certified, err = callIssuer(ctx, logIn)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("log in at the issuer of %s: %w", company, err)
 	}

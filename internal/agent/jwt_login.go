@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/issuerapi"
 )
 
 const (
@@ -30,6 +33,8 @@ const (
 	// excessLoginTimeout is the queue timeout of a login beyond the shares of loginShares.
 	// It frees the connections of a stalled queue, and fails no queue that makes progress.
 	excessLoginTimeout = 500 * time.Millisecond
+	minLoginRetryDelay = 10 * time.Millisecond
+	maxLoginRetryDelay = 500 * time.Millisecond
 )
 
 var jwtLoginRoute = methodTable{http.MethodPut: logInWithJWT}
@@ -93,6 +98,8 @@ func logInWithJWT(c *call) error {
 	return c.sendAuth(t, secret)
 }
 
+// runInLoginQueues repeats run while no issuer can serve it. Between attempts it holds no permit, so logins
+// that wait for a provider's keys, as forged ones can, stall no queue.
 func (c *call) runInLoginQueues(jwt string, run func() error) error {
 	logins, digest := c.agent.logins, sha256.Sum256([]byte(jwt))
 	provider, subject := getUnverifiedClaims(jwt)
@@ -101,11 +108,30 @@ func (c *call) runInLoginQueues(jwt string, run func() error) error {
 	} else {
 		c.queueTimeout = min(excessLoginTimeout, c.agent.config.Timeout)
 	}
-	return c.runInKeyedQueue(logins.jwtQueues, string(digest[:]), func() error {
-		return c.runInKeyedQueue(logins.subjectQueues, provider+" "+subject, func() error {
-			return c.runInKeyedQueue(logins.providerQueues, provider, func() error { return c.runInQueue(logins.queue, run) })
+	var startTime time.Time
+	runAttempt := func() error {
+		if startTime.IsZero() {
+			startTime = time.Now()
+		}
+		c.cancel() // All attempts share one timeout.
+		c.ctx, c.cancel = context.WithDeadline(c.request.Context(), startTime.Add(c.agent.config.Timeout))
+		return run()
+	}
+	for delay := minLoginRetryDelay; ; delay = min(2*delay, maxLoginRetryDelay) {
+		err := c.runInKeyedQueue(logins.jwtQueues, string(digest[:]), func() error {
+			return c.runInKeyedQueue(logins.subjectQueues, provider+" "+subject, func() error {
+				return c.runInKeyedQueue(logins.providerQueues, provider, func() error { return c.runInQueue(logins.queue, runAttempt) })
+			})
 		})
-	})
+		if !errors.Is(err, issuerapi.ErrUnavailable) || errors.Is(err, client.ErrClosed) || time.Since(startTime)+delay >= cmp.Or(c.queueTimeout, c.agent.config.Timeout) {
+			return err
+		}
+		select {
+		case <-time.After(delay):
+		case <-c.request.Context().Done():
+			return err
+		}
+	}
 }
 
 // getUnverifiedClaims selects only queues. All malformed JWTs share them.
@@ -123,7 +149,7 @@ func getUnverifiedClaims(encoded string) (issuer, subject string) {
 
 func (c *call) createLoginToken(jwt string) (t *token, secret string, err error) {
 	loginConfig := c.agent.buildLoginConfig(c.agent.workloads.clientConfig, func() (string, error) { return jwt, nil })
-	loginConfig.IsRenewalDisabled = true
+	loginConfig.IsRenewalDisabled, loginConfig.IsRetryDisabled = true, true
 	session, err := c.agent.host.LogIn(c.ctx, loginConfig)
 	if err != nil {
 		return nil, "", err

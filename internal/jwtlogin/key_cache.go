@@ -89,15 +89,21 @@ func (c *keyCache) verifySignature(ctx context.Context, token string) ([]byte, e
 	c.mutex.Unlock()
 	// While the provider is failing, the keys at hand are used without waiting for it. An older failure proves no outage.
 	isFailing := state.loadErr != nil && time.Since(state.failureTime) < c.policy.refreshAge
-	if age := time.Since(state.loadTime); age < c.policy.refreshAge || isFailing && age < c.policy.maxAge {
-		if payload, err := state.verifySignature(signed); err == nil {
+	isMismatch := false
+	if age := time.Since(state.loadTime); age < c.policy.maxAge {
+		payload, err := state.verifySignature(signed)
+		if isMismatch = err != nil; !isMismatch && (age < c.policy.refreshAge || isFailing) {
 			if age >= c.policy.refreshAge {
 				c.startLoad()
 			}
 			return payload, nil
 		}
 	}
-	if done := c.startLoad(); done != nil {
+	if done, isNew := c.startLoad(); done != nil {
+		// The token may be forged, and a call that waits holds one of its host's few connections to the issuer.
+		if isMismatch && !isNew {
+			return nil, errors.Join(fmt.Errorf("%w: a load is in progress", ErrKeysUnavailable), state.loadErr)
+		}
 		select {
 		case <-done:
 		case <-ctx.Done():
@@ -119,14 +125,14 @@ func (c *keyCache) verifySignature(ctx context.Context, token string) ([]byte, e
 }
 
 // startLoad returns the completion of a new load or of the one in progress, or nil at the rate limit.
-func (c *keyCache) startLoad() <-chan struct{} {
+func (c *keyCache) startLoad() (done <-chan struct{}, isNew bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.loadDone == nil && c.limiter.Allow() {
+	if isNew = c.loadDone == nil && c.limiter.Allow(); isNew {
 		c.loadDone = make(chan struct{})
 		go c.runLoad()
 	}
-	return c.loadDone
+	return c.loadDone, isNew
 }
 
 func (c *keyCache) runLoad() {
