@@ -73,6 +73,11 @@ func (s *Session) ListAuditReads(ctx context.Context, options AuditReadOptions, 
 	if len(cursors) == 0 {
 		return nil, fmt.Errorf("%w: replica %q is not among the members %v", ErrInvalid, options.Replica, s.client.trust.GetCompanies())
 	}
+	if s.renewer.isReplaceable(s.renewer.notAfter.Load()) { // A fetch replaces no refused certificate (O8).
+		if _, err := s.fetchStatuses(ctx, statusTimeout); err != nil {
+			return nil, err
+		}
+	}
 	return listReadLogs(ctx, s.replicas.FetchAudit, members, cursors, &options, visit)
 }
 

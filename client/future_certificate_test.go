@@ -1,13 +1,17 @@
 package client_test
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
 	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func TestO8CertificateFromBeforeClockCorrectionIsRenewedAtItsRefusal(t *testing.T) {
@@ -39,4 +43,52 @@ func TestO8CertificateFromBeforeClockCorrectionIsRenewedAtItsRefusal(t *testing.
 		require.ErrorIs(t, err, client.ErrDenied)
 	}
 	require.Len(t, renewals, 2)
+}
+
+func TestO8StatusRenewsCertificateFromBeforeClockCorrection(t *testing.T) {
+	c := startCluster(t)
+	for isRenewalDisabled, expectedQuorum := range map[bool]bool{false: true, true: false} {
+		// A scripted replica answers a status request without a session, and a real one does not.
+		var isRenewed atomic.Bool
+		c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+			if request.GetStatus() && !isRenewed.Load() {
+				return replicatest.BuildRefusal(request.RequestId, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED)
+			}
+			return reply
+		}, allMembers...)
+		session, err := c.newHost().NewSession(client.SessionConfig{
+			Credential:    convertKey(c.Companies[0].IssueFor(pki.RoleWorkload, "app", time.Now().Add(time.Hour), time.Hour)),
+			IssuerAddress: c.getIssuerAddress(0), IsRenewalDisabled: isRenewalDisabled,
+			OnRenew: func(client.Credential) error {
+				isRenewed.Store(true)
+				return nil
+			},
+		})
+		require.NoError(t, err)
+		status, err := session.GetStatus(c.ctx)
+		require.NoError(t, err)
+		require.Equal(t, expectedQuorum, status.HasQuorum)
+	}
+}
+
+func TestO8AuditOfReadsRenewsCertificateFromBeforeClockCorrection(t *testing.T) {
+	c := startCluster(t)
+	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		if request.GetStatus() {
+			return replicatest.RefuseRequests(request, reply)
+		}
+		return reply
+	}, allMembers...)
+	ctx, cancel := context.WithTimeout(c.ctx, testTimeout/4)
+	defer cancel()
+	session, err := c.newHost().NewSession(client.SessionConfig{
+		Credential: convertKey(c.Companies[0].IssueFor(pki.RoleOperator, "admin", time.Now().Add(time.Hour), time.Hour)), IssuerAddress: c.getIssuerAddress(0),
+		OnRenew: func(client.Credential) error {
+			cancel() // A scripted replica has no audit log.
+			return nil
+		},
+	})
+	require.NoError(t, err)
+	_, _ = session.ListAuditReads(ctx, client.AuditReadOptions{}, func(client.AuditRead) error { return nil })
+	require.ErrorIs(t, ctx.Err(), context.Canceled, "expected a renewal")
 }

@@ -143,7 +143,7 @@ func (s *Session) checkChange(ctx context.Context, members *membership.MemberLis
 		_, err := s.client.trust.findMember(kind.SetQuota.GetCompany())
 		return err
 	case *wire.ClusterChange_ProtocolVersion:
-		statuses, err := s.replicas.GetStatus(ctx, prefetchTimeout)
+		statuses, err := s.fetchStatuses(ctx, prefetchTimeout)
 		if err != nil {
 			return err
 		}

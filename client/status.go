@@ -7,6 +7,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -69,9 +70,9 @@ type MemberStatus struct {
 }
 
 // GetStatus asks every replica directly, so it works without a quorum. It returns when all have
-// answered or failed, after one second, or when ctx ends.
+// answered or failed, after one second, or when ctx ends. It first replaces a refused certificate, as a read does.
 func (s *Session) GetStatus(ctx context.Context) (ClusterStatus, error) {
-	answers, err := s.replicas.GetStatus(ctx, statusTimeout)
+	answers, err := s.fetchStatuses(ctx, statusTimeout)
 	if err != nil {
 		return ClusterStatus{}, err
 	}
@@ -112,6 +113,27 @@ func (s *Session) GetStatus(ctx context.Context) (ClusterStatus, error) {
 	}
 	status.addHealth(s.client.trust.clusterID, members, answers)
 	return status, nil
+}
+
+// fetchStatuses returns the replicas' refusals if the session gets no certificate that they accept.
+func (s *Session) fetchStatuses(ctx context.Context, timeout time.Duration) (answers []connpool.MemberStatus, err error) {
+	admissionErr := s.renewer.runAdmitted(ctx, func() error {
+		answers, err = s.replicas.GetStatus(ctx, timeout)
+		refusalCount := 0
+		for _, answer := range answers {
+			if clientcore.GetRefusalReason(answer.Err) == wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED {
+				refusalCount++
+			}
+		}
+		if refusalCount >= s.client.trust.getMembers().GetQuorumSize() {
+			return clientcore.ErrNotAdmitted
+		}
+		return err
+	})
+	if answers == nil {
+		return nil, admissionErr
+	}
+	return answers, err
 }
 
 // selectMemberKeys returns the keys of member that the most reports state for epoch.
