@@ -26,9 +26,12 @@ func TestUpgradeMarksWrappingKeyThatMayHaveBeenReinstated(t *testing.T) {
 
 	f.hasRevision1Rules = false
 	f.executeBlock()
-	for company, expected := range map[string]bool{"org1": false, "org2": false, "org4": false, "org5": true} {
+	for company, expected := range map[string]bool{"org1": false, "org2": false, "org4": true, "org5": true} {
 		require.Equal(t, expected, isUnconfirmed(company), company)
 	}
+	f.decide(buildAddition(f.Companies[3].BuildEntry(f.now)))
+	f.requireResult(wire.Code_CODE_OK, f.signRotation(3))
+	require.True(t, isUnconfirmed("org4"), "after a return that follows the upgrade")
 	company := f.Companies[4]
 	f.requireWrite(wire.Code_CODE_OK, company.Operator, buildRevokeFingerprint(wire.Digest{1}))
 	f.decide(buildRemoval("org5"))

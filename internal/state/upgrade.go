@@ -52,10 +52,10 @@ func (e *executor) removeUntracedSigners() {
 }
 
 // markUnconfirmedWrappingKeys marks each issuer key that was set after genesis. A restore, a return or a new root
-// could reinstate a replaced key, which only its company knows. A removed company could not confirm its key.
+// could reinstate a replaced key, which only its company knows. A removed company confirms its key once it returns.
 func (e *executor) markUnconfirmedWrappingKeys() {
-	for member, entry := range e.members.Members {
-		if record := e.loadCompany(entry.Name); record.GetInvalidationCount() > record.GetRevocationCount() && !e.members.IsRemoved(member) {
+	for _, entry := range e.members.Members {
+		if record := e.loadCompany(entry.Name); record.GetInvalidationCount() > record.GetRevocationCount() {
 			record = record.CloneVT()
 			record.IsIssuerKeyUnconfirmed, record.InvalidationSequence = true, e.head.Sequence
 			e.saveAccessRecord(buildKey(tableCompany, entry.Name), record)
