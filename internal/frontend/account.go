@@ -45,6 +45,7 @@ type account struct {
 	company             *companyAccount
 	pacedTime           *timeBudget
 	subscriptionChanges subscriptionAllowance
+	issuerChecks        *rate.Limiter
 	// accountIndex.mutex guards connectionCount.
 	connectionCount int
 	// writeTracker.mutex guards blockedWrites, which is in order of arrival.
@@ -101,7 +102,7 @@ func newAccount(id string, company *companyAccount, role pki.Role) *account {
 	if role == pki.RoleWorkload {
 		group, pacedTime = &company.workloads, &company.pacedWorkloadTime
 	}
-	created := &account{id: id, company: company, pacedTime: pacedTime}
+	created := &account{id: id, company: company, pacedTime: pacedTime, issuerChecks: rate.NewLimiter(maxUnpacedIssuerCheckCount, maxUnpacedIssuerCheckCount)}
 	for class := range created.flows {
 		created.flows[class].attachFlow(&company.flows[class], identityShare)
 		created.flows[class].identityBudget, created.flows[class].companyBudget = &created.workerTime, &group.workerTime

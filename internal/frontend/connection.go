@@ -234,6 +234,7 @@ func (j *messageJob) handleBody(effects *Effects) error {
 		}
 		return err
 	case *wire.ClientMessage_IssuerCheck:
+		j.isPaced = c.firstIdentity == nil || !c.account.issuerChecks.AllowN(effects.Now, 1)
 		return c.handleIssuerCheck(requestID, body.IssuerCheck, effects)
 	case *wire.ClientMessage_CloseSession:
 		c.closeSession(body.CloseSession)

@@ -10,6 +10,10 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// An agent sends a check for each login. Up to this many per identity and second are not paced, so that another
+// workload's flood does not delay the agent's connection.
+const maxUnpacedIssuerCheckCount = 256
+
 // handleIssuerCheck serves a client that is about to send its JWT to an issuer, and so may have no session (R10).
 func (c *Connection) handleIssuerCheck(requestID uint64, check *wire.IssuerCheck, effects *Effects) error {
 	err := c.answerIssuerCheck(requestID, check, effects)

@@ -57,3 +57,18 @@ func TestR10IssuerCheckGetsMemberListOnceAndOnlyForValidChain(t *testing.T) {
 	require.Equal(t, reasonNone, client.openSession(1, company.Operator))
 	require.Empty(t, client.messages)
 }
+
+func TestR10IssuerChecksOfHostAreNotDelayedByFloodOfItsCompany(t *testing.T) {
+	f := newFixture(t)
+	issuer, host := f.Companies[0].Issue(pki.RoleIssuer, "", f.now), f.connectClient(f.issueWorkload(0, "agent"))
+	f.countDeliveredMessages(buildPing, maxQueuedFrames)
+	for range 100 {
+		host.sendIssuerCheck(issuer.Chain, f.Genesis.ClusterID)
+	}
+	require.Zero(t, host.connection.GetReadDelay(f.now))
+
+	for range 1000 {
+		host.sendIssuerCheck(issuer.Chain, f.Genesis.ClusterID)
+	}
+	require.Positive(t, host.connection.GetReadDelay(f.now), "expected a flood of checks to be paced")
+}
