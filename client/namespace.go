@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -109,6 +110,12 @@ func (s *Session) CreateNamespace(ctx context.Context, namespace string, grants 
 // Grant adds or replaces grants atomically. A company's first grant gives its issuer every version
 // of the namespace's data key that the owner can unwrap, in further writes. After ErrOutcomeUnknown, repeat the call.
 func (s *Session) Grant(ctx context.Context, namespace string, grants ...Grant) (WriteResult, error) {
+	return s.GrantWithTimeout(ctx, namespace, 0, grants...)
+}
+
+// GrantWithTimeout is Grant for a namespace whose total time is unknown: batchTimeout, if not 0, bounds
+// the change, and then each batch of up to 128 versions.
+func (s *Session) GrantWithTimeout(ctx context.Context, namespace string, batchTimeout time.Duration, grants ...Grant) (WriteResult, error) {
 	if len(grants) == 0 {
 		return WriteResult{}, fmt.Errorf("%w: no grant for %s", ErrInvalid, namespace)
 	}
@@ -116,15 +123,11 @@ func (s *Session) Grant(ctx context.Context, namespace string, grants ...Grant) 
 	if err != nil {
 		return WriteResult{}, err
 	}
-	record, err := s.readNamespace(ctx, namespace)
-	if err != nil {
-		return WriteResult{}, err
-	}
 	openings := make([]accessOpening, len(operations))
 	for index, company := range companies {
 		openings[index] = accessOpening{company: company, grantees: []string{grants[index].Grantee}, isNewGrant: true}
 	}
-	return s.writeAccessChange(ctx, namespace, record, operations, openings)
+	return s.writeAccessChange(ctx, namespace, batchTimeout, operations, func(*wire.Namespace) []accessOpening { return openings })
 }
 
 // RevokeGrant removes the grant to exactly grantee, or returns ErrNotFound. Later writes use a data
@@ -149,21 +152,24 @@ func (s *Session) BlockIdentity(ctx context.Context, namespace, id string) (Writ
 
 // UnblockIdentity undoes BlockIdentity. A company that regains access gets the data keys as with Grant.
 func (s *Session) UnblockIdentity(ctx context.Context, namespace, id string) (WriteResult, error) {
+	return s.UnblockIdentityWithTimeout(ctx, namespace, id, 0)
+}
+
+// UnblockIdentityWithTimeout is UnblockIdentity with the batchTimeout of GrantWithTimeout.
+func (s *Session) UnblockIdentityWithTimeout(ctx context.Context, namespace, id string, batchTimeout time.Duration) (WriteResult, error) {
 	company, err := s.client.trust.findPrincipalCompany(id)
 	if err != nil {
 		return WriteResult{}, err
 	}
-	record, err := s.readNamespace(ctx, namespace)
-	if err != nil {
-		return WriteResult{}, err
-	}
-	record.BlockedPrincipals = slices.DeleteFunc(record.BlockedPrincipals, func(blocked string) bool { return blocked == id })
-	opening := accessOpening{company: company}
-	for _, grant := range record.Grants {
-		opening.grantees = append(opening.grantees, grant.Principal)
-	}
-	unblock := &wire.SetBlock{Namespace: namespace, Principal: id}
-	return s.writeAccessChange(ctx, namespace, record, []*wire.Operation{{Kind: &wire.Operation_SetBlock{SetBlock: unblock}}}, []accessOpening{opening})
+	unblock := &wire.Operation{Kind: &wire.Operation_SetBlock{SetBlock: &wire.SetBlock{Namespace: namespace, Principal: id}}}
+	return s.writeAccessChange(ctx, namespace, batchTimeout, []*wire.Operation{unblock}, func(record *wire.Namespace) []accessOpening {
+		record.BlockedPrincipals = slices.DeleteFunc(record.BlockedPrincipals, func(blocked string) bool { return blocked == id })
+		opening := accessOpening{company: company}
+		for _, grant := range record.Grants {
+			opening.grantees = append(opening.grantees, grant.Principal)
+		}
+		return []accessOpening{opening}
+	})
 }
 
 func (s *Session) readNamespace(ctx context.Context, namespace string) (*wire.Namespace, error) {

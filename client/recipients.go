@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/operation"
@@ -20,21 +21,28 @@ type accessOpening struct {
 }
 
 // writeAccessChange commits operations, and then the wraps for each company that has become a recipient. Even a
-// rejected write shows its wraps to every replica, so none is sent before its grant is saved (S3). record has
-// the blocks that hold afterwards.
-func (s *Session) writeAccessChange(ctx context.Context, namespace string, record *wire.Namespace, operations []*wire.Operation, openings []accessOpening) (WriteResult, error) {
+// rejected write shows its wraps to every replica, so none is sent before its grant is saved (S3). prepareOpenings
+// leaves in record the blocks that hold afterwards.
+func (s *Session) writeAccessChange(ctx context.Context, namespace string, batchTimeout time.Duration, operations []*wire.Operation, prepareOpenings func(record *wire.Namespace) []accessOpening) (WriteResult, error) {
+	changeContext, cancel := applyOptionalTimeout(ctx, batchTimeout)
+	defer cancel()
+	record, err := s.readNamespace(changeContext, namespace)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	openings := prepareOpenings(record)
 	if !s.isOwnerOperator(namespace) {
 		owner, _ := operation.ParseNamespace(namespace)
 		return WriteResult{}, fmt.Errorf("%s: %w: only an operator of %s can grant access", namespace, ErrDenied, owner.Company)
 	}
-	if err := s.checkOpenings(ctx, namespace, record, openings); err != nil {
+	if err := s.checkOpenings(changeContext, namespace, record, openings); err != nil {
 		return WriteResult{}, err
 	}
-	result, err := s.writeOperations(ctx, namespace, operations...)
+	result, err := s.writeOperations(changeContext, namespace, operations...)
 	if err != nil {
 		return result, err
 	}
-	wrapper := &versionWrapper{session: s, namespace: namespace, isSelected: func(recipient *wire.Recipient) bool {
+	wrapper := &versionWrapper{session: s, namespace: namespace, batchTimeout: batchTimeout, isSelected: func(recipient *wire.Recipient) bool {
 		return recipient.IsIncomplete && slices.ContainsFunc(openings, func(opening accessOpening) bool { return opening.company == recipient.Company })
 	}}
 	if err := wrapper.saveWraps(ctx); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,19 +20,19 @@ workload's ID, and COMPANY alone for every identity of that company.`
 func newNamespaceCommand() *cobra.Command {
 	return newGroupCommand("namespace", "Create namespaces and control who can use them",
 		newCreateNamespaceCommand(), newShowNamespaceCommand(), newGrantCommand(),
-		newAccessCommand((*client.Session).RevokeGrant, "Removed the grant of", &cobra.Command{
+		newAccessCommand(applyTotalTimeout((*client.Session).RevokeGrant), "Removed the grant of", &cobra.Command{
 			Use:     "revoke COMPANY/NAMESPACE GRANTEE",
 			Short:   "Remove a grant",
 			Long:    "Remove a grant. Later writes use a fresh data key. Change the values that the grantee could read.",
 			Example: "  heptad namespace revoke org1/payments org2/billing",
 		}),
-		newAccessCommand((*client.Session).BlockIdentity, "Blocked", &cobra.Command{
+		newAccessCommand(applyTotalTimeout((*client.Session).BlockIdentity), "Blocked", &cobra.Command{
 			Use:     "block COMPANY/NAMESPACE GRANTEE",
 			Short:   "Deny access whatever the grants say",
 			Long:    "Deny access whatever the grants say, for example to one workload of a company that has a grant.\nA company whose grants are all blocked gets no later data key.",
 			Example: "  heptad namespace block org1/payments org2/billing",
 		}),
-		newAccessCommand((*client.Session).UnblockIdentity, "Unblocked", &cobra.Command{
+		newAccessCommand((*client.Session).UnblockIdentityWithTimeout, "Unblocked", &cobra.Command{
 			Use:     "unblock COMPANY/NAMESPACE GRANTEE",
 			Short:   "Remove a block",
 			Long:    "Remove a block, so that the grants apply again.",
@@ -108,12 +109,12 @@ func newGrantCommand() *cobra.Command {
 	}
 	var permission client.Permission
 	command.Flags().TextVar(&permission, "permission", client.PermissionRead, "`PERMISSION` to give: read, write, read-write, put or read-put")
-	return newSessionCommand(command, func(ctx context.Context, session *client.Session, call *invocation) error {
+	return newSessionCommand(command, func(_ context.Context, session *client.Session, call *invocation) error {
 		grantee, err := expandIdentity(session, call.arguments[1])
 		if err != nil {
 			return err
 		}
-		result, err := session.Grant(ctx, call.arguments[0], client.Grant{Grantee: grantee, Permission: permission})
+		result, err := session.GrantWithTimeout(call.command.Context(), call.arguments[0], call.timeout, client.Grant{Grantee: grantee, Permission: permission})
 		if err != nil {
 			return err
 		}
@@ -121,16 +122,27 @@ func newGrantCommand() *cobra.Command {
 	})
 }
 
+type accessUpdate func(session *client.Session, ctx context.Context, namespace, grantee string, timeout time.Duration) (client.WriteResult, error)
+
+// applyTotalTimeout adapts an update that is a single write.
+func applyTotalTimeout(update func(*client.Session, context.Context, string, string) (client.WriteResult, error)) accessUpdate {
+	return func(session *client.Session, ctx context.Context, namespace, grantee string, timeout time.Duration) (client.WriteResult, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return update(session, ctx, namespace, grantee)
+	}
+}
+
 // newAccessCommand makes command apply update to the namespace and grantee in its arguments.
-func newAccessCommand(update func(*client.Session, context.Context, string, string) (client.WriteResult, error), effect string, command *cobra.Command) *cobra.Command {
+func newAccessCommand(update accessUpdate, effect string, command *cobra.Command) *cobra.Command {
 	command.Args = cobra.ExactArgs(2)
 	command.Long += "\n\n" + granteeHelp
-	return newSessionCommand(command, func(ctx context.Context, session *client.Session, call *invocation) error {
+	return newSessionCommand(command, func(_ context.Context, session *client.Session, call *invocation) error {
 		grantee, err := expandIdentity(session, call.arguments[1])
 		if err != nil {
 			return err
 		}
-		result, err := update(session, ctx, call.arguments[0], grantee)
+		result, err := update(session, call.command.Context(), call.arguments[0], grantee, call.timeout)
 		if errors.Is(err, client.ErrNotFound) {
 			return addHint(err, "`heptad namespace show %s` lists the grants and blocks.", quoteForShell(call.arguments[0]))
 		}

@@ -1,0 +1,11 @@
+# A first grant had one timeout for all data key versions
+
+**Found by** a model tester, as a lead. Journal 385 had fixed only `rewrap`.
+
+**Cause.** `namespace grant` and `unblock` passed one deadline to all batches, and a repetition starts again at the newest version, so it failed in the same place.
+
+**Fix.** `--timeout` bounds the change and then each batch, through `GrantWithTimeout` and `UnblockIdentityWithTimeout`. A repetition after another failure still starts over: the owner cannot read which wraps a grantee has.
+
+**Cost.** Those commands can take longer than `--timeout`.
+
+**Test.** `TestFirstGrantHasTimeoutForEachWrite`, which fails if the writes share a timeout.
