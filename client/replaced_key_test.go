@@ -44,18 +44,43 @@ func TestRewrapRefusesPublishedKeyThatIssuerHasReplaced(t *testing.T) {
 // startUpgradedCluster lets org2 publish a key under the rules of the second release, which could reinstate it.
 func startUpgradedCluster(t *testing.T) (c *testCluster, publish *wire.Operation) {
 	c = startCluster(t)
-	grantee := c.Companies[1]
+	publish = c.buildPublication(c.Companies[1].IssuerWrappingKey)
+	header := operation.BlockHeader{Sequence: 1, Parent: c.Machine.GetHead().Digest, Time: time.Now().UnixNano(), HasRevision1Rules: true}
+	_, err := c.Machine.Execute(operation.NewBlock(header, []*operation.Request{c.signOperation(c.Companies[1].Operator, publish)}))
+	require.NoError(t, err)
+	require.NoError(t, c.ExecuteBlock(0))
+	return c, publish
+}
+
+// buildPublication makes wrappingKey that of org2's issuer.
+func (c *testCluster) buildPublication(wrappingKey *envelope.PrivateWrappingKey) *wire.Operation {
+	t, grantee := c.t, c.Companies[1]
 	pair, err := grantee.Root.IssueKeyPair(pki.RoleIssuer, "", grantee.GenerateKey(), pki.NewValidity(time.Now(), time.Hour, time.Hour))
 	require.NoError(t, err)
 	credential, err := membership.NewCredential(pair)
 	require.NoError(t, err)
-	key := envelope.SignWrappingKey(credential, grantee.IssuerWrappingKey.GetPublicKey())
-	publish = &wire.Operation{Kind: &wire.Operation_PublishWrappingKeys{PublishWrappingKeys: &wire.PublishWrappingKeys{IssuerKey: key}}}
-	header := operation.BlockHeader{Sequence: 1, Parent: c.Machine.GetHead().Digest, Time: time.Now().UnixNano(), HasRevision1Rules: true}
-	_, err = c.Machine.Execute(operation.NewBlock(header, []*operation.Request{c.signOperation(grantee.Operator, publish)}))
+	key := envelope.SignWrappingKey(credential, wrappingKey.GetPublicKey())
+	return &wire.Operation{Kind: &wire.Operation_PublishWrappingKeys{PublishWrappingKeys: &wire.PublishWrappingKeys{IssuerKey: key}}}
+}
+
+// The grant precedes the value, so the grantee is a complete recipient.
+func TestRewrapSendsNothingToReinstatedKeyOfExistingGrantee(t *testing.T) {
+	c, _ := startUpgradedCluster(t)
+	owner := c.openOperator(0)
+	replacement, err := envelope.NewPrivateWrappingKey(rand.Reader)
 	require.NoError(t, err)
-	require.NoError(t, c.ExecuteBlock(0))
-	return c, publish
+	c.requireWritten(owner.Grant(c.ctx, "org1/default", companyGrant))
+	c.requirePut(owner, "value")
+	expectedCount := c.countSentWraps("org2")
+	_, err = owner.RewrapDataKeys(c.ctx, "org1/default", nil)
+	require.ErrorIs(t, err, client.ErrDataKey)
+	require.Equal(t, expectedCount, c.countSentWraps("org2"))
+
+	c.executeOperation(c.Companies[1].Operator, c.buildPublication(replacement))
+	_, err = owner.RewrapDataKeys(c.ctx, "org1/default", nil)
+	require.NoError(t, err)
+	c.wrappingKeyFile = replacement.Encode()
+	c.requireValue(c.openWorkload(1), "value")
 }
 
 func TestRewrapSkipsKeyThatGranteeHasReplaced(t *testing.T) {

@@ -4,4 +4,6 @@
 
 **Cause.** Wraps of earlier releases are random and cannot be verified, which had the error of a wrap that does not open.
 
-**Fix.** It has its own text, which names both causes. Only the text changed, and no test asserts it.
+**Fix.** It has its own text, which names both causes.
+
+**Test.** `TestLogCallsOnlyWrapThatDoesNotOpenInvalid`, which fails without the fix.

@@ -34,3 +34,26 @@ The file system that `Company` gained for the first test was nil in `TestRelease
 | `TestDeletedValuesLeaveFilesOfIdleStore` | Its deletion still follows the start of a pass, which now comes earlier |
 | The independent checker | It verifies a chain at the time that receipts.md now states, and its corruption always has an effect |
 | The harness's retry of an epoch read | It repeats only its own auditor's `ErrOverloaded`, and no request of the workload |
+
+## Changes after 3cd96b3
+
+Another model, which wrote none of them, read every change to an existing test up to 325cb0f, including the repairs above.
+
+| Weaker, and repaired | What it had lost | Now |
+|---|---|---|
+| `TestRewrapSkipsKeyThatGranteeHasReplaced` | Its grantee was no longer a complete recipient, and never got another key. It passed when only incomplete recipients were skipped | `TestRewrapSendsNothingToReinstatedKeyOfExistingGrantee` has the earlier order and a real replacement, and fails then |
+| `TestFrameOfFailedSyncIsDurableAfterRestart` | It fails every sync in turn, but no longer compared the records with those written, or required that a restart reads an unsynced frame | It requires both |
+| `TestSteadyLoadAboveHalfASecondIsNotRefused` | The check that the admitted reads succeed | It is back |
+
+The first test's earlier set-up, a replacement that was never published and no upgrade, still gets wraps. No other company can know of it, and the known issue had named a key that an earlier release brought back.
+
+| Not weaker | Why |
+|---|---|
+| `TestIssuerUnderRevokedAuthorityReceivesNoJWT`, `TestUnmarkedLogOfPreviousClusterIsArchived`, `TestFloodOfSubscriptionChangesIsPaced`, `TestLiarsThatStateSlowDisksDoNotProlongOutage` (moved) | Expected failures that now pass, with the same assertion or more. The audit log's test gains the restore plan that a replica passes |
+| `readSnapshotBesideWriter` | Every point comes from a start query, after which log time advances by 2.1 s, so each unpinned point still lapses. The two older tests get no pin |
+| `TestL2OnlySevereShortageOfCPUCausesRefusals`, `TestSlowNetworkIsNoOverloadUnlessMostFramesAreBusy`, `TestSlowFramesThatAreNotFullLimitAdmissionToOneInterval`, `TestL2RelayCannotProlongOverload` | L2 now starts at 500 ms (476), so a refusal at 250 ms was the bug. Each refusal is still required, after a shortage. The row that admitted everything at 140 ms is covered by a steady load at 200 and 450 ms |
+| The mutations `invalid_signature_prepared` and `request_digest_without_signature` | Each still needs a detector that fails. The second has no effect in the simulator any more (501) |
+| Three error texts in `jwtlogin` | Each is still a refusal that names its cause |
+| `TestS4TransactionChecksEachKeyInOneFrame`, `TestStaleMinorityCannotAnswerRead`, `TestW6HostKeyEndsWithTheCertificateThatEndorsedIt`, `TestOfflineCommandFailsOnFullDisk`, `TestReleasedIssuerDirectoryOpensWhole`, `TestChangelogListsDependentStepsInOrder`, `testUnavailableDataKey`, `testRecoveryKey` | Stricter |
+| The issuer's fixture admits every issuer | The client's tests have R10 |
+| `TestLoginBacklogDelaysNoOtherWorkload`, `TestRestoreKeepsRevocationThatNoApproverKnows`, `TestReleasedRestoreYieldsItsDigest`, `TestW7AuditHeadWaitsForOverdueWrite`, `TestDocumentedLimitsEqualTheirConstants`, the tests of `reissue` and `install-files` | Only helpers or signatures changed |

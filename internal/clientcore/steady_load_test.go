@@ -59,6 +59,7 @@ func TestSteadyLoadAboveHalfASecondIsNotRefused(t *testing.T) {
 	reads := f.startRepeatedly(500, 10*time.Millisecond, f.startDefaultGet)
 	f.waitForCompletion(reads...)
 	admitted := listAdmitted(t, reads)
+	f.requireSuccess(admitted...)
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, len(reads), len(admitted)) })
 }
 

@@ -87,6 +87,7 @@ func (f writebackFile) SyncData() error {
 
 // Each sync of the scenario fails in turn. The process restarts, and the machine reboots only later.
 func TestFrameOfFailedSyncIsDurableAfterRestart(t *testing.T) {
+	hasUnsyncedFrame := false
 	for failedSync := 1; ; failedSync++ {
 		fileSystem := &writebackFS{FS: createDirectory(t, vfs.NewMem()), files: map[string]*filePages{}, failedSync: failedSync}
 		wal, _ := openWAL(t, fileSystem)
@@ -94,6 +95,7 @@ func TestFrameOfFailedSyncIsDurableAfterRestart(t *testing.T) {
 		err := runWALScenario(wal, func() { completedSteps++ })
 		if err == nil {
 			require.Greater(t, failedSync, walStepCount)
+			require.True(t, hasUnsyncedFrame, "expected a restart that reads the frame of a failed sync")
 			return
 		}
 		require.ErrorIs(t, err, diskfile.ErrFatal)
@@ -101,6 +103,11 @@ func TestFrameOfFailedSyncIsDurableAfterRestart(t *testing.T) {
 
 		wal, records := openWAL(t, fileSystem)
 		require.GreaterOrEqual(t, int(wal.lastIndex), completedSteps*walStepRecords)
+		if wal.lastIndex > 0 {
+			require.LessOrEqual(t, int(records[0].Index), max(1, completedSteps*walStepRecords-walRetainedCount))
+			requireRecords(t, buildRecords(records[0].Index, wal.lastIndex, walScenarioBytes), records)
+		}
+		hasUnsyncedFrame = hasUnsyncedFrame || int(wal.lastIndex) > completedSteps*walStepRecords
 		appended := buildRecords(wal.lastIndex+1, wal.lastIndex+1, 10)
 		require.NoError(t, wal.Append(appended))
 		_, rebootedRecords := openWAL(t, fileSystem.copySyncedFiles(t))
