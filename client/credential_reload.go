@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/pki"
@@ -49,6 +51,31 @@ func (s *Session) verifyChain(chain *wire.CertificateChain) error {
 func (s *Session) CheckAdmission(ctx context.Context) error {
 	_, err := s.readEpoch(ctx, &wire.EpochQuery{})
 	return err
+}
+
+// HasRevokedCertificate reports whether the session's company has revoked the session's certificate or, whether
+// expired or not, one whose key has one of fingerprints, which must not be empty.
+func (s *Session) HasRevokedCertificate(ctx context.Context, fingerprints [][]byte) (bool, error) {
+	var queries []*wire.Query
+	for chunk := range slices.Chunk(fingerprints, pki.MaxFingerprintCount) {
+		queries = append(queries, &wire.Query{Kind: &wire.Query_Admission{Admission: &wire.AdmissionQuery{Subject: &wire.Subject{Id: s.id, Fingerprints: chunk}}}})
+	}
+	err := s.renewer.runAdmitted(ctx, func() error {
+		answers, err := s.replicas.ReadAll(ctx, queries)
+		if err != nil {
+			return convertReadError(err, s.id)
+		}
+		for _, answer := range answers {
+			if err := convertCode(answer.Result.Code, s.id); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, errRevoked) {
+		return true, nil
+	}
+	return false, err
 }
 
 func checkUnexpired(identity pki.Identity) error {

@@ -10,7 +10,7 @@
 It also asks during a certificate's last 5 s, because the cluster gives no verdict on an expired one. A certificate login can use the new certificate at once.
 
 **Limits.** A revocation that follows the replacement does not end the tokens. Neither does one that the agent could not learn before the certificate expired, or the refusal of a whole session, as after a new root.
-`testLateRevocationEndsFileTokens` is expected to fail.
+Journal 459 removes the first two limits.
 
 **Cost.** One read for each such replacement, and the token file uses the new certificate a second later. In an outage it keeps the previous one until that expires.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Mounts came from the voters, but a removed company's namespaces remain.
 
-**Fix.** They come from the whole member list. After a restore the agent also keeps its configured mounts unchecked, since the list may have lost a company that joined later; no test covers that.
+**Fix.** They come from the whole member list. After a restore the agent also keeps its configured mounts unchecked, since the list may have lost a company that joined later (`TestMountsOutlastRestoreThatLostTheirCompany`).
 
 **Cost.** `sys/mounts` also lists candidates and removed companies. `Trust.GetAllCompanies` is new.
 

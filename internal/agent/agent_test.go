@@ -67,6 +67,7 @@ func TestAgent(t *testing.T) {
 			"ChunkedBodies": f.testChunkedBodies, "JWTLogin": f.testJWTLogin, "JWTFile": f.testJWTFile,
 			"ReplacedDirectory": f.testReplacedDirectory, "ExcludeDeleted": f.testExcludeDeleted, "CertificateHistory": f.testCertificateHistory,
 			"RevokedCertificateEndsFileTokens": f.testRevokedCertificateEndsFileTokens, "LateRevocationEndsFileTokens": f.testLateRevocationEndsFileTokens,
+			"RevocationAfterReplacementEndsFileTokens": f.testRevocationAfterReplacementEndsFileTokens,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

@@ -11,9 +11,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/clientcore"
 )
 
-// expiryCheckPeriod is how long before its expiry a certificate is checked, after which the cluster gives no verdict.
-const expiryCheckPeriod = 5 * time.Second
-
 // adoption is the use of one certificate by a workload's session.
 type adoption struct {
 	certificate *heldCertificate
@@ -30,9 +27,6 @@ func (s *workloadSet) adoptNewestCertificate(w *workload) error {
 	remaining, hasVerdict, isRevoked := time.Until(w.session.GetExpiryTime()), current.hasVerdict.Swap(false), current.isRevoked.Load()
 	switch leaf := w.renewedLeaf.Load(); {
 	case newest == current.certificate:
-		if remaining > 0 && remaining < expiryCheckPeriod {
-			s.startRevocationCheck(w)
-		}
 		return nil
 	case leaf != nil && bytes.Equal(*leaf, newest.credential.Chain[0]): // The session has it already.
 	case isRevoked: // Requests in progress must not continue under newest either.
@@ -48,10 +42,15 @@ func (s *workloadSet) adoptNewestCertificate(w *workload) error {
 		s.startRevocationCheck(w)
 		return current.replacementErr
 	default:
+		roots := s.agent.tokens.listRootTokens(w, w.session)
+		for _, root := range roots { // Before any request can use newest.
+			root.addToLineage(current.certificate)
+		}
 		if current.replacementErr = w.session.SetCredential(newest.credential); current.replacementErr != nil {
 			return current.replacementErr
 		}
 		w.renewedLeaf.Store(nil)
+		s.agent.startLineageChecks(roots)
 	}
 	w.adoption = &adoption{certificate: newest}
 	return nil
@@ -68,7 +67,8 @@ func (s *workloadSet) startRevocationCheck(w *workload) {
 		ctx, cancel := context.WithTimeout(context.Background(), s.agent.config.Timeout)
 		defer cancel()
 		if err := session.CheckAdmission(ctx); err == nil || errors.Is(err, client.ErrDenied) {
-			// The replicas refuse the session of an expired or invalid chain, and answer that of a revoked one.
+			// The replicas refuse the session of an expired or invalid chain, and in a shortage that of a revoked one,
+			// which checkLineage then finds.
 			current.isRevoked.Store(err != nil && !errors.Is(err, clientcore.ErrNotAdmitted))
 			current.hasVerdict.Store(true)
 		}

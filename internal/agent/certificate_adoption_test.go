@@ -3,14 +3,13 @@ package agent_test
 import (
 	"crypto/x509"
 	"errors"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/agent/agenttest"
 	"github.com/rivenmoor/heptad/internal/endtoend"
-	"github.com/rivenmoor/heptad/internal/knownbugtest"
 )
 
 func (f *fixture) testRevokedCertificateEndsFileTokens(t *testing.T) {
@@ -34,7 +33,7 @@ func (f *fixture) testRevokedCertificateEndsFileTokens(t *testing.T) {
 	fromLogin.Require(t, 200, "GET", lookupPath, "")
 }
 
-// Known issue: the agent asks about a certificate only while its session uses it, and the cluster answers only before its expiry.
+// The cluster gives an expired certificate no verdict, nor a revoked one in a shortage of connections.
 func (f *fixture) testLateRevocationEndsFileTokens(t *testing.T) {
 	const name = "revoked-late"
 	h := f.startWorkloadHost(t)
@@ -44,16 +43,28 @@ func (f *fixture) testLateRevocationEndsFileTokens(t *testing.T) {
 	f.revokeLeaf(t, expired.Certificate[0])
 
 	h.installCertificate(t, name, time.Hour)
-	var current agenttest.Caller
-	endtoend.WaitUntil(t, func() error {
-		current = h.waitForWorkload(t, name)
-		response, err := current.Send(t.Context(), "GET", lookupPath, "")
-		if err == nil && response.Status != 200 {
-			err = errors.New("the new certificate is not in use")
-		}
-		return err
-	})
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, fromFile.Token, current.Token) })
+	current := h.WithToken(waitForToken(t, filepath.Join(h.config.TokenDirectory, name), fromFile.Token))
+	current.Require(t, 200, "GET", lookupPath, "")
+	fromFile.Require(t, 403, "GET", lookupPath, "")
+}
+
+func (f *fixture) testRevocationAfterReplacementEndsFileTokens(t *testing.T) {
+	const name = "revoked-after-replacement"
+	h := f.startWorkloadHost(t)
+	replaced := h.installCertificate(t, name, workloadCertificateLifetime)
+	fromFile := h.waitForWorkload(t, name)
+	fromLogin := h.logIn(t, h.installCertificate(t, name, time.Hour))
+	leaf, err := x509.ParseCertificate(replaced.Certificate[0])
+	require.NoError(t, err)
+	time.Sleep(time.Until(leaf.NotAfter.Add(time.Second))) // From then on, only the next certificate gets an answer.
+	waitForStatus(t, fromFile, 200, lookupPath)
+	child := createChildToken(t, fromFile, "")
+
+	f.revokeLeaf(t, replaced.Certificate[0])
+	waitForStatus(t, child, 403, lookupPath)
+	fromFile.Require(t, 403, "GET", lookupPath, "")
+	h.WithToken(waitForToken(t, filepath.Join(h.config.TokenDirectory, name), fromFile.Token)).Require(t, 200, "GET", lookupPath, "")
+	fromLogin.Require(t, 200, "GET", lookupPath, "")
 }
 
 func (f *fixture) revokeLeaf(t *testing.T, encoded []byte) {

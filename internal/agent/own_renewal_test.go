@@ -26,7 +26,7 @@ func TestSessionFollowsFileThatReturnsToItsOwnRenewal(t *testing.T) {
 		return heldCertificate{credential: client.Credential{PrivateKey: key.PrivateKey, Chain: key.Chain.Certificates}, identity: key.Identity.Identity}
 	}
 	renewed, other := issueCertificate(time.Hour), issueCertificate(2*time.Hour)
-	w := &workload{adoption: &adoption{}}
+	w, workloads := &workload{adoption: &adoption{}}, &workloadSet{agent: &Agent{tokens: newTokenStore()}}
 	w.session, err = host.NewSession(client.SessionConfig{Credential: renewed.credential, IssuerAddress: "127.0.0.1:1", IsRenewalDisabled: true})
 	require.NoError(t, err)
 	w.renewedLeaf.Store(&renewed.credential.Chain[0])
@@ -34,7 +34,7 @@ func TestSessionFollowsFileThatReturnsToItsOwnRenewal(t *testing.T) {
 	for _, loaded := range []heldCertificate{renewed, other, renewed} {
 		w.certificates = append(w.certificates, &loaded)
 		w.adoption.hasVerdict.Store(true)
-		require.NoError(t, (&workloadSet{}).adoptNewestCertificate(w))
+		require.NoError(t, workloads.adoptNewestCertificate(w))
 		require.WithinDuration(t, loaded.identity.NotAfter, w.session.GetExpiryTime(), 0)
 	}
 }

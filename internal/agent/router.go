@@ -20,6 +20,7 @@ const (
 	methodScan = "SCAN"
 
 	mergePatchType = "application/merge-patch+json"
+	revokeSelfPath = "auth/token/revoke-self"
 )
 
 // call is one HTTP request in progress.
@@ -61,7 +62,7 @@ var tokenRoutes = map[string]methodTable{
 	"sys/internal/ui/mounts": {http.MethodGet: listVisibleMounts},
 	"auth/token/lookup-self": {http.MethodGet: lookUpToken, http.MethodPut: lookUpToken},
 	"auth/token/renew-self":  {http.MethodPut: renewToken},
-	"auth/token/revoke-self": {http.MethodPut: revokeToken},
+	revokeSelfPath:           {http.MethodPut: revokeToken},
 	"auth/token/create":      {http.MethodPut: createToken},
 }
 
@@ -135,6 +136,7 @@ func (c *call) dispatchRequest() error {
 			return newStatusError(http.StatusUnsupportedMediaType, "PATCH requires Content-Type of %s, provided %.80s", mergePatchType, mediaType)
 		}
 	}
+	isSystemPath := strings.HasPrefix(path, "sys/")
 	runHandler := func() error {
 		if method == http.MethodPut || method == http.MethodPatch {
 			if err := c.parseBody(maxBodyBytes); err != nil {
@@ -144,10 +146,15 @@ func (c *call) dispatchRequest() error {
 		protectConnection(request.Context()) // Only after parseBody, which a caller without a token can block.
 		c.restartTimeout()
 		defer func() { c.cancel() }()
+		if c.token != nil && !isSystemPath && path != revokeSelfPath { // Those routes work without a quorum.
+			if err := c.agent.checkLineage(c.ctx, c.token); err != nil {
+				return err
+			}
+		}
 		return handler(c)
 	}
 	// The mount routes read nothing, and Vault Agent assumes KV version 1 for good after one failed preflight.
-	if c.token == nil || strings.HasPrefix(path, "sys/") {
+	if c.token == nil || isSystemPath {
 		defer unprotectConnection(request.Context())
 		return runHandler()
 	}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"net/http"
@@ -28,6 +29,10 @@ func (s *workloadSet) inheritTokens(previous *Agent, name string) {
 			isRenewable: original.isRenewable, digest: original.digest, accessor: original.accessor, creationTime: original.creationTime, lifetime: original.lifetime,
 		}
 		t.expiryTime.Store(original.expiryTime.Load())
+		t.lineage.Store(original.lineage.Load())
+		if used := previousWorkload.adoption; used != nil && original.parent == nil && (w.adoption == nil || !bytes.Equal(used.certificate.encoded, w.adoption.certificate.encoded)) {
+			t.addToLineage(used.certificate)
+		}
 		copies[original], tokens.byDigest[t.digest], tokens.byWorkload[w] = t, t, append(tokens.byWorkload[w], t)
 	}
 }

@@ -35,6 +35,8 @@ type token struct {
 	// maxExpiryTime is zero only for the token in a token file, which never expires.
 	maxExpiryTime time.Time
 	isRenewable   bool
+	// lineage is nil unless this is a token file's token that has outlasted a certificate.
+	lineage atomic.Pointer[lineage]
 
 	// addToken sets the rest.
 	digest       [sha256.Size]byte
@@ -152,6 +154,13 @@ func (s *tokenStore) revokeSessionTokens(w *workload, session *client.Session) {
 		}
 	}
 	s.removeInvalidTokens(w)
+}
+
+// listRootTokens returns the tokens of w that use session and have no parent.
+func (s *tokenStore) listRootTokens(w *workload, session *client.Session) []*token {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Clone(s.byWorkload[w]), func(t *token) bool { return t.session != session || t.parent != nil })
 }
 
 // hasValidToken searches from the newest token, which is the most likely to be valid.

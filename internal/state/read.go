@@ -192,7 +192,8 @@ func (q *queryEvaluator) evaluateQuery(query *wire.Query) *wire.QueryResult {
 	case *wire.Query_Wraps:
 		return q.readWraps(kind.Wraps)
 	case *wire.Query_Admission:
-		_, code := q.admitSubject(kind.Admission.GetSubject())
+		subject := kind.Admission.GetSubject()
+		_, code := q.admitSubject(subject, subject.GetId() == q.reader.ID)
 		return &wire.QueryResult{Code: code}
 	case *wire.Query_Epoch:
 		return q.readEpoch(kind.Epoch)

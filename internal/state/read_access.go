@@ -96,14 +96,14 @@ func (q *queryEvaluator) readWrappingKeys(query *wire.WrappingKeysQuery) *wire.Q
 	return &wire.QueryResult{Code: wire.Code_CODE_OK, WrappingKeys: []*wire.Recipient{q.buildRecipient(query.Company, false), q.buildRecipient(query.Company, true)}}
 }
 
-// admitSubject checks an identity of the reader's own company against the revocations.
-func (q *queryEvaluator) admitSubject(subject *wire.Subject) (*membership.Identity, wire.Code) {
+// admitSubject checks an identity of the reader's own company against the revocations. isOwnID lets any reader ask.
+func (q *queryEvaluator) admitSubject(subject *wire.Subject, isOwnID bool) (*membership.Identity, wire.Code) {
 	identity, _ := q.parseSubjectID(subject.GetId())
 	fingerprints, areFingerprintsValid := membership.ParseFingerprints(subject.GetFingerprints())
 	if identity == nil || !areFingerprintsValid {
 		return nil, wire.Code_CODE_INVALID
 	}
-	if !canActForCompany(q.reader.Role) || identity.Member != q.reader.Member {
+	if !canActForCompany(q.reader.Role) && !isOwnID || identity.Member != q.reader.Member {
 		return nil, wire.Code_CODE_DENIED
 	}
 	if identity.Fingerprints = fingerprints; q.isRevoked(identity) {
@@ -130,7 +130,7 @@ func (q *queryEvaluator) readWraps(query *wire.WrapsQuery) *wire.QueryResult {
 			return &wire.QueryResult{Code: wire.Code_CODE_DENIED}
 		}
 		var code wire.Code
-		if subject, code = q.admitSubject(query.GetSubject()); code != wire.Code_CODE_OK {
+		if subject, code = q.admitSubject(query.GetSubject(), false); code != wire.Code_CODE_OK {
 			return &wire.QueryResult{Code: code}
 		}
 		required = permissionAny

@@ -2410,7 +2410,7 @@ func (x *WrappedDataKey) GetWraps() []*KeyWrap {
 }
 
 // AdmissionQuery returns CODE_OK, or CODE_NOT_ADMITTED if the subject is revoked. Issuers and
-// operators may send it.
+// operators may send it, and a workload for its own ID.
 type AdmissionQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Subject       *Subject               `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
