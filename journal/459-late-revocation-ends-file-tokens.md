@@ -1,6 +1,6 @@
 # File tokens outlived a revocation that the agent had missed
 
-**Found** as the limit of journal 449, and by a model tester as a lead: in a shortage of connections, replicas refuse a revoked session as they do an invalid chain, so the agent took that for "not revoked" and revived its tokens.
+**Found** as the limit of journal 449, and by a model tester as a lead: in a shortage of connections, replicas refuse a revoked session as they do an invalid chain, so the agent took that for "not revoked" and revived its tokens. A script with replicas of 256 file descriptors and 70 watchers showed that.
 
 **Cause.** The agent could ask about a certificate only through a session with that certificate, and asked once.
 

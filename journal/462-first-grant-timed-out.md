@@ -1,6 +1,6 @@
 # A first grant had one timeout for all data key versions
 
-**Found by** a model tester, as a lead. Journal 385 had fixed only `rewrap`.
+**Found by** a model tester, as a lead. Journal 385 had fixed only `rewrap`. With 1,201 versions, round trips of 100 ms and `--timeout 2s`, two grants in a row exited with 6.
 
 **Cause.** `namespace grant` and `unblock` passed one deadline to all batches, and a repetition starts again at the newest version, so it failed in the same place.
 
