@@ -47,6 +47,7 @@ func (s *Session) ReadSnapshot(ctx context.Context, prefix string, options Snaps
 	}
 	read := &snapshotRead{
 		session: s, prefix: prefix, options: options, results: map[string]*encryptedResult{}, laterDeletions: map[string]time.Time{}, retries: connpool.NewRetryGate(),
+		rate: snapshotRate{batchSize: MaxGetManyKeys},
 	}
 	round := &snapshotRound{snapshotRead: read, fromSequence: options.FromSequence}
 	for range maxSnapshotRoundCount {
@@ -79,7 +80,11 @@ func (r *snapshotRound) buildSnapshot(ctx context.Context) (Snapshot, error) {
 			snapshot.RemovedKeys = append(snapshot.RemovedKeys, key)
 		}
 	}
-	r.session.decryptResults(ctx, results, r.options.RequestTimeout)
+	timeout := r.options.RequestTimeout
+	if debtDuration, _ := r.rate.getRecentRefusal(); timeout > 0 { // The data keys' commitments need the rate too.
+		timeout += debtDuration
+	}
+	r.session.decryptResults(ctx, results, timeout)
 	var firstErr error
 	for _, result := range results {
 		switch {

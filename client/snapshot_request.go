@@ -19,9 +19,15 @@ func (r *snapshotRead) sendRequest(ctx context.Context, request func(ctx context
 	if r.options.RequestTimeout > 0 {
 		go r.cancelWithoutProgress(ctx, cancel)
 	}
-	err := r.retries.RunRequest(ctx, 0, ErrRateLimited, func() error { return request(idleContext{ctx}) })
+	err := r.retries.RunRequest(ctx, 0, ErrRateLimited, func() error {
+		err := request(idleContext{ctx})
+		r.rate.recordRequest(err)
+		return err
+	})
 	if err == nil {
 		r.answerCount.Add(1)
+	} else if _, refusal := r.rate.getRecentRefusal(); refusal != nil && errors.Is(err, ErrNoQuorum) && errors.Is(err, context.DeadlineExceeded) {
+		return refusal // The time ran out at the gate, or during a retry.
 	}
 	return err
 }
@@ -37,7 +43,7 @@ func (c idleContext) Err() error {
 }
 
 // cancelWithoutProgress restarts a request's timeout while answers arrive. The requests of a snapshot share one
-// link, so each waits for the bytes of the others too.
+// link, so each waits for the bytes of the others too. They also share the rate.
 func (r *snapshotRead) cancelWithoutProgress(ctx context.Context, cancel context.CancelCauseFunc) {
 	answerCount, waitStartTime := r.answerCount.Load(), time.Now()
 	for idleCount := 0; idleCount < progressCheckCount; {
@@ -48,7 +54,7 @@ func (r *snapshotRead) cancelWithoutProgress(ctx context.Context, cancel context
 		}
 		if idleCount++; answerCount != r.answerCount.Load() {
 			idleCount, answerCount, waitStartTime = 0, r.answerCount.Load(), time.Now()
-		} else if r.session.client.pool.HasReadInTransit(waitStartTime) {
+		} else if debtDuration, _ := r.rate.getRecentRefusal(); debtDuration > 0 || r.session.client.pool.HasReadInTransit(waitStartTime) {
 			idleCount = 0
 		}
 	}

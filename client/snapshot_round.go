@@ -37,6 +37,7 @@ type snapshotRead struct {
 	// answerCount counts the requests that have succeeded.
 	answerCount atomic.Uint64
 	retries     connpool.RetryGate
+	rate        snapshotRate
 }
 
 // snapshotRound brings results to the state at point, or at least to that state (R9). A round that outlasts
@@ -142,6 +143,9 @@ func (r *snapshotRound) readStart(ctx context.Context) (start *wire.ChangePage, 
 	}
 	var answers []connpool.ReadResult
 	if err := r.sendRequest(ctx, func(ctx context.Context) error {
+		if _, refusal := r.rate.getRecentRefusal(); refusal != nil { // The first query could spend the rate before each retry of the second.
+			batch, queries = nil, queries[:1]
+		}
 		return r.session.renewer.runAdmitted(ctx, func() (err error) {
 			if answers, err = r.session.replicas.ReadAll(ctx, queries); err != nil {
 				return convertReadError(err, r.prefix)
@@ -157,6 +161,7 @@ func (r *snapshotRound) readStart(ctx context.Context) (start *wire.ChangePage, 
 	if len(batch) == 0 || answers[1].Result.Code != wire.Code_CODE_OK || answers[1].LastChange > r.point.Sequence {
 		return start, r.contendedKeys, nil
 	}
+	r.rate.recordBatch(len(batch), nil)
 	results, err := convertEncryptedValues(batch, answers[1])
 	if err != nil {
 		return nil, nil, err
@@ -206,12 +211,14 @@ func (r *snapshotRound) addResults(results []*encryptedResult) {
 	}
 }
 
-// readBatch reads fewer keys at a time while their values exceed the size of one result.
+// readBatch reads fewer keys at a time while their values exceed the size of one result, or their number the company's rate.
 func (r *snapshotRound) readBatch(ctx context.Context, keys []string, versions map[string]uint64) (results []*encryptedResult, err error) {
 	for keyCount := len(keys); len(keys) > 0; {
 		var part []*encryptedResult
 		err := r.sendPointRequest(ctx, func(ctx context.Context, point *wire.LogPoint) (err error) {
-			part, err = r.session.readEncryptedValues(ctx, point, keys[:min(keyCount, len(keys))], versions)
+			batch := keys[:min(keyCount, len(keys), r.rate.getBatchSize())]
+			part, err = r.session.readEncryptedValues(ctx, point, batch, versions)
+			r.rate.recordBatch(len(batch), err)
 			return err
 		})
 		if errors.Is(err, ErrResultTooLarge) && keyCount > 1 {
