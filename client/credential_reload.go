@@ -30,6 +30,9 @@ func (s *Session) SetCredential(replacement Credential) error {
 		return fmt.Errorf("%w: the certificate chain of %s: %w", ErrInvalid, s.id, err)
 	}
 	r := &s.renewer
+	if cancel := r.cancelAttempt.Load(); cancel != nil { // The replacement would supersede its result.
+		(*cancel)()
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	s.replicas.SetCredential(credential)

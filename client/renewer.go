@@ -44,6 +44,8 @@ type renewer struct {
 	isStopped atomic.Bool
 	// renewalDone is not nil while a renewal or its onRenew runs, and is closed afterwards.
 	renewalDone atomic.Pointer[chan struct{}]
+	// cancelAttempt ends the latest call of an issuer, and so frees the mutex.
+	cancelAttempt atomic.Pointer[context.CancelFunc]
 	// forcedLoginTime is when replaceRefusedLogin last got an issuer's verdict.
 	forcedLoginTime atomic.Pointer[time.Time]
 
@@ -232,6 +234,7 @@ func (r *renewer) renewCertificate() (pki.Identity, error) {
 	privateKey, signer := generateKey()
 	ctx, cancel := context.WithTimeout(context.Background(), renewalTimeout<<min(r.timeoutCount, maxTimeoutDoublingCount))
 	defer cancel()
+	r.cancelAttempt.Store(&cancel)
 	var certified issuerapi.Certified
 	var err error
 	if r.getJWT != nil {
@@ -240,7 +243,7 @@ func (r *renewer) renewCertificate() (pki.Identity, error) {
 		certified, err = r.session.issuer.Renew(ctx, r.session.replicas.GetCredential(), signer)
 	}
 	if err != nil {
-		if ctx.Err() != nil {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 			r.timeoutCount++
 		}
 		return pki.Identity{}, err

@@ -35,7 +35,7 @@ func (s *workloadSet) adoptNewestCertificate(w *workload) error {
 			return err
 		}
 		s.agent.tokens.revokeSessionTokens(w, w.session)
-		closeSession(w.session)
+		go closeSession(w.session) // As in removeWorkload.
 		w.session = session
 		w.renewedLeaf.Store(nil)
 	case remaining > 0 && !hasVerdict:

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-var errAwaitingLogin = newStatusError(http.StatusServiceUnavailable, "nothing was changed: the agent has not yet logged in to the restored cluster")
+var errAwaitingLogin = newStatusError(http.StatusServiceUnavailable, "nothing was changed: the agent has not yet logged in to the cluster")
 
 // inheritTokens keeps valid the tokens that previous wrote to the token file of name, and their descendants,
 // since many Vault clients read theirs only once. A client that logged in does so again. It needs the mutex.

@@ -74,7 +74,12 @@ func (s *workloadSet) loadInitial(previous *Agent) error {
 	if s.agent.config.TokenPath == "" {
 		return nil
 	}
-	return s.reloadOwnWorkload()
+	err := s.reloadOwnWorkload()
+	if errors.Is(err, context.DeadlineExceeded) { // The login met an outage, so logInAsSuccessor repeats it, and inherits nothing.
+		s.agent.predecessor.Store(&Agent{workloads: &workloadSet{}, tokens: newTokenStore()})
+		return nil
+	}
+	return err
 }
 
 // reloadOwnWorkload waits for the issuer only at the start. The session then logs in again by itself.
@@ -219,7 +224,7 @@ func (s *workloadSet) removeWorkload(name string) {
 	}
 	delete(s.byName, name)
 	s.agent.tokens.revokeWorkloadTokens(w)
-	closeSession(w.session)
+	go closeSession(w.session) // It waits for a renewal, which must not delay the other workloads.
 	w.directory.close()
 	for _, certificate := range w.certificates {
 		closeSession(certificate.session)
