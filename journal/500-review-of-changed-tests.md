@@ -57,3 +57,5 @@ The first test's earlier set-up, a replacement that was never published and no u
 | `TestS4TransactionChecksEachKeyInOneFrame`, `TestStaleMinorityCannotAnswerRead`, `TestW6HostKeyEndsWithTheCertificateThatEndorsedIt`, `TestOfflineCommandFailsOnFullDisk`, `TestReleasedIssuerDirectoryOpensWhole`, `TestChangelogListsDependentStepsInOrder`, `testUnavailableDataKey`, `testRecoveryKey` | Stricter |
 | The issuer's fixture admits every issuer | The client's tests have R10 |
 | `TestLoginBacklogDelaysNoOtherWorkload`, `TestRestoreKeepsRevocationThatNoApproverKnows`, `TestReleasedRestoreYieldsItsDigest`, `TestW7AuditHeadWaitsForOverdueWrite`, `TestDocumentedLimitsEqualTheirConstants`, the tests of `reissue` and `install-files` | Only helpers or signatures changed |
+
+After 325cb0f, `TestLoopsThatChangeTheirSessionAreSlowedButNotRefused` gained a delay of 600 ms and doubled its time limit for both delays. The case of 300 ms has its earlier limit again.

@@ -38,7 +38,7 @@ func runLoopsThatChangeTheirSession(t *testing.T, delay time.Duration) {
 		for range callerCount {
 			startNextCall()
 		}
-		f.runFor(2 * completionTimeout)
+		f.runFor(completionTimeout * time.Duration(delay.Milliseconds()/300))
 		f.requireSuccess(requests...)
 		require.Len(t, requests, callCount)
 	})
