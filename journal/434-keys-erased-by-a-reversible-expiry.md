@@ -10,6 +10,8 @@ a wrong clock at the issuer piles up no keys.
 
 **Rejected.** Dropping the pending pair with its keys: any member may hold the command.
 
+**A mistake in the fix.** The first version also erased an unnamed pair that was in force, as when a second process with the same keys has installed it. The replica then crashed (simulator seed 920002237). No key in force is erased now.
+
 **Same mistake elsewhere.** Outside execution, `node`, `replica`, `auditlog` and `frontend` use log time only for status, for W7 and to decide when to rotate. None of those removes anything.
 
 **Cost.** A submitted pair that expires stays on the disk until the member's next keys.

@@ -173,17 +173,17 @@ func (n *Node) submitInstallKeys(generation uint64) {
 // eraseUnusableKeys erases the keys that are retired or can no longer be installed (M2). An expiry does not
 // suffice, because log time can go backward (O8), and any member may hold the command.
 func (n *Node) eraseUnusableKeys() {
-	started, latest := n.getEpoch().GetMemberKeys(n.self), n.execution.head.Epoch.GetMemberKeys(n.self)
-	keysInForce := [][]byte{started.ActiveKey, started.StandbyKey, latest.ActiveKey, latest.StandbyKey}
-	n.eraseKeys(func(key SigningKey) bool {
-		return key.Generation <= latest.Generation && !containsKey(keysInForce, key.Signer.GetPublicKey())
-	})
+	generation := n.execution.head.Epoch.GetMemberKeys(n.self).Generation
+	n.eraseKeys(func(key SigningKey) bool { return key.Generation <= generation })
 }
 
+// eraseKeys spares the keys that are in force.
 func (n *Node) eraseKeys(shouldErase func(SigningKey) bool) {
+	started, latest := n.getEpoch().GetMemberKeys(n.self), n.execution.head.Epoch.GetMemberKeys(n.self)
+	keysInForce := [][]byte{started.ActiveKey, started.StandbyKey, latest.ActiveKey, latest.StandbyKey}
 	var erased [][]byte
 	for _, key := range n.keys.keys {
-		if shouldErase(key) {
+		if shouldErase(key) && !containsKey(keysInForce, key.Signer.GetPublicKey()) {
 			erased = append(erased, key.Signer.GetPublicKey())
 		}
 	}

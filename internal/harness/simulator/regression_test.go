@@ -32,6 +32,8 @@ var regressionSeeds = []uint64{
 	11015968, 11018408, 11024476, 11024623, 12000137, 12002134, 13006243, 13016166, 14021869,
 	// A power loss before the end of a recovery was synced, then the loss of another disk.
 	11005532,
+	// An erased key that a twin had installed.
+	920002237,
 	// A second PREPARE at one sequence number after a commit moved the anchor (O2).
 	12000849,
 	// A rollback that lost keys whose INSTALL-KEYS was ordered after another member's barrier.
