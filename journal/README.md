@@ -350,6 +350,14 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [454-log-blamed-an-earlier-author](454-log-blamed-an-earlier-author.md) | The first write after the upgrade logged an invalid wrap |
 | [455-later-logins-over-a-slow-link](455-later-logins-over-a-slow-link.md) | Over a round trip of 1 s, a session never logged in again |
 | [456-revocation-ended-a-new-login](456-revocation-ended-a-new-login.md) | The verdict on a revoked certificate ended a login with its successor |
+| [457-forged-logins-stalled-a-queue](457-forged-logins-stalled-a-queue.md) | Forged logins stalled the agent's queue by waiting for a key load |
+| [458-status-with-a-future-certificate](458-status-with-a-future-certificate.md) | `status` never replaced a certificate from the future |
+| [459-late-revocation-ends-file-tokens](459-late-revocation-ends-file-tokens.md) | File tokens outlived a revocation that the agent had missed |
+| [460-unmarked-key-of-a-removed-company](460-unmarked-key-of-a-removed-company.md) | The upgrade did not mark a removed company's wrapping key |
+| [461-issuer-checks-were-paced](461-issuer-checks-were-paced.md) | A neighbor's flood delayed the connection of an agent that logs in |
+| [462-first-grant-timed-out](462-first-grant-timed-out.md) | A first grant had one timeout for all data key versions |
+| [463-silent-issuer-stopped-reloads](463-silent-issuer-stopped-reloads.md) | Renewals at a silent issuer stopped the agent's reloads |
+| [464-agent-started-without-a-quorum](464-agent-started-without-a-quorum.md) | With `jwt_file`, an agent that started in an outage exited |
 | [470-pinned-snapshots](470-pinned-snapshots.md) | Replicas keep a snapshot's state for its reader |
 | [471-subscription-floods](471-subscription-floods.md) | Floods of subscription changes and unmarked lists were not paced |
 | [472-transfer-hid-an-outage](472-transfer-hid-an-outage.md) | A transfer hid an outage from a snapshot's timeout |
@@ -358,6 +366,10 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [475-transfers-under-a-request-quota](475-transfers-under-a-request-quota.md) | An export spent the request quota and then failed |
 | [476-steady-load-below-half-a-second](476-steady-load-below-half-a-second.md) | Hosts refused a steady load at 150 ms, and for good after a surge |
 | [477-incremental-snapshot-while-log-time-stands](477-incremental-snapshot-while-log-time-stands.md) | An incremental snapshot kept an expired key while log time stood |
+| [480-transfer-beside-faulty-members](480-transfer-beside-faulty-members.md) | A result that was arriving counted as an outage |
+| [481-handshake-that-a-proxy-lost](481-handshake-that-a-proxy-lost.md) | Service resumed 10 s after a repair |
+| [482-loop-refused-beside-a-shed-session](482-loop-refused-beside-a-shed-session.md) | A loop's read was refused beside a session that was shed |
+| [483-snapshots-beside-restarts](483-snapshots-beside-restarts.md) | Snapshots took five times as long beside restarts |
 | [500-review-of-changed-tests](500-review-of-changed-tests.md) | Review of the tests that the fixes changed |
 | [501-tests-that-had-not-been-seen-to-fail](501-tests-that-had-not-been-seen-to-fail.md) | Tests that had not been seen to fail |
 | [502-documents-against-known-issues](502-documents-against-known-issues.md) | Documents that contradicted each other or a known issue |
@@ -372,3 +384,4 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [553-slow-disks-blocked-lists-of-expiring-values](553-slow-disks-blocked-lists-of-expiring-values.md) | Slow disks blocked the lists of expiring values |
 | [554-apply-refused-a-lagging-disk](554-apply-refused-a-lagging-disk.md) | `restore apply` refused a disk with a block that had been lifted |
 | [555-reconnection-ended-a-catch-up](555-reconnection-ended-a-catch-up.md) | A reconnection discarded a catch-up |
+| [556-hung-disk-was-no-absence](556-hung-disk-was-no-absence.md) | Open: after a hung disk, two liars still prolong the outage |
