@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/operation"
 )
@@ -80,11 +81,7 @@ func (r *snapshotRound) buildSnapshot(ctx context.Context) (Snapshot, error) {
 			snapshot.RemovedKeys = append(snapshot.RemovedKeys, key)
 		}
 	}
-	timeout := r.options.RequestTimeout
-	if debtDuration, _ := r.rate.getRecentRefusal(); timeout > 0 { // The data keys' commitments need the rate too.
-		timeout += debtDuration
-	}
-	r.session.decryptResults(ctx, results, timeout)
+	r.decryptResults(ctx, results)
 	var firstErr error
 	for _, result := range results {
 		switch {
@@ -97,4 +94,21 @@ func (r *snapshotRound) buildSnapshot(ctx context.Context) (Snapshot, error) {
 		}
 	}
 	return snapshot, firstErr
+}
+
+// decryptResults outlasts the debt of the snapshot's multi-gets, because the data keys' commitments need the rate too.
+func (r *snapshotRead) decryptResults(ctx context.Context, results []*encryptedResult) {
+	for len(results) > 0 {
+		mayBeInDebt := r.rate.mayBeInDebt()
+		if r.session.decryptResults(ctx, results, r.options.RequestTimeout); !mayBeInDebt || ctx.Err() != nil {
+			return
+		}
+		var refused []*encryptedResult
+		for _, result := range results {
+			if errors.Is(result.Err, clientcore.ErrRateLimited) {
+				result.Err, refused = nil, append(refused, result)
+			}
+		}
+		results = refused
+	}
 }

@@ -58,13 +58,19 @@ func (r *snapshotRate) recordRequest(err error) {
 	}
 }
 
-// getRecentRefusal returns nil unless the rate has refused a request within refusalLifetime. The refusals may then
-// be the snapshot's own doing for debtDuration.
-func (r *snapshotRate) getRecentRefusal() (debtDuration time.Duration, err error) {
+// getRecentRefusal returns nil unless the rate has refused a request within refusalLifetime.
+func (r *snapshotRate) getRecentRefusal() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if time.Since(r.refusalTime) > refusalLifetime {
-		return 0, nil
+		return nil
 	}
-	return max(0, time.Until(r.debtEndTime)), r.refusalErr
+	return r.refusalErr
+}
+
+// mayBeInDebt reports that the snapshot's own multi-gets can explain a refusal.
+func (r *snapshotRate) mayBeInDebt() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return time.Now().Before(r.debtEndTime)
 }

@@ -26,7 +26,7 @@ func (r *snapshotRead) sendRequest(ctx context.Context, request func(ctx context
 	})
 	if err == nil {
 		r.answerCount.Add(1)
-	} else if _, refusal := r.rate.getRecentRefusal(); refusal != nil && errors.Is(err, ErrNoQuorum) && errors.Is(err, context.DeadlineExceeded) {
+	} else if refusal := r.rate.getRecentRefusal(); refusal != nil && errors.Is(err, ErrNoQuorum) && errors.Is(err, context.DeadlineExceeded) {
 		return refusal // The time ran out at the gate, or during a retry.
 	}
 	return err
@@ -54,7 +54,7 @@ func (r *snapshotRead) cancelWithoutProgress(ctx context.Context, cancel context
 		}
 		if idleCount++; answerCount != r.answerCount.Load() {
 			idleCount, answerCount, waitStartTime = 0, r.answerCount.Load(), time.Now()
-		} else if debtDuration, _ := r.rate.getRecentRefusal(); debtDuration > 0 || r.session.client.pool.HasReadInTransit(waitStartTime) {
+		} else if r.rate.getRecentRefusal() != nil && r.rate.mayBeInDebt() || r.session.client.pool.HasReadInTransit(waitStartTime) {
 			idleCount = 0
 		}
 	}

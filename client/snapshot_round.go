@@ -143,7 +143,7 @@ func (r *snapshotRound) readStart(ctx context.Context) (start *wire.ChangePage, 
 	}
 	var answers []connpool.ReadResult
 	if err := r.sendRequest(ctx, func(ctx context.Context) error {
-		if _, refusal := r.rate.getRecentRefusal(); refusal != nil { // The first query could spend the rate before each retry of the second.
+		if r.rate.getRecentRefusal() != nil { // The first query could spend the rate before each retry of the second.
 			batch, queries = nil, queries[:1]
 		}
 		return r.session.renewer.runAdmitted(ctx, func() (err error) {

@@ -167,7 +167,7 @@ func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
 	}
 	if err == nil && !answer.IsReaderRevoked { // A revoked reader no longer speaks for its company.
 		if !e.connection.isReadPaid(e.frame.Number, e.readIndex, true) {
-			e.chargeReader(reader, operation.ComputeQueryCost(read.Query))
+			e.chargeReader(reader, computeRateCost(read.Query))
 		}
 		e.connection.server.config.Driver.RecordRead(e.now, reader, read.Query, answer)
 	}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -92,6 +93,14 @@ func (c *rateCharges) addCost(rates *requestRates, identity *membership.Identity
 	if c.findCharge(rates.totals.getBucket(identity), now).cost += cost; !isRelayed {
 		c.findCharge(rates.getBucket(identity), now).cost += cost
 	}
+}
+
+// computeRateCost spares the start of a watch, which scans no page. Hosts poll with it, and the lowest quota must cover that.
+func computeRateCost(query *wire.Query) int {
+	if changes := query.GetChanges(); changes.GetIsStart() && !changes.GetPinsStart() {
+		return 1
+	}
+	return operation.ComputeQueryCost(query)
 }
 
 // ChargeRequest takes cost from the rate of the identity's company, or returns ErrRateLimited.

@@ -53,3 +53,10 @@ func TestReadOfMoreWatchesThanTokensPassesOnce(t *testing.T) {
 		require.Equal(t, []wire.RefusalReason{expected}, listRefusals(client.exchangeFrame(client.buildBulkFrame(read))))
 	}
 }
+
+func TestPollOfWatchFitsLowestRate(t *testing.T) {
+	client := newFixture(t).connectLimitedOperator(10)
+	poll := &wire.Read{Session: 1, Query: &wire.Query{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: testNamespace + "/", IsStart: true}}}}
+	require.Equal(t, []wire.RefusalReason{reasonNone}, listRefusals(client.exchangeFrame(client.buildFrame(poll))))
+	client.requireValue()
+}
