@@ -24,3 +24,20 @@ Both series take about 12 s and 350 CPU s longer, whatever the length of the mea
 It was not profiled. The likely causes are that every replica now verifies every signature, and that an enrollment is now a write. Write capacity was not measured.
 
 `rivenmoor-faults` also ran once at full size at 00a4ba7, unpinned on 22 cores beside other work: no violation in 3,884,596 operations, but only 11.8% were on time and 77,272 were refused. 508d104 was not run that way.
+
+## At full size
+
+Commits 508d104 and 325cb0f then ran all of `rivenmoor-faults` alternately, in the same way. No run had a violation. The first pair shared its host with busy neighbors.
+
+| | 508d104 | 325cb0f |
+|---|---|---|
+| On time, % | 99.67, 99.79, 99.93 | 92.63, 99.35, 97.64 |
+| Refusals of 3,961,868 | 0, 0, 0 | 12,045, 93, 933 |
+| Read p99, ms | 64, 54, 31 | 448, 68, 814 |
+| Write p99, ms | 81, 78, 42 | 255, 65, 69 |
+| Longest read and write stall, ms | 57 and 121 | 41 and 121 |
+| Replica CPU per operation, µs | 59.0, 58.5, 60.1 | 61.0, 63.2, 64.9 |
+| Set-up, s | 56, 49, 46 | 84, 59, 55 |
+| Stolen cores | 2.25, 1.93, 0.46 | 3.88, 0.76, 0.08 |
+
+So the smaller runs had hidden a cost. The third run had no stolen time, and its disk use of 3.8 GiB suggests that a replica fetched a snapshot. Two runs on a noisier machine, without a baseline, had 31 and 84% on time and no violation.
