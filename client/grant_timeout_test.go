@@ -10,6 +10,8 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/issuerapi"
+	"github.com/rivenmoor/heptad/internal/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -34,4 +36,36 @@ func TestFirstGrantHasTimeoutForEachWrite(t *testing.T) {
 	_, err := owner.GrantWithTimeout(c.ctx, "org1/default", expiryTimeout, client.Grant{Grantee: "spiffe://org3.example/", Permission: client.PermissionRead})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.NoError(t, c.ctx.Err())
+}
+
+func TestRepeatedFirstGrantSendsOnlyMissingWraps(t *testing.T) {
+	c := startCluster(t)
+	owner := c.openOperator(0)
+	var grants []client.Grant
+	for _, company := range c.Companies[1:] {
+		grants = append(grants, client.Grant{Grantee: "spiffe://" + company.Name + ".example/", Permission: client.PermissionRead})
+	}
+	batchSize := min(issuerapi.MaxBatchSize, wire.MaxPageCount/len(grants))
+	c.requirePut(owner, "oldest")
+	for range batchSize {
+		c.putUnderNewDataKey(owner, "org1/default/newest")
+	}
+	// The first call is canceled when the replicas have saved the first of its two batches.
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	c.SetScript(c.EditWrites(func(body *wire.RequestBody) bool {
+		var transaction wire.Transaction
+		if transaction.UnmarshalVT(body.Transaction) == nil && transaction.Operations[0].GetRepairWraps() != nil {
+			cancel()
+		}
+		return false
+	}, nil), allMembers...)
+	_, err := owner.Grant(ctx, "org1/default", grants...)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.Equal(t, batchSize, c.countSentWraps("org2"))
+
+	c.requireWritten(owner.Grant(c.ctx, "org1/default", grants...))
+	c.requireValue(c.openWorkload(1), "oldest")
+	wrapCount := c.countSentWraps("org2")
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, batchSize+1, wrapCount) })
 }

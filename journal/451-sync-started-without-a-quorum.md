@@ -9,3 +9,6 @@
 **Cost.** `sync` with an unreachable `issuer_address` now warns and retries instead of exiting.
 
 **Test.** `TestSyncThatStartsWithoutQuorumRepeatsItsLogin`, which fails without the fix. The tester's script passes.
+
+**Open, for lack of time.** A model tester (fixes13-3) saw status 6 or 1 after SIGTERM during the first login, because `runLongSession` returns a canceled login as an error.
+`TestSyncExitsWithSuccessAtSIGTERMDuringFirstLogin` is expected to fail, and gets 1.

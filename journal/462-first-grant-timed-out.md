@@ -9,3 +9,5 @@
 **Cost.** Those commands can take longer than `--timeout`.
 
 **Test.** `TestFirstGrantHasTimeoutForEachWrite`, which fails if the writes share a timeout.
+
+**Open, for lack of time.** `TestRepeatedFirstGrantSendsOnlyMissingWraps` is expected to fail. A grant that is canceled after 128 of 129 versions, and then repeated, sends each grantee 257 wraps.

@@ -59,3 +59,16 @@ The first test's earlier set-up, a replacement that was never published and no u
 | `TestLoginBacklogDelaysNoOtherWorkload`, `TestRestoreKeepsRevocationThatNoApproverKnows`, `TestReleasedRestoreYieldsItsDigest`, `TestW7AuditHeadWaitsForOverdueWrite`, `TestDocumentedLimitsEqualTheirConstants`, the tests of `reissue` and `install-files` | Only helpers or signatures changed |
 
 After 325cb0f, `TestLoopsThatChangeTheirSessionAreSlowedButNotRefused` gained a delay of 600 ms and doubled its time limit for both delays. The case of 300 ms has its earlier limit again.
+
+## Changes after 325cb0f
+
+A third model, which wrote none of them, read the changes to existing tests up to 0177cda (15 files). It ran no mutations, and found none that is weaker.
+
+| Change | Verdict |
+|---|---|
+| `TestLiarsThatStateSlowDisksDoNotProlongOutage` | The same assertions. One liar states 9 s, where both stated a minute, which no longer reached the fix ([556](556-hung-disk-was-no-absence.md)). This test no longer has two liars that state a slow disk |
+| `testLateRevocationEndsFileTokens` | An expected failure that now passes. It also requires 403 for the previous token |
+| `TestUpgradeMarksWrappingKeyThatMayHaveBeenReinstated` | It had asserted the bug of [460](460-unmarked-key-of-a-removed-company.md). It now requires the mark, also after a return |
+| `TestLoopsThatChangeTheirSessionAreSlowedButNotRefused` | The earlier case has its earlier limit, and a second case is new |
+| `TestSteadyLoadAboveHalfASecondIsNotRefused`, `TestFrameOfFailedSyncIsDurableAfterRestart`, the simulator's seeds | Only added assertions, and one more seed |
+| `TestTransferHidesNoOutage`, `TestSessionFollowsFileThatReturnsToItsOwnRenewal`, `startUpgradedCluster` | Only a signature, a fixture or a helper changed |

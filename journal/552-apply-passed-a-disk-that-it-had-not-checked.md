@@ -13,3 +13,6 @@ a grant, block, suspension or wrapping key may have changed after the last block
 **Cost.** Such a company needs one more flag. An approval has one more field. An approver that overstates it silences this check for companies that omit `--source`.
 
 **Tests.** `TestApplySkipsDamagedDiskOnlyIfItsOperatorHasChosenTo` replaces a test that asserted the silence. `TestApplyWithoutSourceLosesNoLaterWithdrawal`.
+
+**Open, for lack of time.** A model tester once saw `apply` pass after the replica had moved its damaged data to `corrupt-1/`. The check reads only `current/`, which is then empty.
+`TestApplyReportsDataThatWasMovedAside` is expected to fail: `apply` names a later revocation before the move, and succeeds after it.

@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/devcluster/porttest"
+	"github.com/rivenmoor/heptad/internal/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -70,4 +71,13 @@ func TestInheritedTokenKeepsItsLatestEarlierCertificates(t *testing.T) {
 	}
 	require.Len(t, inherited.lineage.Load().fingerprints, maxLineageFingerprintCount)
 	require.Subset(t, inherited.lineage.Load().fingerprints, [][]byte{leaf[:], authority[:]})
+}
+
+// checkLineage asks the cluster only about the fingerprints that a token has kept.
+func TestFileTokenKeepsEveryEarlierCertificate(t *testing.T) {
+	fileToken, first := &token{}, wire.Digest{}
+	for index := range maxLineageFingerprintCount + 1 {
+		fileToken.addToLineage(&heldCertificate{identity: pki.Identity{Fingerprints: []wire.Digest{{byte(index)}}}})
+	}
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, fileToken.lineage.Load().fingerprints, first[:]) })
 }

@@ -1,0 +1,35 @@
+package governance_test
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/agent"
+	"github.com/rivenmoor/heptad/internal/agent/agenttest"
+	"github.com/rivenmoor/heptad/internal/endtoend"
+	"github.com/rivenmoor/heptad/internal/knownbugtest"
+)
+
+// A new root revokes every certificate under the previous one, and so the agent's first credential.
+func TestNewRootEndsFileTokens(t *testing.T) {
+	const member, secretPath = 2, "org3/data/default/agent"
+	c, tokenPath := startCluster(t, endtoend.Options{}), filepath.Join(t.TempDir(), "token")
+	previous := agenttest.StartAgent(t, agent.Config{ClientConfigPath: c.Companies[member].ClientConfigPath, TokenPath: tokenPath, Timeout: endtoend.OperationTimeout})
+	previous.Require(t, http.StatusOK, http.MethodPut, secretPath, `{"data":{"a":"b"}}`)
+
+	c.replaceRoot(member)
+	endtoend.WaitUntil(t, func() error {
+		response, err := previous.WithToken(agenttest.ReadFile(t, tokenPath)).Send(t.Context(), http.MethodGet, secretPath, "")
+		if err == nil && response.Status != http.StatusOK {
+			err = fmt.Errorf("status=%d body=%s, expected a read under the new root", response.Status, response.Body)
+		}
+		return err
+	})
+	response, err := previous.Send(t.Context(), http.MethodGet, secretPath, "")
+	require.NoError(t, err)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusForbidden, response.Status) })
+}
