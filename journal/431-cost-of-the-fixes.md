@@ -41,3 +41,16 @@ Commits 508d104 and 325cb0f then ran all of `rivenmoor-faults` alternately, in t
 | Stolen cores | 2.25, 1.93, 0.46 | 3.88, 0.76, 0.08 |
 
 So the smaller runs had hidden a cost. The third run had no stolen time, and its disk use of 3.8 GiB suggests that a replica fetched a snapshot. Two runs on a noisier machine, without a baseline, had 31 and 84% on time and no violation.
+
+A second series, with 0177cda, shows that stolen time explains much of that spread, in both commits:
+
+| | 508d104 | 0177cda |
+|---|---|---|
+| Stolen cores | 9.96, 2.47, 0.01 | 7.65, 0.01, 0.01 |
+| On time, % | 59.99, 94.31, 99.97 | 79.65, 99.95, 99.81 |
+| Errors | 56,722, 0, 0 | 1,054, 0, 0 |
+| Write p99, ms | over 1% failed, 232, 36 | 310, 35, 39 |
+| Longest read and write stall, ms | 71 and 401 | 16 and 269 |
+| Replica CPU per operation, µs | 52.8, 56.5, 58.6 | 57.7, 61.0, 62.5 |
+
+The fixes cost about 7% more replica CPU per operation. The run with 97.64% and no stolen time is not explained.

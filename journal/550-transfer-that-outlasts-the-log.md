@@ -21,3 +21,6 @@ After a snapshot, the log gets as long as the transfer took to reduce the lag by
 **Open, for lack of time.** `TestReplicaCatchesUpIfWritesOfTransferExceedLeasedLog` is expected to fail. With `MaxLeasedLogBytes` of 128 KiB and 200 KiB of writes a second, the replica installed nine snapshots in 29 s without catching up.
 With the default, it needs one. The test stops at the third, to stay short. Its first version had a smaller state and stopped at the fourth, 85 ms before the replica would have caught up.
 Runs with up to about 110 blocks per transfer all caught up, probably helped by the window of 64 blocks; two with about 130 did not.
+
+**A test that relied on the bug.** The harness's case `forged snapshot` needs a wiped replica to ask the liar for a part. With a single transfer it did not in 4 of 32 runs, probably because repeated transfers had given it
+further chances. The case now wipes that replica three times, with the same assertions.

@@ -122,7 +122,9 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 		},
 		"forged snapshot": {
 			duration: "3s", valueBytes: 64 << 10, settings: `"checkpoint_interval_blocks": 16, "retained_log_bytes": 1,`,
-			faults:        forgeCatchUp + `, {"at": "200ms", "action": "wipe", "target": 3, "duration": "500ms"}`,
+			// One transfer can end before replica 1 has stated its checkpoint.
+			faults: forgeCatchUp + `, {"at": "200ms", "action": "wipe", "target": 3, "duration": "500ms"},
+				{"at": "1300ms", "action": "wipe", "target": 3, "duration": "100ms"}, {"at": "2100ms", "action": "wipe", "target": 3, "duration": "100ms"}`,
 			expectedRules: []string{"rejected.C2", "notice.snapshot_installed"}, expectedDetails: []string{"forged_snapshot_parts"},
 		},
 		"deny_writes": {

@@ -56,6 +56,8 @@ type readFrame struct {
 	isFull, wasLate                           bool
 	// isInWindow lasts until the frame has failed, is late or has settled its reads. isOver frames are removed.
 	isInWindow, isOver bool
+	// hasExpired marks a frame that stays only for the answers that are arriving.
+	hasExpired bool
 }
 
 func (h *Host) newReadFrame(source *lane) *readFrame {
@@ -434,7 +436,7 @@ func (h *Host) advanceReadFrames() {
 			}
 			isKept := frame.isInWindow && h.shouldOutliveRetry(frame)
 			if h.retryReads(frame); isKept {
-				frame.deadline = h.now.Add(transferCheckInterval)
+				frame.deadline, frame.hasExpired = h.now.Add(transferCheckInterval), true
 			} else {
 				h.endReadFrame(frame)
 			}

@@ -78,7 +78,11 @@ func (h *Host) awaitsTransfer(frame *readFrame) bool {
 		return true
 	}
 	for _, other := range h.reads.frames {
-		if !other.isOver && slices.Contains(other.reads, read) {
+		switch {
+		case other.isOver || !slices.Contains(other.reads, read):
+		case other.hasExpired: // Its other members may never answer.
+			awaited |= h.findSenders(other)
+		default:
 			awaited |= other.getAwaitedMembers()
 		}
 	}
