@@ -23,4 +23,4 @@ With the default, it needs one. The test stops at the third, to stay short. Its 
 Runs with up to about 110 blocks per transfer all caught up, probably helped by the window of 64 blocks; two with about 130 did not.
 
 **A test that relied on the bug.** The harness's case `forged snapshot` needs a wiped replica to ask the liar for a part. With a single transfer it did not in 4 of 32 runs, probably because repeated transfers had given it
-further chances. The case now wipes that replica three times, with the same assertions.
+further chances. Three wipes still failed in 1 of 60 runs, and overloaded two cores. Now two of the three sources forge their parts, so the first that is asked always does. The assertions are the same.

@@ -370,6 +370,7 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [481-handshake-that-a-proxy-lost](481-handshake-that-a-proxy-lost.md) | Service resumed 10 s after a repair |
 | [482-loop-refused-beside-a-shed-session](482-loop-refused-beside-a-shed-session.md) | A loop's read was refused beside a session that was shed |
 | [483-snapshots-beside-restarts](483-snapshots-beside-restarts.md) | Snapshots took five times as long beside restarts |
+| [484-export-under-a-low-request-quota](484-export-under-a-low-request-quota.md) | An idle company's export failed at 100 requests per second |
 | [500-review-of-changed-tests](500-review-of-changed-tests.md) | Review of the tests that the fixes changed |
 | [501-tests-that-had-not-been-seen-to-fail](501-tests-that-had-not-been-seen-to-fail.md) | Tests that had not been seen to fail |
 | [502-documents-against-known-issues](502-documents-against-known-issues.md) | Documents that contradicted each other or a known issue |

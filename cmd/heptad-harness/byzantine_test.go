@@ -122,9 +122,8 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 		},
 		"forged snapshot": {
 			duration: "3s", valueBytes: 64 << 10, settings: `"checkpoint_interval_blocks": 16, "retained_log_bytes": 1,`,
-			// One transfer can end before replica 1 has stated its checkpoint.
-			faults: forgeCatchUp + `, {"at": "200ms", "action": "wipe", "target": 3, "duration": "500ms"},
-				{"at": "1300ms", "action": "wipe", "target": 3, "duration": "100ms"}, {"at": "2100ms", "action": "wipe", "target": 3, "duration": "100ms"}`,
+			// A transfer begins once any two peers state a checkpoint, and may end before the third does.
+			faults:        formatModeFault("byzantine", "[0, 1]", "forge_catch_up") + `, {"at": "200ms", "action": "wipe", "target": 3, "duration": "500ms"}`,
 			expectedRules: []string{"rejected.C2", "notice.snapshot_installed"}, expectedDetails: []string{"forged_snapshot_parts"},
 		},
 		"deny_writes": {
