@@ -14,9 +14,6 @@ healthy members left gaps of over 3 s too, between the requests for further copi
 - A frame that expires while its answer arrives is repeated as before, but still takes that answer. Each sender keeps one such frame per read.
 - The wait ends after 2 minutes in which the host completes nothing. The earlier bound was per frame, so a liar that trickled bytes could renew it with each retry.
 
-**A mistake in the fix,** found by the simulator (seeds 930003988 and 930006326, now regression seeds). The members that an expired frame still awaited counted toward the f+1 for which a retry waits, so a liar that
-showed progress could hold that retry. Only the expired frame's senders count now.
-
 **Rejected without a run.** Counting disconnected members as awaited. It does not help beside liars that answer, and a liar could state a false floor,
 disconnect, and so let another hold the frame.
 

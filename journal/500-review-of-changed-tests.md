@@ -72,3 +72,5 @@ A third model, which wrote none of them, read the changes to existing tests up t
 | `TestLoopsThatChangeTheirSessionAreSlowedButNotRefused` | The earlier case has its earlier limit, and a second case is new |
 | `TestSteadyLoadAboveHalfASecondIsNotRefused`, `TestFrameOfFailedSyncIsDurableAfterRestart`, the simulator's seeds | Only added assertions, and one more seed |
 | `TestTransferHidesNoOutage`, `TestSessionFollowsFileThatReturnsToItsOwnRenewal`, `startUpgradedCluster` | Only a signature, a fixture or a helper changed |
+
+`TestR1PipelinedReadsUseTheIdentityOfTheirResumedSession` failed once in CI: it sent 200 bulk frames at once, and a replica remembers 64. It still resumes 200 sessions twice, and now reads with every fourth.

@@ -386,3 +386,4 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [554-apply-refused-a-lagging-disk](554-apply-refused-a-lagging-disk.md) | `restore apply` refused a disk with a block that had been lifted |
 | [555-reconnection-ended-a-catch-up](555-reconnection-ended-a-catch-up.md) | A reconnection discarded a catch-up |
 | [556-hung-disk-was-no-absence](556-hung-disk-was-no-absence.md) | Open: after a hung disk, two liars still prolong the outage |
+| [557-bulk-read-beside-a-silent-liar](557-bulk-read-beside-a-silent-liar.md) | Open: a bulk read stays unanswered after a repair |

@@ -87,8 +87,7 @@ func formatModeFault(action, target, mode string) string {
 
 func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 	binary := buildProduct(t)
-	// A replica asks its peers in turn, so it reaches replica 1 if it needs the logs of several epochs,
-	// or several chunks of a snapshot.
+	// A replica asks its peers in turn, so it reaches replica 1 if it needs the logs of several epochs.
 	forgeCatchUp := formatModeFault("byzantine", "1", "forge_catch_up")
 	for name, testCase := range map[string]guardCase{
 		"equivocate": {
@@ -122,7 +121,7 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 		},
 		"forged snapshot": {
 			duration: "3s", valueBytes: 64 << 10, settings: `"checkpoint_interval_blocks": 16, "retained_log_bytes": 1,`,
-			// A transfer begins once any two peers state a checkpoint, and may end before the third does.
+			// A transfer begins once any two peers state a checkpoint, and may end before the third does. These liars vote correctly.
 			faults:        formatModeFault("byzantine", "[0, 1]", "forge_catch_up") + `, {"at": "200ms", "action": "wipe", "target": 3, "duration": "500ms"}`,
 			expectedRules: []string{"rejected.C2", "notice.snapshot_installed"}, expectedDetails: []string{"forged_snapshot_parts"},
 		},

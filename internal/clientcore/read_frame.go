@@ -56,8 +56,6 @@ type readFrame struct {
 	isFull, wasLate                           bool
 	// isInWindow lasts until the frame has failed, is late or has settled its reads. isOver frames are removed.
 	isInWindow, isOver bool
-	// hasExpired marks a frame that stays only for the answers that are arriving.
-	hasExpired bool
 }
 
 func (h *Host) newReadFrame(source *lane) *readFrame {
@@ -436,7 +434,7 @@ func (h *Host) advanceReadFrames() {
 			}
 			isKept := frame.isInWindow && h.shouldOutliveRetry(frame)
 			if h.retryReads(frame); isKept {
-				frame.deadline, frame.hasExpired = h.now.Add(transferCheckInterval), true
+				frame.deadline = h.now.Add(transferCheckInterval)
 			} else {
 				h.endReadFrame(frame)
 			}

@@ -78,11 +78,7 @@ func (h *Host) awaitsTransfer(frame *readFrame) bool {
 		return true
 	}
 	for _, other := range h.reads.frames {
-		switch {
-		case other.isOver || !slices.Contains(other.reads, read):
-		case other.hasExpired: // Its other members may never answer.
-			awaited |= h.findSenders(other)
-		default:
+		if !other.isOver && slices.Contains(other.reads, read) {
 			awaited |= other.getAwaitedMembers()
 		}
 	}

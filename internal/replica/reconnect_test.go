@@ -19,6 +19,8 @@ func (c *testClient) buildResumption(session uint32, key pkitest.Key) *wire.Clie
 // The connection's reader resumes sessions while workers evaluate its earlier frames.
 func TestR1PipelinedReadsUseTheIdentityOfTheirResumedSession(t *testing.T) {
 	const firstSession, sessionCount = 2, 200 // More than are resumed without queueing.
+	// A replica remembers 64 bulk frames, and refuses one that a later one has displaced while its worker waited for CPU.
+	const sessionsPerFrame = 4
 	f := startFixture(t, 1024)
 	client := f.dialBoundClient()
 	getKey := func(session uint64) pkitest.Key {
@@ -27,11 +29,14 @@ func TestR1PipelinedReadsUseTheIdentityOfTheirResumedSession(t *testing.T) {
 	for session := uint64(firstSession); session < firstSession+sessionCount; session++ {
 		client.sendMessage(client.buildResumption(uint32(session), getKey(session+1)))
 		client.sendMessage(client.buildResumption(uint32(session), getKey(session)))
+		if session%sessionsPerFrame != 0 {
+			continue
+		}
 		frame := client.buildFrame(session, 0, &wire.Read{Session: uint32(session), Query: &wire.Query{}})
 		frame.GetRead().Number++ // A bulk frame never runs on the reader.
 		client.sendMessage(frame)
 	}
-	for range sessionCount {
+	for range sessionCount / sessionsPerFrame {
 		reply := client.receiveMessage()
 		require.Len(t, reply.GetReadReply().GetAnswers(), 1, reply)
 		require.Contains(t, string(reply.GetReadReply().Answers[0].Results), getKey(reply.RequestId).Identity.ID)

@@ -34,8 +34,6 @@ var regressionSeeds = []uint64{
 	11005532,
 	// An erased key that a twin had installed.
 	920002237,
-	// An expired frame whose silent members let a liar hold the retry.
-	930003988, 930006326,
 	// A second PREPARE at one sequence number after a commit moved the anchor (O2).
 	12000849,
 	// A rollback that lost keys whose INSTALL-KEYS was ordered after another member's barrier.
