@@ -73,4 +73,4 @@ A third model, which wrote none of them, read the changes to existing tests up t
 | `TestSteadyLoadAboveHalfASecondIsNotRefused`, `TestFrameOfFailedSyncIsDurableAfterRestart`, the simulator's seeds | Only added assertions, and one more seed |
 | `TestTransferHidesNoOutage`, `TestSessionFollowsFileThatReturnsToItsOwnRenewal`, `startUpgradedCluster` | Only a signature, a fixture or a helper changed |
 
-`TestR1PipelinedReadsUseTheIdentityOfTheirResumedSession` failed once in CI: it sent 200 bulk frames at once, and a replica remembers 64. It still resumes 200 sessions twice, and now reads with every fourth.
+`TestR1PipelinedReadsUseTheIdentityOfTheirResumedSession` failed once in CI: it sent 200 bulk frames at once, and a replica remembers 64. It still resumes 200 sessions twice, and now reads with every fifth. A reviewing model found that every fourth would check one identity only.

@@ -20,7 +20,7 @@ func (c *testClient) buildResumption(session uint32, key pkitest.Key) *wire.Clie
 func TestR1PipelinedReadsUseTheIdentityOfTheirResumedSession(t *testing.T) {
 	const firstSession, sessionCount = 2, 200 // More than are resumed without queueing.
 	// A replica remembers 64 bulk frames, and refuses one that a later one has displaced while its worker waited for CPU.
-	const sessionsPerFrame = 4
+	const sessionsPerFrame = 5
 	f := startFixture(t, 1024)
 	client := f.dialBoundClient()
 	getKey := func(session uint64) pkitest.Key {
