@@ -74,17 +74,25 @@ func TestFailedWriteLeavesGapMarker(t *testing.T) {
 }
 
 func TestFullBuffersDropReadsWithoutAllocation(t *testing.T) {
-	const capacity = readShardCount * maxShardRecordCount
+	const capacity, batchSize, droppedCount = readShardCount * maxShardRecordCount, 128, 1000
 	recorder, query, answer, now := newTestRecorder(vfs.NewMem()), buildGet("org1/default/key"), &wire.ReadAnswer{}, time.Now()
-	require.Zero(t, testing.AllocsPerRun(1, func() { // It runs the function twice.
-		for range capacity/2 + 5 {
-			recorder.RecordRead(now, testReader, query, answer)
+	recordRead := func() { recorder.RecordRead(now, testReader, query, answer) }
+	// AllocsPerRun also counts the runtime's own allocations. It rounds the mean down, so many runs remove them.
+	// It makes one additional run first.
+	require.Zero(t, testing.AllocsPerRun(capacity/batchSize-1, func() {
+		for range batchSize {
+			recordRead()
 		}
 	}))
+	require.Zero(t, testing.AllocsPerRun(droppedCount-1, recordRead))
+	for index := range recorder.reads.shards { // The mean would hide the growth of a buffer.
+		shard := &recorder.reads.shards[index]
+		require.Equal(t, []int{maxShardRecordCount, maxShardNameBytes}, []int{cap(shard.records), cap(shard.names)})
+	}
 	defer recorder.Start()()
 	reads, _ := listReads(t, recorder)
 	require.Len(t, reads, capacity+2)
-	require.Equal(t, "gap  10", reads[1])
+	require.Equal(t, fmt.Sprint("gap  ", droppedCount), reads[1])
 }
 
 // BenchmarkRecordRead has seven companies, and keys of 32 to 80 mostly random bytes with a Zipf distribution.
