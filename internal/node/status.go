@@ -105,6 +105,7 @@ func (n *Node) sendStatuses() {
 			IsLeaving:          reporter.isLeaving,
 			IsRestartedPrimary: n.core.IsRestartedPrimary(),
 			IsReceiving:        n.core.IsTransferring(member),
+			IsDiskStalled:      n.isDiskStalled(),
 			LogFetchSequence:   n.getLogFetchSequence(),
 			LeasedLogSequence:  n.getLeasedLogSequence(),
 			DiskLatencyNs:      int64(reporter.diskLatency),

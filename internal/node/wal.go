@@ -7,8 +7,14 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// maxSegmentAge lets truncation remove purged data from the WAL of an idle cluster.
-const maxSegmentAge = 2 * time.Minute
+const (
+	// maxSegmentAge lets truncation remove purged data from the WAL of an idle cluster.
+	maxSegmentAge = 2 * time.Minute
+	// The WAL is stalled from a sync of stalledSyncDuration until one takes less than fastSyncDuration. The gap between
+	// them keeps the end of a slow disk's long sync from passing for a repair (V4).
+	stalledSyncDuration = time.Second
+	fastSyncDuration    = 100 * time.Millisecond
+)
 
 // walTracker knows which WAL segment holds which blocks, and how long syncs take.
 type walTracker struct {
@@ -20,6 +26,9 @@ type walTracker struct {
 	unsynced []recordBatch
 	// requestedIndex is the last record of the latest requested sync.
 	requestedIndex uint64
+	// syncEndTime is when the latest sync completed.
+	syncEndTime time.Time
+	isStalled   bool
 }
 
 type segment struct {
@@ -93,7 +102,24 @@ func (n *Node) truncateWAL(sequence uint64) {
 	n.outbox.RunAfterSync(func() { n.effects.TruncateIndex = firstIndex })
 }
 
+// measureSyncDuration returns how long the running sync has taken, without its wait for the previous one, or 0.
+func (w *walTracker) measureSyncDuration(now time.Time) time.Duration {
+	if len(w.unsynced) == 0 {
+		return 0
+	}
+	return min(now.Sub(w.unsynced[0].appendTime), now.Sub(w.syncEndTime))
+}
+
+// isDiskStalled reports that the WAL or the checkpoints keep this replica from voting.
+func (n *Node) isDiskStalled() bool {
+	return n.wal.isStalled || n.wal.measureSyncDuration(n.clock.Now) >= stalledSyncDuration || n.areCheckpointsStuck()
+}
+
 func (e RecordsSynced) applyTo(n *Node) {
+	if wal := &n.wal; len(wal.unsynced) > 0 {
+		duration := wal.measureSyncDuration(n.clock.Now)
+		wal.isStalled, wal.syncEndTime = duration >= stalledSyncDuration || wal.isStalled && duration >= fastSyncDuration, n.clock.Now
+	}
 	for len(n.wal.unsynced) > 0 && n.wal.unsynced[0].lastIndex <= e.Index {
 		n.reporter.observeDiskLatency(n.clock.Now.Sub(n.wal.unsynced[0].appendTime))
 		n.wal.unsynced = n.wal.unsynced[1:]

@@ -984,6 +984,7 @@ type Status struct {
 	IsReceiving           bool                   `protobuf:"varint,17,opt,name=is_receiving,json=isReceiving,proto3" json:"is_receiving,omitempty"`                                  // A large message of the receiver is arriving at the sender (O9).
 	LogFetchSequence      uint64                 `protobuf:"varint,18,opt,name=log_fetch_sequence,json=logFetchSequence,proto3" json:"log_fetch_sequence,omitempty"`                 // The sender is fetching the blocks up to this one, and needs no votes for them (O9).
 	IsRestartedPrimary    bool                   `protobuf:"varint,19,opt,name=is_restarted_primary,json=isRestartedPrimary,proto3" json:"is_restarted_primary,omitempty"`           // The sender cannot propose in its epoch and view (O2).
+	IsDiskStalled         bool                   `protobuf:"varint,20,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`                          // The sender's disk has kept it from voting, and has not been fast since (V4).
 	MemberListVersion     uint64                 `protobuf:"varint,30,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"`              // Of the list whose members the sender asks (R7).
 	// The sender is fetching the checkpoint at this block, or replaying the log after one, and needs the later blocks. 0 if not.
 	LeasedLogSequence uint64 `protobuf:"varint,31,opt,name=leased_log_sequence,json=leasedLogSequence,proto3" json:"leased_log_sequence,omitempty"`
@@ -1150,6 +1151,13 @@ func (x *Status) GetLogFetchSequence() uint64 {
 func (x *Status) GetIsRestartedPrimary() bool {
 	if x != nil {
 		return x.IsRestartedPrimary
+	}
+	return false
+}
+
+func (x *Status) GetIsDiskStalled() bool {
+	if x != nil {
+		return x.IsDiskStalled
 	}
 	return false
 }
@@ -1844,7 +1852,7 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fstate_digest\x18\x02 \x01(\fR\vstateDigest\x12\x1f\n" +
 	"\vis_released\x18\x03 \x01(\bR\n" +
-	"isReleased\"\xdd\x06\n" +
+	"isReleased\"\x85\a\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x12%\n" +
@@ -1869,7 +1877,8 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"is_leaving\x18\x10 \x01(\bR\tisLeaving\x12!\n" +
 	"\fis_receiving\x18\x11 \x01(\bR\visReceiving\x12,\n" +
 	"\x12log_fetch_sequence\x18\x12 \x01(\x04R\x10logFetchSequence\x120\n" +
-	"\x14is_restarted_primary\x18\x13 \x01(\bR\x12isRestartedPrimary\x12.\n" +
+	"\x14is_restarted_primary\x18\x13 \x01(\bR\x12isRestartedPrimary\x12&\n" +
+	"\x0fis_disk_stalled\x18\x14 \x01(\bR\risDiskStalled\x12.\n" +
 	"\x13member_list_version\x18\x1e \x01(\x04R\x11memberListVersion\x12.\n" +
 	"\x13leased_log_sequence\x18\x1f \x01(\x04R\x11leasedLogSequence\"X\n" +
 	"\n" +

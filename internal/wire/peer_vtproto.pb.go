@@ -388,6 +388,7 @@ func (m *Status) CloneVT() *Status {
 	r.IsReceiving = m.IsReceiving
 	r.LogFetchSequence = m.LogFetchSequence
 	r.IsRestartedPrimary = m.IsRestartedPrimary
+	r.IsDiskStalled = m.IsDiskStalled
 	r.MemberListVersion = m.MemberListVersion
 	r.LeasedLogSequence = m.LeasedLogSequence
 	if rhs := m.Checkpoints; rhs != nil {
@@ -1214,6 +1215,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.IsRestartedPrimary != that.IsRestartedPrimary {
+		return false
+	}
+	if this.IsDiskStalled != that.IsDiskStalled {
 		return false
 	}
 	if this.MemberListVersion != that.MemberListVersion {
@@ -2698,6 +2702,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.IsDiskStalled {
+		i--
+		if m.IsDiskStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.IsRestartedPrimary {
 		i--
 		if m.IsRestartedPrimary {
@@ -3848,6 +3864,9 @@ func (m *Status) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogFetchSequence))
 	}
 	if m.IsRestartedPrimary {
+		n += 3
+	}
+	if m.IsDiskStalled {
 		n += 3
 	}
 	if m.MemberListVersion != 0 {
@@ -6596,6 +6615,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRestartedPrimary = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemberListVersion", wireType)
@@ -10311,6 +10350,26 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRestartedPrimary = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemberListVersion", wireType)

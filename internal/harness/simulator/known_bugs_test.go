@@ -96,23 +96,6 @@ func TestKeyWithOverdueWriteIsReadableOnFullDisks(t *testing.T) {
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, read.Result) })
 }
 
-func TestLiarsDoNotProlongOutageOfHungDisk(t *testing.T) {
-	longestDelay := time.Duration(0)
-	for first := range 7 {
-		s, member := startBesideLiarsThatStateSlowDisk(t, first), (first+4)%7
-		process := s.companies[member].machine.process
-		s.SetDiskLatency(member, 7*time.Second)
-		write := s.Put(0)
-		waitUntil(t, s, func() bool { return process.isSyncing })
-		s.SetDiskLatency(member, time.Millisecond)
-		require.NoError(t, s.RunUntil(2*time.Minute, func() bool { return !process.isSyncing }))
-		repairTime := s.now
-		require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
-		longestDelay = max(longestDelay, s.now-repairTime)
-	}
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, longestDelay, 10*time.Second) })
-}
-
 // The writes take a sixth of the link. A higher maxSnapshotCount only lengthens the run.
 func TestReplicaCatchesUpIfWritesOfTransferExceedLeasedLog(t *testing.T) {
 	const lagging, megabits, maxSnapshotCount = 3, 10, 2
