@@ -72,20 +72,7 @@ func (n *Node) advanceCatchUp() {
 		}
 		n.abandonLogRequest()
 	}
-	switch lag := target - min(target, n.execution.head.Sequence); {
-	case target == 0: // Too few members are connected to tell.
-		catchUp.nearTime = n.clock.Now
-	case target <= head:
-		catchUp.transferDuration, catchUp.previousLag = 0, 0
-		if lag <= smallLag || catchUp.nearTime.IsZero() {
-			catchUp.nearTime = n.clock.Now
-		}
-	case lag <= smallLag || catchUp.nearTime.IsZero():
-		catchUp.nearTime = n.clock.Now
-	case n.clock.Now.Sub(catchUp.nearTime) <= max(longLagDuration, catchUp.transferDuration):
-	case lag < catchUp.previousLag-catchUp.previousLag/8:
-		catchUp.nearTime, catchUp.previousLag = n.clock.Now, lag
-	default:
+	if n.checkLongLag(head, target) {
 		n.startTransfer()
 	}
 	if catchUp.lagSequence <= head {
@@ -110,6 +97,24 @@ func (n *Node) advanceCatchUp() {
 	*requested = append((*requested)[max(0, len(*requested)-maxTimeoutDoubles):], head+1)
 	catchUp.stepTime = n.clock.Now
 	n.outbox.Send(catchUp.source, &wire.PeerMessage{Body: &wire.PeerMessage_LogRequest{LogRequest: &wire.LogRequest{FirstSequence: head + 1, LastSequence: target}}})
+}
+
+// checkLongLag reports that the log does not bring this replica near target. A target of 0 is unknown.
+func (n *Node) checkLongLag(head, target uint64) bool {
+	catchUp, lag := &n.catchUp, target-min(target, n.execution.head.Sequence)
+	if target != 0 && target <= head {
+		catchUp.transferDuration, catchUp.previousLag = 0, 0
+	}
+	switch {
+	case lag <= smallLag || catchUp.nearTime.IsZero():
+		catchUp.nearTime = n.clock.Now
+	case target <= head || n.clock.Now.Sub(catchUp.nearTime) <= max(longLagDuration, catchUp.transferDuration):
+	case lag < catchUp.previousLag-catchUp.previousLag/8:
+		catchUp.nearTime, catchUp.previousLag = n.clock.Now, lag
+	default:
+		return true
+	}
+	return false
 }
 
 func (n *Node) isLogRequestOverdue() bool {

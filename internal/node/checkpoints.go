@@ -140,6 +140,7 @@ func (n *Node) maintainCheckpoints() {
 	for len(n.checkpoints.digests) > 0 && n.checkpoints.digests[0].Sequence < certified {
 		n.checkpoints.digests = n.checkpoints.digests[1:]
 	}
+	n.renewLogLeases()
 	leasedSequence, leasedBytes := n.findLeasedLog(certified)
 	n.log.truncate(leasedSequence, n.limits.RetainedLogBytes)
 	n.log.truncate(certified, n.limits.RetainedLogBytes+leasedBytes)
@@ -147,14 +148,19 @@ func (n *Node) maintainCheckpoints() {
 	n.truncateWAL(max(certified, min(latest, n.log.base.Sequence)))
 }
 
+func (n *Node) renewLogLeases() {
+	for member, holder := range n.peers {
+		if status, _ := n.core.GetPeerStatus(member); status != nil {
+			holder.leasedLogSequence, holder.logLeaseEnd = status.LeasedLogSequence, n.clock.Now.Add(leaseDuration)
+		}
+	}
+}
+
 // findLeasedLog returns the block after which a member needs the log beside a checkpoint, and how many more bytes the log
 // may then have: twice the state. Otherwise a member whose transfer outlasts the log would fetch checkpoints forever (C2).
 func (n *Node) findLeasedLog(certifiedSequence uint64) (sequence uint64, byteCount int) {
 	sequence = certifiedSequence
 	for member, holder := range n.peers {
-		if status, _ := n.core.GetPeerStatus(member); status != nil {
-			holder.leasedLogSequence, holder.logLeaseEnd = status.LeasedLogSequence, n.clock.Now.Add(leaseDuration)
-		}
 		if leased := holder.leasedLogSequence; leased != 0 && leased >= n.log.base.Sequence && n.clock.Now.Before(holder.logLeaseEnd) && !n.members.IsRemoved(member) {
 			sequence = min(sequence, leased)
 		}

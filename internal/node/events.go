@@ -226,7 +226,7 @@ type ServingState struct {
 	IsMemberListConfirmed bool
 	// MemberListSteps leads from the genesis member list to that of Epoch, as far as the lists are confirmed.
 	MemberListSteps []*wire.MemberListStep
-	// These two are the same in every ServingState of a node.
+	// These three are the same in every ServingState of a node.
 	RequestedCheckpoints *RequestedCheckpoints
 	PreparedWrites       *PreparedWrites
 	LogFreshness         *LogFreshness
