@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,7 +83,8 @@ func (c *Company) Export(ctx context.Context, path string, sequence uint64, prog
 	if err := checkAbsent(path); err != nil {
 		return Info{}, err
 	}
-	err = c.useDiskState(sequence, func(disk *diskState) error {
+	movedName, _ := c.selectMovedData() // Unreadable data must not prevent the export of the rest.
+	err = c.useDiskState(movedName, sequence, func(disk *diskState) error {
 		return useCheckpoint(disk.store, func(snapshot *mvcc.Snapshot) (err error) {
 			info, err = writeFile(ctx, path, &wire.BackupHeader{Manifest: snapshot.ReadManifest(), Tail: disk.Tail}, c.trust, snapshot.ReadChunk, progress)
 			return err
@@ -99,12 +101,14 @@ type diskState struct {
 }
 
 // useOwnDisk adopts the member list on the company's disk. It passes nil if that is skipped or empty.
+// It reports unreadable data that was moved aside after it has passed the readable data to use.
 func (c *Company) useOwnDisk(isSkipped bool, use func(*diskState) error) error {
 	if isSkipped {
 		return use(nil)
 	}
+	movedName, movedErr := c.selectMovedData()
 	isRead := false
-	err := c.useDiskState(mvcc.Latest, func(disk *diskState) error {
+	err := c.useDiskState(movedName, mvcc.Latest, func(disk *diskState) error {
 		if err := c.adoptMembers(disk.history.Members, c.replica.DataDirectory); err != nil {
 			return err
 		}
@@ -113,16 +117,16 @@ func (c *Company) useOwnDisk(isSkipped bool, use func(*diskState) error) error {
 	})
 	switch {
 	case isRead:
-		return err
+		return cmp.Or(err, movedErr)
 	case errors.Is(err, datadir.ErrEmptyDirectory):
-		return use(nil)
+		return cmp.Or(use(nil), movedErr)
 	default:
 		return fmt.Errorf("read data_directory (stop the replica; --skip-own-disk skips a damaged one): %w", err)
 	}
 }
 
-// useDiskState replays a clone of the data directory, so the original stays as it is.
-func (c *Company) useDiskState(sequence uint64, use func(*diskState) error) (err error) {
+// useDiskState replays a clone of the data directory, so the original stays as it is. An empty movedName selects the current data.
+func (c *Company) useDiskState(movedName string, sequence uint64, use func(*diskState) error) (err error) {
 	path := c.replica.DataDirectory
 	clonePath, err := os.MkdirTemp(path, "replay-")
 	if errors.Is(err, os.ErrNotExist) {
@@ -131,7 +135,7 @@ func (c *Company) useDiskState(sequence uint64, use func(*diskState) error) (err
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(clonePath)) }()
-	if err := datadir.CloneDirectory(vfs.Default, path, clonePath); err != nil {
+	if err := datadir.CloneDirectory(vfs.Default, path, movedName, clonePath); err != nil {
 		return err
 	}
 	return c.useStore(clonePath, c.genesis, func(directory *datadir.Directory, store *kvstore.Store) error {

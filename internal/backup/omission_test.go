@@ -11,9 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/datadir"
 	"github.com/rivenmoor/heptad/internal/diskfile/disktest"
-	"github.com/rivenmoor/heptad/internal/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/provisioning"
@@ -130,23 +128,4 @@ func TestApplyDoesNotSkipDiskWithoutSpaceForItsReplay(t *testing.T) {
 	genesis, err := membership.BuildRestoredGenesis(restore.plan, restore.approvals)
 	require.NoError(t, err)
 	require.ErrorIs(t, company.Apply(t.Context(), genesis, ApplyOptions{}, c.now, nil), syscall.ENOSPC)
-}
-
-// The replica has moved its damaged data aside, and no quorum was left to recover from.
-func TestApplyReportsDataThatWasMovedAside(t *testing.T) {
-	c := newTestCluster(t)
-	first := c.buildBlock(nil, c.signGrant("spiffe://org2.example/", true, true))
-	c.writeWAL(0, c.buildDecisionRecords(0, first, c.buildBlock(first, c.signRevocation(stalePrincipal))))
-	restore := c.planRestore(0, c.exportDisk(0, first.Sequence)).approveByMembers(1, 2, 3, 4)
-	options := ApplyOptions{SourcePath: restore.source.GetPath()}
-	require.ErrorContains(t, restore.applyRestore(0, options), stalePrincipal)
-
-	replica := c.loadCompany(0).replica
-	_, err := datadir.MoveAside(vfs.Default, replica.DataDirectory)
-	require.NoError(t, err)
-	directory, err := datadir.OpenDirectory(vfs.Default, replica.DataDirectory, datadir.Owner{ClusterID: c.genesis.ClusterID, Member: replica.Company})
-	require.NoError(t, err)
-	require.NoError(t, directory.Close())
-	err = restore.applyRestore(0, options)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
 }

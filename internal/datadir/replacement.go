@@ -1,9 +1,11 @@
 package datadir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,8 +19,9 @@ var ErrEmptyDirectory = errors.New("data directory holds no data")
 
 // CloneDirectory creates a data directory at outputPath with the WAL and the state of the closed one
 // at path, but not its keys. The state files, which no later process changes, are hard links where possible.
-func CloneDirectory(fileSystem vfs.FS, path, outputPath string) error {
-	source, output := fileSystem.PathJoin(path, currentDirectoryName), fileSystem.PathJoin(outputPath, currentDirectoryName)
+// movedName is a result of ListMovedNames, or empty for the current data.
+func CloneDirectory(fileSystem vfs.FS, path, movedName, outputPath string) error {
+	source, output := fileSystem.PathJoin(path, cmp.Or(movedName, currentDirectoryName)), fileSystem.PathJoin(outputPath, currentDirectoryName)
 	if _, err := fileSystem.Stat(source); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %s", ErrEmptyDirectory, path)
 	}
@@ -45,6 +48,23 @@ func CloneDirectory(fileSystem vfs.FS, path, outputPath string) error {
 		}
 	}
 	return vfs.Copy(fileSystem, fileSystem.PathJoin(source, ownerFileName), fileSystem.PathJoin(output, ownerFileName))
+}
+
+// ListMovedNames returns the subdirectories that MoveAside has created in the data directory at path.
+func ListMovedNames(fileSystem vfs.FS, path string) ([]string, error) {
+	names, err := fileSystem.List(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, movedPrefix) }), err
+}
+
+// HasSigningKey reports whether the current data of the closed data directory at path has a file for publicKey.
+func HasSigningKey(fileSystem vfs.FS, path string, publicKey []byte) bool {
+	directory := &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, currentDirectoryName)}
+	_, err := fileSystem.Stat(directory.getKeyPath(publicKey))
+	return err == nil
 }
 
 // ReplaceDirectory gives the closed data directory at path the data of the closed one at

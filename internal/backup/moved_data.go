@@ -1,0 +1,55 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivenmoor/heptad/internal/datadir"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+)
+
+// selectMovedData returns the name of the data that the replica has moved aside and that has the latest history,
+// or "" for the current data. Beside that name, it returns an error if unreadable data may have a later history.
+func (c *Company) selectMovedData() (selectedName string, err error) {
+	path := c.replica.DataDirectory
+	movedNames, err := datadir.ListMovedNames(vfs.Default, path)
+	if len(movedNames) == 0 {
+		return "", err
+	}
+	latest, err := c.readHistory("")
+	if err != nil && !errors.Is(err, datadir.ErrEmptyDirectory) {
+		return "", nil // The caller's own replay reports it.
+	}
+	hasRecovered := latest != nil && c.hasInstalledKey(latest)
+	var unreadableErrs []error
+	for _, name := range movedNames {
+		switch moved, err := c.readHistory(name); {
+		case err == nil:
+			if latest == nil || latest.isOutrankedBy(moved) {
+				selectedName, latest = name, moved
+			}
+		case !hasRecovered && !errors.Is(err, datadir.ErrEmptyDirectory) && !errors.Is(err, datadir.ErrWrongOwner):
+			unreadableErrs = append(unreadableErrs, fmt.Errorf("%s may hold withdrawals of trust that the replica has not recovered, and cannot be read "+
+				"(to accept their loss, move it out of data_directory or pass --skip-own-disk): %w", filepath.Join(path, name), err))
+		}
+	}
+	return selectedName, errors.Join(unreadableErrs...)
+}
+
+func (c *Company) readHistory(movedName string) (result *history, err error) {
+	err = c.useDiskState(movedName, mvcc.Latest, func(disk *diskState) error {
+		result = &disk.history
+		return nil
+	})
+	return result, err
+}
+
+// hasInstalledKey reports whether the current data holds the replica's active key in current, which is its history.
+// A key is generated after the move that emptied the disk, so its installation follows every decision in the moved data.
+func (c *Company) hasInstalledKey(current *history) bool {
+	keys := current.Epoch.GetMemberKeys(current.Epoch.FindMember(c.replica.Company))
+	return datadir.HasSigningKey(vfs.Default, c.replica.DataDirectory, keys.GetActiveKey())
+}
