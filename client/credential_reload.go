@@ -56,6 +56,38 @@ func (s *Session) CheckAdmission(ctx context.Context) error {
 	return err
 }
 
+// ListFingerprints returns all fingerprints whose revocation covers a credential, which may have expired. It
+// fails with ErrInvalid if the credential is not under its company's current root.
+func (c *Client) ListFingerprints(credential Credential) ([][]byte, error) {
+	parsed, chain, err := credential.parse()
+	if err != nil {
+		return nil, fmt.Errorf("%w: credential: %w", ErrInvalid, err)
+	}
+	claimed, verificationTime := chain.GetUnverifiedIdentity(), time.Now()
+	if verificationTime.After(claimed.NotAfter) {
+		verificationTime = claimed.NotAfter
+	} else if verificationTime.Before(claimed.NotBefore) {
+		verificationTime = claimed.NotBefore
+	}
+	identity, err := c.trust.getMembers().VerifyChainOfAnyStanding(parsed.Chain, verificationTime, pki.RoleWorkload, pki.RoleOperator)
+	if err != nil {
+		return nil, fmt.Errorf("%w: the certificate chain of %s: %w", ErrInvalid, claimed.ID, err)
+	}
+	var fingerprints [][]byte
+	for _, fingerprint := range identity.Fingerprints {
+		fingerprints = append(fingerprints, fingerprint[:])
+	}
+	return fingerprints, nil
+}
+
+// ReadRevocationSequence returns a sequence number that rises with each revocation by the session's company, and
+// with its new root. The result of HasRevokedCertificate holds for as long as it is unchanged.
+func (s *Session) ReadRevocationSequence(ctx context.Context) (uint64, error) {
+	query := &wire.AdmissionQuery{Subject: &wire.Subject{Id: s.id}, IncludeRevocationSequence: true}
+	answer, err := s.read(ctx, s.id, &wire.Query{Kind: &wire.Query_Admission{Admission: query}})
+	return answer.Result.GetRevocationSequence(), err
+}
+
 // HasRevokedCertificate reports whether the session's company has revoked the session's certificate or, whether
 // expired or not, one whose key has one of fingerprints, which must not be empty.
 func (s *Session) HasRevokedCertificate(ctx context.Context, fingerprints [][]byte) (bool, error) {

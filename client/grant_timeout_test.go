@@ -11,7 +11,6 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
-	"github.com/rivenmoor/heptad/internal/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -66,6 +65,5 @@ func TestRepeatedFirstGrantSendsOnlyMissingWraps(t *testing.T) {
 
 	c.requireWritten(owner.Grant(c.ctx, "org1/default", grants...))
 	c.requireValue(c.openWorkload(1), "oldest")
-	wrapCount := c.countSentWraps("org2")
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, batchSize+1, wrapCount) })
+	require.Equal(t, batchSize+1, c.countSentWraps("org2"))
 }

@@ -27,3 +27,25 @@ func TestHasRevokedCertificateCoversMoreFingerprintsThanOneQueryHolds(t *testing
 		require.Equal(t, expected, isRevoked)
 	}
 }
+
+func TestRevocationSequenceRisesOnlyWithRevocationOfOwnCompany(t *testing.T) {
+	c := startCluster(t)
+	session := c.openWorkload(0)
+	readSequence := func() uint64 {
+		sequence, err := session.ReadRevocationSequence(c.ctx)
+		require.NoError(t, err)
+		return sequence
+	}
+	revokeFingerprint := func(company int, fingerprint wire.Digest) {
+		revoke := &wire.Revoke{Target: &wire.Revoke_Fingerprint{Fingerprint: fingerprint[:]}}
+		c.executeOperation(c.Companies[company].Operator, &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: revoke}})
+	}
+	for index := range byte(2) {
+		previous := readSequence()
+		c.requirePut(c.openOperator(0), "value")
+		revokeFingerprint(1, wire.Digest{index})
+		require.Equal(t, previous, readSequence())
+		revokeFingerprint(0, wire.Digest{index})
+		require.Greater(t, readSequence(), previous)
+	}
+}

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -79,6 +81,11 @@ func (w *versionWrapper) saveBatch(ctx context.Context) error {
 		} else if err := w.confirmOwnKey(ctx, recipient); err != nil {
 			return err
 		}
+		if recipient.IsIncomplete && len(wraps) > 0 && w.session.isOwnerOperator(w.namespace) {
+			if wraps, err = w.removeSavedWraps(ctx, recipient.Company, wraps); err != nil {
+				return err
+			}
+		}
 		repair.Wraps = append(repair.Wraps, wraps...)
 	}
 	if batchSize == w.remainingCount {
@@ -92,6 +99,28 @@ func (w *versionWrapper) saveBatch(ctx context.Context) error {
 	w.remainingCount -= batchSize
 	w.skippedCount, w.firstSkipErr = w.skippedCount+batchSize-uint64(len(ids)), cmp.Or(w.firstSkipErr, skipErr)
 	return nil
+}
+
+// removeSavedWraps lets a repeated first grant continue where it was interrupted. Wraps are deterministic, and
+// execution would ignore one that equals the original.
+func (w *versionWrapper) removeSavedWraps(ctx context.Context, company string, wraps []*wire.KeyWrap) (missing []*wire.KeyWrap, err error) {
+	query := &wire.WrapDigestsQuery{Namespace: w.namespace, Company: company}
+	for _, wrap := range wraps {
+		query.Versions = append(query.Versions, wrap.DataKeyVersion)
+	}
+	answer, err := w.session.read(ctx, w.namespace, &wire.Query{Kind: &wire.Query_WrapDigests{WrapDigests: query}})
+	if err != nil {
+		return nil, err
+	}
+	if count := len(answer.Result.WrapDigests); count != len(wraps) {
+		return nil, fmt.Errorf("%s: the cluster returned %d wrap digests, expected %d", w.namespace, count, len(wraps))
+	}
+	for index, wrap := range wraps {
+		if digest := sha256.Sum256(wrap.Ciphertext); !bytes.Equal(digest[:], answer.Result.WrapDigests[index]) {
+			missing = append(missing, wrap)
+		}
+	}
+	return missing, nil
 }
 
 // wrapKeys refuses another company's key that an earlier release may have reinstated. confirmOwnKey covers the own one.

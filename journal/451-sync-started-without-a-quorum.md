@@ -10,5 +10,9 @@
 
 **Test.** `TestSyncThatStartsWithoutQuorumRepeatsItsLogin`, which fails without the fix. The tester's script passes.
 
-**Open, for lack of time.** A model tester (fixes13-3) saw status 6 or 1 after SIGTERM during the first login, because `runLongSession` returns a canceled login as an error.
-`TestSyncExitsWithSuccessAtSIGTERMDuringFirstLogin` is expected to fail, and gets 1.
+## SIGTERM during the first login
+
+A model tester (fixes13-3) saw status 6 or 1, because `runLongSession` returned a canceled login as an error. `sync` now exits with 0, as it does later.
+The agent had the related mistake: its first login ignored the signal for up to `--timeout`. It now ends at once. `exec` and `kv watch` are unchanged: with any credential they fail if the signal precedes their command or their first cursor.
+
+`TestSyncExitsWithSuccessAtSIGTERMDuringFirstLogin` and `TestAgentExitsWithSuccessAtSIGTERMDuringFirstLogin` fail without the fix.

@@ -4,10 +4,20 @@
 
 **Cause.** `namespace grant` and `unblock` passed one deadline to all batches, and a repetition starts again at the newest version, so it failed in the same place.
 
-**Fix.** `--timeout` bounds the change and then each batch, through `GrantWithTimeout` and `UnblockIdentityWithTimeout`. A repetition after another failure still starts over: the owner cannot read which wraps a grantee has.
+**Fix.** `--timeout` bounds the change and then each batch, through `GrantWithTimeout` and `UnblockIdentityWithTimeout`.
 
 **Cost.** Those commands can take longer than `--timeout`.
 
 **Test.** `TestFirstGrantHasTimeoutForEachWrite`, which fails if the writes share a timeout.
 
-**Open, for lack of time.** `TestRepeatedFirstGrantSendsOnlyMissingWraps` is expected to fail. A grant that is canceled after 128 of 129 versions, and then repeated, sends each grantee 257 wraps.
+## A repeated first grant sent all wraps again
+
+A grant that was canceled after 128 of 129 versions, and then repeated, sent each grantee 257 wraps, because the owner could not read which ones a grantee had.
+
+**Fix.** A new query gives the owner's operators the digests of a recipient's original wraps. Wraps are deterministic, so the client omits those that match, which execution would ignore anyway.
+
+**Rejected.** Recording the progress in the namespace would change execution, and go wrong once the grantee replaces its wrapping key. So would omitting every version that has some wrap.
+
+**Cost.** One read for each batch and new recipient. The repetition still unwraps every version.
+
+**Tests.** `TestRepeatedFirstGrantSendsOnlyMissingWraps`, which had been expected to fail, and `TestWrapDigestsNeedOperatorOfOwner`.

@@ -93,12 +93,13 @@ type Agent struct {
 // Listen opens the listener, and then writes the token files, so their existence signals readiness.
 // It needs no quorum. The caller must call Serve.
 func Listen(agentConfig Config, logger *slog.Logger) (*Agent, error) {
-	return ListenAfter(nil, agentConfig, logger)
+	return ListenAfter(context.Background(), nil, agentConfig, logger)
 }
 
 // ListenAfter is Listen for the successor of an agent that has stopped serving, unless previous is nil. It keeps
 // the tokens of previous's token files valid, and does not wait for the login with the configuration's JWT.
-func ListenAfter(previous *Agent, agentConfig Config, logger *slog.Logger) (*Agent, error) {
+// The end of ctx ends the first agent's wait for that login.
+func ListenAfter(ctx context.Context, previous *Agent, agentConfig Config, logger *slog.Logger) (*Agent, error) {
 	if err := agentConfig.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %w", config.ErrInvalid, err)
 	}
@@ -138,7 +139,7 @@ func ListenAfter(previous *Agent, agentConfig Config, logger *slog.Logger) (*Age
 	if a.stopMonitoring, err = a.startMonitoring(); err != nil {
 		return nil, errors.Join(err, a.listener.Close(), a.host.Close())
 	}
-	if err := a.workloads.loadInitial(previous); err != nil {
+	if err := a.workloads.loadInitial(ctx, previous); err != nil {
 		a.stopMonitoring()
 		return nil, errors.Join(err, a.listener.Close(), a.host.Close())
 	}

@@ -20,16 +20,28 @@ type adoption struct {
 	isChecking, hasVerdict, isRevoked atomic.Bool
 }
 
+// getAdoptedCertificate returns nil for a workload that logs in with a JWT.
+func (w *workload) getAdoptedCertificate() *heldCertificate {
+	if w.adoption == nil {
+		return nil
+	}
+	return w.adoption.certificate
+}
+
 // adoptNewestCertificate lets the session, and so the token file, use the workload's newest certificate. It waits for
 // a verdict on the previous one, because the tokens of a revoked certificate must not work under the next.
 func (s *workloadSet) adoptNewestCertificate(w *workload) error {
 	newest, current := w.certificates[len(w.certificates)-1], w.adoption
 	remaining, hasVerdict, isRevoked := time.Until(w.session.GetExpiryTime()), current.hasVerdict.Swap(false), current.isRevoked.Load()
-	switch leaf := w.renewedLeaf.Load(); {
-	case newest == current.certificate:
+	if newest == current.certificate {
 		return nil
-	case leaf != nil && bytes.Equal(*leaf, newest.credential.Chain[0]): // The session has it already.
-	case isRevoked: // Requests in progress must not continue under newest either.
+	}
+	if leaf := w.renewedLeaf.Load(); leaf != nil && bytes.Equal(*leaf, newest.credential.Chain[0]) { // The session has it already.
+		w.adoption = &adoption{certificate: newest}
+		return nil
+	}
+	switch fingerprints, canInherit := s.agent.listInheritedFingerprints(current.certificate, newest); {
+	case isRevoked || !canInherit: // Requests in progress must not continue under newest either.
 		session, err := s.openRenewingSession(w, newest)
 		if err != nil {
 			return err
@@ -44,7 +56,7 @@ func (s *workloadSet) adoptNewestCertificate(w *workload) error {
 	default:
 		roots := s.agent.tokens.listRootTokens(w, w.session)
 		for _, root := range roots { // Before any request can use newest.
-			root.addToLineage(current.certificate)
+			root.addToLineage(fingerprints)
 		}
 		if current.replacementErr = w.session.SetCredential(newest.credential); current.replacementErr != nil {
 			return current.replacementErr

@@ -26,7 +26,7 @@ func TestSessionFollowsFileThatReturnsToItsOwnRenewal(t *testing.T) {
 		return heldCertificate{credential: client.Credential{PrivateKey: key.PrivateKey, Chain: key.Chain.Certificates}, identity: key.Identity.Identity}
 	}
 	renewed, other := issueCertificate(time.Hour), issueCertificate(2*time.Hour)
-	w, workloads := &workload{adoption: &adoption{}}, &workloadSet{agent: &Agent{tokens: newTokenStore()}}
+	w, workloads := &workload{adoption: &adoption{}}, &workloadSet{agent: &Agent{host: host, tokens: newTokenStore()}}
 	w.session, err = host.NewSession(client.SessionConfig{Credential: renewed.credential, IssuerAddress: "127.0.0.1:1", IsRenewalDisabled: true})
 	require.NoError(t, err)
 	w.renewedLeaf.Store(&renewed.credential.Chain[0])

@@ -17,6 +17,13 @@ func (s *workloadSet) inheritTokens(previous *Agent, name string) {
 	if w == nil || previousWorkload == nil || w.session.GetID() != previousWorkload.session.GetID() || previousWorkload.directory.isReplaced() {
 		return
 	}
+	var fingerprints [][]byte
+	if used, next := previousWorkload.getAdoptedCertificate(), w.getAdoptedCertificate(); used != nil && (next == nil || !bytes.Equal(used.encoded, next.encoded)) {
+		var canInherit bool
+		if fingerprints, canInherit = s.agent.listInheritedFingerprints(used, next); !canInherit {
+			return
+		}
+	}
 	tokens.mutex.Lock()
 	defer tokens.mutex.Unlock()
 	copies := map[*token]*token{}
@@ -29,9 +36,11 @@ func (s *workloadSet) inheritTokens(previous *Agent, name string) {
 			isRenewable: original.isRenewable, digest: original.digest, accessor: original.accessor, creationTime: original.creationTime, lifetime: original.lifetime,
 		}
 		t.expiryTime.Store(original.expiryTime.Load())
-		t.lineage.Store(original.lineage.Load())
-		if used := previousWorkload.adoption; used != nil && original.parent == nil && (w.adoption == nil || !bytes.Equal(used.certificate.encoded, w.adoption.certificate.encoded)) {
-			t.addToLineage(used.certificate)
+		if earlier := original.lineage.Load(); earlier != nil { // Its verdicts are those of the previous cluster.
+			t.lineage.Store(newLineage(earlier.fingerprints))
+		}
+		if original.parent == nil && fingerprints != nil {
+			t.addToLineage(fingerprints)
 		}
 		copies[original], tokens.byDigest[t.digest], tokens.byWorkload[w] = t, t, append(tokens.byWorkload[w], t)
 	}

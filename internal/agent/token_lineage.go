@@ -9,8 +9,11 @@ import (
 )
 
 const (
-	// maxLineageFingerprintCount bounds the reads of one check. Each earlier leaf takes one fingerprint, and so does each CA.
-	maxLineageFingerprintCount = 64
+	// maxLineageFingerprintCount bounds a token's memory. Each earlier leaf takes one fingerprint, and so does each CA.
+	// A token that exceeds it ends, because it would otherwise miss a revocation.
+	maxLineageFingerprintCount = 1 << 14
+	// lineageBatchSize is the number of fingerprints in one round trip.
+	lineageBatchSize = 256
 	// lineageCheckInterval is how long a verdict serves, so that a busy token causes few checks.
 	lineageCheckInterval = time.Second
 )
@@ -18,22 +21,50 @@ const (
 // lineage identifies the earlier certificates under which a token was valid. Whoever stole one of them
 // may have the token too, so its revocation ends the token.
 type lineage struct {
-	// fingerprints is ordered from oldest to newest, and immutable.
+	// fingerprints is immutable, and a prefix of those in the token's next lineage, which shares scan.
 	fingerprints [][]byte
+	scan         *lineageScan
 	// checkTime is the start of a check that found no revocation, or nil.
 	checkTime atomic.Pointer[time.Time]
 }
 
+// lineageScan records that none of the first checkedCount fingerprints was revoked up to revocationSequence.
+type lineageScan struct {
+	// lock guards the other fields.
+	lock               *fairQueue
+	revocationSequence uint64
+	checkedCount       int
+}
+
+// revocationReader is the part of client.Session that a check needs.
+type revocationReader interface {
+	ReadRevocationSequence(ctx context.Context) (uint64, error)
+	HasRevokedCertificate(ctx context.Context, fingerprints [][]byte) (bool, error)
+}
+
+func newLineage(fingerprints [][]byte) *lineage {
+	return &lineage{fingerprints: fingerprints, scan: &lineageScan{lock: newFairQueue(1)}}
+}
+
 // addToLineage needs the mutex of workloadSet.
-func (t *token) addToLineage(certificate *heldCertificate) {
-	var fingerprints [][]byte
+func (t *token) addToLineage(fingerprints [][]byte) {
+	next := newLineage(nil)
 	if previous := t.lineage.Load(); previous != nil {
-		fingerprints = slices.Clone(previous.fingerprints)
+		next.fingerprints, next.scan = slices.Clone(previous.fingerprints), previous.scan
 	}
-	for _, added := range certificate.identity.Fingerprints {
-		fingerprints = append(slices.DeleteFunc(fingerprints, func(other []byte) bool { return bytes.Equal(other, added[:]) }), added[:])
+	for _, added := range fingerprints {
+		if !slices.ContainsFunc(next.fingerprints, func(other []byte) bool { return bytes.Equal(other, added) }) {
+			next.fingerprints = append(next.fingerprints, added)
+		}
 	}
-	t.lineage.Store(&lineage{fingerprints: fingerprints[max(0, len(fingerprints)-maxLineageFingerprintCount):]})
+	t.lineage.Store(next)
+}
+
+// listInheritedFingerprints returns what the tokens of previous add to their lineage when they pass to next. They must end
+// instead if previous is not under its company's current root, unless next only corrects the chain of the same leaf.
+func (a *Agent) listInheritedFingerprints(previous, next *heldCertificate) (fingerprints [][]byte, canInherit bool) {
+	fingerprints, err := a.host.ListFingerprints(previous.credential)
+	return fingerprints, err == nil || next != nil && bytes.Equal(previous.credential.Chain[0], next.credential.Chain[0])
 }
 
 // checkLineage revokes the root of t, and so t, if an earlier certificate of that root is revoked.
@@ -45,19 +76,52 @@ func (a *Agent) checkLineage(ctx context.Context, t *token) error {
 	if earlier == nil {
 		return nil
 	}
-	startTime := time.Now()
-	if last := earlier.checkTime.Load(); last != nil && startTime.Sub(*last) < lineageCheckInterval {
-		return nil
-	}
-	switch isRevoked, err := t.session.HasRevokedCertificate(ctx, earlier.fingerprints); {
-	case err != nil:
-		return err
-	case isRevoked:
+	hasEnded, err := earlier.hasEnded(ctx, t.session, a.config.Timeout)
+	if hasEnded {
 		a.tokens.revokeToken(t)
 		return errInvalidToken
 	}
-	earlier.checkTime.Store(new(startTime))
-	return nil
+	return err
+}
+
+// hasEnded asks about a fingerprint again only after the company has revoked something, so a long lineage
+// usually costs one read. A check that fails keeps its progress.
+func (l *lineage) hasEnded(ctx context.Context, reader revocationReader, timeout time.Duration) (hasEnded bool, err error) {
+	if len(l.fingerprints) > maxLineageFingerprintCount {
+		return true, nil
+	}
+	callTime, scan := time.Now(), l.scan
+	if l.hasVerdict(callTime) {
+		return false, nil
+	}
+	if err := scan.lock.acquire(ctx, 1, timeout); err != nil {
+		return false, err
+	}
+	defer func() { scan.lock.release(1, isAnswered(err)) }()
+	if l.hasVerdict(callTime) {
+		return false, nil
+	}
+	startTime := time.Now()
+	sequence, err := reader.ReadRevocationSequence(ctx)
+	if err != nil {
+		return false, err
+	}
+	if sequence != scan.revocationSequence {
+		scan.revocationSequence, scan.checkedCount = sequence, 0
+	}
+	for batch := range slices.Chunk(l.fingerprints[min(scan.checkedCount, len(l.fingerprints)):], lineageBatchSize) {
+		if isRevoked, err := reader.HasRevokedCertificate(ctx, batch); isRevoked || err != nil {
+			return isRevoked, err
+		}
+		scan.checkedCount += len(batch)
+	}
+	l.checkTime.Store(&startTime)
+	return false, nil
+}
+
+func (l *lineage) hasVerdict(callTime time.Time) bool {
+	last := l.checkTime.Load()
+	return last != nil && callTime.Sub(*last) < lineageCheckInterval
 }
 
 // startLineageChecks lets a reload replace a token that has ended before a client finds it in its file.

@@ -56,7 +56,7 @@ type workloadSet struct {
 
 // loadInitial fails for a mistake in the agent's own configuration, but not in one workload's files.
 // previous may be nil.
-func (s *workloadSet) loadInitial(previous *Agent) error {
+func (s *workloadSet) loadInitial(ctx context.Context, previous *Agent) error {
 	if directory := s.agent.config.CredentialsDirectory; directory != "" {
 		if _, err := os.ReadDir(directory); err != nil {
 			return fmt.Errorf("%w: credentials directory: %w", config.ErrInvalid, err)
@@ -74,25 +74,24 @@ func (s *workloadSet) loadInitial(previous *Agent) error {
 	if s.agent.config.TokenPath == "" {
 		return nil
 	}
-	err := s.reloadOwnWorkload()
-	if errors.Is(err, context.DeadlineExceeded) { // The login met an outage, so logInAsSuccessor repeats it, and inherits nothing.
-		s.agent.predecessor.Store(&Agent{workloads: &workloadSet{}, tokens: newTokenStore()})
-		return nil
+	if s.clientConfig.JWTFile != "" {
+		switch w, err := s.logInOwnWorkload(ctx); {
+		case err == nil:
+			s.byName[ownWorkloadName] = w
+		case errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil: // After an outage, logInAsSuccessor repeats it, and inherits nothing.
+			s.agent.predecessor.Store(&Agent{workloads: &workloadSet{}, tokens: newTokenStore()})
+			return nil
+		default:
+			return err
+		}
 	}
-	return err
+	return s.reloadOwnWorkload()
 }
 
-// reloadOwnWorkload waits for the issuer only at the start. The session then logs in again by itself.
+// reloadOwnWorkload follows the first login, if the workload has a JWT. Its session logs in again by itself.
 func (s *workloadSet) reloadOwnWorkload() error {
 	if s.clientConfig.JWTFile == "" {
 		return s.reloadWorkload(ownWorkloadName, credentialFiles{certificateName: s.clientConfig.CredentialFile, keyName: s.clientConfig.CredentialFile})
-	}
-	if s.byName[ownWorkloadName] == nil {
-		w, err := s.logInOwnWorkload(context.Background())
-		if err != nil {
-			return err
-		}
-		s.byName[ownWorkloadName] = w
 	}
 	return s.writeTokenFile(ownWorkloadName, s.byName[ownWorkloadName])
 }

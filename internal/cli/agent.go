@@ -49,7 +49,7 @@ auth/jwt/login or auth/kubernetes/login, under the jwt_login rules of the issuer
 		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
 		var previous *agent.Agent
 		return call.runForEachCluster(command.Context(), func(ctx context.Context) error {
-			server, err := agent.ListenAfter(previous, agentConfig, logger)
+			server, err := agent.ListenAfter(ctx, previous, agentConfig, logger)
 			switch {
 			case errors.Is(err, client.ErrDenied):
 				return addHint(err, "Obtain a new credential: see `heptad workload enroll --help`.")

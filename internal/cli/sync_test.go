@@ -13,12 +13,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func TestSyncExitsWithSuccessAtSIGTERMDuringFirstLogin(t *testing.T) {
+	require.Equal(t, exitSuccess, runUntilFirstLogin(t, "sync", "org1/default", t.TempDir()))
+}
+
+// An agent that waited for its login would outlast the timeout of go test.
+func TestAgentExitsWithSuccessAtSIGTERMDuringFirstLogin(t *testing.T) {
+	require.Equal(t, exitSuccess, runUntilFirstLogin(t, "agent", "--listen", "127.0.0.1:0", "--token-file", filepath.Join(t.TempDir(), "token")))
+}
+
+// runUntilFirstLogin runs a command with a jwt_file, and sends SIGTERM during its login.
+func runUntilFirstLogin(t *testing.T, arguments ...string) (status int) {
 	// No server answers. The first connection shows that the login has begun, and that the signal has a handler.
 	sendSignal := sync.OnceFunc(func() { assert.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGTERM)) })
 	startSilentServer := func() (address string) {
@@ -44,7 +53,5 @@ func TestSyncExitsWithSuccessAtSIGTERMDuringFirstLogin(t *testing.T) {
 	require.NoError(t, config.SaveTrust(file.TrustFile, &config.Trust{ClusterID: cluster.Genesis.ClusterID, Members: cluster.Genesis.Epoch.MemberList}))
 	require.NoError(t, os.WriteFile(file.JWTFile, []byte("a.b.c"), config.PrivateFileMode))
 
-	status := Run([]string{"sync", "org1/default", t.TempDir(), "--config", configPath, "--timeout", "1m"})
-	require.NotEqual(t, exitUsage, status)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, exitSuccess, status) })
+	return Run(append(arguments, "--config", configPath, "--timeout", "24h"))
 }

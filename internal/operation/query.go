@@ -23,6 +23,8 @@ func ComputeQueryCost(query *wire.Query) int {
 		return max(1, min(len(kind.MultiGet.GetGets()), wire.MaxMultiGetCount))
 	case *wire.Query_Commitments:
 		return max(1, min(len(kind.Commitments.GetNamespaces()), wire.MaxPageCount))
+	case *wire.Query_WrapDigests:
+		return max(1, min(len(kind.WrapDigests.GetVersions()), wire.MaxPageCount))
 	case *wire.Query_List, *wire.Query_NamespaceList, *wire.Query_Changes, *wire.Query_WorkloadList:
 		return PageCost
 	default:

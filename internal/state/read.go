@@ -189,12 +189,12 @@ func (q *queryEvaluator) evaluateQuery(query *wire.Query) *wire.QueryResult {
 		return q.listNamespaces(kind.NamespaceList)
 	case *wire.Query_Commitments:
 		return q.readCommitments(kind.Commitments)
+	case *wire.Query_WrapDigests:
+		return q.readWrapDigests(kind.WrapDigests)
 	case *wire.Query_Wraps:
 		return q.readWraps(kind.Wraps)
 	case *wire.Query_Admission:
-		subject := kind.Admission.GetSubject()
-		_, code := q.admitSubject(subject, subject.GetId() == q.reader.ID)
-		return &wire.QueryResult{Code: code}
+		return q.readAdmission(kind.Admission)
 	case *wire.Query_Epoch:
 		return q.readEpoch(kind.Epoch)
 	case *wire.Query_Head:

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/rivenmoor/heptad/internal/membership"
@@ -96,6 +97,16 @@ func (q *queryEvaluator) readWrappingKeys(query *wire.WrappingKeysQuery) *wire.Q
 	return &wire.QueryResult{Code: wire.Code_CODE_OK, WrappingKeys: []*wire.Recipient{q.buildRecipient(query.Company, false), q.buildRecipient(query.Company, true)}}
 }
 
+func (q *queryEvaluator) readAdmission(query *wire.AdmissionQuery) *wire.QueryResult {
+	_, code := q.admitSubject(query.GetSubject(), query.GetSubject().GetId() == q.reader.ID)
+	result := &wire.QueryResult{Code: code}
+	if code == wire.Code_CODE_OK && query.IncludeRevocationSequence {
+		result.RevocationSequence = q.loadCompany(q.getCompanyName(q.reader.Member)).GetInvalidationSequence()
+		q.observeChange(result.RevocationSequence)
+	}
+	return result
+}
+
 // admitSubject checks an identity of the reader's own company against the revocations. isOwnID lets any reader ask.
 func (q *queryEvaluator) admitSubject(subject *wire.Subject, isOwnID bool) (*membership.Identity, wire.Code) {
 	identity, _ := q.parseSubjectID(subject.GetId())
@@ -149,6 +160,25 @@ func (q *queryEvaluator) readWraps(query *wire.WrapsQuery) *wire.QueryResult {
 		return &wire.QueryResult{Code: wire.Code_CODE_NOT_FOUND}
 	}
 	return &wire.QueryResult{Code: wire.Code_CODE_OK, Wraps: &wire.WrappedDataKey{DataKey: q.loadDataKey(name.Namespace, version), Wraps: record.Wraps}}
+}
+
+func (q *queryEvaluator) readWrapDigests(query *wire.WrapDigestsQuery) *wire.QueryResult {
+	if count := len(query.GetVersions()); count == 0 || count > wire.MaxPageCount || q.members.FindMember(query.Company) < 0 {
+		return &wire.QueryResult{Code: wire.Code_CODE_INVALID}
+	}
+	name, access := q.authorizeReader(operation.ParseNamespace, query.Namespace, permissionOwner)
+	if access.code != wire.Code_CODE_OK {
+		return &wire.QueryResult{Code: access.code}
+	}
+	q.observeChange(access.namespace.ChangeSequence)
+	result := &wire.QueryResult{Code: wire.Code_CODE_OK, WrapDigests: make([][]byte, len(query.Versions))}
+	for index, version := range query.Versions {
+		if record := (&wire.WrapsRecord{}); q.loadRecord(buildWrapsKey(name.Namespace, version, query.Company, false), record) {
+			digest := sha256.Sum256(record.Wraps[0].Ciphertext)
+			result.WrapDigests[index] = digest[:]
+		}
+	}
+	return result
 }
 
 func (q *queryEvaluator) readEpoch(query *wire.EpochQuery) *wire.QueryResult {

@@ -100,6 +100,7 @@ type Query struct {
 	//	*Query_Namespace
 	//	*Query_NamespaceList
 	//	*Query_Commitments
+	//	*Query_WrapDigests
 	//	*Query_Wraps
 	//	*Query_Admission
 	//	*Query_Epoch
@@ -229,6 +230,15 @@ func (x *Query) GetCommitments() *CommitmentsQuery {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_Commitments); ok {
 			return x.Commitments
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetWrapDigests() *WrapDigestsQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_WrapDigests); ok {
+			return x.WrapDigests
 		}
 	}
 	return nil
@@ -364,6 +374,11 @@ type Query_Commitments struct {
 	Commitments *CommitmentsQuery `protobuf:"bytes,14,opt,name=commitments,proto3,oneof"`
 }
 
+type Query_WrapDigests struct {
+	// This needs an operator of the owner.
+	WrapDigests *WrapDigestsQuery `protobuf:"bytes,16,opt,name=wrap_digests,json=wrapDigests,proto3,oneof"`
+}
+
 type Query_Wraps struct {
 	// These concern a subject of the reader's own company.
 	Wraps *WrapsQuery `protobuf:"bytes,9,opt,name=wraps,proto3,oneof"`
@@ -420,6 +435,8 @@ func (*Query_Namespace) isQuery_Kind() {}
 func (*Query_NamespaceList) isQuery_Kind() {}
 
 func (*Query_Commitments) isQuery_Kind() {}
+
+func (*Query_WrapDigests) isQuery_Kind() {}
 
 func (*Query_Wraps) isQuery_Kind() {}
 
@@ -506,29 +523,31 @@ func (x *LogPoint) GetIsPinned() bool {
 // QueryResult is the answer to a Query. Its encoding is identical on all correct replicas. Only the
 // field for the query's kind is set, and only with CODE_OK unless its comment says otherwise.
 type QueryResult struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Code            Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=heptad.v1.Code" json:"code,omitempty"`
-	Value           *KeyValue              `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`   // For get, whatever its code; code equals value.code.
-	Values          []*KeyValue            `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"` // For multi_get, in query order, each with its own code.
-	Metadata        *KeyMetadata           `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	List            *ListPage              `protobuf:"bytes,5,opt,name=list,proto3" json:"list,omitempty"` // For list and namespace_list.
-	Changes         *ChangePage            `protobuf:"bytes,6,opt,name=changes,proto3" json:"changes,omitempty"`
-	DataKeyStatus   *DataKeyStatus         `protobuf:"bytes,7,opt,name=data_key_status,json=dataKeyStatus,proto3" json:"data_key_status,omitempty"`
-	Namespace       *Namespace             `protobuf:"bytes,8,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Wraps           *WrappedDataKey        `protobuf:"bytes,9,opt,name=wraps,proto3" json:"wraps,omitempty"`
-	Epoch           *EpochRecord           `protobuf:"bytes,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Membership      *MembershipState       `protobuf:"bytes,11,opt,name=membership,proto3" json:"membership,omitempty"`
-	WrappingKeys    []*Recipient           `protobuf:"bytes,12,rep,name=wrapping_keys,json=wrappingKeys,proto3" json:"wrapping_keys,omitempty"`            // The issuer's key, then the recovery key.
-	Commitments     [][]byte               `protobuf:"bytes,13,rep,name=commitments,proto3" json:"commitments,omitempty"`                                  // In query order; empty for a version that is absent or denied.
-	OriginClusterId []byte                 `protobuf:"bytes,14,opt,name=origin_cluster_id,json=originClusterId,proto3" json:"origin_cluster_id,omitempty"` // With commitments, as in Namespace.
-	Head            *LogPoint              `protobuf:"bytes,15,opt,name=head,proto3" json:"head,omitempty"`
-	RewindSequence  uint64                 `protobuf:"varint,30,opt,name=rewind_sequence,json=rewindSequence,proto3" json:"rewind_sequence,omitempty"` // For head and data_key_status: the last block that moved log time backward (O8).
-	WatchResults    [][]byte               `protobuf:"bytes,20,rep,name=watch_results,json=watchResults,proto3" json:"watch_results,omitempty"`        // For Read.watch_reads: an encoded QueryResult each, or none to repeat the last with changes.
-	Quota           *QuotaStatus           `protobuf:"bytes,40,opt,name=quota,proto3" json:"quota,omitempty"`
-	Audit           *AuditAnchor           `protobuf:"bytes,41,opt,name=audit,proto3" json:"audit,omitempty"`
-	Workloads       []*Workload            `protobuf:"bytes,42,rep,name=workloads,proto3" json:"workloads,omitempty"` // With list, of which only next_after is set.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Code               Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=heptad.v1.Code" json:"code,omitempty"`
+	Value              *KeyValue              `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`   // For get, whatever its code; code equals value.code.
+	Values             []*KeyValue            `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"` // For multi_get, in query order, each with its own code.
+	Metadata           *KeyMetadata           `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	List               *ListPage              `protobuf:"bytes,5,opt,name=list,proto3" json:"list,omitempty"` // For list and namespace_list.
+	Changes            *ChangePage            `protobuf:"bytes,6,opt,name=changes,proto3" json:"changes,omitempty"`
+	DataKeyStatus      *DataKeyStatus         `protobuf:"bytes,7,opt,name=data_key_status,json=dataKeyStatus,proto3" json:"data_key_status,omitempty"`
+	Namespace          *Namespace             `protobuf:"bytes,8,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Wraps              *WrappedDataKey        `protobuf:"bytes,9,opt,name=wraps,proto3" json:"wraps,omitempty"`
+	Epoch              *EpochRecord           `protobuf:"bytes,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Membership         *MembershipState       `protobuf:"bytes,11,opt,name=membership,proto3" json:"membership,omitempty"`
+	WrappingKeys       []*Recipient           `protobuf:"bytes,12,rep,name=wrapping_keys,json=wrappingKeys,proto3" json:"wrapping_keys,omitempty"`            // The issuer's key, then the recovery key.
+	Commitments        [][]byte               `protobuf:"bytes,13,rep,name=commitments,proto3" json:"commitments,omitempty"`                                  // In query order; empty for a version that is absent or denied.
+	OriginClusterId    []byte                 `protobuf:"bytes,14,opt,name=origin_cluster_id,json=originClusterId,proto3" json:"origin_cluster_id,omitempty"` // With commitments, as in Namespace.
+	Head               *LogPoint              `protobuf:"bytes,15,opt,name=head,proto3" json:"head,omitempty"`
+	RewindSequence     uint64                 `protobuf:"varint,30,opt,name=rewind_sequence,json=rewindSequence,proto3" json:"rewind_sequence,omitempty"` // For head and data_key_status: the last block that moved log time backward (O8).
+	WatchResults       [][]byte               `protobuf:"bytes,20,rep,name=watch_results,json=watchResults,proto3" json:"watch_results,omitempty"`        // For Read.watch_reads: an encoded QueryResult each, or none to repeat the last with changes.
+	Quota              *QuotaStatus           `protobuf:"bytes,40,opt,name=quota,proto3" json:"quota,omitempty"`
+	Audit              *AuditAnchor           `protobuf:"bytes,41,opt,name=audit,proto3" json:"audit,omitempty"`
+	RevocationSequence uint64                 `protobuf:"varint,16,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"` // For admission, on request. It rises with each revocation and new root of the reader's company.
+	WrapDigests        [][]byte               `protobuf:"bytes,17,rep,name=wrap_digests,json=wrapDigests,proto3" json:"wrap_digests,omitempty"`                       // In query order; empty for a version without a wrap.
+	Workloads          []*Workload            `protobuf:"bytes,42,rep,name=workloads,proto3" json:"workloads,omitempty"`                                              // With list, of which only next_after is set.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
@@ -690,6 +709,20 @@ func (x *QueryResult) GetQuota() *QuotaStatus {
 func (x *QueryResult) GetAudit() *AuditAnchor {
 	if x != nil {
 		return x.Audit
+	}
+	return nil
+}
+
+func (x *QueryResult) GetRevocationSequence() uint64 {
+	if x != nil {
+		return x.RevocationSequence
+	}
+	return 0
+}
+
+func (x *QueryResult) GetWrapDigests() [][]byte {
+	if x != nil {
+		return x.WrapDigests
 	}
 	return nil
 }
@@ -1949,6 +1982,67 @@ func (x *CommitmentsQuery) GetVersions() []uint64 {
 	return nil
 }
 
+// WrapDigestsQuery reads the SHA-256 digests of the original wraps of 1 to MaxPageCount data keys to a company's issuer.
+type WrapDigestsQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Company       string                 `protobuf:"bytes,2,opt,name=company,proto3" json:"company,omitempty"`
+	Versions      []uint64               `protobuf:"varint,3,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WrapDigestsQuery) Reset() {
+	*x = WrapDigestsQuery{}
+	mi := &file_heptad_v1_query_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WrapDigestsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WrapDigestsQuery) ProtoMessage() {}
+
+func (x *WrapDigestsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_query_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WrapDigestsQuery.ProtoReflect.Descriptor instead.
+func (*WrapDigestsQuery) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *WrapDigestsQuery) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *WrapDigestsQuery) GetCompany() string {
+	if x != nil {
+		return x.Company
+	}
+	return ""
+}
+
+func (x *WrapDigestsQuery) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 type NamespaceQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -1958,7 +2052,7 @@ type NamespaceQuery struct {
 
 func (x *NamespaceQuery) Reset() {
 	*x = NamespaceQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[20]
+	mi := &file_heptad_v1_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2064,7 @@ func (x *NamespaceQuery) String() string {
 func (*NamespaceQuery) ProtoMessage() {}
 
 func (x *NamespaceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[20]
+	mi := &file_heptad_v1_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2077,7 @@ func (x *NamespaceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceQuery.ProtoReflect.Descriptor instead.
 func (*NamespaceQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{20}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NamespaceQuery) GetNamespace() string {
@@ -2009,7 +2103,7 @@ type Recipient struct {
 
 func (x *Recipient) Reset() {
 	*x = Recipient{}
-	mi := &file_heptad_v1_query_proto_msgTypes[21]
+	mi := &file_heptad_v1_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2115,7 @@ func (x *Recipient) String() string {
 func (*Recipient) ProtoMessage() {}
 
 func (x *Recipient) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[21]
+	mi := &file_heptad_v1_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2128,7 @@ func (x *Recipient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recipient.ProtoReflect.Descriptor instead.
 func (*Recipient) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{21}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Recipient) GetCompany() string {
@@ -2090,7 +2184,7 @@ type DataKey struct {
 
 func (x *DataKey) Reset() {
 	*x = DataKey{}
-	mi := &file_heptad_v1_query_proto_msgTypes[22]
+	mi := &file_heptad_v1_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2196,7 @@ func (x *DataKey) String() string {
 func (*DataKey) ProtoMessage() {}
 
 func (x *DataKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[22]
+	mi := &file_heptad_v1_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2209,7 @@ func (x *DataKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKey.ProtoReflect.Descriptor instead.
 func (*DataKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{22}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DataKey) GetVersion() uint64 {
@@ -2155,7 +2249,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_heptad_v1_query_proto_msgTypes[23]
+	mi := &file_heptad_v1_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2261,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[23]
+	mi := &file_heptad_v1_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2274,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{23}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Namespace) GetAccessVersion() uint64 {
@@ -2243,7 +2337,7 @@ type Subject struct {
 
 func (x *Subject) Reset() {
 	*x = Subject{}
-	mi := &file_heptad_v1_query_proto_msgTypes[24]
+	mi := &file_heptad_v1_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2349,7 @@ func (x *Subject) String() string {
 func (*Subject) ProtoMessage() {}
 
 func (x *Subject) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[24]
+	mi := &file_heptad_v1_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2362,7 @@ func (x *Subject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subject.ProtoReflect.Descriptor instead.
 func (*Subject) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{24}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Subject) GetId() string {
@@ -2300,7 +2394,7 @@ type WrapsQuery struct {
 
 func (x *WrapsQuery) Reset() {
 	*x = WrapsQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[25]
+	mi := &file_heptad_v1_query_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2406,7 @@ func (x *WrapsQuery) String() string {
 func (*WrapsQuery) ProtoMessage() {}
 
 func (x *WrapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[25]
+	mi := &file_heptad_v1_query_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2419,7 @@ func (x *WrapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrapsQuery.ProtoReflect.Descriptor instead.
 func (*WrapsQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{25}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WrapsQuery) GetNamespace() string {
@@ -2367,7 +2461,7 @@ type WrappedDataKey struct {
 
 func (x *WrappedDataKey) Reset() {
 	*x = WrappedDataKey{}
-	mi := &file_heptad_v1_query_proto_msgTypes[26]
+	mi := &file_heptad_v1_query_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2473,7 @@ func (x *WrappedDataKey) String() string {
 func (*WrappedDataKey) ProtoMessage() {}
 
 func (x *WrappedDataKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[26]
+	mi := &file_heptad_v1_query_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2486,7 @@ func (x *WrappedDataKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrappedDataKey.ProtoReflect.Descriptor instead.
 func (*WrappedDataKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{26}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WrappedDataKey) GetDataKey() *DataKey {
@@ -2412,15 +2506,16 @@ func (x *WrappedDataKey) GetWraps() []*KeyWrap {
 // AdmissionQuery returns CODE_OK, or CODE_NOT_ADMITTED if the subject is revoked. Issuers and
 // operators may send it, and a workload for its own ID.
 type AdmissionQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Subject       *Subject               `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                     protoimpl.MessageState `protogen:"open.v1"`
+	Subject                   *Subject               `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	IncludeRevocationSequence bool                   `protobuf:"varint,2,opt,name=include_revocation_sequence,json=includeRevocationSequence,proto3" json:"include_revocation_sequence,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *AdmissionQuery) Reset() {
 	*x = AdmissionQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[27]
+	mi := &file_heptad_v1_query_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2527,7 @@ func (x *AdmissionQuery) String() string {
 func (*AdmissionQuery) ProtoMessage() {}
 
 func (x *AdmissionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[27]
+	mi := &file_heptad_v1_query_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2540,7 @@ func (x *AdmissionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmissionQuery.ProtoReflect.Descriptor instead.
 func (*AdmissionQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{27}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AdmissionQuery) GetSubject() *Subject {
@@ -2453,6 +2548,13 @@ func (x *AdmissionQuery) GetSubject() *Subject {
 		return x.Subject
 	}
 	return nil
+}
+
+func (x *AdmissionQuery) GetIncludeRevocationSequence() bool {
+	if x != nil {
+		return x.IncludeRevocationSequence
+	}
+	return false
 }
 
 type EpochQuery struct {
@@ -2465,7 +2567,7 @@ type EpochQuery struct {
 
 func (x *EpochQuery) Reset() {
 	*x = EpochQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[28]
+	mi := &file_heptad_v1_query_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2579,7 @@ func (x *EpochQuery) String() string {
 func (*EpochQuery) ProtoMessage() {}
 
 func (x *EpochQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[28]
+	mi := &file_heptad_v1_query_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2592,7 @@ func (x *EpochQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochQuery.ProtoReflect.Descriptor instead.
 func (*EpochQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{28}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EpochQuery) GetNumber() uint64 {
@@ -2518,7 +2620,7 @@ type EpochRecord struct {
 
 func (x *EpochRecord) Reset() {
 	*x = EpochRecord{}
-	mi := &file_heptad_v1_query_proto_msgTypes[29]
+	mi := &file_heptad_v1_query_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2632,7 @@ func (x *EpochRecord) String() string {
 func (*EpochRecord) ProtoMessage() {}
 
 func (x *EpochRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[29]
+	mi := &file_heptad_v1_query_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2645,7 @@ func (x *EpochRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRecord.ProtoReflect.Descriptor instead.
 func (*EpochRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{29}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EpochRecord) GetEpoch() []byte {
@@ -2577,7 +2679,7 @@ type MemberCertificates struct {
 
 func (x *MemberCertificates) Reset() {
 	*x = MemberCertificates{}
-	mi := &file_heptad_v1_query_proto_msgTypes[30]
+	mi := &file_heptad_v1_query_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2691,7 @@ func (x *MemberCertificates) String() string {
 func (*MemberCertificates) ProtoMessage() {}
 
 func (x *MemberCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[30]
+	mi := &file_heptad_v1_query_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2704,7 @@ func (x *MemberCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberCertificates.ProtoReflect.Descriptor instead.
 func (*MemberCertificates) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{30}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MemberCertificates) GetActiveChain() *CertificateChain {
@@ -2622,7 +2724,7 @@ type HeadQuery struct {
 
 func (x *HeadQuery) Reset() {
 	*x = HeadQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[31]
+	mi := &file_heptad_v1_query_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2736,7 @@ func (x *HeadQuery) String() string {
 func (*HeadQuery) ProtoMessage() {}
 
 func (x *HeadQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[31]
+	mi := &file_heptad_v1_query_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2749,7 @@ func (x *HeadQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadQuery.ProtoReflect.Descriptor instead.
 func (*HeadQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{31}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{32}
 }
 
 type MembershipQuery struct {
@@ -2658,7 +2760,7 @@ type MembershipQuery struct {
 
 func (x *MembershipQuery) Reset() {
 	*x = MembershipQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[32]
+	mi := &file_heptad_v1_query_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2772,7 @@ func (x *MembershipQuery) String() string {
 func (*MembershipQuery) ProtoMessage() {}
 
 func (x *MembershipQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[32]
+	mi := &file_heptad_v1_query_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2785,7 @@ func (x *MembershipQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipQuery.ProtoReflect.Descriptor instead.
 func (*MembershipQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{32}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{33}
 }
 
 type MembershipState struct {
@@ -2698,7 +2800,7 @@ type MembershipState struct {
 
 func (x *MembershipState) Reset() {
 	*x = MembershipState{}
-	mi := &file_heptad_v1_query_proto_msgTypes[33]
+	mi := &file_heptad_v1_query_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2812,7 @@ func (x *MembershipState) String() string {
 func (*MembershipState) ProtoMessage() {}
 
 func (x *MembershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[33]
+	mi := &file_heptad_v1_query_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2825,7 @@ func (x *MembershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
 func (*MembershipState) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{33}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MembershipState) GetDecisionCounter() uint64 {
@@ -2768,7 +2870,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_heptad_v1_query_proto_msgTypes[34]
+	mi := &file_heptad_v1_query_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2882,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[34]
+	mi := &file_heptad_v1_query_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2895,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{34}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MemberState) GetCheckpointRequestedAtNs() int64 {
@@ -2848,7 +2950,7 @@ type WrappingKeysQuery struct {
 
 func (x *WrappingKeysQuery) Reset() {
 	*x = WrappingKeysQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[35]
+	mi := &file_heptad_v1_query_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2962,7 @@ func (x *WrappingKeysQuery) String() string {
 func (*WrappingKeysQuery) ProtoMessage() {}
 
 func (x *WrappingKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[35]
+	mi := &file_heptad_v1_query_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2975,7 @@ func (x *WrappingKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrappingKeysQuery.ProtoReflect.Descriptor instead.
 func (*WrappingKeysQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{35}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WrappingKeysQuery) GetCompany() string {
@@ -2894,7 +2996,7 @@ type WorkloadListQuery struct {
 
 func (x *WorkloadListQuery) Reset() {
 	*x = WorkloadListQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[36]
+	mi := &file_heptad_v1_query_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3008,7 @@ func (x *WorkloadListQuery) String() string {
 func (*WorkloadListQuery) ProtoMessage() {}
 
 func (x *WorkloadListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[36]
+	mi := &file_heptad_v1_query_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3021,7 @@ func (x *WorkloadListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkloadListQuery.ProtoReflect.Descriptor instead.
 func (*WorkloadListQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{36}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WorkloadListQuery) GetIdPrefix() string {
@@ -2947,7 +3049,7 @@ type Workload struct {
 
 func (x *Workload) Reset() {
 	*x = Workload{}
-	mi := &file_heptad_v1_query_proto_msgTypes[37]
+	mi := &file_heptad_v1_query_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3061,7 @@ func (x *Workload) String() string {
 func (*Workload) ProtoMessage() {}
 
 func (x *Workload) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[37]
+	mi := &file_heptad_v1_query_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3074,7 @@ func (x *Workload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workload.ProtoReflect.Descriptor instead.
 func (*Workload) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{37}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Workload) GetId() string {
@@ -3000,7 +3102,7 @@ var File_heptad_v1_query_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\"\xad\b\n" +
+	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\"\xef\b\n" +
 	"\x05Query\x12'\n" +
 	"\x03get\x18\x01 \x01(\v2\x13.heptad.v1.GetQueryH\x00R\x03get\x127\n" +
 	"\tmulti_get\x18\x02 \x01(\v2\x18.heptad.v1.MultiGetQueryH\x00R\bmultiGet\x126\n" +
@@ -3010,7 +3112,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x0fdata_key_status\x18\x06 \x01(\v2\x1d.heptad.v1.DataKeyStatusQueryH\x00R\rdataKeyStatus\x129\n" +
 	"\tnamespace\x18\a \x01(\v2\x19.heptad.v1.NamespaceQueryH\x00R\tnamespace\x12F\n" +
 	"\x0enamespace_list\x18\b \x01(\v2\x1d.heptad.v1.NamespaceListQueryH\x00R\rnamespaceList\x12?\n" +
-	"\vcommitments\x18\x0e \x01(\v2\x1b.heptad.v1.CommitmentsQueryH\x00R\vcommitments\x12-\n" +
+	"\vcommitments\x18\x0e \x01(\v2\x1b.heptad.v1.CommitmentsQueryH\x00R\vcommitments\x12@\n" +
+	"\fwrap_digests\x18\x10 \x01(\v2\x1b.heptad.v1.WrapDigestsQueryH\x00R\vwrapDigests\x12-\n" +
 	"\x05wraps\x18\t \x01(\v2\x15.heptad.v1.WrapsQueryH\x00R\x05wraps\x129\n" +
 	"\tadmission\x18\n" +
 	" \x01(\v2\x19.heptad.v1.AdmissionQueryH\x00R\tadmission\x12-\n" +
@@ -3028,7 +3131,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\bLogPoint\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x1b\n" +
-	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\"\xb8\a\n" +
+	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\"\x8c\b\n" +
 	"\vQueryResult\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.heptad.v1.KeyValueR\x05value\x12+\n" +
@@ -3051,7 +3154,9 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x0frewind_sequence\x18\x1e \x01(\x04R\x0erewindSequence\x12#\n" +
 	"\rwatch_results\x18\x14 \x03(\fR\fwatchResults\x12,\n" +
 	"\x05quota\x18( \x01(\v2\x16.heptad.v1.QuotaStatusR\x05quota\x12,\n" +
-	"\x05audit\x18) \x01(\v2\x16.heptad.v1.AuditAnchorR\x05audit\x121\n" +
+	"\x05audit\x18) \x01(\v2\x16.heptad.v1.AuditAnchorR\x05audit\x12/\n" +
+	"\x13revocation_sequence\x18\x10 \x01(\x04R\x12revocationSequence\x12!\n" +
+	"\fwrap_digests\x18\x11 \x03(\fR\vwrapDigests\x121\n" +
 	"\tworkloads\x18* \x03(\v2\x13.heptad.v1.WorkloadR\tworkloads\"\xfc\x02\n" +
 	"\n" +
 	"ReadAnswer\x12!\n" +
@@ -3162,7 +3267,11 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"namespaces\x18\x01 \x03(\tR\n" +
 	"namespaces\x12\x1a\n" +
-	"\bversions\x18\x02 \x03(\x04R\bversions\".\n" +
+	"\bversions\x18\x02 \x03(\x04R\bversions\"f\n" +
+	"\x10WrapDigestsQuery\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
+	"\acompany\x18\x02 \x01(\tR\acompany\x12\x1a\n" +
+	"\bversions\x18\x03 \x03(\x04R\bversions\".\n" +
 	"\x0eNamespaceQuery\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"\xdf\x01\n" +
 	"\tRecipient\x12\x18\n" +
@@ -3201,9 +3310,10 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"isRecovery\"i\n" +
 	"\x0eWrappedDataKey\x12-\n" +
 	"\bdata_key\x18\x01 \x01(\v2\x12.heptad.v1.DataKeyR\adataKey\x12(\n" +
-	"\x05wraps\x18\x02 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\">\n" +
+	"\x05wraps\x18\x02 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\"~\n" +
 	"\x0eAdmissionQuery\x12,\n" +
-	"\asubject\x18\x01 \x01(\v2\x12.heptad.v1.SubjectR\asubject\"g\n" +
+	"\asubject\x18\x01 \x01(\v2\x12.heptad.v1.SubjectR\asubject\x12>\n" +
+	"\x1binclude_revocation_sequence\x18\x02 \x01(\bR\x19includeRevocationSequence\"g\n" +
 	"\n" +
 	"EpochQuery\x12\x1b\n" +
 	"\x06number\x18\x01 \x01(\x04H\x00R\x06number\x88\x01\x01\x121\n" +
@@ -3266,7 +3376,7 @@ func file_heptad_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_heptad_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_heptad_v1_query_proto_goTypes = []any{
 	(ChangeKind)(0),            // 0: heptad.v1.ChangeKind
 	(*Query)(nil),              // 1: heptad.v1.Query
@@ -3289,35 +3399,36 @@ var file_heptad_v1_query_proto_goTypes = []any{
 	(*DataKeyStatusQuery)(nil), // 18: heptad.v1.DataKeyStatusQuery
 	(*DataKeyStatus)(nil),      // 19: heptad.v1.DataKeyStatus
 	(*CommitmentsQuery)(nil),   // 20: heptad.v1.CommitmentsQuery
-	(*NamespaceQuery)(nil),     // 21: heptad.v1.NamespaceQuery
-	(*Recipient)(nil),          // 22: heptad.v1.Recipient
-	(*DataKey)(nil),            // 23: heptad.v1.DataKey
-	(*Namespace)(nil),          // 24: heptad.v1.Namespace
-	(*Subject)(nil),            // 25: heptad.v1.Subject
-	(*WrapsQuery)(nil),         // 26: heptad.v1.WrapsQuery
-	(*WrappedDataKey)(nil),     // 27: heptad.v1.WrappedDataKey
-	(*AdmissionQuery)(nil),     // 28: heptad.v1.AdmissionQuery
-	(*EpochQuery)(nil),         // 29: heptad.v1.EpochQuery
-	(*EpochRecord)(nil),        // 30: heptad.v1.EpochRecord
-	(*MemberCertificates)(nil), // 31: heptad.v1.MemberCertificates
-	(*HeadQuery)(nil),          // 32: heptad.v1.HeadQuery
-	(*MembershipQuery)(nil),    // 33: heptad.v1.MembershipQuery
-	(*MembershipState)(nil),    // 34: heptad.v1.MembershipState
-	(*MemberState)(nil),        // 35: heptad.v1.MemberState
-	(*WrappingKeysQuery)(nil),  // 36: heptad.v1.WrappingKeysQuery
-	(*WorkloadListQuery)(nil),  // 37: heptad.v1.WorkloadListQuery
-	(*Workload)(nil),           // 38: heptad.v1.Workload
-	(*QuotaQuery)(nil),         // 39: heptad.v1.QuotaQuery
-	(*AuditQuery)(nil),         // 40: heptad.v1.AuditQuery
-	(Code)(0),                  // 41: heptad.v1.Code
-	(*QuotaStatus)(nil),        // 42: heptad.v1.QuotaStatus
-	(*AuditAnchor)(nil),        // 43: heptad.v1.AuditAnchor
-	(*MetadataEntry)(nil),      // 44: heptad.v1.MetadataEntry
-	(*WrappingKey)(nil),        // 45: heptad.v1.WrappingKey
-	(*Grant)(nil),              // 46: heptad.v1.Grant
-	(*KeyWrap)(nil),            // 47: heptad.v1.KeyWrap
-	(*CertificateChain)(nil),   // 48: heptad.v1.CertificateChain
-	(*PendingApproval)(nil),    // 49: heptad.v1.PendingApproval
+	(*WrapDigestsQuery)(nil),   // 21: heptad.v1.WrapDigestsQuery
+	(*NamespaceQuery)(nil),     // 22: heptad.v1.NamespaceQuery
+	(*Recipient)(nil),          // 23: heptad.v1.Recipient
+	(*DataKey)(nil),            // 24: heptad.v1.DataKey
+	(*Namespace)(nil),          // 25: heptad.v1.Namespace
+	(*Subject)(nil),            // 26: heptad.v1.Subject
+	(*WrapsQuery)(nil),         // 27: heptad.v1.WrapsQuery
+	(*WrappedDataKey)(nil),     // 28: heptad.v1.WrappedDataKey
+	(*AdmissionQuery)(nil),     // 29: heptad.v1.AdmissionQuery
+	(*EpochQuery)(nil),         // 30: heptad.v1.EpochQuery
+	(*EpochRecord)(nil),        // 31: heptad.v1.EpochRecord
+	(*MemberCertificates)(nil), // 32: heptad.v1.MemberCertificates
+	(*HeadQuery)(nil),          // 33: heptad.v1.HeadQuery
+	(*MembershipQuery)(nil),    // 34: heptad.v1.MembershipQuery
+	(*MembershipState)(nil),    // 35: heptad.v1.MembershipState
+	(*MemberState)(nil),        // 36: heptad.v1.MemberState
+	(*WrappingKeysQuery)(nil),  // 37: heptad.v1.WrappingKeysQuery
+	(*WorkloadListQuery)(nil),  // 38: heptad.v1.WorkloadListQuery
+	(*Workload)(nil),           // 39: heptad.v1.Workload
+	(*QuotaQuery)(nil),         // 40: heptad.v1.QuotaQuery
+	(*AuditQuery)(nil),         // 41: heptad.v1.AuditQuery
+	(Code)(0),                  // 42: heptad.v1.Code
+	(*QuotaStatus)(nil),        // 43: heptad.v1.QuotaStatus
+	(*AuditAnchor)(nil),        // 44: heptad.v1.AuditAnchor
+	(*MetadataEntry)(nil),      // 45: heptad.v1.MetadataEntry
+	(*WrappingKey)(nil),        // 46: heptad.v1.WrappingKey
+	(*Grant)(nil),              // 47: heptad.v1.Grant
+	(*KeyWrap)(nil),            // 48: heptad.v1.KeyWrap
+	(*CertificateChain)(nil),   // 49: heptad.v1.CertificateChain
+	(*PendingApproval)(nil),    // 50: heptad.v1.PendingApproval
 }
 var file_heptad_v1_query_proto_depIdxs = []int32{
 	5,  // 0: heptad.v1.Query.get:type_name -> heptad.v1.GetQuery
@@ -3326,61 +3437,62 @@ var file_heptad_v1_query_proto_depIdxs = []int32{
 	11, // 3: heptad.v1.Query.list:type_name -> heptad.v1.ListQuery
 	14, // 4: heptad.v1.Query.changes:type_name -> heptad.v1.ChangesQuery
 	18, // 5: heptad.v1.Query.data_key_status:type_name -> heptad.v1.DataKeyStatusQuery
-	21, // 6: heptad.v1.Query.namespace:type_name -> heptad.v1.NamespaceQuery
+	22, // 6: heptad.v1.Query.namespace:type_name -> heptad.v1.NamespaceQuery
 	12, // 7: heptad.v1.Query.namespace_list:type_name -> heptad.v1.NamespaceListQuery
 	20, // 8: heptad.v1.Query.commitments:type_name -> heptad.v1.CommitmentsQuery
-	26, // 9: heptad.v1.Query.wraps:type_name -> heptad.v1.WrapsQuery
-	28, // 10: heptad.v1.Query.admission:type_name -> heptad.v1.AdmissionQuery
-	29, // 11: heptad.v1.Query.epoch:type_name -> heptad.v1.EpochQuery
-	33, // 12: heptad.v1.Query.membership:type_name -> heptad.v1.MembershipQuery
-	36, // 13: heptad.v1.Query.wrapping_keys:type_name -> heptad.v1.WrappingKeysQuery
-	32, // 14: heptad.v1.Query.head:type_name -> heptad.v1.HeadQuery
-	39, // 15: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
-	40, // 16: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
-	37, // 17: heptad.v1.Query.workload_list:type_name -> heptad.v1.WorkloadListQuery
-	2,  // 18: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
-	41, // 19: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
-	8,  // 20: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
-	8,  // 21: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
-	10, // 22: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
-	13, // 23: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
-	17, // 24: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
-	19, // 25: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	24, // 26: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
-	27, // 27: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
-	30, // 28: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
-	34, // 29: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
-	22, // 30: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
-	2,  // 31: heptad.v1.QueryResult.head:type_name -> heptad.v1.LogPoint
-	42, // 32: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
-	43, // 33: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
-	38, // 34: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
-	5,  // 35: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
-	41, // 36: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
-	7,  // 37: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
-	44, // 38: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	44, // 39: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	7,  // 40: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
-	15, // 41: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
-	0,  // 42: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
-	15, // 43: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
-	45, // 44: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
-	19, // 45: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	46, // 46: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
-	22, // 47: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
-	25, // 48: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
-	23, // 49: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
-	47, // 50: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	25, // 51: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
-	31, // 52: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
-	48, // 53: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
-	35, // 54: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
-	49, // 55: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	21, // 9: heptad.v1.Query.wrap_digests:type_name -> heptad.v1.WrapDigestsQuery
+	27, // 10: heptad.v1.Query.wraps:type_name -> heptad.v1.WrapsQuery
+	29, // 11: heptad.v1.Query.admission:type_name -> heptad.v1.AdmissionQuery
+	30, // 12: heptad.v1.Query.epoch:type_name -> heptad.v1.EpochQuery
+	34, // 13: heptad.v1.Query.membership:type_name -> heptad.v1.MembershipQuery
+	37, // 14: heptad.v1.Query.wrapping_keys:type_name -> heptad.v1.WrappingKeysQuery
+	33, // 15: heptad.v1.Query.head:type_name -> heptad.v1.HeadQuery
+	40, // 16: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
+	41, // 17: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
+	38, // 18: heptad.v1.Query.workload_list:type_name -> heptad.v1.WorkloadListQuery
+	2,  // 19: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
+	42, // 20: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
+	8,  // 21: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
+	8,  // 22: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
+	10, // 23: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
+	13, // 24: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
+	17, // 25: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
+	19, // 26: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	25, // 27: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
+	28, // 28: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
+	31, // 29: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
+	35, // 30: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
+	23, // 31: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
+	2,  // 32: heptad.v1.QueryResult.head:type_name -> heptad.v1.LogPoint
+	43, // 33: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
+	44, // 34: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
+	39, // 35: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
+	5,  // 36: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
+	42, // 37: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
+	7,  // 38: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
+	45, // 39: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	45, // 40: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	7,  // 41: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
+	15, // 42: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
+	0,  // 43: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
+	15, // 44: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
+	46, // 45: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
+	19, // 46: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	47, // 47: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
+	23, // 48: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
+	26, // 49: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
+	24, // 50: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
+	48, // 51: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	26, // 52: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
+	32, // 53: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
+	49, // 54: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
+	36, // 55: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
+	50, // 56: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_query_proto_init() }
@@ -3403,6 +3515,7 @@ func file_heptad_v1_query_proto_init() {
 		(*Query_Namespace)(nil),
 		(*Query_NamespaceList)(nil),
 		(*Query_Commitments)(nil),
+		(*Query_WrapDigests)(nil),
 		(*Query_Wraps)(nil),
 		(*Query_Admission)(nil),
 		(*Query_Epoch)(nil),
@@ -3414,14 +3527,14 @@ func file_heptad_v1_query_proto_init() {
 		(*Query_WorkloadList)(nil),
 	}
 	file_heptad_v1_query_proto_msgTypes[13].OneofWrappers = []any{}
-	file_heptad_v1_query_proto_msgTypes[28].OneofWrappers = []any{}
+	file_heptad_v1_query_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_query_proto_rawDesc), len(file_heptad_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,12 +6,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/rivenmoor/heptad/internal/agent"
 	"github.com/rivenmoor/heptad/internal/agent/agenttest"
 	"github.com/rivenmoor/heptad/internal/endtoend"
-	"github.com/rivenmoor/heptad/internal/knownbugtest"
 )
 
 // A new root revokes every certificate under the previous one, and so the agent's first credential.
@@ -29,7 +26,5 @@ func TestNewRootEndsFileTokens(t *testing.T) {
 		}
 		return err
 	})
-	response, err := previous.Send(t.Context(), http.MethodGet, secretPath, "")
-	require.NoError(t, err)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusForbidden, response.Status) })
+	previous.Require(t, http.StatusForbidden, http.MethodGet, secretPath, "")
 }

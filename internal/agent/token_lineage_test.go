@@ -1,0 +1,76 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/client"
+)
+
+// fakeRevocations counts the fingerprints that it is asked about, and fails beyond maxAskedCount unless that is 0.
+type fakeRevocations struct {
+	revoked                   [][]byte
+	askedCount, maxAskedCount int
+}
+
+func (f *fakeRevocations) ReadRevocationSequence(context.Context) (uint64, error) {
+	return uint64(len(f.revoked)), nil
+}
+
+func (f *fakeRevocations) HasRevokedCertificate(_ context.Context, fingerprints [][]byte) (bool, error) {
+	if f.maxAskedCount > 0 && f.askedCount+len(fingerprints) > f.maxAskedCount {
+		return false, client.ErrRateLimited
+	}
+	f.askedCount += len(fingerprints)
+	return slices.ContainsFunc(fingerprints, func(asked []byte) bool {
+		return slices.ContainsFunc(f.revoked, func(revoked []byte) bool { return bytes.Equal(asked, revoked) })
+	}), nil
+}
+
+func buildFingerprint(number int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(number)) }
+
+func TestFileTokenKeepsEveryEarlierCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const leafCount = 3 * lineageBatchSize
+		fileToken, cluster, authority := &token{}, &fakeRevocations{}, []byte("authority")
+		requireVerdict := func(expectsEnd bool, expectedErr error) {
+			time.Sleep(lineageCheckInterval)
+			hasEnded, err := fileToken.lineage.Load().hasEnded(t.Context(), cluster, time.Second)
+			require.ErrorIs(t, err, expectedErr)
+			require.Equal(t, expectsEnd, hasEnded)
+		}
+		for index := range leafCount {
+			fileToken.addToLineage([][]byte{buildFingerprint(index), authority})
+			requireVerdict(false, nil)
+		}
+		require.Equal(t, leafCount+1, cluster.askedCount, "expected one question per fingerprint while nothing is revoked")
+
+		*cluster = fakeRevocations{revoked: [][]byte{[]byte("unrelated")}, maxAskedCount: lineageBatchSize}
+		requireVerdict(false, client.ErrRateLimited)
+		cluster.maxAskedCount = 0
+		requireVerdict(false, nil)
+		require.Equal(t, leafCount+1, cluster.askedCount, "expected the failed check to keep its progress")
+
+		cluster.revoked = append(cluster.revoked, buildFingerprint(0))
+		requireVerdict(true, nil)
+	})
+}
+
+func TestFileTokenEndsBeyondLineageLimit(t *testing.T) {
+	var fingerprints [][]byte
+	for index := range maxLineageFingerprintCount + 1 {
+		fingerprints = append(fingerprints, buildFingerprint(index))
+	}
+	for _, count := range []int{maxLineageFingerprintCount, maxLineageFingerprintCount + 1} {
+		hasEnded, err := newLineage(fingerprints[:count]).hasEnded(t.Context(), &fakeRevocations{}, time.Second)
+		require.NoError(t, err)
+		require.Equal(t, count > maxLineageFingerprintCount, hasEnded)
+	}
+}
