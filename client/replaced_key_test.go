@@ -103,6 +103,21 @@ func TestRewrapSkipsKeyThatGranteeHasReplaced(t *testing.T) {
 	c.requireValue(reader, "value")
 }
 
+// The issuer confirms the key, as it does if that precedes its replacement in a key file of an earlier release.
+func TestRewrapSkipsOwnKeyThatEarlierReleaseMayHaveReinstated(t *testing.T) {
+	c, publish := startUpgradedCluster(t)
+	owner := c.openOperator(1)
+	c.requireWritten(owner.Put(c.ctx, "org2/default/key", []byte("value")))
+	previousCount := c.countSentWraps("org2")
+	_, err := owner.RewrapDataKeys(c.ctx, "org2/default", nil)
+	require.ErrorContains(t, err, "org2 has not run `heptad company publish-keys`")
+	require.Equal(t, previousCount+1, c.countSentWraps("org2"), "expected only the recovery key's wrap")
+
+	c.executeOperation(c.Companies[1].Operator, publish)
+	_, err = owner.RewrapDataKeys(c.ctx, "org2/default", nil)
+	require.NoError(t, err)
+}
+
 // Known issue: a writer that skipped the key would lock out every grantee that has merely not confirmed it yet.
 func TestWriterSkipsKeyThatEarlierReleaseReinstated(t *testing.T) {
 	c, _ := startUpgradedCluster(t)

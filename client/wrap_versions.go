@@ -123,9 +123,10 @@ func (w *versionWrapper) removeSavedWraps(ctx context.Context, company string, w
 	return missing, nil
 }
 
-// wrapKeys refuses another company's key that an earlier release may have reinstated. confirmOwnKey covers the own one.
+// wrapKeys refuses a key that an earlier release may have reinstated, also the own one: the order of that
+// release's key file may mislead confirmOwnKey.
 func (w *versionWrapper) wrapKeys(recipient *wire.Recipient, ids []envelope.DataKeyID, keys []envelope.DataKey) ([]*wire.KeyWrap, error) {
-	if recipient.IsUnconfirmed && recipient.Company != w.session.company {
+	if recipient.IsUnconfirmed {
 		return nil, fmt.Errorf("%w: %s has not run `heptad company publish-keys` since the upgrade", errUnusableWrappingKey, recipient.Company)
 	}
 	return w.session.client.trust.wrapDataKeys(recipient, ids, keys)

@@ -16,6 +16,14 @@
 
 **Open.** Writers wrap new data keys to a marked key, as they did before the upgrade (`TestWriterSkipsKeyThatEarlierReleaseReinstated` is expected to fail).
 
+A second review, from the code, found no way to close that without a worse fault. A writer cannot tell a reinstated key from a correct one, so only its company can decide.
+
+| Option | Verdict |
+|---|---|
+| Writers give a marked key a placeholder | Values that are written before `publish-keys` need a `rewrap`, for their owner with its offline recovery key. That hits every company that has ever published a key |
+| The same, and each issuer confirms its marked key by itself at its start | An issuer with an old key file would clear the mark, which protects `rewrap` from exactly that (journal 442). A late issuer still loses values |
+| An issuer withdraws a marked key that it has replaced | It needs an execution rule, and writers still use the key until that issuer runs |
+
 **Cost.** One field in a company's record and in a recipient. After a restore of an earlier release's data, every company must publish once.
 
 **Tests.** `TestUpgradeMarksWrappingKeyThatMayHaveBeenReinstated` and `TestRewrapSkipsKeyThatGranteeHasReplaced`. The latter now starts from a block of revision 1.

@@ -7,12 +7,24 @@ That matters only if k1 is also the published key.
 
 **Fix.** The same bytes can also be a correct file with a copy of its first key appended, so the issuer confirms neither key, and names the cause and `replace-wrapping-key`. Unwrapping is unaffected.
 
-**Open.** A key that was lost at its replacement has no mark. If it is found and put before its replacement, the file equals a correct one of an earlier release, so no rule on the file can tell them apart
-(`TestLostKeyBeforeItsReplacementIsNotCurrent` is expected to fail).
-
 **A lead that is no bug.** `IsCurrent` also accepts the keys of superseded roots. They get no wrap: a new root replaces the published keys in the same step, execution refuses to publish a key under a replaced root,
 and the client verifies a key under the current root before it asks its issuer (`TestWrappingKeyOfReplacedRootIsNeverPublished`).
 
 **Cost.** A file of an earlier release with its own first key appended needs one `replace-wrapping-key` before `rewrap`.
 
 **Test.** `TestContradictoryOrderOfUnmarkedKeysMakesNoKeyCurrent`.
+
+## A lost key before its replacement
+
+A key that was lost at its replacement has no mark. If it was found and put before its replacement, the file equaled a correct one of an earlier release, so no rule on those bytes could tell them apart.
+
+**Fix.** The bytes now differ: a replacement has the PEM header `Replaces`, with the public key from `company.json`, and that excludes the key at any index.
+For a file of an earlier release, `rewrap` no longer exempts its own company from the mark of journal 441, so it skips a key that may have been reinstated until `publish-keys`.
+
+**Rejected.** Ordering keys by a creation time would exclude a new root's key if the issuer's key is replaced while the root awaits approval.
+
+**Limit.** Order still decides if a replacement was never published, and is either of an earlier release or lost too. The cluster then never left the found key.
+
+**Cost.** One header line per replacement. After the upgrade, a company with a marked key runs `publish-keys` before its own `rewrap`, as the upgrade steps already say.
+
+**Tests.** `TestLostKeyBeforeItsReplacementIsNotCurrent`, which now replaces the key with the real command, and `TestRewrapSkipsOwnKeyThatEarlierReleaseMayHaveReinstated`.

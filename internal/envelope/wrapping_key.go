@@ -26,7 +26,9 @@ const (
 	// newRootHeader marks a key that supersedes those of earlier roots, although it follows them in a key file.
 	newRootHeader = "New-Root"
 	// replacedHeader marks a key that has a replacement, at any index of a concatenation of key files.
-	replacedHeader   = "Replaced"
+	replacedHeader = "Replaced"
+	// replacesHeader holds the public key of the key that this one has replaced, which has no replacedHeader if it was lost.
+	replacesHeader   = "Replaces"
 	wrappingSeedSize = 32
 )
 
@@ -41,6 +43,8 @@ type PrivateWrappingKey struct {
 	hasChecksum bool
 	isOfNewRoot bool
 	isReplaced  bool
+	// predecessor is the value of replacesHeader, or empty.
+	predecessor string
 }
 
 // NewPrivateWrappingKey derives a key from random.
@@ -64,6 +68,7 @@ func DecodePrivateWrappingKey(encoded []byte) (*PrivateWrappingKey, error) {
 	}
 	_, key.isOfNewRoot = block.Headers[newRootHeader]
 	_, key.isReplaced = block.Headers[replacedHeader]
+	key.predecessor = block.Headers[replacesHeader]
 	var checksum string
 	if checksum, key.hasChecksum = block.Headers[publicKeyHeader]; key.hasChecksum && checksum != key.encodePublicKey() {
 		return nil, fmt.Errorf("%w: the key is damaged: it does not match its %s header", ErrInvalidWrappingKey, publicKeyHeader)
@@ -94,6 +99,11 @@ func (k *PrivateWrappingKey) EncodeForNewRoot() []byte {
 	return k.encodeWithHeaders(map[string]string{newRootHeader: "true"})
 }
 
+// SetPredecessor records in every encoding of k that it replaces the key with publicKey.
+func (k *PrivateWrappingKey) SetPredecessor(publicKey []byte) {
+	k.predecessor = base64.StdEncoding.EncodeToString(publicKey)
+}
+
 // EncodeAsReplaced is Encode for a key that is stored after its replacement.
 func (k *PrivateWrappingKey) EncodeAsReplaced() []byte {
 	return k.encodeWithHeaders(map[string]string{replacedHeader: "true"})
@@ -101,6 +111,9 @@ func (k *PrivateWrappingKey) EncodeAsReplaced() []byte {
 
 func (k *PrivateWrappingKey) encodeWithHeaders(headers map[string]string) []byte {
 	headers[publicKeyHeader] = k.encodePublicKey()
+	if k.predecessor != "" {
+		headers[replacesHeader] = k.predecessor
+	}
 	return pem.EncodeToMemory(&pem.Block{Type: wrappingKeyBlockType, Headers: headers, Bytes: append([]byte{formatVersion}, k.seed...)})
 }
 

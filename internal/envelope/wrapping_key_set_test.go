@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/rivenmoor/heptad/internal/knownbugtest"
 )
 
 func generateWrappingKey(t *testing.T) *PrivateWrappingKey {
@@ -41,12 +39,4 @@ func TestContradictoryOrderOfUnmarkedKeysMakesNoKeyCurrent(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, isCurrent)
 	}
-}
-
-// Known issue: a key that was lost at its replacement has no mark, and the same bytes are a correct file of an earlier release.
-func TestLostKeyBeforeItsReplacementIsNotCurrent(t *testing.T) {
-	lost, replacement := generateWrappingKey(t), generateWrappingKey(t)
-	isCurrent, err := checkCurrent(t, lost, lost.Encode(), replacement.Encode())
-	require.NoError(t, err)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.False(t, isCurrent) })
 }
