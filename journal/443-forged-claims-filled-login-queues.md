@@ -10,6 +10,9 @@ The agent cannot do better, because only the issuer can tell them apart.
 **Open** (journals 420 and 421). Waiting logins can hold every connection, and a new connection then waits for one of them to end. Refusing the excess would fail a burst of correct logins, so the delay stays
 (`TestWaitingLoginsLeaveConnectionsFree` is expected to fail).
 
+A second review found no fix either. At the limit the agent must accept a connection to learn whether it is a login, and for that it must end a waiting login, which only the issuer can tell from a forged one.
+So once a burst of correct logins exceeds the limit, either one of them fails or a later connection waits.
+
 **Cost.** One workload with a fresh JWT for each login can have more than 2,048 waiting.
 
 **Test.** `TestForgedClaimsCannotMakeLoginFail`, which fails without the fix.

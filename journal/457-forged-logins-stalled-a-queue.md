@@ -8,7 +8,7 @@
 
 **Fix.** Of the JWTs that match no cached key, only the one that starts a load waits. The others fail at once as unavailable, which every client repeats. The agent repeats such a login outside its queues, and for 0.5 s if it is beyond the shares.
 
-**Open.** Loads are limited by rate, so forged JWTs can delay the load of a provider's new key by 5 s, in which a login under it is refused (`TestNewKeyIsAcceptedAfterForgedTokens` is expected to fail). Only a load tells the two apart.
+**Limit.** Loads are limited by rate, so forged JWTs could get a login under a new key refused for 5 s. Journal 601 removes that.
 
 **Cost.** `LoginConfig.IsRetryDisabled` is new. A burst under a new key is repeated, up to 0.5 s after the load.
 

@@ -2,6 +2,7 @@ package jwtlogin
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
 	"github.com/rivenmoor/heptad/internal/config"
@@ -19,7 +21,12 @@ const (
 	loadTimeout = 5 * time.Second
 	// loadBurst lets a few rotations in quick succession take effect at once.
 	loadBurst = 5
+	// maxMismatchCount bounds keyCache.mismatches. An evicted token only waits for another load.
+	maxMismatchCount = 1 << 14
 )
+
+// errLoadPending reports a token that matches none of the keys, which are older than its first presentation.
+var errLoadPending = fmt.Errorf("%w: the next load is limited by rate", ErrKeysUnavailable)
 
 // cachePolicy bounds how often a provider's keys are loaded, and how long a removed key is accepted.
 type cachePolicy struct {
@@ -47,11 +54,17 @@ type keyCache struct {
 	state keyState
 	// loadDone is closed when the load in progress ends. It is nil if there is none.
 	loadDone chan struct{}
+	// loadCount is the number of loads that have started.
+	loadCount uint64
+	// mismatches holds loadCount as of the first presentation of each token that has matched no key.
+	mismatches *simplelru.LRU[[sha256.Size]byte, uint64]
 }
 
 type keyState struct {
 	keys     []jose.JSONWebKey
 	loadTime time.Time
+	// loadNumber is keyCache.loadCount as of the load that returned keys.
+	loadNumber uint64
 	// loadErr is the failure of the latest load, which ended at failureTime.
 	loadErr     error
 	failureTime time.Time
@@ -75,7 +88,8 @@ func newKeyCache(settings *config.JWTLogin, logger *slog.Logger) (*keyCache, err
 }
 
 func newKeyCacheWith(policy cachePolicy, logger *slog.Logger, loadKeys func(context.Context) ([]jose.JSONWebKey, error)) *keyCache {
-	return &keyCache{loadKeys: loadKeys, policy: policy, limiter: rate.NewLimiter(rate.Every(policy.loadInterval), loadBurst), logger: logger}
+	mismatches, _ := simplelru.NewLRU[[sha256.Size]byte, uint64](maxMismatchCount, nil) // Fails only for a size below 1.
+	return &keyCache{loadKeys: loadKeys, policy: policy, limiter: rate.NewLimiter(rate.Every(policy.loadInterval), loadBurst), logger: logger, mismatches: mismatches}
 }
 
 // verifySignature returns the payload of token if one of the provider's keys has signed it.
@@ -85,7 +99,7 @@ func (c *keyCache) verifySignature(ctx context.Context, token string) ([]byte, e
 		return nil, err
 	}
 	c.mutex.Lock()
-	state := c.state
+	state, loadCount := c.state, c.loadCount
 	c.mutex.Unlock()
 	// While the provider is failing, the keys at hand are used without waiting for it. An older failure proves no outage.
 	isFailing := state.loadErr != nil && time.Since(state.failureTime) < c.policy.refreshAge
@@ -98,6 +112,9 @@ func (c *keyCache) verifySignature(ctx context.Context, token string) ([]byte, e
 			}
 			return payload, nil
 		}
+	}
+	if isMismatch {
+		loadCount = c.recordMismatch(token, loadCount)
 	}
 	if done, isNew := c.startLoad(); done != nil {
 		// The token may be forged, and a call that waits holds one of its host's few connections to the issuer.
@@ -121,7 +138,23 @@ func (c *keyCache) verifySignature(ctx context.Context, token string) ([]byte, e
 		// The key may be a new one.
 		return nil, errors.Join(ErrKeysUnavailable, state.loadErr)
 	}
+	// Forged tokens can use up the loads. A refusal is final, so it needs keys from after the token's arrival.
+	if err != nil && state.loadNumber <= loadCount {
+		return nil, fmt.Errorf("%w: %w", errLoadPending, err)
+	}
 	return payload, err
+}
+
+// recordMismatch returns loadCount as of the token's first presentation.
+func (c *keyCache) recordMismatch(token string, loadCount uint64) uint64 {
+	digest := sha256.Sum256([]byte(token))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if firstLoadCount, isKnown := c.mismatches.Get(digest); isKnown {
+		return firstLoadCount
+	}
+	c.mismatches.Add(digest, loadCount)
+	return loadCount
 }
 
 // startLoad returns the completion of a new load or of the one in progress, or nil at the rate limit.
@@ -130,6 +163,7 @@ func (c *keyCache) startLoad() (done <-chan struct{}, isNew bool) {
 	defer c.mutex.Unlock()
 	if isNew = c.loadDone == nil && c.limiter.Allow(); isNew {
 		c.loadDone = make(chan struct{})
+		c.loadCount++
 		go c.runLoad()
 	}
 	return c.loadDone, isNew
@@ -142,7 +176,7 @@ func (c *keyCache) runLoad() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err == nil {
-		c.state = keyState{keys: keys, loadTime: time.Now()}
+		c.state = keyState{keys: keys, loadTime: time.Now(), loadNumber: c.loadCount}
 	} else {
 		if c.state.loadErr == nil {
 			c.logger.Warn("cannot load the JWT provider's keys", "error", err)

@@ -2,6 +2,9 @@ package jwtlogin
 
 import (
 	"context"
+	"encoding/base64"
+	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/jwtlogin/jwtlogintest"
-	"github.com/rivenmoor/heptad/internal/knownbugtest"
 )
 
 const slowLoadDuration = 800 * time.Millisecond
@@ -56,14 +58,41 @@ func TestOnlyOneUnverifiedTokenWaitsForLoad(t *testing.T) {
 	})
 }
 
-// Known issue: only a load tells a new key from a forged one, and loads are limited by rate.
+// exhaustLoads presents forged tokens until the next load is limited by rate.
+func exhaustLoads(t *testing.T, verifyToken func(string) error, genuine string) {
+	for index := range 2 * loadBurst {
+		require.ErrorContains(t, verifyToken(forgeToken(genuine, index)), "matches no key")
+	}
+}
+
+func forgeToken(genuine string, number int) string {
+	return genuine[:strings.LastIndexByte(genuine, '.')+1] + base64.RawURLEncoding.EncodeToString(fmt.Append(nil, number))
+}
+
+// A client repeats a login after ErrKeysUnavailable, and after no other error.
 func TestNewKeyIsAcceptedAfterForgedTokens(t *testing.T) {
-	runWithRotation(t, func(t *testing.T, verifyToken func(string) error, _, newToken string, rotateKey func()) {
-		for range 2 * loadBurst {
-			require.ErrorContains(t, verifyToken(newToken), "matches no key")
-		}
+	runWithRotation(t, func(t *testing.T, verifyToken func(string) error, oldToken, newToken string, rotateKey func()) {
+		exhaustLoads(t, verifyToken, oldToken)
 		rotateKey()
-		err := verifyToken(newToken)
-		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+		startTime, forgedCount := time.Now(), 2*loadBurst
+		for err := verifyToken(newToken); err != nil; err = verifyToken(newToken) {
+			require.ErrorIs(t, err, ErrKeysUnavailable)
+			require.Less(t, time.Since(startTime), discoveryPolicy.loadInterval)
+			time.Sleep(time.Second / 10)
+			forgedCount++
+			require.Error(t, verifyToken(forgeToken(oldToken, forgedCount))) // It takes the next load.
+		}
+	})
+}
+
+func TestInvalidTokenIsRefusedAfterNextLoad(t *testing.T) {
+	runWithRotation(t, func(t *testing.T, verifyToken func(string) error, oldToken, invalidToken string, _ func()) {
+		exhaustLoads(t, verifyToken, oldToken)
+		require.ErrorIs(t, verifyToken(invalidToken), ErrKeysUnavailable)
+		time.Sleep(discoveryPolicy.loadInterval)
+		exhaustLoads(t, verifyToken, oldToken)
+		err := verifyToken(invalidToken)
+		require.ErrorContains(t, err, "matches no key")
+		require.NotErrorIs(t, err, ErrKeysUnavailable)
 	})
 }

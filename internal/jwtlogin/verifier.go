@@ -94,6 +94,12 @@ func (r *rule) hasSameProvider(other *rule) bool {
 	return r.settings.Issuer == other.settings.Issuer && r.settings.JWKSFile == other.settings.JWKSFile
 }
 
+// signatureVerdict is a result of keyCache.verifySignature.
+type signatureVerdict struct {
+	payload []byte
+	err     error
+}
+
 // VerifyToken applies the first rule that accepts token. Its errors never contain the token.
 func (v *Verifier) VerifyToken(ctx context.Context, token string) (Login, error) {
 	parsed, err := jwt.ParseSigned(token, signatureAlgorithms)
@@ -107,6 +113,8 @@ func (v *Verifier) VerifyToken(ctx context.Context, token string) (Login, error)
 	// The unverified claims only select the rules, so that a token causes no work for other providers.
 	refusal := fmt.Errorf("no jwt_login rule has the JWT's issuer %.200q", unverified.Issuer)
 	var errs []error
+	// Rules with the same keys share a verdict, so that a load between two of them cannot let the later one name the workload.
+	verdicts := map[*keyCache]signatureVerdict{}
 	for _, rule := range v.rules {
 		if rule.settings.Issuer != unverified.Issuer {
 			continue
@@ -115,12 +123,18 @@ func (v *Verifier) VerifyToken(ctx context.Context, token string) (Login, error)
 			refusal = fmt.Errorf("no jwt_login rule for issuer %q has the JWT's audience %.200q", unverified.Issuer, unverified.Audience[:min(len(unverified.Audience), 4)])
 			continue
 		}
-		login, err := v.applyRule(ctx, rule, token, &unverified)
+		verdict, isKnown := verdicts[rule.keys]
+		if !isKnown {
+			verdict.payload, verdict.err = rule.keys.verifySignature(ctx, token)
+			verdicts[rule.keys] = verdict
+		}
+		login, err := v.applyRule(rule, verdict, &unverified)
 		if err == nil {
 			return login, nil
 		}
-		// A later rule must not name the workload just because this one cannot be evaluated now.
-		if errs = append(errs, fmt.Errorf("%s: %w", rule.label, err)); errors.Is(err, ErrKeysUnavailable) {
+		// A later rule must not name the workload just because this one cannot be evaluated now. But another
+		// provider's token never matches this rule's keys, and must not wait for their next load.
+		if errs = append(errs, fmt.Errorf("%s: %w", rule.label, err)); errors.Is(err, ErrKeysUnavailable) && !errors.Is(err, errLoadPending) {
 			break
 		}
 	}
@@ -144,17 +158,16 @@ func checkValidity(claims *jwt.Claims) error {
 	return nil
 }
 
-// applyRule takes the registered claims of token, whose issuer and audience match the rule.
-func (v *Verifier) applyRule(ctx context.Context, applied *rule, token string, registered *jwt.Claims) (Login, error) {
-	payload, err := applied.keys.verifySignature(ctx, token)
-	if err != nil {
-		return Login{}, err
+// applyRule takes the registered claims of a token whose issuer and audience match the rule.
+func (v *Verifier) applyRule(applied *rule, verdict signatureVerdict, registered *jwt.Claims) (Login, error) {
+	if verdict.err != nil {
+		return Login{}, verdict.err
 	}
 	if err := checkValidity(registered); err != nil {
 		return Login{}, err
 	}
 	var claims claimSet
-	if err := json.Unmarshal(payload, &claims); err != nil {
+	if err := json.Unmarshal(verdict.payload, &claims); err != nil {
 		return Login{}, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(applied.settings.BoundClaims)) {
