@@ -115,7 +115,7 @@ func (s *Session) prepareWriteKey(ctx context.Context, namespace string, status 
 		attempt.endFetches(s.client.dataKeys) // getDataKey would wait for this attempt itself.
 	}
 	key, err := s.verifyCurrentKey(ctx, namespace, record)
-	if (isWrapUnusable(err) || errors.Is(err, errUnverifiableWrap)) && s.canReplaceKey(namespace, record) {
+	if needsReplacement(err) && s.canReplaceKey(namespace, record) {
 		return s.replaceWriteKey(namespace, record, initial[namespace], err)
 	}
 	attempt.endFetches(s.client.dataKeys)
@@ -157,6 +157,11 @@ func (s *Session) verifyCurrentKey(ctx context.Context, namespace string, record
 	}
 	s.client.dataKeys.addKey(name, key)
 	return key, nil
+}
+
+// needsReplacement reports an error of verifyCurrentKey that a new data key remedies.
+func needsReplacement(err error) bool {
+	return isWrapUnusable(err) || errors.Is(err, errUnverifiableWrap)
 }
 
 func (s *Session) canReplaceKey(namespace string, record *wire.Namespace) bool {
@@ -201,7 +206,7 @@ func (s *Session) prefetchWriteKey(ctx context.Context, name issuerapi.DataKeyNa
 	if err != nil || record.GetDataKeyStatus().GetIsStale() {
 		return err
 	}
-	if _, err := s.verifyCurrentKey(ctx, name.Namespace, record); !errors.Is(err, envelope.ErrInvalidWrap) && !errors.Is(err, errUnverifiableWrap) {
+	if _, err := s.verifyCurrentKey(ctx, name.Namespace, record); !needsReplacement(err) {
 		return err
 	}
 	return nil
