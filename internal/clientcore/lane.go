@@ -91,7 +91,7 @@ type lane struct {
 	overload                                  overloadDetector
 	// sendTime is that of the last frame.
 	sendTime time.Time
-	// frameDuration is that of the last frame that was answered, or that expired without a quorum.
+	// frameDuration is that of the last frame that was answered, or that expired while it lacked an answer.
 	frameDuration time.Duration
 
 	// retries wait for the budget. While isBlocked, so does the whole lane.

@@ -42,6 +42,8 @@ type readFrame struct {
 	// ticketed have a ticket under the key of their current connection.
 	ticketed quorum.MemberSet
 	busy     quorum.MemberSet
+	// overdue owed an answer when the frame was last late although q members had answered.
+	overdue  quorum.MemberSet
 	requests []sentRequest
 	epochs   []*membership.Epoch // Of the answers that count.
 	// refusals holds, by member, the reason for which it refused the whole frame.
@@ -222,6 +224,11 @@ func (h *Host) handleRelayedAnswers(frame *readFrame, relay *link, answers []*wi
 
 // advanceDirectFrame keeps a settled frame until every member has answered, in order to judge them all.
 func (h *Host) advanceDirectFrame(frame *readFrame, isLate bool) {
+	hasQuorum := h.hasQuorum(frame.round.GetAnsweredMembers())
+	if isLate && hasQuorum {
+		frame.overdue = frame.round.GetPendingMembers()
+	}
+	requestCount := len(frame.requests)
 	isOver := frame.round.Advance(isLate)
 	for !h.sendRoundRequests(frame) {
 		isOver = frame.round.Advance(isLate)
@@ -229,8 +236,14 @@ func (h *Host) advanceDirectFrame(frame *readFrame, isLate bool) {
 	if frame.probe == nil { // A read that is being retried takes a late answer too.
 		h.completeDecidedReads(frame)
 	}
+	if !isLate && frame.isInWindow && !isOver && frame.awaitsOnlySilentMembers() {
+		h.advanceDirectFrame(frame, true)
+		return
+	}
+	// After a barrier, or a refusal of a repeated request, correct members may match only in a new frame.
+	isExhausted := isLate && hasQuorum && len(frame.requests) == requestCount && h.findSenders(frame) == 0
 	// A member that failed may serve again by now, and those that are awaited may all be liars.
-	shouldRetry := isLate && frame.round.GetFailedMembers() != 0 && h.now.Sub(frame.sendTime) >= minFrameLifetime &&
+	shouldRetry := isLate && (isExhausted || frame.round.GetFailedMembers() != 0) && h.now.Sub(frame.sendTime) >= minFrameLifetime &&
 		frame.round.GetPendingMembers().GetCount() <= h.members.GetFaultCount()
 	if frame.isInWindow && (isOver || shouldRetry) {
 		h.settleReads(frame)
@@ -239,6 +252,11 @@ func (h *Host) advanceDirectFrame(frame *readFrame, isLate bool) {
 	if !frame.isInWindow && frame.round.GetPendingMembers() == 0 {
 		h.endReadFrame(frame)
 	}
+}
+
+// awaitsOnlySilentMembers reports that each pending member is overdue and has never answered, so it gets no further timeout.
+func (f *readFrame) awaitsOnlySilentMembers() bool {
+	return f.round.GetPendingMembers()&^(f.overdue&^f.round.GetAnsweredMembers()) == 0
 }
 
 func (h *Host) completeDecidedReads(frame *readFrame) {
@@ -429,8 +447,9 @@ func (h *Host) advanceReadFrames() {
 			if frame.isInWindow {
 				h.settleReads(frame)
 			}
-			if !h.hasQuorum(frame.round.GetAnsweredMembers()) && frame.findOpenRead() != nil {
-				frame.lane.frameDuration, frame.lane.isProbing = h.now.Sub(frame.sendTime), frame.lane.isProbing || frame.isInWindow
+			// If liars are among the q that have answered, the read needs a pending member too.
+			if hasQuorum := h.hasQuorum(frame.round.GetAnsweredMembers()); (!hasQuorum || frame.round.GetPendingMembers() != 0) && frame.findOpenRead() != nil {
+				frame.lane.frameDuration, frame.lane.isProbing = h.now.Sub(frame.sendTime), frame.lane.isProbing || frame.isInWindow && !hasQuorum
 			}
 			isKept := frame.isInWindow && h.shouldOutliveRetry(frame)
 			if h.retryReads(frame); isKept {

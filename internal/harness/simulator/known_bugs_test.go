@@ -118,15 +118,3 @@ func TestReplicaCatchesUpIfWritesOfTransferExceedLeasedLog(t *testing.T) {
 	}))
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasCaughtUp) })
 }
-
-// In both seeds a liar falls silent when the other faults end.
-func TestBulkReadBesideSilentLiarResumesSoonAfterRepair(t *testing.T) {
-	var failures []*Failure
-	for _, seed := range []uint64{930003988, 930006326} {
-		if failure := RunSeed(DrawOptions(seed)).Failure; failure != nil {
-			require.Equal(t, RuleLiveness, failure.Rule)
-			failures = append(failures, failure)
-		}
-	}
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, failures) })
-}

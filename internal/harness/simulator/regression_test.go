@@ -34,6 +34,8 @@ var regressionSeeds = []uint64{
 	11005532,
 	// An erased key that a twin had installed.
 	920002237,
+	// A round of reads that had nobody left to ask, and waited for a silent liar.
+	930003988, 930006326,
 	// A second PREPARE at one sequence number after a commit moved the anchor (O2).
 	12000849,
 	// A rollback that lost keys whose INSTALL-KEYS was ordered after another member's barrier.
