@@ -158,6 +158,7 @@ func isWrapUnusable(err error) bool {
 
 // getDataKeys returns one key for each name, and asks the issuer once for those not in the cache.
 func (s *Session) getDataKeys(ctx context.Context, names []issuerapi.DataKeyName) ([]envelope.DataKey, error) {
+	var commitments commitmentSet
 	keys, err := callIssuer(ctx, func() ([]envelope.DataKey, error) {
 		keys := make([]envelope.DataKey, len(names))
 		var missingNames []issuerapi.DataKeyName
@@ -175,7 +176,7 @@ func (s *Session) getDataKeys(ctx context.Context, names []issuerapi.DataKeyName
 			return nil, err
 		}
 		return keys, s.renewer.runAdmitted(ctx, func() error {
-			results, err := s.unwrapCommittedKeys(ctx, missingNames)
+			results, err := s.unwrapCommittedKeys(ctx, missingNames, &commitments)
 			for index, result := range results {
 				name := missingNames[index]
 				if result.Err != nil {

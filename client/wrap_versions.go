@@ -12,14 +12,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/envelope"
 	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// maxConcurrentKeyFetches lets a batch of versions take a few round trips.
-const maxConcurrentKeyFetches = 32
+const (
+	// maxConcurrentKeyFetches lets a batch of versions take a few round trips.
+	maxConcurrentKeyFetches = 32
+	// unwrapRequestCount is what one version costs, besides a digest per recipient: its commitment and the issuer's read.
+	unwrapRequestCount = 2
+)
 
 // versionWrapper wraps existing versions of a namespace's data key to recipients (S3).
 type versionWrapper struct {
@@ -31,6 +36,9 @@ type versionWrapper struct {
 	// batchTimeout, if not 0, bounds each batch of versions.
 	batchTimeout time.Duration
 
+	// retries lets the reads wait for the company's request rate, which maxRequestsPerSecond holds once it is read.
+	retries              connpool.RetryGate
+	maxRequestsPerSecond uint64
 	// versionCount is set by the first batch, and remainingCount is the highest version that no batch has covered.
 	versionCount, remainingCount uint64
 	// incompleteCompanies lack wraps after a first grant, and every batch has included them.
@@ -45,7 +53,7 @@ type versionWrapper struct {
 
 // saveWraps stores the wraps of all versions, newest first, with one write for each batch.
 func (w *versionWrapper) saveWraps(ctx context.Context) error {
-	for {
+	for w.retries = connpool.NewRetryGate(); ; {
 		if err := w.saveBatch(ctx); !errors.Is(err, errStaleDataKey) && (err != nil || w.remainingCount == 0) {
 			return cmp.Or(err, w.recipientErr)
 		}
@@ -56,8 +64,11 @@ func (w *versionWrapper) saveWraps(ctx context.Context) error {
 func (w *versionWrapper) saveBatch(ctx context.Context) error {
 	ctx, cancel := applyOptionalTimeout(ctx, w.batchTimeout)
 	defer cancel()
-	record, err := w.session.readNamespace(ctx, w.namespace)
-	if err != nil {
+	var record *wire.Namespace
+	if err := w.retries.RunRequest(ctx, 0, ErrRateLimited, func() (err error) {
+		record, err = w.session.readNamespace(ctx, w.namespace)
+		return err
+	}); err != nil {
 		return err
 	}
 	recipients := w.selectRecipients(record)
@@ -65,7 +76,10 @@ func (w *versionWrapper) saveBatch(ctx context.Context) error {
 		w.remainingCount = 0
 		return nil
 	}
-	batchSize := min(w.remainingCount, issuerapi.MaxBatchSize, uint64(wire.MaxPageCount/len(recipients)))
+	batchSize, err := w.computeBatchSize(ctx, len(recipients))
+	if err != nil {
+		return err
+	}
 	ids, keys, skipErr, err := w.getValidKeys(ctx, record.OriginClusterId, w.remainingCount-batchSize+1, w.remainingCount)
 	if err != nil {
 		return err
@@ -101,6 +115,27 @@ func (w *versionWrapper) saveBatch(ctx context.Context) error {
 	return nil
 }
 
+// computeBatchSize fits a batch's reads into one second of the company's request rate, so that no quota makes it time out.
+func (w *versionWrapper) computeBatchSize(ctx context.Context, recipientCount int) (uint64, error) {
+	if w.maxRequestsPerSecond == 0 && w.remainingCount > 1 {
+		answer, err := w.readWithinRate(ctx, &wire.Query{Kind: &wire.Query_Quota{Quota: &wire.QuotaQuery{}}})
+		if err != nil {
+			return 0, err
+		}
+		w.maxRequestsPerSecond = answer.Result.GetQuota().GetQuota().GetMaxRequestsPerSecond()
+	}
+	affordableCount := max(1, w.maxRequestsPerSecond/uint64(unwrapRequestCount+recipientCount))
+	return min(w.remainingCount, issuerapi.MaxBatchSize, uint64(wire.MaxPageCount/recipientCount), affordableCount), nil
+}
+
+func (w *versionWrapper) readWithinRate(ctx context.Context, query *wire.Query) (answer connpool.ReadResult, err error) {
+	err = w.retries.RunRequest(ctx, 0, ErrRateLimited, func() (err error) {
+		answer, err = w.session.read(ctx, w.namespace, query)
+		return err
+	})
+	return answer, err
+}
+
 // removeSavedWraps lets a repeated first grant continue where it was interrupted. Wraps are deterministic, and
 // execution would ignore one that equals the original.
 func (w *versionWrapper) removeSavedWraps(ctx context.Context, company string, wraps []*wire.KeyWrap) (missing []*wire.KeyWrap, err error) {
@@ -108,7 +143,7 @@ func (w *versionWrapper) removeSavedWraps(ctx context.Context, company string, w
 	for _, wrap := range wraps {
 		query.Versions = append(query.Versions, wrap.DataKeyVersion)
 	}
-	answer, err := w.session.read(ctx, w.namespace, &wire.Query{Kind: &wire.Query_WrapDigests{WrapDigests: query}})
+	answer, err := w.readWithinRate(ctx, &wire.Query{Kind: &wire.Query_WrapDigests{WrapDigests: query}})
 	if err != nil {
 		return nil, err
 	}
@@ -215,7 +250,7 @@ func (w *versionWrapper) getKey(ctx context.Context, id envelope.DataKeyID) (env
 		return keys[0], nil
 	}
 	query := &wire.WrapsQuery{Namespace: id.Namespace, DataKeyVersion: id.Version, IsRecovery: true}
-	answer, err := w.session.read(ctx, id.Namespace, &wire.Query{Kind: &wire.Query_Wraps{Wraps: query}})
+	answer, err := w.readWithinRate(ctx, &wire.Query{Kind: &wire.Query_Wraps{Wraps: query}})
 	if err != nil {
 		return envelope.DataKey{}, err
 	}
