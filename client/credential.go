@@ -116,11 +116,11 @@ func (s *Session) RevokeWorkload(ctx context.Context, id string) (WriteResult, e
 	return s.writeOperations(ctx, id, &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{Target: &wire.Revoke_Id{Id: id}}}})
 }
 
-// callIssuer repeats call while the issuer is unavailable, until ctx ends.
+// callIssuer repeats call while the issuer is unavailable, until ctx ends or a quorum reports a restore.
 func callIssuer[T any](ctx context.Context, call func() (T, error)) (T, error) {
 	for delay := minIssuerRetryDelay; ; delay = min(2*delay, maxIssuerRetryDelay) {
 		result, err := call()
-		if !errors.Is(err, issuerapi.ErrUnavailable) || errors.Is(err, ErrClosed) {
+		if !errors.Is(err, issuerapi.ErrUnavailable) || errors.Is(err, ErrClosed) || errors.Is(err, ErrHistoryChanged) {
 			return result, convertIssuerError(err)
 		}
 		select {

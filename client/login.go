@@ -126,7 +126,7 @@ func (c *Client) checkIssuerAdmission(ctx context.Context, company string, chain
 	err := c.pool.CheckIssuer(ctx, chain)
 	switch members := c.pool.GetMembers(); {
 	case errors.Is(err, clientcore.ErrHistoryChanged):
-		return fmt.Errorf("%w: the cluster was restored; obtain the new trust file", issuerapi.ErrWrongCluster)
+		return fmt.Errorf("%w: %w; obtain the new trust file", ErrNoQuorum, err)
 	case errors.Is(err, clientcore.ErrNotAdmitted) && !members.IsVoter(members.FindMember(company)):
 		return fmt.Errorf("%w: company %s does not vote", issuerapi.ErrDenied, company)
 	case errors.Is(err, clientcore.ErrNotAdmitted):

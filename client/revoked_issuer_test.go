@@ -80,7 +80,7 @@ func TestR10LoginNeedsQuorumWithActiveKeys(t *testing.T) {
 		return replicatest.BuildRefusal(request.RequestId, wire.RefusalReason_REFUSAL_REASON_HISTORY_CHANGED)
 	}, replicatest.AllMembers...)
 	err := logIn(c.ctx, c.newHost(), address, token)
-	require.ErrorIs(t, err, client.ErrDenied)
+	require.ErrorIs(t, err, client.ErrHistoryChanged)
 	require.ErrorContains(t, err, "new trust file")
 
 	host := c.newHost()

@@ -123,7 +123,8 @@ func (c *call) runInLoginQueues(jwt string, run func() error) error {
 				return c.runInKeyedQueue(logins.providerQueues, provider, func() error { return c.runInQueue(logins.queue, runAttempt) })
 			})
 		})
-		if !errors.Is(err, issuerapi.ErrUnavailable) || errors.Is(err, client.ErrClosed) || time.Since(startTime)+delay >= cmp.Or(c.queueTimeout, c.agent.config.Timeout) {
+		isRetriable := errors.Is(err, issuerapi.ErrUnavailable) && !errors.Is(err, client.ErrClosed) && !errors.Is(err, client.ErrHistoryChanged)
+		if !isRetriable || time.Since(startTime)+delay >= cmp.Or(c.queueTimeout, c.agent.config.Timeout) {
 			return err
 		}
 		select {

@@ -78,7 +78,8 @@ func (s *workloadSet) loadInitial(ctx context.Context, previous *Agent) error {
 		switch w, err := s.logInOwnWorkload(ctx); {
 		case err == nil:
 			s.byName[ownWorkloadName] = w
-		case errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil: // After an outage, logInAsSuccessor repeats it, and inherits nothing.
+		case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrHistoryChanged) || ctx.Err() != nil:
+			// logInAsSuccessor repeats a login that met an outage or a restore, and inherits nothing.
 			s.agent.predecessor.Store(&Agent{workloads: &workloadSet{}, tokens: newTokenStore()})
 			return nil
 		default:

@@ -34,7 +34,7 @@ func (i *invocation) runLongSession(ctx context.Context, action sessionAction) e
 				}
 				return action(ctx, session, call)
 			})
-			isRetriable := hasStarted || i.retriesFirstLogin && (errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil)
+			isRetriable := hasStarted || i.retriesFirstLogin && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrHistoryChanged) || ctx.Err() != nil)
 			if isOpened || !isRetriable || errors.Is(err, client.ErrDenied) {
 				return err
 			}

@@ -87,6 +87,8 @@ func (i *invocation) runSessionInContext(ctx context.Context, action sessionActi
 	defer cancel()
 	session, err := client.OpenContext(ctx, i.configPath)
 	switch {
+	case errors.Is(err, client.ErrHistoryChanged):
+		return err
 	case errors.Is(err, issuerapi.ErrDenied):
 		return addHint(err, "Obtain a fresh JWT, or compare its claims with the jwt_login rules of your company's issuer.")
 	case errors.Is(err, client.ErrDenied):

@@ -277,7 +277,9 @@ func TestCallerAndIssuerMustAgreeOnCompanyAndCluster(t *testing.T) {
 	_, err := f.newCaller("org2", f.cluster.Genesis.ClusterID).GetPosition(t.Context(), f.enrollment)
 	require.ErrorIs(t, err, issuerapi.ErrUntrusted)
 	_, err = f.newCaller("org1", wire.Digest{}).GetPosition(t.Context(), f.enrollment)
-	require.ErrorIs(t, err, issuerapi.ErrDenied)
+	require.ErrorIs(t, err, issuerapi.ErrWrongCluster)
+	require.ErrorIs(t, err, issuerapi.ErrUnavailable)
+	require.NotErrorIs(t, err, issuerapi.ErrDenied)
 }
 
 func (f *fixture) dialIssuer() *transport.Conn {

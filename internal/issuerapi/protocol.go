@@ -46,8 +46,9 @@ var (
 	ErrDenied  = errors.New("denied by the issuer")
 	// ErrUnknownToken reports an enrollment token of another issuer. It also matches ErrDenied.
 	ErrUnknownToken = fmt.Errorf("%w: unknown enrollment token", ErrDenied)
-	// ErrWrongCluster reports an issuer with another genesis record, as around a restore. It also matches ErrDenied.
-	ErrWrongCluster = fmt.Errorf("%w: it serves another cluster", ErrDenied)
+	// ErrWrongCluster reports an issuer with another genesis record, as around a restore. That is no verdict on the
+	// caller, and ends when both have the new files, so it also matches ErrUnavailable.
+	ErrWrongCluster = fmt.Errorf("%w: it serves another cluster", ErrUnavailable)
 	ErrNotFound     = errors.New("data key not found")
 	// ErrUnavailable reports that the issuer, or the cluster behind it, gave no answer. Retry later.
 	ErrUnavailable = errors.New("issuer unavailable")
