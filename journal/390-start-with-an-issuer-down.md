@@ -1,6 +1,6 @@
 # A replica does not start while its second issuer stays down
 
-**Found** by a model tester (known-28), after a restart of all processes. It stays open.
+**Found** by a model tester (known-28), after a restart of all processes. It stays open for more than f such replicas; [558](558-second-issuer-vouched-for-an-old-disk.md) lets fewer start, and replaces the rule below.
 
 **Cause.** C3 needs every issuer's answer, or that of one which has run since a report. Take issuers A and B, and two histories that end with A
 restarted, B down, and the same bytes on A's disk and the replica's:
@@ -15,5 +15,5 @@ long as they wait for their own issuers.
 
 **Cost.** The replica waits until B starts or its address is removed, which its log says.
 
-**Test.** `TestPositionIsKnownAfterRestartWhileSecondIssuerStaysDown` is expected to fail. `TestPositionIsNeverTakenFromAnIssuerThatWasDownAlone` is
+**Test.** `TestClusterStartsWhileMoreThanFaultCountIssuersStaySilent` is expected to fail. `TestPositionIsNeverTakenFromAnIssuerThatWasDownAlone` is
 the second history.

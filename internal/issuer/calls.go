@@ -192,9 +192,5 @@ func (c *call) reportPosition(reported *wire.WalPosition) ([]*wire.IssuerResult,
 	if err != nil {
 		return nil, err
 	}
-	if reported.GetKeyGeneration() != 0 || reported.GetRecordIndex() != 0 {
-		c.hasPositionReport.Store(true)
-	}
-	position.IsCurrent = c.hasPositionReport.Load()
 	return []*wire.IssuerResult{{Kind: &wire.IssuerResult_Position{Position: position}}}, nil
 }

@@ -101,17 +101,17 @@ func TestPositionIsNeverTakenFromAnIssuerThatWasDownAlone(t *testing.T) {
 		require.Equal(t, expected, recordIndex)
 	}
 	reportRecordIndex(10)
-	require.Eventually(t, func() bool { return first.service.hasPositionReport.Load() && second.service.hasPositionReport.Load() }, time.Minute, time.Millisecond)
-
 	first.stopService()
 	reportRecordIndex(20)
-	requireRecordIndex(20)
+	recordIndex, err := getRecordIndex(first.newListCaller(second.settings.ListenAddress))
+	require.ErrorIs(t, err, issuerapi.ErrPositionIncomplete, "a running issuer may have been cut off")
+	require.EqualValues(t, 20, recordIndex)
 	first.startService(maxConnectionCount)
 	requireRecordIndex(20)
 
 	second.stopService()
-	_, err := getRecordIndex(first.newListCaller(second.settings.ListenAddress))
-	require.ErrorIs(t, err, issuerapi.ErrUnavailable, "the first issuer has only record index 10")
+	_, err = getRecordIndex(first.newListCaller(second.settings.ListenAddress))
+	require.ErrorIs(t, err, issuerapi.ErrPositionIncomplete, "the first issuer has only record index 10")
 	second.startService(maxConnectionCount)
 	requireRecordIndex(20)
 }

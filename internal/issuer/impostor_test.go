@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/issuerapi"
-	"github.com/rivenmoor/heptad/internal/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -71,16 +70,4 @@ func TestIssuerOfAnotherClusterStopsNeitherCallsNorTheReplicasStart(t *testing.T
 		_, err = caller.Renew(t.Context(), f.operator, f.generateSigner())
 		require.NoError(t, err)
 	}
-}
-
-// Known issue: the running issuer cannot tell this from a history in which the stopped one took later reports.
-func TestPositionIsKnownAfterRestartWhileSecondIssuerStaysDown(t *testing.T) {
-	f := newFixture(t)
-	stopped := f.startSecondIssuer()
-	stopped.stopService()
-	_, err := f.newListCaller(stopped.settings.ListenAddress).ReportPosition(t.Context(), f.enrollment, &wire.WalPosition{RecordIndex: 10})
-	require.NoError(t, err)
-	f.crashAndRestart()
-	_, err = f.newListCaller(stopped.settings.ListenAddress).GetPosition(t.Context(), f.enrollment)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }

@@ -80,8 +80,6 @@ type service struct {
 	// registeredIDs also holds those in queuedRegistrations.
 	registeredIDs       *lru.Cache[string, struct{}]
 	queuedRegistrations chan string
-	// hasPositionReport is set by the replica's first report to this process.
-	hasPositionReport atomic.Bool
 
 	// getLatestMembers follows the cluster, unlike members.
 	getLatestMembers func() *membership.MemberList

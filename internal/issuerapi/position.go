@@ -14,14 +14,16 @@ import (
 // positionTimeout bounds the wait for one of several issuers, and so the reports that queue for a silent one.
 const positionTimeout = 2 * time.Second
 
+// ErrPositionIncomplete accompanies the highest position of those issuers that have answered.
+var ErrPositionIncomplete = errors.New("not every issuer has stated its WAL position")
+
 // ComparePositions orders WAL positions by key generation, then by record index.
 func ComparePositions(a, b *wire.WalPosition) int {
 	return cmp.Or(cmp.Compare(a.GetKeyGeneration(), b.GetKeyGeneration()), cmp.Compare(a.GetRecordIndex(), b.GetRecordIndex()))
 }
 
 // GetPosition returns the highest WAL position that the replica has reported, or the zero position.
-// An issuer that has restarted may have missed reports that another received, so it fails unless
-// every issuer answers, or one that has run without interruption since a report (C3).
+// Any issuer may have missed reports that another received, so it returns ErrPositionIncomplete if only some answer (C3).
 func (c *Caller) GetPosition(ctx context.Context, enrollment membership.Credential) (*wire.WalPosition, error) {
 	if len(c.endpoints) > 1 {
 		var cancel context.CancelFunc
@@ -29,7 +31,7 @@ func (c *Caller) GetPosition(ctx context.Context, enrollment membership.Credenti
 		defer cancel()
 	}
 	answers := c.startReports(ctx, enrollment, &wire.WalPosition{})
-	highest, hasCurrentAnswer := &wire.WalPosition{}, false
+	highest := &wire.WalPosition{}
 	var errs, wrongClusterErrs []error
 	for range c.endpoints {
 		position, err := decodePosition(<-answers)
@@ -40,15 +42,14 @@ func (c *Caller) GetPosition(ctx context.Context, enrollment membership.Credenti
 		} else if ComparePositions(position, highest) > 0 {
 			highest = position
 		}
-		hasCurrentAnswer = hasCurrentAnswer || position.GetIsCurrent()
 	}
 	switch {
 	case len(errs)+len(wrongClusterErrs) == len(c.endpoints):
 		return nil, errors.Join(append(errs, wrongClusterErrs...)...)
-	case len(errs) == 0 || hasCurrentAnswer:
+	case len(errs) == 0:
 		return highest, nil
 	default:
-		return nil, fmt.Errorf("the issuers that answer have restarted since their last report; start the others, or remove them from issuer_address: %w", errors.Join(errs...))
+		return highest, fmt.Errorf("%w: %w", ErrPositionIncomplete, errors.Join(errs...))
 	}
 }
 

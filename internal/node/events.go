@@ -68,6 +68,11 @@ type RecordsSynced struct {
 	Index uint64
 }
 
+// AllIssuersAnswered delivers the position that Config.IsIssuerPositionIncomplete left open.
+type AllIssuersAnswered struct {
+	Position Position
+}
+
 // KeysCreated answers Effects.KeyRequest. Both private keys are durable.
 type KeysCreated struct {
 	Active, Standby SigningKey

@@ -32,6 +32,8 @@ type Config struct {
 	Records []*wire.Record
 	// IssuerPosition is the highest position that the replica ever reported (C3).
 	IssuerPosition Position
+	// IsIssuerPositionIncomplete reports that an issuer which has not answered may hold a higher one.
+	IsIssuerPositionIncomplete bool
 	// IsDiskDamaged reports that the caller replaced a corrupt disk with an empty one.
 	IsDiskDamaged bool
 	// PauseCheckpoint is mvcc.PendingCheckpoint.Pause. It may be nil.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -64,15 +65,14 @@ func (n *Node) restore(config Config) error {
 	n.recovery.isRecovering = replay.replicaState.GetIsRecovering()
 	n.recovery.keyGeneration = replay.replicaState.GetKeyGeneration()
 	n.recovery.distrustedKeys = replay.replicaState.GetDistrustedKeys()
-	position := Position{KeyGeneration: n.recovery.keyGeneration, RecordIndex: replay.lastIndex}
+	n.recovery.firstUnconfirmedIndex = replay.replicaState.GetFirstUnconfirmedIndex()
+	firstNewIndex := cmp.Or(n.recovery.firstUnconfirmedIndex, replay.lastIndex+1)
 	// The recovery is the first new record, because any other would bring an old disk closer to the
 	// issuer's position without saying that it is old (C3).
-	switch {
-	case config.IsDiskDamaged:
+	if config.IsDiskDamaged {
 		n.startRecovery("C5", "the disk was corrupt")
-	case position.IsBefore(config.IssuerPosition):
-		n.startRecovery("C3", fmt.Sprintf("the disk is at %+v, but the issuer has seen %+v", position, config.IssuerPosition))
 	}
+	n.checkPosition(firstNewIndex, config.IssuerPosition, config.IsIssuerPositionIncomplete)
 	n.startSegment()
 	n.adoptEpoch()
 	return n.effects.Failure

@@ -12,10 +12,13 @@ import (
 
 // recoveryState decides whether the replica may vote and answer (C3, C4, C5).
 type recoveryState struct {
-	// isRecovering, keyGeneration and distrustedKeys are durable.
+	// These four are durable.
 	isRecovering   bool
 	keyGeneration  uint64
 	distrustedKeys [][]byte
+	// firstUnconfirmedIndex, if not 0, is the first record of a recovery that the issuers' answers can end.
+	firstUnconfirmedIndex uint64
+
 	// durableGeneration is keyGeneration once its record is durable and outside a recovery.
 	durableGeneration uint64
 	canReportPosition bool
@@ -30,7 +33,13 @@ type recoveryState struct {
 }
 
 func (n *Node) buildReplicaState() *wire.Record_ReplicaState {
-	return &wire.Record_ReplicaState{ReplicaState: &wire.ReplicaState{IsRecovering: n.recovery.isRecovering, KeyGeneration: n.recovery.keyGeneration, DistrustedKeys: n.recovery.distrustedKeys, Checkpoints: n.checkpoints.digests}}
+	return &wire.Record_ReplicaState{ReplicaState: &wire.ReplicaState{
+		IsRecovering:          n.recovery.isRecovering,
+		KeyGeneration:         n.recovery.keyGeneration,
+		DistrustedKeys:        n.recovery.distrustedKeys,
+		Checkpoints:           n.checkpoints.digests,
+		FirstUnconfirmedIndex: n.recovery.firstUnconfirmedIndex,
+	}}
 }
 
 func (n *Node) saveReplicaState() {
@@ -39,22 +48,50 @@ func (n *Node) saveReplicaState() {
 
 // startRecovery stops votes and answers until keys that are generated from now on are in force (C5).
 func (n *Node) startRecovery(rule, reason string) {
-	if n.recovery.isRecovering {
-		return
+	if !n.recovery.isRecovering || n.recovery.firstUnconfirmedIndex != 0 {
+		n.enterRecovery(0, rule, reason)
 	}
-	n.recovery.isRecovering, n.recovery.canReportPosition = true, false
+}
+
+// checkPosition compares the records before firstNewIndex with the issuers' position. Until all have answered, the disk
+// may be old. A recovery is safe in both cases, but needs q other members, so the missing answers end it too (C3).
+func (n *Node) checkPosition(firstNewIndex uint64, issuerPosition Position, isIncomplete bool) {
+	position := Position{KeyGeneration: n.recovery.keyGeneration, RecordIndex: firstNewIndex - 1}
+	switch {
+	case position.IsBefore(issuerPosition):
+		n.startRecovery("C3", fmt.Sprintf("the disk is at %+v, but the issuer has seen %+v", position, issuerPosition))
+	case isIncomplete && !n.recovery.isRecovering:
+		n.enterRecovery(firstNewIndex, "C3", "an issuer that has not answered may know that the disk is old")
+	case !isIncomplete && n.recovery.firstUnconfirmedIndex != 0:
+		n.recovery.finish()
+	}
+}
+
+func (e AllIssuersAnswered) applyTo(n *Node) {
+	if index := n.recovery.firstUnconfirmedIndex; index != 0 {
+		n.checkPosition(index, e.Position, false)
+		n.adoptEpoch()
+	}
+}
+
+func (r *recoveryState) finish() {
+	r.isRecovering, r.firstUnconfirmedIndex, r.isEndUnsynced, r.freshKeys = false, 0, true, nil
+}
+
+func (n *Node) enterRecovery(firstUnconfirmedIndex uint64, rule, reason string) {
+	n.recovery.isRecovering, n.recovery.firstUnconfirmedIndex, n.recovery.canReportPosition = true, firstUnconfirmedIndex, false
 	n.keys.pending = nil
 	n.saveReplicaState()
 	n.outbox.Notify(NoticeRecoveryStarted, n.self, rule, reason)
 	n.updateVoting()
 }
 
-// adoptEpoch runs when the replica starts, and whenever the core has started an epoch.
+// adoptEpoch runs when the replica starts, when the issuers have confirmed its disk, and whenever the core has started an epoch.
 func (n *Node) adoptEpoch() {
 	n.adoptMembers()
 	recovery, own := &n.recovery, n.getEpoch().GetMemberKeys(n.self)
 	if recovery.isRecovering && findKey(recovery.freshKeys, own.ActiveKey) != nil {
-		recovery.isRecovering, recovery.isEndUnsynced, recovery.freshKeys = false, true, nil
+		recovery.finish()
 	}
 	for _, publicKey := range [][]byte{own.ActiveKey, own.StandbyKey} {
 		if len(publicKey) > 0 && findKey(n.keys.keys, publicKey) == nil {

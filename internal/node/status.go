@@ -168,7 +168,9 @@ type Status struct {
 	CheckpointSequence uint64
 
 	IsRecovering bool
-	IsVoting     bool
+	// IsAwaitingIssuers reports a recovery whose only cause is an issuer that has not answered (C3).
+	IsAwaitingIssuers bool
+	IsVoting          bool
 	// IsStalled reports that the replica has executed no block for stallTimeout while it could vote. Even an idle cluster commits blocks,
 	// and each needs a sync, a quorum and room for checkpoints, so this covers every cause.
 	IsStalled bool
@@ -207,6 +209,7 @@ func (n *Node) GetStatus(now time.Time) Status {
 		LogTime:            time.Unix(0, n.execution.head.Time),
 		CheckpointSequence: n.checkpoints.getLatestSequence(),
 		IsRecovering:       n.isAwaitingReplacement(),
+		IsAwaitingIssuers:  n.recovery.firstUnconfirmedIndex != 0,
 		IsVoting:           n.serving.Load().ActiveKey != nil,
 		IsStalled:          now.Sub(n.execution.progressTime) > stallTimeout,
 		IsFetchingSnapshot: n.transfer != nil,

@@ -50,17 +50,20 @@ const leasedLogMemoryDivisor = 8
 
 // openNode opens the disk and replays it into r.node. A corrupt disk is moved aside, never deleted,
 // and the node recovers on an empty one (C5).
-func (r *replica) openNode(settings *config.Replica, dependencies Dependencies, issuerPosition node.Position) (*disk, error) {
+func (r *replica) openNode(settings *config.Replica, dependencies Dependencies, issuerPosition node.Position, isPositionIncomplete bool) (*disk, error) {
 	limits := node.DefaultLimits()
 	limits.RetainedLogBytes = cmp.Or(int(settings.RetainedLogBytes), limits.RetainedLogBytes)
 	limits.MaxLeasedLogBytes = cmp.Or(int(runtimeconfig.GetMemoryBytes()/leasedLogMemoryDivisor), limits.MaxLeasedLogBytes)
 	limits.SegmentBytes = cmp.Or(int(settings.SegmentBytes), limits.SegmentBytes)
 	nodeConfig := node.Config{Genesis: r.genesis, Self: r.self, TrustedMembers: r.members.Load(), Verifier: r.verifier, IssuerPosition: issuerPosition, Limits: limits}
-	nodeConfig.PauseCheckpoint, nodeConfig.CoreCount = pauseCheckpoint, getCoreCount()
+	nodeConfig.PauseCheckpoint, nodeConfig.CoreCount, nodeConfig.IsIssuerPositionIncomplete = pauseCheckpoint, getCoreCount(), isPositionIncomplete
 	nodeConfig.IsSaturated = func() bool { return r.driver != nil && r.driver.isSaturated(time.Now()) }
 	d, err := r.openOrMoveAside(settings, dependencies, nodeConfig)
-	if err != nil || !r.node.GetStatus(time.Now()).IsRecovering {
-		return d, err
+	if err != nil {
+		return nil, err
+	}
+	if status := r.node.GetStatus(time.Now()); !status.IsRecovering || status.IsAwaitingIssuers {
+		return d, nil
 	}
 	// More than f recoveries halt the cluster, so a disk whose read errors have ended takes over again (C5).
 	movedPath := datadir.FindReadableAgain(dependencies.FileSystem, settings.DataDirectory)
@@ -104,7 +107,7 @@ func (r *replica) watchMovedData(ctx context.Context, fileSystem vfs.FS, path st
 		if err != nil {
 			break
 		}
-		if !status.IsRecovering {
+		if !status.IsRecovering || status.IsAwaitingIssuers {
 			if err := datadir.UnmarkUnreadable(fileSystem, path); err != nil {
 				r.monitor.logWarning("cannot remove the marker of data that was moved aside", "error", err)
 			}

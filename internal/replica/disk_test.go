@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,6 +20,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/datadir"
 	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/diskfile/disktest"
+	"github.com/rivenmoor/heptad/internal/node"
 	"github.com/rivenmoor/heptad/internal/replica"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -189,6 +191,25 @@ func TestFinishedRecoveryOutdatesUnreadableDisk(t *testing.T) {
 	}))
 	c.startReplica(3, dependencies)
 	require.Eventually(t, func() bool { return datadir.FindReadableAgain(vfs.Default, path) == "" }, time.Minute, 50*time.Millisecond)
+	require.DirExists(t, movedPath)
+}
+
+// The marker can outlast a recovery if the replica crashes at its end.
+func TestSilentIssuerPutsNoOutdatedDiskBack(t *testing.T) {
+	c := startCluster(t, time.Hour)
+	path := c.Companies[3].Replica.DataDirectory
+	require.NoError(t, c.replicas[3].stop())
+	movedPath := filepath.Join(path, "corrupt-1")
+	require.NoError(t, os.CopyFS(movedPath, os.DirFS(filepath.Join(path, "current"))))
+	require.NoError(t, diskfile.WriteCorruptionMarker(vfs.Default, filepath.Join(movedPath, "CORRUPT"), diskfile.ErrUnreadable))
+	require.Equal(t, movedPath, datadir.FindReadableAgain(vfs.Default, path))
+	dependencies := replica.NewDependencies()
+	dependencies.OpenNode = func(config node.Config, now time.Time) (replica.Node, error) {
+		config.IsIssuerPositionIncomplete = true
+		return node.Open(config, now)
+	}
+	c.startReplica(3, dependencies)
+	require.NoError(t, c.WaitUntilReady(c.ctx))
 	require.DirExists(t, movedPath)
 }
 

@@ -14,6 +14,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -136,11 +137,11 @@ func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger,
 	}
 	defer stopMonitoring()
 
-	position, hasPosition := r.fetchPosition(ctx)
+	position, isIncomplete, hasPosition := r.fetchPosition(ctx)
 	if !hasPosition {
 		return nil
 	}
-	disk, err := r.openNode(settings, dependencies, position)
+	disk, err := r.openNode(settings, dependencies, position, isIncomplete)
 	if err != nil {
 		return fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err)
 	}
@@ -181,6 +182,7 @@ func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, 
 	defer stop()
 	r.proofs.load(settings.DataDirectory)
 	r.store.Store(disk.store)
+	isAwaitingIssuers := r.node.GetStatus(time.Now()).IsAwaitingIssuers
 	group, ctx := errgroup.WithContext(ctx)
 	r.isRunning.Store(true)
 	defer r.isRunning.Store(false)
@@ -196,6 +198,9 @@ func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, 
 	}
 	workers.Go(func() { disk.store.RunErasure(ctx) })
 	workers.Go(func() { r.reportPositions(ctx) })
+	if isAwaitingIssuers {
+		workers.Go(func() { r.waitForAllIssuers(ctx) })
+	}
 	workers.Go(func() { r.persistMembers(ctx, settings.TrustFile) })
 	workers.Go(func() { r.renewCredentials(ctx) })
 	workers.Go(func() { r.recertifyActiveKey(ctx) })

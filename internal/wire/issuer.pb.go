@@ -567,8 +567,6 @@ type WalPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	KeyGeneration uint64                 `protobuf:"varint,1,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
 	RecordIndex   uint64                 `protobuf:"varint,2,opt,name=record_index,json=recordIndex,proto3" json:"record_index,omitempty"`
-	// In a result: the issuer has received a report since it started, so it has missed none by being down.
-	IsCurrent     bool `protobuf:"varint,3,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,13 +613,6 @@ func (x *WalPosition) GetRecordIndex() uint64 {
 		return x.RecordIndex
 	}
 	return 0
-}
-
-func (x *WalPosition) GetIsCurrent() bool {
-	if x != nil {
-		return x.IsCurrent
-	}
-	return false
 }
 
 type UnwrapCall struct {
@@ -1049,12 +1040,10 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x1d.heptad.v1.CertificateRequestR\arequest\"V\n" +
 	"\tLoginCall\x12\x10\n" +
 	"\x03jwt\x18\x01 \x01(\fR\x03jwt\x127\n" +
-	"\arequest\x18\x02 \x01(\v2\x1d.heptad.v1.CertificateRequestR\arequest\"v\n" +
+	"\arequest\x18\x02 \x01(\v2\x1d.heptad.v1.CertificateRequestR\arequest\"]\n" +
 	"\vWalPosition\x12%\n" +
 	"\x0ekey_generation\x18\x01 \x01(\x04R\rkeyGeneration\x12!\n" +
-	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\x12\x1d\n" +
-	"\n" +
-	"is_current\x18\x03 \x01(\bR\tisCurrent\"\x84\x01\n" +
+	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndexJ\x04\b\x03\x10\x04\"\x84\x01\n" +
 	"\n" +
 	"UnwrapCall\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.heptad.v1.UnwrapCall.EntryR\aentries\x1a?\n" +

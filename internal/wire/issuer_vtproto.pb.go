@@ -275,7 +275,6 @@ func (m *WalPosition) CloneVT() *WalPosition {
 	r := new(WalPosition)
 	r.KeyGeneration = m.KeyGeneration
 	r.RecordIndex = m.RecordIndex
-	r.IsCurrent = m.IsCurrent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -849,9 +848,6 @@ func (this *WalPosition) EqualVT(that *WalPosition) bool {
 		return false
 	}
 	if this.RecordIndex != that.RecordIndex {
-		return false
-	}
-	if this.IsCurrent != that.IsCurrent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1660,16 +1656,6 @@ func (m *WalPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsCurrent {
-		i--
-		if m.IsCurrent {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.RecordIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordIndex))
 		i--
@@ -2248,9 +2234,6 @@ func (m *WalPosition) SizeVT() (n int) {
 	}
 	if m.RecordIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordIndex))
-	}
-	if m.IsCurrent {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3628,26 +3611,6 @@ func (m *WalPosition) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCurrent", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsCurrent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5541,26 +5504,6 @@ func (m *WalPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCurrent", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsCurrent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -106,8 +106,10 @@ type ReplicaState struct {
 	KeyGeneration  uint64                 `protobuf:"varint,2,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
 	DistrustedKeys [][]byte               `protobuf:"bytes,3,rep,name=distrusted_keys,json=distrustedKeys,proto3" json:"distrusted_keys,omitempty"` // Own keys under which a peer has shown a forgotten vote (C3).
 	Checkpoints    []*Checkpoint          `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`                             // The digests that the replica states (C2).
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The first record of a recovery whose only cause is an issuer that has not answered, or 0 (C3).
+	FirstUnconfirmedIndex uint64 `protobuf:"varint,5,opt,name=first_unconfirmed_index,json=firstUnconfirmedIndex,proto3" json:"first_unconfirmed_index,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -166,6 +168,13 @@ func (x *ReplicaState) GetCheckpoints() []*Checkpoint {
 		return x.Checkpoints
 	}
 	return nil
+}
+
+func (x *ReplicaState) GetFirstUnconfirmedIndex() uint64 {
+	if x != nil {
+		return x.FirstUnconfirmedIndex
+	}
+	return 0
 }
 
 // Record is one WAL entry. The WAL segment header carries the format version.
@@ -325,12 +334,13 @@ const file_heptad_v1_wal_proto_rawDesc = "" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x121\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x19.heptad.v1.BlockReferenceR\x06anchor\x12.\n" +
 	"\x13has_prepared_anchor\x18\x04 \x01(\bR\x11hasPreparedAnchor\x12)\n" +
-	"\x10highest_sequence\x18\x05 \x01(\x04R\x0fhighestSequence\"\xbc\x01\n" +
+	"\x10highest_sequence\x18\x05 \x01(\x04R\x0fhighestSequence\"\xf4\x01\n" +
 	"\fReplicaState\x12#\n" +
 	"\ris_recovering\x18\x01 \x01(\bR\fisRecovering\x12%\n" +
 	"\x0ekey_generation\x18\x02 \x01(\x04R\rkeyGeneration\x12'\n" +
 	"\x0fdistrusted_keys\x18\x03 \x03(\fR\x0edistrustedKeys\x127\n" +
-	"\vcheckpoints\x18\x04 \x03(\v2\x15.heptad.v1.CheckpointR\vcheckpoints\"\xc2\x02\n" +
+	"\vcheckpoints\x18\x04 \x03(\v2\x15.heptad.v1.CheckpointR\vcheckpoints\x126\n" +
+	"\x17first_unconfirmed_index\x18\x05 \x01(\x04R\x15firstUnconfirmedIndex\"\xc2\x02\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
 	"\x0estarts_segment\x18\x02 \x01(\bR\rstartsSegment\x12\x16\n" +

@@ -47,6 +47,7 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 	r := new(ReplicaState)
 	r.IsRecovering = m.IsRecovering
 	r.KeyGeneration = m.KeyGeneration
+	r.FirstUnconfirmedIndex = m.FirstUnconfirmedIndex
 	if rhs := m.DistrustedKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -212,6 +213,9 @@ func (this *ReplicaState) EqualVT(that *ReplicaState) bool {
 				return false
 			}
 		}
+	}
+	if this.FirstUnconfirmedIndex != that.FirstUnconfirmedIndex {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -470,6 +474,11 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstUnconfirmedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUnconfirmedIndex))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Checkpoints) > 0 {
 		for iNdEx := len(m.Checkpoints) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Checkpoints[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -705,6 +714,9 @@ func (m *ReplicaState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FirstUnconfirmedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstUnconfirmedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1085,6 +1097,25 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUnconfirmedIndex", wireType)
+			}
+			m.FirstUnconfirmedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUnconfirmedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1691,6 +1722,25 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUnconfirmedIndex", wireType)
+			}
+			m.FirstUnconfirmedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUnconfirmedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,16 +48,20 @@ func TestEitherIssuerServesCommandsAndDetectsRollback(t *testing.T) {
 	cluster.KillIssuers(target)
 	require.NoError(t, company.Issuers[1].Start())
 	require.Equal(t, secretValue, cluster.RequireCommand(target, "kv", "get", secretKey))
-	require.NoError(t, company.Replica.Start())
-	endtoend.WaitUntil(t, func() error {
-		if tail := company.Replica.ReadLogTail(); !strings.Contains(tail, "restarted since their last report") {
-			return fmt.Errorf("the replica does not wait for the first issuer: %s", tail)
-		}
-		return nil
-	})
 	// With its peers paused, only the issuer's record can tell the replica that its disk is old.
 	cluster.PauseReplicas(endtoend.AllMembers[1:]...)
+	require.NoError(t, company.Replica.Start())
+	waitForLog := func(expected string) {
+		endtoend.WaitUntil(t, func() error {
+			if tail := company.Replica.ReadLogTail(); !strings.Contains(tail, expected) {
+				return fmt.Errorf("the replica has not logged %q: %s", expected, tail)
+			}
+			return nil
+		})
+	}
+	waitForLog("or all issuers confirm its disk")
 	cluster.StartIssuers(target)
+	waitForLog("but the issuer has seen")
 	cluster.WaitForMembers("a recovering replica", []int{target}, func(_ int, status client.MemberStatus) bool { return status.IsRecovering })
 	cluster.ResumeReplicas(endtoend.AllMembers[1:]...)
 	cluster.WaitUntilServing(target)

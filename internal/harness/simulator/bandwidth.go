@@ -7,8 +7,11 @@ import (
 	"github.com/rivenmoor/heptad/internal/node"
 )
 
-// transferInterval is the step in which limited links move bytes.
-const transferInterval = 2 * time.Millisecond
+const (
+	// transferInterval is the step in which limited links move bytes.
+	transferInterval = 2 * time.Millisecond
+	bytesPerMegabit  = 1_000_000 / 8
+)
 
 // queuedMessage is a peer message that has not crossed a limited link yet.
 type queuedMessage struct {

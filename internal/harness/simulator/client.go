@@ -329,7 +329,7 @@ func (s *Simulation) finishRead(read *Read) {
 // checkClientError requires that liars cannot fail an operation (W5, R8). Correct replicas refuse the operator of a
 // company that is not a member, and may refuse anyone while their clocks are wrong.
 func (s *Simulation) checkClientError(sender *client, name string, err error) {
-	if slices.Contains(s.clients, sender) && !slices.Contains(s.options.Faults, "clock_skew") {
+	if slices.Contains(s.clients, sender) && !slices.Contains(s.options.Faults, "clock_skew") && !slices.Contains(s.options.Faults, "clock_step") {
 		s.failf(RuleLiveness, "%s ended with an error: %v", name, err)
 	}
 }

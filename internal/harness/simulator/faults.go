@@ -19,8 +19,8 @@ type faultKind struct {
 
 var faultKinds []faultKind
 
-// wrongDirectoriesFault is drawn after all other options, so that a seed without it keeps its meaning.
-const wrongDirectoriesFault FaultKind = "wrong_directories"
+// lateFaults are drawn after all other options, in this order, so that a seed without them keeps its meaning.
+var lateFaults = []FaultKind{"wrong_directories", "hung_disks", "clock_step", "silent_issuer"}
 
 // The table refers to methods that refer to it, so it cannot be a variable's initializer.
 func init() {
@@ -50,14 +50,17 @@ func init() {
 		{"revocation", (*Simulation).injectRevocation},
 		{"channel_revocation", (*Simulation).injectChannelRevocation},
 		{"suspension", (*Simulation).injectSuspension},
-		{wrongDirectoriesFault, (*Simulation).injectWrongDirectories},
+		{"wrong_directories", (*Simulation).injectWrongDirectories},
+		{"hung_disks", (*Simulation).injectHungDisks},
+		{"clock_step", (*Simulation).injectClockStep},
+		{"silent_issuer", (*Simulation).injectSilentIssuer},
 	}
 }
 
 func (s *Simulation) startFaults() {
 	s.isInjectingFaults = true
 	s.scheduleFault()
-	if slices.Contains(s.options.Faults, "rollback") {
+	if slices.Contains(s.options.Faults, "rollback") || slices.Contains(s.options.Faults, "silent_issuer") {
 		s.scheduleEvery(300*time.Millisecond, s.saveOldDisks)
 	}
 	if interval := s.options.MemberListInterval; interval != 0 {
@@ -328,6 +331,42 @@ func (s *Simulation) injectSlowDisk(target *machine) func() {
 	return func() { target.diskLatency = s.options.DiskLatency }
 }
 
+// injectHungDisks suspends the syncs, the checkpoints or all disk work of one machine or of many.
+func (s *Simulation) injectHungDisks(target *machine) func() {
+	hang := drawElement(s.random, diskHang{isWALHung: true}, diskHang{isLaneHung: [node.LaneCount]bool{node.CheckpointLane: true}},
+		diskHang{isWALHung: true, isLaneHung: [node.LaneCount]bool{true, true, true}})
+	targets := s.drawTargets(target)
+	for _, hung := range targets {
+		s.tracef("%s has %+v", hung.name, hang)
+		hung.diskHang = hang
+	}
+	return func() {
+		for _, hung := range targets {
+			hung.diskHang = diskHang{}
+		}
+	}
+}
+
+// injectClockStep steps the wall clock of one company or of many, and corrects it.
+func (s *Simulation) injectClockStep(target *machine) func() {
+	step := drawElement(s.random, time.Minute, 20*time.Minute, 24*time.Hour, -time.Minute, -time.Hour)
+	targets := slices.DeleteFunc(s.drawTargets(target), func(other *machine) bool { return other != other.company.machine })
+	stepClocks := func(step time.Duration) {
+		for _, stepped := range targets {
+			s.tracef("the clock of %s steps by %s", stepped.name, step)
+			s.StepClock(stepped.member, step)
+		}
+	}
+	stepClocks(step)
+	return func() { stepClocks(-step) }
+}
+
+// drawTargets returns target alone, with about half of the other machines, or with all of them.
+func (s *Simulation) drawTargets(target *machine) []*machine {
+	probability := drawElement(s.random, 0, 0.5, 1)
+	return slices.DeleteFunc(slices.Clone(s.machines), func(other *machine) bool { return other != target && !s.random.drawBool(probability) })
+}
+
 func (s *Simulation) injectCrash(target *machine) func() {
 	s.crashMachine(target, s.random.drawBool(0.5))
 	return func() { s.startMachine(target) }
@@ -428,4 +467,18 @@ func (s *Simulation) injectRollback(target *machine) func() {
 func (s *Simulation) injectIssuerOutage(target *machine) func() {
 	target.company.isIssuerDown = true
 	return func() { target.company.isIssuerDown = false }
+}
+
+// injectSilentIssuer restarts a replica, perhaps on an old disk, while the issuer that has its position does not answer.
+func (s *Simulation) injectSilentIssuer(target *machine) func() {
+	if !s.canBecomeFaulty(target.company) {
+		return nil
+	}
+	repair := s.SilenceIssuer(target.member)
+	if len(target.oldDisks) > 0 && s.random.drawBool(0.5) {
+		s.replaceDisk(target, drawElement(s.random, target.oldDisks...).copySynced())
+	}
+	s.crashMachine(target, s.random.drawBool(0.5))
+	s.startMachine(target)
+	return repair
 }

@@ -118,3 +118,17 @@ func TestReplicaCatchesUpIfWritesOfTransferExceedLeasedLog(t *testing.T) {
 	}))
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasCaughtUp) })
 }
+
+// Nothing that the two replicas can reach tells this from a rollback of both disks.
+func TestClusterStartsWhileMoreThanFaultCountIssuersStaySilent(t *testing.T) {
+	s := startCluster(t, 4)
+	requireSavedPut(t, s, 0)
+	for member := range 2 {
+		s.SilenceIssuer(member)
+		s.Crash(member)
+		s.Start(member)
+	}
+	write := s.Put(0)
+	require.NoError(t, s.RunFor(10*time.Second))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, write.IsDone) })
+}

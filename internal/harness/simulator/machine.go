@@ -29,6 +29,9 @@ type company struct {
 
 	issuerPosition node.Position
 	isIssuerDown   bool
+	// While hasSilentIssuer, a start hears only a second issuer that has received no report. The member is
+	// then faulty until it serves again, which isUnconfirmed tracks.
+	hasSilentIssuer, isUnconfirmed bool
 	// authorityNotAfter, if set, ends each new signing certificate, as a CA that is about to expire does.
 	authorityNotAfter time.Time
 	// twinKeys gives both twins the same keys for a generation.
@@ -63,9 +66,16 @@ type machine struct {
 	// oldDisks holds the copies to which the disk can be rolled back.
 	oldDisks    []*disk
 	diskLatency time.Duration
+	diskHang    diskHang
 	process     *process
 	// isStarting is set while a start waits for the issuer (C3).
 	isStarting bool
+}
+
+// diskHang lists the work that a machine's disk does not complete for now.
+type diskHang struct {
+	isWALHung  bool
+	isLaneHung [node.LaneCount]bool
 }
 
 func (s *Simulation) readCompanyClock(owner *company) time.Time {
@@ -174,11 +184,14 @@ func (s *Simulation) isFaulty(owner *company) bool {
 		serving := running.node.GetServingState()
 		owner.isDamaged = serving.ActiveKey == nil || serving.Epoch.Number <= owner.damageEpoch
 	}
+	if running := owner.machine.process; owner.isUnconfirmed && !owner.hasSilentIssuer && running != nil {
+		owner.isUnconfirmed = running.node.GetServingState().ActiveKey == nil
+	}
 	// New keys are of no use until a quorum has executed their barrier and started the epoch.
 	isKeyless := slices.ContainsFunc(s.ledger.epochs[s.startedEpoch:], func(epoch *membership.Epoch) bool {
 		return epoch.IsVoter(owner.Index) && epoch.GetActiveKey(owner.Index) == nil
 	})
-	return owner.machine.isByzantine || owner.isDamaged || owner.isStopped || owner.isSuspensionPending || isKeyless
+	return owner.machine.isByzantine || owner.isDamaged || owner.isUnconfirmed || owner.isStopped || owner.isSuspensionPending || isKeyless
 }
 
 // canBecomeFaulty reports whether at most f members are faulty if owner is. That must hold for

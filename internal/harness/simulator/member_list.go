@@ -61,9 +61,17 @@ func (s *Simulation) approveChange(change *wire.ClusterChange) {
 	decisionCounter := s.readMembership().GetDecisionCounter()
 	for _, member := range members.GetVoters() {
 		approval := members.SignApproval(s.genesis.ClusterID, encoded, s.companies[member].Operator.Credential)
-		s.SendCommand(member, &wire.MembershipCommand{Kind: &wire.MembershipCommand_Approve{Approve: &wire.Approve{
-			Change: encoded, DecisionCounter: decisionCounter, Approval: approval,
-		}}})
+		s.sendApproval(member, &wire.Approve{Change: encoded, DecisionCounter: decisionCounter, Approval: approval})
+	}
+}
+
+// sendApproval repeats an approval that replicas refuse while their clocks are wrong.
+func (s *Simulation) sendApproval(member int, approve *wire.Approve) {
+	write := s.SendCommand(member, &wire.MembershipCommand{Kind: &wire.MembershipCommand_Approve{Approve: approve}})
+	write.onDone = func() {
+		if write.Result.GetCode() != wire.Code_CODE_OK && slices.Contains(s.options.Faults, "clock_step") && s.IsChangingMembers() && s.readMembership().GetDecisionCounter() == approve.DecisionCounter {
+			s.scheduleAfter(readRetryInterval, func() { s.sendApproval(member, approve) })
+		}
 	}
 }
 

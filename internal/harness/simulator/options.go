@@ -115,7 +115,7 @@ func DrawOptions(seed uint64) Options {
 	}
 	options.Lies = drawLies(r)
 	for _, kind := range faultKinds {
-		if kind.name != wrongDirectoriesFault && r.drawBool(0.4) {
+		if !slices.Contains(lateFaults, kind.name) && r.drawBool(0.4) {
 			options.Faults = append(options.Faults, kind.name)
 		}
 	}
@@ -133,8 +133,14 @@ func DrawOptions(seed uint64) Options {
 		options.CPUCosts = CPUCosts{Message: 20 * time.Microsecond, Read: drawElement(r, 5*time.Microsecond, millisecond/2), Write: 50 * time.Microsecond}
 	}
 	options.HasByzantineHost = r.drawBool(0.2)
-	if r.drawBool(0.15) {
-		options.Faults = append(options.Faults, wrongDirectoriesFault)
+	for _, name := range lateFaults {
+		if r.drawBool(0.15) {
+			options.Faults = append(options.Faults, name)
+		}
+	}
+	// A block must arrive within the allowed clock skew (O8).
+	if options.MaxClockSkew == 30*time.Second && r.drawBool(0.3) {
+		options.LinkBytesPerSecond = drawElement(r, 10, 100) * bytesPerMegabit
 	}
 	return options
 }

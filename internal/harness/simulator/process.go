@@ -15,6 +15,7 @@ const (
 	maxBatchDelay     = 200 * time.Microsecond
 	minTimerDelay     = 50 * time.Microsecond
 	minRebindInterval = 500 * time.Millisecond
+	hangPollInterval  = 10 * time.Millisecond
 	// maxOverdueCount bounds consecutive deadlines in the past, which would be a busy loop.
 	maxOverdueCount = 1000
 )
@@ -70,6 +71,9 @@ func (s *Simulation) openProcess(target *machine) {
 		IsDiskDamaged:  target.disk.isCorrupt,
 		Limits:         s.options.Limits,
 	}
+	if target.company.hasSilentIssuer {
+		config.IssuerPosition, config.IsIssuerPositionIncomplete = node.Position{}, true
+	}
 	for _, record := range target.disk.records {
 		s.addDurableRecord(&p.durable, record)
 		config.Records = append(config.Records, record.CloneVT())
@@ -110,6 +114,17 @@ func (p *process) runWhenScheduled(task func()) {
 
 func (p *process) scheduleAfter(delay time.Duration, task func()) {
 	p.simulation.scheduleAfter(delay, func() { p.runWhenScheduled(task) })
+}
+
+// scheduleDiskWork is scheduleAfter for a task that also waits while *isHung.
+func (p *process) scheduleDiskWork(delay time.Duration, isHung *bool, task func()) {
+	p.scheduleAfter(delay, func() {
+		if *isHung {
+			p.scheduleDiskWork(hangPollInterval, isHung, task)
+		} else {
+			task()
+		}
+	})
 }
 
 func (p *process) resume() {
@@ -247,7 +262,7 @@ func (p *process) scheduleSync() {
 	}
 	s, lastIndex := p.simulation, p.disk.records[len(p.disk.records)-1].Index
 	p.isSyncing = true
-	p.scheduleAfter(s.random.drawLatency(p.diskLatency), func() {
+	p.scheduleDiskWork(s.random.drawLatency(p.diskLatency), &p.diskHang.isWALHung, func() {
 		for wal := p.disk; wal.syncedCount < len(wal.records) && wal.records[wal.syncedCount].Index <= lastIndex; wal.syncedCount++ {
 			s.addDurableRecord(&p.durable, wal.records[wal.syncedCount])
 		}
@@ -289,7 +304,7 @@ func (p *process) sendMessages(envelopes []node.Envelope) {
 // fall between a change of the state and the node's knowledge of it.
 func (p *process) scheduleJob(lane node.Lane) {
 	s, latency := p.simulation, p.simulation.options.LaneLatencies[lane]
-	p.scheduleAfter(s.random.drawLatency(latency), func() {
+	p.scheduleDiskWork(s.random.drawLatency(latency), &p.diskHang.isLaneHung[lane], func() {
 		event := p.laneJobs[lane][0].Run()
 		p.scheduleAfter(s.random.drawLatency(latency/4), func() {
 			s.tracef("%s finished a job of lane=%d: %T", p.name, lane, event)

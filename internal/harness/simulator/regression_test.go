@@ -46,7 +46,11 @@ func TestRegressionSeeds(t *testing.T) {
 	for _, seed := range regressionSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			require.Nil(t, RunSeed(DrawOptions(seed)).Failure)
+			options := DrawOptions(seed)
+			// These were not drawn when the seeds failed.
+			options.Faults = slices.DeleteFunc(options.Faults, func(name FaultKind) bool { return slices.Contains(lateFaults[1:], name) })
+			options.LinkBytesPerSecond = 0
+			require.Nil(t, RunSeed(options).Failure)
 		})
 	}
 }

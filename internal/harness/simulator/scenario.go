@@ -151,6 +151,20 @@ func (s *Simulation) SetIssuerDown(member int, isDown bool) {
 	s.companies[member].isIssuerDown = isDown
 }
 
+// SilenceIssuer lets a member's starts hear only a second issuer that was cut off, until the returned function is called.
+func (s *Simulation) SilenceIssuer(member int) (repair func()) {
+	owner := s.companies[member]
+	owner.hasSilentIssuer, owner.isUnconfirmed = true, true
+	return func() {
+		owner.hasSilentIssuer = false
+		for _, target := range s.machines {
+			if target.company == owner && target.process != nil {
+				target.process.handleEvent(node.AllIssuersAnswered{Position: owner.issuerPosition})
+			}
+		}
+	}
+}
+
 // SetDiskLatency sets the mean time of a replica's syncs.
 func (s *Simulation) SetDiskLatency(member int, latency time.Duration) {
 	s.companies[member].machine.diskLatency = latency

@@ -12,8 +12,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const bytesPerMegabit = 1_000_000 / 8
-
 func startClusterOnSlowLinks(t *testing.T, memberCount int, liars ...int) *Simulation {
 	t.Helper()
 	options := DefaultOptions(memberCount)
