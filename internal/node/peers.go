@@ -35,6 +35,8 @@ type peer struct {
 	hasSentStatus         bool
 	firstExecutedSequence uint64
 	statusArrivalTime     time.Time
+	// transferNoticeTime is when the start of its transfer last made a status due (O9).
+	transferNoticeTime time.Time
 
 	listStatement listStatement
 	stepSendTime  time.Time
@@ -102,7 +104,11 @@ func (e PeerDisconnected) applyTo(n *Node) {
 
 func (e BytesArriving) applyTo(n *Node) {
 	if n.isPeer(e.Member) && n.peers[e.Member].binding != nil {
-		n.reporter.isDue = n.reporter.isDue || !n.core.IsTransferring(e.Member)
+		// Statuses that fill a link arrive slowly themselves, so they must not cause many more.
+		if sender := n.peers[e.Member]; !n.core.IsTransferring(e.Member) && n.clock.Now.Sub(sender.transferNoticeTime) >= statusInterval {
+			sender.transferNoticeTime = n.clock.Now
+			n.reporter.dueMembers.Add(e.Member)
+		}
 		n.core.HandleArrivingBytes(e.Member, e.ByteCount)
 	}
 }

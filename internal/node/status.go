@@ -6,6 +6,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/consensus"
 	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -23,8 +24,9 @@ type statusReporter struct {
 	lastSendTime, lastPeriodicTime time.Time
 	// activityTime is when the replica last had a request to order or a reason to hear from its peers.
 	activityTime time.Time
-	// isDue reports a change that the peers wait for.
+	// isDue reports a change that the peers wait for, and dueMembers one that concerns only those.
 	isDue             bool
+	dueMembers        quorum.MemberSet
 	isLeaving         bool
 	sentRequestedView uint64
 	// diskLatency is a decaying maximum over WAL syncs, execution jobs and the transfer and verification of proposals.
@@ -79,15 +81,16 @@ func (n *Node) sendStatuses() {
 		n.maintainCheckpoints()
 		n.eraseUnusableKeys()
 	}
-	if !reporter.isDue && requestedView == reporter.sentRequestedView || !n.clock.IsDue(reporter.lastSendTime.Add(minStatusSpacing)) {
+	isForAll, dueMembers := reporter.isDue || requestedView != reporter.sentRequestedView, reporter.dueMembers
+	if !isForAll && dueMembers == 0 || !n.clock.IsDue(reporter.lastSendTime.Add(minStatusSpacing)) {
 		return
 	}
-	reporter.isDue, reporter.sentRequestedView, reporter.lastSendTime = false, requestedView, n.clock.Now
+	reporter.isDue, reporter.dueMembers, reporter.sentRequestedView, reporter.lastSendTime = false, 0, requestedView, n.clock.Now
 
 	checkpoints := n.checkpoints.buildStatements()
 	for member := range n.peers {
 		// A removed member that is still running may need these statements to finish its last epoch.
-		if member == n.self || n.members.IsRemoved(member) && n.peers[member].binding == nil {
+		if member == n.self || !isForAll && !dueMembers.Has(member) || n.members.IsRemoved(member) && n.peers[member].binding == nil {
 			continue
 		}
 		status := &wire.Status{

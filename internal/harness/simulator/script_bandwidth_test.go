@@ -167,3 +167,21 @@ func TestC2LeaseKeepsLogInProportionToState(t *testing.T) {
 	require.NoError(t, s.RunFor(10*time.Second))
 	require.Greater(t, logStartSequence, s.GetCommittedSequence()/2)
 }
+
+func TestO9TricklingBytesCauseFewStatuses(t *testing.T) {
+	const liar, receiver = 3, 1
+	s := startClusterOnSlowLinks(t, 4, liar)
+	statusCounts := make([]int, 4)
+	observeMessages(s, func(packet Packet) {
+		if packet.From == receiver && packet.Message.GetStatus() != nil {
+			statusCounts[packet.To]++
+		}
+	})
+	s.scheduleEvery(10*time.Millisecond, func() {
+		s.companies[receiver].machine.process.handleEvent(node.BytesArriving{Member: liar, ByteCount: 1})
+	})
+	require.NoError(t, s.RunFor(time.Second))
+	require.LessOrEqual(t, statusCounts[0], 20)
+	require.LessOrEqual(t, statusCounts[liar], 40)
+	require.Greater(t, statusCounts[liar], statusCounts[0], "the sender of a transfer is told of it at once")
+}
