@@ -127,11 +127,11 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 				return err
 			}
 		}
-		checkOmissions := func(source mvcc.Reader) error {
+		checkOmissions := func(sourceState mvcc.Reader) error {
 			if options.SkipsOwnDisk || options.isReturn || !plan.KeepsWithdrawals() {
 				return nil
 			}
-			return c.checkOmissions(genesis.Restore, source)
+			return c.checkOmissions(genesis.Restore, source, sourceState)
 		}
 		if source == nil {
 			return checkOmissions(nil)

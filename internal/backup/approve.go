@@ -78,7 +78,9 @@ func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, opt
 			return err
 		}
 		approval.Source, approval.HasReadDisk = source.Info, disk != nil
-		return c.useLockedState(ctx, source, func(reader mvcc.Reader) error { return c.collectWithdrawals(ctx, approval, reader, disk, options) })
+		return c.useLockedState(ctx, source, func(reader mvcc.Reader) error {
+			return c.collectWithdrawals(ctx, approval, reader, &source.history, disk, options)
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -119,8 +121,14 @@ func checkPlanTime(planTime, now time.Time, previous *membership.Genesis) error 
 }
 
 // collectWithdrawals adds to approval what source lacks. disk may be nil.
-func (c *Company) collectWithdrawals(ctx context.Context, approval *Approval, source mvcc.Reader, disk *diskState, options ApprovalOptions) error {
-	body := approval.Body
+func (c *Company) collectWithdrawals(ctx context.Context, approval *Approval, source mvcc.Reader, sourceHistory *history, disk *diskState, options ApprovalOptions) error {
+	body, latest := approval.Body, sourceHistory
+	addHistory := func(known *history) {
+		if latest.isOutrankedBy(known) {
+			latest = known
+		}
+		approval.LatestSequence = max(approval.LatestSequence, known.getLastSequence())
+	}
 	addState := func(known mvcc.Reader) error {
 		withdrawals, err := state.ListWithdrawals(source, known, c.trust.Members)
 		if err == nil {
@@ -132,7 +140,7 @@ func (c *Company) collectWithdrawals(ctx context.Context, approval *Approval, so
 		if err := c.useLockedDisk(disk, addState); err != nil {
 			return err
 		}
-		approval.LatestSequence = disk.history.getLastSequence()
+		addHistory(&disk.history)
 	}
 	for _, path := range options.KnownPaths {
 		known, err := c.OpenSource(path)
@@ -142,9 +150,9 @@ func (c *Company) collectWithdrawals(ctx context.Context, approval *Approval, so
 		if err := errors.Join(c.useLockedState(ctx, known, addState), known.Close()); err != nil {
 			return err
 		}
-		approval.LatestSequence = max(approval.LatestSequence, known.history.getLastSequence())
+		addHistory(&known.history)
 	}
-	body.KnownSequence = approval.LatestSequence
+	body.History = latest.encodeDigests()
 	body.Revocations = removeDuplicates(append(body.Revocations, options.Revocations...))
 	body.AccessWithdrawals, body.Suspensions, body.WrappingKeys = removeDuplicates(body.AccessWithdrawals), removeDuplicates(body.Suspensions), removeDuplicates(body.WrappingKeys)
 	return nil

@@ -12,6 +12,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// maxKnownLockedBlockCount bounds the memory for the history in another company's approval.
+const maxKnownLockedBlockCount = 1 << 14
+
 // history is a decided state and the locked blocks that a restore executes on it.
 type history struct {
 	state.Summary
@@ -54,6 +57,31 @@ func verifyHistory(summary state.Summary, tail *wire.LogTail) (history, error) {
 		h.lockedBlocks = h.lockedBlocks[:index]
 	}
 	return h, nil
+}
+
+func (h *history) encodeDigests() *wire.KnownHistory {
+	known := &wire.KnownHistory{Sequence: h.Sequence, BlockDigest: h.BlockDigest[:], View: h.view}
+	for _, block := range h.lockedBlocks {
+		known.LockedBlockDigests = append(known.LockedBlockDigests, block.Digest[:])
+	}
+	return known
+}
+
+// decodeDigests returns a history that suffices for comparisons, or nil if known is absent or malformed.
+func decodeDigests(known *wire.KnownHistory) *history {
+	digest, err := wire.ParseDigest(known.GetBlockDigest())
+	if err != nil || len(known.LockedBlockDigests) > maxKnownLockedBlockCount {
+		return nil
+	}
+	h := &history{Summary: state.Summary{Sequence: known.Sequence, BlockDigest: digest}, view: known.View}
+	for _, encoded := range known.LockedBlockDigests {
+		block := &operation.Block{}
+		if block.Digest, err = wire.ParseDigest(encoded); err != nil {
+			return nil
+		}
+		h.lockedBlocks = append(h.lockedBlocks, block)
+	}
+	return h
 }
 
 func (h *history) getLastBlock() (sequence uint64, digest wire.Digest) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,13 +19,16 @@ import (
 
 // checkOmissions fails if the company's disk holds a withdrawal of trust that restore would lose, as it may if the company
 // has not approved or its replica has run since. If source is nil, it also fails for a withdrawal that it cannot compare.
-func (c *Company) checkOmissions(restore *membership.Restore, source mvcc.Reader) (err error) {
+// sourceState is the state of source after its locked blocks.
+func (c *Company) checkOmissions(restore *membership.Restore, source *File, sourceState mvcc.Reader) (err error) {
 	body, needsSource := &wire.RestoreApprovalBody{}, false
-	listWithdrawals := func(known mvcc.Reader) (err error) {
+	var lockErr error
+	listWithdrawals := func(known mvcc.Reader, knownSequence uint64) (err error) {
 		if source != nil {
-			body, err = state.ListWithdrawals(source, known, c.trust.Members)
+			body, err = state.ListWithdrawals(sourceState, known, c.trust.Members)
 		} else if body.Revocations, err = state.ListLaterRevocations(known, restore.Plan.Sequence, c.trust.Members); err == nil {
-			needsSource, err = state.MayHaveLaterWithdrawals(known, findKnownSequence(restore), func(key *wire.WrappingKey) bool { return hasWrappingKey(restore, key) })
+			needsSource, err = state.MayHaveLaterWithdrawals(known, knownSequence, func(key *wire.WrappingKey) bool { return hasWrappingKey(restore, key) })
+			needsSource = needsSource || knownSequence < restore.Plan.Sequence // The disk may have replaced the plan's locked blocks.
 		}
 		if err == nil { // The plan's member list ends those roots.
 			body.Revocations, err = state.RemoveReplacedRoots(known, body.Revocations)
@@ -32,11 +36,15 @@ func (c *Company) checkOmissions(restore *membership.Restore, source mvcc.Reader
 		return err
 	}
 	diskErr := c.useOwnDisk(false, func(disk *diskState) error {
-		if disk != nil {
-			err = c.useLockedDisk(disk, listWithdrawals)
-			if disk.history.getLastSequence() < findKnownSequence(restore) {
-				body.AccessWithdrawals, body.Suspensions, body.WrappingKeys = nil, nil, nil // An approver knows what has followed them.
-			}
+		if disk == nil {
+			return nil
+		}
+		knownSequence, isOutranked := disk.findKnownSequence(restore)
+		err = c.useLockedDisk(disk, func(known mvcc.Reader) error { return listWithdrawals(known, knownSequence) })
+		if isOutranked {
+			body.AccessWithdrawals, body.Suspensions, body.WrappingKeys = nil, nil, nil // An approver knows what has followed them.
+		} else if source != nil {
+			lockErr = disk.checkLockedBlocks(source)
 		}
 		return nil
 	})
@@ -53,6 +61,9 @@ func (c *Company) checkOmissions(restore *membership.Restore, source mvcc.Reader
 	for _, revocation := range body.Revocations {
 		descriptions = append(descriptions, "revoked: "+strconv.Quote(FormatRevocation(revocation)))
 	}
+	if len(descriptions) == 0 && lockErr != nil { // The sequence numbers of two branches do not order a grant and its removal.
+		return fmt.Errorf("%w; or apply with --skip-own-disk, and have the withdrawals of trust since that block repeated", lockErr)
+	}
 	if len(descriptions) == 0 && needsSource {
 		return fmt.Errorf("%w: the disk of %s may hold a removed grant, a block, a suspension or a wrapping key that is later than the source. "+
 			"Pass --source to compare it with the approvals, or --skip-own-disk", membership.ErrInvalidRestore, c.replica.Company)
@@ -65,13 +76,25 @@ func (c *Company) checkOmissions(restore *membership.Restore, source mvcc.Reader
 		membership.ErrInvalidRestore, c.replica.Company, strings.Join(descriptions, "\n"))
 }
 
-// findKnownSequence returns the last block whose withdrawals the source or an approval holds.
-func findKnownSequence(restore *membership.Restore) uint64 {
-	sequence := restore.Plan.Sequence
-	for _, approval := range restore.Approvals {
-		sequence = max(sequence, approval.GetKnownSequence())
+// findKnownSequence returns a sequence number up to which the source or an approval holds the disk's withdrawals, and whether an
+// approver's history is later than the disk's. A history that ends in locked blocks counts only if the disk holds them.
+func (d *diskState) findKnownSequence(restore *membership.Restore) (sequence uint64, isOutranked bool) {
+	if digest := restore.Plan.LockedBlockDigest; len(digest) == 0 || d.hasBlock(digest) {
+		sequence = restore.Plan.Sequence
 	}
-	return sequence
+	for _, approval := range restore.Approvals {
+		known := decodeDigests(approval.GetHistory())
+		if known == nil {
+			continue
+		}
+		if d.history.isOutrankedBy(known) {
+			return math.MaxUint64, true
+		}
+		if _, digest := known.getLastBlock(); len(known.lockedBlocks) == 0 || d.hasBlock(digest[:]) {
+			sequence = max(sequence, known.getLastSequence())
+		}
+	}
+	return sequence, false
 }
 
 func hasWrappingKey(restore *membership.Restore, key *wire.WrappingKey) bool {

@@ -116,11 +116,16 @@ func (c *Company) checkPlan(plan *membership.RestorePlan, source *File) error {
 // checkLockedBlocks refuses a source with locked writes that the later history on the disk, which may be nil, does not include.
 func (d *diskState) checkLockedBlocks(source *File) error {
 	last := source.history.findLastLockedWrite()
-	if d == nil || last == nil || !source.history.isOutrankedBy(&d.history) || d.DecidedDigests[last.Digest] ||
-		slices.ContainsFunc(d.history.lockedBlocks, func(block *operation.Block) bool { return block.Digest == last.Digest }) {
+	if d == nil || last == nil || !source.history.isOutrankedBy(&d.history) || d.hasBlock(last.Digest[:]) {
 		return nil
 	}
 	return fmt.Errorf("%w: %s has locked block %d in view %d, but this company's disk has reached sequence %d in view %d and does not hold that block: "+
 		"export this disk too, and give both files to `heptad restore plan`",
 		membership.ErrInvalidRestore, source.GetPath(), last.Sequence, source.history.view, d.history.getLastSequence(), d.history.view)
+}
+
+// hasBlock reports whether digest is that of a locked block, or of a decided one that the WAL still names.
+func (d *diskState) hasBlock(digest []byte) bool {
+	parsed, err := wire.ParseDigest(digest)
+	return err == nil && (d.DecidedDigests[parsed] || slices.ContainsFunc(d.history.lockedBlocks, func(block *operation.Block) bool { return block.Digest == parsed }))
 }

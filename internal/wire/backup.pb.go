@@ -548,7 +548,7 @@ type RestoreApprovalBody struct {
 	AccessWithdrawals []*KnownAccessWithdrawal `protobuf:"bytes,4,rep,name=access_withdrawals,json=accessWithdrawals,proto3" json:"access_withdrawals,omitempty"`
 	Suspensions       []*KnownSuspension       `protobuf:"bytes,5,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	WrappingKeys      []*KnownWrappingKey      `protobuf:"bytes,6,rep,name=wrapping_keys,json=wrappingKeys,proto3" json:"wrapping_keys,omitempty"`
-	KnownSequence     uint64                   `protobuf:"varint,7,opt,name=known_sequence,json=knownSequence,proto3" json:"known_sequence,omitempty"` // The last block that the approver's disk and files hold. Only the checks of `apply` use it.
+	History           *KnownHistory            `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"` // The latest in the source, on the approver's disk or in its files. Only the checks of `apply` use it.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -625,9 +625,78 @@ func (x *RestoreApprovalBody) GetWrappingKeys() []*KnownWrappingKey {
 	return nil
 }
 
-func (x *RestoreApprovalBody) GetKnownSequence() uint64 {
+func (x *RestoreApprovalBody) GetHistory() *KnownHistory {
 	if x != nil {
-		return x.KnownSequence
+		return x.History
+	}
+	return nil
+}
+
+// KnownHistory is a decided block and the locked blocks after it, which a later view may have replaced.
+type KnownHistory struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Sequence           uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"` // Of the decided block.
+	BlockDigest        []byte                 `protobuf:"bytes,2,opt,name=block_digest,json=blockDigest,proto3" json:"block_digest,omitempty"`
+	LockedBlockDigests [][]byte               `protobuf:"bytes,3,rep,name=locked_block_digests,json=lockedBlockDigests,proto3" json:"locked_block_digests,omitempty"`
+	View               uint64                 `protobuf:"varint,4,opt,name=view,proto3" json:"view,omitempty"` // Of the highest certificate.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *KnownHistory) Reset() {
+	*x = KnownHistory{}
+	mi := &file_heptad_v1_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownHistory) ProtoMessage() {}
+
+func (x *KnownHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownHistory.ProtoReflect.Descriptor instead.
+func (*KnownHistory) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *KnownHistory) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *KnownHistory) GetBlockDigest() []byte {
+	if x != nil {
+		return x.BlockDigest
+	}
+	return nil
+}
+
+func (x *KnownHistory) GetLockedBlockDigests() [][]byte {
+	if x != nil {
+		return x.LockedBlockDigests
+	}
+	return nil
+}
+
+func (x *KnownHistory) GetView() uint64 {
+	if x != nil {
+		return x.View
 	}
 	return 0
 }
@@ -647,7 +716,7 @@ type KnownAccessWithdrawal struct {
 
 func (x *KnownAccessWithdrawal) Reset() {
 	*x = KnownAccessWithdrawal{}
-	mi := &file_heptad_v1_backup_proto_msgTypes[8]
+	mi := &file_heptad_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +728,7 @@ func (x *KnownAccessWithdrawal) String() string {
 func (*KnownAccessWithdrawal) ProtoMessage() {}
 
 func (x *KnownAccessWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_backup_proto_msgTypes[8]
+	mi := &file_heptad_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +741,7 @@ func (x *KnownAccessWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownAccessWithdrawal.ProtoReflect.Descriptor instead.
 func (*KnownAccessWithdrawal) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KnownAccessWithdrawal) GetNamespace() string {
@@ -727,7 +796,7 @@ type KnownSuspension struct {
 
 func (x *KnownSuspension) Reset() {
 	*x = KnownSuspension{}
-	mi := &file_heptad_v1_backup_proto_msgTypes[9]
+	mi := &file_heptad_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +808,7 @@ func (x *KnownSuspension) String() string {
 func (*KnownSuspension) ProtoMessage() {}
 
 func (x *KnownSuspension) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_backup_proto_msgTypes[9]
+	mi := &file_heptad_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +821,7 @@ func (x *KnownSuspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownSuspension.ProtoReflect.Descriptor instead.
 func (*KnownSuspension) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KnownSuspension) GetCompany() string {
@@ -781,7 +850,7 @@ type KnownWrappingKey struct {
 
 func (x *KnownWrappingKey) Reset() {
 	*x = KnownWrappingKey{}
-	mi := &file_heptad_v1_backup_proto_msgTypes[10]
+	mi := &file_heptad_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +862,7 @@ func (x *KnownWrappingKey) String() string {
 func (*KnownWrappingKey) ProtoMessage() {}
 
 func (x *KnownWrappingKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_backup_proto_msgTypes[10]
+	mi := &file_heptad_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +875,7 @@ func (x *KnownWrappingKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownWrappingKey.ProtoReflect.Descriptor instead.
 func (*KnownWrappingKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KnownWrappingKey) GetCompany() string {
@@ -842,7 +911,7 @@ type KnownRevocation struct {
 
 func (x *KnownRevocation) Reset() {
 	*x = KnownRevocation{}
-	mi := &file_heptad_v1_backup_proto_msgTypes[11]
+	mi := &file_heptad_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +923,7 @@ func (x *KnownRevocation) String() string {
 func (*KnownRevocation) ProtoMessage() {}
 
 func (x *KnownRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_backup_proto_msgTypes[11]
+	mi := &file_heptad_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +936,7 @@ func (x *KnownRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRevocation.ProtoReflect.Descriptor instead.
 func (*KnownRevocation) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KnownRevocation) GetCompany() string {
@@ -943,15 +1012,20 @@ const file_heptad_v1_backup_proto_rawDesc = "" +
 	"\x0fRestoreApproval\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x93\x03\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xa5\x03\n" +
 	"\x13RestoreApprovalBody\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12,\n" +
 	"\x04keys\x18\x02 \x01(\v2\x18.heptad.v1.GenesisMemberR\x04keys\x12<\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x1a.heptad.v1.KnownRevocationR\vrevocations\x12O\n" +
 	"\x12access_withdrawals\x18\x04 \x03(\v2 .heptad.v1.KnownAccessWithdrawalR\x11accessWithdrawals\x12<\n" +
 	"\vsuspensions\x18\x05 \x03(\v2\x1a.heptad.v1.KnownSuspensionR\vsuspensions\x12@\n" +
-	"\rwrapping_keys\x18\x06 \x03(\v2\x1b.heptad.v1.KnownWrappingKeyR\fwrappingKeys\x12%\n" +
-	"\x0eknown_sequence\x18\a \x01(\x04R\rknownSequence\"\xbf\x01\n" +
+	"\rwrapping_keys\x18\x06 \x03(\v2\x1b.heptad.v1.KnownWrappingKeyR\fwrappingKeys\x121\n" +
+	"\ahistory\x18\b \x01(\v2\x17.heptad.v1.KnownHistoryR\ahistoryJ\x04\b\a\x10\b\"\x93\x01\n" +
+	"\fKnownHistory\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
+	"\fblock_digest\x18\x02 \x01(\fR\vblockDigest\x120\n" +
+	"\x14locked_block_digests\x18\x03 \x03(\fR\x12lockedBlockDigests\x12\x12\n" +
+	"\x04view\x18\x04 \x01(\x04R\x04view\"\xbf\x01\n" +
 	"\x15KnownAccessWithdrawal\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x19\n" +
@@ -984,7 +1058,7 @@ func file_heptad_v1_backup_proto_rawDescGZIP() []byte {
 	return file_heptad_v1_backup_proto_rawDescData
 }
 
-var file_heptad_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_heptad_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_heptad_v1_backup_proto_goTypes = []any{
 	(*BackupFetch)(nil),           // 0: heptad.v1.BackupFetch
 	(*BackupPart)(nil),            // 1: heptad.v1.BackupPart
@@ -994,36 +1068,38 @@ var file_heptad_v1_backup_proto_goTypes = []any{
 	(*RestorePlan)(nil),           // 5: heptad.v1.RestorePlan
 	(*RestoreApproval)(nil),       // 6: heptad.v1.RestoreApproval
 	(*RestoreApprovalBody)(nil),   // 7: heptad.v1.RestoreApprovalBody
-	(*KnownAccessWithdrawal)(nil), // 8: heptad.v1.KnownAccessWithdrawal
-	(*KnownSuspension)(nil),       // 9: heptad.v1.KnownSuspension
-	(*KnownWrappingKey)(nil),      // 10: heptad.v1.KnownWrappingKey
-	(*KnownRevocation)(nil),       // 11: heptad.v1.KnownRevocation
-	(*CertificateChain)(nil),      // 12: heptad.v1.CertificateChain
-	(*MemberSignature)(nil),       // 13: heptad.v1.MemberSignature
-	(*Certificate)(nil),           // 14: heptad.v1.Certificate
-	(*Parameters)(nil),            // 15: heptad.v1.Parameters
-	(*GenesisMember)(nil),         // 16: heptad.v1.GenesisMember
-	(*WrappingKey)(nil),           // 17: heptad.v1.WrappingKey
+	(*KnownHistory)(nil),          // 8: heptad.v1.KnownHistory
+	(*KnownAccessWithdrawal)(nil), // 9: heptad.v1.KnownAccessWithdrawal
+	(*KnownSuspension)(nil),       // 10: heptad.v1.KnownSuspension
+	(*KnownWrappingKey)(nil),      // 11: heptad.v1.KnownWrappingKey
+	(*KnownRevocation)(nil),       // 12: heptad.v1.KnownRevocation
+	(*CertificateChain)(nil),      // 13: heptad.v1.CertificateChain
+	(*MemberSignature)(nil),       // 14: heptad.v1.MemberSignature
+	(*Certificate)(nil),           // 15: heptad.v1.Certificate
+	(*Parameters)(nil),            // 16: heptad.v1.Parameters
+	(*GenesisMember)(nil),         // 17: heptad.v1.GenesisMember
+	(*WrappingKey)(nil),           // 18: heptad.v1.WrappingKey
 }
 var file_heptad_v1_backup_proto_depIdxs = []int32{
-	12, // 0: heptad.v1.BackupPart.chain:type_name -> heptad.v1.CertificateChain
-	13, // 1: heptad.v1.CheckpointCertificate.signatures:type_name -> heptad.v1.MemberSignature
-	12, // 2: heptad.v1.CheckpointCertificate.chains:type_name -> heptad.v1.CertificateChain
+	13, // 0: heptad.v1.BackupPart.chain:type_name -> heptad.v1.CertificateChain
+	14, // 1: heptad.v1.CheckpointCertificate.signatures:type_name -> heptad.v1.MemberSignature
+	13, // 2: heptad.v1.CheckpointCertificate.chains:type_name -> heptad.v1.CertificateChain
 	2,  // 3: heptad.v1.BackupHeader.certificate:type_name -> heptad.v1.CheckpointCertificate
 	4,  // 4: heptad.v1.BackupHeader.tail:type_name -> heptad.v1.LogTail
-	14, // 5: heptad.v1.LogTail.certificate:type_name -> heptad.v1.Certificate
-	15, // 6: heptad.v1.RestorePlan.parameters:type_name -> heptad.v1.Parameters
-	16, // 7: heptad.v1.RestoreApprovalBody.keys:type_name -> heptad.v1.GenesisMember
-	11, // 8: heptad.v1.RestoreApprovalBody.revocations:type_name -> heptad.v1.KnownRevocation
-	8,  // 9: heptad.v1.RestoreApprovalBody.access_withdrawals:type_name -> heptad.v1.KnownAccessWithdrawal
-	9,  // 10: heptad.v1.RestoreApprovalBody.suspensions:type_name -> heptad.v1.KnownSuspension
-	10, // 11: heptad.v1.RestoreApprovalBody.wrapping_keys:type_name -> heptad.v1.KnownWrappingKey
-	17, // 12: heptad.v1.KnownWrappingKey.key:type_name -> heptad.v1.WrappingKey
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 5: heptad.v1.LogTail.certificate:type_name -> heptad.v1.Certificate
+	16, // 6: heptad.v1.RestorePlan.parameters:type_name -> heptad.v1.Parameters
+	17, // 7: heptad.v1.RestoreApprovalBody.keys:type_name -> heptad.v1.GenesisMember
+	12, // 8: heptad.v1.RestoreApprovalBody.revocations:type_name -> heptad.v1.KnownRevocation
+	9,  // 9: heptad.v1.RestoreApprovalBody.access_withdrawals:type_name -> heptad.v1.KnownAccessWithdrawal
+	10, // 10: heptad.v1.RestoreApprovalBody.suspensions:type_name -> heptad.v1.KnownSuspension
+	11, // 11: heptad.v1.RestoreApprovalBody.wrapping_keys:type_name -> heptad.v1.KnownWrappingKey
+	8,  // 12: heptad.v1.RestoreApprovalBody.history:type_name -> heptad.v1.KnownHistory
+	18, // 13: heptad.v1.KnownWrappingKey.key:type_name -> heptad.v1.WrappingKey
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_backup_proto_init() }
@@ -1040,7 +1116,7 @@ func file_heptad_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_backup_proto_rawDesc), len(file_heptad_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
