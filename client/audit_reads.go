@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/audit"
+	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -73,12 +74,19 @@ func (s *Session) ListAuditReads(ctx context.Context, options AuditReadOptions, 
 	if len(cursors) == 0 {
 		return nil, fmt.Errorf("%w: replica %q is not among the members %v", ErrInvalid, options.Replica, s.client.trust.GetCompanies())
 	}
-	if s.renewer.isReplaceable(s.renewer.notAfter.Load()) { // A fetch replaces no refused certificate (O8).
-		if _, err := s.fetchStatuses(ctx, statusTimeout); err != nil {
-			return nil, err
+	return listReadLogs(ctx, s.fetchAuditPage, members, cursors, &options, visit)
+}
+
+// fetchAuditPage returns the replica's own refusal if the session gets no certificate that it accepts.
+func (s *Session) fetchAuditPage(ctx context.Context, member int, request *wire.AuditFetch) (page *wire.AuditPage, err error) {
+	admissionErr := s.renewer.runAdmitted(ctx, func() error {
+		page, err = s.replicas.FetchAudit(ctx, member, request)
+		if clientcore.GetRefusalReason(err) == wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED {
+			return clientcore.ErrNotAdmitted
 		}
-	}
-	return listReadLogs(ctx, s.replicas.FetchAudit, members, cursors, &options, visit)
+		return err
+	})
+	return page, cmp.Or(err, admissionErr)
 }
 
 func listReadLogs(ctx context.Context, fetchPage auditPageFetcher, members *membership.MemberList, cursors []readLogCursor,

@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -73,22 +72,18 @@ func TestO8StatusRenewsCertificateFromBeforeClockCorrection(t *testing.T) {
 
 func TestO8AuditOfReadsRenewsCertificateFromBeforeClockCorrection(t *testing.T) {
 	c := startCluster(t)
-	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
-		if request.GetStatus() {
-			return replicatest.RefuseRequests(request, reply)
+	for _, isRenewalDisabled := range []bool{false, true} {
+		session, err := c.newHost().NewSession(client.SessionConfig{
+			Credential:    convertKey(c.Companies[0].IssueFor(pki.RoleOperator, "admin", time.Now().Add(time.Hour), time.Hour)),
+			IssuerAddress: c.getIssuerAddress(0), IsRenewalDisabled: isRenewalDisabled,
+		})
+		require.NoError(t, err)
+		failures, err := session.ListAuditReads(c.ctx, client.AuditReadOptions{Replica: "org2"}, func(client.AuditRead) error { return nil })
+		require.NoError(t, err)
+		if isRenewalDisabled {
+			require.ErrorContains(t, failures["org2"], "not_admitted")
+		} else {
+			require.Empty(t, failures)
 		}
-		return reply
-	}, allMembers...)
-	ctx, cancel := context.WithTimeout(c.ctx, testTimeout/4)
-	defer cancel()
-	session, err := c.newHost().NewSession(client.SessionConfig{
-		Credential: convertKey(c.Companies[0].IssueFor(pki.RoleOperator, "admin", time.Now().Add(time.Hour), time.Hour)), IssuerAddress: c.getIssuerAddress(0),
-		OnRenew: func(client.Credential) error {
-			cancel() // A scripted replica has no audit log.
-			return nil
-		},
-	})
-	require.NoError(t, err)
-	_, _ = session.ListAuditReads(ctx, client.AuditReadOptions{}, func(client.AuditRead) error { return nil })
-	require.ErrorIs(t, ctx.Err(), context.Canceled, "expected a renewal")
+	}
 }

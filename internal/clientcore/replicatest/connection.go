@@ -74,6 +74,11 @@ func (c *Connection) buildReply(request *wire.ClientMessage) *wire.ReplicaMessag
 		return c.answerWrite(body.Write)
 	case *wire.ClientMessage_IssuerCheck:
 		return c.answerIssuerCheck(body.IssuerCheck)
+	case *wire.ClientMessage_AuditFetch:
+		if c.sessions[body.AuditFetch.Session] == nil {
+			return BuildRefusal(0, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED)
+		}
+		return &wire.ReplicaMessage{Body: &wire.ReplicaMessage_AuditPage{AuditPage: &wire.AuditPage{}}}
 	case *wire.ClientMessage_Ping:
 		return &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Pong{Pong: true}}
 	case *wire.ClientMessage_Status:
