@@ -2,6 +2,7 @@ package backup
 
 import (
 	"crypto/x509"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,4 +53,14 @@ func TestRestoreSkipsWrappingKeyThatItsOwnerRevokes(t *testing.T) {
 	restore := c.planEarlierSource(nil, nil).approveByMembers(0, 2, 3)
 	require.NoError(t, restore.approvePlan(1, ApprovalOptions{Revocations: revocations}))
 	restore.inspectRestoredState(func(machine *state.Machine) { c.requireWrappingKeys(machine, published) })
+}
+
+// A rule against false revocations must keep this one. Its owner's disk is lost, and its block and request are deleted.
+func TestRestoreKeepsRevocationThatOnlyOneCheckpointHolds(t *testing.T) {
+	c := newTestCluster(t)
+	restore := c.planEarlierSource(nil, []*operation.Request{c.signRevocation(stalePrincipal)})
+	checkpointPath := c.exportDisk(0, restore.plan.Sequence+1)
+	require.NoError(t, os.RemoveAll(c.getPath(0, provisioning.ReplicaDataDirectory)))
+	require.NoError(t, restore.approveByMembers(0, 1, 2).approvePlan(3, ApprovalOptions{KnownPaths: []string{checkpointPath}}))
+	restore.inspectRestoredState(func(machine *state.Machine) { require.Equal(t, []string{stalePrincipal}, c.listRevocations(machine)) })
 }
