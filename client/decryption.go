@@ -25,6 +25,20 @@ type encryptedResult struct {
 	value     *wire.KeyValue
 }
 
+func (r *encryptedResult) getDataKeyName() issuerapi.DataKeyName {
+	return issuerapi.DataKeyName{Namespace: r.namespace, Version: r.value.GetVersion().GetDataKeyVersion()}
+}
+
+// countMissingDataKeys returns the number of results whose data key is not in the cache.
+func (s *Session) countMissingDataKeys(results []*encryptedResult) (missingCount int) {
+	for _, result := range results {
+		if _, isCached := s.client.dataKeys.findKey(result.getDataKeyName()); !isCached {
+			missingCount++
+		}
+	}
+	return missingCount
+}
+
 // buildMultiGetQuery reads the latest state if point is nil, and the current version of a key that versions lacks.
 func buildMultiGetQuery(keys []string, point *wire.LogPoint, versions map[string]uint64) *wire.Query {
 	query := &wire.MultiGetQuery{Gets: make([]*wire.GetQuery, len(keys))}
@@ -57,7 +71,7 @@ func (s *Session) decryptResults(ctx context.Context, results []*encryptedResult
 	byDataKey := map[issuerapi.DataKeyName][]*encryptedResult{}
 	for _, result := range results {
 		if result.Err == nil {
-			name := issuerapi.DataKeyName{Namespace: result.namespace, Version: result.value.GetVersion().GetDataKeyVersion()}
+			name := result.getDataKeyName()
 			byDataKey[name] = append(byDataKey[name], result)
 		}
 	}

@@ -1,11 +1,14 @@
 package client_test
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -69,4 +72,28 @@ func TestRepeatedUnwrapReadsCommitmentOnce(t *testing.T) {
 		return query.GetCommitments() != nil && getAttemptCount() >= refusedAttemptCount
 	})
 	c.requireValue(c.openOperator(0), "value")
+}
+
+func TestSnapshotRepeatsTimeoutInWhichDataKeysArrived(t *testing.T) {
+	t.Parallel()
+	const timeout = 5 * time.Second
+	c := startCluster(t)
+	owner := c.openOperator(0)
+	c.requirePut(owner, "oldest")
+	c.putUnderNewDataKey(owner, "org1/default/newest")
+	reader := c.openOperator(0)
+	c.requireValue(c.openOperator(0), "oldest") // The issuer now listens.
+	getRefusalEndTime := sync.OnceValue(func() time.Time { return time.Now().Add(timeout) })
+	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		for position, read := range replicatest.DecodeReads(request.GetRead()) {
+			if read.Query.GetWraps().GetDataKeyVersion() == 2 && time.Now().Before(getRefusalEndTime()) {
+				answer := reply.GetReadReply().Answers[0]
+				*answer.GetStatement(position), answer.Results = wire.NewRefusedStatement(wire.RefusalReason_REFUSAL_REASON_RATE_LIMITED), nil
+			}
+		}
+		return reply
+	}, allMembers...)
+	snapshot, err := reader.ReadSnapshot(c.ctx, "org1/default", client.SnapshotOptions{RequestTimeout: timeout})
+	require.NoError(t, err)
+	require.Len(t, snapshot.Secrets, 2)
 }

@@ -10,8 +10,10 @@
 
 **Fix.** The attempts of one unwrap share the commitments, which never change. That also covers an operator's export. A batch takes as many versions as one second of the company's rate pays for, and its reads use the `RetryGate` of journal 484.
 
+At 10 requests per second and 60 versions, the tester's script then showed that `kv export` timed out while its data keys were still arriving. A snapshot now repeats a timeout in which some have arrived.
+
 **Rejected.** Shrinking a batch after a refusal, as a snapshot does: the client cannot tell the issuer's refused reads from an outage.
 
 **Cost.** One read of the quota for each namespace with several versions. Batches are smaller below about 400 requests per second.
 
-**Tests.** `TestRepeatedUnwrapReadsCommitmentOnce`, `TestFirstGrantFitsBatchesToRequestRate` and `TestRewrapRepeatsReadsThatExceedRequestRate`.
+**Tests.** `TestRepeatedUnwrapReadsCommitmentOnce`, `TestSnapshotRepeatsTimeoutInWhichDataKeysArrived`, `TestFirstGrantFitsBatchesToRequestRate` and `TestRewrapRepeatsReadsThatExceedRequestRate`.
