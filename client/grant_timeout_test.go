@@ -67,3 +67,28 @@ func TestRepeatedFirstGrantSendsOnlyMissingWraps(t *testing.T) {
 	c.requireValue(c.openWorkload(1), "oldest")
 	require.Equal(t, batchSize+1, c.countSentWraps("org2"))
 }
+
+func TestRewrapThatSkipsVersionsLeavesFirstGrantIncomplete(t *testing.T) {
+	c := startCluster(t)
+	owner := c.openOperator(0)
+	c.requirePut(owner, "value")
+	// The grant is canceled before its wraps.
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		if replicatest.HasQuery(request, func(query *wire.Query) bool { return query.GetWrapDigests() != nil }) {
+			cancel()
+			return nil
+		}
+		return reply
+	}, allMembers...)
+	_, err := owner.Grant(ctx, "org1/default", companyGrant)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.Zero(t, c.countSentWraps("org2"))
+	c.SetScript(nil, allMembers...)
+
+	_, err = owner.RewrapDataKeys(c.ctx, "org1/default", c.Companies[1].RecoveryWrappingKey.Encode())
+	require.ErrorIs(t, err, client.ErrDataKey)
+	c.requireWritten(owner.Grant(c.ctx, "org1/default", companyGrant))
+	c.requireValue(c.openWorkload(1), "value")
+}

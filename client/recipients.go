@@ -42,7 +42,7 @@ func (s *Session) writeAccessChange(ctx context.Context, namespace string, batch
 	if err != nil {
 		return result, err
 	}
-	wrapper := &versionWrapper{session: s, namespace: namespace, batchTimeout: batchTimeout, isSelected: func(recipient *wire.Recipient) bool {
+	wrapper := &versionWrapper{session: s, namespace: namespace, isGrant: true, batchTimeout: batchTimeout, isSelected: func(recipient *wire.Recipient) bool {
 		return recipient.IsIncomplete && slices.ContainsFunc(openings, func(opening accessOpening) bool { return opening.company == recipient.Company })
 	}}
 	if err := wrapper.saveWraps(ctx); err != nil {

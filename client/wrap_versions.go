@@ -33,6 +33,9 @@ type versionWrapper struct {
 	isSelected func(*wire.Recipient) bool
 	// recoveryKeys, if set, open the versions instead of the session's issuer.
 	recoveryKeys envelope.PrivateWrappingKeys
+	// isGrant lets a recipient count as complete although versions were skipped, of which the grant warns. A rewrap
+	// may merely lack the right key, and must leave those versions to a repeated grant.
+	isGrant bool
 	// batchTimeout, if not 0, bounds each batch of versions.
 	batchTimeout time.Duration
 
@@ -102,7 +105,7 @@ func (w *versionWrapper) saveBatch(ctx context.Context) error {
 		}
 		repair.Wraps = append(repair.Wraps, wraps...)
 	}
-	if batchSize == w.remainingCount {
+	if batchSize == w.remainingCount && (w.isGrant || w.firstSkipErr == nil && skipErr == nil) {
 		repair.CompletedCompanies = w.incompleteCompanies
 	}
 	if len(repair.Wraps) > 0 || len(repair.CompletedCompanies) > 0 {
