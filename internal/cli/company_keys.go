@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -260,7 +261,8 @@ func rewrapNamespaces(ctx context.Context, session *client.Session, call *invoca
 		record.DataKeyCount, errs = record.DataKeyCount+versionCount, append(errs, err)
 	}
 	if err := errors.Join(errs...); err != nil && record.DataKeyCount > 0 {
-		return markPartialWrite(err, call.command)
+		_, hint := classifyError(err, call.command)
+		return addHint(markPartialWrite(err, call.command), "Rewrapped %d data keys despite this error. %s", record.DataKeyCount, strings.TrimSpace(strings.TrimPrefix(hint, unchangedNotice)))
 	} else if err != nil {
 		return err
 	}

@@ -180,7 +180,7 @@ func testRecoveryKey(c *cluster) {
 	c.RequireCommand(member, "company", "rewrap", "--recovery-key", c.getPath(member, provisioning.RecoveryKeyFile))
 	endtoend.RequireValue(t, c.OpenSession(member), ownKey, []byte("own"))
 	c.requireExitStatus(3, 0, "company", "rewrap", "org1/missing")
-	c.requireExitStatus(1, 0, "company", "rewrap", "org1/default", "org1/shared", "org1/missing") // It has saved wraps.
+	require.Regexp(t, `Rewrapped [1-9]\d* data keys despite this error`, c.requireExitStatus(1, 0, "company", "rewrap", "org1/default", "org1/shared", "org1/missing"))
 	c.RequireCommand(0, "company", "rewrap", "org1/shared")
 	endtoend.RequireValue(t, c.OpenSession(member), sharedKey, []byte("shared"))
 }
