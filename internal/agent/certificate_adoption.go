@@ -36,7 +36,7 @@ func (s *workloadSet) adoptNewestCertificate(w *workload) error {
 	if newest == current.certificate {
 		return nil
 	}
-	if leaf := w.renewedLeaf.Load(); leaf != nil && bytes.Equal(*leaf, newest.credential.Chain[0]) { // The session has it already.
+	if renewed := w.renewal.Load(); renewed != nil && bytes.Equal(renewed.Chain[0], newest.credential.Chain[0]) { // The session has it already.
 		w.adoption = &adoption{certificate: newest}
 		return nil
 	}
@@ -49,7 +49,7 @@ func (s *workloadSet) adoptNewestCertificate(w *workload) error {
 		s.agent.tokens.revokeSessionTokens(w, w.session)
 		go closeSession(w.session) // As in removeWorkload.
 		w.session = session
-		w.renewedLeaf.Store(nil)
+		w.renewal.Store(nil)
 	case remaining > 0 && !hasVerdict:
 		s.startRevocationCheck(w)
 		return current.replacementErr
@@ -61,7 +61,7 @@ func (s *workloadSet) adoptNewestCertificate(w *workload) error {
 		if current.replacementErr = w.session.SetCredential(newest.credential); current.replacementErr != nil {
 			return current.replacementErr
 		}
-		w.renewedLeaf.Store(nil)
+		w.renewal.Store(nil)
 		s.agent.startLineageChecks(roots)
 	}
 	w.adoption = &adoption{certificate: newest}

@@ -111,16 +111,21 @@ func (f credentialFiles) loadCertificate(previous *heldCertificate) (*heldCertif
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", config.ErrInvalid, f.getCertificatePath(), err)
 	}
-	chain, err := pki.ParseChain(&wire.CertificateChain{Certificates: pair.Certificate})
+	privateKey, _ := pair.PrivateKey.(crypto.Signer) // The client refuses nil.
+	certificate, err := newHeldCertificate(client.Credential{PrivateKey: privateKey, Chain: pair.Certificate}, encoded)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", config.ErrInvalid, f.getCertificatePath(), err)
 	}
-	privateKey, _ := pair.PrivateKey.(crypto.Signer) // The client refuses nil.
-	return &heldCertificate{
-		credential: client.Credential{PrivateKey: privateKey, Chain: pair.Certificate},
-		identity:   chain.GetUnverifiedIdentity(),
-		encoded:    encoded,
-	}, nil
+	return certificate, nil
+}
+
+// newHeldCertificate takes the content of the chain's file, or nil if no file holds it.
+func newHeldCertificate(credential client.Credential, encoded []byte) (*heldCertificate, error) {
+	chain, err := pki.ParseChain(&wire.CertificateChain{Certificates: credential.Chain})
+	if err != nil {
+		return nil, err
+	}
+	return &heldCertificate{credential: credential, identity: chain.GetUnverifiedIdentity(), encoded: encoded}, nil
 }
 
 // closeSession accepts nil.

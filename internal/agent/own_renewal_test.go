@@ -29,7 +29,7 @@ func TestSessionFollowsFileThatReturnsToItsOwnRenewal(t *testing.T) {
 	w, workloads := &workload{adoption: &adoption{}}, &workloadSet{agent: &Agent{host: host, tokens: newTokenStore()}}
 	w.session, err = host.NewSession(client.SessionConfig{Credential: renewed.credential, IssuerAddress: "127.0.0.1:1", IsRenewalDisabled: true})
 	require.NoError(t, err)
-	w.renewedLeaf.Store(&renewed.credential.Chain[0])
+	w.renewal.Store(&renewed.credential)
 
 	for _, loaded := range []heldCertificate{renewed, other, renewed} {
 		w.certificates = append(w.certificates, &loaded)

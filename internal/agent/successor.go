@@ -10,6 +10,30 @@ import (
 
 var errAwaitingLogin = newStatusError(http.StatusServiceUnavailable, "nothing was changed: the agent has not yet logged in to the cluster")
 
+// keepPreviousCredentials adds each workload of previous whose files are invalid, with the credential that previous used instead.
+func (s *workloadSet) keepPreviousCredentials(previous *Agent) {
+	isUsable := func(certificate *heldCertificate, err error) bool {
+		if err == nil {
+			_, err = s.agent.host.ListFingerprints(certificate.credential)
+		}
+		return err == nil && time.Now().Before(certificate.identity.NotAfter)
+	}
+	for name, w := range previous.workloads.byName {
+		used := w.getAdoptedCertificate()
+		hasOtherSource := name == ownWorkloadName && (s.clientConfig.JWTFile != "" || s.clientConfig.CredentialFile != w.files.certificateName)
+		if used == nil || hasOtherSource || w.directory.isReplaced() || isUsable(w.files.loadCertificate(nil)) {
+			continue
+		}
+		kept, err := newHeldCertificate(used.credential, used.encoded)
+		if renewed := w.renewal.Load(); renewed != nil && !bytes.Equal(renewed.Chain[0], used.credential.Chain[0]) { // It could not be saved.
+			kept, err = newHeldCertificate(*renewed, nil)
+		}
+		if isUsable(kept, err) {
+			_, _ = s.addWorkload(name, w.files, kept) // The reload reports what is wrong with the files.
+		}
+	}
+}
+
 // inheritTokens keeps valid the tokens that previous wrote to the token file of name, and their descendants,
 // since many Vault clients read theirs only once. A client that logged in does so again. It needs the mutex.
 func (s *workloadSet) inheritTokens(previous *Agent, name string) {
@@ -52,7 +76,7 @@ func (s *workloadSet) succeedAgent(previous *Agent) error {
 	if s.agent.config.TokenPath != "" {
 		if s.clientConfig.JWTFile != "" {
 			s.agent.predecessor.Store(cmp.Or(previous.predecessor.Load(), previous))
-		} else if err := s.reloadOwnWorkload(); err != nil {
+		} else if err := s.reloadOwnWorkload(); err != nil && s.byName[ownWorkloadName] == nil { // Otherwise each reload reports it.
 			return err
 		}
 	}

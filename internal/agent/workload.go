@@ -39,8 +39,8 @@ type workload struct {
 	fileToken *token
 	// certificates is ordered from oldest to newest. It is empty only for a workload that logs in with a JWT.
 	certificates []*heldCertificate
-	// renewedLeaf is the last certificate that session obtained by itself.
-	renewedLeaf atomic.Pointer[[]byte]
+	// renewal is the last credential that session obtained by itself.
+	renewal atomic.Pointer[client.Credential]
 }
 
 // workloadSet mirrors the credential files. Requests with a token never take its mutex.
@@ -66,6 +66,9 @@ func (s *workloadSet) loadInitial(ctx context.Context, previous *Agent) error {
 		if err := os.MkdirAll(directory, config.PrivateDirectoryMode); err != nil {
 			return err
 		}
+	}
+	if previous != nil {
+		s.keepPreviousCredentials(previous)
 	}
 	s.reloadAll()
 	if previous != nil {
@@ -200,7 +203,7 @@ func (s *workloadSet) openRenewingSession(w *workload, certificate *heldCertific
 	sessionConfig := s.buildSessionConfig(certificate)
 	sessionConfig.IsRenewalDisabled = w.files.isExternal()
 	sessionConfig.OnRenew = func(renewed client.Credential) error {
-		w.renewedLeaf.Store(&renewed.Chain[0])
+		w.renewal.Store(&renewed)
 		err := w.files.saveCredential(renewed)
 		if errors.Is(err, config.ErrCredentialWithdrawn) { // A reload notices that.
 			return nil

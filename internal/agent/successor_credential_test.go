@@ -1,0 +1,66 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/devcluster/porttest"
+	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+func TestSuccessorKeepsCredentialOfInvalidFile(t *testing.T) {
+	cluster := pkitest.NewCluster(pkitest.Options{Time: time.Now(), EditMember: func(_ int, member *wire.Member) { member.ClientAddress = porttest.ReserveAddress(t) }})
+	issueCredential := func(cluster *pkitest.Cluster, lifetime time.Duration) client.Credential {
+		key := cluster.Companies[0].IssueFor(pki.RoleWorkload, "app", time.Now(), lifetime)
+		return client.Credential{PrivateKey: key.PrivateKey, Chain: key.Chain.Certificates}
+	}
+	untrusted, err := issueCredential(pkitest.NewCluster(pkitest.Options{Seed: 1, Time: time.Now()}), 3*time.Hour).EncodePEM()
+	require.NoError(t, err)
+	for _, content := range [][]byte{nil, untrusted} {
+		directory := t.TempDir()
+		getPath := func(name string) string { return filepath.Join(directory, name) }
+		file := config.Client{TrustFile: getPath("trust.toml"), CredentialFile: getPath("own.pem"), IssuerAddress: config.AddressList{porttest.ReserveAddress(t)}}
+		require.NoError(t, config.Save(getPath("client.toml"), &file))
+		require.NoError(t, config.SaveTrust(file.TrustFile, &config.Trust{ClusterID: cluster.Genesis.ClusterID, Members: cluster.Genesis.Epoch.MemberList}))
+		require.NoError(t, os.MkdirAll(getPath("workloads/app"), config.PrivateDirectoryMode))
+		credentialPaths := []string{file.CredentialFile, getPath("workloads/app/credential.pem")}
+		for _, path := range credentialPaths {
+			require.NoError(t, issueCredential(cluster, time.Hour).Save(path))
+		}
+		runAgent := func(previous *Agent) *Agent {
+			ctx, cancel := context.WithCancel(t.Context())
+			cancel()
+			a, err := ListenAfter(ctx, previous, Config{
+				ClientConfigPath: getPath("client.toml"), ListenAddress: "127.0.0.1:0",
+				TokenPath: getPath("token"), CredentialsDirectory: getPath("workloads"), TokenDirectory: getPath("tokens"),
+			}, slog.New(slog.DiscardHandler))
+			require.NoError(t, err)
+			require.NoError(t, a.Serve(ctx))
+			return a
+		}
+		previous := runAgent(nil)
+		for _, path := range credentialPaths {
+			require.NoError(t, os.WriteFile(path, content, config.PrivateFileMode))
+		}
+		previous.workloads.byName["app"].renewal.Store(new(issueCredential(cluster, 2*time.Hour)))
+
+		successor := runAgent(previous)
+		for name, expectsRenewal := range map[string]bool{ownWorkloadName: false, "app": true} {
+			original := previous.workloads.byName[name].fileToken
+			inherited := successor.tokens.byDigest[original.digest]
+			require.NotNil(t, inherited, name)
+			require.Equal(t, expectsRenewal, inherited.session.GetExpiryTime().After(original.session.GetExpiryTime()), name)
+			require.False(t, inherited.session.GetExpiryTime().Before(original.session.GetExpiryTime()), name)
+		}
+	}
+}
