@@ -10,3 +10,12 @@ Three failing seeds had each narrowed what counts as a correct member ([08](08-s
 
 A new fault, `wrong_directories`, starts f+1 replicas on empty directories and puts their disks back. It is drawn after all other options, so that other seeds keep their meaning.
 A failed sync needs a page cache, which the simulator's WAL lacks; `wal`'s own test models it ([200](200-frame-of-a-failed-sync.md)).
+
+Later faults, drawn the same way: `hung_disks`, `clock_step`, `silent_issuer`, and links of 10 or 100 Mbit/s. The regression seeds omit them. Their first 1,500 seeds found [559](559-statuses-that-caused-statuses.md), and four wrong assumptions of the simulator:
+
+| Failure | Change |
+|---|---|
+| Replicas whose clocks had stepped refused requests | No failure, as with `clock_skew`. Approvals are repeated |
+| A suspension that such replicas refused took effect later, as W5 allows | A seed with `clock_step` suspends nobody |
+| Blocks took longer to arrive than the allowed skew of 1 or 2 s, so each was rejected | Limited links need the default of 30 s |
+| Values of 150 KiB exceeded the links' capacity | Limited links carry small values; scripts have the large ones |

@@ -18,5 +18,7 @@ It also narrows [390](390-start-with-an-issuer-down.md): up to f replicas now st
 
 **Cost.** One field in the WAL's `ReplicaState`. A start with a dead issuer costs a key rotation, and needs q other members; before, it needed none if the second issuer had kept running.
 
+The tester's script pays that cost in its set-up, which restarts three replicas behind the cut beside two stopped ones, and so no longer gets that far. A copy that pauses them instead shows the bug before the fix, and passes after it.
+
 **Tests.** `TestC3ReplicaWithSilentIssuerServesUnderNewKeys`, `TestC3LateIssuersConfirmIntactDisks`, `TestC3LateIssuerDetectsOldDisk`, `TestSilentIssuerPutsNoOutdatedDiskBack`, and the simulator's random fault `silent_issuer`.
 `TestPositionIsNeverTakenFromAnIssuerThatWasDownAlone` now also refuses a running issuer's lone answer. `TestEitherIssuerServesCommandsAndDetectsRollback` pauses the peers before the start, and waits for the log of the comparison.

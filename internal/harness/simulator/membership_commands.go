@@ -62,6 +62,10 @@ func (s *Simulation) revokeCertificate(owner *company, identity *membership.Iden
 // the outcome of every command, so none can take effect after it.
 func (s *Simulation) injectSuspension(target *machine) func() {
 	owner := target.company
+	// A command that wrong clocks have refused may still take effect, so it has no known outcome.
+	if slices.Contains(s.options.Faults, "clock_step") {
+		return nil
+	}
 	if owner.isSuspensionPending || s.IsChangingMembers() || !s.ledger.getLatestEpoch().IsVoter(owner.Index) || !s.canBecomeFaulty(owner) {
 		return nil
 	}

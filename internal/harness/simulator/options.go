@@ -138,8 +138,8 @@ func DrawOptions(seed uint64) Options {
 			options.Faults = append(options.Faults, name)
 		}
 	}
-	// A block must arrive within the allowed clock skew (O8).
-	if options.MaxClockSkew == 30*time.Second && r.drawBool(0.3) {
+	// The link must carry the load, and each block within the allowed skew, which a short rotation interval lowers (O8).
+	if options.MaxClockSkew == 30*time.Second && options.RotationInterval > time.Minute && options.ValuePaddingBytes == 0 && r.drawBool(0.6) {
 		options.LinkBytesPerSecond = drawElement(r, 10, 100) * bytesPerMegabit
 	}
 	return options
