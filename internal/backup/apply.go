@@ -17,6 +17,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/auditlog"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/datadir"
+	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/kvstore"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/provisioning"
@@ -116,12 +117,10 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 	if options.IsDryRun && checkAbsent(dataPath) == nil {
 		defer func() { err = errors.Join(err, os.RemoveAll(dataPath)) }()
 	}
-	stagingPath := filepath.Join(dataPath, "restore-staging")
-	if err := os.RemoveAll(stagingPath); err != nil {
+	if err := diskfile.CreateDirectory(vfs.Default, dataPath); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(stagingPath)) }()
-	err = c.useStore(stagingPath, genesis, func(directory *datadir.Directory, store *kvstore.Store) error {
+	buildData := func(directory *datadir.Directory, store *kvstore.Store) error {
 		for _, key := range keys {
 			if err := directory.SaveSigningKey(key); err != nil {
 				return err
@@ -143,11 +142,13 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 			return err
 		}
 		return state.ApplyRestore(store, genesis)
-	})
-	if err != nil || options.IsDryRun {
-		return err
 	}
-	return c.switchCluster(genesis, issuer, stagingPath, archivePrefix+now.UTC().Format("20060102T150405.000Z"))
+	return datadir.UseTemporaryDirectory(dataPath, datadir.StagingPrefix, func(stagingPath string) error {
+		if err := c.useStore(stagingPath, genesis, buildData); err != nil || options.IsDryRun {
+			return err
+		}
+		return c.switchCluster(genesis, issuer, stagingPath, archivePrefix+now.UTC().Format("20060102T150405.000Z"))
+	})
 }
 
 // switchCluster archives everything that belongs to the previous cluster: the replica's data, its audit

@@ -126,18 +126,20 @@ func (c *Company) useOwnDisk(isSkipped bool, use func(*diskState) error) error {
 }
 
 // useDiskState replays a clone of the data directory, so the original stays as it is. An empty movedName selects the current data.
-func (c *Company) useDiskState(movedName string, sequence uint64, use func(*diskState) error) (err error) {
+func (c *Company) useDiskState(movedName string, sequence uint64, use func(*diskState) error) error {
 	path := c.replica.DataDirectory
-	clonePath, err := os.MkdirTemp(path, "replay-")
-	if errors.Is(err, os.ErrNotExist) {
+	if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%w: %s", datadir.ErrEmptyDirectory, path)
-	} else if err != nil {
-		return err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(clonePath)) }()
-	if err := datadir.CloneDirectory(vfs.Default, path, movedName, clonePath); err != nil {
-		return err
-	}
+	return datadir.UseTemporaryDirectory(path, datadir.ReplayPrefix, func(clonePath string) error {
+		if err := datadir.CloneDirectory(vfs.Default, path, movedName, clonePath); err != nil {
+			return err
+		}
+		return c.replayClone(clonePath, sequence, use)
+	})
+}
+
+func (c *Company) replayClone(clonePath string, sequence uint64, use func(*diskState) error) error {
 	return c.useStore(clonePath, c.genesis, func(directory *datadir.Directory, store *kvstore.Store) error {
 		wal, records, err := directory.OpenWAL()
 		if err != nil {
@@ -158,7 +160,7 @@ func (c *Company) useDiskState(movedName string, sequence uint64, use func(*disk
 			return err
 		})
 		if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+			return fmt.Errorf("%s: %w", c.replica.DataDirectory, err)
 		}
 		return use(disk)
 	})
@@ -187,20 +189,17 @@ func (c *Company) useLockedDisk(disk *diskState, use func(mvcc.Reader) error) er
 }
 
 // useLockedState passes the file's state after its locked blocks, for which it may need a temporary copy.
-func (c *Company) useLockedState(ctx context.Context, file *File, use func(mvcc.Reader) error) (err error) {
+func (c *Company) useLockedState(ctx context.Context, file *File, use func(mvcc.Reader) error) error {
 	if file.history.findLastLockedWrite() == nil {
 		return use(file.getReader())
 	}
-	path, err := os.MkdirTemp(c.directory, "replay-")
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(path)) }()
-	return c.useStore(path, c.genesis, func(_ *datadir.Directory, store *kvstore.Store) error {
-		if err := file.copyInto(ctx, store, c.genesis, nil); err != nil {
-			return err
-		}
-		return useCheckpoint(store, func(snapshot *mvcc.Snapshot) error { return use(snapshot) })
+	return datadir.UseTemporaryDirectory(c.directory, datadir.ReplayPrefix, func(path string) error {
+		return c.useStore(path, c.genesis, func(_ *datadir.Directory, store *kvstore.Store) error {
+			if err := file.copyInto(ctx, store, c.genesis, nil); err != nil {
+				return err
+			}
+			return useCheckpoint(store, func(snapshot *mvcc.Snapshot) error { return use(snapshot) })
+		})
 	})
 }
 

@@ -134,6 +134,9 @@ func (r *replica) openNodeOnce(settings *config.Replica, dependencies Dependenci
 	if err = directory.UpgradeFormat(); err != nil {
 		return nil, err
 	}
+	if err := datadir.RemoveAbandonedDirectories(dependencies.FileSystem, settings.DataDirectory); err != nil {
+		r.monitor.logWarning("cannot delete the copy of the state that a killed command has left", "error", err)
+	}
 	if nodeConfig.Keys, err = loadSigningKeys(directory); err != nil {
 		return nil, err
 	}

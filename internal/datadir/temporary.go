@@ -1,0 +1,52 @@
+package datadir
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The prefixes of the directories in which offline commands keep a copy of the state.
+const (
+	ReplayPrefix  = "replay-"
+	StagingPrefix = "restore-staging-"
+)
+
+// temporaryNamePattern includes the name that earlier releases used for staging.
+var temporaryNamePattern = regexp.MustCompile(`^((` + ReplayPrefix + `|` + StagingPrefix + `)[0-9]+|restore-staging)$`)
+
+// UseTemporaryDirectory passes a path for a new data directory under parentPath, and deletes it afterward.
+// If the process is killed, the next call or RemoveAbandonedDirectories deletes it.
+func UseTemporaryDirectory(parentPath, prefix string, use func(path string) error) (err error) {
+	_ = RemoveAbandonedDirectories(vfs.Default, parentPath) // Another user's directory must not prevent a restore.
+	path, err := os.MkdirTemp(parentPath, prefix)
+	if err != nil {
+		return err
+	}
+	lock, err := lockDirectory(vfs.Default, path)
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(path))
+	}
+	defer func() { err = errors.Join(err, lock.Close(), os.RemoveAll(path)) }()
+	return use(filepath.Join(path, "data"))
+}
+
+// RemoveAbandonedDirectories deletes each directory of UseTemporaryDirectory under parentPath that no process has locked.
+func RemoveAbandonedDirectories(fileSystem vfs.FS, parentPath string) error {
+	names, err := fileSystem.List(parentPath)
+	for _, name := range names {
+		if !temporaryNamePattern.MatchString(name) {
+			continue
+		}
+		path := fileSystem.PathJoin(parentPath, name)
+		if lock, lockErr := lockDirectory(fileSystem, path); lockErr == nil {
+			err = errors.Join(err, fileSystem.RemoveAll(path), lock.Close())
+		} else if !errors.Is(lockErr, ErrLocked) {
+			err = errors.Join(err, lockErr)
+		}
+	}
+	return err
+}

@@ -1,0 +1,27 @@
+package replica_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/datadir"
+	"github.com/rivenmoor/heptad/internal/replica"
+)
+
+func TestStartDeletesCopyOfKilledOfflineCommand(t *testing.T) {
+	c := startCluster(t, time.Hour)
+	require.NoError(t, c.replicas[3].stop())
+	path := c.Companies[3].Replica.DataDirectory
+	copyPath := filepath.Join(path, datadir.ReplayPrefix+"1")
+	require.NoError(t, os.CopyFS(copyPath, os.DirFS(filepath.Join(path, "current"))))
+	c.startReplica(3, replica.NewDependencies())
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(copyPath)
+		return os.IsNotExist(err)
+	}, time.Minute, 10*time.Millisecond)
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+}
