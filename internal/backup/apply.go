@@ -62,11 +62,13 @@ func (c *Company) Apply(ctx context.Context, genesis *membership.Genesis, option
 	if err := config.WriteFile(issuer.GenesisFile, genesis.Encoded, config.PublicFileMode); err != nil {
 		return err
 	}
+	trust := config.NewTrust(genesis, genesis.Epoch.MemberList)
+	trust.Company = c.replica.Company // The previous file may be a copy of another member's.
 	for _, path := range []string{cmp.Or(issuer.TrustFile, c.getTrustPath()), filepath.Join(c.directory, provisioning.TrustFile), c.getTrustPath()} {
 		if stored, err := config.LoadTrust(path); err == nil && stored.ClusterID == genesis.ClusterID {
 			continue
 		}
-		if err := config.SaveTrust(path, config.NewTrust(genesis, genesis.Epoch.MemberList)); err != nil {
+		if err := config.SaveTrust(path, trust); err != nil {
 			return err
 		}
 	}

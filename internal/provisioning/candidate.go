@@ -38,10 +38,22 @@ func JoinRunningCluster(directory string, genesis *membership.Genesis, trustPath
 			return err
 		}
 	}
-	ownTrust := config.NewTrust(genesis, members)
-	ownTrust.Company = own.Member.Name
-	if err := config.UpdateTrust(filepath.Join(directory, TrustFile), ownTrust); err != nil {
+	if err := updateOwnTrust(directory, own.Member.Name, config.NewTrust(genesis, members)); err != nil {
 		return err
 	}
 	return config.SaveSignedGenesis(filepath.Join(directory, GenesisFile), genesis)
+}
+
+// updateOwnTrust makes the directory's trust file name company, also if that file is a current copy of another member's.
+func updateOwnTrust(directory, company string, trust *config.Trust) error {
+	path := filepath.Join(directory, TrustFile)
+	if err := config.UpdateTrust(path, trust); err != nil {
+		return err
+	}
+	stored, err := config.LoadTrust(path)
+	if err != nil || stored.Company == company {
+		return err
+	}
+	stored.Company = company
+	return config.SaveTrust(path, stored)
 }

@@ -140,7 +140,7 @@ func JoinCluster(directory string, genesis *membership.Genesis) error {
 	if err := config.SaveSignedGenesis(filepath.Join(directory, GenesisFile), genesis); err != nil {
 		return err
 	}
-	return config.UpdateTrust(filepath.Join(directory, TrustFile), &config.Trust{ClusterID: genesis.ClusterID, Members: genesis.Epoch.MemberList, Company: own.Member.Name})
+	return updateOwnTrust(directory, own.Member.Name, config.NewTrust(genesis, genesis.Epoch.MemberList))
 }
 
 // checkUnjoined fails if directory has joined another cluster.

@@ -1,0 +1,27 @@
+package operations_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/provisioning"
+)
+
+func TestInstallFilesNamesOwnCompanyInCopiedTrustFile(t *testing.T) {
+	trust, err := config.LoadTrust(filepath.Join(repositoryRoot, "internal/backup/testdata/format-1/trust.toml"))
+	require.NoError(t, err)
+	trust.Company = "org1"
+	directory, outputDirectory := createCompanyDirectory(t, trust, []byte("key\n")), t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, provisioning.IssuerConfigFile), []byte("company = \"org_2\" # Ours.\n"), 0o600))
+	runInstallFiles(t, directory, outputDirectory)
+	for _, path := range []string{directory, outputDirectory} {
+		actual, err := config.LoadTrust(filepath.Join(path, provisioning.TrustFile))
+		require.NoError(t, err)
+		require.Equal(t, "org_2", actual.Company)
+		require.Equal(t, trust.Members.Digest, actual.Members.Digest)
+	}
+}
