@@ -65,6 +65,20 @@ func (e *executor) makeExpiryPermanent(key *mutableKey, version *wire.VersionRec
 	}
 }
 
+// hasUnloggedExpiry reports that reads show a version of key as expired, although its timer has not changed the key yet.
+func (e *executor) hasUnloggedExpiry(key *mutableKey) bool {
+	if cursor := e.head.TimerCursor; len(cursor) == 0 || getTimerTime(cursor) > e.head.TimeNs || key.record.Current == nil {
+		return false
+	}
+	for number := key.record.OldestVersion; number <= getCurrentVersion(key.record); number = getNextVersion(key.record, number) {
+		if version := e.loadVersion(key.name, key.record, number); version != nil && version.Metadata.DeletionTimeNs != 0 &&
+			version.Metadata.DeletionTimeNs <= e.head.TimeNs && e.getBytes(buildExpiryKey(key, version)) != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // openExpiryTimer returns a nil version if the key no longer retains it.
 func (e *executor) openExpiryTimer(timerKey []byte) (*mutableKey, *wire.VersionRecord) {
 	subject := timerKey[timerKindOffset+1:]

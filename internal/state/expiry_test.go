@@ -1,11 +1,13 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -87,4 +89,28 @@ func TestKeyThatIsMeantToLastIsNeverPurged(t *testing.T) {
 			f.readAsOwner(buildMetadataQuery(testKey))
 		})
 	}
+}
+
+func TestChangeConditionFailsBeforeLaggingExpiryTimerFires(t *testing.T) {
+	const currentKey, earlierKey, lastingKey = testKey + "-current", testKey + "-earlier", testKey + "-lasting"
+	f := newFixture(t)
+	for index := range 3 * maxTimerWorkPerBlock / wire.MaxOperationCount {
+		var operations []*wire.Operation
+		for offset := range wire.MaxOperationCount {
+			operations = append(operations, f.buildExpiringPut(fmt.Sprintf("%s-%d-%d", testKey, index, offset), 30*time.Second))
+		}
+		f.applyOperations(operations...)
+	}
+	result := f.applyOperations(f.buildExpiringPut(currentKey, 31*time.Second), f.buildExpiringPut(earlierKey, 31*time.Second), buildPut(earlierKey, "x"), f.buildExpiringPut(lastingKey, time.Hour))
+	f.now = f.now.Add(40 * time.Second)
+	var requests []*operation.Request
+	for _, key := range []string{currentKey, earlierKey, lastingKey} {
+		condition := &wire.Condition{Key: key, ExpectedChange: &wire.LastChange{Sequence: result.Sequence, Index: result.Index}}
+		requests = append(requests, f.signTransaction(f.owner, &wire.Operation{Kind: &wire.Operation_Condition{Condition: condition}}))
+	}
+	var codes []wire.Code
+	for _, result := range f.executeBlock(requests...) {
+		codes = append(codes, result.Code)
+	}
+	require.Equal(t, []wire.Code{wire.Code_CODE_CONFLICT, wire.Code_CODE_CONFLICT, wire.Code_CODE_OK}, codes)
 }

@@ -258,7 +258,7 @@ func (e *executor) executeCondition(condition *wire.Condition, result *wire.Oper
 	if !e.predatesRevision2 {
 		version = e.loadVersion(key.name, key.record, condition.Version)
 		applyExpiry(version, e.head.TimeNs)
-		if change := condition.ExpectedChange; change != nil && (change.Sequence != key.record.ChangeSequence || change.Index != key.record.ChangeIndex) {
+		if change := condition.ExpectedChange; change != nil && (change.Sequence != key.record.ChangeSequence || change.Index != key.record.ChangeIndex || e.hasUnloggedExpiry(key)) {
 			return wire.Code_CODE_CONFLICT
 		}
 	}
