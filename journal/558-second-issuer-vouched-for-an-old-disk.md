@@ -22,3 +22,6 @@ The tester's script pays that cost in its set-up, which restarts three replicas 
 
 **Tests.** `TestC3ReplicaWithSilentIssuerServesUnderNewKeys`, `TestC3LateIssuersConfirmIntactDisks`, `TestC3LateIssuerDetectsOldDisk`, `TestSilentIssuerPutsNoOutdatedDiskBack`, and the simulator's random fault `silent_issuer`.
 `TestPositionIsNeverTakenFromAnIssuerThatWasDownAlone` now also refuses a running issuer's lone answer. `TestEitherIssuerServesCommandsAndDetectsRollback` pauses the peers before the start, and waits for the log of the comparison.
+
+**A regression of the first version** (a model tester, `fixes14-1`). Every recovery ignored the forgotten votes that peers show, which was safe while each ended with new keys. If the issuers had been rolled back too, their late
+answer let the replica vote under its old keys, and a get was stale. Only a recovery that needs new keys ignores them now: `TestC3PeersShowRollbackWhileIssuerIsSilent`. The other readers of `isRecovering` only withhold votes, reports and commands.

@@ -48,7 +48,7 @@ func (n *Node) saveReplicaState() {
 
 // startRecovery stops votes and answers until keys that are generated from now on are in force (C5).
 func (n *Node) startRecovery(rule, reason string) {
-	if !n.recovery.isRecovering || n.recovery.firstUnconfirmedIndex != 0 {
+	if !n.recovery.isIrreversible() {
 		n.enterRecovery(0, rule, reason)
 	}
 }
@@ -73,6 +73,9 @@ func (e AllIssuersAnswered) applyTo(n *Node) {
 		n.adoptEpoch()
 	}
 }
+
+// isIrreversible reports a recovery that only new keys can end.
+func (r *recoveryState) isIrreversible() bool { return r.isRecovering && r.firstUnconfirmedIndex == 0 }
 
 func (r *recoveryState) finish() {
 	r.isRecovering, r.firstUnconfirmedIndex, r.isEndUnsynced, r.freshKeys = false, 0, true, nil
@@ -170,7 +173,7 @@ func (n *Node) updateVoting() {
 // remember (C3). It does not start a recovery: the key may be a retired one that a Byzantine member
 // has stolen, and a lagging replica must then vote again as soon as it has caught up.
 func (n *Node) checkForgottenVote(member int, vote *wire.Vote) {
-	if vote.GetBallot() == nil || n.recovery.isRecovering || !n.core.IsAboveOwnVotes(vote.Ballot) || !n.core.ChargeSignatureChecks(member, len(n.keys.keys)) {
+	if vote.GetBallot() == nil || n.recovery.isIrreversible() || !n.core.IsAboveOwnVotes(vote.Ballot) || !n.core.ChargeSignatureChecks(member, len(n.keys.keys)) {
 		return
 	}
 	message := membership.BuildBallotBytes(n.genesis.ClusterID, vote.Ballot)

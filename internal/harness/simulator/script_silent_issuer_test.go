@@ -71,3 +71,22 @@ func TestC3LateIssuerDetectsOldDisk(t *testing.T) {
 		require.Empty(t, s.GetNotices(node.NoticeRecoveryFinished))
 	}
 }
+
+// The issuers were rolled back too, so only the peers can show that the disk is old.
+func TestC3PeersShowRollbackWhileIssuerIsSilent(t *testing.T) {
+	const member = 3
+	s := startCluster(t, 4)
+	rollBack, issuerPosition := s.SaveDisk(member), s.companies[member].issuerPosition
+	s.BlockClients(2)
+	requireSavedPut(t, s, 0)
+	s.companies[member].issuerPosition = issuerPosition
+	rollBack()
+	dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "own_request", "forward") })
+	repair, voteCount := s.SilenceIssuer(member), countVotes(s, member)
+	s.Start(member)
+	require.NoError(t, s.RunFor(time.Second))
+	repair()
+	require.NoError(t, s.RunFor(time.Second))
+	require.False(t, s.GetStatus(member).IsAwaitingIssuers)
+	require.Zero(t, *voteCount)
+}
