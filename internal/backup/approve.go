@@ -123,11 +123,20 @@ func checkPlanTime(planTime, now time.Time, previous *membership.Genesis) error 
 // collectWithdrawals adds to approval what source lacks. disk may be nil.
 func (c *Company) collectWithdrawals(ctx context.Context, approval *Approval, source mvcc.Reader, sourceHistory *history, disk *diskState, options ApprovalOptions) error {
 	body, latest := approval.Body, sourceHistory
-	addHistory := func(known *history) {
-		if latest.isOutrankedBy(known) {
-			latest = known
+	if disk != nil && latest.isOutrankedBy(&disk.history) {
+		latest = &disk.history
+	}
+	var knownFiles []*File
+	for _, path := range options.KnownPaths {
+		known, err := c.OpenSource(path)
+		if err != nil {
+			return err
 		}
-		approval.LatestSequence = max(approval.LatestSequence, known.getLastSequence())
+		defer known.Close()
+		knownFiles = append(knownFiles, known)
+		if len(known.Signers) > 0 && latest.isOutrankedBy(&known.history) { // An export may be a liar's.
+			latest = &known.history
+		}
 	}
 	addState := func(known mvcc.Reader) error {
 		withdrawals, err := state.ListWithdrawals(source, known, c.trust.Members)
@@ -136,21 +145,26 @@ func (c *Company) collectWithdrawals(ctx context.Context, approval *Approval, so
 		}
 		return err
 	}
-	if disk != nil {
-		if err := c.useLockedDisk(disk, addState); err != nil {
-			return err
+	// An earlier history's locked blocks are abandoned or in latest. Its decided state adds nothing, unless latest is a forged source.
+	addHistory := func(known *history, useState func() error) error {
+		if known.isOutrankedBy(latest) {
+			if latest != sourceHistory {
+				return nil
+			}
+			known.lockedBlocks = nil
 		}
-		addHistory(&disk.history)
+		approval.LatestSequence = max(approval.LatestSequence, known.getLastSequence())
+		return useState()
 	}
-	for _, path := range options.KnownPaths {
-		known, err := c.OpenSource(path)
-		if err != nil {
+	if disk != nil {
+		if err := addHistory(&disk.history, func() error { return c.useLockedDisk(disk, addState) }); err != nil {
 			return err
 		}
-		if err := errors.Join(c.useLockedState(ctx, known, addState), known.Close()); err != nil {
+	}
+	for _, known := range knownFiles {
+		if err := addHistory(&known.history, func() error { return c.useLockedState(ctx, known, addState) }); err != nil {
 			return err
 		}
-		addHistory(&known.history)
 	}
 	body.History = latest.encodeDigests()
 	body.Revocations = removeDuplicates(append(body.Revocations, options.Revocations...))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,13 +21,14 @@ import (
 // sourceState is the state of source after its locked blocks.
 func (c *Company) checkOmissions(restore *membership.Restore, source *File, sourceState mvcc.Reader) (err error) {
 	body, needsSource := &wire.RestoreApprovalBody{}, false
+	var coverage diskCoverage
 	var lockErr error
-	listWithdrawals := func(known mvcc.Reader, knownSequence uint64) (err error) {
+	listWithdrawals := func(known mvcc.Reader) (err error) {
 		if source != nil {
 			body, err = state.ListWithdrawals(sourceState, known, c.trust.Members)
 		} else if body.Revocations, err = state.ListLaterRevocations(known, restore.Plan.Sequence, c.trust.Members); err == nil {
-			needsSource, err = state.MayHaveLaterWithdrawals(known, knownSequence, func(key *wire.WrappingKey) bool { return hasWrappingKey(restore, key) })
-			needsSource = needsSource || knownSequence < restore.Plan.Sequence // The disk may have replaced the plan's locked blocks.
+			needsSource, err = state.MayHaveLaterWithdrawals(known, coverage.sequence, func(key *wire.WrappingKey) bool { return hasWrappingKey(restore, key) })
+			needsSource = needsSource || coverage.sequence < restore.Plan.Sequence // The disk may have replaced the plan's locked blocks.
 		}
 		if err == nil { // The plan's member list ends those roots.
 			body.Revocations, err = state.RemoveReplacedRoots(known, body.Revocations)
@@ -39,13 +39,13 @@ func (c *Company) checkOmissions(restore *membership.Restore, source *File, sour
 		if disk == nil {
 			return nil
 		}
-		knownSequence, isOutranked := disk.findKnownSequence(restore)
-		err = c.useLockedDisk(disk, func(known mvcc.Reader) error { return listWithdrawals(known, knownSequence) })
-		if isOutranked {
-			body.AccessWithdrawals, body.Suspensions, body.WrappingKeys = nil, nil, nil // An approver knows what has followed them.
+		coverage = disk.compareApprovals(restore, c.replica.Company)
+		if coverage.isOutranked() {
+			disk.history.lockedBlocks = nil // A correct approver holds each of them that may have been committed.
 		} else if source != nil {
 			lockErr = disk.checkLockedBlocks(source)
 		}
+		err = c.useLockedDisk(disk, listWithdrawals)
 		return nil
 	})
 	// An approver has read its disk or chosen to skip it. An interrupted call leaves the new cluster's directory.
@@ -57,6 +57,7 @@ func (c *Company) checkOmissions(restore *membership.Restore, source *File, sour
 		return err
 	}
 	removeRestoredWithdrawals(body, restore)
+	coverage.removeSupersededWithdrawals(body)
 	descriptions := FormatWithdrawals(body)
 	for _, revocation := range body.Revocations {
 		descriptions = append(descriptions, "revoked: "+strconv.Quote(FormatRevocation(revocation)))
@@ -71,30 +72,13 @@ func (c *Company) checkOmissions(restore *membership.Restore, source *File, sour
 	if len(descriptions) == 0 {
 		return nil
 	}
+	if len(coverage.laterApprovers) > 0 && len(descriptions) > len(body.Revocations) {
+		descriptions = append(descriptions, "Too few approvers to be trusted state a later history: "+strings.Join(coverage.laterApprovers, ", ")+
+			". If the owners confirm that it has undone these, apply with --skip-own-disk.")
+	}
 	return fmt.Errorf("%w: the disk of %s holds withdrawals of trust that the approvals lack. Before anyone applies, approve with that disk, or give its export to an approver for --known. "+
 		"Otherwise apply with --skip-own-disk, and have these repeated before clients get the new trust file:\n%s",
 		membership.ErrInvalidRestore, c.replica.Company, strings.Join(descriptions, "\n"))
-}
-
-// findKnownSequence returns a sequence number up to which the source or an approval holds the disk's withdrawals, and whether an
-// approver's history is later than the disk's. A history that ends in locked blocks counts only if the disk holds them.
-func (d *diskState) findKnownSequence(restore *membership.Restore) (sequence uint64, isOutranked bool) {
-	if digest := restore.Plan.LockedBlockDigest; len(digest) == 0 || d.hasBlock(digest) {
-		sequence = restore.Plan.Sequence
-	}
-	for _, approval := range restore.Approvals {
-		known := decodeDigests(approval.GetHistory())
-		if known == nil {
-			continue
-		}
-		if d.history.isOutrankedBy(known) {
-			return math.MaxUint64, true
-		}
-		if _, digest := known.getLastBlock(); len(known.lockedBlocks) == 0 || d.hasBlock(digest[:]) {
-			sequence = max(sequence, known.getLastSequence())
-		}
-	}
-	return sequence, false
 }
 
 func hasWrappingKey(restore *membership.Restore, key *wire.WrappingKey) bool {

@@ -46,7 +46,7 @@ func TestApplyRefusesToLoseWithdrawalsOnOwnDisk(t *testing.T) {
 
 	restore.approvals = restore.approvals[:3]
 	require.NoError(t, restore.approvePlan(4, ApprovalOptions{KnownPaths: []string{c.exportDisk(0, mvcc.Latest)}}))
-	require.NoError(t, restore.applyRestore(0, ApplyOptions{IsDryRun: true}))
+	require.ErrorContains(t, restore.applyRestore(0, ApplyOptions{}), "Pass --source", "one approver may have omitted some")
 	restore.inspectRestoredState(func(machine *state.Machine) { require.Contains(t, c.listRevocations(machine), stalePrincipal) })
 }
 

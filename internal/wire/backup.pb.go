@@ -548,7 +548,7 @@ type RestoreApprovalBody struct {
 	AccessWithdrawals []*KnownAccessWithdrawal `protobuf:"bytes,4,rep,name=access_withdrawals,json=accessWithdrawals,proto3" json:"access_withdrawals,omitempty"`
 	Suspensions       []*KnownSuspension       `protobuf:"bytes,5,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	WrappingKeys      []*KnownWrappingKey      `protobuf:"bytes,6,rep,name=wrapping_keys,json=wrappingKeys,proto3" json:"wrapping_keys,omitempty"`
-	History           *KnownHistory            `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"` // The latest in the source, on the approver's disk or in its files. Only the checks of `apply` use it.
+	History           *KnownHistory            `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"` // The latest in the source, on the approver's disk or in its certified files. Only the checks of `apply` use it.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
