@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -81,11 +82,17 @@ func (s *Session) decryptResults(ctx context.Context, results []*encryptedResult
 		batches.Go(func() error {
 			ctx, cancel := applyOptionalTimeout(ctx, timeout)
 			defer cancel()
-			if len(names) > 1 {
-				_, _ = s.getDataKeys(ctx, names) // It fills the cache. getDataKey returns each name's own error.
+			var timeoutErr error
+			if len(names) > 1 { // It fills the cache. getDataKey returns each name's own error, but no cause once ctx has ended.
+				if _, err := s.getDataKeys(ctx, names); ctx.Err() != nil {
+					timeoutErr = err
+				}
 			}
 			for _, name := range names {
 				_, err := s.getDataKey(ctx, name)
+				if err != nil && errors.Is(timeoutErr, ErrRateLimited) {
+					err = timeoutErr
+				}
 				for _, result := range byDataKey[name] {
 					if err != nil {
 						result.Err = fmt.Errorf("%s: %w", result.Key, err)

@@ -97,3 +97,19 @@ func TestSnapshotRepeatsTimeoutInWhichDataKeysArrived(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, snapshot.Secrets, 2)
 }
+
+func TestSnapshotWaitsForCommitmentsOfSeveralDataKeys(t *testing.T) {
+	t.Parallel()
+	const timeout = 5 * time.Second
+	c := startCluster(t)
+	owner := c.openOperator(0)
+	c.putKeys(owner, client.MaxGetManyKeys)
+	c.putUnderNewDataKey(owner, "org1/default/newest")
+	getDebtEndTime := sync.OnceValue(func() time.Time { return time.Now().Add(timeout) })
+	c.refuseForRate(func(query *wire.Query) bool {
+		return query.GetCommitments() != nil && time.Now().Before(getDebtEndTime())
+	})
+	snapshot, err := c.openOperator(0).ReadSnapshot(c.ctx, "org1/default", client.SnapshotOptions{RequestTimeout: timeout})
+	require.NoError(t, err)
+	require.Len(t, snapshot.Secrets, client.MaxGetManyKeys+1)
+}
