@@ -66,7 +66,7 @@ func (p *changePrinter) watchCluster(ctx context.Context, session *client.Sessio
 			return p.printChanges(ctx, watcher)
 		case p.hasStarted && ctx.Err() != nil:
 			return nil
-		case !p.hasStarted || !errors.Is(err, client.ErrNoQuorum):
+		case !p.hasStarted || isFinalWatchError(err):
 			return err
 		}
 		// The trust file can arrive before the restored replicas start.
@@ -75,8 +75,19 @@ func (p *changePrinter) watchCluster(ctx context.Context, session *client.Sessio
 	}
 }
 
+// isFinalWatchError is false for an outage, also one of the issuer that a watch needs for its next login.
+func isFinalWatchError(err error) bool {
+	return errors.Is(err, client.ErrClosed) || errors.Is(err, client.ErrRejected) && !errors.Is(err, client.ErrRateLimited)
+}
+
+// changeSource is the part of client.Watcher that printChanges needs.
+type changeSource interface {
+	Next(ctx context.Context) ([]client.Change, error)
+	GetCursor() client.Cursor
+}
+
 // printChanges returns after maxChangeCount changes, or when ctx ends.
-func (p *changePrinter) printChanges(ctx context.Context, watcher *client.Watcher) error {
+func (p *changePrinter) printChanges(ctx context.Context, watcher changeSource) error {
 	call := p.call
 	output, diagnostics := call.command.OutOrStdout(), call.command.ErrOrStderr()
 	encoder := json.NewEncoder(output)
@@ -89,10 +100,13 @@ func (p *changePrinter) printChanges(ctx context.Context, watcher *client.Watche
 		case err != nil && ctx.Err() != nil:
 			fmt.Fprintf(diagnostics, "Resume with --from %s\n", watcher.GetCursor())
 			return nil
-		case errors.Is(err, client.ErrNoQuorum):
-			fmt.Fprintf(diagnostics, "Changes are delayed; still trying: %v\n", err)
-		case err != nil:
+		case isFinalWatchError(err):
 			return err
+		case err != nil:
+			fmt.Fprintf(diagnostics, "Changes are delayed; still trying: %v\n", err)
+			if !errors.Is(err, client.ErrNoQuorum) || errors.Is(err, client.ErrHistoryChanged) { // A login can fail without a wait.
+				time.Sleep(filePollInterval)
+			}
 		}
 		for _, change := range changes {
 			if call.isJSON {
