@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/clientcore"
+	"github.com/rivenmoor/heptad/internal/connpool"
 	"github.com/rivenmoor/heptad/internal/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -72,20 +74,35 @@ func (s *Session) listPageAt(ctx context.Context, point *wire.LogPoint, prefix s
 }
 
 // List iterates over all pages. Each name that exists throughout appears exactly once, whatever others
-// write meanwhile. An error is the last element.
+// write meanwhile. An error is the last element. A page that continues a list waits for the company's
+// request quota, until ctx ends or for PageTimeout.
 func (s *Session) List(ctx context.Context, prefix string, options ListOptions) iter.Seq2[string, error] {
 	return iteratePages(options.After, func(after string) (Page, error) {
 		pageOptions := options
 		pageOptions.After = after
-		return s.ListPage(ctx, prefix, pageOptions)
+		return retryLaterPage(ctx, after, options.PageTimeout, func() (Page, error) { return s.ListPage(ctx, prefix, pageOptions) })
 	})
 }
 
 // ListNamespaces iterates over the namespaces ("company/namespace") of a company that the session may use.
 func (s *Session) ListNamespaces(ctx context.Context, company string) iter.Seq2[string, error] {
 	return iteratePages("", func(after string) (Page, error) {
-		return s.readPage(ctx, company, &wire.Query{Kind: &wire.Query_NamespaceList{NamespaceList: &wire.NamespaceListQuery{Company: company, After: after}}})
+		query := &wire.Query{Kind: &wire.Query_NamespaceList{NamespaceList: &wire.NamespaceListQuery{Company: company, After: after}}}
+		return retryLaterPage(ctx, after, 0, func() (Page, error) { return s.readPage(ctx, company, query) })
 	})
+}
+
+// retryLaterPage repeats a read that the request quota refuses, unless after is empty. The earlier pages may have
+// spent the quota, so a new list would fail at the same page. A timeout of 0 leaves the end to ctx.
+func retryLaterPage[P any](ctx context.Context, after string, timeout time.Duration, readPage func() (P, error)) (page P, err error) {
+	if after == "" {
+		return readPage()
+	}
+	err = connpool.NewRetryGate().RunRequest(ctx, timeout, clientcore.ErrRateLimited, func() (err error) {
+		page, err = readPage()
+		return err
+	})
+	return page, err
 }
 
 func (s *Session) readPage(ctx context.Context, subject string, query *wire.Query) (Page, error) {

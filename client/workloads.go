@@ -42,17 +42,20 @@ func (s *Session) RegisterWorkloads(ctx context.Context, ids ...string) (WriteRe
 func (s *Session) ListWorkloads(ctx context.Context, namePrefix string) iter.Seq2[Workload, error] {
 	return func(yield func(Workload, error) bool) {
 		for query := (&wire.WorkloadListQuery{IdPrefix: s.buildWorkloadID(namePrefix)}); ; {
-			answer, err := s.read(ctx, "workloads of "+s.company, &wire.Query{Kind: &wire.Query_WorkloadList{WorkloadList: query}})
+			result, err := retryLaterPage(ctx, query.After, 0, func() (*wire.QueryResult, error) {
+				answer, err := s.read(ctx, "workloads of "+s.company, &wire.Query{Kind: &wire.Query_WorkloadList{WorkloadList: query}})
+				return answer.Result, err
+			})
 			if err != nil {
 				yield(Workload{}, err)
 				return
 			}
-			for _, entry := range answer.Result.Workloads {
+			for _, entry := range result.Workloads {
 				if !yield(Workload{ID: entry.Id, RegisteredAt: convertLogTime(entry.RegisteredAtNs), IsRevoked: entry.IsRevoked}, nil) {
 					return
 				}
 			}
-			if query = (&wire.WorkloadListQuery{IdPrefix: query.IdPrefix, After: answer.Result.List.GetNextAfter()}); query.After == "" {
+			if query = (&wire.WorkloadListQuery{IdPrefix: query.IdPrefix, After: result.List.GetNextAfter()}); query.After == "" {
 				return
 			}
 		}

@@ -95,7 +95,7 @@ func (c *call) iterateCompany(options client.ListOptions) iter.Seq2[string, erro
 		for _, prefix := range prefixes {
 			namespaceOptions := options
 			if prefix > options.After {
-				namespaceOptions.After = ""
+				namespaceOptions.After = prefix // It skips no name, and lets the first page wait for the request quota.
 			} else if !options.IsRecursive || !strings.HasPrefix(options.After, prefix) {
 				continue
 			}
