@@ -104,6 +104,11 @@ type lane struct {
 func (h *Host) startOperation(o *Operation, session *Session, target *lane) {
 	o.session, o.lane, o.startTime = session, target, h.now
 	h.recordUse(session)
+	if session.unreplacedCount > 0 {
+		session.unreplacedCount--
+	} else {
+		session.growthTime = h.now
+	}
 	target.outstandingCount++
 	target.queuedCount++
 	o.position = o.getFlow().PushBack(o)
@@ -141,6 +146,10 @@ func (h *Host) Cancel(o *Operation) {
 func (h *Host) completeOperation(o *Operation, err error) {
 	if !o.isDone {
 		h.Cancel(o)
+		if !h.followsCompletion(o.session) {
+			o.session.unreplacedCount = 0
+		}
+		o.session.unreplacedCount++
 		o.Err, o.session.completionTime, h.completionTime, h.effects.Completed = err, h.now, h.now, append(h.effects.Completed, o)
 	}
 }

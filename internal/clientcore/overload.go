@@ -120,7 +120,9 @@ func (h *Host) checkLoad(current *lane, session *Session) error {
 	if d.wasFrameFull {
 		isGrowing := d.isRefusing(h.now) || current.outstandingCount >= d.limit
 		// A session without a backlog gets into the next frame, unless there are too many like it.
-		isRefused = isRefused && !flow.IsEmpty() || isGrowing && (!flow.IsEmpty() && h.isBacklogged(current, flow) || current.queue.GetLength() >= wire.MaxFrameLength/2)
+		hasBacklog := !flow.IsEmpty() && flow.GetLength()*current.queue.GetLength() >= current.queuedCount // At least the average.
+		isGrowing = isGrowing && !h.replacesCompletion(session)
+		isRefused = isRefused && hasBacklog || isGrowing && (hasBacklog && h.isBacklogged(current, flow) || current.queue.GetLength() >= wire.MaxFrameLength/2)
 	}
 	if !isRefused || !h.IsQuorumConnected() { // No frame would end the refusals of an outage.
 		return nil
@@ -136,6 +138,13 @@ func (h *Host) isInLoop(current *lane, session *Session) bool {
 		return true
 	}
 	return h.followsCompletion(session) && h.now.Sub(session.refusalTime) > admissionPeriod
+}
+
+// replacesCompletion reports a request that does not raise its session's concurrency. A flood completes requests
+// too, but has lately started more or been refused.
+func (h *Host) replacesCompletion(session *Session) bool {
+	return session.unreplacedCount > 0 && h.followsCompletion(session) &&
+		h.now.Sub(session.growthTime) >= minOverloadDuration && h.now.Sub(session.refusalTime) > admissionPeriod
 }
 
 func (h *Host) followsCompletion(session *Session) bool {

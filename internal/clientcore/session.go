@@ -55,7 +55,11 @@ type Session struct {
 	hasLargeValues bool
 	// completionTime and refusalTime are those of its last such operations.
 	completionTime, refusalTime time.Time
-	subscriptions               map[uint32]string
+	// unreplacedCount is by how many its recent completions outnumber the operations that it has started since.
+	unreplacedCount int
+	// growthTime is when it last started an operation while unreplacedCount was zero.
+	growthTime    time.Time
+	subscriptions map[uint32]string
 }
 
 // NewSession returns a session that proves its certificate on each connection at its first use.
