@@ -130,6 +130,7 @@ func (n *Node) persistNextCheckpoint() {
 // maintainCheckpoints runs with each periodic status.
 func (n *Node) maintainCheckpoints() {
 	n.checkStateDigests()
+	n.renewLogLeases()
 	n.releaseCheckpoints(recentCheckpointCount)
 	n.backups.expireLease(n.clock.Now)
 
@@ -140,7 +141,6 @@ func (n *Node) maintainCheckpoints() {
 	for len(n.checkpoints.digests) > 0 && n.checkpoints.digests[0].Sequence < certified {
 		n.checkpoints.digests = n.checkpoints.digests[1:]
 	}
-	n.renewLogLeases()
 	leasedSequence, leasedBytes := n.findLeasedLog(certified)
 	n.log.truncate(leasedSequence, n.limits.RetainedLogBytes)
 	n.log.truncate(certified, n.limits.RetainedLogBytes+leasedBytes)
@@ -151,17 +151,25 @@ func (n *Node) maintainCheckpoints() {
 func (n *Node) renewLogLeases() {
 	for member, holder := range n.peers {
 		if status, _ := n.core.GetPeerStatus(member); status != nil {
-			holder.leasedLogSequence, holder.logLeaseEnd = status.LeasedLogSequence, n.clock.Now.Add(leaseDuration)
+			holder.leasedLogSequence, holder.logLeaseEnd = status.LeasedLogSequence, n.clock.Now.Add(logLeaseDuration)
 		}
 	}
+}
+
+// getLogLease returns the block after which member needs the log, or 0.
+func (n *Node) getLogLease(member int) uint64 {
+	if holder := n.peers[member]; n.clock.Now.Before(holder.logLeaseEnd) && !n.members.IsRemoved(member) {
+		return holder.leasedLogSequence
+	}
+	return 0
 }
 
 // findLeasedLog returns the block after which a member needs the log beside a checkpoint, and how many more bytes the log
 // may then have: twice the state. Otherwise a member whose transfer outlasts the log would fetch checkpoints forever (C2).
 func (n *Node) findLeasedLog(certifiedSequence uint64) (sequence uint64, byteCount int) {
 	sequence = certifiedSequence
-	for member, holder := range n.peers {
-		if leased := holder.leasedLogSequence; leased != 0 && leased >= n.log.base.Sequence && n.clock.Now.Before(holder.logLeaseEnd) && !n.members.IsRemoved(member) {
+	for member := range n.peers {
+		if leased := n.getLogLease(member); leased != 0 && leased >= n.log.base.Sequence {
 			sequence = min(sequence, leased)
 		}
 	}

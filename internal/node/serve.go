@@ -20,6 +20,8 @@ const (
 	maxServingJobCount    = 2 * partsPerSource
 	// A checkpoint stays pinned for leaseDuration after a peer's last request for it (C2).
 	leaseDuration = 15 * time.Second
+	// It and the later log also stay for logLeaseDuration after the last status that names them, to outlast an outage of the link.
+	logLeaseDuration = time.Minute
 )
 
 // canServe reports whether a member is within its rate. If not, its request is dropped.
@@ -131,7 +133,7 @@ func (n *Node) serveSnapshot(member int, request *wire.SnapshotRequest) {
 
 func (n *Node) isLeased(sequence uint64) bool {
 	for member := range n.peers {
-		if requester := n.peers[member]; requester.leasedSequence == sequence && n.clock.Now.Before(requester.leaseEnd) {
+		if requester := n.peers[member]; requester.leasedSequence == sequence && n.clock.Now.Before(requester.leaseEnd) || sequence != 0 && n.getLogLease(member) == sequence {
 			return true
 		}
 	}

@@ -98,6 +98,10 @@ func (n *Node) advanceTransfer() {
 	if transfer == nil || transfer.isInstalling {
 		return
 	}
+	// The timeouts stand while at most f members are connected. No liar can cause that, and no other checkpoint can be chosen.
+	if n.getConfirmedSequence() == 0 {
+		transfer.servedTime, transfer.progressTime = n.clock.Now, n.clock.Now
+	}
 	partTimeout := n.getFetchTimeout(partTimeoutDoubles)
 	progressTimeout := stallPartTimeouts*partTimeout + transfer.absenceAllowance
 	// No request that follows the stall timeout extends it, or liars could take turns forever.

@@ -113,6 +113,14 @@ func TestO9SimultaneousLargeWritesRaiseNoSuspicion(t *testing.T) {
 
 // The writes of one transfer exceed the retained log. The link is cut once in the transfer, and once in the replay of the log.
 func TestC2TransferThatOutlastsRetainedLogIsTheOnlyOne(t *testing.T) {
+	requireSingleTransferAcrossCuts(t, time.Second)
+}
+
+func TestC2TransferOutlastsLongCut(t *testing.T) {
+	requireSingleTransferAcrossCuts(t, 17*time.Second)
+}
+
+func requireSingleTransferAcrossCuts(t *testing.T, firstCutDuration time.Duration) {
 	const lagging, megabits = 3, 10
 	options := DefaultOptions(4)
 	options.NetworkLatency, options.MaxClockSkew, options.ValuePaddingBytes = 5*time.Millisecond, 30*time.Second, 400<<10
@@ -126,7 +134,7 @@ func TestC2TransferThatOutlastsRetainedLogIsTheOnlyOne(t *testing.T) {
 	s.scheduleEvery(20*time.Millisecond, func() { s.Put(0) })
 	require.NoError(t, s.RunFor(3*time.Second))
 	s.Start(lagging)
-	cutLink := func() {
+	cutLink := func(duration time.Duration) {
 		s.Partition(lagging)
 		for _, target := range s.machines {
 			for _, open := range s.listOutboundConnections(target.process, -1) {
@@ -135,7 +143,7 @@ func TestC2TransferThatOutlastsRetainedLogIsTheOnlyOne(t *testing.T) {
 				}
 			}
 		}
-		require.NoError(t, s.RunFor(time.Second))
+		require.NoError(t, s.RunFor(duration))
 		s.Heal()
 	}
 	var firstCheckpoint uint64
@@ -145,13 +153,14 @@ func TestC2TransferThatOutlastsRetainedLogIsTheOnlyOne(t *testing.T) {
 		}
 	})
 	require.NoError(t, s.RunUntil(20*time.Second, func() bool { return firstCheckpoint != 0 }))
-	cutLink()
+	expectedDetail := fmt.Sprintf("sequence=%d ", firstCheckpoint)
+	cutLink(firstCutDuration)
 	require.NoError(t, s.RunUntil(20*time.Second, func() bool { return hasNotice(s, lagging, node.NoticeSnapshotInstalled, "C2") }))
 	require.NoError(t, s.RunFor(100*time.Millisecond))
-	cutLink()
+	cutLink(time.Second)
 	require.NoError(t, s.RunUntil(30*time.Second, func() bool { return s.GetStatus(lagging).ExecutedSequence+10 >= s.GetCommittedSequence() }))
 	require.Len(t, s.GetNotices(node.NoticeSnapshotInstalled), 1)
-	require.Contains(t, s.GetNotices(node.NoticeSnapshotInstalled)[0].Detail, fmt.Sprintf("sequence=%d ", firstCheckpoint))
+	require.Contains(t, s.GetNotices(node.NoticeSnapshotInstalled)[0].Detail, expectedDetail)
 }
 
 func TestC2LeaseKeepsLogInProportionToState(t *testing.T) {
