@@ -25,3 +25,6 @@ The tester's script pays that cost in its set-up, which restarts three replicas 
 
 **A regression of the first version** (a model tester, `fixes14-1`). Every recovery ignored the forgotten votes that peers show, which was safe while each ended with new keys. If the issuers had been rolled back too, their late
 answer let the replica vote under its old keys, and a get was stale. Only a recovery that needs new keys ignores them now: `TestC3PeersShowRollbackWhileIssuerIsSilent`. The other readers of `isRecovering` only withhold votes, reports and commands.
+
+The same tester found two delays. The issuers had to answer in one attempt, so two that ran in turn never ended the recovery (`fixes14-3`); their answers now add up: `TestPositionQueryAddsUpIssuersThatAnswerInTurn`.
+And the end of a recovery was no return ([432](432-liars-with-slow-disks-after-an-outage.md)), so two liars prolonged that outage by 20 s (`fixes14-2`): the case `silent issuer` of `TestLiarsThatStateSlowDisksDoNotProlongOutage`.

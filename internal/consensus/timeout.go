@@ -28,7 +28,7 @@ type timeoutState struct {
 
 // isAbsent reports that a member cannot vote or is more than f views behind. status may be nil.
 func (c *Core) isAbsent(status *wire.Status) bool {
-	return !status.GetIsSynchronized() || status.IsDiskStalled || status.View+uint64(c.members.GetFaultCount()) < c.voting.view
+	return !status.GetIsSynchronized() || status.IsRecovering || status.IsDiskStalled || status.View+uint64(c.members.GetFaultCount()) < c.voting.view
 }
 
 // handleReturn forgets the failed views, which the member's absence may explain. That happens once

@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -114,4 +115,26 @@ func TestPositionIsNeverTakenFromAnIssuerThatWasDownAlone(t *testing.T) {
 	require.ErrorIs(t, err, issuerapi.ErrPositionIncomplete, "the first issuer has only record index 10")
 	second.startService(maxConnectionCount)
 	requireRecordIndex(20)
+}
+
+func TestPositionQueryAddsUpIssuersThatAnswerInTurn(t *testing.T) {
+	first := newFixture(t)
+	second := first.startSecondIssuer()
+	_, err := first.caller.ReportPosition(t.Context(), first.enrollment, &wire.WalPosition{RecordIndex: 10})
+	require.NoError(t, err)
+	query := first.newListCaller(second.settings.ListenAddress).NewPositionQuery()
+	second.service.store.positionMutex.Lock()
+	for !errors.Is(err, issuerapi.ErrPositionIncomplete) { // On a busy machine the first issuer can miss the timeout too.
+		_, err = query.GetPosition(t.Context(), first.enrollment)
+		require.Error(t, err)
+	}
+
+	first.stopService()
+	second.service.store.positionMutex.Unlock()
+	var position *wire.WalPosition
+	require.Eventually(t, func() bool {
+		position, err = query.GetPosition(t.Context(), first.enrollment)
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
+	require.EqualValues(t, 10, position.RecordIndex)
 }

@@ -22,34 +22,53 @@ func ComparePositions(a, b *wire.WalPosition) int {
 	return cmp.Or(cmp.Compare(a.GetKeyGeneration(), b.GetKeyGeneration()), cmp.Compare(a.GetRecordIndex(), b.GetRecordIndex()))
 }
 
-// GetPosition returns the highest WAL position that the replica has reported, or the zero position.
-// Any issuer may have missed reports that another received, so it returns ErrPositionIncomplete if only some answer (C3).
+// PositionQuery adds up the issuers' answers over several attempts, between which the replica must report no position.
+type PositionQuery struct {
+	caller      *Caller
+	highest     *wire.WalPosition
+	hasAnswered []bool
+}
+
+// NewPositionQuery returns a query that no issuer has answered.
+func (c *Caller) NewPositionQuery() *PositionQuery {
+	return &PositionQuery{caller: c, hasAnswered: make([]bool, len(c.endpoints))}
+}
+
+// GetPosition is the first attempt of a PositionQuery.
 func (c *Caller) GetPosition(ctx context.Context, enrollment membership.Credential) (*wire.WalPosition, error) {
-	if len(c.endpoints) > 1 {
+	return c.NewPositionQuery().GetPosition(ctx, enrollment)
+}
+
+// GetPosition returns the highest WAL position that the replica has reported, or the zero position. Any issuer may have
+// missed reports that another received, so it returns ErrPositionIncomplete if only some have answered (C3).
+func (q *PositionQuery) GetPosition(ctx context.Context, enrollment membership.Credential) (*wire.WalPosition, error) {
+	if len(q.hasAnswered) > 1 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, positionTimeout)
 		defer cancel()
 	}
-	answers := c.startReports(ctx, enrollment, &wire.WalPosition{})
-	highest := &wire.WalPosition{}
+	answers := q.caller.startReports(ctx, enrollment, &wire.WalPosition{})
 	var errs, wrongClusterErrs []error
-	for range c.endpoints {
-		position, err := decodePosition(<-answers)
-		if errors.Is(err, ErrWrongCluster) { // Its data directory belongs to that cluster, so it has no report.
+	for range q.hasAnswered {
+		answer := <-answers
+		switch position, err := decodePosition(answer); {
+		case errors.Is(err, ErrWrongCluster): // Its data directory belongs to that cluster, so it has no report.
 			wrongClusterErrs = append(wrongClusterErrs, err)
-		} else if err != nil {
+		case err == nil:
+			if q.hasAnswered[answer.endpointIndex] = true; q.highest == nil || ComparePositions(position, q.highest) > 0 {
+				q.highest = position
+			}
+		case !q.hasAnswered[answer.endpointIndex]:
 			errs = append(errs, err)
-		} else if ComparePositions(position, highest) > 0 {
-			highest = position
 		}
 	}
 	switch {
-	case len(errs)+len(wrongClusterErrs) == len(c.endpoints):
+	case q.highest == nil:
 		return nil, errors.Join(append(errs, wrongClusterErrs...)...)
 	case len(errs) == 0:
-		return highest, nil
+		return q.highest, nil
 	default:
-		return highest, fmt.Errorf("%w: %w", ErrPositionIncomplete, errors.Join(errs...))
+		return q.highest, fmt.Errorf("%w: %w", ErrPositionIncomplete, errors.Join(errs...))
 	}
 }
 

@@ -29,7 +29,7 @@ func (r *replica) fetchPosition(ctx context.Context) (position node.Position, is
 }
 
 func (r *replica) getPosition(ctx context.Context) (node.Position, error) {
-	stored, err := r.issuer.GetPosition(ctx, r.enrollment)
+	stored, err := r.positionQuery.GetPosition(ctx, r.enrollment)
 	return node.Position{KeyGeneration: stored.GetKeyGeneration(), RecordIndex: stored.GetRecordIndex()}, err
 }
 

@@ -41,6 +41,7 @@ type replica struct {
 	members       *memberTracker
 	verifier      *signature.Verifier
 	issuer        *issuerapi.Caller
+	positionQuery *issuerapi.PositionQuery
 	enrollment    membership.Credential
 	resumptionKey *channel.ResumptionKey
 	monitor       *monitor
@@ -130,6 +131,7 @@ func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger,
 	}
 	r.issuer = issuerapi.NewCaller(issuerapi.Config{Address: settings.IssuerAddress.String(), ClusterID: genesis.ClusterID, Members: members, Company: settings.Company})
 	defer r.issuer.Close()
+	r.positionQuery = r.issuer.NewPositionQuery()
 	defer r.monitor.startLog()()
 	stopMonitoring, err := monitoring.Start(settings.Monitoring, r.buildMonitoredProcess(), logger)
 	if err != nil {

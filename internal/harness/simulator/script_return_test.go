@@ -34,6 +34,11 @@ func TestLiarsThatStateSlowDisksDoNotProlongOutage(t *testing.T) {
 			s.Kill(member)
 			return func() { s.Start(member) }
 		},
+		"silent issuer": func(s *Simulation, member int) func() {
+			s.Kill(member)
+			defer s.Start(member)
+			return s.SilenceIssuer(member)
+		},
 		"one-way cut": func(s *Simulation, member int) func() {
 			_, repair := dropMessages(s, func(packet Packet) bool { return packet.To == member })
 			return repair
