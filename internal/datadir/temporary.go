@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -15,10 +16,13 @@ const (
 	StagingPrefix = "restore-staging-"
 )
 
+// commandLockName is locked for longer than lockFileName, which the directory has only while it is open.
+const commandLockName = "COMMAND"
+
 // temporaryNamePattern includes the name that earlier releases used for staging.
 var temporaryNamePattern = regexp.MustCompile(`^((` + ReplayPrefix + `|` + StagingPrefix + `)[0-9]+|restore-staging)$`)
 
-// UseTemporaryDirectory passes a path for a new data directory under parentPath, and deletes it afterward.
+// UseTemporaryDirectory passes a new data directory under parentPath, and deletes it afterward.
 // If the process is killed, the next call or RemoveAbandonedDirectories deletes it.
 func UseTemporaryDirectory(parentPath, prefix string, use func(path string) error) (err error) {
 	_ = RemoveAbandonedDirectories(vfs.Default, parentPath) // Another user's directory must not prevent a restore.
@@ -26,12 +30,12 @@ func UseTemporaryDirectory(parentPath, prefix string, use func(path string) erro
 	if err != nil {
 		return err
 	}
-	lock, err := lockDirectory(vfs.Default, path)
+	lock, err := vfs.Default.Lock(filepath.Join(path, commandLockName))
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(path))
 	}
 	defer func() { err = errors.Join(err, lock.Close(), os.RemoveAll(path)) }()
-	return use(filepath.Join(path, "data"))
+	return use(path)
 }
 
 // RemoveAbandonedDirectories deletes each directory of UseTemporaryDirectory under parentPath that no process has locked.
@@ -42,9 +46,9 @@ func RemoveAbandonedDirectories(fileSystem vfs.FS, parentPath string) error {
 			continue
 		}
 		path := fileSystem.PathJoin(parentPath, name)
-		if lock, lockErr := lockDirectory(fileSystem, path); lockErr == nil {
+		if lock, lockErr := fileSystem.Lock(fileSystem.PathJoin(path, commandLockName)); lockErr == nil {
 			err = errors.Join(err, fileSystem.RemoveAll(path), lock.Close())
-		} else if !errors.Is(lockErr, ErrLocked) {
+		} else if _, isOpenError := errors.AsType[*fs.PathError](lockErr); isOpenError {
 			err = errors.Join(err, lockErr)
 		}
 	}

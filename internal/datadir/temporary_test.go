@@ -15,7 +15,6 @@ func TestOnlyAbandonedTemporaryDirectoriesAreRemoved(t *testing.T) {
 		require.NoError(t, os.MkdirAll(filepath.Join(parentPath, name, "wal"), 0o700))
 	}
 	require.NoError(t, UseTemporaryDirectory(parentPath, StagingPrefix, func(path string) error {
-		require.NoError(t, os.Mkdir(path, 0o700))
 		require.NoError(t, RemoveAbandonedDirectories(vfs.Default, parentPath))
 		require.DirExists(t, path)
 		return nil
