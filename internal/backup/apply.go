@@ -82,7 +82,8 @@ func EnterCluster(ctx context.Context, directory string, genesis *membership.Gen
 		return joinErr
 	}
 	company, err := LoadCompany(directory)
-	if err != nil || !slices.Contains(genesis.Restore.Plan.ListEarlierClusterIDs(), company.genesis.ClusterID) {
+	// An interrupted call may have replaced the genesis file, but not the trust file.
+	if err != nil || !slices.Contains(append(genesis.Restore.Plan.ListEarlierClusterIDs(), genesis.ClusterID), company.genesis.ClusterID) {
 		return errors.Join(joinErr, err)
 	}
 	if err := company.Apply(ctx, genesis, ApplyOptions{isReturn: true}, now, nil); err != nil {

@@ -47,6 +47,9 @@ func JoinRunningCluster(directory string, genesis *membership.Genesis, trustPath
 // updateOwnTrust makes the directory's trust file name company, also if that file is a current copy of another member's.
 func updateOwnTrust(directory, company string, trust *config.Trust) error {
 	path := filepath.Join(directory, TrustFile)
+	if stored, err := config.LoadTrust(path); err == nil && stored.ClusterID != trust.ClusterID {
+		return fmt.Errorf("%w: %s %w, %s", config.ErrInvalid, path, ErrOtherCluster, stored.ClusterID)
+	}
 	if err := config.UpdateTrust(path, trust); err != nil {
 		return err
 	}

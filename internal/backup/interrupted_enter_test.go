@@ -1,0 +1,32 @@
+package backup
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/provisioning"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+func TestEnterIsRepeatableBeforeTrustFileIsReplaced(t *testing.T) {
+	c := newTestCluster(t)
+	restore := c.planEarlierSource(nil, c.signDecision(&wire.ClusterChange{Kind: &wire.ClusterChange_RemoveMember{RemoveMember: "org5"}}))
+	genesis, err := membership.BuildRestoredGenesis(restore.plan, restore.copyServerTrust(1, 2).approveByMembers(0, 1, 2).approvals)
+	require.NoError(t, err)
+	entry := &wire.CompanyEntry{Member: c.loadDescription(c.getPath(lastMember, provisioning.DescriptionFile)).Member}
+	members, err := genesis.Epoch.ApplyStep(&wire.MemberListStep{Change: wire.Encode(&wire.ClusterChange{Kind: &wire.ClusterChange_AddMember{AddMember: entry}})})
+	require.NoError(t, err)
+	trustPath, previousTrust := filepath.Join(t.TempDir(), provisioning.TrustFile), c.loadCompany(lastMember).trust
+	require.NoError(t, config.SaveTrust(trustPath, config.NewTrust(genesis, members)))
+	require.NoError(t, EnterCluster(t.Context(), c.getPath(lastMember), genesis, trustPath, c.now))
+
+	require.NoError(t, config.SaveTrust(c.getPath(lastMember, provisioning.TrustFile), previousTrust))
+	require.NoError(t, EnterCluster(t.Context(), c.getPath(lastMember), genesis, trustPath, c.now))
+	trust := c.loadCompany(lastMember).trust
+	require.Equal(t, genesis.ClusterID, trust.ClusterID)
+	require.Equal(t, members.Digest, trust.Members.Digest)
+}
