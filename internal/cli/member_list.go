@@ -2,14 +2,18 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/config"
 )
 
 // newMemberListCommands returns the subcommands of `heptad member` that read or change the member list.
@@ -46,18 +50,54 @@ func newAddMemberCommand() *cobra.Command {
 		Use:   "add DESCRIPTION",
 		Short: "Approve a new company, or the return of a removed one",
 		Long: `Approve a company by its company.json. It becomes a candidate, runs "heptad company enter", and votes
-as soon as its replica has caught up.`,
+as soon as its replica has caught up. A company that returns with its root keeps its last addresses.` + proposalHelp,
 		Example: "  heptad member add org8.json\n  heptad member add org8.json --replace org3",
 		Args:    cobra.ExactArgs(1),
 	}
 	replaced := command.Flags().String("replace", "", "remove this `COMPANY` in the step in which the new one starts to vote")
-	return newChangeCommand(command, func(call *invocation) (client.ClusterChange, error) {
+	return newClientCommand(command, func(call *invocation) error {
 		description, err := call.readInput(call.arguments[0], maxDescriptionBytes)
 		if err != nil {
-			return client.ClusterChange{}, err
+			return err
 		}
-		return client.NewAdditionChange(description, *replaced)
+		if _, err := client.NewAdditionChange(description, *replaced); err != nil {
+			return err
+		}
+		return call.runSession(func(ctx context.Context, session *client.Session, call *invocation) error {
+			governance, err := session.GetGovernance(ctx)
+			if err != nil {
+				return err
+			}
+			current, err := keepListedAddresses(description, governance.Members, command.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			change, err := client.NewAdditionChange(current, *replaced)
+			if err != nil {
+				return err
+			}
+			return approveChange(ctx, session, call, change)
+		})
 	})
+}
+
+// keepListedAddresses returns description with the addresses of the member that has its root, if any.
+// A description has the addresses of its creation, which `member set-address` may have replaced.
+func keepListedAddresses(description []byte, members []client.Member, notices io.Writer) ([]byte, error) {
+	parsed, err := config.ParseDescription(description)
+	if err != nil {
+		return nil, err
+	}
+	own := parsed.Member
+	rootDigest := fmt.Sprintf("%x", sha256.Sum256(own.RootCertificate))
+	for _, listed := range members {
+		if listed.Company == own.Name && listed.RootDigest == rootDigest && (listed.ClientAddress != own.ClientAddress || listed.PeerAddress != own.PeerAddress) {
+			fmt.Fprintf(notices, "%s keeps its addresses in the member list, which differ from its description's. `heptad member set-address` changes them.\n", own.Name)
+			own.ClientAddress, own.PeerAddress = listed.ClientAddress, listed.PeerAddress
+			return protojson.Marshal(parsed)
+		}
+	}
+	return description, nil
 }
 
 func newRemoveMemberCommand() *cobra.Command {

@@ -37,6 +37,13 @@ func CreateRoot(directory, outputDirectory string, now time.Time) error {
 	if _, err := builder.createCredentials(); err != nil {
 		return err
 	}
+	// A removed company returns at its description's addresses, which `member set-address` does not update.
+	if trust, err := config.LoadTrust(filepath.Join(directory, TrustFile)); err == nil {
+		if member := trust.Members.FindMember(description.Member.Name); member >= 0 {
+			listed := trust.Members.Members[member]
+			description.Member.ClientAddress, description.Member.PeerAddress = listed.ClientAddress, listed.PeerAddress
+		}
+	}
 	keys := description.Keys
 	description.Member.RootCertificate, keys.ActiveKey, keys.StandbyKey = builder.root.Certificate.Raw, nil, nil
 	// Only the previous keys open the existing data keys and backups, so no copy of these may replace them.
