@@ -35,10 +35,9 @@ func (e *executor) advanceLogTime(block operation.BlockHeader) {
 		e.updateTimerLag(block, leap, isRewind)
 	} else {
 		head.SkippedNs, head.TimerLagNs, head.TimerLagEndNs = head.SkippedNs+head.TimerLagNs, 0, 0
-		if isRewind || leap > int64(maxRunningGap) {
-			head.SkippedNs += leap
-		}
+		e.skipForwardLeap(leap)
 		if isRewind {
+			head.SkippedNs += leap
 			e.startExpiryReversal(block.Time)
 		}
 	}
@@ -47,6 +46,13 @@ func (e *executor) advanceLogTime(block operation.BlockHeader) {
 		e.rewindRateLimits()
 	}
 	head.TimeNs = max(head.TimeNs, block.Time)
+}
+
+// skipForwardLeap keeps a gap in log time out of running time if it exceeds maxRunningGap.
+func (e *executor) skipForwardLeap(leap int64) {
+	if leap > int64(maxRunningGap) {
+		e.head.SkippedNs += leap
+	}
 }
 
 // updateTimerLag makes the timers of rules revision 1 ignore a doubtful leap for a while.

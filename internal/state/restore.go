@@ -40,6 +40,9 @@ func ApplyRestore(store mvcc.Store, genesis *membership.Genesis) error {
 	e := (&Machine{database: database, genesis: genesis}).newExecutor(genesis.Epoch, nil, nil, nil)
 	e.head, e.predatesRevision2 = e.loadHead(), !restore.Plan.KeepsWithdrawals()
 	e.head.ClusterId, e.head.BlockDigest = genesis.ClusterID[:], genesis.ClusterID[:]
+	if restore.Plan.KeepsWithdrawals() {
+		e.skipForwardLeap(restore.Plan.TimeNs - e.head.TimeNs)
+	}
 	e.head.Sequence, e.head.ChangeLogHorizon, e.head.TimeNs = floor, floor-1, max(e.head.TimeNs, restore.Plan.TimeNs)
 	e.head.BlockEpoch, e.head.NextEpoch, e.head.BlocksSinceCheckpoint, e.head.BytesSinceCheckpoint = 1, 1, 0, 0
 	// These records are signed under the previous cluster ID, or chained from it.
