@@ -68,7 +68,7 @@ func convertEncryptedValues(keys []string, answer connpool.ReadResult) ([]*encry
 
 // decryptResults sets the Value or the Err of each result that has a value. It asks the issuer for the data keys
 // in batches. timeout, if not 0, bounds each batch.
-func (s *Session) decryptResults(ctx context.Context, results []*encryptedResult, timeout time.Duration) {
+func (s *Session) decryptResults(ctx context.Context, results []*encryptedResult, batchSize int, timeout time.Duration) {
 	byDataKey := map[issuerapi.DataKeyName][]*encryptedResult{}
 	for _, result := range results {
 		if result.Err == nil {
@@ -78,7 +78,7 @@ func (s *Session) decryptResults(ctx context.Context, results []*encryptedResult
 	}
 	var batches errgroup.Group
 	batches.SetLimit(decryptionConcurrency)
-	for names := range slices.Chunk(slices.Collect(maps.Keys(byDataKey)), issuerapi.MaxBatchSize) {
+	for names := range slices.Chunk(slices.Collect(maps.Keys(byDataKey)), batchSize) {
 		batches.Go(func() error {
 			ctx, cancel := applyOptionalTimeout(ctx, timeout)
 			defer cancel()

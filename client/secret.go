@@ -67,7 +67,7 @@ func (s *Session) GetMany(ctx context.Context, keys ...string) ([]GetResult, err
 	if err != nil {
 		return nil, err
 	}
-	s.decryptResults(ctx, encrypted, 0)
+	s.decryptResults(ctx, encrypted, issuerapi.MaxBatchSize, 0)
 	results := make([]GetResult, len(keys))
 	for index, result := range encrypted {
 		results[index] = result.GetResult

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/clientcore"
 	"github.com/rivenmoor/heptad/internal/connpool"
+	"github.com/rivenmoor/heptad/internal/issuerapi"
 	"github.com/rivenmoor/heptad/internal/operation"
 )
 
@@ -99,15 +100,16 @@ func (r *snapshotRound) buildSnapshot(ctx context.Context) (Snapshot, error) {
 // decryptResults outlasts the debt of the snapshot's multi-gets, because the data keys' commitments need the rate too.
 // So do the issuer's reads, and a timeout in which data keys have arrived is therefore repeated.
 func (r *snapshotRead) decryptResults(ctx context.Context, results []*encryptedResult) {
-	for len(results) > 0 {
+	for batchSize := issuerapi.MaxBatchSize; len(results) > 0; batchSize = repeatedUnwrapBatchSize {
 		mayBeInDebt, missingCount := r.rate.mayBeInDebt(), r.session.countMissingDataKeys(results)
-		if r.session.decryptResults(ctx, results, r.options.RequestTimeout); ctx.Err() != nil {
+		if r.session.decryptResults(ctx, results, batchSize, r.options.RequestTimeout); ctx.Err() != nil {
 			return
 		}
 		hasProgressed := r.session.countMissingDataKeys(results) < missingCount
 		var refused []*encryptedResult
 		for _, result := range results {
-			if mayBeInDebt && errors.Is(result.Err, clientcore.ErrRateLimited) || hasProgressed && errors.Is(result.Err, context.DeadlineExceeded) {
+			isRefused := errors.Is(result.Err, clientcore.ErrRateLimited)
+			if isRefused && mayBeInDebt || hasProgressed && (isRefused || errors.Is(result.Err, context.DeadlineExceeded)) {
 				result.Err, refused = nil, append(refused, result)
 			}
 		}

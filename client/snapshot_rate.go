@@ -11,6 +11,8 @@ import (
 const (
 	// maxDebtPerKey is how long one key of a multi-get empties a replica's bucket at the lowest quota, 10 requests per second.
 	maxDebtPerKey = 100 * time.Millisecond
+	// repeatedUnwrapBatchSize keeps the debt of decryptionConcurrency reads of commitments within the longest delay of a connpool.RetryGate.
+	repeatedUnwrapBatchSize = 8
 	// refusalLifetime exceeds the longest delay of a connpool.RetryGate.
 	refusalLifetime = 4 * time.Second
 )

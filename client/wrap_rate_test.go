@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -100,16 +101,15 @@ func TestSnapshotRepeatsTimeoutInWhichDataKeysArrived(t *testing.T) {
 
 func TestSnapshotWaitsForCommitmentsOfSeveralDataKeys(t *testing.T) {
 	t.Parallel()
-	const timeout = 5 * time.Second
+	const timeout, dataKeyCount = 5 * time.Second, 10
 	c := startCluster(t)
 	owner := c.openOperator(0)
 	c.putKeys(owner, client.MaxGetManyKeys)
-	c.putUnderNewDataKey(owner, "org1/default/newest")
-	getDebtEndTime := sync.OnceValue(func() time.Time { return time.Now().Add(timeout) })
-	c.refuseForRate(func(query *wire.Query) bool {
-		return query.GetCommitments() != nil && time.Now().Before(getDebtEndTime())
-	})
+	for index := range dataKeyCount {
+		c.putUnderNewDataKey(owner, fmt.Sprint("org1/default/newer", index))
+	}
+	c.refuseForRate(func(query *wire.Query) bool { return len(query.GetCommitments().GetVersions()) > dataKeyCount })
 	snapshot, err := c.openOperator(0).ReadSnapshot(c.ctx, "org1/default", client.SnapshotOptions{RequestTimeout: timeout})
 	require.NoError(t, err)
-	require.Len(t, snapshot.Secrets, client.MaxGetManyKeys+1)
+	require.Len(t, snapshot.Secrets, client.MaxGetManyKeys+dataKeyCount)
 }
