@@ -47,6 +47,8 @@ type pendingCall struct {
 	buildMessage func(Channel) *wire.IssuerCall
 	// admissionTime, unless it is zero, restricts the call to issuers that the cluster has admitted since then.
 	admissionTime time.Time
+	// isDenialLocal reports that a denial depends on one issuer's files, so that another may serve the call.
+	isDenialLocal bool
 }
 
 // endpointAnswer is the outcome of a call at one issuer.
@@ -121,7 +123,7 @@ func (c *Caller) callAnyIssuer(ctx context.Context, call pendingCall) ([]*wire.I
 		case <-hedgeTimeout:
 		case answer := <-answers:
 			answerCount++
-			if errors.Is(answer.err, ErrUnavailable) || errors.Is(answer.err, ErrUntrusted) || errors.Is(answer.err, ErrWrongCluster) {
+			if errors.Is(answer.err, ErrUnavailable) || errors.Is(answer.err, ErrUntrusted) || call.isDenialLocal && errors.Is(answer.err, ErrDenied) {
 				errs = append(errs, answer.err)
 			} else if answer.err != nil {
 				return nil, answer.err

@@ -115,7 +115,7 @@ func (c *Caller) CertifyReplicaKey(ctx context.Context, enrollment membership.Cr
 	if role != pki.RoleReplicaChannel && role != pki.RoleReplicaSigning {
 		return Certified{}, fmt.Errorf("%w: role %s is not that of a replica key", ErrInvalid, role)
 	}
-	return c.certifyKey(ctx, pendingCall{credential: &enrollment}, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
+	return c.certifyKey(ctx, pendingCall{credential: &enrollment, isDenialLocal: true}, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
 		if role == pki.RoleReplicaChannel {
 			return &wire.IssuerCall{Kind: &wire.IssuerCall_CertifyChannelKey{CertifyChannelKey: request}}
 		}
