@@ -3,7 +3,6 @@ package operations_test
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -56,8 +55,9 @@ func newRunbook(t *testing.T) *runbook {
 			book.blocks[heading] = append(book.blocks[heading], match[1])
 		}
 	}
-	basePort, err := devcluster.FindFreeBasePort(companyCount)
+	basePort, releasePorts, err := devcluster.ReserveFreePorts(companyCount)
 	require.NoError(t, err)
+	t.Cleanup(releasePorts)
 	for index := range companyCount {
 		book.companies = append(book.companies, newCompany(t, fmt.Sprint("org", index+1), basePort+index*devcluster.PortsPerCompany))
 	}
@@ -66,10 +66,6 @@ func newRunbook(t *testing.T) *runbook {
 
 func newCompany(t *testing.T, name string, basePort int) *company {
 	formatAddress := func(offset int) string { return fmt.Sprint("127.0.0.1:", basePort+offset) }
-	// The last port reserves the range against the clusters of other tests.
-	reservation, err := net.Listen("tcp", formatAddress(devcluster.PortsPerCompany-1))
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, reservation.Close()) })
 	deployDirectory, err := filepath.Abs(filepath.Join(repositoryRoot, "deploy"))
 	require.NoError(t, err)
 	c := &company{t: t, name: name, directory: t.TempDir(), processes: map[string]*devcluster.Process{}}
