@@ -91,8 +91,9 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 	forgeCatchUp := formatModeFault("byzantine", "1", "forge_catch_up")
 	for name, testCase := range map[string]guardCase{
 		"equivocate": {
+			// The primary sends no VIEW-CHANGE if the NEW-VIEW reaches it first, so view_change_bytes may be 0.
 			faults: formatModeFault("byzantine", `"primary"`, "equivocate"), changesView: true,
-			expectedRules: []string{"notice.equivocation", "client.verified_equivocation"}, expectedDetails: []string{"conflicting_proposals", "view_change_bytes", "new_view_bytes"},
+			expectedRules: []string{"notice.equivocation", "client.verified_equivocation"}, expectedDetails: []string{"conflicting_proposals", "new_view_bytes"},
 		},
 		"stale_read": {
 			replicaCount: 7, faults: formatModeFault("byzantine", "[1, 2]", "stale_read"),
@@ -145,10 +146,10 @@ func TestByzantineClientsAffectNoOtherCompany(t *testing.T) {
 	binary := buildProduct(t)
 	for mode, testCase := range map[string]guardCase{
 		"revocation_spam": {expectedRules: []string{"refused.overloaded", "notice.epoch_started"}, expectedDetails: []string{"code_ok", "refusal_reason_overloaded"}},
-		// Whether a flood of writes also fills its company's queue depends on the machine's speed.
-		// TestV5FloodLeavesRoomForOtherIdentitiesAndCompanies asserts that bound.
+		// Whether a flood also fills its queue or its quota depends on the machine's speed.
+		// TestV5FloodLeavesRoomForOtherIdentitiesAndCompanies and TestHeldFramesAreBoundedPerIdentity assert those bounds.
 		"flood":                {expectedDetails: []string{"sent_requests"}},
-		"read_flood":           {expectedRules: []string{"refused.overloaded"}, expectedDetails: []string{"refusal_reason_overloaded"}},
+		"read_flood":           {expectedRules: []string{"refused.timeout"}, expectedDetails: []string{"refusal_reason_timeout"}},
 		"skip_primary":         {expectedDetails: []string{"code_ok"}},
 		"conflicting_requests": {expectedDetails: []string{"code_ok", "code_request_number_reused"}},
 	} {

@@ -75,6 +75,8 @@ type replicaActivation struct {
 	// startSequence is the replica's executed sequence number at the first use of the activation.
 	startSequence atomic.Uint64
 	staleAnswers  answerCache
+	// variantReceivers have been sent a conflicting proposal. Only the node loop uses it.
+	variantReceivers map[viewMember]bool
 }
 
 // SetMode switches to one of workload.ByzantineModes, or to correct behavior if mode is empty. It
@@ -85,7 +87,7 @@ func (c *Controller) SetMode(mode string) (Outcome, error) {
 		if !slices.Contains(workload.ByzantineModes, mode) {
 			return Outcome{}, fmt.Errorf("mode is %q, expected one of %q", mode, workload.ByzantineModes)
 		}
-		next = &replicaActivation{activation: newActivation(mode)}
+		next = &replicaActivation{activation: newActivation(mode), variantReceivers: map[viewMember]bool{}}
 	}
 	if previous := c.current.Swap(next); previous != nil {
 		return previous.getOutcome(), nil

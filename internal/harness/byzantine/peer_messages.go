@@ -48,8 +48,17 @@ func (n *wrappedNode) alterMessage(active *replicaActivation, envelope node.Enve
 			return nil
 		}
 	case workload.Equivocate:
+		// A child of the original is invalid for a receiver of the variant (O2), which would depose this primary
+		// before any replica holds a proof.
+		isProposal := message.GetProposal() != nil
+		if isProposal && active.variantReceivers[buildViewMember(vote.Ballot, envelope.Member)] {
+			return nil
+		}
 		// With f receivers of the variant the original can still commit. With f+1, neither can.
 		if vote != nil && peerRank < epoch.GetFaultCount()+int(vote.Ballot.Sequence%2) {
+			if isProposal {
+				active.variantReceivers[buildViewMember(vote.Ballot, envelope.Member)] = true
+			}
 			return n.forgeConflictingVote(active, message, vote)
 		}
 	case workload.ForgeCatchUp:
@@ -58,6 +67,15 @@ func (n *wrappedNode) alterMessage(active *replicaActivation, envelope node.Enve
 		return n.denyProgress(active, message)
 	}
 	return message
+}
+
+type viewMember struct {
+	epoch, view uint64
+	member      int
+}
+
+func buildViewMember(ballot *wire.Ballot, member int) viewMember {
+	return viewMember{ballot.Epoch, ballot.View, member}
 }
 
 // getOrderingVote returns the sender's PREPARE or COMMIT in message, or nil.
