@@ -10,3 +10,5 @@ Preferring the staged checkpoint in the next choice was the alternative; it woul
 **Cost.** A replica that dies in a transfer leaves one checkpoint and the later log held for a minute instead of 15 s. A longer outage still restarts the transfer if that checkpoint is not among the newest three.
 
 **Test.** `TestC2TransferOutlastsLongCut` fails without either half.
+
+The expected failure `TestReturningReplicaFollowsListsThatItsVotersHaveLeft` relied on the end of a transfer after 5 s, and passed once that transfer could finish. Its replica is now cut off while the members are replaced.

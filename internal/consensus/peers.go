@@ -29,10 +29,16 @@ type peer struct {
 	highestVote *wire.Vote
 	// resendTime is when the member last made progress or was sent votes again.
 	resendTime time.Time
+	// resendEnd is when a slow link has carried the messages that were last sent again.
+	resendEnd time.Time
 	budget     signatureBudget
 }
 
-const roundTripSampleCount = 5
+const (
+	roundTripSampleCount = 5
+	// resendSpacing is the time per resent message. It keeps votes to a fifth of minTransferRate.
+	resendSpacing = 8 * time.Millisecond
+)
 
 type sentVote struct {
 	sequence uint64
@@ -171,7 +177,8 @@ func (c *Core) resendMissingMessages(member int) {
 	receiver := &c.peers[member]
 	status := receiver.status
 	stallTime := c.Clock.Now.Sub(receiver.resendTime)
-	if status.Epoch != c.epoch.Number || status.View != c.voting.view || stallTime < c.GetResendInterval() || len(c.Outbox.deferred) > deferredActionCount {
+	if status.Epoch != c.epoch.Number || status.View != c.voting.view || stallTime < c.GetResendInterval() || c.Clock.Now.Before(receiver.resendEnd) ||
+		len(c.Outbox.deferred) > deferredActionCount {
 		return
 	}
 	var messages []*wire.PeerMessage
@@ -199,7 +206,7 @@ func (c *Core) resendMissingMessages(member int) {
 		}
 	}
 	if len(messages) > 0 {
-		receiver.resendTime = c.Clock.Now
+		receiver.resendTime, receiver.resendEnd = c.Clock.Now, c.Clock.Now.Add(time.Duration(len(messages))*resendSpacing)
 		c.sendAfterSync(member, messages...)
 	}
 }

@@ -32,6 +32,8 @@ type catchUpState struct {
 	// Since lagStartTime, a correct member has been known to be at lagSequence.
 	lagSequence  uint64
 	lagStartTime time.Time
+	// hasRequested reports a log request since then, so the messages in transit have not closed the lag.
+	hasRequested bool
 
 	// nearTime is when the replica was last at most smallLag blocks behind.
 	nearTime time.Time
@@ -76,10 +78,10 @@ func (n *Node) advanceCatchUp() {
 		n.startTransfer()
 	}
 	if catchUp.lagSequence <= head {
-		catchUp.lagSequence, catchUp.lagStartTime = target, n.clock.Now
+		catchUp.lagSequence, catchUp.lagStartTime, catchUp.hasRequested = target, n.clock.Now, false
 	}
 	if catchUp.isFetching || target <= head || !n.core.CanCommit() ||
-		target-head <= smallLag && (!n.clock.IsDue(catchUp.lagStartTime.Add(smallLagDelay)) || n.core.IsReceivingProposal()) {
+		target-head <= smallLag && !catchUp.hasRequested && (!n.clock.IsDue(catchUp.lagStartTime.Add(smallLagDelay)) || n.core.IsReceivingProposal()) {
 		return
 	}
 	hasNextBlock := func(status *wire.Status) bool {
@@ -92,7 +94,7 @@ func (n *Node) advanceCatchUp() {
 	if len(sources) == 0 {
 		return
 	}
-	catchUp.isFetching, catchUp.source = true, sources[0]
+	catchUp.isFetching, catchUp.hasRequested, catchUp.source = true, true, sources[0]
 	requested := &n.peers[catchUp.source].requestedSequences
 	*requested = append((*requested)[max(0, len(*requested)-maxTimeoutDoubles):], head+1)
 	catchUp.stepTime = n.clock.Now
@@ -128,10 +130,14 @@ func (n *Node) isLogRequestOverdue() bool {
 // getLogFetchSequence returns the last block that consensus should leave to the log's catch-up, or 0. After a
 // failure both fetch, because liars may withhold the confirmations that only this one needs.
 func (n *Node) getLogFetchSequence() uint64 {
-	if catchUp := &n.catchUp; catchUp.isFetching && catchUp.failureCount == 0 || n.transfer != nil && n.transfer.hasManifest && catchUp.stalledSequence == 0 {
-		return n.getConfirmedSequence()
+	switch catchUp, target := &n.catchUp, n.getConfirmedSequence(); {
+	case target == 0: // The catch-up resumes once enough members are connected.
+		return catchUp.lagSequence
+	case catchUp.isFetching && catchUp.failureCount == 0 || n.transfer != nil && n.transfer.hasManifest && catchUp.stalledSequence == 0:
+		return target
+	default:
+		return 0
 	}
-	return 0
 }
 
 // getLeasedLogSequence returns the block after which the peers should keep the log for this replica, or 0 (C2).

@@ -55,13 +55,14 @@ func TestReturningReplicaFollowsListsThatItsVotersHaveLeft(t *testing.T) {
 	s := startClusterWithOptions(t, options)
 	s.RemoveMember(returning)
 	waitForVoters(t, s, 0, 1, 2, 3)
+	s.Partition(returning) // It would otherwise finish a transfer that a replaced member has confirmed.
 	for index := range options.SpareCount {
 		s.AddMember(options.MemberCount+index, 1+index)
 		waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
 		requireSavedPut(t, s, 0)
 		s.Kill(1 + index)
 	}
-	require.NoError(t, s.RunFor(5*time.Second)) // A transfer that the last replaced member confirmed ends meanwhile.
+	s.Heal()
 	running := s.companies[returning].machine.process
 	s.companies[returning].keepsDiskOnReturn, s.companies[returning].keepsProcessOnReturn = true, true
 	s.AddMember(returning, -1)

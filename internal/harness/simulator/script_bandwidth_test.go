@@ -194,3 +194,48 @@ func TestO9TricklingBytesCauseFewStatuses(t *testing.T) {
 	require.LessOrEqual(t, statusCounts[liar], 40)
 	require.Greater(t, statusCounts[liar], statusCounts[0], "the sender of a transfer is told of it at once")
 }
+
+// startWithLaggingReplica leaves the last of seven members stopped and writeCount blocks behind.
+func startWithLaggingReplica(t *testing.T, writeCount, valueBytes int) (s *Simulation, lagging int) {
+	options := buildLocalOptions()
+	options.Limits, options.MaxClockSkew, options.ValuePaddingBytes = node.DefaultLimits(), 30*time.Second, valueBytes
+	s, lagging = startClusterWithOptions(t, options), 6
+	s.Kill(lagging)
+	for range writeCount {
+		requireSavedPut(t, s, 0)
+	}
+	return s, lagging
+}
+
+// A replica whose log request has failed also asks for votes. On a slow link, they kept every response from arriving.
+func TestO7ResentVotesAreLimitedInRate(t *testing.T) {
+	s, lagging := startWithLaggingReplica(t, 50, 0)
+	dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "log_response", "block_response") })
+	voteCount := 0
+	observeMessages(s, func(packet Packet) {
+		if packet.From == 1 && packet.To == lagging && isMessageKind(packet, "prepare", "commit") {
+			voteCount++
+		}
+	})
+	s.Start(lagging)
+	require.NoError(t, s.RunFor(4*time.Second))
+	require.Greater(t, voteCount, 200)
+	require.Less(t, voteCount, 700)
+}
+
+// A log response of the primary looks like a proposal that is arriving.
+func TestC1CatchUpFromPrimaryFetchesNoBlockTwice(t *testing.T) {
+	const valueCount, valueBytes, megabits = 12, 1000 << 10, 10
+	s, lagging := startWithLaggingReplica(t, valueCount, valueBytes)
+	s.options.LinkBytesPerSecond = megabits * bytesPerMegabit
+	target, hasLogResponse, lateRequestCount := s.GetCommittedSequence(), false, 0
+	observeMessages(s, func(packet Packet) {
+		hasLogResponse = hasLogResponse || isMessageKind(packet, "log_response")
+		if request := packet.Message.GetBlockRequest(); hasLogResponse && request != nil && request.Sequence <= target {
+			lateRequestCount++
+		}
+	})
+	s.Start(lagging)
+	require.NoError(t, s.RunUntil(computeTransferLimit(valueCount*valueBytes, megabits), func() bool { return s.GetStatus(lagging).ExecutedSequence >= target }))
+	require.Zero(t, lateRequestCount)
+}
