@@ -31,7 +31,7 @@ type peer struct {
 	resendTime time.Time
 	// resendEnd is when a slow link has carried the messages that were last sent again.
 	resendEnd time.Time
-	budget     signatureBudget
+	budget    signatureBudget
 }
 
 const (
