@@ -49,3 +49,22 @@ A model that did not write the change reviewed it. **The rule stands; one guard 
   evidence of busy members that never expires; and, with two rules that each end the limit on admission, removing either one.
 - One promise is narrower: between 150 and 500 ms per frame, a lasting load is slow instead of refused. The client's manual now says so. The changelog claimed the threshold for full frames too, and L2 omitted that fast frames end the limit.
 - **Not shown:** T12 under the new rule. Its figures in the performance page are marked as older.
+
+## On real processes, and a further attempt
+
+Four replicas shared one core with 12 busy loops. 200 hosts on another core offered ten gets per put: 1,200 op/s for 20 s, 3,000 for 20 s, and then 50. The generator's lag stayed under 5 ms at p99.
+The figures are from the second half of each phase, one run per column. The machine had other work, and the two runs of the same rule show how much that matters.
+
+| Shedding begins at | 500 ms | 500 ms | 1 s | Never |
+|---|---|---|---|---|
+| 1,200 op/s: median read, refused | 140 ms, 0% | 475 ms, 14% | 272 ms, 0% | 635 ms, 0% |
+| 3,000 op/s: answered per second | 2,132 | 2,005 | 1,527 | 1,386 |
+| 3,000 op/s: reads within 500 ms per second | 1,218 | 864 | 391 | 0 |
+| 2 to 5 s after it: median read, refused | 7 ms, 1% | 11 ms, 14% | 11 ms, 8% | 4,132 ms, 0% |
+| 5 to 10 s after it: median read, refused | 5 ms, 0% | 10 ms, 0% | 13 ms, 0% | 1,200 ms, 0% |
+
+So the rule works on real processes: without it, over half of the surge's requests failed, and the overload outlasted its cause by more than 5 s. With it, the refusals end within 5 s.
+The last column also confirms the open bug: the cluster carried 1,200 op/s at 635 ms without an error, and the rule refused a part of that load at a similar latency.
+
+**The attempt.** A threshold of 1 s, a frame's least lifetime, covers the 600 ms of the expected-failure test. But it halved the surge's on-time reads, and only moves the bound, so it was not kept.
+No rule can pass that test and keep the promise about surges as the tests state it: `TestL2OnlySevereShortageOfCPUCausesRefusals` requires a refusal within 2.2 s of the very same replies. Replicas would have to state more than that they are busy.

@@ -1,6 +1,6 @@
 # A loop was refused beside a session that filled the frames
 
-A model tester found it (core3-2). Sixteen callers of one session lost 591 of 5,419 puts to `ErrOverloaded` while another session of their `Client` flooded.
+Two model testers found it (core3-2 and clients3-6). Sixteen callers of one session lost 591 of 5,419 puts to `ErrOverloaded` while another session of their `Client` flooded.
 
 **Cause.** With full frames, a session counted as backlogged if it had one waiting request and the lane had 256. The exemption of loops covered only frames that are not full, and [482](482-loop-refused-beside-a-shed-session.md) only waiting reads.
 

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/clientcore"
+	"github.com/rivenmoor/heptad/internal/knownbugtest"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func TestL2LoopIsNotRefusedBesideFloodThatFillsFrames(t *testing.T) {
@@ -43,4 +45,62 @@ func TestL2LoopIsNotRefusedBesideFloodThatFillsFrames(t *testing.T) {
 			})
 		})
 	}
+}
+
+// measureRefusalsAfterFlood starts a loop during a flood, so that it is refused, and returns for how long that outlasts the flood.
+func (f *fixture) measureRefusalsAfterFlood(callerCount int, start func(*clientcore.Session) *request) time.Duration {
+	const frameDelay, retryDelay = 300 * time.Millisecond, 250 * time.Millisecond
+	looping := f.openSession(0, "looping")
+	var lastRefusalTime time.Time
+	var startNextCall func()
+	startNextCall = func() {
+		call := start(looping)
+		if call.onCompletion = startNextCall; call.isDone {
+			require.ErrorIs(f.t, call.err, clientcore.ErrOverloaded)
+			lastRefusalTime = f.now
+			f.scheduleEvent(retryDelay, startNextCall)
+		}
+	}
+	f.isBusy = func() bool { return false }
+	f.delayReplies(frameDelay)
+	for range callerCount {
+		f.scheduleEvent(2500*time.Millisecond, startNextCall)
+	}
+	f.startRepeatedly(6000, 500*time.Microsecond, func() *request { return start(f.session) })
+	floodEndTime := f.now
+	f.runFor(13 * time.Second)
+	require.False(f.t, lastRefusalTime.IsZero(), "expected an overload")
+	return lastRefusalTime.Sub(floodEndTime)
+}
+
+func TestL2RefusalsOfLargeLoopEndAfterFlood(t *testing.T) {
+	runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
+		require.Less(t, f.measureRefusalsAfterFlood(1500, start), 10*time.Second)
+	})
+}
+
+func TestRefusalsOfLoopBeyondRedetectionLimitEndAfterFlood(t *testing.T) {
+	f := newFixture(t, localRoundTrip)
+	duration := f.measureRefusalsAfterFlood(5000, f.startGet)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, duration, 10*time.Second) })
+}
+
+func TestL2LastingFloodKeepsBoundedBacklog(t *testing.T) {
+	const maxOutstandingCount = 16 * wire.MaxFrameLength
+	f := newFixture(t, localRoundTrip)
+	f.isBusy = func() bool { return false }
+	f.delayReplies(slowFrameDelay)
+	f.startRepeatedly(int(2*time.Second/floodInterval), floodInterval, f.startDefaultGet)
+	outstandingCount, peakCount := 0, 0
+	for range 12 * time.Second / slowFrameDelay {
+		for range maxOutstandingCount / 2 {
+			if read := f.startDefaultGet(); !read.isDone {
+				outstandingCount++
+				read.onCompletion = func() { outstandingCount-- }
+			}
+		}
+		peakCount = max(peakCount, outstandingCount)
+		f.runFor(slowFrameDelay)
+	}
+	require.Equal(t, maxOutstandingCount, peakCount)
 }

@@ -23,6 +23,10 @@ const (
 	// times its excess, to at most maxShortageDuration from then.
 	shortageExtensionFactor = 20
 	maxShortageDuration     = 30 * time.Second
+	// With full frames, the retries of a refused loop look like a flood. So after redetectionInterval of refusals, a lane
+	// admits all requests until it detects the overload again, or until maxRedetectionCount are outstanding.
+	redetectionInterval = 10 * time.Second
+	maxRedetectionCount = 16 * wire.MaxFrameLength
 
 	// The budget holds retryBurst retries. It gains one per retryInterval, and one per successesPerRetry frames.
 	retryBurst        = 8
@@ -49,7 +53,9 @@ type overloadDetector struct {
 	networkFrameCount int
 	// peakCount is the most operations that were outstanding when the overload began, and limit is zero until then.
 	peakCount, limit int
-	refusalTime      time.Time
+	// isRefusing has held from firstRefusalTime to refusalTime.
+	firstRefusalTime, refusalTime time.Time
+	redetectionTime               time.Time
 }
 
 func (d *overloadDetector) isRefusing(now time.Time) bool {
@@ -110,6 +116,12 @@ func (h *Host) recordExpiredAnswer(member int) {
 // not full and the replicas are busy, since the cause is then neither a neighbour nor the network.
 func (h *Host) checkLoad(current *lane, session *Session) error {
 	d, flow := &current.overload, &session.flows[current.kind]
+	if d.wasFrameFull && d.isRefusing(h.now) && h.now.Sub(d.firstRefusalTime) >= redetectionInterval {
+		h.restartOverloadDetection()
+	}
+	if d.limit == 0 && current.outstandingCount >= maxRedetectionCount && h.now.Sub(d.redetectionTime) < redetectionInterval {
+		d.limit = maxRedetectionCount
+	}
 	if d.limit == 0 && d.slowFrameCount > 0 {
 		d.peakCount = max(d.peakCount, current.outstandingCount+1)
 	}
@@ -127,8 +139,20 @@ func (h *Host) checkLoad(current *lane, session *Session) error {
 	if !isRefused || !h.IsQuorumConnected() { // No frame would end the refusals of an outage.
 		return nil
 	}
+	if !d.isRefusing(h.now) {
+		d.firstRefusalTime = h.now
+	}
 	d.refusalTime, session.refusalTime, d.hasFlood = h.now, h.now, d.hasFlood || d.wasFrameFull && flow.GetLength() > current.queue.GetLength()
 	return ErrOverloaded
+}
+
+// restartOverloadDetection covers all lanes, because the refusals of one hide a part of a caller's load from the others.
+func (h *Host) restartOverloadDetection() {
+	for _, current := range h.lanes {
+		if d := &current.overload; d.wasFrameFull && d.limit != 0 {
+			d.slowFrameCount, d.peakCount, d.limit, d.refusalTime, d.redetectionTime = 0, 0, 0, time.Time{}, h.now
+		}
+	}
 }
 
 // isInLoop reports a caller that starts its requests only when earlier ones complete. It may use another session
