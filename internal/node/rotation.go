@@ -100,8 +100,13 @@ func ComputeRenewalTime(firstUseTime, notAfter time.Time, rotationInterval time.
 // isInstallable reports whether a key's certificate is valid now or soon. One from an issuer
 // whose clock was ahead is not, and waiting for it would outlast the current keys.
 func (n *Node) isInstallable(key *SigningKey) bool {
+	return n.isValidWithin(key, n.genesis.Message.Parameters.MaxClockSkewNs)
+}
+
+// isValidWithin reports whether a key's certificate is valid now, or will be after delayNs. It derives the start from the end.
+func (n *Node) isValidWithin(key *SigningKey, delayNs int64) bool {
 	parameters, logTime := n.genesis.Message.Parameters, n.execution.head.Time
-	latestTime := max(logTime, n.clock.GetWallTime().UnixNano()) + 2*parameters.RotationIntervalNs + 2*parameters.MaxClockSkewNs + int64(time.Second)
+	latestTime := max(logTime, n.clock.GetWallTime().UnixNano()) + delayNs + 2*parameters.RotationIntervalNs + parameters.MaxClockSkewNs + int64(time.Second)
 	return logTime < key.NotAfter.UnixNano() && key.NotAfter.UnixNano() <= latestTime
 }
 
@@ -113,7 +118,7 @@ func (n *Node) needsNewKeys() bool {
 		return false
 	}
 	activeKey := findKey(n.keys.keys, own.ActiveKey)
-	isDue := n.serving.Load().ActiveKey == nil || len(own.StandbyKey) == 0 || n.keys.isRotationRequested || n.isKeyOld(activeKey) || !n.isInstallable(activeKey)
+	isDue := n.serving.Load().ActiveKey == nil || len(own.StandbyKey) == 0 || n.keys.isRotationRequested || n.isKeyOld(activeKey) || !n.isValidWithin(activeKey, 0)
 	return isDue && n.getConfirmedSequence() <= n.execution.head.Sequence+maxRotationLag
 }
 

@@ -107,6 +107,9 @@ func (r *replica) addHealth(report *wire.StatusReport, status node.Status, now t
 	if err := r.checkLogTime(status, now); err != nil {
 		report.Alarms = append(report.Alarms, err.Error())
 	}
+	if status.IsAwaitingIssuers {
+		report.Alarms = append(report.Alarms, "one of its issuers has not confirmed its disk (C3)")
+	}
 	if report.IsDiskFull {
 		report.Alarms = append(report.Alarms, "its disk is full (C6)")
 	}

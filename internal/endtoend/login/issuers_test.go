@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -60,6 +61,9 @@ func TestEitherIssuerServesCommandsAndDetectsRollback(t *testing.T) {
 		})
 	}
 	waitForLog("or all issuers confirm its disk")
+	cluster.WaitForMembers("an alarm", []int{target}, func(_ int, status client.MemberStatus) bool {
+		return slices.Contains(status.Alarms, "one of its issuers has not confirmed its disk (C3)")
+	})
 	cluster.StartIssuers(target)
 	waitForLog("but the issuer has seen")
 	cluster.WaitForMembers("a recovering replica", []int{target}, func(_ int, status client.MemberStatus) bool { return status.IsRecovering })

@@ -70,3 +70,17 @@ func TestKeysThatAreNeverSubmittedDoNotPileUp(t *testing.T) {
 	require.NoError(t, s.RunFor(20*time.Second))
 	require.Len(t, disk.keys, 4)
 }
+
+// Clients refuse such a key's binding for up to 30 s after the correction.
+func TestKeyFromClockThatWasOneMinuteAheadIsReplaced(t *testing.T) {
+	options := DefaultOptions(4)
+	options.MaxClockSkew = 30 * time.Second
+	s := startClusterWithOptions(t, options)
+	s.StepClocks(time.Minute)
+	s.RequestRotation(1)
+	waitUntil(t, s, func() bool { return s.GetStatus(1).Epoch.GetMemberKeys(1).Generation == 1 })
+	s.StepClocks(-time.Minute)
+	s.Kill(3)
+	write := s.Put(0)
+	require.NoError(t, s.RunUntil(5*time.Second, func() bool { return write.Result != nil }))
+}

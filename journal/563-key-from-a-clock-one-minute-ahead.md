@@ -1,0 +1,11 @@
+# Clients refused a key for 30 s after a small clock correction
+
+**Found by** the simulator (seed 1500000169). All clocks were a minute ahead while a replica installed keys. After the correction, clients refused its binding as not yet valid, and with f others down no write got a receipt.
+
+**Cause.** A replica replaces an active key that is not valid yet. It used the test for a key that it may install, which allows a further 30 s.
+
+**Fix.** The active key must be valid now. Tightening both tests would keep a replica whose issuer is always 45 s ahead from installing any key.
+
+**Cost.** One more rotation after such a step.
+
+**Test.** `TestKeyFromClockThatWasOneMinuteAheadIsReplaced`.
