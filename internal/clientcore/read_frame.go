@@ -483,6 +483,9 @@ func (h *Host) replaceRelay(frame *readFrame) {
 	h.countLateMembers(1 << frame.relay)
 	frame.selector.RecordLatency(h.now, frame.relay, h.now.Sub(frame.sendTime))
 	frame.selector.Penalize(h.now, frame.relay)
+	for _, l := range h.links { // Beside silent members, the relay may have needed one that had no ticket.
+		l.ticketTime = time.Time{}
+	}
 	frame.lane.isCongested, frame.lane.isProbing = true, true
 	h.releaseReads(frame, func(o *Operation) {
 		h.statistics.WidenedReadCount++
