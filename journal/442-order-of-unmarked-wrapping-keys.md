@@ -23,7 +23,9 @@ For a file of an earlier release, `rewrap` no longer exempts its own company fro
 
 **Rejected.** Ordering keys by a creation time would exclude a new root's key if the issuer's key is replaced while the root awaits approval.
 
-**Limit.** Order still decides if a replacement was never published, and is either of an earlier release or lost too. The cluster then never left the found key.
+**A regression of the first version** (a model tester, fixes15-5). A found file of v0.1.0 held two keys without a mark. Excluding the first made the second current. A key with `Replaces` now excludes every key that has neither that header nor `New-Root`.
+
+**Limit.** Order still decides between two keys with `Replaces` if the one between them is lost too, and in files that only earlier releases wrote. The found key gets wraps only if it is also the published, unmarked one.
 
 **Cost.** One header line per replacement. After the upgrade, a company with a marked key runs `publish-keys` before its own `rewrap`, as the upgrade steps already say.
 

@@ -45,19 +45,23 @@ func DecodeIntactWrappingKeys(encoded []byte) (keys PrivateWrappingKeys) {
 	return keys
 }
 
-// IsCurrent reports whether keys has publicKey and no replacement of it. One copy with replacedHeader excludes
-// a key, and so does another key's replacesHeader. Of the other keys, the first is current, and so is one whose
-// first copy has newRootHeader.
+// IsCurrent reports whether keys has publicKey and no replacement of it. One copy with replacedHeader excludes a key, and
+// so does another key's replacesHeader, which also excludes all keys that have neither it nor newRootHeader. Of the other keys,
+// the first is current, and so is one whose first copy has newRootHeader.
 // It returns ErrAmbiguousKeyOrder if the first key also follows another, as earlier releases stored a replaced one.
 func (keys PrivateWrappingKeys) IsCurrent(publicKey []byte) (bool, error) {
-	isReplaced := map[string]bool{}
+	isReplaced, hasReplacement := map[string]bool{}, false
 	for _, key := range keys {
-		isReplaced[key.predecessor] = true
+		if key.predecessor != "" {
+			isReplaced[key.predecessor], hasReplacement = true, true
+		}
 		if key.isReplaced {
 			isReplaced[key.encodePublicKey()] = true
 		}
 	}
-	candidates := slices.DeleteFunc(slices.Clone(keys), func(key *PrivateWrappingKey) bool { return isReplaced[key.encodePublicKey()] })
+	candidates := slices.DeleteFunc(slices.Clone(keys), func(key *PrivateWrappingKey) bool {
+		return isReplaced[key.encodePublicKey()] || hasReplacement && key.predecessor == "" && !key.isOfNewRoot
+	})
 	index := candidates.findIndex(publicKey)
 	if index < 0 || candidates[index].isOfNewRoot {
 		return index >= 0, nil
