@@ -59,7 +59,16 @@ func (s *Session) CheckAdmission(ctx context.Context) error {
 // ListFingerprints returns all fingerprints whose revocation covers a credential, which may have expired. It
 // fails with ErrInvalid if the credential is not under its company's current root.
 func (c *Client) ListFingerprints(credential Credential) ([][]byte, error) {
-	parsed, chain, err := credential.parse()
+	return c.listChainFingerprints(credential.getKeyPair().Chain)
+}
+
+// ListFingerprints is Client.ListFingerprints for the session's current credential. The first is that of its leaf.
+func (s *Session) ListFingerprints() ([][]byte, error) {
+	return s.client.listChainFingerprints(s.replicas.GetCredential().Chain)
+}
+
+func (c *Client) listChainFingerprints(encoded *wire.CertificateChain) ([][]byte, error) {
+	chain, err := pki.ParseChain(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("%w: credential: %w", ErrInvalid, err)
 	}
@@ -69,7 +78,7 @@ func (c *Client) ListFingerprints(credential Credential) ([][]byte, error) {
 	} else if verificationTime.Before(claimed.NotBefore) {
 		verificationTime = claimed.NotBefore
 	}
-	identity, err := c.trust.getMembers().VerifyChainOfAnyStanding(parsed.Chain, verificationTime, pki.RoleWorkload, pki.RoleOperator)
+	identity, err := c.trust.getMembers().VerifyChainOfAnyStanding(encoded, verificationTime, pki.RoleWorkload, pki.RoleOperator)
 	if err != nil {
 		return nil, fmt.Errorf("%w: the certificate chain of %s: %w", ErrInvalid, claimed.ID, err)
 	}

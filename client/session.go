@@ -26,6 +26,8 @@ type SessionConfig struct {
 	// IsRenewalDisabled leaves renewals to Session.SetCredential. A certificate from an external CA is
 	// never renewed.
 	IsRenewalDisabled bool
+	// MayHaveExpired accepts an expired certificate, whose requests are denied until Session.SetCredential.
+	MayHaveExpired bool
 	// SettleTimeout, if positive, replaces the context of a write from the moment it is sent: the
 	// write waits this long for its outcome, up to two minutes, even if its context ends.
 	SettleTimeout time.Duration
@@ -61,7 +63,7 @@ func (c *Client) addSession(sessionConfig SessionConfig, getJWT func() (string, 
 		return nil, err
 	}
 	identity := chain.GetUnverifiedIdentity()
-	if err := checkUnexpired(identity); err != nil {
+	if err := checkUnexpired(identity); err != nil && !sessionConfig.MayHaveExpired {
 		return nil, err
 	}
 	issuer, err := c.getIssuerCaller(company, sessionConfig.IssuerAddress)

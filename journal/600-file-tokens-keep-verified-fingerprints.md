@@ -16,3 +16,11 @@ passes to another leaf. `Client.ListFingerprints` and `Session.ReadRevocationSeq
 
 **Tests.** `TestNewRootEndsFileTokens` and `TestFileTokenKeepsEveryEarlierCertificate`, which had been expected to fail; `TestFileTokenKeepsFingerprintsOfUntracedSeriesAndRoot`, `TestFileTokenEndsBeyondLineageLimit`
 and `TestRevocationSequenceRisesOnlyWithRevocationOfOwnCompany`.
+
+## With `jwt_file`
+
+**Found by** a model tester (fixes15-4). That session logs in again by itself, so its token recorded nothing, and outlived the revocation of its CA and a new root.
+
+**Fix.** The token records the CA and the root of the session's certificate from its creation on, and again at each reload. That costs one read per second while it is in use, and a routine revocation of the old CA now replaces it.
+
+**Test.** `TestRevokedAuthorityEndsFileTokenOfLogin`.

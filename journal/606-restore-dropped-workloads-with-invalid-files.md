@@ -9,3 +9,6 @@
 **Cost.** Each credential is verified once more at a restore.
 
 **Test.** `TestSuccessorKeepsCredentialOfInvalidFile`.
+
+**The rest** (a model tester, fixes15-3). The first version took a file that was not yet valid, and kept no credential that had expired, although an agent without a restore waits for its renewal.
+It now checks both ends of the validity, and `SessionConfig.MayHaveExpired` lets it keep the tokens of an expired credential. The same test covers both.

@@ -192,6 +192,7 @@ func (a *Agent) Serve(ctx context.Context) error {
 	checkContext, stopChecks := context.WithCancel(ctx)
 	defer stopChecks()
 	goroutines.Go(func() { a.runMemberChecks(checkContext) })
+	goroutines.Go(func() { a.pollRevocations(checkContext) })
 	goroutines.Go(func() { a.logInAsSuccessor(checkContext) })
 	ticker := time.NewTicker(reloadInterval)
 	defer ticker.Stop()

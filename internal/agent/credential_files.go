@@ -88,6 +88,8 @@ type heldCertificate struct {
 	credential client.Credential
 	identity   pki.Identity
 	encoded    []byte
+	// isInherited is set for the credential of the previous agent, which keeps its tokens even if it has expired.
+	isInherited bool
 	// session is opened by the first login, and never signs with another certificate. The replicas
 	// therefore refuse its tokens as soon as exactly this certificate is revoked or expires.
 	session *client.Session

@@ -16,7 +16,7 @@ func (s *workloadSet) keepPreviousCredentials(previous *Agent) {
 		if err == nil {
 			_, err = s.agent.host.ListFingerprints(certificate.credential)
 		}
-		return err == nil && time.Now().Before(certificate.identity.NotAfter)
+		return err == nil && certificate.identity.CheckValidity(time.Now()) == nil
 	}
 	for name, w := range previous.workloads.byName {
 		used := w.getAdoptedCertificate()
@@ -28,7 +28,8 @@ func (s *workloadSet) keepPreviousCredentials(previous *Agent) {
 		if renewed := w.renewal.Load(); renewed != nil && !bytes.Equal(renewed.Chain[0], used.credential.Chain[0]) { // It could not be saved.
 			kept, err = newHeldCertificate(*renewed, nil)
 		}
-		if isUsable(kept, err) {
+		if _, chainErr := s.agent.host.ListFingerprints(used.credential); err == nil && chainErr == nil {
+			kept.isInherited = true
 			_, _ = s.addWorkload(name, w.files, kept) // The reload reports what is wrong with the files.
 		}
 	}

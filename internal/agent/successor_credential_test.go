@@ -26,7 +26,11 @@ func TestSuccessorKeepsCredentialOfInvalidFile(t *testing.T) {
 	}
 	untrusted, err := issueCredential(pkitest.NewCluster(pkitest.Options{Seed: 1, Time: time.Now()}), 3*time.Hour).EncodePEM()
 	require.NoError(t, err)
-	for _, content := range [][]byte{nil, untrusted} {
+	futureKey := cluster.Companies[0].IssueFor(pki.RoleWorkload, "app", time.Now().Add(3*time.Hour), time.Hour)
+	future, err := client.Credential{PrivateKey: futureKey.PrivateKey, Chain: futureKey.Chain.Certificates}.EncodePEM()
+	require.NoError(t, err)
+	expiredKey := cluster.Companies[0].IssueFor(pki.RoleWorkload, "app", time.Now().Add(-2*time.Hour), time.Hour)
+	for _, content := range [][]byte{nil, untrusted, future} {
 		directory := t.TempDir()
 		getPath := func(name string) string { return filepath.Join(directory, name) }
 		file := config.Client{TrustFile: getPath("trust.toml"), CredentialFile: getPath("own.pem"), IssuerAddress: config.AddressList{porttest.ReserveAddress(t)}}
@@ -62,5 +66,16 @@ func TestSuccessorKeepsCredentialOfInvalidFile(t *testing.T) {
 			require.Equal(t, expectsRenewal, inherited.session.GetExpiryTime().After(original.session.GetExpiryTime()), name)
 			require.False(t, inherited.session.GetExpiryTime().Before(original.session.GetExpiryTime()), name)
 		}
+
+		// The credential that the next agent inherits has expired.
+		successor.workloads.byName[ownWorkloadName].renewal.Store(&client.Credential{PrivateKey: expiredKey.PrivateKey, Chain: expiredKey.Chain.Certificates})
+		last := runAgent(successor)
+		w := last.workloads.byName[ownWorkloadName]
+		require.Contains(t, last.tokens.byDigest, previous.workloads.byName[ownWorkloadName].fileToken.digest)
+
+		revoked := w.fileToken
+		last.tokens.revokeToken(revoked)
+		_ = last.workloads.reloadOwnWorkload() // It reports the file.
+		require.NotSame(t, revoked, w.fileToken, "expected a new token although the file is invalid")
 	}
 }

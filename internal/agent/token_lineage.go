@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,10 @@ const (
 	lineageBatchSize = 256
 	// lineageCheckInterval is how long a verdict serves, so that a busy token causes few checks.
 	lineageCheckInterval = time.Second
+	// An agent with idle tokens makes one read per revocationPollInterval. After a revocation it checks those with up to
+	// maxPolledFingerprintCount fingerprints, because all agents of a company do so together.
+	revocationPollInterval    = 10 * time.Second
+	maxPolledFingerprintCount = 64
 )
 
 // lineage identifies the earlier certificates under which a token was valid. Whoever stole one of them
@@ -24,8 +29,13 @@ type lineage struct {
 	// fingerprints is immutable, and a prefix of those in the token's next lineage, which shares scan.
 	fingerprints [][]byte
 	scan         *lineageScan
-	// checkTime is the start of a check that found no revocation, or nil.
-	checkTime atomic.Pointer[time.Time]
+	// verdict is nil until a check has found no revocation.
+	verdict atomic.Pointer[lineageVerdict]
+}
+
+type lineageVerdict struct {
+	startTime          time.Time
+	revocationSequence uint64
 }
 
 // lineageScan records that none of the first checkedCount fingerprints was revoked up to revocationSequence.
@@ -50,14 +60,30 @@ func newLineage(fingerprints [][]byte) *lineage {
 func (t *token) addToLineage(fingerprints [][]byte) {
 	next := newLineage(nil)
 	if previous := t.lineage.Load(); previous != nil {
-		next.fingerprints, next.scan = slices.Clone(previous.fingerprints), previous.scan
+		next.fingerprints, next.scan = slices.Clip(previous.fingerprints), previous.scan
 	}
+	previousCount := len(next.fingerprints)
 	for _, added := range fingerprints {
 		if !slices.ContainsFunc(next.fingerprints, func(other []byte) bool { return bytes.Equal(other, added) }) {
 			next.fingerprints = append(next.fingerprints, added)
 		}
 	}
-	t.lineage.Store(next)
+	if len(next.fingerprints) > previousCount {
+		t.lineage.Store(next)
+	}
+}
+
+// recordLoginAuthorities does nothing unless w logs in with a JWT. Its session does so again by itself when its CA or root
+// is revoked, so roots must have those beforehand. No one else has seen its leaf.
+func (w *workload) recordLoginAuthorities(roots ...*token) {
+	if w.adoption != nil {
+		return
+	}
+	if fingerprints, err := w.session.ListFingerprints(); err == nil { // An earlier reload has recorded a root that is now replaced.
+		for _, root := range roots {
+			root.addToLineage(fingerprints[1:])
+		}
+	}
 }
 
 // listInheritedFingerprints returns what the tokens of previous add to their lineage when they pass to next. They must end
@@ -115,13 +141,13 @@ func (l *lineage) hasEnded(ctx context.Context, reader revocationReader, timeout
 		}
 		scan.checkedCount += len(batch)
 	}
-	l.checkTime.Store(&startTime)
+	l.verdict.Store(&lineageVerdict{startTime: startTime, revocationSequence: sequence})
 	return false, nil
 }
 
 func (l *lineage) hasVerdict(callTime time.Time) bool {
-	last := l.checkTime.Load()
-	return last != nil && callTime.Sub(*last) < lineageCheckInterval
+	last := l.verdict.Load()
+	return last != nil && callTime.Sub(last.startTime) < lineageCheckInterval
 }
 
 // startLineageChecks lets a reload replace a token that has ended before a client finds it in its file.
@@ -133,4 +159,43 @@ func (a *Agent) startLineageChecks(roots []*token) {
 			_ = a.checkLineage(ctx, root) // The next request repeats a check that has failed.
 		}()
 	}
+}
+
+// pollRevocations ends the tokens that no request uses, so that the next client finds a new one in its file.
+func (a *Agent) pollRevocations(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(revocationPollInterval):
+		}
+		roots := a.workloads.listPolledTokens()
+		if len(roots) == 0 {
+			continue
+		}
+		readContext, cancel := context.WithTimeout(ctx, a.config.Timeout)
+		// All workloads belong to one company, and any of them may have lost its admission.
+		sequence, err := roots[rand.IntN(len(roots))].session.ReadRevocationSequence(readContext)
+		cancel()
+		if err == nil {
+			a.startLineageChecks(slices.DeleteFunc(roots, func(root *token) bool {
+				last := root.lineage.Load().verdict.Load()
+				return last != nil && last.revocationSequence == sequence
+			}))
+		}
+	}
+}
+
+func (s *workloadSet) listPolledTokens() (roots []*token) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, w := range s.byName {
+		if w.fileToken == nil {
+			continue
+		}
+		if earlier := w.fileToken.lineage.Load(); earlier != nil && len(earlier.fingerprints) <= maxPolledFingerprintCount {
+			roots = append(roots, w.fileToken)
+		}
+	}
+	return roots
 }

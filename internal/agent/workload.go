@@ -97,7 +97,9 @@ func (s *workloadSet) reloadOwnWorkload() error {
 	if s.clientConfig.JWTFile == "" {
 		return s.reloadWorkload(ownWorkloadName, credentialFiles{certificateName: s.clientConfig.CredentialFile, keyName: s.clientConfig.CredentialFile})
 	}
-	return s.writeTokenFile(ownWorkloadName, s.byName[ownWorkloadName])
+	w := s.byName[ownWorkloadName]
+	w.recordLoginAuthorities(s.agent.tokens.listRootTokens(w, w.session)...)
+	return s.writeTokenFile(ownWorkloadName, w)
 }
 
 func (s *workloadSet) logInOwnWorkload(ctx context.Context) (*workload, error) {
@@ -142,15 +144,14 @@ func (s *workloadSet) reloadAll() {
 
 func (s *workloadSet) reloadWorkload(name string, files credentialFiles) error {
 	err := s.loadCertificate(name, files)
-	if w := s.byName[name]; w != nil {
-		if err := s.adoptNewestCertificate(w); err != nil {
-			return fmt.Errorf("%s: %w", files.getCertificatePath(), err)
-		}
-	}
-	if err != nil {
+	w := s.byName[name]
+	if w == nil {
 		return err
 	}
-	return s.writeTokenFile(name, s.byName[name])
+	if adoptionErr := s.adoptNewestCertificate(w); adoptionErr != nil {
+		err = fmt.Errorf("%s: %w", files.getCertificatePath(), adoptionErr)
+	}
+	return errors.Join(err, s.writeTokenFile(name, w)) // The previous credential serves despite an error.
 }
 
 // loadCertificate makes the certificate in files available for logins.
@@ -216,7 +217,7 @@ func (s *workloadSet) openRenewingSession(w *workload, certificate *heldCertific
 func (s *workloadSet) buildSessionConfig(certificate *heldCertificate) client.SessionConfig {
 	return client.SessionConfig{
 		Credential: certificate.credential, IssuerAddress: s.clientConfig.IssuerAddress.String(),
-		IsRenewalDisabled: true, SettleTimeout: s.agent.config.SettleTimeout,
+		IsRenewalDisabled: true, MayHaveExpired: certificate.isInherited, SettleTimeout: s.agent.config.SettleTimeout,
 	}
 }
 
@@ -257,6 +258,7 @@ func (s *workloadSet) writeTokenFile(name string, w *workload) error {
 		return nil
 	}
 	fileToken := &token{workload: w, session: w.session, isRenewable: true}
+	w.recordLoginAuthorities(fileToken)
 	if err := config.WriteFile(path, []byte(tokens.addToken(fileToken, fileTokenLease)), config.PrivateFileMode); err != nil {
 		tokens.revokeToken(fileToken)
 		return fmt.Errorf("write token file: %w", err)
