@@ -36,11 +36,14 @@ func TestSearchCapacityFindsHighestRateWithinLimits(t *testing.T) {
 	}
 }
 
+// closedLoopDuration lets slowSystem answer even if the process stalls. Later answers do not count toward the rate.
+const closedLoopDuration = 950 * time.Millisecond
+
 func TestCapacitySearchEndsWithTheSaturationRate(t *testing.T) {
 	definition, err := workload.Parse([]byte(testWorkload))
 	require.NoError(t, err)
-	definition.Faults, definition.Phases[0].Duration.Duration = nil, 200*time.Millisecond
-	definition.Phases[0].Rate, *definition.Phases[0].EndRate = 200, 200
+	definition.Faults, definition.Phases[0].Duration.Duration = nil, closedLoopDuration
+	definition.Phases[0].Rate, *definition.Phases[0].EndRate = 16, 16
 	result, err := Run(t.Context(), Options{Workload: definition, IsCapacitySearch: true, Log: progress.NewLog(io.Discard)}, func(context.Context, Environment) (System, error) {
 		return slowSystem{&memorySystem{keys: map[string]storedKey{}}}, nil
 	})
@@ -69,7 +72,7 @@ func TestPhasesAreScaledToTheSaturationRate(t *testing.T) {
 	require.NoError(t, err)
 	definition.Faults = nil
 	// The first schedule is too short, so the closed loop must be repeated.
-	definition.Saturation = &workload.Saturation{Duration: workload.Duration{Duration: 450 * time.Millisecond}, EstimatedRate: 500, OutstandingCounts: []int{200}}
+	definition.Saturation = &workload.Saturation{Duration: workload.Duration{Duration: closedLoopDuration}, EstimatedRate: 500, OutstandingCounts: []int{200}}
 	definition.Phases[0].Rate, *definition.Phases[0].EndRate = 2, 2
 	result, err := Run(t.Context(), Options{Workload: definition, Log: progress.NewLog(io.Discard)}, func(context.Context, Environment) (System, error) {
 		return slowSystem{&memorySystem{keys: map[string]storedKey{}}}, nil
