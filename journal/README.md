@@ -385,5 +385,38 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [553-slow-disks-blocked-lists-of-expiring-values](553-slow-disks-blocked-lists-of-expiring-values.md) | Slow disks blocked the lists of expiring values |
 | [554-apply-refused-a-lagging-disk](554-apply-refused-a-lagging-disk.md) | `restore apply` refused a disk with a block that had been lifted |
 | [555-reconnection-ended-a-catch-up](555-reconnection-ended-a-catch-up.md) | A reconnection discarded a catch-up |
-| [556-hung-disk-was-no-absence](556-hung-disk-was-no-absence.md) | Open: after a hung disk, two liars still prolong the outage |
-| [557-bulk-read-beside-a-silent-liar](557-bulk-read-beside-a-silent-liar.md) | Open: a bulk read stays unanswered after a repair |
+| [556-hung-disk-was-no-absence](556-hung-disk-was-no-absence.md) |  |
+| [557-bulk-read-beside-a-silent-liar](557-bulk-read-beside-a-silent-liar.md) | A bulk read stayed unanswered after a repair |
+| [558-second-issuer-vouched-for-an-old-disk](558-second-issuer-vouched-for-an-old-disk.md) | A second issuer that had been cut off vouched for an old disk |
+| [559-statuses-that-caused-statuses](559-statuses-that-caused-statuses.md) | Slow statuses caused more statuses |
+| [560-change-condition-before-the-expiry-timer](560-change-condition-before-the-expiry-timer.md) | A change condition passed although the key had expired |
+| [561-outage-restarted-a-transfer](561-outage-restarted-a-transfer.md) | An outage of over 5 s restarted a snapshot transfer |
+| [562-resent-votes-filled-a-link](562-resent-votes-filled-a-link.md) | Resent votes kept a replica on a slow link from catching up |
+| [563-key-from-a-clock-one-minute-ahead](563-key-from-a-clock-one-minute-ahead.md) | Clients refused a key for 30 s after a small clock correction |
+| [600-file-tokens-keep-verified-fingerprints](600-file-tokens-keep-verified-fingerprints.md) | File tokens outlived a new root, an untraced series and their 65th certificate |
+| [601-forged-jwts-and-new-key](601-forged-jwts-and-new-key.md) | Forged JWTs could get a login under a provider's new key refused |
+| [602-restore-denied-logins](602-restore-denied-logins.md) | With `jwt_file`, a restore ended `sync` and `kv watch` as "denied" |
+| [603-wraps-under-a-request-quota](603-wraps-under-a-request-quota.md) | Under a request quota, a first grant and `rewrap` failed at every run |
+| [604-rewrap-completed-a-grant-without-wraps](604-rewrap-completed-a-grant-without-wraps.md) | A rewrap with a wrong recovery key completed an interrupted first grant |
+| [605-rewrap-did-not-report-saved-wraps](605-rewrap-did-not-report-saved-wraps.md) | `company rewrap` did not say that it had saved wraps before an error |
+| [606-restore-dropped-workloads-with-invalid-files](606-restore-dropped-workloads-with-invalid-files.md) | At a restore, the agent dropped a workload whose credential file was invalid |
+| [607-watch-exited-at-a-new-root](607-watch-exited-at-a-new-root.md) | With `jwt_file`, `kv watch` exited while its company's root was replaced |
+| [608-stale-second-issuer-denied-its-replica](608-stale-second-issuer-denied-its-replica.md) | A second issuer with the files from before `reissue` kept its replica from starting |
+| [609-token-file-kept-an-ended-token](609-token-file-kept-an-ended-token.md) | The token file kept a token that had ended |
+| [620-restore-ignored-data-that-was-moved-aside](620-restore-ignored-data-that-was-moved-aside.md) | A restore ignored data that the replica had moved aside |
+| [621-abandoned-locks-hid-withdrawals-from-apply](621-abandoned-locks-hid-withdrawals-from-apply.md) | Abandoned locked blocks hid withdrawals from `restore apply` |
+| [622-audit-of-reads-renewed-through-status](622-audit-of-reads-renewed-through-status.md) | The audit of reads renewed its certificate through a status call |
+| [623-open-false-revocations-in-a-restore](623-open-false-revocations-in-a-restore.md) | Open: false revocations in a restore, second attempt |
+| [624-killed-command-left-a-copy-of-the-state](624-killed-command-left-a-copy-of-the-state.md) | A killed offline command left a copy of the state for good |
+| [625-wrong-bound-for-the-end-of-the-old-cluster](625-wrong-bound-for-the-end-of-the-old-cluster.md) | The manual understated how long the old cluster can run after a restore |
+| [626-copied-trust-file-named-its-sender](626-copied-trust-file-named-its-sender.md) | A copied trust file named its sender, and JWT logins failed |
+| [627-restore-applied-an-abandoned-revocation](627-restore-applied-an-abandoned-revocation.md) | A restore applied a revocation that had never committed |
+| [628-one-approver-silenced-apply](628-one-approver-silenced-apply.md) | One approver could make `restore apply` pass a disk with a removed grant |
+| [629-interrupted-enter-could-not-be-repeated](629-interrupted-enter-could-not-be-repeated.md) | An interrupted `company enter` could not be repeated |
+| [630-moved-company-returned-at-its-first-addresses](630-moved-company-returned-at-its-first-addresses.md) | A company that had moved returned at its first addresses |
+| [631-restore-purged-temporary-keys-at-once](631-restore-purged-temporary-keys-at-once.md) | A restore purged expired temporary keys at once |
+| [640-slow-member-beside-liars](640-slow-member-beside-liars.md) | Reads never completed beside f liars and a slow member |
+| [641-loop-refused-beside-a-flood](641-loop-refused-beside-a-flood.md) | A loop was refused beside a session that filled the frames |
+| [642-list-under-a-request-quota](642-list-under-a-request-quota.md) | A long list failed at every run under a request quota |
+| [643-refusals-that-outlast-a-flood](643-refusals-that-outlast-a-flood.md) | A large loop stayed refused after a flood had ended |
+| [644-relays-without-a-needed-ticket](644-relays-without-a-needed-ticket.md) | Every relay was late beside a silent member |
