@@ -101,7 +101,7 @@ func (f credentialFiles) loadCertificate(previous *heldCertificate) (*heldCertif
 	if err != nil {
 		return nil, err
 	}
-	if previous != nil && bytes.Equal(encoded, previous.encoded) {
+	if previous != nil && previous.encoded != nil && bytes.Equal(encoded, previous.encoded) {
 		return previous, nil
 	}
 	encodedKey, err := f.readFile(f.keyName)
