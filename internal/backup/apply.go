@@ -118,7 +118,7 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 		}
 	}
 	if options.IsDryRun && checkAbsent(dataPath) == nil {
-		defer func() { err = errors.Join(err, os.RemoveAll(dataPath)) }()
+		defer func() { err = errors.Join(err, os.Remove(dataPath)) }()
 	}
 	if err := diskfile.CreateDirectory(vfs.Default, dataPath); err != nil {
 		return err

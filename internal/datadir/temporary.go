@@ -16,11 +16,11 @@ const (
 	StagingPrefix = "restore-staging-"
 )
 
-// commandLockName is locked for longer than lockFileName, which the directory has only while it is open.
-const commandLockName = "COMMAND"
+// markerFileName distinguishes a directory of UseTemporaryDirectory from an operator's with such a name.
+// It is locked for longer than lockFileName, which the directory has only while it is open.
+const markerFileName = "HEPTAD-TEMPORARY"
 
-// temporaryNamePattern includes the name that earlier releases used for staging.
-var temporaryNamePattern = regexp.MustCompile(`^((` + ReplayPrefix + `|` + StagingPrefix + `)[0-9]+|restore-staging)$`)
+var temporaryNamePattern = regexp.MustCompile(`^(` + ReplayPrefix + `|` + StagingPrefix + `)[0-9]+$`)
 
 // UseTemporaryDirectory passes a new data directory under parentPath, and deletes it afterward.
 // If the process is killed, the next call or RemoveAbandonedDirectories deletes it.
@@ -30,11 +30,11 @@ func UseTemporaryDirectory(parentPath, prefix string, use func(path string) erro
 	if err != nil {
 		return err
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(path, commandLockName))
+	lock, err := vfs.Default.Lock(filepath.Join(path, markerFileName))
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(path))
 	}
-	defer func() { err = errors.Join(err, lock.Close(), os.RemoveAll(path)) }()
+	defer func() { err = errors.Join(err, lock.Close(), removeTemporaryDirectory(vfs.Default, path)) }()
 	return use(path)
 }
 
@@ -46,11 +46,23 @@ func RemoveAbandonedDirectories(fileSystem vfs.FS, parentPath string) error {
 			continue
 		}
 		path := fileSystem.PathJoin(parentPath, name)
-		if lock, lockErr := fileSystem.Lock(fileSystem.PathJoin(path, commandLockName)); lockErr == nil {
-			err = errors.Join(err, fileSystem.RemoveAll(path), lock.Close())
+		markerPath := fileSystem.PathJoin(path, markerFileName)
+		if _, err := fileSystem.Stat(markerPath); err != nil { // Lock would create the file.
+			continue
+		}
+		if lock, lockErr := fileSystem.Lock(markerPath); lockErr == nil {
+			err = errors.Join(err, removeTemporaryDirectory(fileSystem, path), lock.Close())
 		} else if _, isOpenError := errors.AsType[*fs.PathError](lockErr); isOpenError {
 			err = errors.Join(err, lockErr)
 		}
 	}
 	return err
+}
+
+// removeTemporaryDirectory deletes the data before the marker file, so a later call completes an interrupted one.
+func removeTemporaryDirectory(fileSystem vfs.FS, path string) error {
+	if err := fileSystem.RemoveAll(fileSystem.PathJoin(path, currentDirectoryName)); err != nil {
+		return err
+	}
+	return fileSystem.RemoveAll(path)
 }

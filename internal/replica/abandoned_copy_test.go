@@ -18,6 +18,7 @@ func TestStartDeletesCopyOfKilledOfflineCommand(t *testing.T) {
 	path := c.Companies[3].Replica.DataDirectory
 	copyPath := filepath.Join(path, datadir.ReplayPrefix+"1")
 	require.NoError(t, os.CopyFS(copyPath, os.DirFS(filepath.Join(path, "current"))))
+	require.NoError(t, os.WriteFile(filepath.Join(copyPath, "HEPTAD-TEMPORARY"), nil, 0o600))
 	c.startReplica(3, replica.NewDependencies())
 	require.Eventually(t, func() bool {
 		_, err := os.Stat(copyPath)
