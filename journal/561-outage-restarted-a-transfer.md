@@ -12,3 +12,6 @@ Preferring the staged checkpoint in the next choice was the alternative; it woul
 **Test.** `TestC2TransferOutlastsLongCut` fails without either half.
 
 The expected failure `TestReturningReplicaFollowsListsThatItsVotersHaveLeft` relied on the end of a transfer after 5 s, and passed once that transfer could finish. Its replica is now cut off while the members are replaced.
+
+**A remainder** (a model tester, `fixes17-1`). An outage that drops packets leaves the connections open for 1.5 s, in which a slow transfer counted as stalled and took another checkpoint.
+A stall now needs later statuses of f+1 members, which delays a real one by up to half a second: `TestC2SilentOutageIsNoStallOfTransfer`.

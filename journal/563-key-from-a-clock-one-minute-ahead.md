@@ -9,3 +9,6 @@
 **Cost.** One more rotation after such a step.
 
 **Test.** `TestKeyFromClockThatWasOneMinuteAheadIsReplaced`.
+
+**The same for a pending key** (seed 1500003628). A recovering replica waited up to 30 s for a pair from a clock that had since been corrected. While its pair is not valid yet, it now asks for another every 2 s,
+and keeps the one that is valid sooner, so an issuer that stays ahead still gets its first pair installed. `TestRotationTakesKeyThatIsValidSoonest` fails without either half.

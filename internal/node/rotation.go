@@ -55,7 +55,10 @@ func containsKey(publicKeys [][]byte, publicKey []byte) bool {
 
 func (e KeysCreated) applyTo(n *Node) {
 	n.keys.keys = append(n.keys.keys, e.Active, e.Standby)
-	n.keys.isAwaitingKeys, n.keys.pending, n.keys.submitTime = false, &e, time.Time{}
+	n.keys.isAwaitingKeys = false
+	if pending := n.keys.pending; pending == nil || e.Active.NotAfter.Before(pending.Active.NotAfter) {
+		n.keys.pending, n.keys.submitTime = &e, time.Time{}
+	}
 	n.eraseKeys(func(key SigningKey) bool { return findKey(n.keys.unsubmitted, key.Signer.GetPublicKey()) != nil })
 	n.keys.unsubmitted = []SigningKey{e.Active, e.Standby}
 	if n.recovery.isRecovering {
@@ -125,11 +128,12 @@ func (n *Node) needsNewKeys() bool {
 // rotateKeys replaces both signing keys when they are old, revoked or not to be trusted.
 func (n *Node) rotateKeys() {
 	keys := &n.keys
-	if keys.isAwaitingKeys || !n.needsNewKeys() {
+	if !n.needsNewKeys() {
 		return
 	}
 	generation := n.getEpoch().GetMemberKeys(n.self).Generation
-	if pending := keys.pending; pending != nil && pending.Active.Generation == generation+1 && n.isInstallable(&pending.Active) {
+	isInstallable := keys.pending != nil && keys.pending.Active.Generation == generation+1 && n.isInstallable(&keys.pending.Active)
+	if isInstallable {
 		if n.recovery.isRecovering && !n.hasVotingQuorum() {
 			return
 		}
@@ -137,14 +141,19 @@ func (n *Node) rotateKeys() {
 		if keys.submitTime.IsZero() || keys.submitSequence != n.execution.head.Sequence && n.clock.IsDue(keys.submitTime.Add(max(minInstallInterval, n.core.GetTimeout()))) {
 			n.submitInstallKeys(generation)
 		}
-		return
+		// Otherwise the issuer's clock may have been corrected, so that its next pair is valid sooner.
+		if n.isValidWithin(&keys.pending.Active, 0) {
+			return
+		}
 	}
 	interval := minKeyRequestInterval
 	if keys.pending != nil && keys.pending.Active.Generation == generation+1 {
 		interval = unusableKeyInterval
 	}
-	if n.clock.IsDue(keys.requestTime.Add(interval)) {
-		keys.isAwaitingKeys, keys.requestTime, keys.pending = true, n.clock.Now, nil
+	if !keys.isAwaitingKeys && n.clock.IsDue(keys.requestTime.Add(interval)) {
+		if keys.isAwaitingKeys, keys.requestTime = true, n.clock.Now; !isInstallable {
+			keys.pending = nil
+		}
 		n.effects.KeyRequest = &KeyRequest{Generation: generation + 1}
 	}
 }

@@ -44,7 +44,9 @@ type snapshotTransfer struct {
 	servedTime time.Time
 	// absenceAllowance extends the stall timeout once, so that a liar cannot leave and return forever.
 	absenceAllowance time.Duration
-	isInstalling     bool
+	// activeTime is when the transfer was last found not to have stalled.
+	activeTime   time.Time
+	isInstalling bool
 }
 
 type partRequest struct {
@@ -112,6 +114,10 @@ func (n *Node) advanceTransfer() {
 	if isServed {
 		transfer.servedTime = n.clock.Now
 	}
+	isStalled := n.clock.IsDue(transfer.progressTime.Add(progressTimeout)) && !slices.ContainsFunc(transfer.requests, isArriving)
+	if !isStalled {
+		transfer.activeTime = n.clock.Now
+	}
 	switch {
 	case transfer.sequence <= n.core.GetHead().Sequence:
 		n.abortTransfer()
@@ -121,7 +127,8 @@ func (n *Node) advanceTransfer() {
 		transfer.absenceAllowance = sourceAbsenceTimeout
 	case !isServed:
 		n.abortTransfer()
-	case n.clock.IsDue(transfer.progressTime.Add(progressTimeout)) && !slices.ContainsFunc(transfer.requests, isArriving):
+	case isStalled && n.countStatusesSince(transfer.activeTime.Add(consensus.IdleStatusInterval)) < n.getWeakQuorumSize(): // The own link may be down.
+	case isStalled:
 		n.catchUp.stalledSequence = transfer.sequence
 		n.abortTransfer()
 	default:
@@ -133,6 +140,15 @@ func (n *Node) advanceTransfer() {
 		}
 		n.requestParts(transfer)
 	}
+}
+
+func (n *Node) countStatusesSince(startTime time.Time) (count int) {
+	for member, status := range n.core.GetCountedStatuses() {
+		if status != nil && n.peers[member].statusArrivalTime.After(startTime) {
+			count++
+		}
+	}
+	return count
 }
 
 // abortTransfer keeps the stored chunks, which the next transfer reuses where they still match.

@@ -34,6 +34,8 @@ type company struct {
 	hasSilentIssuer, isUnconfirmed bool
 	// authorityNotAfter, if set, ends each new signing certificate, as a CA that is about to expire does.
 	authorityNotAfter time.Time
+	// issuerClockLead is how far the clock of new signing certificates is ahead of the replica's.
+	issuerClockLead time.Duration
 	// twinKeys gives both twins the same keys for a generation.
 	twinKeys map[uint64]node.KeysCreated
 
@@ -84,7 +86,7 @@ func (s *Simulation) readCompanyClock(owner *company) time.Time {
 
 // issueSigningKey certifies a key and makes it available to the adversary once it is retired.
 func (s *Simulation) issueSigningKey(owner *company, generation uint64) node.SigningKey {
-	now := s.readCompanyClock(owner)
+	now := s.readCompanyClock(owner).Add(owner.issuerClockLead)
 	if !owner.authorityNotAfter.IsZero() {
 		return s.registerSigningKey(owner.IssueFor(pki.RoleReplicaSigning, "", now, owner.authorityNotAfter.Sub(now)), generation)
 	}

@@ -239,3 +239,32 @@ func TestC1CatchUpFromPrimaryFetchesNoBlockTwice(t *testing.T) {
 	require.NoError(t, s.RunUntil(computeTransferLimit(valueCount*valueBytes, megabits), func() bool { return s.GetStatus(lagging).ExecutedSequence >= target }))
 	require.Zero(t, lateRequestCount)
 }
+
+// Each part takes longer than the stall timeout, and the connections stay open while nothing arrives.
+func TestC2SilentOutageIsNoStallOfTransfer(t *testing.T) {
+	const lagging = 3
+	options := DefaultOptions(4)
+	options.MaxClockSkew, options.ValuePaddingBytes, options.CheckpointIntervalBlocks = 30*time.Second, 900<<10, 8
+	s := startClusterWithOptions(t, options)
+	s.Kill(lagging)
+	for index := range 16 {
+		requireSavedPut(t, s, index%4)
+	}
+	require.NoError(t, s.RunFor(time.Second))
+	s.options.LinkBytesPerSecond = 10 * bytesPerMegabit
+	dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "block_request", "log_request") })
+	manifestCount := 0
+	observeMessages(s, func(packet Packet) {
+		if response := packet.Message.GetSnapshotResponse(); response != nil && response.Part == 0 {
+			manifestCount++
+		}
+	})
+	s.Start(lagging)
+	require.NoError(t, s.RunFor(2100*time.Millisecond))
+	require.Equal(t, 1, manifestCount)
+	s.options.LinkBytesPerSecond = 1
+	require.NoError(t, s.RunFor(1400*time.Millisecond))
+	s.options.LinkBytesPerSecond = 100 * bytesPerMegabit
+	require.NoError(t, s.RunUntil(20*time.Second, func() bool { return hasNotice(s, lagging, node.NoticeSnapshotInstalled, "C2") }))
+	require.Equal(t, 1, manifestCount)
+}

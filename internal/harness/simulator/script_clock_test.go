@@ -84,3 +84,21 @@ func TestKeyFromClockThatWasOneMinuteAheadIsReplaced(t *testing.T) {
 	write := s.Put(0)
 	require.NoError(t, s.RunUntil(5*time.Second, func() bool { return write.Result != nil }))
 }
+
+func TestRotationTakesKeyThatIsValidSoonest(t *testing.T) {
+	const member = 3
+	for isCorrected, timeout := range map[bool]time.Duration{true: 5 * time.Second, false: 20 * time.Second} {
+		options := DefaultOptions(4)
+		options.MaxClockSkew = 30 * time.Second
+		s := startClusterWithOptions(t, options)
+		owner := s.companies[member]
+		owner.issuerClockLead = 45 * time.Second
+		s.RequestRotation(member)
+		require.NoError(t, s.RunFor(3*time.Second))
+		require.Zero(t, s.GetStatus(0).Epoch.GetMemberKeys(member).Generation)
+		if isCorrected {
+			owner.issuerClockLead = 0
+		}
+		require.NoError(t, s.RunUntil(timeout, func() bool { return s.GetStatus(0).Epoch.GetMemberKeys(member).Generation > 0 }), "isCorrected=%t", isCorrected)
+	}
+}
