@@ -77,7 +77,8 @@ func NewValueCondition(key string, hasValue bool) Operation {
 }
 
 // NewChangeCondition is like NewVersionCondition, and requires that the key's last change of any kind is still
-// the one in Secret.ChangeSequence and ChangeIndex, or in WriteResult.Sequence and Index.
+// the one in Secret.ChangeSequence and ChangeIndex, or in WriteResult.Sequence and Index. While many keys expire together,
+// it fails for any position from a version's expiry until the cluster has recorded that as a change.
 func NewChangeCondition(key string, sequence uint64, index uint32) Operation {
 	return Operation{kind: kindCondition, key: key, expectedChange: &wire.LastChange{Sequence: sequence, Index: index}}
 }

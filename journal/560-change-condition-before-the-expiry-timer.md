@@ -10,3 +10,6 @@ Incremental snapshots compare the same position, and already read every key in t
 **Cost.** During such a lag the condition reads all versions of its key, which counts as work. It also fails for a position that was read after the expiry, as it does once the timer has fired.
 
 **Test.** `TestChangeConditionFailsBeforeLaggingExpiryTimerFires`.
+
+**A regression** (a model tester, `fixes17-2`). `kv import-vault` made its attempts without a pause, and so failed during such a lag. It now waits up to two minutes while the key's last change stays the same:
+`TestConflictWithoutNewChangeIsWaitedOut`. A position that shows the pending expiry would avoid the conflict, but every get would have to read all versions.

@@ -48,9 +48,10 @@ func (i *Importer) ImportVault(ctx context.Context, source *VaultSource, names [
 	}
 	return runConcurrently(ctx, VaultConcurrency, len(names), func(ctx context.Context, index int) error {
 		var key *keyImport
-		err := retryOnConflict(func() error {
+		err := retryOnChangeConflict(ctx, func() (changePosition, error) {
 			key = &keyImport{importer: i, source: source, name: names[index], Outcome: Outcome{Key: i.Prefix + names[index]}}
-			return key.copyKey(ctx, mountSettings)
+			err := key.copyKey(ctx, mountSettings)
+			return key.existingChange, err
 		})
 		for _, reason := range []error{ErrDiverged, client.ErrInvalid, ErrVaultDenied, ErrVaultNotFound} {
 			if errors.Is(err, reason) {
@@ -72,7 +73,8 @@ type keyImport struct {
 	name     string
 	original vaultMetadata
 	// existing is the key in the cluster before this attempt.
-	existing client.KeyMetadata
+	existing       client.KeyMetadata
+	existingChange changePosition
 	// isUnchanged is the condition that nobody else has changed the key since.
 	isUnchanged client.Operation
 	// baseImportID plus Vault's version number is the ImportID of that version's copy. It derives from the
@@ -126,6 +128,7 @@ func (k *keyImport) readExisting(ctx context.Context) error {
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
+	k.existingChange = changePosition{secret.ChangeSequence, secret.ChangeIndex}
 	k.isUnchanged = client.NewChangeCondition(k.Key, secret.ChangeSequence, secret.ChangeIndex)
 	k.existing, err = sendRequest(ctx, k.importer, func(ctx context.Context) (client.KeyMetadata, error) {
 		return k.importer.Session.GetMetadata(ctx, k.Key)
