@@ -48,7 +48,12 @@ func (c *Company) Apply(ctx context.Context, genesis *membership.Genesis, option
 		return err
 	}
 	// Once the genesis file is replaced the replica may have voted, and must never get its keys again (C5).
-	if c.genesis.ClusterID != genesis.ClusterID {
+	isGenesisReplaced := c.genesis.ClusterID == genesis.ClusterID
+	if !isGenesisReplaced || c.hasEarlierData(genesis) {
+		if isGenesisReplaced && !options.isReturn {
+			return fmt.Errorf("%w: %s is the restored cluster's, but data_directory belongs to an earlier cluster: put that cluster's genesis file back",
+				membership.ErrInvalidRestore, c.replica.GenesisFile)
+		}
 		if err := c.replaceData(ctx, genesis, issuer, options, now, progress); err != nil {
 			return err
 		}
@@ -78,10 +83,13 @@ func (c *Company) Apply(ctx context.Context, genesis *membership.Genesis, option
 // EnterCluster is provisioning.JoinRunningCluster, also for a removed company whose directory has missed a restore.
 func EnterCluster(ctx context.Context, directory string, genesis *membership.Genesis, trustPath string, now time.Time) error {
 	joinErr := provisioning.JoinRunningCluster(directory, genesis, trustPath)
-	if !errors.Is(joinErr, provisioning.ErrOtherCluster) || genesis.Restore == nil {
+	if joinErr != nil && !errors.Is(joinErr, provisioning.ErrOtherCluster) || genesis.Restore == nil {
 		return joinErr
 	}
 	company, err := LoadCompany(directory)
+	if joinErr == nil && (err != nil || !company.hasEarlierData(genesis)) {
+		return nil
+	}
 	// An interrupted call may have replaced the genesis file, but not the trust file.
 	if err != nil || !slices.Contains(append(genesis.Restore.Plan.ListEarlierClusterIDs(), genesis.ClusterID), company.genesis.ClusterID) {
 		return errors.Join(joinErr, err)
@@ -159,8 +167,10 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 func (c *Company) switchCluster(genesis *membership.Genesis, issuer *config.Issuer, stagingPath, archiveName string) error {
 	dataPath, suffix := c.replica.DataDirectory, "."+archiveName
 	// A repetition can no longer read the member list from the disk.
-	err := errors.Join(config.UpdateTrust(c.getTrustPath(), c.trust), config.SaveTrust(c.getTrustPath()+suffix, c.trust),
-		config.WriteFile(c.replica.GenesisFile+suffix, c.genesis.Encoded, config.PublicFileMode))
+	err := errors.Join(config.UpdateTrust(c.getTrustPath(), c.trust), config.SaveTrust(c.getTrustPath()+suffix, c.trust))
+	if c.genesis.ClusterID != genesis.ClusterID {
+		err = errors.Join(err, config.WriteFile(c.replica.GenesisFile+suffix, c.genesis.Encoded, config.PublicFileMode))
+	}
 	if err != nil {
 		return err
 	}

@@ -113,7 +113,7 @@ func (d *Directory) initializeLayout(owner Owner) error {
 }
 
 func (d *Directory) pinOwner(owner Owner) error {
-	data, err := diskfile.ReadFile(d.fileSystem, d.joinPath(ownerFileName))
+	stored, version, err := readOwner(d.fileSystem, d.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		names, err := d.fileSystem.List(d.path)
 		if err != nil {
@@ -126,19 +126,33 @@ func (d *Directory) pinOwner(owner Owner) error {
 	} else if err != nil {
 		return err
 	}
-	payload, version, _, err := diskfile.DecodeEnvelopeUpTo(ownerMagic, ownerVersion, data)
-	if err != nil {
-		return fmt.Errorf("%s: %w", ownerFileName, err)
-	}
 	d.version = version
-	if len(payload) < len(owner.ClusterID) {
-		return fmt.Errorf("%w: %s has %d payload bytes", diskfile.ErrCorrupt, ownerFileName, len(payload))
-	}
-	if stored := (Owner{ClusterID: wire.Digest(payload), Member: string(payload[len(owner.ClusterID):])}); stored != owner {
+	if stored != owner {
 		return fmt.Errorf("%w: it has member=%q cluster=%s, expected member=%q cluster=%s",
 			ErrWrongOwner, stored.Member, stored.ClusterID, owner.Member, owner.ClusterID)
 	}
 	return nil
+}
+
+func readOwner(fileSystem vfs.FS, currentPath string) (owner Owner, version uint32, err error) {
+	data, err := diskfile.ReadFile(fileSystem, fileSystem.PathJoin(currentPath, ownerFileName))
+	if err != nil {
+		return Owner{}, 0, err
+	}
+	payload, version, _, err := diskfile.DecodeEnvelopeUpTo(ownerMagic, ownerVersion, data)
+	if err != nil {
+		return Owner{}, 0, fmt.Errorf("%s: %w", ownerFileName, err)
+	}
+	if len(payload) < len(owner.ClusterID) {
+		return Owner{}, 0, fmt.Errorf("%w: %s has %d payload bytes", diskfile.ErrCorrupt, ownerFileName, len(payload))
+	}
+	return Owner{ClusterID: wire.Digest(payload), Member: string(payload[len(owner.ClusterID):])}, version, nil
+}
+
+// ReadClusterID returns the cluster that the current data of the data directory at path belongs to.
+func ReadClusterID(fileSystem vfs.FS, path string) (wire.Digest, error) {
+	owner, _, err := readOwner(fileSystem, fileSystem.PathJoin(path, currentDirectoryName))
+	return owner.ClusterID, err
 }
 
 // UpgradeFormat makes earlier releases refuse the directory. It must precede the first record of this build.

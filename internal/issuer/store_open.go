@@ -49,6 +49,30 @@ func openStore(fileSystem vfs.FS, directory string, clusterID wire.Digest, compa
 	return o.store, nil
 }
 
+// ReadClusterID returns the cluster that a stopped issuer's data directory belongs to. It changes no record.
+func ReadClusterID(directory string) (wire.Digest, error) {
+	options := newDatabaseOptions(vfs.Default, slog.New(slog.DiscardHandler))
+	options.ReadOnly = true
+	database, err := pebble.Open(directory, options)
+	if err != nil {
+		return wire.Digest{}, err
+	}
+	owner, err := (&store{database: database}).getValue([]byte(ownerKey))
+	if err := errors.Join(err, database.Close()); err != nil {
+		return wire.Digest{}, err
+	}
+	if len(owner) <= len(wire.Digest{}) || owner[0] != storeFormatVersion {
+		return wire.Digest{}, fmt.Errorf("%s has no owner of format version %d", directory, storeFormatVersion)
+	}
+	return wire.Digest(owner[1:]), nil
+}
+
+func newDatabaseOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
+	// The default listener would end the process at a damaged table, instead of failing the read.
+	listener := &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
+	return &pebble.Options{FS: fileSystem, Logger: pebbleLogger{pebble.DefaultLogger, logger}, EventListener: listener}
+}
+
 func (o *storeOpener) openFiles(owner []byte) (err error) {
 	if o.seal, err = openSeal(o.fileSystem, o.directory); err != nil {
 		return err
@@ -58,9 +82,7 @@ func (o *storeOpener) openFiles(owner []byte) (err error) {
 	if o.seal == nil {
 		logErr = o.readLogs()
 	}
-	// The default listener would end the process at a damaged table, instead of failing the read.
-	listener := &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
-	o.database, err = pebble.Open(o.directory, &pebble.Options{FS: o.fileSystem, Logger: pebbleLogger{pebble.DefaultLogger, o.logger}, EventListener: listener})
+	o.database, err = pebble.Open(o.directory, newDatabaseOptions(o.fileSystem, o.logger))
 	if errors.Is(err, syscall.EAGAIN) {
 		return fmt.Errorf("only one issuer may use it at a time: %w", err)
 	}
