@@ -13,3 +13,13 @@
 **Cost.** `member add` reads the member list first. A company that returns at new addresses with its old root needs `member set-address`. `client.NewAdditionChange` still takes the description as it is.
 
 **Tests.** `TestMovedCompanyReturnsAtItsLastAddresses` and `TestDescriptionOfNewRootHasListedAddresses` fail without the fix.
+
+## The fix was incomplete for a new root
+
+**Found by** a model tester (`fixes16-2`). `create-root` read a trust file that no command had updated since the move, and `member add` kept the listed addresses only under the listed root.
+
+**Fix.** `member add` also keeps them for a description of `create-root`, which it recognizes by the absence of signing keys.
+
+**Rejected.** Keeping them under any root would override the addresses that a company has just passed to `company create`.
+
+**Test.** `TestReturnWithNewRootKeepsListedAddresses` fails without the fix.

@@ -50,7 +50,7 @@ func newAddMemberCommand() *cobra.Command {
 		Use:   "add DESCRIPTION",
 		Short: "Approve a new company, or the return of a removed one",
 		Long: `Approve a company by its company.json. It becomes a candidate, runs "heptad company enter", and votes
-as soon as its replica has caught up. A company that returns with its root keeps its last addresses.` + proposalHelp,
+as soon as its replica has caught up. A company that returns with its directory keeps its last addresses.` + proposalHelp,
 		Example: "  heptad member add org8.json\n  heptad member add org8.json --replace org3",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -81,7 +81,7 @@ as soon as its replica has caught up. A company that returns with its root keeps
 	})
 }
 
-// keepListedAddresses returns description with the addresses of the member that has its root, if any.
+// keepListedAddresses returns description with the addresses of the member that it describes, unless that member has run `company create` again.
 // A description has the addresses of its creation, which `member set-address` may have replaced.
 func keepListedAddresses(description []byte, members []client.Member, notices io.Writer) ([]byte, error) {
 	parsed, err := config.ParseDescription(description)
@@ -90,8 +90,10 @@ func keepListedAddresses(description []byte, members []client.Member, notices io
 	}
 	own := parsed.Member
 	rootDigest := fmt.Sprintf("%x", sha256.Sum256(own.RootCertificate))
+	// `company create-root` takes no addresses, and writes no signing keys.
+	isFromCreateRoot := parsed.Keys.GetActiveKey() == nil
 	for _, listed := range members {
-		if listed.Company == own.Name && listed.RootDigest == rootDigest && (listed.ClientAddress != own.ClientAddress || listed.PeerAddress != own.PeerAddress) {
+		if listed.Company == own.Name && (listed.RootDigest == rootDigest || isFromCreateRoot) && (listed.ClientAddress != own.ClientAddress || listed.PeerAddress != own.PeerAddress) {
 			fmt.Fprintf(notices, "%s keeps its addresses in the member list, which differ from its description's. `heptad member set-address` changes them.\n", own.Name)
 			own.ClientAddress, own.PeerAddress = listed.ClientAddress, listed.PeerAddress
 			return protojson.Marshal(parsed)
