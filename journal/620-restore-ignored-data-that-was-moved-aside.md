@@ -22,3 +22,13 @@ On four real companies, with a revocation after the backup:
 
 **Tests.** `TestApplyReportsDataThatWasMovedAside`, `TestApprovalKeepsRevocationInDataThatWasMovedAside`, `TestRestoreReportsUnreadableDataThatWasMovedAside` and `TestRestoreIgnoresUnreadableDataThatRecoveryHasReplaced` fail without the fix.
 `TestRestoreIgnoresMovedDataOfPreviousCluster` guards against a false refusal.
+
+## Regression: `backup export` failed although the current data was intact
+
+**Found by** a model tester, as a lead, and confirmed with package tests. The selection reads only the values that the replay needs, so it chose moved data with a later history and a damaged value. The export then failed on that value.
+
+**Same mistake elsewhere.** It also chose moved data whose checkpoint was past `--sequence`.
+
+**Fix.** In both cases the export uses the current data. Another error, such as a full disk, still fails, so that it does not yield an earlier state. If both fail, the error names the moved directory.
+
+**Tests.** `TestExportUsesCurrentDataIfMovedDataHasDamagedValue` and `TestExportUsesCurrentDataForSequenceBeforeMovedCheckpoint` fail without the fix.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/datadir"
+	"github.com/rivenmoor/heptad/internal/diskfile"
 	"github.com/rivenmoor/heptad/internal/kvstore"
 	"github.com/rivenmoor/heptad/internal/membership"
 	"github.com/rivenmoor/heptad/internal/node"
@@ -79,11 +80,23 @@ func (c *Company) getTrustPath() string {
 
 // Export writes the stopped replica's state to a new file without a certificate: its checkpoint plus
 // the decisions in its WAL up to sequence. With mvcc.Latest, the file also holds the locked blocks.
-func (c *Company) Export(ctx context.Context, path string, sequence uint64, progress Progress) (info Info, err error) {
+func (c *Company) Export(ctx context.Context, path string, sequence uint64, progress Progress) (Info, error) {
 	if err := checkAbsent(path); err != nil {
 		return Info{}, err
 	}
 	movedName, _ := c.selectMovedData() // Unreadable data must not prevent the export of the rest.
+	info, err := c.exportData(ctx, movedName, path, sequence, progress)
+	// The selection has neither read every value nor considered sequence. Another error must not lead to an earlier state.
+	if err != nil && movedName != "" && (errors.Is(err, diskfile.ErrCorrupt) || sequence != mvcc.Latest) {
+		movedErr := fmt.Errorf("%s: %w", filepath.Join(c.replica.DataDirectory, movedName), err)
+		if info, err = c.exportData(ctx, "", path, sequence, progress); err != nil {
+			return Info{}, errors.Join(movedErr, err)
+		}
+	}
+	return info, err
+}
+
+func (c *Company) exportData(ctx context.Context, movedName, path string, sequence uint64, progress Progress) (info Info, err error) {
 	err = c.useDiskState(movedName, sequence, func(disk *diskState) error {
 		return useCheckpoint(disk.store, func(snapshot *mvcc.Snapshot) (err error) {
 			info, err = writeFile(ctx, path, &wire.BackupHeader{Manifest: snapshot.ReadManifest(), Tail: disk.Tail}, c.trust, snapshot.ReadChunk, progress)

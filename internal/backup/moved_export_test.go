@@ -1,0 +1,59 @@
+package backup
+
+import (
+	"bytes"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/datadir"
+	"github.com/rivenmoor/heptad/internal/diskfile/disktest"
+	"github.com/rivenmoor/heptad/internal/kvstore"
+	"github.com/rivenmoor/heptad/internal/node"
+	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/provisioning"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+)
+
+// moveCheckpointAside moves org1's data aside with a checkpoint after two blocks, and returns the first.
+func (c *testCluster) moveCheckpointAside() (movedPath string, first *operation.Block) {
+	first = c.buildBlock(nil, c.signGrant("spiffe://org2.example/", true, true))
+	c.writeWAL(0, c.buildDecisionRecords(0, first, c.buildBlock(first)))
+	company := c.loadCompany(0)
+	require.NoError(c, company.useStore(company.replica.DataDirectory, c.genesis, func(directory *datadir.Directory, store *kvstore.Store) error {
+		wal, records, err := directory.OpenWAL()
+		require.NoError(c, err)
+		require.NoError(c, wal.Close())
+		_, err = node.ReplayDisk(c.genesis, store, records, mvcc.Latest)
+		return err
+	}))
+	return c.moveDataAside(true), first
+}
+
+func TestExportUsesCurrentDataIfMovedDataHasDamagedValue(t *testing.T) {
+	c := newTestCluster(t)
+	movedPath, first := c.moveCheckpointAside()
+	statePath, value := filepath.Join(movedPath, "state"), c.loadDescription(c.getPath(0, provisioning.DescriptionFile)).Keys.IssuerWrappingKey.PublicKey
+	names := disktest.FindFilesContaining(t, vfs.Default, statePath, value)
+	require.Len(t, names, 1)
+	path := filepath.Join(statePath, names[0])
+	disktest.FlipBit(t, vfs.Default, path, bytes.Index(readFile(t, path), value))
+	c.writeWAL(0, c.buildDecisionRecords(0, first))
+	movedName, err := c.loadCompany(0).selectMovedData()
+	require.NoError(t, err)
+	require.Equal(t, filepath.Base(movedPath), movedName, "the replay does not read the damaged value")
+	info, err := c.loadCompany(0).Export(t.Context(), filepath.Join(t.TempDir(), "export"), mvcc.Latest, nil)
+	require.NoError(t, err)
+	require.Equal(t, first.Sequence, info.Sequence)
+}
+
+func TestExportUsesCurrentDataForSequenceBeforeMovedCheckpoint(t *testing.T) {
+	c := newTestCluster(t)
+	_, first := c.moveCheckpointAside()
+	c.writeWAL(0, c.buildDecisionRecords(0, first))
+	info, err := c.loadCompany(0).Export(t.Context(), filepath.Join(t.TempDir(), "export"), first.Sequence, nil)
+	require.NoError(t, err)
+	require.Equal(t, first.Sequence, info.Sequence)
+}
