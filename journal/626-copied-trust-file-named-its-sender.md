@@ -13,3 +13,11 @@
 **Cost.** `install-files` now changes one line in its source directory. A company that installs its servers by other means must set that line itself.
 
 **Tests.** `TestInstallFilesNamesOwnCompanyInCopiedTrustFile`, `TestApplyNamesOwnCompanyInCopiedTrustFile` and `TestEnterNamesOwnCompanyInCopiedTrustFile` fail without the fix.
+
+## Regression: `sed -Ei` is not portable
+
+**Found by** a model tester, as a lead. The `sed` of macOS takes the next argument as the suffix of `-i`. It was not run on macOS.
+
+**Fix.** `install-files` writes a temporary file and renames it. No other script uses `sed -i`.
+
+**Test.** `TestInstallFilesNamesOwnCompanyInCopiedTrustFile` runs with a `sed` that refuses `-i`, and fails without the fix.
