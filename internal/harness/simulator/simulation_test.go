@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,14 +26,37 @@ func TestFixedSeeds(t *testing.T) {
 	require.Positive(t, min(statistics.LieCount, statistics.RejectedMessageCount, statistics.RepeatedRequestCount, statistics.CrashCount, statistics.WriteFrameCount, statistics.RejectedReplyCount), "%+v", statistics)
 }
 
+// A run with clock steps has no suspensions and accepts client errors, so these seeds also run without them.
+func TestFixedSeedsWithoutClockSteps(t *testing.T) {
+	for seed := uint64(1); seed <= fixedSeedCount; seed++ {
+		options := DrawOptions(seed)
+		if index := slices.Index(options.Faults, "clock_step"); index >= 0 {
+			options.Faults = slices.Delete(options.Faults, index, index+1)
+			require.Nil(t, RunSeed(options).Failure, "seed=%d", seed)
+		}
+	}
+}
+
+// Clock steps exclude suspensions, so each needs a run of its own.
 func TestSeedReplaysExactly(t *testing.T) {
+	for _, omittedFault := range []FaultKind{"clock_step", "suspension"} {
+		t.Run("without "+string(omittedFault), func(t *testing.T) {
+			t.Parallel()
+			requireExactReplay(t, omittedFault)
+		})
+	}
+}
+
+func requireExactReplay(t *testing.T, omittedFault FaultKind) {
 	options := DrawOptions(1)
 	options.MemberCount, options.Liars, options.Twins, options.Faults = 7, []int{1}, []int{4}, nil
 	options.Lies = Lies{Equivocates: true, LiesInStatus: true, LiesInViewChange: true, LiesInCatchUp: true, LiesToClients: true, VariationProbability: 0.1, ReplayProbability: 0.1}
 	options.HasByzantineHost = true
 	options.FaultDuration, options.FaultInterval = 2*time.Second, 100*time.Millisecond
 	for _, kind := range faultKinds {
-		options.Faults = append(options.Faults, kind.name)
+		if kind.name != omittedFault {
+			options.Faults = append(options.Faults, kind.name)
+		}
 	}
 	untraced := RunSeed(options)
 
