@@ -36,7 +36,13 @@ func buildProduct(t *testing.T) string {
 }
 
 // runGuardCase requires a history without violations, an effect of each fault and the expected counts.
-func runGuardCase(t *testing.T, binary string, testCase guardCase) (result report.Report) {
+func runGuardCase(t *testing.T, binary string, testCase guardCase) report.Report {
+	result := runGuardWorkload(t, binary, testCase)
+	requireExpectedCounts(t, result, testCase)
+	return result
+}
+
+func runGuardWorkload(t *testing.T, binary string, testCase guardCase) (result report.Report) {
 	directory := t.TempDir()
 	workloadPath, reportPath := filepath.Join(directory, "workload.json"), filepath.Join(directory, "report.json")
 	require.NoError(t, os.WriteFile(workloadPath, fmt.Appendf(nil, `{
@@ -52,6 +58,10 @@ func runGuardCase(t *testing.T, binary string, testCase guardCase) (result repor
 	content, err := os.ReadFile(reportPath)
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(content, &result))
+	return result
+}
+
+func requireExpectedCounts(t *testing.T, result report.Report, testCase guardCase) {
 	for _, rule := range testCase.expectedRules {
 		require.Positive(t, result.RuleCounts[rule], rule)
 	}
@@ -60,6 +70,19 @@ func runGuardCase(t *testing.T, binary string, testCase guardCase) (result repor
 	}
 	if testCase.changesView {
 		require.Positive(t, result.ViewChangeCount)
+	}
+}
+
+// runUntilLiesAreSent repeats a run in which a Byzantine replica got no request or turn for one of expectedDetails,
+// because such a run cannot show the rejection. A violation or a client error fails any run.
+func runUntilLiesAreSent(t *testing.T, binary string, testCase guardCase) (result report.Report) {
+	const maxRunCount = 4
+	for range maxRunCount {
+		result = runGuardWorkload(t, binary, testCase)
+		requireNoClientError(t, result)
+		if !slices.ContainsFunc(testCase.expectedDetails, func(detail string) bool { return result.Faults[0].Details[detail] == 0 }) {
+			break
+		}
 	}
 	return result
 }
@@ -91,18 +114,18 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 	forgeCatchUp := formatModeFault("byzantine", "1", "forge_catch_up")
 	for name, testCase := range map[string]guardCase{
 		"equivocate": {
-			// The primary sends no VIEW-CHANGE if the NEW-VIEW reaches it first, so view_change_bytes may be 0.
 			faults: formatModeFault("byzantine", `"primary"`, "equivocate"), changesView: true,
-			expectedRules: []string{"notice.equivocation", "client.verified_equivocation"}, expectedDetails: []string{"conflicting_proposals", "new_view_bytes"},
+			expectedRules: []string{"notice.equivocation", "client.verified_equivocation"}, expectedDetails: []string{"conflicting_proposals", "view_change_bytes", "new_view_bytes"},
 		},
 		"stale_read": {
 			replicaCount: 7, faults: formatModeFault("byzantine", "[1, 2]", "stale_read"),
 			expectedRules: []string{"client.outvoted_read"}, expectedDetails: []string{"false_read_answers"},
 		},
 		"forge_reply": {
-			// A host asks one member for the values of 64 consecutive reads, so with few hosts none may ask this one.
+			// A host asks only its relay for values, so with few hosts none may ask this one.
 			hostCount: 28, faults: formatModeFault("byzantine", `"backup"`, "forge_reply"),
-			expectedRules: []string{"client.malformed_reply", "client.outvoted_read", "client.outvoted_write", "client.invalid_signature"},
+			expectedRules:   []string{"client.malformed_reply", "client.outvoted_read", "client.outvoted_write", "client.invalid_signature"},
+			expectedDetails: []string{"false_values_with_true_digest"},
 		},
 		"censor": {
 			faults: formatModeFault("byzantine", `"primary"`, "censor"), changesView: true,
@@ -137,7 +160,7 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 			if !slices.Contains(testCase.expectedRules, "suspected.V5") && testCase.valueBytes == 0 {
 				t.Parallel()
 			}
-			requireNoClientError(t, runGuardCase(t, binary, testCase))
+			requireExpectedCounts(t, runUntilLiesAreSent(t, binary, testCase), testCase)
 		})
 	}
 }

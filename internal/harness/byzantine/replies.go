@@ -65,6 +65,9 @@ func (n *wrappedNode) Read(reader *membership.Identity, query *wire.Query, seque
 	}
 	if source.LastChange != answer.LastChange || !bytes.Equal(source.Result, answer.Result) {
 		active.countEffects("false_read_answers", 1)
+		if includesResult && bytes.Equal(source.ResultDigest, answer.ResultDigest) && !bytes.Equal(source.Result, answer.Result) {
+			active.countReply("false_values_with_true_digest")
+		}
 	}
 	reply := &wire.ReadAnswer{EpochDigest: answer.EpochDigest, ExecutedSequence: answer.ExecutedSequence, LastChange: source.LastChange, ResultDigest: source.ResultDigest}
 	if includesResult {
