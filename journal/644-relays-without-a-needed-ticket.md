@@ -10,3 +10,6 @@ so no relay could find a quorum. The host tried three relays, each for a timeout
 **Cost.** After each late relay, a member that sends wrong MACs can spoil one more relayed frame, whose reads are then asked directly.
 
 **Test.** `TestLateRelayEndsOmissionOfMembersFromRelayedFrames` needs four frames without the fix, and two with it.
+
+**A remainder** (seed 1600006141). The host counted the waiting relay and the silent liar as more than f silent members, so it kept that relay and the omission until the frame expired, twice.
+A frame that omits a member is now replaced whenever it is late. The seed converges in 1.2 s; `TestLateRelayEndsOmissionBesideMembersThatAreKnownToBeSilent` fails without it.

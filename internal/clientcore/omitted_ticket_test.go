@@ -10,6 +10,15 @@ import (
 
 // A correct member's answer can be unusable once, as during a rotation. Beside f silent members, every relay needs it.
 func TestLateRelayEndsOmissionOfMembersFromRelayedFrames(t *testing.T) {
+	requireOneFrameWithOmission(t, func(f *fixture) *request { return f.startValueRead(testKey) })
+}
+
+// The two members owe answers to small reads, so with the late relay more than f are silent.
+func TestLateRelayEndsOmissionBesideMembersThatAreKnownToBeSilent(t *testing.T) {
+	requireOneFrameWithOmission(t, func(f *fixture) *request { return f.startDefaultGet() })
+}
+
+func requireOneFrameWithOmission(t *testing.T, startRead func(*fixture) *request) {
 	const quorumSize = 5
 	f := newFixture(t, localRoundTrip)
 	f.requireSuccess(f.startDefaultGet())
@@ -33,7 +42,7 @@ func TestLateRelayEndsOmissionOfMembersFromRelayedFrames(t *testing.T) {
 		return answers
 	})
 	f.sent = nil
-	f.requireSuccess(f.startValueRead(testKey))
+	f.requireSuccess(startRead(f))
 	var ticketCounts []int
 	for _, frame := range f.listReadFrames() {
 		ticketCounts = append(ticketCounts, len(frame.GetRead().Tickets)/wire.RelayTicketSize)

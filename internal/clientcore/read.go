@@ -251,6 +251,7 @@ func (h *Host) appendTickets(frame *readFrame, open quorum.MemberSet) []byte {
 		l := h.links[member]
 		if h.now.Before(l.ticketTime) && open.GetCount() > h.members.GetQuorumSize() {
 			open.Remove(member)
+			frame.omitsMember = true
 			continue
 		}
 		ticket := wire.RelayTicket{Member: uint8(member), ConnectionID: l.conn.relayKey.ConnectionID, MAC: l.conn.relayKey.ComputeTicketMAC(frame.message.Number, digest)}

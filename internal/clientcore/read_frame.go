@@ -42,6 +42,8 @@ type readFrame struct {
 	// ticketed have a ticket under the key of their current connection.
 	ticketed quorum.MemberSet
 	busy     quorum.MemberSet
+	// omitsMember reports that a member has no ticket because of link.ticketTime, which may be why the relay is late.
+	omitsMember bool
 	// overdue owed an answer when the frame was last late although q members had answered.
 	overdue  quorum.MemberSet
 	requests []sentRequest
@@ -457,7 +459,7 @@ func (h *Host) advanceReadFrames() {
 			} else {
 				h.endReadFrame(frame)
 			}
-		case frame.relay == noRelay || h.isCorrectMemberSilent(frame.selector):
+		case frame.relay == noRelay || !frame.omitsMember && h.isCorrectMemberSilent(frame.selector):
 			frame.timeout *= 2
 			frame.deadline = h.now.Add(min(frame.timeout, frame.expiryTime.Sub(h.now)))
 			if frame.wasLate = true; frame.relay == noRelay {
