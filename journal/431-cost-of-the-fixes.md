@@ -54,3 +54,15 @@ A second series, with 0177cda, shows that stolen time explains much of that spre
 | Replica CPU per operation, µs | 52.8, 56.5, 58.6 | 57.7, 61.0, 62.5 |
 
 The fixes cost about 7% more replica CPU per operation. The run with 97.64% and no stolen time is not explained.
+
+A third series, with a408bee, had no error, refusal or violation:
+
+| | 508d104 | a408bee |
+|---|---|---|
+| Stolen cores | 0.71, 0.02, 0.01 | 0.08, 0.01, 0.01 |
+| On time, % | 98.98, 99.93, 99.97 | 99.89, 99.89, 99.97 |
+| Read p99, ms | 104, 23, 20 | 32, 29, 20 |
+| Write p99, ms | 96, 34, 31 | 40, 36, 31 |
+| Longest read and write stall, ms | 20 and 118 | 9 and 119 |
+| Replica CPU per operation, µs | 59.8, 57.7, 57.5 | 62.4, 61.7, 61.2 |
+| Disk at the end, MiB | 2,488, 2,474, 2,438 | 2,666, 2,660, 2,637 |

@@ -415,8 +415,10 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [629-interrupted-enter-could-not-be-repeated](629-interrupted-enter-could-not-be-repeated.md) | An interrupted `company enter` could not be repeated |
 | [630-moved-company-returned-at-its-first-addresses](630-moved-company-returned-at-its-first-addresses.md) | A company that had moved returned at its first addresses |
 | [631-restore-purged-temporary-keys-at-once](631-restore-purged-temporary-keys-at-once.md) | A restore purged expired temporary keys at once |
+| [632-enter-kept-the-previous-clusters-data](632-enter-kept-the-previous-clusters-data.md) | `company enter` kept the previous cluster's data |
 | [640-slow-member-beside-liars](640-slow-member-beside-liars.md) | Reads never completed beside f liars and a slow member |
 | [641-loop-refused-beside-a-flood](641-loop-refused-beside-a-flood.md) | A loop was refused beside a session that filled the frames |
 | [642-list-under-a-request-quota](642-list-under-a-request-quota.md) | A long list failed at every run under a request quota |
 | [643-refusals-that-outlast-a-flood](643-refusals-that-outlast-a-flood.md) | A large loop stayed refused after a flood had ended |
 | [644-relays-without-a-needed-ticket](644-relays-without-a-needed-ticket.md) | Every relay was late beside a silent member |
+| [645-replies-slower-than-the-history](645-replies-slower-than-the-history.md) | Open: a changing key beside replies that take over 2 s |
