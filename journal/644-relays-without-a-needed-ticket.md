@@ -11,5 +11,5 @@ so no relay could find a quorum. The host tried three relays, each for a timeout
 
 **Test.** `TestLateRelayEndsOmissionOfMembersFromRelayedFrames` needs four frames without the fix, and two with it.
 
-**A remainder** (seed 1600006141). The host counted the waiting relay and the silent liar as more than f silent members, so it kept that relay and the omission until the frame expired, twice.
-A frame that omits a member is now replaced whenever it is late. The seed converges in 1.2 s; `TestLateRelayEndsOmissionBesideMembersThatAreKnownToBeSilent` fails without it.
+**A remainder** (seeds 1600006141 and 1600011137, the two failures in 11,953). The host counted the waiting relay and the silent liar as more than f silent members, so it kept that relay and the omission until the frame expired, twice.
+A frame that omits a member is now replaced whenever it is late. Both seeds pass; `TestLateRelayEndsOmissionBesideMembersThatAreKnownToBeSilent` fails without it.
