@@ -26,6 +26,8 @@ type guardCase struct {
 	// expectedRules must be positive in rule_counts, and expectedDetails in the first fault's details.
 	expectedRules, expectedDetails []string
 	changesView                    bool
+	// A correct cluster may give the Byzantine replica no turn for randomDetail. dependentRule, if set, counts its rejection.
+	randomDetail, dependentRule string
 }
 
 func buildProduct(t *testing.T) string {
@@ -36,13 +38,7 @@ func buildProduct(t *testing.T) string {
 }
 
 // runGuardCase requires a history without violations, an effect of each fault and the expected counts.
-func runGuardCase(t *testing.T, binary string, testCase guardCase) report.Report {
-	result := runGuardWorkload(t, binary, testCase)
-	requireExpectedCounts(t, result, testCase)
-	return result
-}
-
-func runGuardWorkload(t *testing.T, binary string, testCase guardCase) (result report.Report) {
+func runGuardCase(t *testing.T, binary string, testCase guardCase) (result report.Report) {
 	directory := t.TempDir()
 	workloadPath, reportPath := filepath.Join(directory, "workload.json"), filepath.Join(directory, "report.json")
 	require.NoError(t, os.WriteFile(workloadPath, fmt.Appendf(nil, `{
@@ -58,10 +54,6 @@ func runGuardWorkload(t *testing.T, binary string, testCase guardCase) (result r
 	content, err := os.ReadFile(reportPath)
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(content, &result))
-	return result
-}
-
-func requireExpectedCounts(t *testing.T, result report.Report, testCase guardCase) {
 	for _, rule := range testCase.expectedRules {
 		require.Positive(t, result.RuleCounts[rule], rule)
 	}
@@ -71,20 +63,24 @@ func requireExpectedCounts(t *testing.T, result report.Report, testCase guardCas
 	if testCase.changesView {
 		require.Positive(t, result.ViewChangeCount)
 	}
+	return result
 }
 
-// runUntilLiesAreSent repeats a run in which a Byzantine replica got no request or turn for one of expectedDetails,
-// because such a run cannot show the rejection. A violation or a client error fails any run.
-func runUntilLiesAreSent(t *testing.T, binary string, testCase guardCase) (result report.Report) {
+// runUntilLiesAreSent repeats a run that lacks randomDetail. Every run must meet all other expectations, so that
+// a repetition cannot hide a lie that was accepted or a primary that was not replaced.
+func runUntilLiesAreSent(t *testing.T, binary string, testCase guardCase) {
 	const maxRunCount = 4
 	for range maxRunCount {
-		result = runGuardWorkload(t, binary, testCase)
+		result := runGuardCase(t, binary, testCase)
 		requireNoClientError(t, result)
-		if !slices.ContainsFunc(testCase.expectedDetails, func(detail string) bool { return result.Faults[0].Details[detail] == 0 }) {
-			break
+		if testCase.randomDetail == "" || result.Faults[0].Details[testCase.randomDetail] > 0 {
+			if testCase.dependentRule != "" {
+				require.Positive(t, result.RuleCounts[testCase.dependentRule], testCase.dependentRule)
+			}
+			return
 		}
 	}
-	return result
+	t.Fatalf("%s is 0 in %d runs", testCase.randomDetail, maxRunCount)
 }
 
 // requireNoClientError covers every request that was sent. The report's error counts also include
@@ -115,7 +111,8 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 	for name, testCase := range map[string]guardCase{
 		"equivocate": {
 			faults: formatModeFault("byzantine", `"primary"`, "equivocate"), changesView: true,
-			expectedRules: []string{"notice.equivocation", "client.verified_equivocation"}, expectedDetails: []string{"conflicting_proposals", "view_change_bytes", "new_view_bytes"},
+			expectedRules: []string{"notice.equivocation", "client.verified_equivocation"}, expectedDetails: []string{"conflicting_proposals", "new_view_bytes"},
+			randomDetail: "view_change_bytes", // The primary sends no VIEW-CHANGE if the NEW-VIEW reaches it first.
 		},
 		"stale_read": {
 			replicaCount: 7, faults: formatModeFault("byzantine", "[1, 2]", "stale_read"),
@@ -124,8 +121,8 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 		"forge_reply": {
 			// A host asks only its relay for values, so with few hosts none may ask this one.
 			hostCount: 28, faults: formatModeFault("byzantine", `"backup"`, "forge_reply"),
-			expectedRules:   []string{"client.malformed_reply", "client.outvoted_read", "client.outvoted_write", "client.invalid_signature"},
-			expectedDetails: []string{"false_values_with_true_digest"},
+			expectedRules: []string{"client.outvoted_read", "client.outvoted_write", "client.invalid_signature"},
+			randomDetail:  "false_values_with_true_digest", dependentRule: "client.malformed_reply",
 		},
 		"censor": {
 			faults: formatModeFault("byzantine", `"primary"`, "censor"), changesView: true,
@@ -141,13 +138,13 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 		"forged log": {
 			duration: "3s", faults: forgeCatchUp + `, {"at": "100ms", "action": "revoke", "target": [0, 1]},
 				{"at": "500ms", "action": "revoke", "target": 2}, {"at": "1s", "action": "wipe", "target": 3, "duration": "100ms"}`,
-			expectedRules: []string{"rejected.C1"}, expectedDetails: []string{"forged_log_responses"},
+			randomDetail: "forged_log_responses", dependentRule: "rejected.C1",
 		},
 		"forged snapshot": {
 			duration: "3s", valueBytes: 64 << 10, settings: `"checkpoint_interval_blocks": 16, "retained_log_bytes": 1,`,
 			// A transfer begins once any two peers state a checkpoint, and may end before the third does. These liars vote correctly.
 			faults:        formatModeFault("byzantine", "[0, 1]", "forge_catch_up") + `, {"at": "200ms", "action": "wipe", "target": 3, "duration": "500ms"}`,
-			expectedRules: []string{"rejected.C2", "notice.snapshot_installed"}, expectedDetails: []string{"forged_snapshot_parts"},
+			expectedRules: []string{"notice.snapshot_installed"}, randomDetail: "forged_snapshot_parts", dependentRule: "rejected.C2",
 		},
 		"deny_writes": {
 			faults:        formatModeFault("byzantine", "2", "deny_writes") + `, {"at": "1s", "action": "restart", "target": "primary"}`,
@@ -160,7 +157,7 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 			if !slices.Contains(testCase.expectedRules, "suspected.V5") && testCase.valueBytes == 0 {
 				t.Parallel()
 			}
-			requireExpectedCounts(t, runUntilLiesAreSent(t, binary, testCase), testCase)
+			runUntilLiesAreSent(t, binary, testCase)
 		})
 	}
 }
