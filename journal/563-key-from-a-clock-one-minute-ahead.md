@@ -12,3 +12,6 @@
 
 **The same for a pending key** (seed 1500003628). A recovering replica waited up to 30 s for a pair from a clock that had since been corrected. While its pair is not valid yet, it now asks for another every 2 s,
 and keeps the one that is valid sooner, so an issuer that stays ahead still gets its first pair installed. `TestRotationTakesKeyThatIsValidSoonest` fails without either half.
+
+**A remainder** (a model tester, `fixes19-1`). "Now" was the later of log time and the wall clock, but log time keeps a lead of up to 40 s, and clients use their clocks. The active key is now judged by the wall clock, and replaced
+only by a pair that is valid sooner; otherwise a replica whose clock is behind its issuer's would rotate without end. `TestKeyThatIsValidOnlyByLogTimeIsReplaced`, `TestReplicaWhoseClockIsBehindItsIssuerRotatesOnce`.

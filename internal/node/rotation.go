@@ -103,36 +103,45 @@ func ComputeRenewalTime(firstUseTime, notAfter time.Time, rotationInterval time.
 // isInstallable reports whether a key's certificate is valid now or soon. One from an issuer
 // whose clock was ahead is not, and waiting for it would outlast the current keys.
 func (n *Node) isInstallable(key *SigningKey) bool {
-	return n.isValidWithin(key, n.genesis.Message.Parameters.MaxClockSkewNs)
+	return n.execution.head.Time < key.NotAfter.UnixNano() && n.hasBegun(key, n.getLatestTime()+n.genesis.Message.Parameters.MaxClockSkewNs)
 }
 
-// isValidWithin reports whether a key's certificate is valid now, or will be after delayNs. It derives the start from the end.
-func (n *Node) isValidWithin(key *SigningKey, delayNs int64) bool {
-	parameters, logTime := n.genesis.Message.Parameters, n.execution.head.Time
-	latestTime := max(logTime, n.clock.GetWallTime().UnixNano()) + delayNs + 2*parameters.RotationIntervalNs + parameters.MaxClockSkewNs + int64(time.Second)
-	return logTime < key.NotAfter.UnixNano() && key.NotAfter.UnixNano() <= latestTime
+func (n *Node) getLatestTime() int64 {
+	return max(n.execution.head.Time, n.clock.GetWallTime().UnixNano())
 }
 
-func (n *Node) needsNewKeys() bool {
+// hasBegun reports whether the validity of a key's certificate has begun by timeNs. It derives that start from the end.
+func (n *Node) hasBegun(key *SigningKey, timeNs int64) bool {
+	parameters := n.genesis.Message.Parameters
+	return key.NotAfter.UnixNano() <= timeNs+2*parameters.RotationIntervalNs+parameters.MaxClockSkewNs+int64(time.Second)
+}
+
+// needsNewKeys also returns the active key if it needs a replacement only because clients refuse it as not yet valid.
+func (n *Node) needsNewKeys() (isNeeded bool, futureKey *SigningKey) {
 	epoch := n.getEpoch()
 	own := epoch.GetMemberKeys(n.self)
 	isCurrent := n.isUpToDate() && epoch.Number == n.execution.head.Epoch.Number
 	if !isCurrent || own.IsSuspended || epoch.IsRemoved(n.self) || n.recovery.isEndUnsynced && !n.recovery.isRecovering {
-		return false
+		return false, nil
 	}
 	activeKey := findKey(n.keys.keys, own.ActiveKey)
-	isDue := n.serving.Load().ActiveKey == nil || len(own.StandbyKey) == 0 || n.keys.isRotationRequested || n.isKeyOld(activeKey) || !n.isValidWithin(activeKey, 0)
-	return isDue && n.getConfirmedSequence() <= n.execution.head.Sequence+maxRotationLag
+	isDue := n.serving.Load().ActiveKey == nil || len(own.StandbyKey) == 0 || n.keys.isRotationRequested || n.isKeyOld(activeKey)
+	if !isDue && !n.hasBegun(activeKey, n.clock.GetWallTime().UnixNano()) {
+		isDue, futureKey = true, activeKey
+	}
+	return isDue && n.getConfirmedSequence() <= n.execution.head.Sequence+maxRotationLag, futureKey
 }
 
 // rotateKeys replaces both signing keys when they are old, revoked or not to be trusted.
 func (n *Node) rotateKeys() {
 	keys := &n.keys
-	if !n.needsNewKeys() {
+	isNeeded, futureKey := n.needsNewKeys()
+	if !isNeeded {
 		return
 	}
 	generation := n.getEpoch().GetMemberKeys(n.self).Generation
-	isInstallable := keys.pending != nil && keys.pending.Active.Generation == generation+1 && n.isInstallable(&keys.pending.Active)
+	isInstallable := keys.pending != nil && keys.pending.Active.Generation == generation+1 && n.isInstallable(&keys.pending.Active) &&
+		(futureKey == nil || keys.pending.Active.NotAfter.Before(futureKey.NotAfter)) // Else a slow own clock would rotate without end.
 	if isInstallable {
 		if n.recovery.isRecovering && !n.hasVotingQuorum() {
 			return
@@ -142,7 +151,7 @@ func (n *Node) rotateKeys() {
 			n.submitInstallKeys(generation)
 		}
 		// Otherwise the issuer's clock may have been corrected, so that its next pair is valid sooner.
-		if n.isValidWithin(&keys.pending.Active, 0) {
+		if n.hasBegun(&keys.pending.Active, n.getLatestTime()) {
 			return
 		}
 	}

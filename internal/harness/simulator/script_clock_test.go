@@ -102,3 +102,30 @@ func TestRotationTakesKeyThatIsValidSoonest(t *testing.T) {
 		require.NoError(t, s.RunUntil(timeout, func() bool { return s.GetStatus(0).Epoch.GetMemberKeys(member).Generation > 0 }), "isCorrected=%t", isCorrected)
 	}
 }
+
+// Log time does not go back from a lead of 35 s, so only the wall clock shows that the key is not valid yet.
+func TestKeyThatIsValidOnlyByLogTimeIsReplaced(t *testing.T) {
+	options := DefaultOptions(4)
+	options.MaxClockSkew = 30 * time.Second
+	s := startClusterWithOptions(t, options)
+	s.StepClocks(35 * time.Second)
+	s.StepClock(1, 27*time.Second)
+	s.RequestRotation(1)
+	waitUntil(t, s, func() bool { return s.GetStatus(1).Epoch.GetMemberKeys(1).Generation == 1 })
+	s.StepClocks(-35 * time.Second)
+	s.StepClock(1, -27*time.Second)
+	s.Kill(3)
+	write := s.Put(0)
+	require.NoError(t, s.RunUntil(5*time.Second, func() bool { return write.Result != nil }))
+}
+
+func TestReplicaWhoseClockIsBehindItsIssuerRotatesOnce(t *testing.T) {
+	options := DefaultOptions(4)
+	options.MaxClockSkew = 30 * time.Second
+	s := startClusterWithOptions(t, options)
+	s.StepClock(1, -25*time.Second)
+	s.companies[1].issuerClockLead = 50 * time.Second
+	s.RequestRotation(1)
+	require.NoError(t, s.RunFor(10*time.Second))
+	require.EqualValues(t, 1, s.GetStatus(0).Epoch.GetMemberKeys(1).Generation)
+}
