@@ -167,8 +167,9 @@ func newRevokeWorkloadCommand() *cobra.Command {
 			return call.printWrite(result, "Revoked %s", id)
 		}
 		// The revocation stands, because a workload with an external certificate may have only read.
-		fmt.Fprintf(call.command.ErrOrStderr(), "The name %s was never seen: it has had no enrollment token, login or write. Check it with `heptad workload list`.\n", id)
-		return call.printWrite(result, "Barred %s, which was never seen, from any future use", id)
+		fmt.Fprintf(call.command.ErrOrStderr(), "The name %s is not in `heptad workload list`; check its spelling. The list also omits a workload "+
+			"that has only read with an external certificate or after an enrollment under v0.1.0, and one first seen above the storage quota.\n", id)
+		return call.printWrite(result, "Barred %s, which was never seen or not recorded, from any future use", id)
 	})
 }
 
