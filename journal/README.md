@@ -393,6 +393,7 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [561-outage-restarted-a-transfer](561-outage-restarted-a-transfer.md) | An outage of over 5 s restarted a snapshot transfer |
 | [562-resent-votes-filled-a-link](562-resent-votes-filled-a-link.md) | Resent votes kept a replica on a slow link from catching up |
 | [563-key-from-a-clock-one-minute-ahead](563-key-from-a-clock-one-minute-ahead.md) | Clients refused a key for 30 s after a small clock correction |
+| [564-wrong-directories-ended-an-epoch](564-wrong-directories-ended-an-epoch.md) | Statements from wrong directories ended an epoch, and one lost disk then halted the cluster |
 | [600-file-tokens-keep-verified-fingerprints](600-file-tokens-keep-verified-fingerprints.md) | File tokens outlived a new root, an untraced series and their 65th certificate |
 | [601-forged-jwts-and-new-key](601-forged-jwts-and-new-key.md) | Forged JWTs could get a login under a provider's new key refused |
 | [602-restore-denied-logins](602-restore-denied-logins.md) | With `jwt_file`, a restore ended `sync` and `kv watch` as "denied" |
@@ -403,6 +404,8 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [607-watch-exited-at-a-new-root](607-watch-exited-at-a-new-root.md) | With `jwt_file`, `kv watch` exited while its company's root was replaced |
 | [608-stale-second-issuer-denied-its-replica](608-stale-second-issuer-denied-its-replica.md) | A second issuer with the files from before `reissue` kept its replica from starting |
 | [609-token-file-kept-an-ended-token](609-token-file-kept-an-ended-token.md) | The token file kept a token that had ended |
+| [615-revoke-of-unlisted-name](615-revoke-of-unlisted-name.md) | `workload revoke` called an enrolled name "never seen" |
+| [616-open-identity-remainders](616-open-identity-remainders.md) | Three remainders of identity fixes stay open |
 | [620-restore-ignored-data-that-was-moved-aside](620-restore-ignored-data-that-was-moved-aside.md) | A restore ignored data that the replica had moved aside |
 | [621-abandoned-locks-hid-withdrawals-from-apply](621-abandoned-locks-hid-withdrawals-from-apply.md) | Abandoned locked blocks hid withdrawals from `restore apply` |
 | [622-audit-of-reads-renewed-through-status](622-audit-of-reads-renewed-through-status.md) | The audit of reads renewed its certificate through a status call |
@@ -422,3 +425,4 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [643-refusals-that-outlast-a-flood](643-refusals-that-outlast-a-flood.md) | A large loop stayed refused after a flood had ended |
 | [644-relays-without-a-needed-ticket](644-relays-without-a-needed-ticket.md) | Every relay was late beside a silent member |
 | [645-replies-slower-than-the-history](645-replies-slower-than-the-history.md) | Open: a changing key beside replies that take over 2 s |
+| [680-review-of-changed-tests](680-review-of-changed-tests.md) | Review of the tests that changed since 960ca7c |

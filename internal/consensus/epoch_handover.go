@@ -8,10 +8,18 @@ import (
 )
 
 // CanStartNextEpoch reports whether the replica has executed the barrier and the others no longer
-// need its votes in the current epoch (M2).
-func (c *Core) CanStartNextEpoch() bool {
-	return c.hasEnded && (c.FindKthHighest(c.members.GetQuorumSize(), c.executedSequence, (*wire.Status).GetExecutedSequence) >= c.head.Sequence ||
+// need its votes in the current epoch (M2). A recovering member does not count, because its right disk may come back.
+func (c *Core) CanStartNextEpoch(isRecovering bool) bool {
+	getSequence := func(status *wire.Status) uint64 { return selectCountedSequence(status.ExecutedSequence, status.IsRecovering) }
+	return c.hasEnded && (c.FindKthHighest(c.members.GetQuorumSize(), selectCountedSequence(c.executedSequence, isRecovering), getSequence) >= c.head.Sequence ||
 		c.FindKthHighest(c.members.GetFaultCount()+1, 0, (*wire.Status).GetEpoch) > c.epoch.Number)
+}
+
+func selectCountedSequence(executedSequence uint64, isRecovering bool) uint64 {
+	if isRecovering {
+		return 0
+	}
+	return executedSequence
 }
 
 // StartEpoch begins a later epoch in the current view, whose timers keep running (M4). The core

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/node"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 
 func TestC5RightDisksResumeAfterStartsOnEmptyDirectories(t *testing.T) {
@@ -88,4 +89,28 @@ func TestR7ListIsNotSavedBeforeItHasCommittedBlock(t *testing.T) {
 	}
 	requireSavedPut(t, s, 0)
 	require.Equal(t, serving.Epoch.Version, s.companies[0].machine.trustedMembers.Version)
+}
+
+// Two members have locked a barrier that the other two have executed. Their statements from the empty directories must not
+// end the epoch, because afterward only one member could confirm that barrier to them.
+func TestM2StatementsFromWrongDirectoriesEndNoEpoch(t *testing.T) {
+	s := startCluster(t, 4)
+	var barrierSequence uint64
+	_, repair := dropMessages(s, func(packet Packet) bool {
+		if packet.Message.GetOwnRequest() != nil && barrierSequence == 0 {
+			barrierSequence = s.GetCommittedSequence() + 1
+		}
+		return barrierSequence != 0 && packet.To >= 2 && isMessageKind(packet, "commit", "log_response", "snapshot_response")
+	})
+	s.RequestRotation(1)
+	waitUntil(t, s, func() bool {
+		return barrierSequence != 0 && len(s.GetEpochs()) == 2 && min(s.GetStatus(0).ExecutedSequence, s.GetStatus(1).ExecutedSequence) == s.GetCommittedSequence()
+	})
+	putDisksBack := s.StartOnEmptyDirectories(2, 3)
+	repair()
+	require.NoError(t, s.RunFor(time.Second))
+	s.replaceDisk(s.companies[1].machine, &disk{store: mvcc.NewMemoryStore()})
+	putDisksBack()
+	s.Start(1)
+	requireSavedPut(t, s, 0)
 }
