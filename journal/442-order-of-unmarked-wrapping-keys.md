@@ -30,3 +30,15 @@ For a file of an earlier release, `rewrap` no longer exempts its own company fro
 **Cost.** One header line per replacement. After the upgrade, a company with a marked key runs `publish-keys` before its own `rewrap`, as the upgrade steps already say.
 
 **Tests.** `TestLostKeyBeforeItsReplacementIsNotCurrent`, which now replaces the key with the real command, and `TestRewrapSkipsOwnKeyThatEarlierReleaseMayHaveReinstated`.
+
+## A company that is created again
+
+**Found by** a model tester (fixes18-1), as a regression of the rule above. The operator appended the earlier key file, which had a key with `Replaces`, to that of a new `company create`, as `install-files` advises. `rewrap` was refused.
+
+**Cause.** `company create` wrote a key without a mark, which the rule took for one of an earlier release.
+
+**Fix.** That key now has `Replaces: none`, so order decides between it and a replacement that does not name it, as in the limit above. It excludes no other key.
+
+**Rejected.** `New-Root` on that key would keep it current at any index after two replacements, if the key between them is lost. The checksum does not identify an earlier release, because 508d104 writes it too.
+
+**Cost.** One header line. **Test.** `TestKeyOfRecreatedCompanyIsCurrentBeforeEarlierKeyFile`.

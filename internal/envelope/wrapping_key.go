@@ -28,7 +28,9 @@ const (
 	// replacedHeader marks a key that has a replacement, at any index of a concatenation of key files.
 	replacedHeader = "Replaced"
 	// replacesHeader holds the public key of the key that this one has replaced, which has no replacedHeader if it was lost.
-	replacesHeader   = "Replaces"
+	replacesHeader = "Replaces"
+	// noPredecessor in replacesHeader distinguishes a company's first key from the keys that earlier releases wrote.
+	noPredecessor    = "none"
 	wrappingSeedSize = 32
 )
 
@@ -103,6 +105,9 @@ func (k *PrivateWrappingKey) EncodeForNewRoot() []byte {
 func (k *PrivateWrappingKey) SetPredecessor(publicKey []byte) {
 	k.predecessor = base64.StdEncoding.EncodeToString(publicKey)
 }
+
+// MarkAsInitial records in every encoding of k that it replaces no key.
+func (k *PrivateWrappingKey) MarkAsInitial() { k.predecessor = noPredecessor }
 
 // EncodeAsReplaced is Encode for a key that is stored after its replacement.
 func (k *PrivateWrappingKey) EncodeAsReplaced() []byte {

@@ -52,7 +52,7 @@ func DecodeIntactWrappingKeys(encoded []byte) (keys PrivateWrappingKeys) {
 func (keys PrivateWrappingKeys) IsCurrent(publicKey []byte) (bool, error) {
 	isReplaced, hasReplacement := map[string]bool{}, false
 	for _, key := range keys {
-		if key.predecessor != "" {
+		if key.predecessor != "" && key.predecessor != noPredecessor {
 			isReplaced[key.predecessor], hasReplacement = true, true
 		}
 		if key.isReplaced {

@@ -208,6 +208,9 @@ func (b *companyBuilder) createWrappingKey(role pki.Role, fileName string) (*wir
 	if err != nil {
 		return nil, err
 	}
+	if role == pki.RoleIssuer && !b.isNewRoot {
+		key.MarkAsInitial() // A company that is created again appends its earlier keys, whose replacements exclude an unmarked key.
+	}
 	content := key.Encode()
 	if b.isNewRoot {
 		content = key.EncodeForNewRoot()
