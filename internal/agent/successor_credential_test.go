@@ -77,5 +77,16 @@ func TestSuccessorKeepsCredentialOfInvalidFile(t *testing.T) {
 		last.tokens.revokeToken(revoked)
 		_ = last.workloads.reloadOwnWorkload() // It reports the file.
 		require.NotSame(t, revoked, w.fileToken, "expected a new token although the file is invalid")
+
+		if content != nil { // The session may have adopted the file's certificate.
+			continue
+		}
+		unexpired := last.workloads.byName["app"].fileToken
+		for _, root := range []*token{w.fileToken, unexpired} {
+			root.addToLineage([][]byte{buildFingerprint(0)})
+		}
+		polled := last.workloads.listPolledTokens()
+		require.Equal(t, 1, len(polled), "expected no poll with an expired certificate")
+		require.Same(t, unexpired, polled[0])
 	}
 }

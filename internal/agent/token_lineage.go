@@ -3,10 +3,16 @@ package agent
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/connpool"
 )
 
 const (
@@ -21,6 +27,8 @@ const (
 	// maxPolledFingerprintCount fingerprints, because all agents of a company do so together.
 	revocationPollInterval    = 10 * time.Second
 	maxPolledFingerprintCount = 64
+	// pollConcurrency keeps one slow session from delaying the checks of the others.
+	pollConcurrency = 4
 )
 
 // lineage identifies the earlier certificates under which a token was valid. Whoever stole one of them
@@ -169,28 +177,71 @@ func (a *Agent) pollRevocations(ctx context.Context) {
 			return
 		case <-time.After(revocationPollInterval):
 		}
-		roots := a.workloads.listPolledTokens()
-		if len(roots) == 0 {
-			continue
-		}
-		readContext, cancel := context.WithTimeout(ctx, a.config.Timeout)
-		// All workloads belong to one company, and any of them may have lost its admission.
-		sequence, err := roots[rand.IntN(len(roots))].session.ReadRevocationSequence(readContext)
-		cancel()
-		if err == nil {
-			a.startLineageChecks(slices.DeleteFunc(roots, func(root *token) bool {
-				last := root.lineage.Load().verdict.Load()
-				return last != nil && last.revocationSequence == sequence
-			}))
+		checkIdleTokens(ctx, a.workloads.listPolledTokens(), a.config.Timeout, func(root *token) revocationReader { return root.session }, a.tokens.revokeToken)
+	}
+}
+
+// checkIdleTokens calls revoke for each of roots that has ended. Its reads slow down to the company's request quota.
+func checkIdleTokens(ctx context.Context, roots []*token, timeout time.Duration, getReader func(*token) revocationReader, revoke func(*token)) {
+	retries := connpool.NewRetryGate()
+	runRead := func(read func(context.Context) error) error {
+		return retries.RunRequest(ctx, timeout, client.ErrRateLimited, func() error {
+			readContext, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			return read(readContext)
+		})
+	}
+	readSequence := func(root *token) (sequence uint64, err error) {
+		err = runRead(func(ctx context.Context) (err error) {
+			sequence, err = getReader(root).ReadRevocationSequence(ctx)
+			return err
+		})
+		return sequence, err
+	}
+	// All workloads belong to one company, and any of them may have lost its admission.
+	rand.Shuffle(len(roots), func(first, second int) { roots[first], roots[second] = roots[second], roots[first] })
+	verdict := &lineageVerdict{startTime: time.Now()}
+	for ; len(roots) > 0; roots = roots[1:] {
+		var err error
+		if verdict.revocationSequence, err = readSequence(roots[0]); err == nil {
+			break
+		} else if !errors.Is(err, client.ErrDenied) {
+			return
 		}
 	}
+	var checks errgroup.Group
+	checks.SetLimit(pollConcurrency)
+	for _, root := range roots {
+		earlier := root.lineage.Load()
+		last := earlier.verdict.Load()
+		if last != nil && last.revocationSequence == verdict.revocationSequence {
+			continue
+		}
+		checks.Go(func() error {
+			var isRevoked bool
+			err := runRead(func(ctx context.Context) (err error) {
+				isRevoked, err = getReader(root).HasRevokedCertificate(ctx, earlier.fingerprints)
+				return err
+			})
+			if isRevoked {
+				if _, err = readSequence(root); err == nil { // Otherwise isRevoked may concern only the present certificate.
+					revoke(root)
+				}
+			} else if err == nil {
+				earlier.verdict.CompareAndSwap(last, verdict)
+			}
+			return err
+		})
+	}
+	_ = checks.Wait() // The next poll repeats a check that has failed.
 }
 
 func (s *workloadSet) listPolledTokens() (roots []*token) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, w := range s.byName {
-		if w.fileToken == nil {
+		// The replicas are slow to refuse an expired certificate, and the adoption of the next one starts a check.
+		if w.fileToken == nil || w.adoption != nil && time.Now().After(w.session.GetExpiryTime()) {
 			continue
 		}
 		if earlier := w.fileToken.lineage.Load(); earlier != nil && len(earlier.fingerprints) <= maxPolledFingerprintCount {

@@ -1,0 +1,100 @@
+package agent
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/client"
+)
+
+// limitedRevocations admits one read per readInterval.
+type limitedRevocations struct {
+	mutex        sync.Mutex
+	revocations  fakeRevocations
+	readInterval time.Duration
+	nextReadTime time.Time
+	readCount    int
+}
+
+func (l *limitedRevocations) admitRead() bool {
+	if time.Now().Before(l.nextReadTime) {
+		return false
+	}
+	l.nextReadTime = time.Now().Add(l.readInterval)
+	l.readCount++
+	return true
+}
+
+func (l *limitedRevocations) ReadRevocationSequence(ctx context.Context) (uint64, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.admitRead() {
+		return 0, client.ErrRateLimited
+	}
+	return l.revocations.ReadRevocationSequence(ctx)
+}
+
+func (l *limitedRevocations) HasRevokedCertificate(ctx context.Context, fingerprints [][]byte) (bool, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.admitRead() {
+		return false, client.ErrRateLimited
+	}
+	return l.revocations.HasRevokedCertificate(ctx, fingerprints)
+}
+
+type deniedRevocations struct{}
+
+func (deniedRevocations) ReadRevocationSequence(context.Context) (uint64, error) {
+	return 0, client.ErrDenied
+}
+
+func (deniedRevocations) HasRevokedCertificate(context.Context, [][]byte) (bool, error) {
+	return false, client.ErrDenied
+}
+
+// buildIdleTokens returns tokens whose lineage is the fingerprint of their index.
+func buildIdleTokens(count int) (roots []*token) {
+	for index := range count {
+		roots = append(roots, &token{})
+		roots[index].addToLineage([][]byte{buildFingerprint(index)})
+	}
+	return roots
+}
+
+func markRevoked(root *token) { root.isRevoked.Store(true) }
+
+func TestOnePollEndsTokenBesideDeniedWorkloads(t *testing.T) {
+	for range 10 { // The order of the sessions is random.
+		roots := buildIdleTokens(101)
+		admitted := roots[0]
+		checkIdleTokens(t.Context(), roots, time.Hour, func(root *token) revocationReader {
+			if root == admitted {
+				return &fakeRevocations{revoked: [][]byte{buildFingerprint(0)}}
+			}
+			return deniedRevocations{}
+		}, markRevoked)
+		require.True(t, admitted.isRevoked.Load())
+	}
+}
+
+func TestOnePollChecksEveryTokenAtLowQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		roots := buildIdleTokens(101)
+		ended, startTime := roots[0], time.Now()
+		cluster := &limitedRevocations{revocations: fakeRevocations{revoked: [][]byte{buildFingerprint(0)}}, readInterval: 50 * time.Millisecond}
+		checkIdleTokens(t.Context(), roots, 10*time.Second, func(*token) revocationReader { return cluster }, markRevoked)
+		require.Equal(t, 2+len(roots), cluster.readCount, "expected one read of the sequence, one per token and one more for the ended token")
+		for _, root := range roots {
+			require.Equal(t, root == ended, root.isRevoked.Load())
+			if root != ended {
+				require.Equal(t, &lineageVerdict{startTime: startTime, revocationSequence: 1}, root.lineage.Load().verdict.Load())
+			}
+		}
+	})
+}
