@@ -425,4 +425,7 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [643-refusals-that-outlast-a-flood](643-refusals-that-outlast-a-flood.md) | A large loop stayed refused after a flood had ended |
 | [644-relays-without-a-needed-ticket](644-relays-without-a-needed-ticket.md) | Every relay was late beside a silent member |
 | [645-replies-slower-than-the-history](645-replies-slower-than-the-history.md) | Open: a changing key beside replies that take over 2 s |
+| [660-allocation-count-of-read-buffers](660-allocation-count-of-read-buffers.md) | A test counted one allocation of the runtime |
+| [661-races-in-byzantine-cases](661-races-in-byzantine-cases.md) | The harness's Byzantine cases depended on races |
+| [662-search-for-flaky-tests](662-search-for-flaky-tests.md) | A search for flaky tests |
 | [680-review-of-changed-tests](680-review-of-changed-tests.md) | Review of the tests that changed since 960ca7c |

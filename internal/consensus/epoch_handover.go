@@ -10,7 +10,9 @@ import (
 // CanStartNextEpoch reports whether the replica has executed the barrier and the others no longer
 // need its votes in the current epoch (M2). A recovering member does not count, because its right disk may come back.
 func (c *Core) CanStartNextEpoch(isRecovering bool) bool {
-	getSequence := func(status *wire.Status) uint64 { return selectCountedSequence(status.ExecutedSequence, status.IsRecovering) }
+	getSequence := func(status *wire.Status) uint64 {
+		return selectCountedSequence(status.ExecutedSequence, status.IsRecovering)
+	}
 	return c.hasEnded && (c.FindKthHighest(c.members.GetQuorumSize(), selectCountedSequence(c.executedSequence, isRecovering), getSequence) >= c.head.Sequence ||
 		c.FindKthHighest(c.members.GetFaultCount()+1, 0, (*wire.Status).GetEpoch) > c.epoch.Number)
 }
