@@ -15,3 +15,5 @@ All lanes restart together, because the refusals of key checks hide a part of th
 **Open.** A loop with more than 4,096 requests in one lane, once it has been refused, stays refused in part until it pauses for a second. `TestRefusalsOfLoopBeyondRedetectionLimitEndAfterFlood` is expected to fail.
 
 **Test.** `TestL2RefusalsOfLargeLoopEndAfterFlood` fails without the fix. `TestL2LastingFloodKeepsBoundedBacklog` checks the bound. In the tester's script, the last refusal came 10 s after the flood.
+
+**A regression** (a model tester, `fixes19-2`). In a lasting flood of puts of 200 KB, each new detection admitted 10 s of work, and hundreds timed out. It now also ends at 32 MiB: `TestL2LastingFloodOfLargeWritesKeepsBoundedBacklog`.

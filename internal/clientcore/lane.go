@@ -77,6 +77,13 @@ type Operation struct {
 // IsDone reports that the operation has completed or was canceled.
 func (o *Operation) IsDone() bool { return o.isDone }
 
+func (o *Operation) getTransactionBytes() int {
+	if o.write == nil {
+		return 0
+	}
+	return len(o.write.Transaction)
+}
+
 func (o *Operation) getFlow() *operationFlow { return &o.session.flows[o.lane.kind] }
 
 type operationFlow = fairqueue.Flow[*Operation]
@@ -87,8 +94,10 @@ type lane struct {
 	queue operationFlow
 	// outstandingCount covers the operations that wait and those in frames.
 	outstandingCount, queuedCount, frameCount int
-	isCongested                               bool
-	overload                                  overloadDetector
+	// outstandingBytes is the size of their transactions.
+	outstandingBytes int
+	isCongested      bool
+	overload         overloadDetector
 	// sendTime is that of the last frame.
 	sendTime time.Time
 	// frameDuration is that of the last frame that was answered, or that expired while it lacked an answer.
@@ -110,6 +119,7 @@ func (h *Host) startOperation(o *Operation, session *Session, target *lane) {
 		session.growthTime = h.now
 	}
 	target.outstandingCount++
+	target.outstandingBytes += o.getTransactionBytes()
 	target.queuedCount++
 	o.position = o.getFlow().PushBack(o)
 }
@@ -139,6 +149,7 @@ func (h *Host) Cancel(o *Operation) {
 	default:
 		o.leaveQueue()
 		o.lane.outstandingCount--
+		o.lane.outstandingBytes -= o.getTransactionBytes()
 	}
 	o.isDone = true
 }

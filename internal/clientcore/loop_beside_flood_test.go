@@ -1,6 +1,7 @@
 package clientcore_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -103,4 +104,28 @@ func TestL2LastingFloodKeepsBoundedBacklog(t *testing.T) {
 		f.runFor(slowFrameDelay)
 	}
 	require.Equal(t, maxOutstandingCount, peakCount)
+}
+
+func TestL2LastingFloodOfLargeWritesKeepsBoundedBacklog(t *testing.T) {
+	const valueBytes, maxOutstandingBytes = 200 << 10, 32 << 20
+	f := newFixture(t, localRoundTrip)
+	f.isBusy = func() bool { return false }
+	f.delayReplies(slowFrameDelay)
+	value, outstandingCount, peakCount := strings.Repeat("v", valueBytes), 0, 0
+	for elapsed := time.Duration(0); elapsed < 14*time.Second; elapsed += slowFrameDelay {
+		// The first detection has no such bound, so the flood is slower until the second approaches.
+		offeredCount := 15
+		if elapsed >= 9*time.Second {
+			offeredCount = 100
+		}
+		for range offeredCount {
+			if write := f.startWrite(f.session, testKey, value); !write.isDone {
+				outstandingCount++
+				write.onCompletion = func() { outstandingCount-- }
+			}
+		}
+		peakCount, f.sent = max(peakCount, outstandingCount), nil
+		f.runFor(slowFrameDelay)
+	}
+	require.Less(t, peakCount*valueBytes, 2*maxOutstandingBytes) // A session without a backlog is admitted beyond the bound.
 }

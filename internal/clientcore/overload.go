@@ -24,9 +24,10 @@ const (
 	shortageExtensionFactor = 20
 	maxShortageDuration     = 30 * time.Second
 	// With full frames, the retries of a refused loop look like a flood. So after redetectionInterval of refusals, a lane
-	// admits all requests until it detects the overload again, or until maxRedetectionCount are outstanding.
+	// admits all requests until it detects the overload again, or until maxRedetectionCount or maxRedetectionBytes are outstanding.
 	redetectionInterval = 10 * time.Second
 	maxRedetectionCount = 16 * wire.MaxFrameLength
+	maxRedetectionBytes = 32 << 20
 
 	// The budget holds retryBurst retries. It gains one per retryInterval, and one per successesPerRetry frames.
 	retryBurst        = 8
@@ -119,8 +120,8 @@ func (h *Host) checkLoad(current *lane, session *Session) error {
 	if d.wasFrameFull && d.isRefusing(h.now) && h.now.Sub(d.firstRefusalTime) >= redetectionInterval {
 		h.restartOverloadDetection()
 	}
-	if d.limit == 0 && current.outstandingCount >= maxRedetectionCount && h.now.Sub(d.redetectionTime) < redetectionInterval {
-		d.limit = maxRedetectionCount
+	if isFull := current.outstandingCount >= maxRedetectionCount || current.outstandingBytes >= maxRedetectionBytes; isFull && d.limit == 0 && h.now.Sub(d.redetectionTime) < redetectionInterval {
+		d.limit = min(current.outstandingCount, maxRedetectionCount)
 	}
 	if d.limit == 0 && d.slowFrameCount > 0 {
 		d.peakCount = max(d.peakCount, current.outstandingCount+1)
