@@ -25,3 +25,11 @@ After those fixes, at 745f77d, one run on four cores of a busy machine had no vi
 A catch-up sent 41 to 50 MiB.
 
 `TestConnectionsShareBandwidthOfTheirEndpoint` checks the limiter in simulated time.
+
+At a6092c1, after [562](562-resent-votes-filled-a-link.md), one run on a busy machine had no view change either, and a catch-up sent 41 or 42 MiB:
+
+| Mbit/s | Put | Get | Catch-up | Backup |
+|---|---|---|---|---|
+| 100 | 1.4 | 0.25 | 5.9 | 3.8 |
+| 50 | 2.4 | 0.31 | 9.1 | 7.1 |
+| 10 | 10.9 | 2.0 | 35.4 | 34.2 |

@@ -18,7 +18,7 @@ After a snapshot, the log gets as long as the transfer took to reduce the lag by
 
 **Tests.** `TestC2TransferThatOutlastsRetainedLogIsTheOnlyOne` did not catch up within a minute without the fix, and gets one snapshot with it. `TestC2LeaseKeepsLogInProportionToState`.
 
-**Open, for lack of time.** `TestReplicaCatchesUpIfWritesOfTransferExceedLeasedLog` is expected to fail. With `MaxLeasedLogBytes` of 128 KiB and 200 KiB of writes a second, the replica installed nine snapshots in 29 s without catching up.
+**Open, not attempted.** Serving the log from the WAL would also let a liar keep purged values on every disk, and lengthen every restart. `TestReplicaCatchesUpIfWritesOfTransferExceedLeasedLog` is expected to fail. With `MaxLeasedLogBytes` of 128 KiB and 200 KiB of writes a second, the replica installed nine snapshots in 29 s without catching up.
 With the default, it needs one. The test stops at the third, to stay short. Its first version had a smaller state and stopped at the fourth, 85 ms before the replica would have caught up.
 Runs with up to about 110 blocks per transfer all caught up, probably helped by the window of 64 blocks; two with about 130 did not.
 

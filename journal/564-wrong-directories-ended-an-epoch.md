@@ -10,6 +10,6 @@ One of those lost its disk, and the right disks came back. The last member no lo
 **Elsewhere.** Such members also count toward a certified checkpoint, after which the log is truncated. Within one epoch that is harmless: a quorum has the blocks or the checkpoint, and still votes. This was read, not tested.
 Their statements of executed blocks and digests are true wherever they are made.
 
-**Cost.** Beside a recovering member, a barrier waits until q others have executed it, not q-1.
+**Cost.** Beside a recovering member, a barrier waits until q others have executed it, not q-1. By the code, a replaced member that stops during its hand-over beside f recovering ones must now be started again ([227](227-hand-over-and-return.md)).
 
-**Test.** `TestM2StatementsFromWrongDirectoriesEndNoEpoch`. It was not reproduced on real processes.
+**Test.** `TestM2StatementsFromWrongDirectoriesEndNoEpoch`. A model tester halted the parent commit on real processes in the fifth round of such faults, in one run. The fix served within 5.4 s in all of 188 rounds.
