@@ -13,3 +13,6 @@ Their statements of executed blocks and digests are true wherever they are made.
 **Cost.** Beside a recovering member, a barrier waits until q others have executed it, not q-1. By the code, a replaced member that stops during its hand-over beside f recovering ones must now be started again ([227](227-hand-over-and-return.md)).
 
 **Test.** `TestM2StatementsFromWrongDirectoriesEndNoEpoch`. A model tester halted the parent commit on real processes in the fifth round of such faults, in one run. The fix served within 5.4 s in all of 188 rounds.
+
+**A regression of the first version** (five of about 35,000 seeds). It excluded every member that stated `is_recovering`, as one with a distrusted key does too. A liar can forge such a vote with a key that the barrier has retired,
+so it could halt the hand-over for good. The model tester's liars did not do that. A new field of `Status` now marks a recovery of the disk, and only that is excluded. The seeds are in `regressionSeeds`.

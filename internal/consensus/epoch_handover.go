@@ -8,10 +8,11 @@ import (
 )
 
 // CanStartNextEpoch reports whether the replica has executed the barrier and the others no longer
-// need its votes in the current epoch (M2). A recovering member does not count, because its right disk may come back.
+// need its votes in the current epoch (M2). A member in recovery (C5) does not count, because its right disk may come back.
+// One that only distrusts its key must count: a liar can cause that with the keys that this barrier retires.
 func (c *Core) CanStartNextEpoch(isRecovering bool) bool {
 	getSequence := func(status *wire.Status) uint64 {
-		return selectCountedSequence(status.ExecutedSequence, status.IsRecovering)
+		return selectCountedSequence(status.ExecutedSequence, status.IsDiskInDoubt)
 	}
 	return c.hasEnded && (c.FindKthHighest(c.members.GetQuorumSize(), selectCountedSequence(c.executedSequence, isRecovering), getSequence) >= c.head.Sequence ||
 		c.FindKthHighest(c.members.GetFaultCount()+1, 0, (*wire.Status).GetEpoch) > c.epoch.Number)

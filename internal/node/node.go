@@ -126,7 +126,7 @@ func (n *Node) TakeEffects(now time.Time) Effects {
 
 func (n *Node) advance() {
 	n.expireBindings()
-	if n.core.CanStartNextEpoch(n.isAwaitingReplacement()) {
+	if n.core.CanStartNextEpoch(n.recovery.isRecovering) {
 		n.core.StartEpoch(n.execution.head.Epoch)
 		n.adoptEpoch()
 	}

@@ -103,6 +103,7 @@ func (n *Node) sendStatuses() {
 			LogStartSequence:   n.log.base.Sequence + 1,
 			Checkpoints:        checkpoints,
 			IsRecovering:       n.isAwaitingReplacement(),
+			IsDiskInDoubt:      n.recovery.isRecovering,
 			IsSynchronized:     n.recovery.isSynchronized,
 			MemberListVersion:  n.members.Version,
 			IsLeaving:          reporter.isLeaving,

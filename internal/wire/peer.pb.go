@@ -985,6 +985,7 @@ type Status struct {
 	LogFetchSequence      uint64                 `protobuf:"varint,18,opt,name=log_fetch_sequence,json=logFetchSequence,proto3" json:"log_fetch_sequence,omitempty"`                 // The sender is fetching the blocks up to this one, and needs no votes for them (O9).
 	IsRestartedPrimary    bool                   `protobuf:"varint,19,opt,name=is_restarted_primary,json=isRestartedPrimary,proto3" json:"is_restarted_primary,omitempty"`           // The sender cannot propose in its epoch and view (O2).
 	IsDiskStalled         bool                   `protobuf:"varint,20,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`                          // The sender's disk has kept it from voting, and has not been fast since (V4).
+	IsDiskInDoubt         bool                   `protobuf:"varint,21,opt,name=is_disk_in_doubt,json=isDiskInDoubt,proto3" json:"is_disk_in_doubt,omitempty"`                        // is_recovering holds because of the disk (C5), and not only for a distrusted key (C3).
 	MemberListVersion     uint64                 `protobuf:"varint,30,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"`              // Of the list whose members the sender asks (R7).
 	// The sender is fetching the checkpoint at this block, or replaying the log after one, and needs the later blocks. 0 if not.
 	LeasedLogSequence uint64 `protobuf:"varint,31,opt,name=leased_log_sequence,json=leasedLogSequence,proto3" json:"leased_log_sequence,omitempty"`
@@ -1158,6 +1159,13 @@ func (x *Status) GetIsRestartedPrimary() bool {
 func (x *Status) GetIsDiskStalled() bool {
 	if x != nil {
 		return x.IsDiskStalled
+	}
+	return false
+}
+
+func (x *Status) GetIsDiskInDoubt() bool {
+	if x != nil {
+		return x.IsDiskInDoubt
 	}
 	return false
 }
@@ -1852,7 +1860,7 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fstate_digest\x18\x02 \x01(\fR\vstateDigest\x12\x1f\n" +
 	"\vis_released\x18\x03 \x01(\bR\n" +
-	"isReleased\"\x85\a\n" +
+	"isReleased\"\xae\a\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x12%\n" +
@@ -1878,7 +1886,8 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\fis_receiving\x18\x11 \x01(\bR\visReceiving\x12,\n" +
 	"\x12log_fetch_sequence\x18\x12 \x01(\x04R\x10logFetchSequence\x120\n" +
 	"\x14is_restarted_primary\x18\x13 \x01(\bR\x12isRestartedPrimary\x12&\n" +
-	"\x0fis_disk_stalled\x18\x14 \x01(\bR\risDiskStalled\x12.\n" +
+	"\x0fis_disk_stalled\x18\x14 \x01(\bR\risDiskStalled\x12'\n" +
+	"\x10is_disk_in_doubt\x18\x15 \x01(\bR\risDiskInDoubt\x12.\n" +
 	"\x13member_list_version\x18\x1e \x01(\x04R\x11memberListVersion\x12.\n" +
 	"\x13leased_log_sequence\x18\x1f \x01(\x04R\x11leasedLogSequence\"X\n" +
 	"\n" +

@@ -389,6 +389,7 @@ func (m *Status) CloneVT() *Status {
 	r.LogFetchSequence = m.LogFetchSequence
 	r.IsRestartedPrimary = m.IsRestartedPrimary
 	r.IsDiskStalled = m.IsDiskStalled
+	r.IsDiskInDoubt = m.IsDiskInDoubt
 	r.MemberListVersion = m.MemberListVersion
 	r.LeasedLogSequence = m.LeasedLogSequence
 	if rhs := m.Checkpoints; rhs != nil {
@@ -1218,6 +1219,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.IsDiskStalled != that.IsDiskStalled {
+		return false
+	}
+	if this.IsDiskInDoubt != that.IsDiskInDoubt {
 		return false
 	}
 	if this.MemberListVersion != that.MemberListVersion {
@@ -2702,6 +2706,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.IsDiskInDoubt {
+		i--
+		if m.IsDiskInDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.IsDiskStalled {
 		i--
 		if m.IsDiskStalled {
@@ -3867,6 +3883,9 @@ func (m *Status) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsDiskStalled {
+		n += 3
+	}
+	if m.IsDiskInDoubt {
 		n += 3
 	}
 	if m.MemberListVersion != 0 {
@@ -6635,6 +6654,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskStalled = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskInDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskInDoubt = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemberListVersion", wireType)
@@ -10370,6 +10409,26 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDiskStalled = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskInDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskInDoubt = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemberListVersion", wireType)

@@ -36,6 +36,8 @@ var regressionSeeds = []uint64{
 	920002237,
 	// A round of reads that had nobody left to ask, and waited for a silent liar.
 	930003988, 930006326,
+	// More than f members that distrusted their retired keys, and did not count toward the start of the next epoch.
+	1900017929, 1900018751, 1900019856, 1900028924, 1900034566,
 	// A second PREPARE at one sequence number after a commit moved the anchor (O2).
 	12000849,
 	// A rollback that lost keys whose INSTALL-KEYS was ordered after another member's barrier.
