@@ -394,6 +394,7 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [562-resent-votes-filled-a-link](562-resent-votes-filled-a-link.md) | Resent votes kept a replica on a slow link from catching up |
 | [563-key-from-a-clock-one-minute-ahead](563-key-from-a-clock-one-minute-ahead.md) | Clients refused a key for 30 s after a small clock correction |
 | [564-wrong-directories-ended-an-epoch](564-wrong-directories-ended-an-epoch.md) | Statements from wrong directories ended an epoch, and one lost disk then halted the cluster |
+| [565-right-disks-repeat-failed-views](565-right-disks-repeat-failed-views.md) | Open: disks that are put back repeat the failed views |
 | [600-file-tokens-keep-verified-fingerprints](600-file-tokens-keep-verified-fingerprints.md) | File tokens outlived a new root, an untraced series and their 65th certificate |
 | [601-forged-jwts-and-new-key](601-forged-jwts-and-new-key.md) | Forged JWTs could get a login under a provider's new key refused |
 | [602-restore-denied-logins](602-restore-denied-logins.md) | With `jwt_file`, a restore ended `sync` and `kv watch` as "denied" |
