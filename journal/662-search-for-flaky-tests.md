@@ -39,3 +39,5 @@ Both loops now last 950 ms, with unchanged assertions. They passed 20 of 20 runs
 
 **Not fixed.** `TestAgent/JWTLoginLimit` and `TestAgent/LargePatchBacklog` failed together once, with `GOMAXPROCS=1` on oversubscribed cores, where each took over 30 s instead of 3 to 5 s.
 The client refused requests for overload, as documented. Both tests assume that the cluster carries their burst.
+
+`TestBindingAndEpochPrecedeAnswersAndFollowRotation` expected the answers to two frames in order, and failed a CI run and 2 of 360 repetitions. Replies carry their request's ID, so it now accepts either order, and checks both results.

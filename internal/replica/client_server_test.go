@@ -36,8 +36,11 @@ func TestBindingAndEpochPrecedeAnswersAndFollowRotation(t *testing.T) {
 	first := client.requireBinding()
 	require.Equal(t, company.ActiveKey.Identity.PublicKey, first.Signing.PublicKey)
 	require.Equal(t, epoch.Encoded, client.receiveMessage().GetEpoch())
-	require.Equal(t, f.cluster.Companies[1].Operator.Identity.ID, string(client.requireAnswer(1)))
-	client.requireAnswer(2)
+	replies := []*wire.ReplicaMessage{client.receiveMessage(), client.receiveMessage()} // Workers finish in any order.
+	require.ElementsMatch(t, []uint64{1, 2}, []uint64{replies[0].RequestId, replies[1].RequestId})
+	for _, reply := range replies {
+		require.Equal(t, f.cluster.Companies[1].Operator.Identity.ID, string(client.requireStatementIn(reply, wire.RefusalReason_REFUSAL_REASON_UNSPECIFIED)))
+	}
 
 	f.storeNewCredentials()
 	client.sendRead(3, 1, 0)

@@ -290,8 +290,13 @@ func (c *testClient) receiveMessage() *wire.ReplicaMessage {
 func (c *testClient) requireStatement(requestID uint64, reason wire.RefusalReason) []byte {
 	c.t.Helper()
 	message := c.receiveMessage()
+	require.Equal(c.t, requestID, message.RequestId, message.GetRefusal())
+	return c.requireStatementIn(message, reason)
+}
+
+func (c *testClient) requireStatementIn(message *wire.ReplicaMessage, reason wire.RefusalReason) []byte {
+	c.t.Helper()
 	require.Len(c.t, message.GetReadReply().GetAnswers(), 1, message.GetRefusal())
-	require.Equal(c.t, requestID, message.RequestId)
 	answer := message.GetReadReply().Answers[0]
 	require.Equal(c.t, reason, answer.GetStatement(0).GetRefusal())
 	results, err := wire.SplitPacked(nil, answer.Results)
