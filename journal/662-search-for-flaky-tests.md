@@ -41,3 +41,5 @@ Both loops now last 950 ms, with unchanged assertions. They passed 20 of 20 runs
 The client refused requests for overload, as documented. Both tests assume that the cluster carries their burst.
 
 `TestBindingAndEpochPrecedeAnswersAndFollowRotation` expected the answers to two frames in order, and failed a CI run and 2 of 360 repetitions. Replies carry their request's ID, so it now accepts either order, and checks both results.
+
+Under `nohup`, four supervisors of `delivery`'s tests once inherited the ignored SIGHUP, and their cleanup hung. Parallel tests had probably raced to install its handler; one call does that now.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -63,14 +64,19 @@ type supervisedProcess struct {
 	outputPath string
 }
 
-func startProcess(t *testing.T, command *exec.Cmd) *supervisedProcess {
-	t.Parallel()
-	// A child inherits an ignored signal, as under nohup or in a shell's background job, but not a handled one.
+// A child inherits an ignored signal, as under nohup or in a shell's background job, but not a handled one.
+// signal.Ignored is false before a concurrent Notify has installed its handler, so parallel tests wait for one call.
+var handleIgnoredSignals = sync.OnceFunc(func() {
 	for _, number := range []os.Signal{syscall.SIGHUP, syscall.SIGINT} {
 		if signal.Ignored(number) {
 			signal.Notify(make(chan os.Signal, 1), number)
 		}
 	}
+})
+
+func startProcess(t *testing.T, command *exec.Cmd) *supervisedProcess {
+	t.Parallel()
+	handleIgnoredSignals()
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
