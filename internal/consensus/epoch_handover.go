@@ -10,19 +10,20 @@ import (
 // CanStartNextEpoch reports whether the replica has executed the barrier and the others no longer
 // need its votes in the current epoch (M2). A member in recovery (C5) does not count, because its right disk may come back.
 // One that only distrusts its key must count: a liar can cause that with the keys that this barrier retires.
-func (c *Core) CanStartNextEpoch(isRecovering bool) bool {
+func (c *Core) CanStartNextEpoch(isDiskInDoubt bool) bool {
 	getSequence := func(status *wire.Status) uint64 {
-		return selectCountedSequence(status.ExecutedSequence, status.IsDiskInDoubt)
+		return selectUndoubtedValue(status.ExecutedSequence, status.IsDiskInDoubt)
 	}
-	return c.hasEnded && (c.FindKthHighest(c.members.GetQuorumSize(), selectCountedSequence(c.executedSequence, isRecovering), getSequence) >= c.head.Sequence ||
+	return c.hasEnded && (c.FindKthHighest(c.members.GetQuorumSize(), selectUndoubtedValue(c.executedSequence, isDiskInDoubt), getSequence) >= c.head.Sequence ||
 		c.FindKthHighest(c.members.GetFaultCount()+1, 0, (*wire.Status).GetEpoch) > c.epoch.Number)
 }
 
-func selectCountedSequence(executedSequence uint64, isRecovering bool) uint64 {
-	if isRecovering {
+// selectUndoubtedValue returns 0 for a value that a member states in recovery (C5), which its right disk may lack.
+func selectUndoubtedValue(value uint64, isDiskInDoubt bool) uint64 {
+	if isDiskInDoubt {
 		return 0
 	}
-	return executedSequence
+	return value
 }
 
 // StartEpoch begins a later epoch in the current view, whose timers keep running (M4). The core

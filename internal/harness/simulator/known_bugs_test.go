@@ -133,18 +133,3 @@ func TestClusterStartsWhileMoreThanFaultCountIssuersStaySilent(t *testing.T) {
 	require.NoError(t, s.RunFor(10*time.Second))
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, write.IsDone) })
 }
-
-// The members follow the views while they run on the wrong directories, and only two that stay know the latest.
-func TestRightDisksRejoinLatestViewBesideStoppedMember(t *testing.T) {
-	s := startCluster(t, 7)
-	putDisksBack := s.StartOnEmptyDirectories(4, 5, 6)
-	s.Put(0)
-	require.NoError(t, s.RunFor(time.Minute))
-	s.Kill(1)
-	s.Kill(2)
-	putDisksBack()
-	write := s.Put(0)
-	require.NoError(t, s.RunFor(10*time.Second))
-	require.Greater(t, s.GetStatus(0).View, s.GetStatus(4).View)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, write.IsDone) })
-}

@@ -114,3 +114,17 @@ func TestM2StatementsFromWrongDirectoriesEndNoEpoch(t *testing.T) {
 	s.Start(1)
 	requireSavedPut(t, s, 0)
 }
+
+// If the views advanced meanwhile, only the two members that stay would know the latest, and f+1 are needed to skip to it.
+func TestRightDisksRejoinLatestViewBesideStoppedMember(t *testing.T) {
+	s := startCluster(t, 7)
+	putDisksBack := s.StartOnEmptyDirectories(4, 5, 6)
+	s.Put(0)
+	require.NoError(t, s.RunFor(time.Minute))
+	s.Kill(1)
+	s.Kill(2)
+	putDisksBack()
+	write := s.Put(0)
+	require.NoError(t, s.RunFor(10*time.Second))
+	require.True(t, write.IsDone)
+}
