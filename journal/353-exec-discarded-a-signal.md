@@ -12,5 +12,4 @@ window, because another goroutine cancels it; `signal.Reset` would drop a signal
 
 **Test.** `TestSignalAfterTheLastReadStartsNoCommand`.
 
-**A remainder.** With a load average of 127 on 32 cores, the command ran in 1 of 400 attempts. Probably the runtime's own handler had taken the signal on another thread, which `execve` ended before it raised the signal again.
-`os/signal` cannot remove that handler. A raw `rt_sigaction` would narrow the window, and was not tried. No deterministic test was found.
+**A remainder.** With a load average of 127 on 32 cores, the command ran in 1 of 400 attempts. [740](740-exec-lost-a-caught-signal.md) has the cause and the fix.

@@ -108,6 +108,8 @@ func replaceProcess(interrupts *interruptRecorder, supervisor *delivery.Supervis
 	if interrupts.restoreDefaultHandlers() {
 		return addHint(errors.New("interrupted"), "The command was not started.")
 	}
+	restoreHandlers := removeRuntimeHandlers(interrupts.handlerTimeout)
+	defer restoreHandlers()
 	return newStartError(syscall.Exec(supervisor.Path, supervisor.Arguments, variables))
 }
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 )
 
 var interruptSignals = []os.Signal{os.Interrupt, syscall.SIGTERM}
@@ -24,11 +25,13 @@ func newInterruptContext() (context.Context, context.CancelFunc) {
 type interruptRecorder struct {
 	ctx     context.Context
 	signals chan os.Signal
+	// handlerTimeout bounds the wait for a signal handler on another thread.
+	handlerTimeout time.Duration
 }
 
 // recordInterrupts takes a context of newInterruptContext.
 func recordInterrupts(ctx context.Context) *interruptRecorder {
-	recorder := &interruptRecorder{ctx: ctx, signals: make(chan os.Signal, 1)}
+	recorder := &interruptRecorder{ctx: ctx, signals: make(chan os.Signal, 1), handlerTimeout: 2 * time.Second}
 	signal.Notify(recorder.signals, interruptSignals...)
 	return recorder
 }
