@@ -31,4 +31,4 @@ On four real companies, with a revocation after the backup:
 
 **Fix.** In both cases the export uses the current data. Another error, such as a full disk, still fails, so that it does not yield an earlier state. If both fail, the error names the moved directory.
 
-**Tests.** `TestExportUsesCurrentDataIfMovedDataHasDamagedValue` and `TestExportUsesCurrentDataForSequenceBeforeMovedCheckpoint` fail without the fix.
+**Tests.** `TestExportUsesCurrentDataForSequenceBeforeMovedCheckpoint` fails without the fix. [720](720-export-passed-over-damaged-data.md) replaced the fallback for a damaged value by an error.

@@ -79,21 +79,33 @@ func (c *Company) getTrustPath() string {
 }
 
 // Export writes the stopped replica's state to a new file without a certificate: its checkpoint plus
-// the decisions in its WAL up to sequence. With mvcc.Latest, the file also holds the locked blocks.
+// the decisions in its WAL up to sequence. With mvcc.Latest, the file also holds the locked blocks,
+// and unreadable data that may have a later history is an error.
 func (c *Company) Export(ctx context.Context, path string, sequence uint64, progress Progress) (Info, error) {
 	if err := checkAbsent(path); err != nil {
 		return Info{}, err
 	}
-	movedName, _ := c.selectMovedData() // Unreadable data must not prevent the export of the rest.
+	movedName, movedErr := c.selectMovedData()
+	if movedErr != nil && sequence == mvcc.Latest {
+		return Info{}, movedErr
+	}
 	info, err := c.exportData(ctx, movedName, path, sequence, progress)
-	// The selection has neither read every value nor considered sequence. Another error must not lead to an earlier state.
-	if err != nil && movedName != "" && (errors.Is(err, diskfile.ErrCorrupt) || sequence != mvcc.Latest) {
-		movedErr := fmt.Errorf("%s: %w", filepath.Join(c.replica.DataDirectory, movedName), err)
-		if info, err = c.exportData(ctx, "", path, sequence, progress); err != nil {
-			return Info{}, errors.Join(movedErr, err)
+	if err != nil && movedName != "" {
+		movedPath := filepath.Join(c.replica.DataDirectory, movedName)
+		if errors.Is(err, diskfile.ErrCorrupt) { // The selection has not read every value.
+			err = newUnreadableDataError(movedPath, err)
+		} else {
+			err = fmt.Errorf("%s: %w", movedPath, err)
+		}
+		if sequence != mvcc.Latest { // All data that reproduces sequence gives the same state.
+			movedErr = errors.Join(movedErr, err)
+			info, err = c.exportData(ctx, "", path, sequence, progress)
 		}
 	}
-	return info, err
+	if err != nil {
+		return Info{}, errors.Join(movedErr, err)
+	}
+	return info, nil
 }
 
 func (c *Company) exportData(ctx context.Context, movedName, path string, sequence uint64, progress Progress) (info Info, err error) {
@@ -120,6 +132,9 @@ func (c *Company) useOwnDisk(isSkipped bool, use func(*diskState) error) error {
 		return use(nil)
 	}
 	movedName, movedErr := c.selectMovedData()
+	if movedErr != nil {
+		movedErr = fmt.Errorf("%w; --skip-own-disk skips all of data_directory", movedErr)
+	}
 	isRead := false
 	err := c.useDiskState(movedName, mvcc.Latest, func(disk *diskState) error {
 		if err := c.adoptMembers(disk.history.Members, c.replica.DataDirectory); err != nil {

@@ -23,7 +23,7 @@ func (c *Company) selectMovedData() (selectedName string, err error) {
 	if err != nil && !errors.Is(err, datadir.ErrEmptyDirectory) {
 		return "", nil // The caller's own replay reports it.
 	}
-	hasRecovered := latest != nil && c.hasInstalledKey(latest)
+	current := latest
 	var unreadableErrs []error
 	for _, name := range movedNames {
 		switch moved, err := c.readHistory(name); {
@@ -31,12 +31,16 @@ func (c *Company) selectMovedData() (selectedName string, err error) {
 			if latest == nil || latest.isOutrankedBy(moved) {
 				selectedName, latest = name, moved
 			}
-		case !hasRecovered && !errors.Is(err, datadir.ErrEmptyDirectory) && !errors.Is(err, datadir.ErrWrongOwner):
-			unreadableErrs = append(unreadableErrs, fmt.Errorf("%s may hold withdrawals of trust that the replica has not recovered, and cannot be read "+
-				"(to accept their loss, move it out of data_directory or pass --skip-own-disk): %w", filepath.Join(path, name), err))
+		case !c.hasRecovered(current, name) && !errors.Is(err, datadir.ErrEmptyDirectory) && !errors.Is(err, datadir.ErrWrongOwner):
+			unreadableErrs = append(unreadableErrs, newUnreadableDataError(filepath.Join(path, name), err))
 		}
 	}
 	return selectedName, errors.Join(unreadableErrs...)
+}
+
+func newUnreadableDataError(movedPath string, cause error) error {
+	return fmt.Errorf("%s may hold saved writes and withdrawals of trust that the replica has not recovered, and cannot be read "+
+		"(to continue without them, move it out of data_directory): %w", movedPath, cause)
 }
 
 func (c *Company) readHistory(movedName string) (result *history, err error) {
@@ -47,9 +51,12 @@ func (c *Company) readHistory(movedName string) (result *history, err error) {
 	return result, err
 }
 
-// hasInstalledKey reports whether the current data holds the replica's active key in current, which is its history.
-// A key is generated after the move that emptied the disk, so its installation follows every decision in the moved data.
-func (c *Company) hasInstalledKey(current *history) bool {
+// hasRecovered reports whether the current data, whose history may be nil, holds an active key that was generated after
+// the move to movedName. Its installation follows every decision in the moved data.
+func (c *Company) hasRecovered(current *history, movedName string) bool {
+	if current == nil {
+		return false
+	}
 	keys := current.Epoch.GetMemberKeys(current.Epoch.FindMember(c.replica.Company))
-	return datadir.HasSigningKey(vfs.Default, c.replica.DataDirectory, keys.GetActiveKey())
+	return datadir.HasKeyAfterMove(vfs.Default, c.replica.DataDirectory, movedName, keys.GetActiveKey())
 }

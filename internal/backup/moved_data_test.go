@@ -87,7 +87,20 @@ func TestRestoreIgnoresUnreadableDataThatRecoveryHasReplaced(t *testing.T) {
 	// The genesis keys stand for those that the recovery has installed.
 	keyPath := c.getPath(0, provisioning.ReplicaDataDirectory, "current", "keys")
 	require.NoError(t, os.CopyFS(keyPath, os.DirFS(filepath.Join(movedPath, "keys"))))
+	require.NoError(t, os.RemoveAll(filepath.Join(movedPath, "keys")))
 	require.NoError(t, restore.approvePlan(0, ApprovalOptions{}))
+	require.FileExists(t, c.exportDisk(0, mvcc.Latest))
+}
+
+func TestEarlierCopyBesideUnreadableDataIsNoRecovery(t *testing.T) {
+	c := newTestCluster(t)
+	restore, first, _ := c.planSourceBeforeRevocation()
+	movedPath := c.moveDataAside(false)
+	c.writeWAL(0, c.buildDecisionRecords(0, first))
+	keyPath := c.getPath(0, provisioning.ReplicaDataDirectory, "current", "keys")
+	require.NoError(t, os.CopyFS(keyPath, os.DirFS(filepath.Join(movedPath, "keys"))))
+	require.ErrorContains(t, restore.approvePlan(0, ApprovalOptions{}), movedPath)
+	c.requireExportError(mvcc.Latest, movedPath)
 }
 
 func TestRestoreIgnoresMovedDataOfPreviousCluster(t *testing.T) {

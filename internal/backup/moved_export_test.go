@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -32,7 +33,7 @@ func (c *testCluster) moveCheckpointAside() (movedPath string, first *operation.
 	return c.moveDataAside(true), first
 }
 
-func TestExportUsesCurrentDataIfMovedDataHasDamagedValue(t *testing.T) {
+func TestExportReportsDamagedValueInLaterMovedData(t *testing.T) {
 	c := newTestCluster(t)
 	movedPath, first := c.moveCheckpointAside()
 	statePath, value := filepath.Join(movedPath, "state"), c.loadDescription(c.getPath(0, provisioning.DescriptionFile)).Keys.IssuerWrappingKey.PublicKey
@@ -44,9 +45,32 @@ func TestExportUsesCurrentDataIfMovedDataHasDamagedValue(t *testing.T) {
 	movedName, err := c.loadCompany(0).selectMovedData()
 	require.NoError(t, err)
 	require.Equal(t, filepath.Base(movedPath), movedName, "the replay does not read the damaged value")
-	info, err := c.loadCompany(0).Export(t.Context(), filepath.Join(t.TempDir(), "export"), mvcc.Latest, nil)
-	require.NoError(t, err)
-	require.Equal(t, first.Sequence, info.Sequence)
+	c.requireEarlierExportOnlyOnRequest(movedPath, first.Sequence)
+}
+
+func (c *testCluster) requireExportError(sequence uint64, movedPath string) {
+	path := filepath.Join(c.TempDir(), "export")
+	_, err := c.loadCompany(0).Export(c.Context(), path, sequence, nil)
+	require.ErrorContains(c, err, movedPath+" may hold saved writes")
+	require.NoFileExists(c, path)
+}
+
+// requireEarlierExportOnlyOnRequest takes the last decision that org1's disk can export without movedPath.
+func (c *testCluster) requireEarlierExportOnlyOnRequest(movedPath string, earlierSequence uint64) {
+	c.requireExportError(mvcc.Latest, movedPath)
+	require.Equal(c, earlierSequence, c.planRestore(1, c.exportDisk(0, earlierSequence)).plan.Sequence)
+	require.NoError(c, os.Rename(movedPath, filepath.Join(c.TempDir(), "moved")))
+	require.Equal(c, earlierSequence, c.planRestore(1, c.exportDisk(0, mvcc.Latest)).plan.Sequence)
+}
+
+func TestExportReportsUnreadableMovedData(t *testing.T) {
+	c := newTestCluster(t)
+	_, first, second := c.planSourceBeforeRevocation()
+	movedPath := c.moveDataAside(false)
+	c.requireExportError(mvcc.Latest, movedPath)
+	c.requireExportError(second.Sequence, movedPath)
+	c.writeWAL(0, c.buildDecisionRecords(0, first)) // A recovery from peers that lag.
+	c.requireEarlierExportOnlyOnRequest(movedPath, first.Sequence)
 }
 
 func TestExportUsesCurrentDataForSequenceBeforeMovedCheckpoint(t *testing.T) {

@@ -60,11 +60,21 @@ func ListMovedNames(fileSystem vfs.FS, path string) ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, movedPrefix) }), err
 }
 
-// HasSigningKey reports whether the current data of the closed data directory at path has a file for publicKey.
-func HasSigningKey(fileSystem vfs.FS, path string, publicKey []byte) bool {
-	directory := &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, currentDirectoryName)}
-	_, err := fileSystem.Stat(directory.getKeyPath(publicKey))
-	return err == nil
+// HasKeyAfterMove reports whether the current data of the closed data directory at path holds publicKey, and the data
+// of movedName neither that key nor a later generation. It would if the current data were a copy from before the move.
+func HasKeyAfterMove(fileSystem vfs.FS, path, movedName string, publicKey []byte) bool {
+	current := &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, currentDirectoryName)}
+	key, err := current.readSigningKey(current.getKeyPath(publicKey))
+	if err != nil {
+		return false
+	}
+	moved := &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, movedName)}
+	names, _ := fileSystem.List(moved.joinPath(keyDirectoryName)) // The damage may include the keys.
+	return !slices.ContainsFunc(names, func(name string) bool {
+		movedPath := moved.joinPath(keyDirectoryName, name)
+		movedKey, err := moved.readSigningKey(movedPath)
+		return movedPath == moved.getKeyPath(publicKey) || err == nil && movedKey.Generation > key.Generation
+	})
 }
 
 // ReplaceDirectory gives the closed data directory at path the data of the closed one at
