@@ -27,7 +27,8 @@ type LoginConfig struct {
 	// IssuerAddress and SettleTimeout are as in SessionConfig.
 	IssuerAddress string
 	SettleTimeout time.Duration
-	// GetJWT is called for each login, also on a background goroutine.
+	// GetJWT is called for each login, also on a background goroutine. Its error fails LogIn with ErrInvalid.
+	// Later, an error or an empty JWT fails only the requests that need a login, and not with ErrRejected.
 	GetJWT func() (string, error)
 	// IsRenewalDisabled makes the session end with its first certificate.
 	IsRenewalDisabled bool
@@ -70,7 +71,13 @@ func (c *Client) LogIn(ctx context.Context, loginConfig LoginConfig) (*Session, 
 		return nil, err
 	}
 	privateKey, signer := generateKey()
-	logIn := func() (issuerapi.Certified, error) { return logInWithJWT(ctx, issuer, loginConfig.GetJWT, signer) }
+	logIn := func() (issuerapi.Certified, error) {
+		jwt, err := readJWT(loginConfig.GetJWT)
+		if err != nil {
+			return issuerapi.Certified{}, newInvalidError(err)
+		}
+		return issuer.LogIn(ctx, jwt, signer)
+	}
 	var certified issuerapi.Certified
 	if loginConfig.IsRetryDisabled {
 		certified, err = logIn()
@@ -87,13 +94,25 @@ func (c *Client) LogIn(ctx context.Context, loginConfig LoginConfig) (*Session, 
 	}, loginConfig.GetJWT)
 }
 
-func logInWithJWT(ctx context.Context, issuer *issuerapi.Caller, getJWT func() (string, error), signer signature.Signer) (issuerapi.Certified, error) {
+func readJWT(getJWT func() (string, error)) (string, error) {
 	jwt, err := getJWT()
 	if err != nil {
 		// It is only quoted, because getJWT may have failed with an outcome of this package, such as ErrNotFound.
-		return issuerapi.Certified{}, fmt.Errorf("%w: read the JWT: %s", ErrInvalid, err.Error())
+		return "", fmt.Errorf("read the JWT: %s", err.Error())
 	}
-	return issuer.LogIn(ctx, jwt, signer)
+	return jwt, nil
+}
+
+// logInAgain reports no rejection for a missing or empty JWT, because its file may be in the middle of a replacement.
+func (r *renewer) logInAgain(ctx context.Context, signer signature.Signer) (issuerapi.Certified, error) {
+	jwt, err := readJWT(r.getJWT)
+	if err != nil {
+		return issuerapi.Certified{}, err
+	}
+	if jwt == "" {
+		return issuerapi.Certified{}, errors.New("read the JWT: it is empty")
+	}
+	return r.session.issuer.LogIn(ctx, jwt, signer)
 }
 
 // GetExpiryTime returns when the session's current certificate expires.

@@ -10,29 +10,32 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/jwtlogin/jwtlogintest"
-	"github.com/rivenmoor/heptad/internal/knownbugtest"
 )
 
-// `heptad sync` and `heptad kv watch` exit at ErrInvalid.
+// `heptad sync` and `heptad kv watch` exit at a rejection.
 func TestBrieflyMissingJWTFileIsNoFinalError(t *testing.T) {
 	c, provider, path := startCluster(t), jwtlogintest.NewProvider(t), filepath.Join(t.TempDir(), "jwt")
 	c.jwtLogins = []config.JWTLogin{provider.BuildRule("ci")}
-	jwt := []byte(provider.SignToken(nil))
-	require.NoError(t, os.WriteFile(path, jwt, config.PrivateFileMode))
-	readAndRestoreFile := func() (string, error) {
-		content, err := client.NewJWTFileReader(path)()
-		if writeErr := os.WriteFile(path, jwt, config.PrivateFileMode); writeErr != nil {
-			t.Error(writeErr)
-		}
-		return content, err
-	}
-	session, err := c.newHost().LogIn(c.ctx, client.LoginConfig{Company: "org1", IssuerAddress: c.getIssuerAddress(0), GetJWT: readAndRestoreFile})
-	require.NoError(t, err)
+	host, jwt := c.newHost(), []byte(provider.SignToken(nil))
+	loginConfig := client.LoginConfig{Company: "org1", IssuerAddress: c.getIssuerAddress(0), GetJWT: client.NewJWTFileReader(path)}
+	for name, invalidateFile := range map[string]func() error{
+		"missing": func() error { return os.Remove(path) },
+		"empty":   func() error { return os.Truncate(path, 0) },
+	} {
+		require.NoError(t, os.WriteFile(path, jwt, config.PrivateFileMode))
+		session, err := host.LogIn(c.ctx, loginConfig)
+		require.NoError(t, err, name)
 
-	require.NoError(t, os.Remove(path))
-	client.MarkCertificateExpired(session)
-	_, errWithoutFile := session.ReadRevocationSequence(c.ctx)
-	_, err = session.ReadRevocationSequence(c.ctx)
-	require.NoError(t, err)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotErrorIs(t, errWithoutFile, client.ErrInvalid) })
+		require.NoError(t, invalidateFile())
+		client.MarkCertificateExpired(session)
+		_, err = session.ReadRevocationSequence(c.ctx)
+		require.NotErrorIs(t, err, client.ErrRejected, name)
+		require.ErrorContains(t, err, "read the JWT", name)
+		_, err = host.LogIn(c.ctx, loginConfig)
+		require.ErrorIs(t, err, client.ErrRejected, "first login, %s", name)
+
+		require.NoError(t, os.WriteFile(path, jwt, config.PrivateFileMode))
+		_, err = session.ReadRevocationSequence(c.ctx)
+		require.NoError(t, err, name)
+	}
 }

@@ -238,7 +238,7 @@ func (r *renewer) renewCertificate() (pki.Identity, error) {
 	var certified issuerapi.Certified
 	var err error
 	if r.getJWT != nil {
-		certified, err = logInWithJWT(ctx, r.session.issuer, r.getJWT, signer)
+		certified, err = r.logInAgain(ctx, signer)
 	} else {
 		certified, err = r.session.issuer.Renew(ctx, r.session.replicas.GetCredential(), signer)
 	}
