@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -86,15 +87,17 @@ func TestOnePollEndsTokenBesideDeniedWorkloads(t *testing.T) {
 func TestOnePollChecksEveryTokenAtLowQuota(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		roots := buildIdleTokens(101)
-		ended, startTime := roots[0], time.Now()
+		ended := roots[0]
 		cluster := &limitedRevocations{revocations: fakeRevocations{revoked: [][]byte{buildFingerprint(0)}}, readInterval: 50 * time.Millisecond}
 		checkIdleTokens(t.Context(), roots, 10*time.Second, func(*token) revocationReader { return cluster }, markRevoked)
 		require.Equal(t, 2+len(roots), cluster.readCount, "expected one read of the sequence, one per token and one more for the ended token")
 		for _, root := range roots {
 			require.Equal(t, root == ended, root.isRevoked.Load())
-			if root != ended {
-				require.Equal(t, &lineageVerdict{startTime: startTime, revocationSequence: 1}, root.lineage.Load().verdict.Load())
-			}
 		}
+
+		cluster.readCount = 0
+		roots = slices.DeleteFunc(roots, func(root *token) bool { return root == ended })
+		checkIdleTokens(t.Context(), roots, 10*time.Second, func(*token) revocationReader { return cluster }, markRevoked)
+		require.Equal(t, 1, cluster.readCount, "expected only the read of the unchanged sequence")
 	})
 }

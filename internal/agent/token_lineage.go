@@ -3,16 +3,9 @@ package agent
 import (
 	"bytes"
 	"context"
-	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
-
-	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/connpool"
 )
 
 const (
@@ -23,12 +16,6 @@ const (
 	lineageBatchSize = 256
 	// lineageCheckInterval is how long a verdict serves, so that a busy token causes few checks.
 	lineageCheckInterval = time.Second
-	// An agent with idle tokens makes one read per revocationPollInterval. After a revocation it checks those with up to
-	// maxPolledFingerprintCount fingerprints, because all agents of a company do so together.
-	revocationPollInterval    = 10 * time.Second
-	maxPolledFingerprintCount = 64
-	// pollConcurrency keeps one slow session from delaying the checks of the others.
-	pollConcurrency = 4
 )
 
 // lineage identifies the earlier certificates under which a token was valid. Whoever stole one of them
@@ -37,13 +24,8 @@ type lineage struct {
 	// fingerprints is immutable, and a prefix of those in the token's next lineage, which shares scan.
 	fingerprints [][]byte
 	scan         *lineageScan
-	// verdict is nil until a check has found no revocation.
-	verdict atomic.Pointer[lineageVerdict]
-}
-
-type lineageVerdict struct {
-	startTime          time.Time
-	revocationSequence uint64
+	// verdictTime is the start of the last call of hasEnded that found no revocation, or nil.
+	verdictTime atomic.Pointer[time.Time]
 }
 
 // lineageScan records that none of the first checkedCount fingerprints was revoked up to revocationSequence.
@@ -140,22 +122,31 @@ func (l *lineage) hasEnded(ctx context.Context, reader revocationReader, timeout
 	if err != nil {
 		return false, err
 	}
+	if hasEnded, err = l.continueScan(ctx, reader, sequence, len(l.fingerprints)); !hasEnded && err == nil {
+		l.verdictTime.Store(&startTime)
+	}
+	return hasEnded, err
+}
+
+// continueScan asks about up to maxCount fingerprints that have no answer for sequence. It needs scan.lock.
+func (l *lineage) continueScan(ctx context.Context, reader revocationReader, sequence uint64, maxCount int) (isRevoked bool, err error) {
+	scan := l.scan
 	if sequence != scan.revocationSequence {
 		scan.revocationSequence, scan.checkedCount = sequence, 0
 	}
-	for batch := range slices.Chunk(l.fingerprints[min(scan.checkedCount, len(l.fingerprints)):], lineageBatchSize) {
+	unchecked := l.fingerprints[min(scan.checkedCount, len(l.fingerprints)):]
+	for batch := range slices.Chunk(unchecked[:min(maxCount, len(unchecked))], lineageBatchSize) {
 		if isRevoked, err := reader.HasRevokedCertificate(ctx, batch); isRevoked || err != nil {
 			return isRevoked, err
 		}
 		scan.checkedCount += len(batch)
 	}
-	l.verdict.Store(&lineageVerdict{startTime: startTime, revocationSequence: sequence})
 	return false, nil
 }
 
 func (l *lineage) hasVerdict(callTime time.Time) bool {
-	last := l.verdict.Load()
-	return last != nil && callTime.Sub(last.startTime) < lineageCheckInterval
+	last := l.verdictTime.Load()
+	return last != nil && callTime.Sub(*last) < lineageCheckInterval
 }
 
 // startLineageChecks lets a reload replace a token that has ended before a client finds it in its file.
@@ -167,86 +158,4 @@ func (a *Agent) startLineageChecks(roots []*token) {
 			_ = a.checkLineage(ctx, root) // The next request repeats a check that has failed.
 		}()
 	}
-}
-
-// pollRevocations ends the tokens that no request uses, so that the next client finds a new one in its file.
-func (a *Agent) pollRevocations(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(revocationPollInterval):
-		}
-		checkIdleTokens(ctx, a.workloads.listPolledTokens(), a.config.Timeout, func(root *token) revocationReader { return root.session }, a.tokens.revokeToken)
-	}
-}
-
-// checkIdleTokens calls revoke for each of roots that has ended. Its reads slow down to the company's request quota.
-func checkIdleTokens(ctx context.Context, roots []*token, timeout time.Duration, getReader func(*token) revocationReader, revoke func(*token)) {
-	retries := connpool.NewRetryGate()
-	runRead := func(read func(context.Context) error) error {
-		return retries.RunRequest(ctx, timeout, client.ErrRateLimited, func() error {
-			readContext, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			return read(readContext)
-		})
-	}
-	readSequence := func(root *token) (sequence uint64, err error) {
-		err = runRead(func(ctx context.Context) (err error) {
-			sequence, err = getReader(root).ReadRevocationSequence(ctx)
-			return err
-		})
-		return sequence, err
-	}
-	// All workloads belong to one company, and any of them may have lost its admission.
-	rand.Shuffle(len(roots), func(first, second int) { roots[first], roots[second] = roots[second], roots[first] })
-	verdict := &lineageVerdict{startTime: time.Now()}
-	for ; len(roots) > 0; roots = roots[1:] {
-		var err error
-		if verdict.revocationSequence, err = readSequence(roots[0]); err == nil {
-			break
-		} else if !errors.Is(err, client.ErrDenied) {
-			return
-		}
-	}
-	var checks errgroup.Group
-	checks.SetLimit(pollConcurrency)
-	for _, root := range roots {
-		earlier := root.lineage.Load()
-		last := earlier.verdict.Load()
-		if last != nil && last.revocationSequence == verdict.revocationSequence {
-			continue
-		}
-		checks.Go(func() error {
-			var isRevoked bool
-			err := runRead(func(ctx context.Context) (err error) {
-				isRevoked, err = getReader(root).HasRevokedCertificate(ctx, earlier.fingerprints)
-				return err
-			})
-			if isRevoked {
-				if _, err = readSequence(root); err == nil { // Otherwise isRevoked may concern only the present certificate.
-					revoke(root)
-				}
-			} else if err == nil {
-				earlier.verdict.CompareAndSwap(last, verdict)
-			}
-			return err
-		})
-	}
-	_ = checks.Wait() // The next poll repeats a check that has failed.
-}
-
-func (s *workloadSet) listPolledTokens() (roots []*token) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, w := range s.byName {
-		// The replicas are slow to refuse an expired certificate, and the adoption of the next one starts a check.
-		if w.fileToken == nil || w.adoption != nil && time.Now().After(w.session.GetExpiryTime()) {
-			continue
-		}
-		if earlier := w.fileToken.lineage.Load(); earlier != nil && len(earlier.fingerprints) <= maxPolledFingerprintCount {
-			roots = append(roots, w.fileToken)
-		}
-	}
-	return roots
 }
