@@ -1,6 +1,6 @@
 # Three remainders of identity fixes stay open
 
-They were left for lack of time. Each has a test that is expected to fail.
+They were left for lack of time, each with a test that was expected to fail. Journals 700 to 702 have their fixes.
 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|

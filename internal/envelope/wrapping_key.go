@@ -30,7 +30,9 @@ const (
 	// replacesHeader holds the public key of the key that this one has replaced, which has no replacedHeader if it was lost.
 	replacesHeader = "Replaces"
 	// noPredecessor in replacesHeader distinguishes a company's first key from the keys that earlier releases wrote.
-	noPredecessor    = "none"
+	noPredecessor = "none"
+	// createdHeader accompanies replacesHeader, which links no two keys if the one between them is lost.
+	createdHeader    = "Created"
 	wrappingSeedSize = 32
 )
 
@@ -47,6 +49,8 @@ type PrivateWrappingKey struct {
 	isReplaced  bool
 	// predecessor is the value of replacesHeader, or empty.
 	predecessor string
+	// creationTime is the value of createdHeader, or zero.
+	creationTime time.Time
 }
 
 // NewPrivateWrappingKey derives a key from random.
@@ -71,6 +75,7 @@ func DecodePrivateWrappingKey(encoded []byte) (*PrivateWrappingKey, error) {
 	_, key.isOfNewRoot = block.Headers[newRootHeader]
 	_, key.isReplaced = block.Headers[replacedHeader]
 	key.predecessor = block.Headers[replacesHeader]
+	key.creationTime, _ = time.Parse(time.RFC3339Nano, block.Headers[createdHeader]) // A damaged header must not lose the key.
 	var checksum string
 	if checksum, key.hasChecksum = block.Headers[publicKeyHeader]; key.hasChecksum && checksum != key.encodePublicKey() {
 		return nil, fmt.Errorf("%w: the key is damaged: it does not match its %s header", ErrInvalidWrappingKey, publicKeyHeader)
@@ -101,13 +106,15 @@ func (k *PrivateWrappingKey) EncodeForNewRoot() []byte {
 	return k.encodeWithHeaders(map[string]string{newRootHeader: "true"})
 }
 
-// SetPredecessor records in every encoding of k that it replaces the key with publicKey.
-func (k *PrivateWrappingKey) SetPredecessor(publicKey []byte) {
-	k.predecessor = base64.StdEncoding.EncodeToString(publicKey)
+// SetPredecessor records in every encoding of k that it replaces the key with publicKey at now.
+func (k *PrivateWrappingKey) SetPredecessor(publicKey []byte, now time.Time) {
+	k.predecessor, k.creationTime = base64.StdEncoding.EncodeToString(publicKey), now
 }
 
-// MarkAsInitial records in every encoding of k that it replaces no key.
-func (k *PrivateWrappingKey) MarkAsInitial() { k.predecessor = noPredecessor }
+// MarkAsInitial records in every encoding of k that it is created at now, and replaces no key.
+func (k *PrivateWrappingKey) MarkAsInitial(now time.Time) {
+	k.predecessor, k.creationTime = noPredecessor, now
+}
 
 // EncodeAsReplaced is Encode for a key that is stored after its replacement.
 func (k *PrivateWrappingKey) EncodeAsReplaced() []byte {
@@ -118,6 +125,9 @@ func (k *PrivateWrappingKey) encodeWithHeaders(headers map[string]string) []byte
 	headers[publicKeyHeader] = k.encodePublicKey()
 	if k.predecessor != "" {
 		headers[replacesHeader] = k.predecessor
+	}
+	if !k.creationTime.IsZero() {
+		headers[createdHeader] = k.creationTime.UTC().Format(time.RFC3339Nano)
 	}
 	return pem.EncodeToMemory(&pem.Block{Type: wrappingKeyBlockType, Headers: headers, Bytes: append([]byte{formatVersion}, k.seed...)})
 }

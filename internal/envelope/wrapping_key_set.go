@@ -10,8 +10,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// ErrAmbiguousKeyOrder reports a concatenation of key files that an earlier release wrote.
-var ErrAmbiguousKeyOrder = errors.New("the first wrapping key occurs again after another one, so either may be the replaced one")
+// ErrAmbiguousKeyOrder reports a concatenation of key files whose order may be wrong.
+var ErrAmbiguousKeyOrder = errors.New("the first wrapping key is older than another one, or occurs again after it, so either may be the replaced one")
 
 // PrivateWrappingKeys is a recipient's current key, then the earlier ones that old wraps still need.
 type PrivateWrappingKeys []*PrivateWrappingKey
@@ -48,7 +48,8 @@ func DecodeIntactWrappingKeys(encoded []byte) (keys PrivateWrappingKeys) {
 // IsCurrent reports whether keys has publicKey and no replacement of it. One copy with replacedHeader excludes a key, and
 // so does another key's replacesHeader, which also excludes all keys that have neither it nor newRootHeader. Of the other keys,
 // the first is current, and so is one whose first copy has newRootHeader.
-// It returns ErrAmbiguousKeyOrder if the first key also follows another, as earlier releases stored a replaced one.
+// It returns ErrAmbiguousKeyOrder if the first key also follows another, as earlier releases stored a replaced one,
+// or precedes one with a later createdHeader. That time selects no key, because a clock may have been wrong.
 func (keys PrivateWrappingKeys) IsCurrent(publicKey []byte) (bool, error) {
 	isReplaced, hasReplacement := map[string]bool{}, false
 	for _, key := range keys {
@@ -68,7 +69,8 @@ func (keys PrivateWrappingKeys) IsCurrent(publicKey []byte) (bool, error) {
 	}
 	ordered := slices.DeleteFunc(candidates, func(key *PrivateWrappingKey) bool { return key.isOfNewRoot })
 	ordered = slices.CompactFunc(ordered, func(first, second *PrivateWrappingKey) bool { return bytes.Equal(first.seed, second.seed) })
-	if ordered[1:].findIndex(ordered[0].GetPublicKey()) >= 0 {
+	isLater := func(key *PrivateWrappingKey) bool { return key.creationTime.After(ordered[0].creationTime) }
+	if ordered[1:].findIndex(ordered[0].GetPublicKey()) >= 0 || slices.ContainsFunc(ordered, isLater) {
 		return false, ErrAmbiguousKeyOrder
 	}
 	return index == 0, nil

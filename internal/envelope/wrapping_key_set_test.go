@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/knownbugtest"
 )
 
 func generateWrappingKey(t *testing.T) *PrivateWrappingKey {
@@ -39,4 +41,11 @@ func TestContradictoryOrderOfUnmarkedKeysMakesNoKeyCurrent(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, isCurrent)
 	}
+}
+
+// Known issue: an earlier release wrote the same bytes if the first key had replaced the second.
+func TestFoundKeyBeforeReplacementByEarlierReleaseIsNotCurrent(t *testing.T) {
+	found, replacement := generateWrappingKey(t), generateWrappingKey(t)
+	isCurrent, _ := checkCurrent(t, found, found.Encode(), replacement.Encode()) // ErrAmbiguousKeyOrder would be a correct result too.
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.False(t, isCurrent) })
 }

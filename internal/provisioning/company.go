@@ -209,7 +209,7 @@ func (b *companyBuilder) createWrappingKey(role pki.Role, fileName string) (*wir
 		return nil, err
 	}
 	if role == pki.RoleIssuer && !b.isNewRoot {
-		key.MarkAsInitial() // A company that is created again appends its earlier keys, whose replacements exclude an unmarked key.
+		key.MarkAsInitial(b.now) // A company that is created again appends its earlier keys, whose replacements exclude an unmarked key.
 	}
 	content := key.Encode()
 	if b.isNewRoot {

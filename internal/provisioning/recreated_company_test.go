@@ -15,7 +15,7 @@ import (
 func TestKeyOfRecreatedCompanyIsCurrentBeforeEarlierKeyFile(t *testing.T) {
 	descriptionPaths := createCompanies(t)
 	directory, earlierDirectory := filepath.Dir(descriptionPaths[0]), filepath.Dir(descriptionPaths[1])
-	require.NoError(t, ReplaceWrappingKey(earlierDirectory, filepath.Join(earlierDirectory, RootFile), time.Now()))
+	require.NoError(t, ReplaceWrappingKey(earlierDirectory, filepath.Join(earlierDirectory, RootFile), time.Now().Add(-time.Hour)))
 	content, err := os.ReadFile(filepath.Join(directory, IssuerWrappingKeyFile))
 	require.NoError(t, err)
 	earlierContent, err := os.ReadFile(filepath.Join(earlierDirectory, IssuerWrappingKeyFile))

@@ -74,7 +74,7 @@ func ReplaceWrappingKey(directory, rootPath string, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	key.SetPredecessor(description.Keys.GetIssuerWrappingKey().GetPublicKey())
+	key.SetPredecessor(description.Keys.GetIssuerWrappingKey().GetPublicKey(), now)
 	if description.Keys.IssuerWrappingKey, err = builder.certifyWrappingKey(pki.RoleIssuer, key.GetPublicKey()); err != nil {
 		return err
 	}
