@@ -7,7 +7,7 @@ One of those lost its disk, and the right disks came back. The last member no lo
 
 **Fix.** A recovering member does not count toward M2's quorum, not even for itself, since f+1 statements of a later epoch also end one.
 
-**Elsewhere.** Such members also count toward a certified checkpoint, after which the log is truncated. Within one epoch that is harmless: a quorum has the blocks or the checkpoint, and still votes. This was read, not tested.
+**Elsewhere.** Such members also count toward a certified checkpoint, after which the log is truncated. Within one epoch that is harmless: a quorum has the blocks or the checkpoint, and still votes. This was read, not tested, and was wrong ([566](566-wrong-directory-certified-a-checkpoint.md)).
 Their statements of executed blocks and digests are true wherever they are made.
 
 **Cost.** Beside a recovering member, a barrier waits until q others have executed it, not q-1. By the code, a replaced member that stops during its hand-over beside f recovering ones must now be started again ([227](227-hand-over-and-return.md)).

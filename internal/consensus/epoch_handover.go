@@ -8,22 +8,15 @@ import (
 )
 
 // CanStartNextEpoch reports whether the replica has executed the barrier and the others no longer
-// need its votes in the current epoch (M2). A member in recovery (C5) does not count, because its right disk may come back.
-// One that only distrusts its key must count: a liar can cause that with the keys that this barrier retires.
+// need its votes in the current epoch (M2). In recovery it does not count itself either, because f+1
+// statements of a later epoch end this one too.
 func (c *Core) CanStartNextEpoch(isDiskInDoubt bool) bool {
-	getSequence := func(status *wire.Status) uint64 {
-		return selectUndoubtedValue(status.ExecutedSequence, status.IsDiskInDoubt)
-	}
-	return c.hasEnded && (c.FindKthHighest(c.members.GetQuorumSize(), selectUndoubtedValue(c.executedSequence, isDiskInDoubt), getSequence) >= c.head.Sequence ||
-		c.FindKthHighest(c.members.GetFaultCount()+1, 0, (*wire.Status).GetEpoch) > c.epoch.Number)
-}
-
-// selectUndoubtedValue returns 0 for a value that a member states in recovery (C5), which its right disk may lack.
-func selectUndoubtedValue(value uint64, isDiskInDoubt bool) uint64 {
+	ownSequence := c.executedSequence
 	if isDiskInDoubt {
-		return 0
+		ownSequence = 0
 	}
-	return value
+	return c.hasEnded && (c.FindQuorumValue(ownSequence, (*wire.Status).GetExecutedSequence) >= c.head.Sequence ||
+		c.FindKthHighest(c.members.GetFaultCount()+1, 0, (*wire.Status).GetEpoch) > c.epoch.Number)
 }
 
 // StartEpoch begins a later epoch in the current view, whose timers keep running (M4). The core

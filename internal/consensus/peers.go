@@ -139,6 +139,18 @@ func (c *Core) FindKthHighest(k int, ownValue uint64, getValue func(*wire.Status
 	return values[len(values)-k]
 }
 
+// FindQuorumValue is FindKthHighest for q members, for a step that relies on their remembering the value. Other members in
+// recovery (C5) do not count, because their right disks may come back without it. One that only distrusts its key must
+// count: a liar can cause that with retired keys.
+func (c *Core) FindQuorumValue(ownValue uint64, getValue func(*wire.Status) uint64) uint64 {
+	return c.FindKthHighest(c.members.GetQuorumSize(), ownValue, func(status *wire.Status) uint64 {
+		if status.IsDiskInDoubt {
+			return 0
+		}
+		return getValue(status)
+	})
+}
+
 // HasTip reports whether the replica needs no NEW-VIEW for its epoch and view.
 func (c *Core) HasTip() bool { return c.voting.hasTip }
 

@@ -22,14 +22,10 @@ func (c *Core) GetRequestedView() uint64 {
 	return max(requestedView, c.FindKthHighest(c.members.GetFaultCount()+1, requestedView, (*wire.Status).GetRequestedView))
 }
 
-// synchronizeView enters the highest view that a quorum directly asks for (V1, K6). Other members in recovery do not
-// count: no view that needs them can commit, and their right disks would have to repeat each failed one.
+// synchronizeView enters the highest view that a quorum directly asks for (V1, K6).
 func (c *Core) synchronizeView() {
-	getView := func(status *wire.Status) uint64 {
-		return selectUndoubtedValue(status.RequestedView, status.IsDiskInDoubt)
-	}
 	for {
-		view := c.FindKthHighest(c.members.GetQuorumSize(), c.GetRequestedView(), getView)
+		view := c.FindQuorumValue(c.GetRequestedView(), (*wire.Status).GetRequestedView)
 		if view <= c.voting.view {
 			return
 		}

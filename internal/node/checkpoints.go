@@ -137,7 +137,7 @@ func (n *Node) maintainCheckpoints() {
 	// Once q members hold a checkpoint, f+1 correct ones can state it or a later one, so nobody needs
 	// the blocks before it (C2).
 	latest := n.checkpoints.getLatestSequence()
-	certified := min(latest, n.core.FindKthHighest(n.members.GetQuorumSize(), latest, getLatestStatedCheckpoint))
+	certified := min(latest, n.core.FindQuorumValue(latest, getLatestStatedCheckpoint))
 	for len(n.checkpoints.digests) > 0 && n.checkpoints.digests[0].Sequence < certified {
 		n.checkpoints.digests = n.checkpoints.digests[1:]
 	}

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -127,4 +128,39 @@ func TestRightDisksRejoinLatestViewBesideStoppedMember(t *testing.T) {
 	write := s.Put(0)
 	require.NoError(t, s.RunFor(10*time.Second))
 	require.True(t, write.IsDone)
+}
+
+// A member has locked the blocks up to a checkpoint that two others have saved. If its statement from the empty directory made
+// them forget the previous checkpoint, no checkpoint would have f+1 statements once one of them has lost its disk.
+func TestC2StatementFromWrongDirectoryCertifiesNoCheckpoint(t *testing.T) {
+	const restarted, lost, misplaced, lagging = 0, 1, 2, 3
+	s := startCluster(t, 4)
+	countCheckpoints := func(member int) int {
+		return len(slices.DeleteFunc(s.GetNotices(node.NoticeCheckpointSaved), func(notice Notice) bool { return notice.Reporter != member }))
+	}
+	s.Kill(lagging)
+	for countCheckpoints(misplaced) < 10 {
+		requireSavedPut(t, s, 0)
+	}
+	_, repair := dropMessages(s, func(packet Packet) bool {
+		return packet.To == misplaced && isMessageKind(packet, "commit", "log_response", "snapshot_response")
+	})
+	waitUntil(t, s, func() bool { return min(countCheckpoints(restarted), countCheckpoints(lost)) > countCheckpoints(misplaced) })
+	putDiskBack := s.StartOnEmptyDirectories(misplaced)
+	repair()
+	// The lagging member's requests let the views advance, so the others start a WAL segment, which saves their list of digests.
+	_, repair = dropMessages(s, func(packet Packet) bool {
+		return packet.To == lagging && isMessageKind(packet, "log_response", "snapshot_response")
+	})
+	s.Start(lagging)
+	require.NoError(t, s.RunFor(3*time.Minute))
+	s.Kill(restarted)
+	s.Kill(lagging)
+	repair()
+	s.replaceDisk(s.companies[lost].machine, &disk{store: mvcc.NewMemoryStore()})
+	putDiskBack()
+	for _, member := range []int{restarted, lost, lagging} {
+		s.Start(member)
+	}
+	requireSavedPut(t, s, 0)
 }
