@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -105,16 +104,16 @@ func (d *credentialDirectory) checkFile(info fs.FileInfo) error {
 // replaceFile atomically and durably replaces the entry name, never the target of a link. The new file
 // keeps the permissions that checkFile accepted.
 func (d *credentialDirectory) replaceFile(name string, content []byte) error {
-	temporaryName := "." + name + "." + rand.Text()
-	file, err := d.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, config.PrivateFileMode)
+	file, temporaryName, err := config.CreateTemporaryFile(d.Root)
 	if err != nil {
 		return err
 	}
+	defer file.Close()
 	if previous, statErr := d.Stat(name); statErr == nil && d.checkFile(previous) == nil {
 		err = d.copyPermissions(previous, file)
 	}
 	_, writeErr := file.Write(content)
-	if err = errors.Join(err, writeErr, file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(err, writeErr, file.Sync()); err == nil {
 		err = d.Rename(temporaryName, name)
 	}
 	if err != nil {

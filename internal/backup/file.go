@@ -224,8 +224,13 @@ func writeFile(ctx context.Context, path string, header *wire.BackupHeader, trus
 	if err := f.acceptHeader(header, len(encodedHeader), trust); err != nil {
 		return Info{}, fmt.Errorf("%w: %w", ErrInvalidBackup, err)
 	}
-	if f.file, err = os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*"); err != nil {
+	directory, err := os.OpenRoot(filepath.Dir(path))
+	if err != nil {
 		return Info{}, err
+	}
+	defer directory.Close()
+	if f.file, _, err = config.CreateTemporaryFile(directory); err != nil {
+		return Info{}, fmt.Errorf("write %s: %w", path, err)
 	}
 	defer func() {
 		if err = errors.Join(err, f.Close()); err != nil {

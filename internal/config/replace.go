@@ -1,7 +1,6 @@
 package config
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -94,15 +93,15 @@ func writeAtomically(path string, content []byte, mode os.FileMode, prepareFile 
 		return err
 	}
 	defer directory.Close()
-	temporaryName := ".heptad-" + rand.Text()
-	file, err := directory.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, PrivateFileMode)
+	file, temporaryName, err := CreateTemporaryFile(directory)
 	if err != nil {
 		return err
 	}
+	defer file.Close()
 	if err = prepareFile(directory, name, file); err == nil {
 		_, err = file.Write(content)
 	}
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(err, file.Chmod(mode), file.Sync()); err == nil {
 		err = directory.Rename(temporaryName, name)
 	}
 	if err != nil {
