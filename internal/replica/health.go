@@ -122,5 +122,7 @@ func (r *replica) addKeyHealth(entry *wire.MemberReport, status node.Status, mem
 	}
 	state := status.MemberStates[member]
 	entry.HasDeferredRevocation = state.GetHasDeferredRevocation()
-	entry.IsKeyOverdue = status.LogTime.UnixNano()-state.GetKeysInstalledAtNs() > 2*r.genesis.Message.Parameters.RotationIntervalNs
+	// A removal clears the member's state, while its key stays in status.Epoch until the next epoch starts.
+	installTimeNs := state.GetKeysInstalledAtNs()
+	entry.IsKeyOverdue = installTimeNs != 0 && status.LogTime.UnixNano()-installTimeNs > 2*r.genesis.Message.Parameters.RotationIntervalNs
 }
