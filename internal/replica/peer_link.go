@@ -41,6 +41,7 @@ type peerLink struct {
 	isReachable wakeup
 	conn        atomic.Pointer[transport.Conn] // Nil while disconnected.
 	mutex       sync.Mutex                     // Orders the bindings of one connection.
+	held        heldRequests
 }
 
 // peerLinks dials every other member and keeps those connections bound (K3).
@@ -161,6 +162,7 @@ func (p *peerLinks) serveLink(ctx context.Context, link *peerLink, conn *transpo
 	link.conn.Store(conn)
 	link.mutex.Unlock()
 	defer link.conn.Store(nil)
+	link.sendHeldRequests()
 	if p.serveRelayLink != nil {
 		return p.serveRelayLink(conn, link.member)
 	}
@@ -202,8 +204,16 @@ func (p *peerLinks) getConnection(member int) *transport.Conn {
 	return p.links[member].conn.Load()
 }
 
+// holdRequest ignores an index that names no peer.
+func (p *peerLinks) holdRequest(member int, message *wire.PeerMessage) {
+	if member < len(p.links) && p.links[member] != nil {
+		p.links[member].held.addRequest(time.Now(), message)
+		p.links[member].sendHeldRequests()
+	}
+}
+
 // sendMessages makes one write per member. A message for a member that is disconnected or does not
-// keep up is dropped; the node resends what matters (O7).
+// keep up is dropped, unless heldRequests keeps it; the node resends what matters (O7).
 func (p *peerLinks) sendMessages(envelopes []node.Envelope) {
 	var previous *wire.PeerMessage
 	var encoded []byte
@@ -212,6 +222,9 @@ func (p *peerLinks) sendMessages(envelopes []node.Envelope) {
 	for _, envelope := range envelopes {
 		conn := p.getConnection(envelope.Member)
 		if conn == nil {
+			if isCatchUpRequest(envelope.Message) {
+				p.holdRequest(envelope.Member, envelope.Message)
+			}
 			continue
 		}
 		if envelope.Message != previous {
