@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/connpool"
@@ -17,8 +17,9 @@ const (
 	// maxPolledFingerprintCount fingerprints of each token, because all agents of a company do so together.
 	revocationPollInterval    = 10 * time.Second
 	maxPolledFingerprintCount = 64
-	// pollConcurrency keeps one slow session from delaying the checks of the others.
-	pollConcurrency = 4
+	// A poll starts with initialPollConcurrency checks, so that a low request quota gets no burst. Until the first
+	// refusal, each successful check admits one more, so that the number of round trips is logarithmic.
+	initialPollConcurrency = 4
 )
 
 // pollRevocations ends the tokens that no request uses, so that the next client finds a new one in its file.
@@ -36,11 +37,16 @@ func (a *Agent) pollRevocations(ctx context.Context) {
 // checkIdleTokens calls revoke for each of roots that has ended. Its reads slow down to the company's request quota.
 func checkIdleTokens(ctx context.Context, roots []*token, timeout time.Duration, getReader func(*token) revocationReader, revoke func(*token)) {
 	retries := connpool.NewRetryGate()
+	var wasRefused atomic.Bool
 	runRead := func(read func(context.Context) error) error {
 		return retries.RunRequest(ctx, timeout, client.ErrRateLimited, func() error {
 			readContext, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			return read(readContext)
+			err := read(readContext)
+			if errors.Is(err, client.ErrRateLimited) {
+				wasRefused.Store(true)
+			}
+			return err
 		})
 	}
 	readSequence := func(root *token) (sequence uint64, err error) {
@@ -61,10 +67,15 @@ func checkIdleTokens(ctx context.Context, roots []*token, timeout time.Duration,
 			return
 		}
 	}
-	var checks errgroup.Group
-	checks.SetLimit(pollConcurrency)
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	permits := make(chan struct{}, initialPollConcurrency+len(roots))
+	for range initialPollConcurrency {
+		permits <- struct{}{}
+	}
 	for _, root := range roots {
-		checks.Go(func() error {
+		<-permits
+		checks.Go(func() { // The next poll repeats a check that has failed.
 			var isRevoked bool
 			err := runRead(func(ctx context.Context) (err error) {
 				isRevoked, err = root.lineage.Load().pollFingerprints(ctx, getReader(root), sequence, timeout)
@@ -75,10 +86,12 @@ func checkIdleTokens(ctx context.Context, roots []*token, timeout time.Duration,
 					revoke(root)
 				}
 			}
-			return err
+			permits <- struct{}{}
+			if err == nil && !wasRefused.Load() {
+				permits <- struct{}{}
+			}
 		})
 	}
-	_ = checks.Wait() // The next poll repeats a check that has failed.
 }
 
 // pollFingerprints advances the scan by one poll's share, and reads nothing if it is complete for sequence.

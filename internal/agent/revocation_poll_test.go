@@ -101,3 +101,40 @@ func TestOnePollChecksEveryTokenAtLowQuota(t *testing.T) {
 		require.Equal(t, 1, cluster.readCount, "expected only the read of the unchanged sequence")
 	})
 }
+
+// distantRevocations delays each check of limitedRevocations by roundTrip, and records their highest concurrency.
+type distantRevocations struct {
+	limitedRevocations
+	roundTrip              time.Duration
+	activeCount, peakCount int
+}
+
+func (d *distantRevocations) addActiveChecks(count int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.activeCount += count
+	d.peakCount = max(d.peakCount, d.activeCount)
+}
+
+func (d *distantRevocations) HasRevokedCertificate(ctx context.Context, fingerprints [][]byte) (bool, error) {
+	d.addActiveChecks(1)
+	defer d.addActiveChecks(-1)
+	time.Sleep(d.roundTrip)
+	return d.limitedRevocations.HasRevokedCertificate(ctx, fingerprints)
+}
+
+func TestPollRaisesItsConcurrencyUntilItIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 100 * time.Millisecond
+		runPoll := func(readInterval time.Duration) *distantRevocations {
+			cluster := &distantRevocations{limitedRevocations: limitedRevocations{readInterval: readInterval}, roundTrip: roundTrip}
+			checkIdleTokens(t.Context(), buildIdleTokens(maxWorkloadCount), time.Hour, func(*token) revocationReader { return cluster }, markRevoked)
+			require.Equal(t, maxWorkloadCount, cluster.revocations.askedCount)
+			return cluster
+		}
+		startTime := time.Now()
+		runPoll(0)
+		require.LessOrEqual(t, time.Since(startTime), 10*roundTrip)
+		require.LessOrEqual(t, runPoll(roundTrip/2).peakCount, initialPollConcurrency+1)
+	})
+}
