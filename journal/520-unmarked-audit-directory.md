@@ -16,7 +16,9 @@ changes by their sequence numbers, reads by the plan's time.
 
 **Not built.** A read record names no cluster. If an earlier release planned the restore and, against the runbook, a replica kept running afterward, the segments that it started later stay.
 Following `restart` records would find those, but one lost record would then archive the current cluster's reads.
-A replica of the previous cluster that restarted after the plan's time leaves the same records as the restored one, so no rule divides every log. `TestReadsOfPreviousClusterAfterEarlierReleasesPlanAreArchived` is expected to fail.
+A replica of the previous cluster that restarted after the plan's time leaves the same records as the restored one, so no rule divides every log.
+Take two runs with a `restart` record after the plan's time, a get, and a second `restart`. In one the restore is applied before the first start, and in the other before the second.
+A record holds only its kind, time, reader, target and requested version, and a get changes no state. So the logs are equal, but the get belongs to another cluster in each. `TestReadsOfPreviousClusterAfterEarlierReleasesPlanAreArchived` is expected to fail.
 
 **Cost.** After a restore, a full audit disk raises its alarm before the first record instead of at it. A divided read log starts with a `gap`. The division reads each archived segment of changes once.
 

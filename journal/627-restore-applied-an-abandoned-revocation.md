@@ -12,7 +12,7 @@
 **Failed attempt.** Dropping only the locked blocks of every earlier history would list a decided block whose unblock was among them.
 
 **Open.** If the source is earlier than the lock, and only other approvers' disks have replaced it, the restore still applies the withdrawal. Its owner did sign it, and never learned the outcome.
-Up to f later approvers cannot be told from liars that want a confirmed revocation dropped. f+1 could refute it, if approvals listed locked withdrawals apart; that was not built, for lack of time.
+Up to f later approvers cannot be told from liars that want a confirmed revocation dropped. [723](723-later-approvers-refute-no-lock.md) shows that f+1 cannot refute it either.
 A restore from the later disk's export, which the manual recommends, avoids it. `TestRestoreSkipsRevocationThatAnotherApproverHasAbandoned` is expected to fail.
 
 **Tests.** `TestRestoreSkipsRevocationThatTheSourceHasAbandoned` and `TestEarlierFileBringsBackNoBlockThatOwnDiskHasLifted` fail without the fix. `TestUncertifiedFileDropsNoLockedRevocation` guards the exception.
