@@ -15,6 +15,6 @@ which each needed another transfer. Why was not traced.
 
 **Elsewhere.** Statuses, votes, block requests and `ExecutedQuery` are repeated within a base timeout, without a penalty.
 
-**Cost.** None measured. The case is unchanged.
+**Cost.** None measured. The case is unchanged. It passed 155 of 155 runs afterwards, on a quieter machine, where no request met a link that was down.
 
 **Test.** `TestCatchUpRequestWaitsForLinkThatIsBeingDialed`.

@@ -219,14 +219,15 @@ func (h *Host) fillReadFrame(frame *readFrame, first *Operation) (open quorum.Me
 	return open, needsDirect
 }
 
-// awaitsProofs reports a backlog of sessions that no quorum has accepted yet, as after a reconnect.
+// awaitsProofs reports a backlog of sessions that no quorum has accepted yet, as after a reconnect. Refused sessions
+// do not suffice: each shortened frame would prove all of them again, and replicas pace a connection's refused proofs (L3).
 func (h *Host) awaitsProofs(frame *readFrame) bool {
 	readCount, sessions := 0, make([]*Session, 0, minReconnectedSessionCount)
 	for _, read := range frame.reads {
 		if h.hasQuorum(read.session.open) {
 			continue
 		}
-		if readCount++; len(sessions) < cap(sessions) && !slices.Contains(sessions, read.session) {
+		if readCount++; len(sessions) < cap(sessions) && !h.isLikelyRefused(read.session) && !slices.Contains(sessions, read.session) {
 			sessions = append(sessions, read.session)
 		}
 	}
