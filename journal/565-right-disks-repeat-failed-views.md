@@ -16,3 +16,4 @@ A recovering member still counts its own echo. That puts it at most one view ahe
 **Cost.** None found: it withholds only views that cannot commit.
 
 **Test.** `TestRightDisksRejoinLatestViewBesideStoppedMember` failed before. The seed passes.
+A model tester showed the same on real processes with one wrong directory beside two stopped members (`fixes21-2`): service took 88 and 108 s after an outage of a minute.

@@ -43,3 +43,4 @@ The client refused requests for overload, as documented. Both tests assume that 
 `TestBindingAndEpochPrecedeAnswersAndFollowRotation` expected the answers to two frames in order, and failed a CI run and 2 of 360 repetitions. Replies carry their request's ID, so it now accepts either order, and checks both results.
 
 Under `nohup`, four supervisors of `delivery`'s tests once inherited the ignored SIGHUP, and their cleanup hung. Parallel tests had probably raced to install its handler; one call does that now.
+A second reader found that it then missed swapped request IDs, so the two frames now have different results.

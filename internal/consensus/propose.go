@@ -37,7 +37,17 @@ func (c *Core) proposeBlock() {
 	indexes := append(c.round.proposalIndexes, c.Outbox.lastIndex)
 	c.round.proposalIndexes = indexes[max(0, len(indexes)-UnsyncedProposalCount):]
 	reservingIndex := indexes[0]
-	c.Outbox.runAfterRecord(reservingIndex, func() { c.Outbox.Broadcast(message) })
+	c.Outbox.runAfterRecord(reservingIndex, func() { c.sendProposal(message, block.Sequence) })
+}
+
+// sendProposal leaves out the members that fetch the log from too far behind to hold the block. They would discard it
+// and fetch it again, so their links would need more than twice the rate of the writes (O9).
+func (c *Core) sendProposal(message *wire.PeerMessage, sequence uint64) {
+	for _, member := range c.Outbox.recipients {
+		if status := c.peers[member].status; status.GetLogFetchSequence() == 0 || sequence-min(sequence, status.CommittedSequence) <= holdBlockCount {
+			c.Outbox.Send(member, message)
+		}
+	}
 }
 
 // IsRestartedPrimary reports that this replica cannot propose in its view, since it may have signed blocks above

@@ -23,8 +23,9 @@ const (
 	snapshotFailureCount = 3
 	// So does one that has lagged for longLagDuration: on a saturated cluster, it cannot execute the
 	// log faster than the log grows.
-	longLagDuration   = 2 * time.Second
-	maxTimeoutDoubles = 3
+	longLagDuration      = 2 * time.Second
+	slowResponseDuration = longLagDuration / 8
+	maxTimeoutDoubles    = 3
 )
 
 // catchUpState fetches committed blocks from one source at a time (C1).
@@ -108,7 +109,7 @@ func (n *Node) checkLongLag(head, target uint64) bool {
 		catchUp.transferDuration, catchUp.previousLag = 0, 0
 	}
 	switch {
-	case lag <= smallLag || catchUp.nearTime.IsZero():
+	case lag <= smallLag || catchUp.nearTime.IsZero() || n.isLogLimitedByLink():
 		catchUp.nearTime = n.clock.Now
 	case target <= head || n.clock.Now.Sub(catchUp.nearTime) <= max(longLagDuration, catchUp.transferDuration):
 	case lag < catchUp.previousLag-catchUp.previousLag/8:
@@ -117,6 +118,14 @@ func (n *Node) checkLongLag(head, target uint64) bool {
 		return true
 	}
 	return false
+}
+
+// isLogLimitedByLink reports that execution waits for a log response whose bytes are arriving slowly. A snapshot
+// would share that link, and may be far larger than the log that is missing.
+func (n *Node) isLogLimitedByLink() bool {
+	catchUp := &n.catchUp
+	return catchUp.isFetching && catchUp.decision == nil && n.core.IsTransferring(catchUp.source) &&
+		n.execution.head.Sequence == n.core.GetHead().Sequence && n.clock.Now.Sub(catchUp.stepTime) >= slowResponseDuration
 }
 
 func (n *Node) isLogRequestOverdue() bool {

@@ -31,15 +31,16 @@ func TestBindingAndEpochPrecedeAnswersAndFollowRotation(t *testing.T) {
 	f := startFixture(t, testFileLimit)
 	company, epoch := f.cluster.Companies[0], f.genesis.Epoch
 	client := f.dialWithSession(1)
+	client.openSession(2, f.cluster.Companies[2].Operator)
 	client.sendRead(1, 1, 0)
-	client.sendRead(2, 1, 0)
+	client.sendRead(2, 2, 0)
 	first := client.requireBinding()
 	require.Equal(t, company.ActiveKey.Identity.PublicKey, first.Signing.PublicKey)
 	require.Equal(t, epoch.Encoded, client.receiveMessage().GetEpoch())
 	replies := []*wire.ReplicaMessage{client.receiveMessage(), client.receiveMessage()} // Workers finish in any order.
 	require.ElementsMatch(t, []uint64{1, 2}, []uint64{replies[0].RequestId, replies[1].RequestId})
 	for _, reply := range replies {
-		require.Equal(t, f.cluster.Companies[1].Operator.Identity.ID, string(client.requireStatementIn(reply, wire.RefusalReason_REFUSAL_REASON_UNSPECIFIED)))
+		require.Equal(t, f.cluster.Companies[reply.RequestId].Operator.Identity.ID, string(client.requireStatementIn(reply, wire.RefusalReason_REFUSAL_REASON_UNSPECIFIED)))
 	}
 
 	f.storeNewCredentials()

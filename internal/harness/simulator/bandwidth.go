@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,12 +43,16 @@ func (s *Simulation) moveBytes() {
 		sendingCounts[open.sender.machine]++
 		receivingCounts[open.receiver.machine]++
 	}
-	stepBytes := int(time.Duration(s.options.LinkBytesPerSecond) * transferInterval / time.Second)
+	computeStepBytes := func(bytesPerSecond int) int {
+		return int(time.Duration(bytesPerSecond) * transferInterval / time.Second)
+	}
 	for _, open := range s.busyConnections {
 		if !open.sender.isRunning() || !open.receiver.isRunning() || open.receiver.inbound[open.sender.member] != open {
 			open.queue = nil
 		}
-		s.moveConnectionBytes(open, stepBytes/max(sendingCounts[open.sender.machine], receivingCounts[open.receiver.machine]))
+		uplinkBytes := computeStepBytes(s.options.LinkBytesPerSecond)
+		downlinkBytes := computeStepBytes(cmp.Or(open.receiver.downlinkBytesPerSecond, s.options.LinkBytesPerSecond))
+		s.moveConnectionBytes(open, min(uplinkBytes/sendingCounts[open.sender.machine], downlinkBytes/receivingCounts[open.receiver.machine]))
 	}
 	if s.busyConnections = slices.DeleteFunc(s.busyConnections, func(open *connection) bool { return len(open.queue) == 0 }); len(s.busyConnections) > 0 {
 		s.scheduleAfter(transferInterval, s.moveBytes)

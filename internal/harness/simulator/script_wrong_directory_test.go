@@ -145,7 +145,9 @@ func TestC2StatementFromWrongDirectoryCertifiesNoCheckpoint(t *testing.T) {
 	_, repair := dropMessages(s, func(packet Packet) bool {
 		return packet.To == misplaced && isMessageKind(packet, "commit", "log_response", "snapshot_response")
 	})
-	waitUntil(t, s, func() bool { return min(countCheckpoints(restarted), countCheckpoints(lost)) > countCheckpoints(misplaced) })
+	waitUntil(t, s, func() bool {
+		return min(countCheckpoints(restarted), countCheckpoints(lost)) > countCheckpoints(misplaced)
+	})
 	putDiskBack := s.StartOnEmptyDirectories(misplaced)
 	repair()
 	// The lagging member's requests let the views advance, so the others start a WAL segment, which saves their list of digests.

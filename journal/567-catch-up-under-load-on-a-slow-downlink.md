@@ -1,0 +1,26 @@
+# A replica on a slow downlink fell behind without end
+
+**Found by** a model tester (`core4-1`). Writes took 13 of a replica's 24 Mbit/s. After an outage of 15 s its lag grew from 900 to 3,900 blocks in two minutes, and when two others then crashed, a put took 61 s.
+
+**Cause.** It received each write up to three times. The primary sent it every proposal, which it discarded as too far ahead. It fetched the same blocks from the log. And after 2 s of lag it also fetched a snapshot, several times larger than the missing log.
+The rule of 2 s is meant for a replica whose execution is the limit. The earlier tests of slow links ([550](550-transfer-that-outlasts-the-log.md)) had writes of under a fifth of the link.
+
+**Fix.** A primary sends no proposal to a member that fetches the log from beyond the 256 blocks that it would hold. A lag starts no snapshot while execution waits for a log response whose bytes have been arriving for 250 ms.
+A liar that trickles such a response delays the snapshot by at most 10 s, and is then avoided (O9).
+
+In the simulator, with writes of 4 Mbit/s and an outage of 15 s, the lag in blocks a minute after the start (900 at first):
+
+| Downlink, Mbit/s | Before | No proposals | And no snapshot |
+|---|---|---|---|
+| 7 | 711, after 1,799 and two snapshots | 1,871 | 349 |
+| 8 | 2,549 | 711 | 311 |
+| 10 | 2,549 | 511 | 45 |
+| 15 | 335 | 0 after 30 s | 0 after 12 s |
+| 30 | 0 after 9 s | 0 after 6 s | 0 after 6 s |
+
+**Cost.** On a slow link a replica fetches the retained log, up to 96 MiB, even if the state is smaller.
+
+**Open.** Within 256 blocks the proposals arrive beside the log again, so below twice the writes the lag stays near that bound. Omitting them down to a smaller lag would close it, but on a wide-area network a replica that follows the log
+is about 100 blocks behind by my estimate, and might never vote again. That was not built. `TestReplicaCatchesUpIfDownlinkIsBelowTwiceTheWrites` is expected to fail, and checks that the lag stays bounded.
+
+**Test.** `TestO9LogIsFetchedWithoutProposalsOrSnapshotOnSlowDownlink` fails without either rule.
