@@ -52,8 +52,9 @@ func (s *workloadSet) inheritTokens(previous *Agent, name string) {
 	tokens.mutex.Lock()
 	defer tokens.mutex.Unlock()
 	copies := map[*token]*token{}
-	for _, original := range previous.tokens.byWorkload[previousWorkload] { // A parent precedes its children.
-		if original.session != previousWorkload.session {
+	for _, original := range previous.tokens.listTokens(previousWorkload, previousWorkload.session) { // A parent precedes its children.
+		// A child can be stored after its parent has left the store, and its copy must not become a root.
+		if original.isRevoked.Load() || original.parent != nil && copies[original.parent] == nil {
 			continue
 		}
 		t := &token{

@@ -156,11 +156,16 @@ func (s *tokenStore) revokeSessionTokens(w *workload, session *client.Session) {
 	s.removeInvalidTokens(w)
 }
 
-// listRootTokens returns the tokens of w that use session and have no parent.
-func (s *tokenStore) listRootTokens(w *workload, session *client.Session) []*token {
+// listTokens returns the tokens of w that use session, oldest first.
+func (s *tokenStore) listTokens(w *workload, session *client.Session) []*token {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return slices.DeleteFunc(slices.Clone(s.byWorkload[w]), func(t *token) bool { return t.session != session || t.parent != nil })
+	return slices.DeleteFunc(slices.Clone(s.byWorkload[w]), func(t *token) bool { return t.session != session })
+}
+
+// listRootTokens returns those of listTokens that have no parent.
+func (s *tokenStore) listRootTokens(w *workload, session *client.Session) []*token {
+	return slices.DeleteFunc(s.listTokens(w, session), func(t *token) bool { return t.parent != nil })
 }
 
 // hasValidToken searches from the newest token, which is the most likely to be valid.
