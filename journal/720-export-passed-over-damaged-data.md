@@ -15,7 +15,7 @@ or that a second `corrupt-N/` or a corrected permission would yield them.
 **Fix.** The export stops as the other commands do. Once the directory is moved out, it exports the latest of the rest. `--sequence` still uses any data that reproduces the number, because the state is the same.
 
 **Wrong guess.** That alone left the second row as it was, also for `approve`, which would lose withdrawals silently. The copy holds its own active key, which 620 took for proof of a recovery.
-The key now counts only if the moved data holds neither that key nor a later generation. If the moved data has lost its key files too, a copy still passes for a recovery.
+The key now counts only if the moved data holds neither that key nor a later generation. A first version let a copy pass if the moved data had lost its key files too; it must now hold a readable one.
 
 **Rejected.** A warning: a script would still take the earlier state for the disk's last.
 

@@ -88,6 +88,10 @@ func TestRestoreIgnoresUnreadableDataThatRecoveryHasReplaced(t *testing.T) {
 	keyPath := c.getPath(0, provisioning.ReplicaDataDirectory, "current", "keys")
 	require.NoError(t, os.CopyFS(keyPath, os.DirFS(filepath.Join(movedPath, "keys"))))
 	require.NoError(t, os.RemoveAll(filepath.Join(movedPath, "keys")))
+	require.ErrorContains(t, restore.approvePlan(0, ApprovalOptions{}), movedPath, "without the moved keys, a copy looks the same")
+
+	otherKeyPath := c.getPath(1, provisioning.ReplicaDataDirectory, "current", "keys")
+	require.NoError(t, os.CopyFS(filepath.Join(movedPath, "keys"), os.DirFS(otherKeyPath)))
 	require.NoError(t, restore.approvePlan(0, ApprovalOptions{}))
 	require.FileExists(t, c.exportDisk(0, mvcc.Latest))
 }

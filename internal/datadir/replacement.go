@@ -61,7 +61,7 @@ func ListMovedNames(fileSystem vfs.FS, path string) ([]string, error) {
 }
 
 // HasKeyAfterMove reports whether the current data of the closed data directory at path holds publicKey, and the data
-// of movedName neither that key nor a later generation. It would if the current data were a copy from before the move.
+// of movedName a readable key, but neither that one nor a later generation. It would if the current data were a copy from before the move.
 func HasKeyAfterMove(fileSystem vfs.FS, path, movedName string, publicKey []byte) bool {
 	current := &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, currentDirectoryName)}
 	key, err := current.readSigningKey(current.getKeyPath(publicKey))
@@ -70,11 +70,16 @@ func HasKeyAfterMove(fileSystem vfs.FS, path, movedName string, publicKey []byte
 	}
 	moved := &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, movedName)}
 	names, _ := fileSystem.List(moved.joinPath(keyDirectoryName)) // The damage may include the keys.
-	return !slices.ContainsFunc(names, func(name string) bool {
+	hasReadableKey := false
+	for _, name := range names {
 		movedPath := moved.joinPath(keyDirectoryName, name)
 		movedKey, err := moved.readSigningKey(movedPath)
-		return movedPath == moved.getKeyPath(publicKey) || err == nil && movedKey.Generation > key.Generation
-	})
+		if movedPath == moved.getKeyPath(publicKey) || err == nil && movedKey.Generation > key.Generation {
+			return false
+		}
+		hasReadableKey = hasReadableKey || err == nil
+	}
+	return hasReadableKey
 }
 
 // ReplaceDirectory gives the closed data directory at path the data of the closed one at
