@@ -23,8 +23,9 @@ const (
 	snapshotFailureCount = 3
 	// So does one that has lagged for longLagDuration: on a saturated cluster, it cannot execute the
 	// log faster than the log grows.
-	longLagDuration      = 2 * time.Second
-	slowResponseDuration = longLagDuration / 8
+	longLagDuration = 2 * time.Second
+	// At logResponseBytes per slowResponseDuration, the whole retained log takes longLagDuration.
+	slowResponseDuration = longLagDuration / 48
 	maxTimeoutDoubles    = 3
 )
 

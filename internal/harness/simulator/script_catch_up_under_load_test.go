@@ -37,3 +37,24 @@ func TestReplicaCatchesUpIfDownlinkIsBelowTwiceTheWrites(t *testing.T) {
 	require.Less(t, s.GetCommittedSequence()-s.GetStatus(lagging).ExecutedSequence, uint64(500))
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasCaughtUp()) })
 }
+
+func TestC2NoSnapshotSharesFastLinkThatLimitsLog(t *testing.T) {
+	const valueCount, valueBytes, megabits = 150, 256 << 10, 100
+	options := buildLocalOptions()
+	options.Limits, options.MaxClockSkew, options.ValuePaddingBytes, options.CheckpointIntervalBlocks = node.DefaultLimits(), 30*time.Second, valueBytes, 128
+	s, lagging := startClusterWithOptions(t, options), 6
+	s.Kill(lagging)
+	for range valueCount {
+		requireSavedPut(t, s, 0)
+	}
+	// These keep the lag above 64 blocks until the large values have arrived.
+	s.options.ValuePaddingBytes = 0
+	for range 70 {
+		requireSavedPut(t, s, 1)
+	}
+	s.options.LinkBytesPerSecond = megabits * bytesPerMegabit
+	observeMessages(s, func(packet Packet) { require.Nil(t, packet.Message.GetSnapshotRequest()) })
+	sequence := s.GetCommittedSequence()
+	s.Start(lagging)
+	require.NoError(t, s.RunUntil(computeTransferLimit(valueCount*valueBytes, megabits), func() bool { return s.GetStatus(lagging).ExecutedSequence >= sequence }))
+}
