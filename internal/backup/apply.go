@@ -67,12 +67,15 @@ func (c *Company) Apply(ctx context.Context, genesis *membership.Genesis, option
 	if err := config.WriteFile(issuer.GenesisFile, genesis.Encoded, config.PublicFileMode); err != nil {
 		return err
 	}
-	trust := config.NewTrust(genesis, genesis.Epoch.MemberList)
-	trust.Company = c.replica.Company // The previous file may be a copy of another member's.
 	for _, path := range []string{cmp.Or(issuer.TrustFile, c.getTrustPath()), filepath.Join(c.directory, provisioning.TrustFile), c.getTrustPath()} {
+		trust := config.NewTrust(genesis, genesis.Epoch.MemberList)
 		if stored, err := config.LoadTrust(path); err == nil && stored.ClusterID == genesis.ClusterID {
-			continue
+			if stored.Company == c.replica.Company {
+				continue
+			}
+			trust = stored
 		}
+		trust.Company = c.replica.Company // The previous file may be a copy of another member's.
 		if err := config.SaveTrust(path, trust); err != nil {
 			return err
 		}
@@ -104,6 +107,16 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 	dataPath, plan := c.replica.DataDirectory, genesis.Restore.Plan
 	if err := errors.Join(datadir.CheckUnlocked(vfs.Default, dataPath), datadir.CheckUnlocked(vfs.Default, issuer.DataDirectory)); err != nil {
 		return fmt.Errorf("stop the replica and the issuer first: %w", err)
+	}
+	if err := c.checkIssuerDirectory(issuer); err != nil {
+		return err
+	}
+	// Once the others have applied, a current trust file names the restored cluster, whose ID covers the plan's member list.
+	if c.trust.ClusterID == genesis.ClusterID && plan.PreviousID == c.genesis.ClusterID {
+		c.trust = config.NewTrust(c.genesis, plan.Members)
+		if err := c.adoptTrustCopies(); err != nil {
+			return err
+		}
 	}
 	if plan.Members.Version > c.trust.Members.Version {
 		// The disk may confirm the plan's list. Otherwise checkPlan says what to do.
@@ -162,12 +175,25 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 	})
 }
 
+// checkIssuerDirectory refuses a data directory with which switchCluster would archive files that the servers need.
+func (c *Company) checkIssuerDirectory(issuer *config.Issuer) error {
+	for _, path := range []string{c.replica.DataDirectory, c.replica.EnrollmentCredentialFile, issuer.AuthorityFile, issuer.WrappingKeyFile, issuer.EnrollmentCertificateFile} {
+		if relative, err := filepath.Rel(issuer.DataDirectory, path); err == nil && filepath.IsLocal(relative) {
+			return fmt.Errorf("%w: the issuer's data_directory %s contains %s, and a restore empties that directory: set it to a new directory",
+				config.ErrInvalid, issuer.DataDirectory, path)
+		}
+	}
+	return nil
+}
+
 // switchCluster archives everything that belongs to the previous cluster: the replica's data, its audit
 // logs, and the issuer's WAL position and tokens. Its last step replaces the genesis file.
 func (c *Company) switchCluster(genesis *membership.Genesis, issuer *config.Issuer, stagingPath, archiveName string) error {
 	dataPath, suffix := c.replica.DataDirectory, "."+archiveName
-	// A repetition can no longer read the member list from the disk.
-	err := errors.Join(config.UpdateTrust(c.getTrustPath(), c.trust), config.SaveTrust(c.getTrustPath()+suffix, c.trust))
+	err := config.SaveTrust(c.getTrustPath()+suffix, c.trust)
+	if stored, loadErr := config.LoadTrust(c.getTrustPath()); loadErr != nil || stored.ClusterID != genesis.ClusterID {
+		err = errors.Join(err, config.UpdateTrust(c.getTrustPath(), c.trust)) // A repetition can no longer read the member list from the disk.
+	}
 	if c.genesis.ClusterID != genesis.ClusterID {
 		err = errors.Join(err, config.WriteFile(c.replica.GenesisFile+suffix, c.genesis.Encoded, config.PublicFileMode))
 	}

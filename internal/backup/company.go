@@ -44,17 +44,25 @@ func LoadCompany(directory string) (company *Company, err error) {
 	if company.trust, err = config.LoadTrust(company.getTrustPath()); err != nil {
 		return nil, err
 	}
-	for _, name := range []string{provisioning.TrustFile, provisioning.ReplicaTrustCopyFile, provisioning.IssuerTrustCopyFile} {
-		path := filepath.Join(directory, name)
-		trust, err := config.LoadTrust(path)
-		if err == nil && trust.ClusterID == company.trust.ClusterID {
-			err = company.adoptMembers(trust.Members, path)
-		}
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
-			return nil, err
-		}
+	if err := company.adoptTrustCopies(); err != nil {
+		return nil, err
 	}
 	return company, nil
+}
+
+// adoptTrustCopies adopts the member lists in the directory's trust files of the trusted cluster.
+func (c *Company) adoptTrustCopies() error {
+	for _, name := range []string{provisioning.TrustFile, provisioning.ReplicaTrustCopyFile, provisioning.IssuerTrustCopyFile} {
+		path := filepath.Join(c.directory, name)
+		trust, err := config.LoadTrust(path)
+		if err == nil && trust.ClusterID == c.trust.ClusterID {
+			err = c.adoptMembers(trust.Members, path)
+		}
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // adoptMembers keeps the later of the known member list and the one at path.
