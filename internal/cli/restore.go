@@ -189,7 +189,8 @@ has not approved may omit --source, and its replica then fetches a snapshot. The
 			withdrawalLines += record.addWithdrawals(approval)
 		}
 		return call.printResult(record, "%s%s to sequence %d. New versions continue above %d.\n"+
-			"If this company has replaced a wrapping key or its root since then, repeat `heptad company publish-keys` and `rewrap` once the cluster serves.\ncluster ID: %s",
+			"If this company has replaced a wrapping key or its root since then, repeat `heptad company publish-keys` and `rewrap` once the cluster serves,\n"+
+			"and have the owners of the namespaces that are granted to it run `rewrap` afterwards.\ncluster ID: %s",
 			withdrawalLines, verb, plan.Sequence, record.NumberFloor, record.ClusterID)
 	})
 }

@@ -144,7 +144,10 @@ func runLostIssuer(t *testing.T, book *runbook) {
 func runRestore(t *testing.T, book *runbook) {
 	const heading = "Restore"
 	planner, approvers := book.companies[0], book.companies[1:6]
+	planner.runBlock(book.blocks[heading][0])
+	planner.requireCommand(`heptad kv put "$COMPANY/default/after-first-backup" saved`)
 	book.runNextBlock(heading, planner)
+	planner.requireCommand(`mkdir approvals; echo "of an earlier restore" > approvals/org7.approval`)
 	for _, c := range book.companies[2:] {
 		require.NoError(t, errors.Join(c.processes["replica"].Kill(), os.RemoveAll(c.variables["REPLICA_HOME"])))
 	}
@@ -158,6 +161,7 @@ func runRestore(t *testing.T, book *runbook) {
 	}
 	book.runNextBlock(heading, book.companies...)
 	book.waitUntilHealthy()
+	require.Equal(t, "saved", planner.requireCommand(`heptad kv get "$COMPANY/default/after-first-backup"`))
 	for _, c := range book.companies {
 		c.requireSecret()
 		require.NotContains(t, c.requireCommand(`grep '^cluster_id' "$DIR/trust.toml"`), c.variables["CLUSTER_ID"])
