@@ -24,6 +24,9 @@ A second review, from the code, found no way to close that without a worse fault
 | The same, and each issuer confirms its marked key by itself at its start | An issuer with an old key file would clear the mark, which protects `rewrap` from exactly that (journal 442). A late issuer still loses values |
 | An issuer withdraws a marked key that it has replaced | It needs an execution rule, and writers still use the key until that issuer runs |
 
+The first of them was then built, in three lines, and makes that test's assertion hold. In a cluster where org2's marked key was a correct one, org2's puts to its own namespace failed,
+and it could not read a value that org1 had saved for it, even after `publish-keys`. It was discarded.
+
 **Cost.** One field in a company's record and in a recipient. After a restore of an earlier release's data, every company must publish once.
 
 **Tests.** `TestUpgradeMarksWrappingKeyThatMayHaveBeenReinstated` and `TestRewrapSkipsKeyThatGranteeHasReplaced`. The latter now starts from a block of revision 1.
