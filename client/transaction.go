@@ -38,6 +38,8 @@ type WriteResult struct {
 	Version uint64
 	// Versions holds, for each operation of a successful write, its key's version afterwards.
 	Versions []uint64
+	// BaseVersion is as in KeyMetadata, at this write, if its last operation is a put.
+	BaseVersion uint64
 	// IsUnchanged reports that the only operation, a delete, undelete, destroy or purge, changed nothing.
 	IsUnchanged bool
 	// FailedOperationIndex is the operation for which a transaction was rejected.
@@ -93,7 +95,7 @@ func (s *Session) commitOperations(ctx context.Context, operations []Operation, 
 		result.Versions = make([]uint64, len(operations))
 		for index, step := range recorded.Operations[:min(len(recorded.Operations), len(transaction.sourceIndexes))] {
 			result.Versions[transaction.sourceIndexes[index]] = step.Version
-			result.IsUnchanged = len(operations) == 1 && step.IsUnchanged
+			result.BaseVersion, result.IsUnchanged = step.BaseVersion, len(operations) == 1 && step.IsUnchanged
 		}
 		result.Version = result.Versions[0]
 		return result, nil

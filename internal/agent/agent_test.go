@@ -68,6 +68,7 @@ func TestAgent(t *testing.T) {
 			"ReplacedDirectory": f.testReplacedDirectory, "ExcludeDeleted": f.testExcludeDeleted, "CertificateHistory": f.testCertificateHistory,
 			"RevokedCertificateEndsFileTokens": f.testRevokedCertificateEndsFileTokens, "LateRevocationEndsFileTokens": f.testLateRevocationEndsFileTokens,
 			"RevocationAfterReplacementEndsFileTokens": f.testRevocationAfterReplacementEndsFileTokens,
+			"WrittenVersionNeedsNoRead":                f.testWrittenVersionNeedsNoRead,
 			"IdleTokenFileFollowsRevocation":           f.testIdleTokenFileFollowsRevocation,
 		} {
 			t.Run(name, func(t *testing.T) {

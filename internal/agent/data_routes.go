@@ -161,22 +161,22 @@ func writeData(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.sendWrittenVersion(result.Version)
+	return c.sendWrittenVersion(result.Version, result.BaseVersion)
 }
 
 // sendWrittenVersion reports a saved write. It never answers with an error, which would cause a retry.
-func (c *call) sendWrittenVersion(nativeVersion uint64) error {
+func (c *call) sendWrittenVersion(nativeVersion, baseVersion uint64) error {
 	c.restartTimeout() // The write may have outlasted c.ctx.
 	metadata, err := c.session.GetMetadata(c.ctx, c.key)
 	if err != nil || metadata.BaseVersion >= nativeVersion {
-		c.warnings = append(c.warnings, "The write is saved, but its metadata could not be read. Its version may count versions from before a purge, and its created_time is the agent's.")
+		c.warnings = append(c.warnings, "The write is saved, but its metadata could not be read. Its created_time is the agent's, and its deletion_time and custom_metadata are unknown.")
 		metadata = client.KeyMetadata{}
 	}
 	info := client.VersionInfo{Version: nativeVersion, CreatedAt: time.Now().UTC()}
 	if index := slices.IndexFunc(metadata.Versions, func(other client.VersionInfo) bool { return other.Version == nativeVersion }); index >= 0 {
 		info = metadata.Versions[index]
 	}
-	return c.sendData(buildVersionMetadata(info, metadata.BaseVersion, metadata.CustomMetadata))
+	return c.sendData(buildVersionMetadata(info, baseVersion, metadata.CustomMetadata))
 }
 
 func patchData(c *call) error {
@@ -215,15 +215,15 @@ func patchData(c *call) error {
 	if writtenVersion == 0 {
 		return c.sendEnvelope(http.StatusNotFound, appendJSON(startEnvelope(0), buildVersionMetadata(secret.VersionInfo, secret.BaseVersion, secret.CustomMetadata)))
 	}
-	return c.sendWrittenVersion(writtenVersion)
+	return c.sendWrittenVersion(writtenVersion, secret.BaseVersion)
 }
 
 // computePatchBytes is the reservation for a patch and the value that it changes.
 func computePatchBytes(patchBytes int64, valueBytes int) int64 { return patchBytes + int64(valueBytes) }
 
-// commitPatch is a compare-and-swap loop, since replicas cannot merge ciphertext. If the current version
-// has no value, it returns that version, and a writtenVersion of 0.
-func (c *call) commitPatch(patch []byte, expectedVersion *int64) (tombstone client.Secret, writtenVersion uint64, err error) {
+// commitPatch is a compare-and-swap loop, since replicas cannot merge ciphertext. It returns the version that
+// it has read, and a writtenVersion of 0 if that has no value.
+func (c *call) commitPatch(patch []byte, expectedVersion *int64) (previous client.Secret, writtenVersion uint64, err error) {
 	for conflictCount := 0; ; conflictCount++ {
 		secret, hasValue, err := c.readSecret(0)
 		switch {
@@ -248,7 +248,7 @@ func (c *call) commitPatch(patch []byte, expectedVersion *int64) (tombstone clie
 		result, err := c.session.Commit(c.ctx, client.NewValueCondition(c.key, true), put.WithExpectedVersion(secret.Version).WithExpiry(secret.ExplicitExpiry))
 		switch {
 		case err == nil:
-			return client.Secret{}, result.Versions[1], nil
+			return secret, result.Versions[1], nil
 		case !errors.Is(err, client.ErrConflict):
 			return client.Secret{}, 0, err
 		case conflictCount < maxPatchConflictCount:

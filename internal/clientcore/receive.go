@@ -15,7 +15,7 @@ import (
 const (
 	// maxEpochBytes is three times the size of an epoch record with wire.MaxMemberCount members.
 	maxEpochBytes = 16 << 10
-	// maxReplyBytes is twice the size of the longest write reply, and five times that of a full frame's statements.
+	// maxReplyBytes exceeds the longest write reply by half, and is five times that of a full frame's statements.
 	maxReplyBytes         = 64 << 10
 	maxRefusalDetailBytes = 512
 )

@@ -78,6 +78,9 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 	e.saveKey(key)
 	e.addChange(key, wire.ChangeKind_CHANGE_KIND_PUT, number)
 	result.Version = number
+	if !e.predatesRevision2 {
+		result.BaseVersion = record.BaseVersion
+	}
 	return wire.Code_CODE_OK
 }
 

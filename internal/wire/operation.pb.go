@@ -1798,6 +1798,7 @@ type OperationResult struct {
 	// Namespace operations: the access version. Suspend, Approve: the number of approvals.
 	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	IsUnchanged   bool   `protobuf:"varint,2,opt,name=is_unchanged,json=isUnchanged,proto3" json:"is_unchanged,omitempty"` // A delete, undelete, destroy or purge found nothing to change.
+	BaseVersion   uint64 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"` // Of the key of a saved put, from rules revision 2.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1844,6 +1845,13 @@ func (x *OperationResult) GetIsUnchanged() bool {
 		return x.IsUnchanged
 	}
 	return false
+}
+
+func (x *OperationResult) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
 }
 
 // MembershipCommand travels in blocks of its own (M1). A replica signing key sends InstallKeys and
@@ -2360,10 +2368,11 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"SpendToken\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\fR\atokenId\x12\x1d\n" +
 	"\n" +
-	"key_digest\x18\x02 \x01(\fR\tkeyDigest\"N\n" +
+	"key_digest\x18\x02 \x01(\fR\tkeyDigest\"q\n" +
 	"\x0fOperationResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
-	"\fis_unchanged\x18\x02 \x01(\bR\visUnchanged\"\xa3\x03\n" +
+	"\fis_unchanged\x18\x02 \x01(\bR\visUnchanged\x12!\n" +
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xa3\x03\n" +
 	"\x11MembershipCommand\x12;\n" +
 	"\finstall_keys\x18\x01 \x01(\v2\x16.heptad.v1.InstallKeysH\x00R\vinstallKeys\x125\n" +
 	"\n" +

@@ -697,6 +697,7 @@ func (m *OperationResult) CloneVT() *OperationResult {
 	r := new(OperationResult)
 	r.Version = m.Version
 	r.IsUnchanged = m.IsUnchanged
+	r.BaseVersion = m.BaseVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1991,6 +1992,9 @@ func (this *OperationResult) EqualVT(that *OperationResult) bool {
 		return false
 	}
 	if this.IsUnchanged != that.IsUnchanged {
+		return false
+	}
+	if this.BaseVersion != that.BaseVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3885,6 +3889,11 @@ func (m *OperationResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BaseVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseVersion))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsUnchanged {
 		i--
 		if m.IsUnchanged {
@@ -4963,6 +4972,9 @@ func (m *OperationResult) SizeVT() (n int) {
 	}
 	if m.IsUnchanged {
 		n += 2
+	}
+	if m.BaseVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8826,6 +8838,25 @@ func (m *OperationResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnchanged = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseVersion", wireType)
+			}
+			m.BaseVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13339,6 +13370,25 @@ func (m *OperationResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUnchanged = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseVersion", wireType)
+			}
+			m.BaseVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
