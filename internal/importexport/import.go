@@ -91,18 +91,34 @@ func (i *Importer) ImportEntries(ctx context.Context, entries []secretfile.Entry
 	if err := i.startImport(ctx); err != nil {
 		return err
 	}
+	maxKeyCount, err := i.computeMaxKeysInFlight(ctx, len(entries))
+	if err != nil {
+		return err
+	}
+	maxBatchLength := min(maxKeyCount, client.MaxGetManyKeys)
 	var batches [][]secretfile.Entry
 	startIndex, byteCount := 0, 0
 	for index, entry := range entries {
 		entryBytes := len(i.Prefix) + len(entry.Name) + len(entry.Value) + operationOverheadBytes
-		if index == 0 || index-startIndex == client.MaxGetManyKeys || byteCount+entryBytes > maxBatchBytes {
+		if index == 0 || index-startIndex == maxBatchLength || byteCount+entryBytes > maxBatchBytes {
 			batches, startIndex, byteCount = append(batches, nil), index, 0
 		}
 		batches[len(batches)-1], byteCount = entries[startIndex:index+1], byteCount+entryBytes
 	}
-	return runConcurrently(ctx, batchConcurrency, len(batches), func(ctx context.Context, index int) error {
+	return runConcurrently(ctx, maxKeyCount/maxBatchLength, len(batches), func(ctx context.Context, index int) error {
 		return i.importBatch(ctx, batches[index])
 	})
+}
+
+// computeMaxKeysInFlight fits the concurrent batches into one second of the company's request rate. A replica admits
+// a larger read too, but its debt can outlast the timeout of the next request.
+func (i *Importer) computeMaxKeysInFlight(ctx context.Context, entryCount int) (int, error) {
+	const maxKeyCount = batchConcurrency * client.MaxGetManyKeys
+	if entryCount <= minRequestsPerSecond {
+		return maxKeyCount, nil
+	}
+	quota, err := sendRequest(ctx, i, i.Session.GetQuota)
+	return int(min(max(quota.MaxRequestsPerSecond, minRequestsPerSecond), maxKeyCount)), err
 }
 
 func retryOnConflict(write func() error) error {

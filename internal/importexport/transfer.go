@@ -20,6 +20,8 @@ import (
 const (
 	// batchConcurrency is the number of reads or transactions of many keys in flight.
 	batchConcurrency = 8
+	// minRequestsPerSecond is the lowest quota.
+	minRequestsPerSecond = 10
 	// operationOverheadBytes exceeds what encryption and encoding add to an operation.
 	operationOverheadBytes = 128
 	// maxBatchBytes leaves room for the wraps of a fresh data key.
