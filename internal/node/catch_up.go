@@ -23,10 +23,8 @@ const (
 	snapshotFailureCount = 3
 	// So does one that has lagged for longLagDuration: on a saturated cluster, it cannot execute the
 	// log faster than the log grows.
-	longLagDuration = 2 * time.Second
-	// At logResponseBytes per slowResponseDuration, the whole retained log takes longLagDuration.
-	slowResponseDuration = longLagDuration / 48
-	maxTimeoutDoubles    = 3
+	longLagDuration   = 2 * time.Second
+	maxTimeoutDoubles = 3
 )
 
 // catchUpState fetches committed blocks from one source at a time (C1).
@@ -45,6 +43,7 @@ type catchUpState struct {
 	previousLag      uint64
 	// stalledSequence is the last checkpoint whose transfer stalled.
 	stalledSequence uint64
+	costs           catchUpCosts
 
 	isFetching bool
 	source     int
@@ -76,8 +75,11 @@ func (n *Node) advanceCatchUp() {
 		}
 		n.abandonLogRequest()
 	}
-	if n.checkLongLag(head, target) {
-		n.startTransfer()
+	n.observeLinkLimit()
+	if n.checkLongLag(head, target) && n.transfer == nil && !n.isLogCheaperThanSnapshot() {
+		if n.startTransfer(); n.transfer != nil {
+			n.transfer.isOptional = true
+		}
 	}
 	if catchUp.lagSequence <= head {
 		catchUp.lagSequence, catchUp.lagStartTime, catchUp.hasRequested = target, n.clock.Now, false
@@ -110,8 +112,8 @@ func (n *Node) checkLongLag(head, target uint64) bool {
 		catchUp.transferDuration, catchUp.previousLag = 0, 0
 	}
 	switch {
-	case lag <= smallLag || catchUp.nearTime.IsZero() || n.isLogLimitedByLink():
-		catchUp.nearTime = n.clock.Now
+	case lag <= smallLag || catchUp.nearTime.IsZero():
+		catchUp.nearTime, catchUp.costs = n.clock.Now, catchUpCosts{}
 	case target <= head || n.clock.Now.Sub(catchUp.nearTime) <= max(longLagDuration, catchUp.transferDuration):
 	case lag < catchUp.previousLag-catchUp.previousLag/8:
 		catchUp.nearTime, catchUp.previousLag = n.clock.Now, lag
@@ -119,14 +121,6 @@ func (n *Node) checkLongLag(head, target uint64) bool {
 		return true
 	}
 	return false
-}
-
-// isLogLimitedByLink reports that execution waits for a log response whose bytes are arriving slowly. A snapshot
-// would share that link, and may be far larger than the log that is missing.
-func (n *Node) isLogLimitedByLink() bool {
-	catchUp := &n.catchUp
-	return catchUp.isFetching && catchUp.decision == nil && n.core.IsTransferring(catchUp.source) &&
-		n.execution.head.Sequence == n.core.GetHead().Sequence && n.clock.Now.Sub(catchUp.stepTime) >= slowResponseDuration
 }
 
 func (n *Node) isLogRequestOverdue() bool {
@@ -236,6 +230,7 @@ func (n *Node) handleLogResponse(member int, decision consensus.Decision) {
 	if isAwaited && n.clock.Now.Sub(catchUp.stepTime) > n.getFetchTimeout(catchUp.failureCount) {
 		n.penalizeSource(member, catchUp.stepTime)
 	}
+	catchUp.costs.recordBlocks(decision.Blocks)
 	decision.Commit = consensus.CopyCertificate(decision.Commit)
 	catchUp.decision, catchUp.confirmations, catchUp.queryTime = &decision, map[int]bool{}, time.Time{}
 	catchUp.isFetching, catchUp.source, catchUp.stepTime = true, member, n.clock.Now

@@ -47,6 +47,8 @@ type snapshotTransfer struct {
 	// activeTime is when the transfer was last found not to have stalled.
 	activeTime   time.Time
 	isInstalling bool
+	// isOptional reports that the log could replace this transfer.
+	isOptional bool
 }
 
 type partRequest struct {
@@ -226,11 +228,13 @@ func (n *Node) handleSnapshotResponse(member int, response *wire.SnapshotRespons
 	request.isStoring = true
 	n.startJob(TransferLane, func() (func(), error) {
 		var missingChunks []int
+		var missingBytes uint64
 		var err error
 		if request.part != manifestPart {
 			err = transfer.restore.AddChunk(int(request.part)-1, response.Data)
 		} else if transfer.restore, err = database.BeginRestore(transfer.digest, response.Data); err == nil {
 			missingChunks = transfer.restore.GetMissingChunks()
+			missingBytes = transfer.restore.SumChunkBytes(missingChunks)
 		}
 		switch {
 		case errors.Is(err, mvcc.ErrInvalidSnapshot):
@@ -246,6 +250,12 @@ func (n *Node) handleSnapshotResponse(member int, response *wire.SnapshotRespons
 			transfer.progressTime, transfer.hasManifest, transfer.absenceAllowance = n.clock.Now, true, 0
 			for _, chunk := range missingChunks {
 				transfer.missingParts = append(transfer.missingParts, uint32(chunk)+1)
+			}
+			if request.part == manifestPart && transfer == n.transfer && transfer.isOptional {
+				n.catchUp.costs.snapshotSequence, n.catchUp.costs.snapshotBytes = transfer.sequence, missingBytes
+				if n.isLogCheaperThanSnapshot() {
+					n.abortTransfer()
+				}
 			}
 		}, nil
 	})

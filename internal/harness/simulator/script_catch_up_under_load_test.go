@@ -10,13 +10,30 @@ import (
 	"github.com/rivenmoor/heptad/internal/node"
 )
 
-// startWithBacklogOnSlowDownlink writes 4 Mbit/s, and starts the last member after it has missed 10 s of that.
-func startWithBacklogOnSlowDownlink(t *testing.T, megabits int) (s *Simulation, lagging int, hasCaughtUp func() bool) {
+// startWithStoppedMember stops the last member before any checkpoint, so that a snapshot has stateBytes that it lacks.
+func startWithStoppedMember(t *testing.T, stateBytes int, checkpointIntervalBlocks uint64) (s *Simulation, lagging int) {
+	const valueCount = 30
 	options := DefaultOptions(4)
-	options.Limits, options.MaxClockSkew, options.ValuePaddingBytes, options.CheckpointIntervalBlocks = node.DefaultLimits(), 30*time.Second, 10<<10, 512
+	options.Limits, options.MaxClockSkew, options.CheckpointIntervalBlocks = node.DefaultLimits(), 30*time.Second, checkpointIntervalBlocks
 	options.NetworkLatency, options.LinkBytesPerSecond = 2*time.Millisecond, 1000*bytesPerMegabit
 	s, lagging = startClusterWithOptions(t, options), 3
+	s.options.ValuePaddingBytes = stateBytes / valueCount
+	for index := range valueCount {
+		requireSavedPut(t, s, 1+index%3)
+	}
 	s.Kill(lagging)
+	require.Empty(t, s.GetNotices(node.NoticeCheckpointSaved))
+	return s, lagging
+}
+
+func forbidChunkRequests(t *testing.T, s *Simulation) {
+	observeMessages(s, func(packet Packet) { require.Zero(t, packet.Message.GetSnapshotRequest().GetPart()) })
+}
+
+// startWithBacklogOnSlowDownlink writes 4 Mbit/s, and starts the last member after it has missed 10 s of that.
+func startWithBacklogOnSlowDownlink(t *testing.T, megabits int) (s *Simulation, lagging int, hasCaughtUp func() bool) {
+	s, lagging = startWithStoppedMember(t, 15<<20, 512)
+	s.options.ValuePaddingBytes = 10 << 10
 	s.companies[lagging].machine.downlinkBytesPerSecond = megabits * bytesPerMegabit
 	s.scheduleEvery(20*time.Millisecond, func() { s.Put(0) })
 	require.NoError(t, s.RunFor(10*time.Second))
@@ -26,7 +43,7 @@ func startWithBacklogOnSlowDownlink(t *testing.T, megabits int) (s *Simulation, 
 
 func TestO9LogIsFetchedWithoutProposalsOrSnapshotOnSlowDownlink(t *testing.T) {
 	s, _, hasCaughtUp := startWithBacklogOnSlowDownlink(t, 10)
-	observeMessages(s, func(packet Packet) { require.Nil(t, packet.Message.GetSnapshotRequest()) })
+	forbidChunkRequests(t, s)
 	require.NoError(t, s.RunUntil(25*time.Second, hasCaughtUp))
 }
 
@@ -38,23 +55,22 @@ func TestReplicaCatchesUpIfDownlinkIsBelowTwiceTheWrites(t *testing.T) {
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasCaughtUp()) })
 }
 
-func TestC2NoSnapshotSharesFastLinkThatLimitsLog(t *testing.T) {
-	const valueCount, valueBytes, megabits = 150, 256 << 10, 100
-	options := buildLocalOptions()
-	options.Limits, options.MaxClockSkew, options.ValuePaddingBytes, options.CheckpointIntervalBlocks = node.DefaultLimits(), 30*time.Second, valueBytes, 128
-	s, lagging := startClusterWithOptions(t, options), 6
-	s.Kill(lagging)
-	for range valueCount {
-		requireSavedPut(t, s, 0)
+func TestC2LimitedLinkFetchesSmallerOfLogAndSnapshot(t *testing.T) {
+	const valueCount, valueBytes = 380, 62 << 10
+	for name, testCase := range map[string]struct{ stateBytes, megabits int }{"log": {8 << 20, 75}, "snapshot": {0, 10}} {
+		t.Run(name, func(t *testing.T) {
+			s, lagging := startWithStoppedMember(t, testCase.stateBytes, 400)
+			s.options.ValuePaddingBytes = valueBytes
+			for range valueCount {
+				requireSavedPut(t, s, 0)
+			}
+			s.companies[lagging].machine.downlinkBytesPerSecond = testCase.megabits * bytesPerMegabit
+			if name == "log" {
+				forbidChunkRequests(t, s)
+			}
+			sequence := s.GetCommittedSequence()
+			s.Start(lagging)
+			require.NoError(t, s.RunUntil(10*time.Second, func() bool { return s.GetStatus(lagging).ExecutedSequence >= sequence }))
+		})
 	}
-	// These keep the lag above 64 blocks until the large values have arrived.
-	s.options.ValuePaddingBytes = 0
-	for range 70 {
-		requireSavedPut(t, s, 1)
-	}
-	s.options.LinkBytesPerSecond = megabits * bytesPerMegabit
-	observeMessages(s, func(packet Packet) { require.Nil(t, packet.Message.GetSnapshotRequest()) })
-	sequence := s.GetCommittedSequence()
-	s.Start(lagging)
-	require.NoError(t, s.RunUntil(computeTransferLimit(valueCount*valueBytes, megabits), func() bool { return s.GetStatus(lagging).ExecutedSequence >= sequence }))
 }

@@ -113,6 +113,14 @@ func (r *Restore) GetMissingChunks() []int {
 	return indexes
 }
 
+// SumChunkBytes returns the total size of the chunks at indexes.
+func (r *Restore) SumChunkBytes(indexes []int) (byteCount uint64) {
+	for _, index := range indexes {
+		byteCount += r.table.chunks[index].byteCount
+	}
+	return byteCount
+}
+
 // AddChunk verifies and stages one chunk, and retains data. ErrInvalidSnapshot means that index or
 // data is wrong and nothing has changed. Any other error but ErrRestoreEnded is a disk failure.
 func (r *Restore) AddChunk(index int, data []byte) error {
