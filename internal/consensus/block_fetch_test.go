@@ -11,6 +11,7 @@ import (
 
 func TestO9ResentVotesStartFewFetches(t *testing.T) {
 	f := newFixtureWithTip(t)
+	f.sendStatus(&wire.Status{Epoch: f.epoch.Number}, quorumMembers...)
 	block := f.parent
 	for range 50 {
 		block = f.buildBlock(block)

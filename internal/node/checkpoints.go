@@ -130,7 +130,6 @@ func (n *Node) persistNextCheckpoint() {
 // maintainCheckpoints runs with each periodic status.
 func (n *Node) maintainCheckpoints() {
 	n.checkStateDigests()
-	n.renewLogLeases()
 	n.releaseCheckpoints(recentCheckpointCount)
 	n.backups.expireLease(n.clock.Now)
 
@@ -146,14 +145,6 @@ func (n *Node) maintainCheckpoints() {
 	n.log.truncate(certified, n.limits.RetainedLogBytes+leasedBytes)
 	n.log.truncate(latest, logOverrunFactor*max(n.limits.RetainedLogBytes, DefaultLimits().RetainedLogBytes)+leasedBytes)
 	n.truncateWAL(max(certified, min(latest, n.log.base.Sequence)))
-}
-
-func (n *Node) renewLogLeases() {
-	for member, holder := range n.peers {
-		if status, _ := n.core.GetPeerStatus(member); status != nil {
-			holder.leasedLogSequence, holder.logLeaseEnd = status.LeasedLogSequence, n.clock.Now.Add(logLeaseDuration)
-		}
-	}
 }
 
 // getLogLease returns the block after which member needs the log, or 0.

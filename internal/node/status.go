@@ -132,6 +132,7 @@ func (ShutdownStarted) applyTo(n *Node) { n.reporter.isLeaving, n.reporter.isDue
 func (n *Node) handleStatus(member int, status *wire.Status) {
 	sender := n.peers[member]
 	sender.statusArrivalTime = n.clock.Now
+	sender.leasedLogSequence, sender.logLeaseEnd = status.LeasedLogSequence, n.clock.Now.Add(logLeaseDuration)
 	// A member that restarts may have lost its last decisions (O5), and need this replica's votes to repeat them.
 	if !sender.hasSentStatus || status.ExecutedSequence < sender.firstExecutedSequence {
 		sender.hasSentStatus, sender.firstExecutedSequence = true, status.ExecutedSequence

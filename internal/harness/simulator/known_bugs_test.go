@@ -97,6 +97,31 @@ func TestKeyWithOverdueWriteIsReadableOnFullDisks(t *testing.T) {
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, read.Result) })
 }
 
+// Two members have locked a block, and their disks fill before their COMMITs leave. They have no room for the segment that a start opens.
+func TestOtherKeysAreReadableAfterRestartOnFullDisks(t *testing.T) {
+	s := startCluster(t, 4)
+	requireSavedPut(t, s, 1)
+	require.NoError(t, s.RunFor(20*time.Millisecond))
+	_, repair := dropMessages(s, func(packet Packet) bool {
+		isCommit := packet.From >= 2 && isMessageKind(packet, "commit")
+		if isCommit {
+			s.SetDiskLatency(packet.From, time.Hour)
+		}
+		return isCommit || packet.To >= 2 && isMessageKind(packet, "commit")
+	})
+	s.Put(0)
+	require.NoError(t, s.RunFor(2*time.Second))
+	requireVersion(t, s, 1, 1)
+	repair()
+	for _, member := range []int{2, 3} {
+		s.Crash(member)
+		s.Start(member)
+	}
+	read := s.Get(1)
+	require.NoError(t, s.RunFor(5*time.Second))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, read.Result) })
+}
+
 // The writes take a sixth of the link. A higher maxSnapshotCount only lengthens the run.
 func TestReplicaCatchesUpIfWritesOfTransferExceedLeasedLog(t *testing.T) {
 	const lagging, megabits, maxSnapshotCount = 3, 10, 2

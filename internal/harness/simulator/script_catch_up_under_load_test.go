@@ -74,3 +74,21 @@ func TestC2LimitedLinkFetchesSmallerOfLogAndSnapshot(t *testing.T) {
 		})
 	}
 }
+
+// Peers resend their votes when they hear the replica, which can be before it has their statuses.
+func TestO9StartingReplicaRequestsNoBlockBeforeItKnowsItsLag(t *testing.T) {
+	s, lagging := startWithLaggingReplica(t, 100, 0)
+	_, repair := dropMessages(s, func(packet Packet) bool { return packet.To == lagging && isMessageKind(packet, "status") })
+	target, voteCount := s.GetCommittedSequence(), 0
+	observeMessages(s, func(packet Packet) {
+		if packet.To == lagging && isMessageKind(packet, "commit") {
+			voteCount++
+		}
+		require.Nil(t, packet.Message.GetBlockRequest())
+	})
+	s.Start(lagging)
+	require.NoError(t, s.RunFor(100*time.Millisecond))
+	require.Greater(t, voteCount, 100)
+	repair()
+	waitUntil(t, s, func() bool { return s.GetStatus(lagging).ExecutedSequence >= target })
+}
