@@ -5,7 +5,7 @@
 **Cause.** It received each write up to three times. The primary sent it every proposal, which it discarded as too far ahead. It fetched the same blocks from the log. And after 2 s of lag it also fetched a snapshot, several times larger than the missing log.
 The rule of 2 s is meant for a replica whose execution is the limit. The earlier tests of slow links ([550](550-transfer-that-outlasts-the-log.md)) had writes of under a fifth of the link.
 
-**Fix.** A primary sends no proposal to a member that fetches the log from beyond the 256 blocks that it would hold. After 2 s of lag it still fetches a manifest. But if execution has waited for a log response whose bytes had been arriving for 42 ms, the link is the limit,
+**Fix.** A primary sends no proposal to a member that fetches the log from beyond the 256 blocks that it would hold. After 2 s of lag it still fetches a manifest. But if execution has waited for a log response whose bytes had been arriving for 42 ms plus two round trips, the link is the limit,
 and it continues only if the missing chunks are smaller than the log that they would skip. That log is estimated from the latest response. A liar can bias the choice only between two ways that both end.
 
 In the simulator, with writes of 4 Mbit/s and an outage of 15 s, the lag in blocks a minute after the start (900 at first):
@@ -23,9 +23,12 @@ That version reduced it to 11.3 s at 50 Mbit/s. But at 100 Mbit/s no response ta
 
 **A regression of those versions** (`fixes22-1`, by a second tester). I had accepted as a cost that the log may be larger than the snapshot. With 68 MiB of overwrites and 8 Mbit/s, a put took 74.6 s instead of 11.2. With the comparison it takes 11.0.
 
+**Another** (`fixes22-2`). The wait included the round trip, so a replica 220 ms away took its mostly idle link for the limit. The log moves 2 MiB per two round trips, less than that load, and only snapshots had ever closed its lag.
+The threshold now includes the least round trip, and the script passes.
+
 **Cost.** Large blocks before many small ones inflate the estimate, so a needless snapshot of up to 96 MiB is still possible.
 
 **Open.** Within 256 blocks the proposals arrive beside the log again, so below twice the writes the lag stays near that bound. The tester's script still shows that: 205 to 304 blocks, and a put of 2.6 s. Omitting them down to a smaller lag would close it, but on a wide-area network a replica that follows the log
 is about 100 blocks behind by my estimate, and might never vote again. That was not built. `TestReplicaCatchesUpIfDownlinkIsBelowTwiceTheWrites` is expected to fail, and checks that the lag stays bounded.
 
-**Test.** `TestO9LogIsFetchedWithoutProposalsOrSnapshotOnSlowDownlink` fails without either rule, and `TestC2LimitedLinkFetchesSmallerOfLogAndSnapshot` with 250 ms or without the comparison.
+**Test.** `TestO9LogIsFetchedWithoutProposalsOrSnapshotOnSlowDownlink` fails without either rule, and `TestC2LimitedLinkFetchesSmallerOfLogAndSnapshot` with 250 ms or without the comparison. `TestC2DistantReplicaFetchesSnapshotThatIsLargerThanLog` fails without the round trips.

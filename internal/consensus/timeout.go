@@ -112,6 +112,9 @@ func (c *Core) getLatency() time.Duration {
 	return max(state.statedLatency, latency)
 }
 
+// GetMinRoundTrip returns a quorum's round trip without queueing, or 0 if it is not known.
+func (c *Core) GetMinRoundTrip() time.Duration { return c.timeout.minRoundTrip }
+
 // GetBaseTimeout returns how long a correct member may take for a few exchanges and syncs.
 func (c *Core) GetBaseTimeout() time.Duration { return computeTimeout(c.getLatency()) }
 

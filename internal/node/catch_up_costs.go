@@ -28,9 +28,12 @@ func (c *catchUpCosts) recordBlocks(blocks []*operation.Block) {
 	c.blockBytes = uint64(byteCount / len(blocks))
 }
 
+// observeLinkLimit requires a response's bytes to take longer than its request and its confirmation do. Otherwise the link
+// is mostly idle, and a snapshot's parallel parts take nothing from the log.
 func (n *Node) observeLinkLimit() {
+	minDuration := slowResponseDuration + 3*n.core.GetMinRoundTrip()
 	if catchUp := &n.catchUp; catchUp.isFetching && catchUp.decision == nil && n.core.IsTransferring(catchUp.source) &&
-		n.execution.head.Sequence == n.core.GetHead().Sequence && n.clock.Now.Sub(catchUp.stepTime) >= slowResponseDuration {
+		n.execution.head.Sequence == n.core.GetHead().Sequence && n.clock.Now.Sub(catchUp.stepTime) >= minDuration {
 		catchUp.costs.linkLimitTime = n.clock.Now
 	}
 }

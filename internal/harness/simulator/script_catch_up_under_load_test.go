@@ -92,3 +92,19 @@ func TestO9StartingReplicaRequestsNoBlockBeforeItKnowsItsLag(t *testing.T) {
 	repair()
 	waitUntil(t, s, func() bool { return s.GetStatus(lagging).ExecutedSequence >= target })
 }
+
+// The log is fetched in turns, so it leaves most of this link idle.
+func TestC2DistantReplicaFetchesSnapshotThatIsLargerThanLog(t *testing.T) {
+	s, lagging := startWithStoppedMember(t, 18<<20, 400)
+	s.options.ValuePaddingBytes = 32 << 10
+	for range 380 {
+		requireSavedPut(t, s, 0)
+	}
+	s.options.NetworkLatency, s.companies[lagging].machine.downlinkBytesPerSecond = 200*time.Millisecond, 200*bytesPerMegabit
+	hasChunkRequest := false
+	observeMessages(s, func(packet Packet) {
+		hasChunkRequest = hasChunkRequest || packet.Message.GetSnapshotRequest().GetPart() > 0
+	})
+	s.Start(lagging)
+	require.NoError(t, s.RunUntil(10*time.Second, func() bool { return hasChunkRequest }))
+}
