@@ -394,7 +394,11 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [562-resent-votes-filled-a-link](562-resent-votes-filled-a-link.md) | Resent votes kept a replica on a slow link from catching up |
 | [563-key-from-a-clock-one-minute-ahead](563-key-from-a-clock-one-minute-ahead.md) | Clients refused a key for 30 s after a small clock correction |
 | [564-wrong-directories-ended-an-epoch](564-wrong-directories-ended-an-epoch.md) | Statements from wrong directories ended an epoch, and one lost disk then halted the cluster |
-| [565-right-disks-repeat-failed-views](565-right-disks-repeat-failed-views.md) | Open: disks that are put back repeat the failed views |
+| [565-right-disks-repeat-failed-views](565-right-disks-repeat-failed-views.md) | Disks that were put back repeated the failed views |
+| [566-wrong-directory-certified-a-checkpoint](566-wrong-directory-certified-a-checkpoint.md) | A statement from a wrong directory certified a checkpoint |
+| [567-catch-up-under-load-on-a-slow-downlink](567-catch-up-under-load-on-a-slow-downlink.md) | A replica on a slow downlink fell behind without end |
+| [568-block-requests-before-the-lag-was-known](568-block-requests-before-the-lag-was-known.md) | A starting replica requested over a hundred single blocks |
+| [569-restart-on-full-disks](569-restart-on-full-disks.md) | Open: replicas that restart on full disks answer no read |
 | [600-file-tokens-keep-verified-fingerprints](600-file-tokens-keep-verified-fingerprints.md) | File tokens outlived a new root, an untraced series and their 65th certificate |
 | [601-forged-jwts-and-new-key](601-forged-jwts-and-new-key.md) | Forged JWTs could get a login under a provider's new key refused |
 | [602-restore-denied-logins](602-restore-denied-logins.md) | With `jwt_file`, a restore ended `sync` and `kv watch` as "denied" |
@@ -430,3 +434,25 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [661-races-in-byzantine-cases](661-races-in-byzantine-cases.md) | The harness's Byzantine cases depended on races |
 | [662-search-for-flaky-tests](662-search-for-flaky-tests.md) | A search for flaky tests |
 | [680-review-of-changed-tests](680-review-of-changed-tests.md) | Review of the tests that changed since 960ca7c |
+| [700-briefly-missing-jwt-file](700-briefly-missing-jwt-file.md) | `sync` and `kv watch` exited if their `jwt_file` was briefly missing |
+| [701-poll-of-long-lineages](701-poll-of-long-lineages.md) | The poll skipped an idle token that had outlasted over 64 certificates |
+| [702-found-key-after-two-losses](702-found-key-after-two-losses.md) | A found wrapping key was current if its replacement was lost too |
+| [703-poll-over-a-slow-link](703-poll-over-a-slow-link.md) | A poll of 1,000 idle tokens took over a minute at a round trip of 100 ms |
+| [704-first-grant-in-an-overload](704-first-grant-in-an-overload.md) | A first grant in an overload: already fixed |
+| [705-child-of-revoked-token-after-restore](705-child-of-revoked-token-after-restore.md) | After a restore, the child of a revoked token worked again |
+| [706-native-version-in-a-put-response](706-native-version-in-a-put-response.md) | The agent answered a put with another write's version number |
+| [707-late-apply-with-a-current-trust-file](707-late-apply-with-a-current-trust-file.md) | A company that missed a removal and a restore could not apply by the documented step |
+| [708-issuer-directory-that-holds-keys](708-issuer-directory-that-holds-keys.md) | `restore apply` archived the company's directory if that was the issuer's `data_directory` |
+| [709-gaps-in-the-restore-runbook](709-gaps-in-the-restore-runbook.md) | Two gaps in the runbook's restore |
+| [720-export-passed-over-damaged-data](720-export-passed-over-damaged-data.md) | `backup export` passed over damaged data that was later than its result |
+| [721-refused-source-in-known-23](721-refused-source-in-known-23.md) | No bug: `approve` refused the source of `known-23` |
+| [722-killed-writes-left-keys-in-temporary-files](722-killed-writes-left-keys-in-temporary-files.md) | A killed write left a private key in a hidden file for good |
+| [723-later-approvers-refute-no-lock](723-later-approvers-refute-no-lock.md) | Open: f+1 later approvers cannot refute a locked revocation |
+| [740-exec-lost-a-caught-signal](740-exec-lost-a-caught-signal.md) | `exec` lost a signal that another thread had caught |
+| [741-first-catch-up-request-was-lost](741-first-catch-up-request-was-lost.md) | A starting replica's first catch-up request could be lost |
+| [742-false-alarm-about-a-replaced-member](742-false-alarm-about-a-replaced-member.md) | `status` called a replaced member's keys overdue |
+| [743-expired-sessions-starved-a-valid-one](743-expired-sessions-starved-a-valid-one.md) | Expired sessions starved a valid one |
+| [744-refusals-beside-large-writes](744-refusals-beside-large-writes.md) | Open: a small loop stays refused beside another session's large writes |
+| [745-split-script-depends-on-timing](745-split-script-depends-on-timing.md) | The script of known-1 depends on where the split falls |
+| [746-sync-on-a-long-round-trip](746-sync-on-a-long-round-trip.md) | `sync` on a round trip of 1.5 s |
+| [747-import-spent-its-own-quota](747-import-spent-its-own-quota.md) | `kv import` spent a low request quota itself |
