@@ -51,12 +51,16 @@ func (c *Company) readHistory(movedName string) (result *history, err error) {
 	return result, err
 }
 
-// hasRecovered reports whether the current data, whose history may be nil, holds an active key that was generated after
+// hasRecovered reports whether the current data, whose history may be nil, has installed a key that was generated after
 // the move to movedName. Its installation follows every decision in the moved data.
 func (c *Company) hasRecovered(current *history, movedName string) bool {
 	if current == nil {
 		return false
 	}
 	keys := current.Epoch.GetMemberKeys(current.Epoch.FindMember(c.replica.Company))
+	if len(keys.GetActiveKey()) == 0 && keys.GetGeneration() > 0 {
+		// A suspension has raised the generation and erased the keys, so the installation is the generation before.
+		return datadir.HasOnlyKeysBefore(vfs.Default, c.replica.DataDirectory, movedName, keys.GetGeneration()-1)
+	}
 	return datadir.HasKeyAfterMove(vfs.Default, c.replica.DataDirectory, movedName, keys.GetActiveKey())
 }

@@ -82,6 +82,18 @@ func HasKeyAfterMove(fileSystem vfs.FS, path, movedName string, publicKey []byte
 	return hasReadableKey
 }
 
+// HasOnlyKeysBefore reports whether the data of movedName holds keys, which are all readable and precede generation.
+func HasOnlyKeysBefore(fileSystem vfs.FS, path, movedName string, generation uint64) bool {
+	moved := &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, movedName)}
+	names, _ := fileSystem.List(moved.joinPath(keyDirectoryName)) // The damage may include the keys.
+	for _, name := range names {
+		if key, err := moved.readSigningKey(moved.joinPath(keyDirectoryName, name)); err != nil || key.Generation >= generation {
+			return false
+		}
+	}
+	return len(names) > 0
+}
+
 // ReplaceDirectory gives the closed data directory at path the data of the closed one at
 // replacementPath, and moves its own data, if any, to archivePath. All are on one file system.
 func ReplaceDirectory(fileSystem vfs.FS, path, replacementPath, archivePath string) error {
