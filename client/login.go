@@ -110,7 +110,7 @@ func (r *renewer) logInAgain(ctx context.Context, signer signature.Signer) (issu
 		return issuerapi.Certified{}, err
 	}
 	if jwt == "" {
-		return issuerapi.Certified{}, errors.New("read the JWT: it is empty")
+		return issuerapi.Certified{}, issuerapi.ErrEmptyJWT
 	}
 	return r.session.issuer.LogIn(ctx, jwt, signer)
 }

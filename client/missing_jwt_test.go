@@ -30,7 +30,7 @@ func TestBrieflyMissingJWTFileIsNoFinalError(t *testing.T) {
 		client.MarkCertificateExpired(session)
 		_, err = session.ReadRevocationSequence(c.ctx)
 		require.NotErrorIs(t, err, client.ErrRejected, name)
-		require.ErrorContains(t, err, "read the JWT", name)
+		require.ErrorContains(t, err, "the JWT", name)
 		_, err = host.LogIn(c.ctx, loginConfig)
 		require.ErrorIs(t, err, client.ErrRejected, "first login, %s", name)
 

@@ -120,7 +120,13 @@ func (f *fixture) testLoginAfterNewClusterID(t *testing.T) {
 		})
 	}
 
+	jwt := agenttest.ReadFile(t, file.JWTFile)
+	require.NoError(t, os.Truncate(file.JWTFile, 0))
 	f.cluster.StartIssuers(0)
+	for _, output := range []string{syncOutput, watchOutput} {
+		waitForText(t, output, "the JWT is empty")
+	}
+	require.NoError(t, config.WriteFile(file.JWTFile, []byte(jwt), config.PrivateFileMode))
 	waitForText(t, watchOutput, "The cluster was restored")
 	endtoend.PutValue(t, f.session, "org1/successor/key", []byte("two"))
 	waitForText(t, filepath.Join(filesPath, "key"), "two")

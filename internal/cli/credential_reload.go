@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/issuerapi"
 )
 
 const filePollInterval = time.Second
@@ -35,7 +36,7 @@ func (i *invocation) runLongSession(ctx context.Context, action sessionAction) e
 				return action(ctx, session, call)
 			})
 			isRetriable := hasStarted || i.retriesFirstLogin && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrHistoryChanged) || ctx.Err() != nil)
-			if isOpened || !isRetriable || errors.Is(err, client.ErrDenied) {
+			if isOpened || !isRetriable || errors.Is(err, client.ErrDenied) && !errors.Is(err, issuerapi.ErrEmptyJWT) {
 				return err
 			}
 			// A login needs the issuer and a quorum, which may start long after the new trust file arrives.

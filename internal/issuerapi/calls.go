@@ -3,6 +3,7 @@ package issuerapi
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -96,9 +97,13 @@ func (c *Caller) LogIn(ctx context.Context, jwt string, signer signature.Signer)
 	if err := CheckJWTSize(len(jwt)); err != nil {
 		return Certified{}, err
 	}
-	return c.certifyKey(ctx, pendingCall{admissionTime: time.Now()}, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
+	certified, err := c.certifyKey(ctx, pendingCall{admissionTime: time.Now()}, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
 		return &wire.IssuerCall{Kind: &wire.IssuerCall_Login{Login: &wire.LoginCall{Jwt: []byte(jwt), Request: request}}}
 	})
+	if jwt == "" && errors.Is(err, ErrDenied) {
+		err = fmt.Errorf("%w: %w", ErrEmptyJWT, err)
+	}
+	return certified, err
 }
 
 // Renew certifies signer's key under the ID of a workload or operator whose certificate is still

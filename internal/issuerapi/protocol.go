@@ -46,6 +46,8 @@ var (
 	ErrDenied  = errors.New("denied by the issuer")
 	// ErrUnknownToken reports an enrollment token of another issuer. It also matches ErrDenied.
 	ErrUnknownToken = fmt.Errorf("%w: unknown enrollment token", ErrDenied)
+	// ErrEmptyJWT reports a JWT whose file may be in the middle of a replacement. From LogIn it accompanies ErrDenied.
+	ErrEmptyJWT = errors.New("the JWT is empty")
 	// ErrWrongCluster reports an issuer with another genesis record, as around a restore. That is no verdict on the
 	// caller, and ends when both have the new files, so it also matches ErrUnavailable.
 	ErrWrongCluster = fmt.Errorf("%w: it serves another cluster", ErrUnavailable)
