@@ -4,22 +4,23 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/connpool"
 )
 
 const (
-	// An agent with idle tokens makes one read per revocationPollInterval. After a revocation, each poll checks up to
+	// An agent with idle tokens makes up to two reads per revocationPollInterval. After a revocation, each poll checks up to
 	// maxPolledFingerprintCount fingerprints of each token, because all agents of a company do so together.
 	revocationPollInterval    = 10 * time.Second
 	maxPolledFingerprintCount = 64
-	// A poll starts with initialPollConcurrency checks, so that a low request quota gets no burst. Until the first
-	// refusal, each successful check admits one more, so that the number of round trips is logarithmic.
-	initialPollConcurrency = 4
+	// minPollConcurrency keeps one slow session from delaying the checks of the others. A slow link needs more, which
+	// would starve the workloads' requests at a low quota, so each check takes quotaPerPolledToken requests per second of it.
+	minPollConcurrency, maxPollConcurrency = 4, 64
+	quotaPerPolledToken                    = 1000
 )
 
 // pollRevocations ends the tokens that no request uses, so that the next client finds a new one in its file.
@@ -37,16 +38,11 @@ func (a *Agent) pollRevocations(ctx context.Context) {
 // checkIdleTokens calls revoke for each of roots that has ended. Its reads slow down to the company's request quota.
 func checkIdleTokens(ctx context.Context, roots []*token, timeout time.Duration, getReader func(*token) revocationReader, revoke func(*token)) {
 	retries := connpool.NewRetryGate()
-	var wasRefused atomic.Bool
 	runRead := func(read func(context.Context) error) error {
 		return retries.RunRequest(ctx, timeout, client.ErrRateLimited, func() error {
 			readContext, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			err := read(readContext)
-			if errors.Is(err, client.ErrRateLimited) {
-				wasRefused.Store(true)
-			}
-			return err
+			return read(readContext)
 		})
 	}
 	readSequence := func(root *token) (sequence uint64, err error) {
@@ -67,15 +63,17 @@ func checkIdleTokens(ctx context.Context, roots []*token, timeout time.Duration,
 			return
 		}
 	}
-	var checks sync.WaitGroup
-	defer checks.Wait()
-	permits := make(chan struct{}, initialPollConcurrency+len(roots))
-	for range initialPollConcurrency {
-		permits <- struct{}{}
+	var quota client.QuotaStatus
+	if len(roots) > minPollConcurrency {
+		_ = runRead(func(ctx context.Context) (err error) { // A failure leaves minPollConcurrency.
+			quota, err = getReader(roots[0]).GetQuota(ctx)
+			return err
+		})
 	}
+	var checks errgroup.Group
+	checks.SetLimit(int(min(max(quota.MaxRequestsPerSecond/quotaPerPolledToken, minPollConcurrency), maxPollConcurrency)))
 	for _, root := range roots {
-		<-permits
-		checks.Go(func() { // The next poll repeats a check that has failed.
+		checks.Go(func() error {
 			var isRevoked bool
 			err := runRead(func(ctx context.Context) (err error) {
 				isRevoked, err = root.lineage.Load().pollFingerprints(ctx, getReader(root), sequence, timeout)
@@ -86,12 +84,10 @@ func checkIdleTokens(ctx context.Context, roots []*token, timeout time.Duration,
 					revoke(root)
 				}
 			}
-			permits <- struct{}{}
-			if err == nil && !wasRefused.Load() {
-				permits <- struct{}{}
-			}
+			return err
 		})
 	}
+	_ = checks.Wait() // The next poll repeats a check that has failed.
 }
 
 // pollFingerprints advances the scan by one poll's share, and reads nothing if it is complete for sequence.

@@ -20,6 +20,11 @@ type limitedRevocations struct {
 	readInterval time.Duration
 	nextReadTime time.Time
 	readCount    int
+	quota        client.Quota
+}
+
+func (l *limitedRevocations) GetQuota(context.Context) (client.QuotaStatus, error) {
+	return client.QuotaStatus{Quota: l.quota}, nil
 }
 
 func (l *limitedRevocations) admitRead() bool {
@@ -50,6 +55,10 @@ func (l *limitedRevocations) HasRevokedCertificate(ctx context.Context, fingerpr
 }
 
 type deniedRevocations struct{}
+
+func (deniedRevocations) GetQuota(context.Context) (client.QuotaStatus, error) {
+	return client.QuotaStatus{}, client.ErrDenied
+}
 
 func (deniedRevocations) ReadRevocationSequence(context.Context) (uint64, error) {
 	return 0, client.ErrDenied
@@ -123,18 +132,14 @@ func (d *distantRevocations) HasRevokedCertificate(ctx context.Context, fingerpr
 	return d.limitedRevocations.HasRevokedCertificate(ctx, fingerprints)
 }
 
-func TestPollRaisesItsConcurrencyUntilItIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const roundTrip = 100 * time.Millisecond
-		runPoll := func(readInterval time.Duration) *distantRevocations {
-			cluster := &distantRevocations{limitedRevocations: limitedRevocations{readInterval: readInterval}, roundTrip: roundTrip}
+func TestPollRaisesItsConcurrencyOnlyAtHighQuota(t *testing.T) {
+	for maxRequestsPerSecond, expectedCount := range map[uint64]int{60: 4, 4000: 4, 10_000: 10, 500_000: 64} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := &distantRevocations{roundTrip: 100 * time.Millisecond}
+			cluster.quota.MaxRequestsPerSecond = maxRequestsPerSecond
 			checkIdleTokens(t.Context(), buildIdleTokens(maxWorkloadCount), time.Hour, func(*token) revocationReader { return cluster }, markRevoked)
 			require.Equal(t, maxWorkloadCount, cluster.revocations.askedCount)
-			return cluster
-		}
-		startTime := time.Now()
-		runPoll(0)
-		require.LessOrEqual(t, time.Since(startTime), 10*roundTrip)
-		require.LessOrEqual(t, runPoll(roundTrip/2).peakCount, initialPollConcurrency+1)
-	})
+			require.Equal(t, expectedCount, cluster.peakCount, "max_requests_per_second=%d", maxRequestsPerSecond)
+		})
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/rivenmoor/heptad/client"
 )
 
 const (
@@ -40,6 +42,7 @@ type lineageScan struct {
 type revocationReader interface {
 	ReadRevocationSequence(ctx context.Context) (uint64, error)
 	HasRevokedCertificate(ctx context.Context, fingerprints [][]byte) (bool, error)
+	GetQuota(ctx context.Context) (client.QuotaStatus, error)
 }
 
 func newLineage(fingerprints [][]byte) *lineage {

@@ -34,6 +34,10 @@ func (f *fakeRevocations) HasRevokedCertificate(_ context.Context, fingerprints 
 	}), nil
 }
 
+func (*fakeRevocations) GetQuota(context.Context) (client.QuotaStatus, error) {
+	return client.QuotaStatus{}, nil
+}
+
 func buildFingerprint(number int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(number)) }
 
 func TestFileTokenKeepsEveryEarlierCertificate(t *testing.T) {
