@@ -4,10 +4,14 @@
 
 **Cause.** A poll ran four checks at a time, which protects a low request quota, whatever the quota was.
 
-**Fix.** It starts with four, and each successful check admits one more until a read is refused. The concurrency thus doubles with each round trip. In one run of the tester's script, the last file followed after 13 s.
+**A first version** started with four, and let each successful check admit one more until a read was refused. That reached any quota, so an active workload waited 4 s or got 429 (a model tester, fixes23-3).
+
+**A second version** only derived the concurrency from the quota. On loopback, four checks still drained 20 requests per second, as they always had, and the script of fixes18-3 got 429 for the new token.
+
+**Fix.** A poll of over four tokens reads the quota. It runs one check per 1,000 requests per second, at least 4 and at most 64, and pauses after each so that it uses at most half of the quota.
 
 **Rejected.** Asking about many tokens in one read needs a second pass after a hit, beside the scan that journal 701 had just unified.
 
-**Cost.** The same reads arrive sooner. Checks that need no read also raise the concurrency, so a later poll can start with a burst that a low quota refuses; it then repeats those reads one at a time.
+**Cost.** One more read per poll. At a low quota a poll takes twice as long, and over a slow link it stays as slow as before. Each agent takes its half by itself, so several can still exhaust a quota together.
 
-**Test.** `TestPollRaisesItsConcurrencyUntilItIsRefused`, which fails with a fixed concurrency and with one that ignores refusals. The script of fixes18-3, at a low quota, still passes.
+**Tests.** `TestPollRaisesItsConcurrencyOnlyAtHighQuota` and `TestPollUsesHalfOfQuota`.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/connpool"
+	"github.com/rivenmoor/heptad/internal/pki"
 )
 
 const (
@@ -21,6 +22,8 @@ const (
 	// would starve the workloads' requests at a low quota, so each check takes quotaPerPolledToken requests per second of it.
 	minPollConcurrency, maxPollConcurrency = 4, 64
 	quotaPerPolledToken                    = 1000
+	// pollQuotaDivisor leaves the workloads' requests a part of the quota on a fast link too.
+	pollQuotaDivisor = 2
 )
 
 // pollRevocations ends the tokens that no request uses, so that the next client finds a new one in its file.
@@ -70,13 +73,19 @@ func checkIdleTokens(ctx context.Context, roots []*token, timeout time.Duration,
 			return err
 		})
 	}
+	concurrency := int(min(max(quota.MaxRequestsPerSecond/quotaPerPolledToken, minPollConcurrency), maxPollConcurrency))
+	var pausePerQuery time.Duration
+	if quota.MaxRequestsPerSecond > 0 {
+		pausePerQuery = time.Duration(uint64(concurrency) * pollQuotaDivisor * uint64(time.Second) / quota.MaxRequestsPerSecond)
+	}
 	var checks errgroup.Group
-	checks.SetLimit(int(min(max(quota.MaxRequestsPerSecond/quotaPerPolledToken, minPollConcurrency), maxPollConcurrency)))
+	checks.SetLimit(concurrency)
 	for _, root := range roots {
 		checks.Go(func() error {
 			var isRevoked bool
+			reader := &countingReader{revocationReader: getReader(root)}
 			err := runRead(func(ctx context.Context) (err error) {
-				isRevoked, err = root.lineage.Load().pollFingerprints(ctx, getReader(root), sequence, timeout)
+				isRevoked, err = root.lineage.Load().pollFingerprints(ctx, reader, sequence, timeout)
 				return err
 			})
 			if isRevoked {
@@ -84,10 +93,28 @@ func checkIdleTokens(ctx context.Context, roots []*token, timeout time.Duration,
 					revoke(root)
 				}
 			}
+			select {
+			case <-time.After(time.Duration(reader.queryCount) * pausePerQuery):
+			case <-ctx.Done():
+			}
 			return err
 		})
 	}
 	_ = checks.Wait() // The next poll repeats a check that has failed.
+}
+
+// countingReader counts the queries of its successful checks.
+type countingReader struct {
+	revocationReader
+	queryCount int
+}
+
+func (r *countingReader) HasRevokedCertificate(ctx context.Context, fingerprints [][]byte) (bool, error) {
+	isRevoked, err := r.revocationReader.HasRevokedCertificate(ctx, fingerprints)
+	if err == nil {
+		r.queryCount += (len(fingerprints) + pki.MaxFingerprintCount - 1) / pki.MaxFingerprintCount
+	}
+	return isRevoked, err
 }
 
 // pollFingerprints advances the scan by one poll's share, and reads nothing if it is complete for sequence.

@@ -143,3 +143,14 @@ func TestPollRaisesItsConcurrencyOnlyAtHighQuota(t *testing.T) {
 		})
 	}
 }
+
+func TestPollUsesHalfOfQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, roots := &limitedRevocations{quota: client.Quota{MaxRequestsPerSecond: 20}}, buildIdleTokens(100)
+		for _, expectedDuration := range []time.Duration{10 * time.Second, 0} { // The second poll has nothing to check.
+			startTime := time.Now()
+			checkIdleTokens(t.Context(), roots, time.Hour, func(*token) revocationReader { return cluster }, markRevoked)
+			require.Equal(t, expectedDuration, time.Since(startTime))
+		}
+	})
+}
