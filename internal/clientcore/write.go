@@ -23,7 +23,7 @@ const (
 	expensiveFrameCost = 64 << 10
 	// queueTimePerByte adds what a primary needs to send such a frame and a few others on a slow link (O9).
 	queueTimePerByte = 40 * time.Second >> 20
-	// retainedAttemptCount bounds the attempts of a frame whose receipts still count.
+	// retainedAttemptCount bounds the attempts of a frame whose receipts still count, besides an oldest one that awaits late replies.
 	retainedAttemptCount = 3
 )
 
@@ -174,8 +174,13 @@ func (h *Host) startAttempt(frame *writeFrame) {
 	}
 	attempt.message.Write, attempt.collector = attempt.request.Encoded, quorum.NewWrite(h.config.ClusterID, h.members, h.verifier, attempt.request)
 	recipients := h.getUsableMembers() &^ h.findMembersInTransit(frame.attempts)
-	if frame.attempts = append(frame.attempts, attempt); len(frame.attempts) > retainedAttemptCount {
-		index := min(1, h.findMembersInTransit(frame.attempts[:1]).GetCount()) // The oldest stays while it is being received.
+	frame.attempts = append(frame.attempts, attempt)
+	extraCount := 0
+	if oldest := frame.attempts[0]; oldest.replied.GetCount() > h.members.GetFaultCount() && h.hasQuorum(oldest.replied|oldest.pending) {
+		extraCount = 1 // It lacks only late replies, which could be too late for every other attempt as well.
+	}
+	for len(frame.attempts) > retainedAttemptCount+extraCount {
+		index := min(1, extraCount+h.findMembersInTransit(frame.attempts[:1]).GetCount()) // The oldest also stays while it is being received.
 		h.forgetRequests(frame.attempts[index].requests)
 		frame.attempts = slices.Delete(frame.attempts, index, index+1)
 	}
