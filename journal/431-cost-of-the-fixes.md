@@ -66,3 +66,15 @@ A third series, with a408bee, had no error, refusal or violation:
 | Longest read and write stall, ms | 20 and 118 | 9 and 119 |
 | Replica CPU per operation, µs | 59.8, 57.7, 57.5 | 62.4, 61.7, 61.2 |
 | Disk at the end, MiB | 2,488, 2,474, 2,438 | 2,666, 2,660, 2,637 |
+
+The last series, with 654386c, had no violation. The first run of 508d104 had two refusals. Later commits change only the agent, the tools, and what happens on slow links.
+
+| | 508d104 | 654386c |
+|---|---|---|
+| Stolen cores | 0.44, 0.03, 0.02 | 0.05, 0.02, 0.01 |
+| On time, % | 99.29, 99.85, 99.91 | 99.85, 99.89, 99.83 |
+| Read p99, ms | 81, 31, 25 | 38, 31, 29 |
+| Write p99, ms | 70, 37, 36 | 46, 40, 37 |
+| Longest read and write stall, ms | 48 and 123 | 24 and 126 |
+| Replica CPU per operation, µs | 61.5, 59.5, 58.7 | 63.7, 62.7, 62.3 |
+| Disk at the end, MiB | 2,468, 2,461, 2,445 | 2,638, 2,585, 2,713 |

@@ -26,6 +26,12 @@ That version reduced it to 11.3 s at 50 Mbit/s. But at 100 Mbit/s no response ta
 **Another** (`fixes22-2`). The wait included the round trip, so a replica 220 ms away took its mostly idle link for the limit. The log moves 2 MiB per two round trips, less than that load, and only snapshots had ever closed its lag.
 The threshold now includes the least round trip, and the script passes.
 
+**Open** (`fixes24-2`, by a third tester). After one declined manifest, the comparison keeps that checkpoint for the rest of the lag. After a burst of overwrites at 8 Mbit/s a put waited 81 s, where a later snapshot needs 20; it took 75 s before these changes.
+Comparing each later checkpoint passed the new test, but under steady writes at 7 Mbit/s the replica then fetched one small snapshot after another, and lagged by 706 blocks instead of under 500. It was discarded. `TestLaterCheckpointIsComparedWithLogAgain` is expected to fail.
+
+**Open** (`fixes24-1`). With the round trips in the threshold, a link of 100 Mbit/s and 80 ms does not count as the limit, so the needless snapshot remains there: a put takes 23 s instead of 11.
+Whether the log reduces the lag would separate that from `fixes22-2`. It was not built, because each of the three earlier versions of this rule had needed a tester to show its gap. `TestDistantReplicaFetchesNoSnapshotBesideSmallerLog` is expected to fail.
+
 **Cost.** Large blocks before many small ones inflate the estimate, so a needless snapshot of up to 96 MiB is still possible.
 
 **Open.** Within 256 blocks the proposals arrive beside the log again, so below twice the writes the lag stays near that bound. The tester's script still shows that: 205 to 304 blocks, and a put of 2.6 s. Omitting them down to a smaller lag would close it, but on a wide-area network a replica that follows the log

@@ -5,10 +5,10 @@
 **Cause.** A client spares a caller whose next request follows a completion within 20 ms. By a trace of each first refusal, the starved agent mostly needed 39 to 302 ms, and each login has a new session.
 Its bursts then count as an open load on slow replicas, which is the known issue of `TestSteadyLoadAboveHalfASecondIsNotRefused`. The agent passes the refusal on as the documented 429.
 
-**Change.** The two tests check the limit of workloads and the memory of patches. They now repeat a request after exactly that refusal, and the limit's 429 must have its own message.
-`ConcurrentPatches` and `LargeReadBacklog` still allow no refusal.
+**Attempt, reverted.** The two tests repeated a request after exactly that refusal. A second reader found that `LargePatchBacklog` then no longer guarded its own bug, in which most patches were refused.
+Both tests are as they were, and can still fail on cores that are oversubscribed like this.
 
-| Failures in 12 runs at that load | Before | After |
+| Failures in 12 runs at that load | As they are | With the attempt |
 |---|---|---|
 | `LargePatchBacklog` | 11 | 0 |
 | `JWTLoginLimit` | 6 | 3 |

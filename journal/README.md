@@ -444,6 +444,10 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [707-late-apply-with-a-current-trust-file](707-late-apply-with-a-current-trust-file.md) | A company that missed a removal and a restore could not apply by the documented step |
 | [708-issuer-directory-that-holds-keys](708-issuer-directory-that-holds-keys.md) | `restore apply` archived the company's directory if that was the issuer's `data_directory` |
 | [709-gaps-in-the-restore-runbook](709-gaps-in-the-restore-runbook.md) | Two gaps in the runbook's restore |
+| [710-suspended-member-beside-moved-data](710-suspended-member-beside-moved-data.md) | `backup export` refused a suspended member's disk beside damaged data from which it had recovered |
+| [711-empty-jwt-file-at-a-restore](711-empty-jwt-file-at-a-restore.md) | `sync` and `kv watch` exited if their `jwt_file` was empty during a restore |
+| [712-bursts-of-a-starved-agent](712-bursts-of-a-starved-agent.md) | Two tests of the agent failed with 429 on oversubscribed cores |
+| [713-write-beside-a-slow-needed-member](713-write-beside-a-slow-needed-member.md) | A put never got its receipt while the quorum needed a member with a round trip over 3 s |
 | [720-export-passed-over-damaged-data](720-export-passed-over-damaged-data.md) | `backup export` passed over damaged data that was later than its result |
 | [721-refused-source-in-known-23](721-refused-source-in-known-23.md) | No bug: `approve` refused the source of `known-23` |
 | [722-killed-writes-left-keys-in-temporary-files](722-killed-writes-left-keys-in-temporary-files.md) | A killed write left a private key in a hidden file for good |

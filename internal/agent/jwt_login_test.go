@@ -86,19 +86,13 @@ func (f *fixture) testJWTLogin(t *testing.T) {
 func (f *fixture) testJWTLoginLimit(t *testing.T) {
 	const workloadLimit = 1024
 	anonymous := agenttest.StartConfiguredAgent(t, f.config)
-	anonymous.Transport.DisableKeepAlives = true // The agent closes a connection that stays unused, and a PUT is not repeated.
 	first := anonymous.WithToken(anonymous.Require(t, 200, "PUT", jwtLoginPath, f.buildLastingLoginBody("first")).GetString(t, "auth.client_token"))
 	require.NoError(t, sendConcurrently(workloadLimit-1, func(index int) (agenttest.Response, error) {
-		return sendUntilAdmitted(t, anonymous, "PUT", jwtLoginPath, f.buildLastingLoginBody(strconv.Itoa(index)))
+		return anonymous.Send(t.Context(), "PUT", jwtLoginPath, f.buildLastingLoginBody(strconv.Itoa(index)))
 	}))
 	excessBody := f.buildLastingLoginBody("excess")
-	refused, err := sendUntilAdmitted(t, anonymous, "PUT", jwtLoginPath, excessBody)
-	require.NoError(t, err)
-	require.Equal(t, 429, refused.Status)
-	require.Contains(t, string(refused.Body), "logged-in workloads, its limit")
-	repeated, err := sendUntilAdmitted(t, anonymous, "PUT", jwtLoginPath, f.buildLastingLoginBody("0"))
-	require.NoError(t, err)
-	require.Equal(t, 200, repeated.Status, string(repeated.Body))
+	anonymous.Require(t, 429, "PUT", jwtLoginPath, excessBody)
+	anonymous.Require(t, 200, "PUT", jwtLoginPath, f.buildLastingLoginBody("0"))
 
 	first.Require(t, 204, "PUT", "auth/token/revoke-self", "")
 	endtoend.WaitUntil(t, func() error {

@@ -190,13 +190,11 @@ func (f *fixture) testLargePatchBacklog(t *testing.T) {
 	var patches errgroup.Group
 	patches.Go(func() error {
 		return sendConcurrently(patchCount, func(index int) (agenttest.Response, error) {
-			return sendUntilAdmitted(t, caller, "PATCH", dataPath+getKey(index), smallWrite)
+			return caller.Send(t.Context(), "PATCH", dataPath+getKey(index), smallWrite)
 		})
 	})
 	for range 100 {
-		response, err := sendUntilAdmitted(t, caller, "GET", metadataPath+"small", "")
-		require.NoError(t, err)
-		require.Equal(t, 200, response.Status, string(response.Body))
+		caller.Require(t, 200, "GET", metadataPath+"small", "")
 	}
 	endtoend.WaitUntil(t, func() error {
 		if growth := measureLiveHeapBytes() - initialHeapBytes; growth > 48<<20 {

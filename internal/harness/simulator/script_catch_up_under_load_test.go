@@ -93,7 +93,7 @@ func TestO9StartingReplicaRequestsNoBlockBeforeItKnowsItsLag(t *testing.T) {
 	waitUntil(t, s, func() bool { return s.GetStatus(lagging).ExecutedSequence >= target })
 }
 
-// The log is fetched in turns, so it leaves most of this link idle.
+// The log is fetched in turns, so it leaves most of this link idle, and under load only a snapshot would close the lag.
 func TestC2DistantReplicaFetchesSnapshotThatIsLargerThanLog(t *testing.T) {
 	s, lagging := startWithStoppedMember(t, 18<<20, 400)
 	s.options.ValuePaddingBytes = 32 << 10
@@ -107,4 +107,46 @@ func TestC2DistantReplicaFetchesSnapshotThatIsLargerThanLog(t *testing.T) {
 	})
 	s.Start(lagging)
 	require.NoError(t, s.RunUntil(10*time.Second, func() bool { return hasChunkRequest }))
+}
+
+// The first checkpoint skips less log than it has bytes, and a later one far more.
+func TestLaterCheckpointIsComparedWithLogAgain(t *testing.T) {
+	s, lagging := startWithStoppedMember(t, 4<<20, 130)
+	s.options.ValuePaddingBytes = 32 << 10
+	putValues := func(count int) {
+		for range count {
+			requireSavedPut(t, s, 0)
+		}
+	}
+	putValues(100)
+	s.companies[lagging].machine.downlinkBytesPerSecond = 4 * bytesPerMegabit
+	manifestCount, chunkCount := 0, 0
+	observeMessages(s, func(packet Packet) {
+		if request := packet.Message.GetSnapshotRequest(); request.GetPart() > 0 {
+			chunkCount++
+		} else if request != nil {
+			manifestCount++
+		}
+	})
+	s.Start(lagging)
+	require.NoError(t, s.RunFor(3*time.Second))
+	require.Equal(t, []int{1, 0}, []int{manifestCount, chunkCount})
+	putValues(600)
+	require.NoError(t, s.RunFor(10*time.Second))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Positive(t, chunkCount) })
+}
+
+// A response takes less than its round trips, so the link does not count as the limit, although a snapshot fills it.
+func TestDistantReplicaFetchesNoSnapshotBesideSmallerLog(t *testing.T) {
+	s, lagging := startWithStoppedMember(t, 18<<20, 400)
+	s.options.ValuePaddingBytes = 32 << 10
+	for range 380 {
+		requireSavedPut(t, s, 0)
+	}
+	s.options.NetworkLatency, s.companies[lagging].machine.downlinkBytesPerSecond = 100*time.Millisecond, 200*bytesPerMegabit
+	chunkCount, sequence := 0, s.GetCommittedSequence()
+	observeMessages(s, func(packet Packet) { chunkCount += int(min(1, packet.Message.GetSnapshotRequest().GetPart())) })
+	s.Start(lagging)
+	waitUntil(t, s, func() bool { return s.GetStatus(lagging).ExecutedSequence >= sequence })
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, chunkCount) })
 }
