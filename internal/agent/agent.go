@@ -76,6 +76,8 @@ type Agent struct {
 	configuredMounts []mount
 	// bytes is the budget that all workloads share.
 	bytes *fairQueue
+	// backgroundChecks bounds the revocation and lineage checks that reloads start.
+	backgroundChecks *fairQueue
 	// keyLocks orders the patches of each key.
 	keyLocks *keyedQueues
 	logins   *loginSet
@@ -114,7 +116,7 @@ func ListenAfter(ctx context.Context, previous *Agent, agentConfig Config, logge
 		return nil, err
 	}
 	a := &Agent{config: agentConfig, logger: logger, tokens: newTokenStore(), bytes: newFairQueue(maxAgentBytes), keyLocks: newKeyedQueues(newFairQueue, 1)}
-	a.logins = newLoginSet(a.tokens)
+	a.logins, a.backgroundChecks = newLoginSet(a.tokens), newFairQueue(maxBackgroundCheckCount)
 	if previous != nil { // A restore may have lost a company that had joined, which must not end the other mounts.
 		a.configuredMounts = previous.configuredMounts
 	} else if a.configuredMounts, err = parseMounts(agentConfig.Mounts, trust.GetAllCompanies()); err != nil {

@@ -11,6 +11,10 @@ import (
 	"github.com/rivenmoor/heptad/internal/clientcore"
 )
 
+// maxBackgroundCheckCount is half of the bulk reads that a client sends per round trip. A request's lineage check is
+// such a read too, and would otherwise wait behind the checks of all workloads that were renewed together.
+const maxBackgroundCheckCount = 32
+
 // adoption is the use of one certificate by a workload's session.
 type adoption struct {
 	certificate *heldCertificate
@@ -76,13 +80,26 @@ func (s *workloadSet) startRevocationCheck(w *workload) {
 	}
 	go func() {
 		defer current.isChecking.Store(false)
-		ctx, cancel := context.WithTimeout(context.Background(), s.agent.config.Timeout)
-		defer cancel()
-		if err := session.CheckAdmission(ctx); err == nil || errors.Is(err, client.ErrDenied) {
-			// The replicas refuse the session of an expired or invalid chain, and in a shortage that of a revoked one,
-			// which checkLineage then finds.
-			current.isRevoked.Store(err != nil && !errors.Is(err, clientcore.ErrNotAdmitted))
-			current.hasVerdict.Store(true)
-		}
+		s.agent.runBackgroundCheck(func(ctx context.Context) error { // The next reload repeats a check without a verdict.
+			err := session.CheckAdmission(ctx)
+			if err == nil || errors.Is(err, client.ErrDenied) {
+				// The replicas refuse the session of an expired or invalid chain, and in a shortage that of a revoked one,
+				// which checkLineage then finds.
+				current.isRevoked.Store(err != nil && !errors.Is(err, clientcore.ErrNotAdmitted))
+				current.hasVerdict.Store(true)
+			}
+			return err
+		})
 	}()
+}
+
+// runBackgroundCheck calls check once fewer than maxBackgroundCheckCount are in progress, or never if the queue is full or
+// stalled. A queued check holds no lock, so a request's own checkLineage does not wait for it.
+func (a *Agent) runBackgroundCheck(check func(context.Context) error) {
+	if a.backgroundChecks.acquire(context.Background(), 1, a.config.Timeout) != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), a.config.Timeout)
+	defer cancel()
+	a.backgroundChecks.release(1, isAnswered(check(ctx)))
 }

@@ -155,10 +155,7 @@ func (l *lineage) hasVerdict(callTime time.Time) bool {
 // startLineageChecks lets a reload replace a token that has ended before a client finds it in its file.
 func (a *Agent) startLineageChecks(roots []*token) {
 	for _, root := range roots {
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), a.config.Timeout)
-			defer cancel()
-			_ = a.checkLineage(ctx, root) // The next request repeats a check that has failed.
-		}()
+		// The next request or poll repeats a check that has failed or was dropped.
+		go a.runBackgroundCheck(func(ctx context.Context) error { return a.checkLineage(ctx, root) })
 	}
 }
