@@ -399,6 +399,7 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [567-catch-up-under-load-on-a-slow-downlink](567-catch-up-under-load-on-a-slow-downlink.md) | A replica on a slow downlink fell behind without end |
 | [568-block-requests-before-the-lag-was-known](568-block-requests-before-the-lag-was-known.md) | A starting replica requested over a hundred single blocks |
 | [569-restart-on-full-disks](569-restart-on-full-disks.md) | Open: replicas that restart on full disks answer no read |
+| [570-recovery-beside-moved-data-without-keys](570-recovery-beside-moved-data-without-keys.md) | Open: a recovery is not recognized beside moved data without keys |
 | [600-file-tokens-keep-verified-fingerprints](600-file-tokens-keep-verified-fingerprints.md) | File tokens outlived a new root, an untraced series and their 65th certificate |
 | [601-forged-jwts-and-new-key](601-forged-jwts-and-new-key.md) | Forged JWTs could get a login under a provider's new key refused |
 | [602-restore-denied-logins](602-restore-denied-logins.md) | With `jwt_file`, a restore ended `sync` and `kv watch` as "denied" |
@@ -448,6 +449,7 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [711-empty-jwt-file-at-a-restore](711-empty-jwt-file-at-a-restore.md) | `sync` and `kv watch` exited if their `jwt_file` was empty during a restore |
 | [712-bursts-of-a-starved-agent](712-bursts-of-a-starved-agent.md) | Two tests of the agent failed with 429 on oversubscribed cores |
 | [713-write-beside-a-slow-needed-member](713-write-beside-a-slow-needed-member.md) | A put never got its receipt while the quorum needed a member with a round trip over 3 s |
+| [714-mass-renewal-at-agent](714-mass-renewal-at-agent.md) | A renewal of 1,000 certificate files stalled a renewed workload's requests |
 | [720-export-passed-over-damaged-data](720-export-passed-over-damaged-data.md) | `backup export` passed over damaged data that was later than its result |
 | [721-refused-source-in-known-23](721-refused-source-in-known-23.md) | No bug: `approve` refused the source of `known-23` |
 | [722-killed-writes-left-keys-in-temporary-files](722-killed-writes-left-keys-in-temporary-files.md) | A killed write left a private key in a hidden file for good |
