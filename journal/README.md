@@ -400,6 +400,7 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [568-block-requests-before-the-lag-was-known](568-block-requests-before-the-lag-was-known.md) | A starting replica requested over a hundred single blocks |
 | [569-restart-on-full-disks](569-restart-on-full-disks.md) | Open: replicas that restart on full disks answer no read |
 | [570-recovery-beside-moved-data-without-keys](570-recovery-beside-moved-data-without-keys.md) | Open: a recovery is not recognized beside moved data without keys |
+| [571-soak-after-the-fixes](571-soak-after-the-fixes.md) | Thirty minutes of random faults after the fixes |
 | [600-file-tokens-keep-verified-fingerprints](600-file-tokens-keep-verified-fingerprints.md) | File tokens outlived a new root, an untraced series and their 65th certificate |
 | [601-forged-jwts-and-new-key](601-forged-jwts-and-new-key.md) | Forged JWTs could get a login under a provider's new key refused |
 | [602-restore-denied-logins](602-restore-denied-logins.md) | With `jwt_file`, a restore ended `sync` and `kv watch` as "denied" |
