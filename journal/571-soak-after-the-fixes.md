@@ -13,3 +13,13 @@ There was **no violation and no error** in 59,403,285 operations, and all 2,000,
 
 Memory is flat from minute 15. The disk's median still grew by 3% between the halves of the last ten minutes, which the harness accepts as flat. Not every key had its second version yet, so this run does not show the disk's final size.
 It ended above the 8.5 GiB of [the earlier soak](68-soak.md); why was not examined. p99 was 90 ms for reads and 112 ms for writes over the whole run, against medians of 11 and 17 ms in the last ten minutes. The late periods were not examined either.
+
+## Other checks of the same code
+
+| Check | Commit | Result |
+|---|---|---|
+| A model tester's own checker, 30 minutes in four recordings with liars, power loss, eclipses and wrong disks | dc77e06 | No violation in 400 faults, 18,418 saved writes and 40,126 reads. It does not cover the agent, logins, delivery, restores or clock steps |
+| The 113 reproductions from the start of the round | dc77e06 | 111 pass. `known-1` and `known-28` are known issues. So are `known-30` and `leads-5`, which passed this once and had shown before |
+| `make mutation-test` | dc77e06 | All 56 mutants are killed |
+| `make test` on two cores, without root | 6769025 | Passes in 19 minutes |
+| The simulator on new seeds, 30 minutes each | ab0dae9, 0d4f9f3 | No failure in 47,470 and 6,030 seeds |
