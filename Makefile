@@ -22,7 +22,7 @@ release:
 	for platform in $(RELEASE_PLATFORMS); do \
 		name="heptad-$(RELEASE_VERSION)-$$platform"; \
 		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o "$$staging_directory/$$name/" \
-			-ldflags '-s -w -X github.com/rivenmoor/heptad/internal/buildinfo.releaseVersion=$(RELEASE_VERSION)' ./cmd/heptad; \
+			-ldflags '-s -w -X github.com/rivenmoor/heptad/internal/base/buildinfo.releaseVersion=$(RELEASE_VERSION)' ./cmd/heptad; \
 		cp -R README.md CHANGELOG.md deploy docs "$$staging_directory/$$name/"; \
 		tar -C "$$staging_directory" -czf "$(RELEASE_DIRECTORY)/$$name.tar.gz" "$$name"; \
 	done
@@ -31,7 +31,7 @@ release:
 
 # Installs the work tree as a user would: from this platform's archive, with `go install`, and as a library. Needs git.
 check-install:
-	go test -count=1 -timeout 15m -tags install -run TestInstallation ./internal/endtoend
+	go test -count=1 -timeout 15m -tags install -run TestInstallation ./internal/testing/endtoend
 
 # The harness's tests assert which timer deposes a primary, or that none does, so they run on their own.
 test:
@@ -40,14 +40,14 @@ test:
 
 # Replaces the current format's data directory and backup. Run it only before that format is released.
 fixtures:
-	go test ./internal/endtoend/restore -count 1 -run Fixture -fixture-directory "$(CURDIR)/internal/backup/testdata"
+	go test ./internal/testing/endtoend/restore -count 1 -run Fixture -fixture-directory "$(CURDIR)/internal/cli/backup/testdata"
 
 # Needs micromamba, npm, and Debian's python3-hvac, which only Debian's own interpreter sees.
 HVAC_PYTHON ?= /usr/bin/python3
 install-peers: $(PEER_DIRECTORY)/vault/bin/vault $(PEER_DIRECTORY)/node_modules/node-vault
 test-peers: install-peers
 	PATH="$(PEER_DIRECTORY)/vault/bin:$$PATH" NODE_PATH="$(PEER_DIRECTORY)/node_modules" HVAC_PYTHON="$(HVAC_PYTHON)" \
-		go -C peers test ./...
+		go -C comparisons test ./...
 
 # Each of these variables can be set on the command line; see docs/harness.md.
 BENCH_REPEATS ?= 1
@@ -86,7 +86,7 @@ bench-saturation: build-peers
 	bin/heptad-harness-peers $(BENCH_SUITE) --targets $(BENCH_TARGETS) $(BENCH_SUITE_RUN)
 
 build-peers: build
-	go -C peers build -o ../bin/ ./cmd/...
+	go -C comparisons build -o ../bin/ ./cmd/...
 
 $(PEER_DIRECTORY)/vault/bin/vault:
 	micromamba create --yes --quiet --prefix "$(PEER_DIRECTORY)/vault" --override-channels --channel conda-forge vault=2.0.1
@@ -106,7 +106,7 @@ fuzz:
 	done
 
 mutation-test:
-	go test -count=1 -v -timeout 30m -tags mutation -run TestMutantsAreKilled ./internal/harness/verification
+	go test -count=1 -v -timeout 30m -tags mutation -run TestMutantsAreKilled ./internal/testing/verification
 
 # Keeps the cluster's files and the history only after a failure. A failed recording is checked too.
 independent-check: build

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/audit"
-	"github.com/rivenmoor/heptad/internal/clientcore"
-	"github.com/rivenmoor/heptad/internal/connpool"
-	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/network/connpool"
+	"github.com/rivenmoor/heptad/internal/protocol/audit"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 

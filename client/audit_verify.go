@@ -11,7 +11,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/audit"
+	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 

@@ -21,9 +21,9 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/connpool"
-	"github.com/rivenmoor/heptad/internal/issuerapi"
-	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/network/connpool"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 )
 
 // Options are the optional settings of a Client.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/envelope"
+	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
-	"github.com/rivenmoor/heptad/internal/importexport"
-	"github.com/rivenmoor/heptad/internal/secretfile"
+	"github.com/rivenmoor/heptad/internal/cli/importexport"
+	"github.com/rivenmoor/heptad/internal/cli/secretfile"
+	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 

@@ -8,12 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/agent"
-	"github.com/rivenmoor/heptad/internal/agent/agenttest"
 	"github.com/rivenmoor/heptad/internal/cli"
-	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/jwtlogin/jwtlogintest"
+	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/server/agent"
+	"github.com/rivenmoor/heptad/internal/server/agent/agenttest"
+	"github.com/rivenmoor/heptad/internal/server/jwtlogin/jwtlogintest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 

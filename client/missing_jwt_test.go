@@ -9,7 +9,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/jwtlogin/jwtlogintest"
+	"github.com/rivenmoor/heptad/internal/server/jwtlogin/jwtlogintest"
 )
 
 // `heptad sync` and `heptad kv watch` exit at a rejection.

@@ -3,7 +3,7 @@ package client
 import (
 	"fmt"
 
-	"github.com/rivenmoor/heptad/internal/redact"
+	"github.com/rivenmoor/heptad/internal/base/redact"
 )
 
 // Format hides the private key, whatever the verb.

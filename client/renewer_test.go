@@ -10,8 +10,8 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/jwtlogin/jwtlogintest"
-	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/server/jwtlogin/jwtlogintest"
 )
 
 func (c *testCluster) issueDueCredential() client.Credential {

@@ -5,8 +5,8 @@ import (
 	"crypto/tls"
 	"net"
 
-	"github.com/rivenmoor/heptad/internal/clientcore/replicatest"
-	"github.com/rivenmoor/heptad/internal/transport"
+	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 

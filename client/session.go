@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/connpool"
-	"github.com/rivenmoor/heptad/internal/issuerapi"
-	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/network/connpool"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 

@@ -7,8 +7,8 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/rivenmoor/heptad/internal/clientcore"
-	"github.com/rivenmoor/heptad/internal/connpool"
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 

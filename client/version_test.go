@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/transport"
+	"github.com/rivenmoor/heptad/internal/network/transport"
 )
 
 var releasedClientProtocols = []transport.Protocol{"heptad-client/1", "heptad-client/2"}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/harness/report"
+	"github.com/rivenmoor/heptad/internal/testing/harness/report"
 )
 
 // guardCase is a short run on a new cluster, in which replica 0 is the first primary.

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/cli/devcluster"
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/devcluster"
-	"github.com/rivenmoor/heptad/internal/harness/proxy"
-	"github.com/rivenmoor/heptad/internal/harness/workload"
+	"github.com/rivenmoor/heptad/internal/testing/harness/proxy"
+	"github.com/rivenmoor/heptad/internal/testing/harness/workload"
 )
 
 const (

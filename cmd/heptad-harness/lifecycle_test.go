@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/harness/report"
+	"github.com/rivenmoor/heptad/internal/testing/harness/report"
 )
 
 func TestListsTransactionsAndWatchesAreCorrectWithTwoLiars(t *testing.T) {

@@ -3,10 +3,10 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/rivenmoor/heptad/internal/harness/command"
-	"github.com/rivenmoor/heptad/internal/harness/heptadtarget"
-	"github.com/rivenmoor/heptad/internal/harness/progress"
-	"github.com/rivenmoor/heptad/internal/harness/report"
+	"github.com/rivenmoor/heptad/internal/testing/harness/command"
+	"github.com/rivenmoor/heptad/internal/testing/harness/heptadtarget"
+	"github.com/rivenmoor/heptad/internal/testing/harness/progress"
+	"github.com/rivenmoor/heptad/internal/testing/harness/report"
 )
 
 func newServeCommand() *cobra.Command {

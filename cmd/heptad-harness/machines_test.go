@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rivenmoor/heptad/internal/devcluster"
-	"github.com/rivenmoor/heptad/internal/harness/command"
-	"github.com/rivenmoor/heptad/internal/harness/heptadtarget"
-	"github.com/rivenmoor/heptad/internal/harness/report"
-	"github.com/rivenmoor/heptad/internal/harness/workload"
+	"github.com/rivenmoor/heptad/internal/cli/devcluster"
+	"github.com/rivenmoor/heptad/internal/testing/harness/command"
+	"github.com/rivenmoor/heptad/internal/testing/harness/heptadtarget"
+	"github.com/rivenmoor/heptad/internal/testing/harness/report"
+	"github.com/rivenmoor/heptad/internal/testing/harness/workload"
 )
 
 const sharedWorkload = `{

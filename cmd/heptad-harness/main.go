@@ -4,11 +4,11 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/rivenmoor/heptad/internal/harness/checker"
-	"github.com/rivenmoor/heptad/internal/harness/command"
-	"github.com/rivenmoor/heptad/internal/harness/fault"
-	"github.com/rivenmoor/heptad/internal/harness/flood"
-	"github.com/rivenmoor/heptad/internal/harness/heptadtarget"
+	"github.com/rivenmoor/heptad/internal/testing/harness/checker"
+	"github.com/rivenmoor/heptad/internal/testing/harness/command"
+	"github.com/rivenmoor/heptad/internal/testing/harness/fault"
+	"github.com/rivenmoor/heptad/internal/testing/harness/flood"
+	"github.com/rivenmoor/heptad/internal/testing/harness/heptadtarget"
 )
 
 func newRootCommand() *cobra.Command {

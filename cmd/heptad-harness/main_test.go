@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/harness/command"
-	"github.com/rivenmoor/heptad/internal/harness/history"
-	"github.com/rivenmoor/heptad/internal/harness/report"
+	"github.com/rivenmoor/heptad/internal/testing/harness/command"
+	"github.com/rivenmoor/heptad/internal/testing/harness/history"
+	"github.com/rivenmoor/heptad/internal/testing/harness/report"
 )
 
 const smokePath = "../../workloads/smoke.json"

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rivenmoor/heptad/internal/harness/simulator"
+	"github.com/rivenmoor/heptad/internal/testing/simulator"
 )
 
 type simulateFlags struct {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/harness/command"
-	"github.com/rivenmoor/heptad/internal/harness/fault"
-	"github.com/rivenmoor/heptad/internal/harness/report"
+	"github.com/rivenmoor/heptad/internal/testing/harness/command"
+	"github.com/rivenmoor/heptad/internal/testing/harness/fault"
+	"github.com/rivenmoor/heptad/internal/testing/harness/report"
 )
 
 // The bounds are ones that no run can meet or miss, so the verdicts do not depend on the machine's speed.

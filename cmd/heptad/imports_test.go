@@ -11,18 +11,18 @@ import (
 
 const modulePath = "github.com/rivenmoor/heptad/"
 
-// layers lists the packages from the top down. A package imports only its own subpackages and later
-// entries, and a subpackage belongs to its parent's entry.
+// layers lists the directories from the top down. A package imports only from its own directory and later ones.
 var layers = []string{
-	"cmd", "internal/endtoend", "internal/harness", "internal/cli", "internal/backup", "internal/delivery", "internal/importexport", "internal/secretfile", "internal/devcluster", "internal/provisioning",
-	"internal/agent", "internal/vaultdata", "internal/issuer", "internal/jwtlogin", "internal/replica", "internal/monitoring", "client", "internal/connpool", "internal/issuerapi", "internal/config",
-	"internal/runtimeconfig", "internal/buildinfo", "internal/auditlog", "internal/datadir", "internal/kvstore", "internal/wal", "internal/diskfile", "internal/transport",
-	firstDeterministicLayer, "internal/relay", "internal/clientcore", "internal/channel", "internal/fairqueue", "internal/node", "internal/consensus", "internal/state", "internal/audit", "internal/quorum", "internal/envelope",
-	"internal/operation", "internal/membership", "internal/pki", "internal/signature", "internal/wire", "internal/redact",
+	"cmd", "internal/testing", "internal/cli", "internal/server", "client", "internal/network", "internal/config",
+	"internal/storage", firstDeterministicLayer, "internal/state", "internal/protocol", "internal/crypto",
+	lastDeterministicLayer, "internal/base",
 }
 
-// firstDeterministicLayer and all later layers do no I/O, so that the simulator can run them.
-const firstDeterministicLayer = "internal/frontend"
+// The layers in this range do no I/O, so that the simulator can run them.
+const (
+	firstDeterministicLayer = "internal/core"
+	lastDeterministicLayer  = "internal/wire"
+)
 
 func isWithin(path, parent string) bool { return path == parent || strings.HasPrefix(path, parent+"/") }
 
@@ -40,7 +40,7 @@ func findLayer(t *testing.T, path string) int {
 
 func TestForbiddenDependencies(t *testing.T) {
 	for root, forbiddenPaths := range map[string][]string{
-		"cmd/heptad": {modulePath + "internal/harness", modulePath + "internal/endtoend", modulePath + "internal/pki/pkitest", "github.com/stretchr/testify"},
+		"cmd/heptad": {modulePath + "internal/testing", modulePath + "internal/crypto/pki/pkitest", "github.com/stretchr/testify"},
 		"client":     {modulePath + "internal/state", "github.com/cockroachdb/pebble"},
 	} {
 		dependencies := listPackages(t, "-deps", modulePath+root)
@@ -65,7 +65,7 @@ func TestImportsPointDownward(t *testing.T) {
 			if strings.HasPrefix(imported, modulePath) {
 				require.GreaterOrEqual(t, findLayer(t, imported), layer, "%s imports %s", importer, imported)
 			}
-			if layer >= slices.Index(layers, firstDeterministicLayer) {
+			if layer >= slices.Index(layers, firstDeterministicLayer) && layer <= slices.Index(layers, lastDeterministicLayer) {
 				require.NotContains(t, []string{"os", "os/exec", "net", "net/http", "syscall", "crypto/tls"}, imported, "import of %s", importer)
 			}
 		}

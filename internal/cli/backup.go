@@ -14,10 +14,10 @@ import (
 	"golang.org/x/term"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/backup"
+	"github.com/rivenmoor/heptad/internal/base/runtimeconfig"
+	"github.com/rivenmoor/heptad/internal/cli/backup"
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/membership"
-	"github.com/rivenmoor/heptad/internal/runtimeconfig"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/delivery"
-	"github.com/rivenmoor/heptad/internal/importexport"
+	"github.com/rivenmoor/heptad/internal/cli/delivery"
+	"github.com/rivenmoor/heptad/internal/cli/importexport"
 )
 
 // Exit statuses for a command that does not start, as in sh.

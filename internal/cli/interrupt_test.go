@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/delivery"
+	"github.com/rivenmoor/heptad/internal/cli/delivery"
 )
 
 func TestSignalAfterTheLastReadStartsNoCommand(t *testing.T) {

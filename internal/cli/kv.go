@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/secretfile"
-	"github.com/rivenmoor/heptad/internal/vaultdata"
+	"github.com/rivenmoor/heptad/internal/cli/secretfile"
+	"github.com/rivenmoor/heptad/internal/server/vaultdata"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 

@@ -16,10 +16,10 @@ import (
 	"golang.org/x/term"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/importexport"
-	"github.com/rivenmoor/heptad/internal/operation"
-	"github.com/rivenmoor/heptad/internal/runtimeconfig"
-	"github.com/rivenmoor/heptad/internal/secretfile"
+	"github.com/rivenmoor/heptad/internal/base/runtimeconfig"
+	"github.com/rivenmoor/heptad/internal/cli/importexport"
+	"github.com/rivenmoor/heptad/internal/cli/secretfile"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/secretfile"
+	"github.com/rivenmoor/heptad/internal/cli/secretfile"
 )
 
 // maxTransactionFileBytes allows for JSON escapes of six bytes each.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/secretfile"
+	"github.com/rivenmoor/heptad/internal/cli/secretfile"
 )
 
 func FuzzParseOperations(fuzz *testing.F) {

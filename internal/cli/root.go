@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rivenmoor/heptad/internal/runtimeconfig"
+	"github.com/rivenmoor/heptad/internal/base/runtimeconfig"
 )
 
 // Run executes the command line in arguments and returns the process's exit status.

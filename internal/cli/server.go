@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/issuer"
-	"github.com/rivenmoor/heptad/internal/replica"
+	"github.com/rivenmoor/heptad/internal/server/issuer"
+	"github.com/rivenmoor/heptad/internal/server/replica"
 )
 
 func newReplicaCommand() *cobra.Command {

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/rivenmoor/heptad/internal/delivery"
+	"github.com/rivenmoor/heptad/internal/cli/delivery"
 )
 
 const delayedHandlerVariable = "HEPTAD_TEST_DELAYED_HANDLER"

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/delivery"
+	"github.com/rivenmoor/heptad/internal/cli/delivery"
 )
 
 func newSyncCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rivenmoor/heptad/internal/secretfile"
+	"github.com/rivenmoor/heptad/internal/cli/secretfile"
 )
 
 // namePrefixFlag is the value of --env-prefix.

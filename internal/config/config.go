@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 )
 
 // Defaults of the issuer.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/audit"
-	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/audit"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 

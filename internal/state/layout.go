@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
-	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 )
 
 // The first byte of a stored key names its table. Names contain no NUL, so a NUL ends them, and

@@ -3,7 +3,7 @@ package state
 import (
 	"testing"
 
-	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 

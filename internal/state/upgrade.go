@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/pki"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 

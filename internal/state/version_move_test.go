@@ -7,8 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/datadir"
-	"github.com/rivenmoor/heptad/internal/diskfile/disktest"
+	"github.com/rivenmoor/heptad/internal/storage/datadir"
+	"github.com/rivenmoor/heptad/internal/storage/diskfile/disktest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 

@@ -1,0 +1,228 @@
+package importexport
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/server/vaultdata"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// maxVaultVersion bounds the placeholders that one key's version number can require.
+	maxVaultVersion = 1_000_000
+	// maxVersionsPerTransaction allows two operations per version, a condition and two metadata updates.
+	maxVersionsPerTransaction = (client.MaxTransactionOperations - 3) / 2
+	// maxMetadataBytes is the space that a transaction reserves for custom metadata.
+	maxMetadataBytes = wire.MaxMetadataEntryCount * (wire.MaxMetadataNameBytes + wire.MaxMetadataValueBytes + 16)
+)
+
+// ErrDiverged reports a key whose versions are not the first versions of the key in Vault.
+var ErrDiverged = errors.New("the key already has a different history")
+
+// ImportVault copies the named keys with their versions, settings and custom metadata. Version N in
+// Vault becomes version N above the key's base version. A key that cannot be copied is skipped; an
+// invalid name fails the import before any write.
+func (i *Importer) ImportVault(ctx context.Context, source *VaultSource, names []string) error {
+	for _, name := range names {
+		if _, err := operation.ParseKey(i.Prefix + name); err != nil {
+			return fmt.Errorf("%w: Vault key %.200q: %w", client.ErrInvalid, name, err)
+		}
+	}
+	if err := i.startImport(ctx); err != nil {
+		return err
+	}
+	mountSettings, err := fetchData[vaultSettings](ctx, source, "config", "")
+	if err != nil {
+		return err
+	}
+	return runConcurrently(ctx, VaultConcurrency, len(names), func(ctx context.Context, index int) error {
+		var key *keyImport
+		err := retryOnChangeConflict(ctx, func() (changePosition, error) {
+			key = &keyImport{importer: i, source: source, name: names[index], Outcome: Outcome{Key: i.Prefix + names[index]}}
+			err := key.copyKey(ctx, mountSettings)
+			return key.existingChange, err
+		})
+		for _, reason := range []error{ErrDiverged, client.ErrInvalid, ErrVaultDenied, ErrVaultNotFound} {
+			if errors.Is(err, reason) {
+				key.Action, key.Err, err = ActionSkip, err, nil
+			}
+		}
+		if err == nil {
+			i.reportOutcomes(key.Outcome)
+		}
+		return err
+	})
+}
+
+// keyImport is one attempt to copy a key.
+type keyImport struct {
+	Outcome
+	importer *Importer
+	source   *VaultSource
+	name     string
+	original vaultMetadata
+	// existing is the key in the cluster before this attempt.
+	existing       client.KeyMetadata
+	existingChange changePosition
+	// isUnchanged is the condition that nobody else has changed the key since.
+	isUnchanged client.Operation
+	// baseImportID plus Vault's version number is the ImportID of that version's copy. It derives from the
+	// key's creation time, so it differs for another mount's key, and for one that Vault has created anew.
+	baseImportID uint64
+}
+
+func (k *keyImport) copyKey(ctx context.Context, mountSettings vaultSettings) (err error) {
+	if k.original, err = fetchData[vaultMetadata](ctx, k.source, "metadata/"+k.source.Path+k.name, ""); err != nil {
+		return err
+	}
+	k.original.inheritSettings(mountSettings)
+	if k.original.CurrentVersion > maxVaultVersion || max(int(k.original.MaxVersions), len(k.original.Versions)) > wire.MaxVersionCount {
+		return fmt.Errorf("%w: current_version=%d, limit %d; max_versions=%d and %d retained versions, limit %d", client.ErrInvalid,
+			k.original.CurrentVersion, maxVaultVersion, k.original.MaxVersions, len(k.original.Versions), wire.MaxVersionCount)
+	}
+	if err := k.readExisting(ctx); err != nil {
+		return err
+	}
+	digest := sha256.Sum256([]byte(k.original.CreatedTime))
+	k.baseImportID = binary.BigEndian.Uint64(digest[:]) >> 1
+	var copiedCount uint64
+	if versions := k.existing.Versions; len(versions) > 0 {
+		copiedCount, _ = k.getVaultVersion(versions[len(versions)-1])
+	}
+	if copiedCount > k.original.CurrentVersion {
+		return fmt.Errorf("%w: it has %d versions, and Vault has %d", ErrDiverged, copiedCount, k.original.CurrentVersion)
+	}
+	operations, err := k.compareVersions(ctx, copiedCount < k.original.CurrentVersion)
+	if err != nil {
+		return err
+	}
+	if k.Action == ActionUpdate && !k.hasSameSettings() && k.existing.ImportID != k.baseImportID {
+		return fmt.Errorf("%w: its settings or custom metadata differ from Vault's, and no import of this key has set them", ErrDiverged)
+	}
+	if k.Action == ActionUpdate && len(operations) == 0 && copiedCount == k.original.CurrentVersion && k.hasSameSettings() {
+		k.Action = ActionUnchanged
+		return nil
+	}
+	for batch := range slices.Chunk(operations, maxVersionsPerTransaction) {
+		if err := k.commitVersions(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return k.copyVersions(ctx, copiedCount+1)
+}
+
+// readExisting reads the key's last change first, so that isUnchanged covers all that the comparison reads.
+func (k *keyImport) readExisting(ctx context.Context) error {
+	secret, err := sendRequest(ctx, k.importer, func(ctx context.Context) (client.Secret, error) { return k.importer.Session.Get(ctx, k.Key) })
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	k.existingChange = changePosition{secret.ChangeSequence, secret.ChangeIndex}
+	k.isUnchanged = client.NewChangeCondition(k.Key, secret.ChangeSequence, secret.ChangeIndex)
+	k.existing, err = sendRequest(ctx, k.importer, func(ctx context.Context) (client.KeyMetadata, error) {
+		return k.importer.Session.GetMetadata(ctx, k.Key)
+	})
+	if k.Action = ActionUpdate; errors.Is(err, client.ErrNotFound) {
+		k.Action, err = ActionCreate, nil
+	}
+	return err
+}
+
+func (k *keyImport) hasSameSettings() bool {
+	return k.original.vaultSettings == vaultSettings{k.existing.MaxVersions, k.existing.CASRequired, vaultDuration(k.existing.DeleteVersionAfter)} &&
+		maps.Equal(k.original.CustomMetadata, k.existing.CustomMetadata)
+}
+
+// fetchValue returns nil if Vault has no readable value for version.
+func (k *keyImport) fetchValue(ctx context.Context, version uint64) ([]byte, error) {
+	if state, isRetained := k.original.Versions[version]; !isRetained || state.IsDestroyed {
+		return nil, nil
+	}
+	object, err := k.source.fetchObject(ctx, k.name, version, k.original.Versions[version])
+	if object == nil || err != nil {
+		return nil, err
+	}
+	value, err := vaultdata.ConvertToValue(object)
+	if text := jsontext.Value(object); err == nil && len(value) > client.MaxValueBytes && text.Format() == nil {
+		value, err = vaultdata.ConvertToValue(text) // Vault escapes each <, > and & in six bytes.
+	}
+	if err == nil && len(value) > client.MaxValueBytes {
+		err = fmt.Errorf("the value has %d bytes, limit %d", len(value), client.MaxValueBytes)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: version %d: %w", client.ErrInvalid, version, err)
+	}
+	return append([]byte{}, value...), nil
+}
+
+// copyVersions appends Vault's versions from firstVersion. One without a readable value becomes a
+// destroyed placeholder, which keeps the numbers of its successors.
+func (k *keyImport) copyVersions(ctx context.Context, firstVersion uint64) error {
+	var operations []client.Operation
+	byteCount, pending := maxMetadataBytes, k.Outcome
+	commit := func() error { // The outcome counts only saved versions.
+		err := k.commitVersions(ctx, operations)
+		if err == nil {
+			k.Outcome, operations, byteCount = pending, nil, maxMetadataBytes
+		}
+		return err
+	}
+	for version := firstVersion; version <= k.original.CurrentVersion; version++ {
+		value, err := k.fetchValue(ctx, version)
+		if err != nil {
+			return err
+		}
+		versionBytes := len(value) + 2*(len(k.Key)+operationOverheadBytes)
+		if len(operations) > 2*(maxVersionsPerTransaction-1) || byteCount+versionBytes > maxBatchBytes {
+			if err := commit(); err != nil {
+				return err
+			}
+		}
+		byteCount += versionBytes
+		state, isRetained := k.original.Versions[version]
+		if value != nil {
+			operations = append(operations, client.NewPut(k.Key, value).WithDefaultExpiry(state.DeletionTime.value).WithImportID(k.baseImportID+version))
+			pending.VersionCount++
+			continue
+		}
+		operations = append(operations, client.NewPut(k.Key, nil).WithImportID(k.baseImportID+version), client.NewDestroy(k.Key))
+		if isRetained && !state.IsDestroyed {
+			pending.DeletedVersionCount++
+		}
+	}
+	return commit()
+}
+
+// commitVersions applies operations and the key's settings in one transaction, unless someone else has
+// changed the key. The settings are suspended during the puts, which they would refuse, expire or prune.
+func (k *keyImport) commitVersions(ctx context.Context, operations []client.Operation) error {
+	if k.importer.IsDryRun {
+		return nil
+	}
+	suspended := client.MetadataUpdate{
+		CASRequired: new(false), DeleteVersionAfter: new(time.Duration), MaxVersions: new(uint32(max(1, len(k.original.Versions)))),
+		ClearCustomMetadata: true, // Each operation rewrites it, which counts as work.
+	}
+	settings := client.MetadataUpdate{
+		MaxVersions: &k.original.MaxVersions, CASRequired: &k.original.CASRequired, DeleteVersionAfter: new(time.Duration(k.original.DeleteVersionAfter)),
+		ClearCustomMetadata: true, SetCustomMetadata: k.original.CustomMetadata,
+	}
+	result, err := k.importer.commitOperations(ctx, slices.Concat(
+		[]client.Operation{k.isUnchanged, client.NewUpdateMetadata(k.Key, suspended)},
+		operations, []client.Operation{client.NewUpdateMetadata(k.Key, settings).WithImportID(k.baseImportID)}))
+	if err == nil {
+		k.isUnchanged = client.NewChangeCondition(k.Key, result.Sequence, result.Index)
+	}
+	return err
+}

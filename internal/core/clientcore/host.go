@@ -1,0 +1,269 @@
+// Package clientcore makes every decision of one host's requests: which wait, which share a frame, whom a
+// frame goes to, when it is late, what is sent again and what is refused.
+//
+// The number of messages in flight depends on the number of hosts and not on their load: each lane has a
+// small window of frames, and requests that arrive meanwhile share the next one. So more load makes a
+// request cheaper, and an overload ends with its cause.
+//
+// It has no I/O, clock or goroutine. Its driver serializes the calls, and ends each group of them with TakeEffects.
+package clientcore
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// minTimeout is long for a local network, because a host cannot tell a late relay from its own pauses.
+	minTimeout = 20 * time.Millisecond
+	// signatureCacheCapacity covers the blocks for which one host has frames in flight.
+	signatureCacheCapacity = 64
+)
+
+// Errors of operations.
+var (
+	// ErrNotAdmitted reports that q replicas refused the session's certificate.
+	ErrNotAdmitted = errors.New("the certificate is expired, revoked or untrusted")
+	// ErrOverloaded reports a request that had no effect, because the host starts such requests faster than they complete.
+	ErrOverloaded = errors.New("the cluster or this host is overloaded")
+	// ErrRateLimited reports that more than f replicas refused a read because of its company's request rate.
+	ErrRateLimited = errors.New("the company has exceeded its quota of requests per second")
+	// ErrHistoryChanged reports that q replicas refused the session because their cluster ID is new.
+	ErrHistoryChanged = errors.New("history changed: the cluster was restored and has a new cluster ID")
+	// ErrPinUnavailable reports a read at a pinned point for which no quorum was found, while a member lacks the pin (R9).
+	ErrPinUnavailable = errors.New("too few replicas have the pinned state")
+	ErrClosed         = errors.New("the client or session is closed")
+)
+
+// Config describes a host.
+type Config struct {
+	ClusterID wire.Digest
+	// Members is the list to start from.
+	Members *membership.MemberList
+	// HostKey is an Ed25519 key that exists only in the memory of this process (R1, W1).
+	HostKey signature.Signer
+	// Seed must be secret, because it hides each write from the holders of its neighbours' receipts.
+	Seed [32]byte
+	// HasDirectReads sends each frame of reads to all replicas instead of through one of them (R8).
+	HasDirectReads bool
+}
+
+// Statistics converts to client.Statistics, which documents the fields.
+type Statistics struct {
+	HandshakeCount                                                                               uint64
+	ReadCount                                                                                    uint64
+	WidenedReadCount                                                                             uint64
+	SecondRoundCount                                                                             uint64
+	WriteCount                                                                                   uint64
+	ResendCount                                                                                  uint64
+	MalformedReplyCount, WrongEpochReplyCount, InactiveKeyReplyCount, InvalidSignatureReplyCount uint64
+	OutvotedReadReplyCount, OutvotedWriteReplyCount                                              uint64
+	UnconfirmedReadCount                                                                         uint64
+	UntrustedServerCount, InvalidBindingCount                                                    uint64
+	ForgedRelayedAnswerCount                                                                     uint64
+}
+
+// MemberCounters converts to client.MemberCounters, which documents the fields.
+type MemberCounters struct {
+	Name                                  string
+	OutvotedCount, ForgedCount, LateCount uint64
+}
+
+// Dial asks for a connection. The driver answers with HandleConnected or HandleDisconnected.
+type Dial struct {
+	Member  int
+	Members *membership.MemberList
+	// Chains verifies the server's certificate.
+	Chains *membership.ChainCache
+}
+
+// Hints is a member's word that subscriptions have changes (R6).
+type Hints struct {
+	Member int
+	*wire.Hints
+}
+
+// Effects lists what the driver must do.
+type Effects struct {
+	// Completed operations have their result or error.
+	Completed []*Operation
+	// Unflushed have queued messages.
+	Unflushed []Sender
+	Dials     []Dial
+	Hints     []Hints
+	// AdoptedMembers, if not nil, is a later member list to store (R7).
+	AdoptedMembers *membership.MemberList
+	// Deadline, if not zero, is the latest time for the next TakeEffects.
+	Deadline time.Time
+}
+
+// Host is the state of one host's sessions and connections.
+type Host struct {
+	config     Config
+	members    *membership.MemberList
+	source     *rand.ChaCha8
+	random     *rand.Rand
+	verifier   *signature.Verifier
+	statistics Statistics
+	// now and messageBytes describe the current event.
+	now          time.Time
+	messageBytes int
+	effects      Effects
+
+	links                []*link // By member.
+	connected, unflushed quorum.MemberSet
+	// authenticated have accepted a session on their current connection.
+	authenticated quorum.MemberSet
+	// selectors has one entry per lane of reads, whose frames take very different times.
+	selectors [bulkReads + 1]quorum.Selector
+	// roundTrip is the shortest that a quorum has had. Unlike the selector's estimates, it does not grow with the load.
+	roundTrip     time.Duration
+	lastRequestID uint64
+	lastEpoch     *membership.Epoch // Lets all connections share one decoded record.
+	budget        retryBudget
+	// admissionPhase is drawn at the first overload, so that the hosts of an overloaded cluster take turns.
+	admissionPhase time.Duration
+	// completionTime is that of the last operation of any session.
+	completionTime time.Time
+
+	lastSessionNumber uint32
+	// lastSession proves a new connection, which a replica would close without one.
+	lastSession *Session
+	// credentialVersion counts the changes of any session's certificate.
+	credentialVersion uint64
+	subscribers       map[uint32]*Session
+
+	// lanes starts with the fixed ones, and continues with one for each company's writes.
+	lanes        []*lane
+	companyLanes map[string]*lane
+	reads        readState
+	writeFrames  []*writeFrame
+	callCount    int
+}
+
+// NewHost returns a Host that connects at its first request.
+func NewHost(config Config) *Host {
+	h := &Host{
+		config: config, source: rand.NewChaCha8(config.Seed), verifier: signature.NewVerifier(signatureCacheCapacity),
+		subscribers: map[uint32]*Session{}, companyLanes: map[string]*lane{},
+	}
+	h.random = rand.New(h.source)
+	h.selectors[smallReads].MinTimeout, h.selectors[bulkReads].MinTimeout = minTimeout, minTimeout*quorum.BulkTimeoutFactor
+	for kind := range companyWrites {
+		h.lanes = append(h.lanes, &lane{kind: kind})
+	}
+	h.setMembers(config.Members)
+	voters := config.Members.GetVoters()
+	h.reads.homeRelay, h.reads.spareRelay = voters[h.random.IntN(len(voters))], voters[h.random.IntN(len(voters))]
+	return h
+}
+
+// GetMembers returns the latest member list that the host has adopted.
+func (h *Host) GetMembers() *membership.MemberList { return h.members }
+
+// GetStatistics returns the host's counters.
+func (h *Host) GetStatistics() Statistics { return h.statistics }
+
+// GetMemberCounters returns one entry per member.
+func (h *Host) GetMemberCounters() []MemberCounters {
+	counters := make([]MemberCounters, len(h.links))
+	for member, l := range h.links {
+		counters[member] = l.counters
+		counters[member].Name = h.members.Members[member].Name
+	}
+	return counters
+}
+
+// TakeEffects applies the timeouts, sends what may be sent and replaces effects, whose slices it reuses.
+func (h *Host) TakeEffects(now time.Time, effects *Effects) {
+	h.now = now
+	h.advanceReadFrames()
+	h.advanceWriteFrames()
+	hasDemand := h.callCount > 0 || len(h.subscribers) > 0
+	for _, current := range h.lanes {
+		if current.outstandingCount > 0 {
+			hasDemand = true
+			h.dispatchLane(current)
+		}
+	}
+	h.scheduleFrameTimers()
+	if hasDemand {
+		h.maintainLinks()
+	}
+	for member := range h.unflushed.All() {
+		if conn := h.links[member].conn; conn != nil {
+			h.effects.Unflushed = append(h.effects.Unflushed, conn.Sender)
+		}
+	}
+	clear(effects.Completed)
+	clear(effects.Unflushed)
+	h.unflushed, h.effects, *effects = 0, Effects{Completed: effects.Completed[:0], Unflushed: effects.Unflushed[:0]}, h.effects
+}
+
+// HasCompletions reports that the next TakeEffects has completed operations.
+func (h *Host) HasCompletions() bool { return len(h.effects.Completed) > 0 }
+
+func (h *Host) scheduleFrameTimers() {
+	for _, frame := range h.reads.frames {
+		h.scheduleDeadline(frame.deadline)
+	}
+	for _, frame := range h.writeFrames {
+		h.scheduleDeadline(frame.attemptTime)
+		if frame.resendTime.After(h.now) {
+			h.scheduleDeadline(frame.resendTime)
+		}
+	}
+}
+
+func (h *Host) scheduleDeadline(deadline time.Time) {
+	if h.effects.Deadline.IsZero() || deadline.Before(h.effects.Deadline) {
+		h.effects.Deadline = deadline
+	}
+}
+
+// isDue schedules a deadline that has not come yet.
+func (h *Host) isDue(deadline time.Time) bool {
+	if h.now.Before(deadline) {
+		h.scheduleDeadline(deadline)
+		return false
+	}
+	return true
+}
+
+// getUsableMembers returns the connected voters.
+func (h *Host) getUsableMembers() (usable quorum.MemberSet) {
+	for _, member := range h.members.GetVoters() {
+		usable.Add(member)
+	}
+	return usable & h.connected
+}
+
+// IsQuorumConnected reports that q voters are connected, without which the host sends no frame.
+func (h *Host) IsQuorumConnected() bool { return h.hasQuorum(h.getUsableMembers()) }
+
+func (h *Host) hasQuorum(members quorum.MemberSet) bool {
+	return members.GetCount() >= h.members.GetQuorumSize()
+}
+
+// recordRoundTrip takes any time in which a member has answered.
+func (h *Host) recordRoundTrip(l *link, sample time.Duration) {
+	if l.roundTrip != 0 && l.roundTrip <= sample {
+		return
+	}
+	l.roundTrip = max(1, sample)
+	var roundTrips []time.Duration
+	for _, other := range h.links {
+		if other.roundTrip != 0 {
+			roundTrips = append(roundTrips, other.roundTrip)
+		}
+	}
+	slices.Sort(roundTrips)
+	h.roundTrip = roundTrips[min(h.members.GetQuorumSize(), len(roundTrips))-1]
+}

@@ -1,0 +1,263 @@
+package clientcore
+
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/base/fairqueue"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// laneKind separates requests that must not wait for each other.
+type laneKind int
+
+const (
+	smallReads laneKind = iota
+	// bulkReads are all but gets and key checks, and the gets of a session whose last value was large.
+	bulkReads
+	// keyChecks confirm the data keys of writes (S4). A write would otherwise wait in two queues in turn.
+	keyChecks
+	// commands are the writes that change access or membership. They are never refused.
+	commands
+	// companyWrites has one lane per company, because a frame is ordered as one company's.
+	companyWrites
+	laneKindCount
+)
+
+const (
+	// A window holds one frame per frameSpacing of the round trip, up to maxWindow.
+	frameSpacing = 2 * time.Millisecond
+	maxWindow    = 32
+	// On a wide-area network, frames of small reads are queueSpacingFactor times the members' queueing delay apart.
+	queueSpacingFactor = 2
+	// A frame that takes congestionDelay longer than the network needs has waited in a queue.
+	congestionDelay = 20 * time.Millisecond
+)
+
+// spareFrames widens a window while its frames are fast, so that a light load never waits.
+var spareFrames = [laneKindCount]int{smallReads: 1, bulkReads: 3, keyChecks: 1, commands: 7, companyWrites: 3}
+
+// getSizeClass returns the lane of reads whose selector and frame numbers a lane of reads uses.
+func (k laneKind) getSizeClass() laneKind {
+	if k == bulkReads {
+		return bulkReads
+	}
+	return smallReads
+}
+
+// sessionShare is in bytes, and each operation costs operationOverheadBytes more than its own.
+var sessionShare = fairqueue.Share{Quantum: 4 << 10, MaxDebt: 64 << 10}
+
+const operationOverheadBytes = 1 << 10
+
+// Owner is the caller of an operation.
+type Owner interface {
+	// IsAbandoned reports that the caller is about to cancel the operation, so it must not be sent.
+	IsAbandoned() bool
+}
+
+// Operation is the part that reads, writes and calls share.
+type Operation struct {
+	Owner Owner
+	// Err is set at the completion of an operation that has no result.
+	Err error
+
+	session   *Session
+	lane      *lane // Nil for a call.
+	read      *Read
+	write     *Write
+	startTime time.Time
+	// position is nil unless the operation waits in its session's flow.
+	position fairqueue.Position
+	// isRefusable is set for a read that is not exempt.
+	isRefusable, isDone bool
+	// followsCompletion is set for a read that started right after a completion in its session.
+	followsCompletion bool
+}
+
+// IsDone reports that the operation has completed or was canceled.
+func (o *Operation) IsDone() bool { return o.isDone }
+
+func (o *Operation) getTransactionBytes() int {
+	if o.write == nil {
+		return 0
+	}
+	return len(o.write.Transaction)
+}
+
+func (o *Operation) getFlow() *operationFlow { return &o.session.flows[o.lane.kind] }
+
+type operationFlow = fairqueue.Flow[*Operation]
+
+// lane holds the requests of one kind that wait for a frame, fairly by session.
+type lane struct {
+	kind  laneKind
+	queue operationFlow
+	// outstandingCount covers the operations that wait and those in frames.
+	outstandingCount, queuedCount, frameCount int
+	// outstandingBytes is the size of their transactions.
+	outstandingBytes int
+	isCongested      bool
+	overload         overloadDetector
+	// sendTime is that of the last frame.
+	sendTime time.Time
+	// frameDuration is that of the last frame that was answered, or that expired while it lacked an answer.
+	frameDuration time.Duration
+
+	// retries wait for the budget. While isBlocked, so does the whole lane.
+	retries   []*Operation
+	isBlocked bool
+	// isProbing limits a frame to one read, after one that was late or that the cluster could not answer at all.
+	isProbing bool
+}
+
+func (h *Host) startOperation(o *Operation, session *Session, target *lane) {
+	o.session, o.lane, o.startTime = session, target, h.now
+	h.recordUse(session)
+	if session.unreplacedCount > 0 {
+		session.unreplacedCount--
+	} else {
+		session.growthTime = h.now
+	}
+	target.outstandingCount++
+	target.outstandingBytes += o.getTransactionBytes()
+	target.queuedCount++
+	o.position = o.getFlow().PushBack(o)
+}
+
+func (o *Operation) leaveQueue() {
+	if o.position != nil {
+		o.getFlow().Remove(o.position)
+		o.position = nil
+		o.lane.queuedCount--
+	}
+}
+
+// returnToQueue puts the operation ahead of its session's others, which are younger.
+func (o *Operation) returnToQueue() {
+	if !o.isDone && o.position == nil {
+		o.position = o.getFlow().PushFront(o)
+		o.lane.queuedCount++
+	}
+}
+
+// Cancel ends an operation without a completion. A frame that holds it stays in flight.
+func (h *Host) Cancel(o *Operation) {
+	switch {
+	case o.isDone:
+	case o.lane == nil:
+		h.callCount--
+	default:
+		o.leaveQueue()
+		o.lane.outstandingCount--
+		o.lane.outstandingBytes -= o.getTransactionBytes()
+	}
+	o.isDone = true
+}
+
+func (h *Host) completeOperation(o *Operation, err error) {
+	if !o.isDone {
+		h.Cancel(o)
+		if !h.followsCompletion(o.session) {
+			o.session.unreplacedCount = 0
+		}
+		o.session.unreplacedCount++
+		o.Err, o.session.completionTime, h.completionTime, h.effects.Completed = err, h.now, h.now, append(h.effects.Completed, o)
+	}
+}
+
+func (h *Host) failWaitingOperations(flow *operationFlow, err error) {
+	for !flow.IsEmpty() {
+		waiting, _ := flow.Peek()
+		h.completeOperation(waiting, err)
+	}
+}
+
+// peekOperation returns the operation to send next, or nil.
+func (h *Host) peekOperation(source *lane) *Operation {
+	for !source.queue.IsEmpty() {
+		switch next, _ := source.queue.Peek(); {
+		case next.session.isClosed:
+			h.completeOperation(next, ErrClosed)
+		case h.isStale(next):
+			h.completeOperation(next, ErrOverloaded)
+		case next.Owner.IsAbandoned():
+			next.leaveQueue()
+		default:
+			return next
+		}
+	}
+	return nil
+}
+
+// takeOperation moves the result of peekOperation into a frame.
+func (o *Operation) takeOperation(byteCount int) {
+	o.getFlow().Charge(int64(byteCount + operationOverheadBytes))
+	o.leaveQueue()
+}
+
+func (h *Host) getWindow(current *lane) int {
+	window := 1 + int(h.roundTrip/frameSpacing)
+	if !current.isCongested || current.kind == commands { // Commands share no frame, so a smaller window saves no work.
+		window += spareFrames[current.kind]
+	}
+	if current.kind == bulkReads { // Their replies must fit the replica's send queue.
+		return min(window, 1+spareFrames[bulkReads])
+	}
+	return min(window, maxWindow)
+}
+
+// isFrameDue spaces the frames of small reads on a wide-area network, where the window is too long to make
+// them fill. The spacing grows with the members' queues, so load makes frames larger there too (L1).
+func (h *Host) isFrameDue(current *lane) bool {
+	if current.kind != smallReads || h.roundTrip <= wideAreaRoundTrip || current.frameCount == 0 || current.queuedCount >= wire.MaxFrameLength {
+		return true
+	}
+	queueDelay := max(0, h.selectors[smallReads].GetMedianLatency()-h.roundTrip)
+	return h.isDue(current.sendTime.Add(max(frameSpacing, queueSpacingFactor*queueDelay)))
+}
+
+// canSendFrame also requires that a frame of key checks or writes holds its share of the lane's operations. Frames tend
+// to complete together, and the next few operations would otherwise each take a frame and leave all later ones to wait.
+func (h *Host) canSendFrame(current *lane) bool {
+	window := h.getWindow(current)
+	hasShare := current.kind < keyChecks || current.queuedCount*window >= current.outstandingCount || current.queuedCount >= wire.MaxFrameLength
+	return current.frameCount == 0 || current.frameCount < window && hasShare
+}
+
+// dispatchLane sends nothing without a quorum of connections, so the backlog later leaves in full frames.
+func (h *Host) dispatchLane(current *lane) {
+	if !h.IsQuorumConnected() {
+		return
+	}
+	// A retry that does not block its lane leaves half of the budget to those that do.
+	if (current.isBlocked || len(current.retries) > 0) && h.takeRetry(current.isBlocked) {
+		for index := range current.retries {
+			current.retries[len(current.retries)-1-index].returnToQueue()
+		}
+		current.retries, current.isBlocked = nil, false
+	}
+	for !current.isBlocked && h.canSendFrame(current) {
+		// A second peek could find the operation abandoned, and leave the frame empty.
+		first := h.peekOperation(current)
+		if first == nil || !h.isFrameDue(current) {
+			return
+		}
+		if current.kind >= commands {
+			h.sendWriteFrame(current, first)
+		} else if !h.sendReadFrame(current, first) {
+			return
+		}
+		current.frameCount, current.sendTime = current.frameCount+1, h.now
+	}
+}
+
+// recordFrame takes a frame that was answered, and the start of its oldest operation.
+func (h *Host) recordFrame(current *lane, sendTime, startTime time.Time, isFull, isBusy bool) {
+	// A write takes up to four round trips.
+	floor := 4 * h.roundTrip
+	current.frameDuration = h.now.Sub(sendTime)
+	current.isCongested, current.isBlocked, current.isProbing = h.hasWaitedInQueue(sendTime), false, false
+	current.overload.recordFrame(h.now, h.now.Sub(sendTime)-floor, h.now.Sub(startTime)-floor, isFull, isBusy, current.outstandingCount)
+	h.budget.recordSuccess()
+	current.overload.countNetworkFrame(h.now.Sub(sendTime) - floor)
+}

@@ -1,0 +1,173 @@
+package clientcore_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// With slowFrameDelay a lane completes 2,560 requests per second, and floodInterval offers twice that.
+const (
+	slowFrameDelay = 100 * time.Millisecond
+	floodInterval  = 200 * time.Microsecond
+)
+
+// runForEachKind passes a function that starts a read, and then one that starts a write.
+func runForEachKind(t *testing.T, test func(t *testing.T, f *fixture, start func(*clientcore.Session) *request)) {
+	t.Run("reads", func(t *testing.T) {
+		t.Parallel()
+		f := newFixture(t, localRoundTrip)
+		test(t, f, f.startGet)
+	})
+	t.Run("writes", func(t *testing.T) {
+		t.Parallel()
+		f := newFixture(t, localRoundTrip)
+		test(t, f, func(session *clientcore.Session) *request { return f.startWrite(session, testKey, "value") })
+	})
+}
+
+func listAdmitted(t *testing.T, requests []*request) (admitted []*request) {
+	for _, started := range requests {
+		if started.err == nil {
+			admitted = append(admitted, started)
+		} else {
+			require.ErrorIs(t, started.err, clientcore.ErrOverloaded)
+			require.False(t, started.write != nil && started.write.WasSent())
+		}
+	}
+	return admitted
+}
+
+func TestOverloadIsRefusedAndEndsWithItsCause(t *testing.T) {
+	runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
+		const requestsPerSecond = int(time.Second / floodInterval)
+		startRequest := func() *request { return start(f.session) }
+		f.delayReplies(slowFrameDelay)
+		requests := f.startRepeatedly(4*requestsPerSecond, floodInterval, startRequest)
+		lastSecond := listAdmitted(t, requests[3*requestsPerSecond:])
+		f.delayReplies(0)
+		f.requireSuccess(listAdmitted(t, requests)...)
+		require.InDelta(t, wire.MaxFrameLength*int(time.Second/slowFrameDelay), len(lastSecond), 400, "refusals must leave the capacity in use")
+		require.Less(t, findMaxLatency(lastSecond), 4*slowFrameDelay)
+
+		later := f.startRepeatedly(100, floodInterval, startRequest)
+		f.requireSuccess(later...)
+		require.Less(t, findMaxLatency(later), time.Millisecond)
+	})
+}
+
+func TestStallIsNoOverload(t *testing.T) {
+	runForEachKind(t, func(_ *testing.T, f *fixture, start func(*clientcore.Session) *request) {
+		startRequest := func() *request { return start(f.session) }
+		f.delayReplies(900 * time.Millisecond)
+		requests := f.startRepeatedly(800, time.Millisecond, startRequest)
+		f.delayReplies(0)
+		f.requireSuccess(slices.Concat(requests, f.startRepeatedly(800, time.Millisecond, startRequest))...)
+	})
+}
+
+// A replica with spare capacity also waits for a processor now and then.
+func TestSlowNetworkIsNoOverloadUnlessMostFramesAreBusy(t *testing.T) {
+	for busyDuration, isRefusalExpected := range map[time.Duration]bool{0: false, 250 * time.Millisecond: false, time.Second: true} {
+		t.Run(busyDuration.String(), func(t *testing.T) {
+			runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
+				startTime := f.now
+				f.isBusy = func() bool { return f.now.Sub(startTime)%time.Second < busyDuration }
+				f.delayReplies(600 * time.Millisecond)
+				requests := f.startRepeatedly(150, 33*time.Millisecond, func() *request { return start(f.session) })
+				f.waitForCompletion(requests...)
+				admitted := listAdmitted(t, requests)
+				f.requireSuccess(admitted...)
+				require.Equal(t, isRefusalExpected, len(admitted) < len(requests))
+			})
+		})
+	}
+}
+
+func TestBulkCallerIsSlowedButNotRefused(t *testing.T) {
+	for name, callerCount := range map[string]int{"full frames": 1000, "partial frames": 100} {
+		t.Run(name, func(t *testing.T) {
+			runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
+				const callCount = 6
+				f.delayReplies(slowFrameDelay)
+				var requests []*request
+				var startNextCall func()
+				startNextCall = func() {
+					if len(requests) < callerCount*callCount {
+						requests = append(requests, start(f.session))
+						requests[len(requests)-1].onCompletion = startNextCall
+					}
+				}
+				for range callerCount {
+					startNextCall()
+				}
+				f.runFor(completionTimeout)
+				f.requireSuccess(requests...)
+				require.Len(t, requests, callerCount*callCount)
+				require.Greater(t, findMaxLatency(requests), slowFrameDelay+localRoundTrip)
+			})
+		})
+	}
+}
+
+func TestLightSessionIsServedBesideFlood(t *testing.T) {
+	runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
+		light := f.openSession(0, "light")
+		f.delayReplies(slowFrameDelay)
+		var floodRequests, lightRequests []*request
+		for range 10 {
+			floodRequests = append(floodRequests, f.startRepeatedly(1150, floodInterval, func() *request { return start(f.session) })...)
+			lightRequests = append(lightRequests, start(light))
+		}
+		f.requireSuccess(lightRequests...)
+		require.Less(t, len(listAdmitted(t, floodRequests)), len(floodRequests))
+		// It waits for the frame in flight, and then for its own.
+		require.LessOrEqual(t, findMaxLatency(lightRequests), 2*(slowFrameDelay+localRoundTrip))
+	})
+}
+
+func TestRetryBudgetBoundsTrafficAndRefillsWithTime(t *testing.T) {
+	runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
+		const outageSeconds, burstCount, retriesPerSecond, windowCount = 20, 8, 4, 4
+		f.SetScript(func(request *wire.ClientMessage, _ *wire.ReplicaMessage) *wire.ReplicaMessage {
+			return replicatest.BuildRefusal(request.RequestId, wire.RefusalReason_REFUSAL_REASON_OVERLOADED)
+		}, allMembers...)
+		requests := f.startRepeatedly(10*outageSeconds, 100*time.Millisecond, func() *request { return start(f.session) })
+		// A retry of reads releases the lane's window of two frames.
+		require.LessOrEqual(t, len(f.listReadFrames())/2+len(f.listWriteFrames()), windowCount+burstCount+retriesPerSecond*outageSeconds)
+		require.Greater(t, len(f.listReadFrames())+len(f.listWriteFrames()), outageSeconds)
+		if lengths := f.listReadFrameLengths(); len(lengths) > 0 {
+			require.Equal(t, 1, slices.Sorted(slices.Values(lengths))[len(lengths)/2], "one read suffices to find out whether the outage has ended")
+		}
+		f.SetScript(nil, allMembers...)
+		recoveryTime := f.now
+		f.requireSuccess(requests...)
+		require.Less(t, f.now.Sub(recoveryTime), 2*time.Second)
+	})
+}
+
+func TestSlowFramesThatAreNotFullLimitAdmissionToOneInterval(t *testing.T) {
+	const interval, readsPerSecond = 5 * time.Millisecond, 200
+	for delay, expectedShare := range map[time.Duration]float64{140 * time.Millisecond: 0.29, 160 * time.Millisecond: 0.22, 290 * time.Millisecond: 0.075} {
+		f := newFixture(t, localRoundTrip)
+		f.startShortage(f.startDefaultGet)
+		f.delayReplies(delay)
+		reads := f.startRepeatedly(8*readsPerSecond, interval, f.startDefaultGet)[5*readsPerSecond:]
+		require.InDelta(t, expectedShare, float64(len(listAdmitted(t, reads)))/float64(len(reads)), 0.02, "delay=%s", delay)
+		intervals := slices.CompactFunc(reads, func(first, second *request) bool { return (first.err == nil) == (second.err == nil) })
+		require.LessOrEqual(t, len(intervals), 2*3+1, "delay=%s", delay)
+	}
+}
+
+func TestFrameIsCopiedToAtMostFOtherRelaysWhileAllAreSilent(t *testing.T) {
+	f := newFixture(t, localRoundTrip)
+	f.delayReplies(500 * time.Millisecond)
+	f.requireSuccess(f.startDefaultGet())
+	require.Len(t, f.listReadFrames(), 3)
+}

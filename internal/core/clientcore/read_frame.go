@@ -1,0 +1,503 @@
+package clientcore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// A frame is forgotten after minFrameLifetime plus a few timeouts. That replaces requests that a liar
+	// ignores, and keeps answers from adding up over a long time (K6).
+	minFrameLifetime      = time.Second
+	lifetimeTimeoutFactor = 4
+	// The timeout follows the median member, and only its answers in time. So the lifetime also grows by twice the
+	// duration of the lane's last frame, up to maxExtraLifetime.
+	maxExtraLifetime = 8 * time.Second
+	// maxRetainedFramingBytes bounds the rest of a reply that a result may keep alive.
+	maxRetainedFramingBytes = 4 << 10
+	noRelay                 = -1
+)
+
+var notAdmittedDigest = operation.ComputeResultDigest(wire.Encode(&wire.QueryResult{Code: wire.Code_CODE_NOT_ADMITTED}))
+
+// readFrame is one attempt at a group of reads: through a relay, or directly.
+type readFrame struct {
+	lane     *lane
+	selector *quorum.Selector
+	reads    []*Read
+	message  wire.ReadFrame
+	round    quorum.ReadRound
+	relay    int
+	// firstSource is the member that a direct frame first asks for the results.
+	firstSource int
+	// probe is set for a frame that holds nothing else, and is outside its lane's window.
+	probe *Probe
+	// ticketed have a ticket under the key of their current connection.
+	ticketed quorum.MemberSet
+	busy     quorum.MemberSet
+	// omitsMember reports that a member has no ticket because of link.ticketTime, which may be why the relay is late.
+	omitsMember bool
+	// overdue owed an answer when the frame was last late although q members had answered.
+	overdue  quorum.MemberSet
+	requests []sentRequest
+	epochs   []*membership.Epoch // Of the answers that count.
+	// refusals holds, by member, the reason for which it refused the whole frame.
+	refusals          []wire.RefusalReason
+	credentialVersion uint64
+	// replyBytes is the size of the longest reply.
+	replyBytes int
+
+	// startTime is that of the oldest read.
+	startTime, sendTime, deadline, expiryTime time.Time
+	timeout                                   time.Duration
+	isFull, wasLate                           bool
+	// isInWindow lasts until the frame has failed, is late or has settled its reads. isOver frames are removed.
+	isInWindow, isOver bool
+}
+
+func (h *Host) newReadFrame(source *lane) *readFrame {
+	state, frame := &h.reads, &readFrame{}
+	if last := len(state.spareFrames) - 1; last >= 0 {
+		frame, state.spareFrames = state.spareFrames[last], state.spareFrames[:last]
+	}
+	sizeClass := source.kind.getSizeClass()
+	timeout := h.selectors[sizeClass].GetTimeout()
+	state.lastNumbers[sizeClass]++
+	reads, tickets := frame.message.Reads[:0], frame.message.Tickets[:0]
+	*frame = readFrame{
+		lane: source, selector: &h.selectors[sizeClass], reads: frame.reads[:0], round: frame.round, relay: noRelay, requests: frame.requests[:0], epochs: frame.epochs[:0],
+		credentialVersion: h.credentialVersion, startTime: h.now, sendTime: h.now, timeout: timeout, deadline: h.now.Add(timeout),
+		expiryTime: h.now.Add(minFrameLifetime + lifetimeTimeoutFactor*timeout + min(2*source.frameDuration, maxExtraLifetime)), isInWindow: true,
+	}
+	frame.message.Number, frame.message.Reads, frame.message.Tickets = 2*state.lastNumbers[sizeClass]+uint64(sizeClass), reads, tickets
+	frame.message.IsKeyCheck = source.kind == keyChecks
+	state.frames = append(state.frames, frame)
+	return frame
+}
+
+func (h *Host) sendFrameRequest(frame *readFrame, l *link) {
+	flags := readFlag | uint64(frame.lane.kind.getSizeClass())*bulkFlag
+	id := h.sendRequest(l, &wire.ClientMessage{Body: &wire.ClientMessage_Read{Read: &frame.message}}, flags, frame)
+	frame.requests = append(frame.requests, sentRequest{member: l.member, id: id})
+}
+
+// sendRoundRequests returns false if a member was not connected, so the round must advance again.
+func (h *Host) sendRoundRequests(frame *readFrame) (hasSentAll bool) {
+	var unreachable quorum.MemberSet
+	minSequence := frame.message.MinSequence
+	for _, request := range frame.round.TakeRequests() {
+		if l := h.links[request.Member]; l.conn == nil {
+			unreachable.Add(request.Member)
+		} else {
+			frame.message.MinSequence, frame.message.Selection, frame.message.IncludesResults = request.MinSequence, request.Selection, request.IncludesResults
+			h.sendFrameRequest(frame, l)
+		}
+	}
+	frame.message.MinSequence = minSequence
+	for member := range unreachable.All() {
+		frame.round.HandleFailure(member)
+	}
+	return unreachable == 0
+}
+
+// extendReadFrames offers a new connection to the direct frames that still need answers.
+func (h *Host) extendReadFrames(l *link) {
+	for _, frame := range h.reads.frames {
+		if frame.relay == noRelay && frame.isInWindow {
+			for _, read := range frame.reads {
+				h.openSession(l, read.session)
+			}
+			frame.round.AddCandidate(l.member)
+		}
+	}
+}
+
+func (f *readFrame) handleReply(h *Host, l *link, message *wire.ReplicaMessage, err error) {
+	if f.isOver {
+		return
+	}
+	answers := message.GetReadReply().GetAnswers()
+	if f.replyBytes = max(f.replyBytes, h.messageBytes); message.GetIsBusy() {
+		f.busy.Add(l.member)
+	}
+	if err == nil && h.hasWaitedInQueue(f.sendTime) {
+		l.recordCongestion(h.now, message.IsBusy)
+	}
+	if err == nil && (len(answers) == 0 || f.relay == noRelay && (len(answers) > 1 || int(answers[0].GetMember()) != l.member)) {
+		err = fmt.Errorf("%w: %d answers, expected one of member=%d", quorum.ErrMalformedReply, len(answers), l.member)
+		h.recordRejection(l, err)
+	}
+	if err == nil && f.relay == noRelay {
+		resultBytes := 0
+		if f.round.IsAskedForResults(l.member) {
+			resultBytes = len(answers[0].GetResults())
+		}
+		err = h.checkReplySize(l, resultBytes)
+	}
+	if reason := GetRefusalReason(err); reason != 0 {
+		f.refusals = append(f.refusals, make([]wire.RefusalReason, len(h.links)-len(f.refusals))...)
+		f.refusals[l.member] = reason
+	}
+	// A relay serves key checks first, so their latency says nothing about that of reads.
+	if err == nil && f.lane.kind != keyChecks && (f.relay != noRelay || !f.round.GetAnsweredMembers().Has(l.member)) {
+		h.recordRoundTrip(l, h.now.Sub(f.sendTime))
+		f.selector.RecordLatency(h.now, l.member, h.now.Sub(f.sendTime))
+	}
+	if f.relay != noRelay {
+		h.handleRelayedAnswers(f, l, answers)
+		return
+	}
+	if err == nil {
+		if err = h.checkAnswer(f, l, answers[0]); err == nil {
+			err = f.round.HandleAnswer(answers[0])
+		} else {
+			f.round.HandleFailure(l.member)
+		}
+		h.recordRejection(l, err)
+	} else {
+		f.round.HandleFailure(l.member)
+	}
+	h.advanceDirectFrame(f, false)
+}
+
+// checkAnswer applies R3 with the binding of the answering member's own connection, as K3 requires at every
+// message. The epoch record may be the carrier's, because its digest identifies it.
+func (h *Host) checkAnswer(frame *readFrame, carrier *link, answer *wire.FrameAnswer) error {
+	keys, epoch := &h.links[answer.Member].conn.boundKeys, carrier.conn.findEpoch(answer.EpochDigest)
+	if !keys.hasAnyKey(h.now) {
+		return errUnbound
+	}
+	err := quorum.CheckAnswer(h.members, epoch, answer, func(key []byte) bool { return keys.hasKey(key, h.now) })
+	if err == nil && !slices.Contains(frame.epochs, epoch) {
+		frame.epochs = append(frame.epochs, epoch)
+	}
+	return err
+}
+
+// handleRelayedAnswers counts the relay's own answers, and those that are as good as if they had arrived on
+// their members' connections: each has a MAC that only that member and this host can compute (K6).
+func (h *Host) handleRelayedAnswers(frame *readFrame, relay *link, answers []*wire.FrameAnswer) {
+	var unusable quorum.MemberSet
+	for _, answer := range answers[:min(len(answers), wire.MaxFrameUseCount*len(h.links))] {
+		switch member := int(min(answer.GetMember(), wire.MaxMemberCount)); {
+		case member == relay.member:
+			err := h.checkAnswer(frame, relay, answer)
+			if err == nil {
+				err = frame.round.AddAnswer(answer)
+			}
+			h.recordRejection(relay, err)
+		case !frame.ticketed.Has(member):
+		case !h.links[member].conn.relayKey.VerifyAnswer(frame.message.Number, answer):
+			// The relay or the member is lying, and nothing tells which, so neither is named.
+			h.statistics.ForgedRelayedAnswerCount++
+			unusable.Add(member)
+		default:
+			answer.Results = nil // No MAC covers them.
+			if err := h.checkAnswer(frame, relay, answer); err == nil && frame.round.AddAnswer(answer) == nil {
+				h.links[member].lastErr = nil
+			} else if !errors.Is(err, quorum.ErrWrongEpoch) {
+				unusable.Add(member)
+			}
+		}
+	}
+	if unusable.GetCount() <= h.members.GetFaultCount() { // Otherwise the relay is the cause.
+		for member := range unusable.All() {
+			h.links[member].ticketTime = h.now.Add(probeInterval)
+		}
+	}
+	if h.settleReads(frame) {
+		h.reads.relayFailureCount = 0
+	} else {
+		frame.selector.Penalize(h.now, relay.member)
+		if h.reads.relayFailureCount++; h.reads.relayFailureCount > h.members.GetFaultCount() {
+			h.reads.directTime = h.now.Add(minFrameLifetime)
+		}
+	}
+	h.retryReads(frame)
+	h.endReadFrame(frame)
+}
+
+// advanceDirectFrame keeps a settled frame until every member has answered, in order to judge them all.
+func (h *Host) advanceDirectFrame(frame *readFrame, isLate bool) {
+	hasQuorum := h.hasQuorum(frame.round.GetAnsweredMembers())
+	if isLate && hasQuorum {
+		frame.overdue = frame.round.GetPendingMembers()
+	}
+	requestCount := len(frame.requests)
+	isOver := frame.round.Advance(isLate)
+	for !h.sendRoundRequests(frame) {
+		isOver = frame.round.Advance(isLate)
+	}
+	if frame.probe == nil { // A read that is being retried takes a late answer too.
+		h.completeDecidedReads(frame)
+	}
+	if !isLate && frame.isInWindow && !isOver && frame.awaitsOnlySilentMembers() {
+		h.advanceDirectFrame(frame, true)
+		return
+	}
+	// After a barrier, or a refusal of a repeated request, correct members may match only in a new frame.
+	isExhausted := isLate && hasQuorum && len(frame.requests) == requestCount && h.findSenders(frame) == 0
+	// A member that failed may serve again by now, and those that are awaited may all be liars.
+	shouldRetry := isLate && (isExhausted || frame.round.GetFailedMembers() != 0) && h.now.Sub(frame.sendTime) >= minFrameLifetime &&
+		frame.round.GetPendingMembers().GetCount() <= h.members.GetFaultCount()
+	if frame.isInWindow && (isOver || shouldRetry) {
+		h.settleReads(frame)
+		h.retryReads(frame)
+	}
+	if !frame.isInWindow && frame.round.GetPendingMembers() == 0 {
+		h.endReadFrame(frame)
+	}
+}
+
+// awaitsOnlySilentMembers reports that each pending member is overdue and has never answered, so it gets no further timeout.
+func (f *readFrame) awaitsOnlySilentMembers() bool {
+	return f.round.GetPendingMembers()&^(f.overdue&^f.round.GetAnsweredMembers()) == 0
+}
+
+func (h *Host) completeDecidedReads(frame *readFrame) {
+	for index, read := range frame.reads {
+		if read.isDone || frame.round.GetState(index) != quorum.ReadDecided {
+			continue
+		}
+		outcome := frame.round.GetOutcome(index)
+		read.Result, read.LastChange, read.IsResultShared = outcome.Result, outcome.LastChange, len(frame.reads) > 1 || frame.replyBytes > len(outcome.Result)+maxRetainedFramingBytes
+		for _, epoch := range frame.epochs {
+			if string(epoch.Digest[:]) == string(outcome.EpochDigest) {
+				read.Epoch = epoch
+			}
+		}
+		if read.Message.Query.GetGet() != nil {
+			read.session.hasLargeValues = len(read.Result) > largeResultBytes
+		}
+		if frame.round.HasSecondRound() {
+			h.statistics.SecondRoundCount++
+		}
+		h.completeOperation(&read.Operation, nil)
+	}
+}
+
+// settleReads completes what the frame's answers allow, and reports whether they are complete.
+func (h *Host) settleReads(frame *readFrame) (isComplete bool) {
+	usedBytes, skippedCount, decidedCount := 0, 0, 0
+	for index, read := range frame.reads {
+		switch frame.round.GetState(index) {
+		case quorum.ReadDecided:
+			decidedCount, usedBytes = decidedCount+1, usedBytes+len(frame.round.GetOutcome(index).Result)+operation.ComputeReservedBytes(&read.Message)
+		case quorum.ReadSkipped:
+			if skippedCount++; skippedCount == 1 && usedBytes < wire.FullAnswerBytes {
+				h.penalizeSkips(frame, index)
+			}
+		default:
+		}
+	}
+	// A member skips small reads only after it has filled its answer. Any other skip is a failure to retry.
+	maySkip := frame.lane.kind == bulkReads || usedBytes >= wire.FullAnswerBytes
+	if frame.lane.isProbing = decidedCount == 0 && !h.hasQuorum(frame.round.GetAnsweredMembers()) && frame.relay == noRelay; decidedCount > 0 {
+		h.recordFrame(frame.lane, frame.sendTime, frame.startTime, frame.isFull || skippedCount > 0, frame.relay != noRelay && h.confirmBusyRelay(frame) || frame.busy.GetCount() > h.members.GetFaultCount())
+	}
+	// A fast liar that cannot be proven false would otherwise be asked for the results of every retry too.
+	if frame.relay == noRelay && frame.wasLate && (decidedCount == 0 || frame.round.FindUnhelpfulMembers().Has(frame.firstSource)) {
+		frame.selector.Penalize(h.now, frame.firstSource)
+	}
+	h.completeDecidedReads(frame)
+	for index, read := range slices.Backward(frame.reads) {
+		switch {
+		case read.isDone:
+		case frame.round.GetState(index) == quorum.ReadSkipped && maySkip && read.frame == frame:
+			read.frame = nil
+			// Only the first reads of a frame may be answered, so a session that got nothing leads the next one.
+			if read.returnToQueue(); !slices.ContainsFunc(frame.reads[:index], func(other *Read) bool { return other.isDone && other.session == read.session }) {
+				read.getFlow().MoveToFront()
+			}
+		default:
+			h.handleRefusals(frame, index, read)
+		}
+	}
+	return frame.round.GetOpenCount() == 0 && (skippedCount == 0 || maySkip)
+}
+
+// penalizeSkips has another member send the results of the next frame, after a skip without a visible cause.
+func (h *Host) penalizeSkips(frame *readFrame, index int) {
+	for member := range frame.round.GetAnsweredMembers().All() {
+		if frame.round.GetRefusal(index, member) == wire.RefusalReason_REFUSAL_REASON_SKIPPED {
+			frame.selector.Penalize(h.now, member)
+		}
+	}
+}
+
+// handleRefusals fails a read that enough members have refused for good.
+func (h *Host) handleRefusals(frame *readFrame, index int, read *Read) {
+	counts := map[wire.RefusalReason]int{}
+	for member, l := range h.links {
+		reason := frame.round.GetRefusal(index, member)
+		if reason != 0 && GetRefusalReason(l.lastErr) == 0 {
+			l.lastErr = refusalError{&wire.Refusal{Reason: reason}}
+		}
+		if reason == 0 && member < len(frame.refusals) {
+			reason = frame.refusals[member]
+		}
+		if reason == wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED {
+			if reason = read.session.handleLapse(member); reason != 0 { // The refusal of the proof says more.
+				l.lastErr = refusalError{read.session.getLink(member).refusal}
+			}
+		}
+		// Some members refuse a revoked identity's session while the others answer it. Both state the same.
+		if reason == 0 && frame.round.HasResultDigest(index, member, notAdmittedDigest) {
+			reason = wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED
+		}
+		counts[reason]++
+	}
+	read.matchCount = max(read.matchCount, frame.round.GetLargestMatchCount(index))
+	switch quorumSize := h.members.GetQuorumSize(); {
+	case counts[wire.RefusalReason_REFUSAL_REASON_HISTORY_CHANGED] >= quorumSize:
+		h.completeOperation(&read.Operation, fmt.Errorf("%w (%s)", ErrHistoryChanged, h.DescribeMembers()))
+	case counts[wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED] >= quorumSize:
+		h.completeOperation(&read.Operation, fmt.Errorf("%w (%s)", ErrNotAdmitted, h.DescribeMembers()))
+	// Correct members differ in their pins, so a retry may never find a quorum. A liar alone cannot prevent one.
+	case counts[wire.RefusalReason_REFUSAL_REASON_HISTORY_UNAVAILABLE] > 0 && read.Message.Query.GetPoint().GetIsPinned() &&
+		frame.relay == noRelay && frame.round.GetLargestMatchCount(index) < quorumSize:
+		h.completeOperation(&read.Operation, ErrPinUnavailable)
+	case !frame.round.IsRateLimited(index):
+	case frame.relay != noRelay: // A relay can spend the rate of relayed reads, but not that of direct ones (R8).
+		h.reads.directTime = h.now.Add(minFrameLifetime)
+	default:
+		h.completeOperation(&read.Operation, ErrRateLimited)
+	}
+}
+
+// retryReads has the reads that the frame has not settled asked directly, once the budget allows. The lane's
+// other reads wait too if the frame has no quorum of answers, because theirs would fare no better.
+func (h *Host) retryReads(frame *readFrame) {
+	source, isFailure := frame.lane, !h.hasQuorum(frame.round.GetAnsweredMembers())
+	h.releaseReads(frame, func(o *Operation) {
+		// Busy members answer a direct frame at different times, and a relayed one together.
+		if o.read.needsDirect = frame.busy.GetCount() <= h.members.GetFaultCount(); o.read.matchCount > 0 && frame.relay == noRelay {
+			h.statistics.UnconfirmedReadCount++
+		}
+		h.statistics.WidenedReadCount++
+		source.retries, source.isBlocked = append(source.retries, o), source.isBlocked || isFailure
+	})
+}
+
+// releaseReads frees the frame's part of the window, and passes on the reads that still depend on it.
+func (h *Host) releaseReads(frame *readFrame, handle func(*Operation)) {
+	if frame.isInWindow {
+		frame.isInWindow, frame.deadline = false, frame.expiryTime
+		frame.lane.frameCount--
+	}
+	for _, read := range slices.Backward(frame.reads) {
+		if read.frame == frame {
+			if read.frame = nil; !read.isDone {
+				handle(&read.Operation)
+			}
+		}
+	}
+}
+
+// endReadFrame requires releaseReads. It judges the members by their answers.
+func (h *Host) endReadFrame(frame *readFrame) {
+	if frame.isOver {
+		return
+	}
+	frame.isOver = true
+	h.forgetRequests(frame.requests)
+	if frame.probe != nil {
+		h.completeProbe(frame)
+	}
+	// A renewal during the frame lets correct members take one session for different certificates.
+	canAccuse := frame.credentialVersion == h.credentialVersion
+	// If only q members have answered, all of them match.
+	for index := 0; index < len(frame.reads) && frame.round.GetAnsweredMembers().GetCount() > h.members.GetQuorumSize(); index++ {
+		for member := range frame.round.FindDifferingMembers(index).All() {
+			h.statistics.OutvotedReadReplyCount++
+			if canAccuse && isComparable(frame.reads[index].Message.Query) && frame.round.IsProvenFalse(index, member) {
+				h.links[member].counters.OutvotedCount++
+				frame.selector.Penalize(h.now, member)
+			}
+		}
+	}
+	if frame.relay == noRelay && frame.lane.kind == smallReads {
+		for member := range h.connected.All() {
+			if frame.selector.IsClearlySlower(member) || !frame.round.GetAnsweredMembers().Has(member) {
+				frame.selector.Penalize(h.now, member)
+			}
+		}
+	}
+}
+
+// advanceReadFrames applies the timeouts, and removes the frames that are over.
+func (h *Host) advanceReadFrames() {
+	state := &h.reads
+	for _, frame := range state.frames {
+		switch {
+		case frame.isOver || h.now.Before(frame.deadline):
+		case h.awaitsTransfer(frame):
+			if frame.deadline = h.now.Add(transferCheckInterval); frame.expiryTime.Sub(h.now) < minFrameLifetime {
+				frame.expiryTime = h.now.Add(minFrameLifetime)
+			}
+		case !frame.isInWindow && frame.probe == nil && h.now.Before(frame.expiryTime): // Its transfer has ended or paused.
+			frame.deadline = frame.expiryTime
+		case !h.now.Before(frame.expiryTime):
+			h.countLateMembers(frame.round.GetPendingMembers())
+			if frame.isInWindow {
+				h.settleReads(frame)
+			}
+			// If liars are among the q that have answered, the read needs a pending member too.
+			if hasQuorum := h.hasQuorum(frame.round.GetAnsweredMembers()); (!hasQuorum || frame.round.GetPendingMembers() != 0) && frame.findOpenRead() != nil {
+				frame.lane.frameDuration, frame.lane.isProbing = h.now.Sub(frame.sendTime), frame.lane.isProbing || frame.isInWindow && !hasQuorum
+			}
+			isKept := frame.isInWindow && h.shouldOutliveRetry(frame)
+			if h.retryReads(frame); isKept {
+				frame.deadline = h.now.Add(transferCheckInterval)
+			} else {
+				h.endReadFrame(frame)
+			}
+		case frame.relay == noRelay || !frame.omitsMember && h.isCorrectMemberSilent(frame.selector):
+			frame.timeout *= 2
+			frame.deadline = h.now.Add(min(frame.timeout, frame.expiryTime.Sub(h.now)))
+			if frame.wasLate = true; frame.relay == noRelay {
+				h.advanceDirectFrame(frame, true)
+			}
+		default:
+			h.replaceRelay(frame)
+		}
+	}
+	state.frames = slices.DeleteFunc(state.frames, func(frame *readFrame) bool {
+		if frame.isOver && len(state.spareFrames) <= spareFrames[smallReads] {
+			clear(frame.reads)
+			frame.round.ReadTally.Start(h.members, 0) // Drops the answers.
+			state.spareFrames = append(state.spareFrames, frame)
+		}
+		return frame.isOver
+	})
+}
+
+// replaceRelay moves the whole host on. The frame stays, since its answer may still come first.
+// The next frame holds one read, because under overload every relay is late, and full copies would add to it.
+func (h *Host) replaceRelay(frame *readFrame) {
+	h.countLateMembers(1 << frame.relay)
+	frame.selector.RecordLatency(h.now, frame.relay, h.now.Sub(frame.sendTime))
+	frame.selector.Penalize(h.now, frame.relay)
+	for _, l := range h.links { // Beside silent members, the relay may have needed one that had no ticket.
+		l.ticketTime = time.Time{}
+	}
+	frame.lane.isCongested, frame.lane.isProbing = true, true
+	h.releaseReads(frame, func(o *Operation) {
+		h.statistics.WidenedReadCount++
+		o.returnToQueue()
+		frame.lane.isBlocked = true
+	})
+}
+
+func (h *Host) countLateMembers(late quorum.MemberSet) {
+	for member := range late.All() {
+		h.links[member].counters.LateCount++
+	}
+}

@@ -1,0 +1,135 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// fetch is a missing block body that a proposal or a certificate names (O7).
+type fetch struct {
+	block Reference
+	// source is the member to ask next.
+	source int
+	// awaitedSource was asked last, or is sending the run of blocks that this one continues.
+	awaitedSource int
+	// The first request is sent at startTime; sendTime is that of the latest one.
+	startTime, sendTime time.Time
+	// isRequired reports that the next vote or commit waits for this body.
+	isRequired bool
+	// isParentOfFetched reports that a whole run of ancestors is probably missing.
+	isParentOfFetched bool
+}
+
+func (c *Core) findFetch(block Reference) *fetch {
+	if index := slices.IndexFunc(c.fetches, func(entry *fetch) bool { return entry.block == block }); index >= 0 {
+		return c.fetches[index]
+	}
+	return nil
+}
+
+func (c *Core) isWithinHold(sequence uint64) bool {
+	return sequence > c.head.Sequence && sequence <= c.head.Sequence+holdBlockCount
+}
+
+// startFetch returns nil if the block is beyond what the replica holds.
+func (c *Core) startFetch(block Reference, source int) *fetch {
+	entry := c.findFetch(block)
+	if entry == nil && c.isWithinHold(block.Sequence) {
+		entry = &fetch{block: block, source: source, startTime: c.Clock.Now.Add(max(minFetchDelay, c.timeout.diskLatency))}
+		c.fetches = append(c.fetches, entry)
+	}
+	return entry
+}
+
+func (c *Core) requireBlock(block Reference) {
+	if entry := c.startFetch(block, c.fetchSource); entry != nil && !entry.isRequired {
+		entry.isRequired = true
+		if block == c.lastFetchedParent {
+			entry.isParentOfFetched = true
+			if entry.startTime = c.Clock.Now; c.isReceivingAncestors {
+				entry.awaitedSource, entry.sendTime = c.fetchSource, c.Clock.Now
+			}
+		}
+	}
+}
+
+func (c *Core) hasRoomFor(entry *fetch) bool {
+	if entry != nil && entry.isRequired {
+		return c.blocks.unloggedBytes < 2*holdBytes
+	}
+	return c.blocks.unloggedBytes < holdBytes
+}
+
+func (c *Core) sendFetches() {
+	c.fetches = slices.DeleteFunc(c.fetches, func(entry *fetch) bool {
+		return entry.block.Sequence <= c.head.Sequence || c.blocks.get(entry.block) != nil
+	})
+	// Until f+1 members have stated their progress, the log's catch-up has not begun, and may be about to fetch the same blocks (O9).
+	if len(c.fetches) == 0 || c.FindKthHighest(c.members.GetFaultCount()+1, 0, func(*wire.Status) uint64 { return 1 }) == 0 {
+		return
+	}
+	requestCount := 0
+	for _, entry := range c.fetches {
+		if !entry.sendTime.IsZero() {
+			requestCount++
+		}
+	}
+	for _, entry := range c.fetches {
+		isFirstRequest := entry.sendTime.IsZero()
+		if isFirstRequest && !entry.isRequired && requestCount >= maxFetchCount {
+			continue
+		}
+		if !c.hasRoomFor(entry) || !c.Clock.IsDue(entry.startTime) || c.isBlockInTransit(entry) {
+			continue
+		}
+		if isFirstRequest {
+			requestCount++
+		}
+		source := c.findReachableMember(entry.source)
+		request := &wire.BlockRequest{Sequence: entry.block.Sequence, Digest: entry.block.Digest[:]}
+		if entry.isParentOfFetched {
+			request.AncestorCount = uint32(entry.block.Sequence - c.head.Sequence - 1)
+		}
+		c.Outbox.Send(source, &wire.PeerMessage{Body: &wire.PeerMessage_BlockRequest{BlockRequest: request}})
+		entry.source, entry.awaitedSource, entry.sendTime = source+1, source, c.Clock.Now
+		c.Clock.Schedule(c.getFetchInterval())
+	}
+}
+
+// SetLogFetchSequence takes the last block that the caller is fetching from the log (C1), or 0.
+func (c *Core) SetLogFetchSequence(sequence uint64) { c.logFetchSequence = sequence }
+
+// isBlockInTransit reports that a request would probably duplicate what is on its way (O9).
+func (c *Core) isBlockInTransit(entry *fetch) bool {
+	if entry.block.Sequence <= c.logFetchSequence {
+		return true
+	}
+	if entry.sendTime.IsZero() {
+		return !c.monitor.transfers.isExhausted && c.IsAwaitingResponse(c.getPrimary(), entry.startTime, 0)
+	}
+	return c.IsAwaitingResponse(entry.awaitedSource, entry.sendTime, c.getFetchInterval())
+}
+
+// findReachableMember returns the first other member, from start onward, that has sent a status.
+func (c *Core) findReachableMember(start int) int {
+	for offset := range c.peers {
+		if member := (start + offset) % len(c.peers); c.statuses[member] != nil {
+			return member
+		}
+	}
+	return (c.Self + 1) % len(c.peers)
+}
+
+func (c *Core) handleFetchedBlock(member int, block *operation.Block) {
+	reference := getBlockReference(block)
+	entry := c.findFetch(reference)
+	isExpected := entry != nil || reference == c.lastFetchedParent && c.isWithinHold(block.Sequence)
+	if isExpected && c.hasRoomFor(entry) && c.storeBlock(block) {
+		c.fetchSource, c.lastFetchedParent = member, Reference{Sequence: block.Sequence - 1, Digest: block.Parent}
+		// The rest of a run that was requested is on its way.
+		c.isReceivingAncestors = entry == nil || entry.isParentOfFetched
+	}
+}

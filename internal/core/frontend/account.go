@@ -1,0 +1,175 @@
+package frontend
+
+import (
+	"fmt"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// A company may hold identitiesPerQuota times as much as one identity, which so cannot exhaust it.
+	identitiesPerQuota     = 8
+	maxSessionsPerIdentity = 4 * wire.MaxSessionsPerConnection
+	// maxPendingBytesPerIdentity covers the requests that wait for a worker, are held or are being relayed.
+	maxPendingBytesPerIdentity = 16 << 20
+	// pendingOverheadBytes is the memory of such a request apart from its message.
+	pendingOverheadBytes = 1 << 10
+	// maxWaitingWriteCostPerIdentity is in the units of operation.Request.ComputeCost. The request queue has space for it
+	// even if the company's other workloads hold as much, so that queue need not refuse a write.
+	maxWaitingWriteCostPerIdentity  = 10 << 20
+	refusedBytesPerSecond           = 16 << 20
+	maxSubscriptionBytesPerIdentity = 32 << 20
+	// maxRelayedBytesPerIdentity bounds what precedes the frames of others on each relay link.
+	maxRelayedBytesPerIdentity = 1 << 20
+	// maxBlockedWriteBytesPerIdentity covers the writes that exceed pendingBytes or waitingWriteCost.
+	maxBlockedWriteBytesPerIdentity = 256 << 20
+)
+
+// quotas bounds the memory and time of an identity, or of a company's workloads or operators.
+type quotas struct {
+	sessions, pendingBytes, waitingWriteCost, blockedWriteBytes, relayedBytes, bufferedBytes, subscriptionBytes Quota
+	workerTime                                                                                                  timeBudget
+}
+
+// account pays for the connections whose first session has one identity. Hosts are free to create, so
+// they have no share of their own.
+type account struct {
+	quotas
+	flows               [jobClassCount]jobFlow
+	id                  string
+	company             *companyAccount
+	pacedTime           *timeBudget
+	subscriptionChanges subscriptionAllowance
+	issuerChecks        *rate.Limiter
+	// accountIndex.mutex guards connectionCount.
+	connectionCount int
+	// writeTracker.mutex guards blockedWrites, which is in order of arrival.
+	blockedWrites []waiterKey
+}
+
+type companyAccount struct {
+	flows [jobClassCount]jobFlow
+	// Workloads cannot exhaust the memory of the operators who would revoke them.
+	workloads, operators                 quotas
+	pacedWorkloadTime, pacedOperatorTime timeBudget
+	refusedBytes                         *rate.Limiter
+	reservedCount                        int // Its connections that count against its own part of the limit.
+}
+
+// accountIndex shares out the connections. Half are reserved for the companies in equal parts, and the
+// rest go to whoever comes first.
+type accountIndex struct {
+	// anonymous pays for connections without a session.
+	anonymous *account
+	companies [wire.MaxMemberCount + 1]companyAccount
+
+	mutex    sync.Mutex
+	accounts map[string]*account
+	// unconnected holds the accounts that have no connection, but requests in progress.
+	unconnected              map[string]*account
+	sharedLimit, sharedCount int
+}
+
+func (i *accountIndex) initialize(jobs *scheduler, connectionLimit int) {
+	i.accounts, i.unconnected, i.sharedLimit = map[string]*account{}, map[string]*account{}, connectionLimit/2
+	for index := range i.companies {
+		company := &i.companies[index]
+		for class := range company.flows {
+			company.flows[class].attachFlow(&jobs.classes[class], companyShare)
+		}
+		jobs.limitWorkers(company)
+		for _, group := range []*quotas{&company.workloads, &company.operators} {
+			group.sessions.Limit = 2 * maxSessionsPerIdentity
+			group.pendingBytes.Limit = identitiesPerQuota * maxPendingBytesPerIdentity
+			group.waitingWriteCost.Limit = 2 * maxWaitingWriteCostPerIdentity
+			group.blockedWriteBytes.Limit = 2 * maxBlockedWriteBytesPerIdentity
+			group.relayedBytes.Limit = 2 * maxRelayedBytesPerIdentity
+			group.bufferedBytes.Limit = 2 * maxBufferedBytesPerIdentity
+			group.subscriptionBytes.Limit = 2 * maxSubscriptionBytesPerIdentity
+		}
+		company.refusedBytes = rate.NewLimiter(refusedBytesPerSecond, 2*wire.MaxClientMessageBytes)
+	}
+	i.anonymous = newAccount("", &i.companies[wire.MaxMemberCount], pki.RoleWorkload)
+}
+
+func newAccount(id string, company *companyAccount, role pki.Role) *account {
+	group, pacedTime := &company.operators, &company.pacedOperatorTime
+	if role == pki.RoleWorkload {
+		group, pacedTime = &company.workloads, &company.pacedWorkloadTime
+	}
+	created := &account{id: id, company: company, pacedTime: pacedTime, issuerChecks: rate.NewLimiter(maxUnpacedIssuerCheckCount, maxUnpacedIssuerCheckCount)}
+	for class := range created.flows {
+		created.flows[class].attachFlow(&company.flows[class], identityShare)
+		created.flows[class].identityBudget, created.flows[class].companyBudget = &created.workerTime, &group.workerTime
+	}
+	created.sessions = Quota{Limit: maxSessionsPerIdentity, Parent: &group.sessions}
+	created.pendingBytes = Quota{Limit: maxPendingBytesPerIdentity, Parent: &group.pendingBytes}
+	created.waitingWriteCost = Quota{Limit: maxWaitingWriteCostPerIdentity, Parent: &group.waitingWriteCost}
+	created.blockedWriteBytes = Quota{Limit: maxBlockedWriteBytesPerIdentity, Parent: &group.blockedWriteBytes}
+	created.relayedBytes = Quota{Limit: maxRelayedBytesPerIdentity, Parent: &group.relayedBytes}
+	created.bufferedBytes = Quota{Limit: maxBufferedBytesPerIdentity, Parent: &group.bufferedBytes}
+	created.subscriptionBytes = Quota{Limit: maxSubscriptionBytesPerIdentity, Parent: &group.subscriptionBytes}
+	return created
+}
+
+// acquireConnection lets no identity take more than an eighth of its company's part or three quarters of
+// the shared one. Workloads leave a quarter of the company's part, so that its operators can connect to revoke them.
+func (i *accountIndex) acquireConnection(identity *membership.Identity, companyCount int) (owner *account, isReserved bool, err error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	company, reservedLimit := &i.companies[identity.Member], max(1, i.sharedLimit/companyCount)
+	if owner = i.accounts[identity.ID]; owner == nil {
+		owner = newAccount(identity.ID, company, identity.Role)
+	}
+	usableLimit := reservedLimit
+	if identity.Role == pki.RoleWorkload {
+		usableLimit -= reservedLimit / 4
+	}
+	switch isReserved = company.reservedCount < usableLimit && owner.connectionCount <= reservedLimit/8; {
+	case isReserved:
+		company.reservedCount++
+	case i.sharedCount < i.sharedLimit && owner.connectionCount < i.sharedLimit*3/4:
+		i.sharedCount++
+	default:
+		return nil, false, fmt.Errorf("%w: %s has %d connections, and no more are free for it", ErrOverloaded, identity.ID, owner.connectionCount)
+	}
+	owner.connectionCount++
+	i.accounts[identity.ID] = owner
+	delete(i.unconnected, identity.ID)
+	return owner, isReserved, nil
+}
+
+func (i *accountIndex) releaseConnection(owner *account, isReserved bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if isReserved {
+		owner.company.reservedCount--
+	} else {
+		i.sharedCount--
+	}
+	if owner.connectionCount--; owner.connectionCount == 0 {
+		i.unconnected[owner.id] = owner
+		i.removeIfIdle(owner)
+	}
+}
+
+// removeIfIdle keeps an account while it holds memory, so that reconnecting gives no identity new quotas.
+func (i *accountIndex) removeIfIdle(owner *account) {
+	if owner.pendingBytes.used.Load() == 0 && owner.waitingWriteCost.used.Load() == 0 && owner.blockedWriteBytes.used.Load() == 0 {
+		delete(i.accounts, owner.id)
+		delete(i.unconnected, owner.id)
+	}
+}
+
+func (i *accountIndex) removeIdleAccounts() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, owner := range i.unconnected {
+		i.removeIfIdle(owner)
+	}
+}

@@ -1,0 +1,258 @@
+package frontend
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/relay"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// recentFrameCount is even, so that bulk frames, whose numbers are odd, are not displaced by the others.
+	recentFrameCount = 128
+	// maxUnreadBytes bounds the results that wait for a client that does not read them.
+	maxUnreadBytes = wire.MaxReplicaMessageBytes
+)
+
+var errFrameUsed = fmt.Errorf("%w: the frame is too old, was used too often or has changed", ErrInvalidMessage)
+
+// frameRecord is what a member remembers of a frame that it may be asked again.
+type frameRecord struct {
+	number uint64
+	// floor is the sequence number that the member had executed after the frame arrived. That state holds
+	// every write that it had confirmed when the reads began, which is all that R3 needs. No answer is as
+	// of an earlier one, so neither a relay nor a revoked reader can ask for the past.
+	floor       uint64
+	hasFloor    bool
+	readsDigest wire.Digest
+	useCount    int
+	// paidReads has a bit per read. A relay or a liar's floor decides how often a read is evaluated, so it is charged once.
+	paidReads [wire.MaxFrameLength / 8]byte
+}
+
+// frameJob is one evaluation of a frame, for its client, for another member's relay or for this one's.
+type frameJob struct {
+	connection  *Connection
+	frame       *wire.ReadFrame
+	readsDigest wire.Digest
+	// byteCount is held in the account's pendingBytes until the frame is answered.
+	byteCount int
+	// A client's frame has requestID. A relay's has request, and channel unless the relay is this replica.
+	requestID       uint64
+	isBusy, isPaced bool
+	request         *wire.RelayRequest
+	channel         Sender
+
+	// evaluator is nil except between the turns of an evaluation.
+	evaluator        *evaluator
+	isCostly         bool // Of the latest evaluation.
+	hasUse           bool
+	blocksConnection bool
+	expiryTime       time.Time // Zero until the frame is held.
+	// epoch is that of the latest answer. For a relayed frame, relayState.mutex guards it.
+	epoch *membership.Epoch
+	// origin is the client's frame, if this replica's relay asks itself again.
+	origin *frameJob
+}
+
+// getAdmittedFlow returns the flow of a frame that is not new to the cluster.
+func (j *frameJob) getAdmittedFlow() *jobFlow {
+	if j.frame.IsBulk() {
+		return &j.connection.account.flows[admittedBulkReads]
+	}
+	return &j.connection.account.flows[admittedReads]
+}
+
+// start takes a frame from the client's own connection.
+func (j *frameJob) start(effects *Effects) {
+	if j.frame == nil || len(j.frame.Reads) == 0 || len(j.frame.Reads) > wire.MaxReadFrameBytes {
+		j.finish(nil, fmt.Errorf("%w: %d bytes of reads, expected 1 to %d", ErrInvalidMessage, len(j.frame.GetReads()), wire.MaxReadFrameBytes), effects)
+		return
+	}
+	j.readsDigest = j.frame.ComputeReadsDigest()
+	j.run(effects)
+}
+
+// moveToBulkClass blocks a client's connection until the job's next turn, because the frame has already left its window.
+// No correct host sends such a frame, so it is paced.
+func (j *frameJob) moveToBulkClass() {
+	c := j.connection
+	j.isPaced = true
+	if j.blocksConnection = j.request == nil; j.blocksConnection {
+		c.queuedWeight.Add(maxQueuedFrames)
+	}
+	c.server.scheduler.submitJob(j, &c.account.flows[newBulkReads], nil)
+}
+
+func (j *frameJob) run(effects *Effects) {
+	if j.blocksConnection {
+		j.blocksConnection = false
+		j.connection.releaseWeight(maxQueuedFrames)
+	}
+	s := j.connection.server
+	generation := s.held.generation.Load() // Before the attempt, so that no change is missed.
+	answer, err := j.computeAnswer(effects.Now)
+	if j.isPaced && !errors.Is(err, node.ErrReadHeld) { // A quota bounds the held frames, which pay when they are evaluated.
+		effects.pacedConnection, effects.pacedBudget = j.connection, j.connection.account.pacedTime
+	}
+	if errors.Is(err, errNeedsBulkClass) {
+		j.moveToBulkClass()
+		return
+	}
+	if errors.Is(err, errTurnEnded) {
+		effects.unfinishedJob = j
+		return
+	}
+	if errors.Is(err, node.ErrReadHeld) {
+		if j.expiryTime.IsZero() {
+			j.expiryTime = effects.Now.Add(heldFrameTimeout)
+		}
+		if effects.Now.Before(j.expiryTime) {
+			s.holdFrame(j, generation, effects.Now)
+			return
+		}
+		err = fmt.Errorf("%w: the frame was held for %s", errWaitTimeout, heldFrameTimeout)
+	}
+	j.finish(answer, err, effects)
+}
+
+func (j *frameJob) computeAnswer(now time.Time) (answer *wire.FrameAnswer, err error) {
+	if j.evaluator == nil {
+		if j.evaluator, err = j.startEvaluation(now); err != nil {
+			return nil, err
+		}
+	}
+	if answer, err = j.evaluator.runTurn(now); !errors.Is(err, errTurnEnded) {
+		j.isCostly = j.evaluator.hasWatches || j.evaluator.workCount > maxCheapWork
+		j.evaluator.release()
+		j.evaluator = nil
+	}
+	return answer, err
+}
+
+func (j *frameJob) startEvaluation(now time.Time) (*evaluator, error) {
+	c, s := j.connection, j.connection.server
+	serving := s.node.GetServingState()
+	switch err := s.CheckServing(serving, now); {
+	case err != nil:
+		return nil, err
+	case s.isLeaving.Load():
+		return nil, errLeaving
+	case !j.takeUse():
+		return nil, errFrameUsed
+	}
+	// A replica that does not serve may be behind its own promises (C4), so the floor is read only now.
+	executed := s.node.GetExecutedSequence()
+	if j.frame.IncludesResults && c.sender.GetQueuedBytes() > maxUnreadBytes {
+		return nil, node.ErrReadHeld
+	}
+	// An answer in a new epoch is as of its barrier or later, which tells the others how far they must follow.
+	sequence := max(c.findFloor(j.frame.Number, executed), j.frame.MinSequence, serving.Epoch.ParentSequence)
+	switch {
+	case sequence > executed+wire.MaxHealthyLag:
+		return nil, fmt.Errorf("%w: min_sequence=%d, and it has executed %d", node.ErrNotServing, sequence, executed)
+	case sequence > executed:
+		return nil, node.ErrReadHeld
+	}
+	j.epoch = serving.Epoch
+	return c.startEvaluation(j.frame, serving.Epoch, sequence, j.channel != nil)
+}
+
+// takeUse bounds the uses of a frame, so that a relay can neither multiply a client's work nor fill
+// the record of its reads.
+func (j *frameJob) takeUse() bool {
+	if j.hasUse {
+		return true
+	}
+	c, number := j.connection, j.frame.Number
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	record := &c.recentFrames[number%recentFrameCount]
+	if number > record.number || record.useCount == 0 {
+		*record = frameRecord{number: number, readsDigest: j.readsDigest}
+	}
+	if j.hasUse = number == record.number && j.readsDigest == record.readsDigest && record.useCount < wire.MaxFrameUseCount; j.hasUse {
+		record.useCount++
+	}
+	return j.hasUse
+}
+
+// isRepeatedFrame reports a frame that was evaluated before and has a use left.
+func (c *Connection) isRepeatedFrame(number uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	record := &c.recentFrames[number%recentFrameCount]
+	return record.useCount < wire.MaxFrameUseCount && record.number == number && record.hasFloor
+}
+
+// isReadPaid reports whether the read at index of a frame has been charged. With shouldMark, it has from now on.
+func (c *Connection) isReadPaid(number uint64, index int, shouldMark bool) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	record, bit := &c.recentFrames[number%recentFrameCount], byte(1)<<(index%8)
+	isPaid := record.number == number && record.paidReads[index/8]&bit != 0
+	if shouldMark && record.number == number {
+		record.paidReads[index/8] |= bit
+	}
+	return isPaid
+}
+
+// findFloor takes the latest executed sequence number, which is the floor of a frame without an earlier one.
+func (c *Connection) findFloor(number, executed uint64) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	record := &c.recentFrames[number%recentFrameCount]
+	if record.number != number {
+		return executed
+	}
+	if !record.hasFloor {
+		record.floor, record.hasFloor = executed, true
+	}
+	return record.floor
+}
+
+// finish takes an answer or the reason for a refusal.
+func (j *frameJob) finish(answer *wire.FrameAnswer, err error, effects *Effects) {
+	s := j.connection.server
+	switch {
+	case j.request != nil:
+		s.respondToRelay(j, answer, effects)
+	case err == nil && len(j.frame.Tickets) > 0:
+		if err = relay.CheckTickets(j.frame); err != nil {
+			j.replyToClient(nil, err, effects)
+		} else {
+			s.startRelay(j, answer, effects)
+		}
+	default:
+		j.replyToClient([]*wire.FrameAnswer{answer}, err, effects)
+	}
+}
+
+func (j *frameJob) replyToClient(answers []*wire.FrameAnswer, err error, effects *Effects) {
+	c := j.connection
+	c.account.pendingBytes.Release(j.byteCount)
+	resultBytes := 0
+	for _, answer := range answers {
+		resultBytes += len(answer.GetResults())
+	}
+	if limit := wire.MaxReplicaMessageBytes * 3 / 4; resultBytes > limit {
+		err = fmt.Errorf("%w: results of %d bytes in several rounds, limit %d", ErrOverloaded, resultBytes, limit)
+	}
+	if err == nil {
+		parts := &struct { // One allocation for all.
+			wire.ReplicaMessage
+			body  wire.ReplicaMessage_ReadReply
+			reply wire.ReadReply
+		}{}
+		parts.RequestId, parts.Body, parts.body.ReadReply, parts.reply.Answers = j.requestID, &parts.body, &parts.reply, answers
+		parts.IsBusy = j.isBusy
+		err = c.queueBoundReply(j.epoch, &parts.ReplicaMessage, effects)
+	}
+	if err != nil {
+		c.QueueRefusal(j.requestID, err, effects)
+	}
+}

@@ -1,0 +1,176 @@
+// Package frontend is the side of a replica that faces clients: sessions, bindings, frames of reads, the
+// relay, waiting writes, and the scheduler that shares the CPU among them.
+//
+// It has no I/O, clock or goroutine. Its driver passes in messages and the time, runs its jobs on a fixed
+// number of workers, and flushes the connections in Effects. Every method is safe for concurrent use.
+package frontend
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/relay"
+	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// TickInterval is how often the driver calls HandleTick.
+const TickInterval = 100 * time.Millisecond
+
+// Node is the concurrent part of *node.Node, which documents the methods.
+type Node interface {
+	membership.ChainVerifier
+	AdmitRequest(encoded []byte, now time.Time) node.Admission
+	GetServingState() *node.ServingState
+	GetExecutedSequence() uint64
+	Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error)
+}
+
+// Credentials are the keys that bind connections, apart from the active signing key.
+type Credentials struct {
+	Channel membership.Credential
+	// PeerSigning binds peer connections and never enters the log, so no epoch retires it (K4).
+	PeerSigning membership.Credential
+	NotAfter    time.Time
+}
+
+// Driver is the process around a Server. No method may block, or call the Server.
+type Driver interface {
+	GetCredentials() *Credentials
+	// SubmitRequest passes an event to the node, and reports whether there was space for it.
+	SubmitRequest(event node.RequestReceived) bool
+	// StartWorker has a worker call RunNextJob until it returns false.
+	StartWorker()
+	// ScheduleTimer asks for a call of HandleTimer, in place of any earlier request.
+	ScheduleTimer(deadline time.Time)
+	RecordRead(now time.Time, reader *membership.Identity, query *wire.Query, answer *wire.ReadAnswer)
+	RecordRefusal(reason wire.RefusalReason, cause error)
+}
+
+// Sender is the sending half of a connection, as *transport.Conn documents it.
+type Sender interface {
+	Queue(messages ...wire.Encodable) error
+	Flush()
+	GetQueuedBytes() int
+	GetBufferedBytes() int
+	Close()
+}
+
+// Effects holds the time of a call, and collects the connections on which it queued messages.
+type Effects struct {
+	Now time.Time
+	// IsBusy reports that the caller has a backlog of messages. A job then waits for its turn.
+	IsBusy  bool
+	senders []Sender
+	relay   relay.Effects
+	// unfinishedJob is set by a job that needs another turn.
+	unfinishedJob job
+	// The job of a paced message sets these. The connection's account may change before the job is charged.
+	pacedConnection *Connection
+	pacedBudget     *timeBudget
+}
+
+// Flush sends what was queued. It skips current, which may be nil, because its reader flushes it by itself.
+func (e *Effects) Flush(current Sender) {
+	for _, sender := range e.senders {
+		if sender != current {
+			sender.Flush()
+		}
+	}
+	clear(e.senders)
+	e.senders = e.senders[:0]
+}
+
+// queueMessage closes a connection whose other end does not read, so that no message is lost silently.
+func (e *Effects) queueMessage(sender Sender, message wire.Encodable) {
+	if sender.Queue(message) != nil {
+		sender.Close()
+	} else if count := len(e.senders); count == 0 || e.senders[count-1] != sender {
+		e.senders = append(e.senders, sender)
+	}
+}
+
+// Config describes a Server.
+type Config struct {
+	Genesis       *membership.Genesis
+	Self          int
+	Node          Node
+	Driver        Driver
+	ResumptionKey *channel.ResumptionKey
+	// WorkerCount bounds the jobs that run at once. The other processors of the replica are left to consensus.
+	WorkerCount int
+	// RunsJobsInline lets the caller that delivers a message run its job, if a worker is idle and nothing waits.
+	RunsJobsInline bool
+	// ConnectionLimit bounds the authenticated connections.
+	ConnectionLimit int
+}
+
+// Counters count from the creation of a Server, except SessionCount, which is the number of open sessions.
+type Counters struct {
+	ReadCount, WriteCount, RelayedReadCount, ResumedSessionCount, InvalidTicketCount atomic.Uint64
+	SessionCount                                                                     atomic.Int64
+}
+
+// Server is one replica's front end.
+type Server struct {
+	Counters Counters
+
+	config            Config
+	node              Node
+	sessionSignatures *signature.Verifier
+	isLeaving         atomic.Bool
+	scheduler         scheduler
+	accounts          accountIndex
+	shortage          shortageState
+	rates             requestRates
+	held              heldFrames
+	writes            writeTracker
+	relay             relayState
+	// announcedStepCount belongs to HandleTick.
+	announcedStepCount int
+
+	connectionMutex sync.RWMutex
+	// connections holds the authenticated ones, by the ID in their tickets.
+	connections map[uint64]*Connection
+}
+
+// NewServer returns a Server without connections.
+func NewServer(config Config, now time.Time) *Server {
+	s := &Server{config: config, node: config.Node, connections: map[uint64]*Connection{}}
+	s.sessionSignatures = signature.NewVerifier(config.ConnectionLimit) // All sessions of a connection repeat its host proof.
+	s.scheduler.initialize(config)
+	s.accounts.initialize(&s.scheduler, config.ConnectionLimit)
+	s.writes.initialize()
+	s.relay.core, s.relay.pacer = relay.New(config.Self, now), newRelayPacer()
+	return s
+}
+
+// StartLeaving makes the server refuse new requests, so that clients move on before the replica stops.
+func (s *Server) StartLeaving() { s.isLeaving.Store(true) }
+
+// CheckServing returns why the replica cannot bind a client connection now, if it cannot.
+func (s *Server) CheckServing(serving *node.ServingState, now time.Time) error {
+	if serving.ActiveKey == nil {
+		return node.ErrNotServing
+	}
+	if now.After(serving.ActiveKey.NotAfter) || now.After(s.config.Driver.GetCredentials().NotAfter) {
+		return ErrCertificateExpired
+	}
+	return nil
+}
+
+// HandleTick ends the waits that have lasted too long, and follows the quotas.
+func (s *Server) HandleTick(effects *Effects) {
+	s.HandleReadStateChange(effects.Now)
+	s.expireWaiters(effects)
+	s.unblockWrites()
+	s.updateRates(effects.Now)
+	s.announceMemberList()
+	s.closeBufferingConnections()
+	s.closeRevokedConnections(effects.Now)
+	s.accounts.removeIdleAccounts()
+}

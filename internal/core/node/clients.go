@@ -1,0 +1,103 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// Errors of Node.Read.
+var (
+	// ErrNotServing reports a replica that is starting, recovering or without a signing key.
+	ErrNotServing = errors.New("the replica does not answer now")
+	// ErrReadHeld reports a read to retry after Effects.HasReadStateChanged: the replica is between
+	// epochs (M2), or has not executed the requested sequence number (R5).
+	ErrReadHeld = errors.New("the read must wait")
+)
+
+// GetServingState is safe for concurrent use.
+func (n *Node) GetServingState() *ServingState { return n.serving.Load() }
+
+// Read answers a query as of sequence, which may be mvcc.Latest (R2, R5). It is safe for
+// concurrent use and never waits for the node's goroutine.
+func (n *Node) Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
+	serving := n.serving.Load()
+	if serving.ActiveKey == nil {
+		return nil, ErrNotServing
+	}
+	read := n.machine.ReadDigest
+	if includesResult {
+		read = n.machine.Read
+	}
+	answer, err := read(reader, query, sequence)
+	switch {
+	case errors.Is(err, mvcc.ErrNotExecuted):
+		return nil, ErrReadHeld
+	case err != nil:
+		return nil, err
+	case answer.Epoch.Number != serving.Epoch.Number || !serving.IsMemberListConfirmed:
+		return nil, ErrReadHeld
+	}
+	reply := &struct { // One allocation for both.
+		wire.ReadAnswer
+		resultDigest wire.Digest
+	}{resultDigest: answer.ResultDigest}
+	reply.EpochDigest, reply.ExecutedSequence, reply.LastChange = answer.Epoch.Digest[:], answer.ExecutedSequence, answer.LastChange
+	reply.ResultDigest, reply.Result, reply.Rejections = reply.resultDigest[:], answer.Result, answer.Rejections
+	reply.EvaluatedBytes, reply.IsReaderRevoked, reply.NamespaceWork = uint32(answer.EvaluatedBytes), answer.IsReaderRevoked, answer.NamespaceWork
+	reply.NextExpiryNs = answer.NextExpiryNs
+	return &reply.ReadAnswer, nil
+}
+
+// GetExecutedSequence returns the highest sequence number that Read accepts. It is safe for concurrent use.
+func (n *Node) GetExecutedSequence() uint64 { return n.machine.GetExecutedSequence() }
+
+// VerifyChain verifies a session's certificate chain. It is safe for concurrent use.
+func (n *Node) VerifyChain(chain *wire.CertificateChain, now time.Time, roles ...pki.Role) (*membership.Identity, error) {
+	if serving := n.serving.Load(); serving.Members.Version > serving.Epoch.Version {
+		return serving.Members.VerifyChain(chain, now, roles...)
+	}
+	return n.machine.VerifyChain(chain, now, roles...)
+}
+
+// Admission is the verdict on one request. Request is set if it is authentic, and the event may be
+// delivered if Err is nil.
+type Admission struct {
+	RequestReceived
+	// Signer is that of the first write, if Err is nil.
+	Signer *membership.Identity
+	Err    error
+}
+
+// AdmitRequest verifies a client's request and checks its signers (W1, W6). It is safe for concurrent use, and retains encoded.
+func (n *Node) AdmitRequest(encoded []byte, now time.Time) Admission {
+	parsed, err := operation.ParseRequest(encoded, n.genesis.ClusterID)
+	if err == nil {
+		err = checkCommandSize(parsed.Request)
+	}
+	if err != nil {
+		return Admission{Err: err}
+	}
+	request := parsed.Request
+	admission := Admission{RequestReceived: RequestReceived{Request: request}}
+	admission.signer, admission.Err = n.machine.AdmitRequest(request, now)
+	admission.Signer = admission.signer
+	if err := parsed.VerifySignatures(n.verifier); err != nil {
+		return Admission{Err: err}
+	}
+	if admission.Err == nil {
+		n.authenticatedRequests.AddRequest(request)
+	}
+	return admission
+}
+
+func (e RequestReceived) applyTo(n *Node) {
+	if n.serving.Load().ActiveKey == nil || !n.core.EnqueueRequest(e.signer, e.Request) {
+		n.effects.RefusedRequests = append(n.effects.RefusedRequests, e.Request)
+	}
+}

@@ -1,0 +1,124 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/consensus"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/state"
+)
+
+// executionBatchBytes bounds one execution job, so that a backlog does not delay the first replies.
+const executionBatchBytes = 256 << 10
+
+// executionState tracks the committed blocks on their way through the state machine.
+type executionState struct {
+	// head is the last block whose execution this goroutine has seen.
+	head state.Head
+	// committed holds the blocks that are not executed yet. Those up to committedLog.releasedSequence can be.
+	committed []*operation.Block
+	// jobStartTime is zero while the execution lane is idle.
+	jobStartTime time.Time
+	// waitStartTime is zero unless maxPendingCheckpointCount checkpoints are pending.
+	waitStartTime time.Time
+	// progressTime is when the replica started, or last executed a block while it could vote for another.
+	progressTime time.Time
+}
+
+type executedBlock struct {
+	*state.Execution
+	block   *operation.Block
+	results *operation.BlockResults
+}
+
+func (n *Node) handleDecision(decision consensus.Decision) {
+	n.log.appendDecision(decision)
+	n.execution.committed = append(n.execution.committed, decision.Blocks...)
+}
+
+func (n *Node) releaseDecisions(sequence uint64) {
+	n.log.releasedSequence = max(n.log.releasedSequence, sequence)
+}
+
+func (n *Node) executeNextBatch() {
+	ready := n.execution.committed[:n.log.releasedSequence-n.execution.head.Sequence]
+	if len(ready) == 0 || !n.execution.jobStartTime.IsZero() || !n.hasRoomForCheckpoint() {
+		return
+	}
+	n.execution.jobStartTime = n.clock.Now
+	machine, epochDigest := n.machine, n.getEpoch().Digest
+	n.startJob(ExecutionLane, func() (func(), error) {
+		var batch []executedBlock
+		byteCount := 0
+		for _, block := range ready {
+			// Execute fails on a block after a barrier, so every block here is of the started epoch.
+			execution, err := machine.Execute(block)
+			if err != nil {
+				return nil, fmt.Errorf("execute block %d: %w", block.Sequence, err)
+			}
+			executed := executedBlock{Execution: execution, block: block}
+			if len(block.Requests) > 0 {
+				executed.results = operation.NewBlockResults(epochDigest, block, execution.Results)
+			}
+			batch = append(batch, executed)
+			if byteCount += len(block.Encoded); byteCount >= executionBatchBytes || execution.Checkpoint != nil {
+				break
+			}
+		}
+		return func() { n.finishBatch(batch) }, nil
+	})
+}
+
+func (n *Node) finishBatch(batch []executedBlock) {
+	n.reporter.observeDiskLatency(n.clock.Now.Sub(n.execution.jobStartTime))
+	n.execution.jobStartTime = time.Time{}
+	if !n.areCheckpointsStuck() && n.isHeardByQuorum() {
+		n.execution.progressTime = n.clock.Now
+	}
+	clear(n.execution.committed[:len(batch)])
+	n.execution.committed = n.execution.committed[len(batch):]
+	n.effects.HasReadStateChanged = true
+	n.core.SetNextTimerTime(n.machine.GetNextTimerTime())
+	for _, executed := range batch {
+		isBarrier := executed.Head.Epoch.Number != executed.Head.BlockEpoch
+		n.execution.head = executed.Head
+		n.effects.ChangedKeys = append(n.effects.ChangedKeys, executed.ChangedKeys...)
+		wasBehind := n.core.IsBehindRestoredLock()
+		n.core.HandleExecution(executed.block, isBarrier)
+		if wasBehind {
+			n.updateVoting()
+		}
+		n.signResults(executed.results)
+		if executed.results != nil {
+			n.reporter.activityTime = n.clock.Now
+		}
+		n.effects.AuditBatches = append(n.effects.AuditBatches, executed.AuditBatches...)
+		if executed.Checkpoint != nil {
+			n.checkpoints.pending = append(n.checkpoints.pending, executed.Checkpoint)
+			n.backups.recordRequests(executed.CheckpointRequesters, executed.Head.Sequence)
+		}
+		if isBarrier || executed.HasAdmissionChanged {
+			n.recheckBindings()
+		}
+		if executed.block.HasMembershipCommands() || executed.HasAdmissionChanged {
+			n.loadRotationRequest()
+		}
+		if isBarrier {
+			n.reporter.isDue = true // The peers wait for this statement (M2).
+		}
+	}
+}
+
+// signResults signs one EXECUTED statement for all requests of a block (O6).
+func (n *Node) signResults(results *operation.BlockResults) {
+	key := n.serving.Load().ActiveKey
+	if results == nil || key == nil {
+		return
+	}
+	n.effects.SignedBlocks = append(n.effects.SignedBlocks, &SignedBlock{
+		Epoch:     n.getEpoch(),
+		Results:   results,
+		Signature: key.Signer.Sign(operation.BuildExecutedBytes(n.genesis.ClusterID, results.Executed)),
+	})
+}

@@ -1,0 +1,184 @@
+// Package node is one replica's logic. It ties consensus to execution, key rotation, catch-up and
+// recovery, as a deterministic function from events to effects that performs no I/O of its own.
+// Rule numbers refer to docs/protocol.md.
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/consensus"
+	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/state"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// Config is what a replica knows when it starts.
+type Config struct {
+	Genesis *membership.Genesis
+	// Self is an index into the later of the genesis member list and TrustedMembers.
+	Self int
+	// TrustedMembers, if not nil, is a member list of this cluster that is known to have been in force.
+	// A replica whose state is older asks its members instead of those of its own epoch (R7).
+	TrustedMembers *membership.MemberList
+	Store          mvcc.Store
+	Verifier       *signature.Verifier
+	// Keys are the signing keys on the replica's disk.
+	Keys []SigningKey
+	// Records is the whole WAL, oldest first. All of it is durable.
+	Records []*wire.Record
+	// IssuerPosition is the highest position that the replica ever reported (C3).
+	IssuerPosition Position
+	// IsIssuerPositionIncomplete reports that an issuer which has not answered may hold a higher one.
+	IsIssuerPositionIncomplete bool
+	// IsDiskDamaged reports that the caller replaced a corrupt disk with an empty one.
+	IsDiskDamaged bool
+	// PauseCheckpoint is mvcc.PendingCheckpoint.Pause. It may be nil.
+	PauseCheckpoint func(isBehind bool)
+	// CoreCount and IsSaturated are those of consensus.Config.
+	CoreCount   int
+	IsSaturated func() bool
+	Limits      Limits
+}
+
+// Limits are the settings in which replicas may differ.
+type Limits struct {
+	// RetainedLogBytes is how much of the committed log stays in memory for lagging peers (O7).
+	RetainedLogBytes int
+	// MaxLeasedLogBytes bounds how much more stays for a peer that has fetched a checkpoint and needs the blocks after it (C2).
+	MaxLeasedLogBytes int
+	// SegmentBytes is the size at which a new WAL segment starts.
+	SegmentBytes int
+}
+
+// DefaultLimits returns the limits of a production replica.
+func DefaultLimits() Limits {
+	return Limits{RetainedLogBytes: 96 << 20, MaxLeasedLogBytes: 256 << 20, SegmentBytes: 32 << 20}
+}
+
+// Node is one replica. HandleEvent, TakeEffects, GetStatus and Close belong to one goroutine.
+type Node struct {
+	self      int
+	genesis   *membership.Genesis
+	limits    Limits
+	verifier  *signature.Verifier
+	machine   *state.Machine
+	startTime time.Time
+
+	clock   consensus.Clock
+	outbox  *consensus.Outbox
+	core    *consensus.Core
+	effects Effects
+
+	wal         walTracker
+	log         committedLog
+	execution   executionState
+	checkpoints checkpointState
+	backups     RequestedCheckpoints
+	prepared    PreparedWrites
+	freshness   LogFreshness
+	keys        keyring
+	recovery    recoveryState
+	peers       []*peer
+	reporter    statusReporter
+	catchUp     catchUpState
+	transfer    *snapshotTransfer
+
+	// members is the list that peers is laid out for.
+	members *membership.MemberList
+	// memberListSteps leads to the member list of the started epoch.
+	memberListSteps []*wire.MemberListStep
+	// confirmedListVersion is that of the latest member list that is known to have committed a block.
+	confirmedListVersion uint64
+
+	serving               atomic.Pointer[ServingState]
+	authenticatedRequests operation.RequestCache
+}
+
+// HandleEvent takes one input. The caller calls TakeEffects after one or more events.
+func (n *Node) HandleEvent(now time.Time, event Event) {
+	n.clock.Now = now
+	if n.effects.Failure == nil {
+		event.applyTo(n)
+	}
+}
+
+// TakeEffects takes every step that is possible at now, and returns what the caller must do.
+func (n *Node) TakeEffects(now time.Time) Effects {
+	n.clock.Now = now
+	if n.effects.Failure == nil {
+		n.advance()
+	}
+	if failure := n.effects.Failure; failure != nil {
+		return Effects{Failure: failure}
+	}
+	effects := n.effects
+	n.effects = Effects{}
+	effects.Records, effects.MustSync = n.takeRecords(), n.requestSync()
+	effects.Messages, n.outbox.Messages = n.outbox.Messages, nil
+	effects.Notices, n.outbox.Notices = n.outbox.Notices, nil
+	effects.Deadline = n.clock.TakeDeadline()
+	return effects
+}
+
+func (n *Node) advance() {
+	n.expireBindings()
+	if n.core.CanStartNextEpoch(n.recovery.isRecovering) {
+		n.core.StartEpoch(n.execution.head.Epoch)
+		n.adoptEpoch()
+	}
+	n.confirmMemberList()
+	n.checkSynchronized()
+	n.rotateKeys()
+	n.advanceCatchUp()
+	n.advanceTransfer()
+	n.core.SetLogFetchSequence(n.getLogFetchSequence())
+	n.applyCheckpointLag()
+	n.core.Advance()
+	n.freshness.observeExecution(n.execution.head.Sequence, n.prepared.getPrepareTime(n.execution.head.Digest), n.clock.GetWallTime(), n.core.GetBaseTimeout())
+	n.prepared.removeDecided(n.getEpoch().Number, getReference(n.execution.head), n.clock.GetWallTime())
+	n.executeNextBatch()
+	n.persistNextCheckpoint()
+	n.sendStatuses()
+	n.completeProofs()
+}
+
+// Close releases the node's snapshots. No job may be running.
+func (n *Node) Close() {
+	for _, snapshot := range n.checkpoints.pinned {
+		snapshot.Release()
+	}
+	n.backups.releaseSnapshot()
+	n.machine.GetDatabase().Close()
+}
+
+func (n *Node) fail(err error) {
+	if n.effects.Failure == nil {
+		n.effects.Failure = err
+	}
+}
+
+// startJob runs work on a lane, then the step that work returns on the node's goroutine. An error
+// stops the replica.
+func (n *Node) startJob(lane Lane, work func() (next func(), err error)) {
+	n.effects.Jobs = append(n.effects.Jobs, Job{Lane: lane, Run: func() Event {
+		next, err := work()
+		if err != nil {
+			return jobResult(func() { n.fail(err) })
+		}
+		return jobResult(next)
+	}})
+}
+
+func (n *Node) getEpoch() *membership.Epoch { return n.core.GetEpoch() }
+
+// getWeakQuorumSize returns f+1: any set of that many members has a correct one.
+func (n *Node) getWeakQuorumSize() int { return n.core.GetMembers().GetFaultCount() + 1 }
+
+// getConfirmedSequence returns a sequence number that some correct other member has executed.
+func (n *Node) getConfirmedSequence() uint64 {
+	return n.core.FindKthHighest(n.getWeakQuorumSize(), 0, (*wire.Status).GetExecutedSequence)
+}

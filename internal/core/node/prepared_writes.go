@@ -1,0 +1,195 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/consensus"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// ErrWriteUndecided reports a read whose answer an overdue write could still change (W7).
+var ErrWriteUndecided = fmt.Errorf("%w: an overdue write that concerns the read is not executed yet", ErrNotServing)
+
+// PreparedWrites holds the blocks that the replica has prepared and not executed. Such a block can
+// commit after an outage of any length. It is safe for concurrent use.
+type PreparedWrites struct {
+	maxClockSkew time.Duration
+	blocks       atomic.Pointer[[]*preparedBlock]
+	// minReadSequence is the last decided block that held an overdue write. A frame can still ask for an earlier state (R5).
+	minReadSequence atomic.Uint64
+}
+
+type preparedBlock struct {
+	*operation.Block
+	// prepareTime is when this process first prepared the block. It is zero if an earlier process did.
+	prepareTime time.Time
+	// listTargets decodes the writes only once the block is old, which takes an outage.
+	listTargets func() []writeTarget
+}
+
+// writeTarget is what one operation can change.
+type writeTarget struct {
+	deadlineNs int64
+	// name is a key or a namespace with a trailing "/". It is empty for a company's or the cluster's records.
+	name       string
+	revocation *wire.Revoke
+}
+
+func (p *PreparedWrites) listBlocks() []*preparedBlock {
+	if blocks := p.blocks.Load(); blocks != nil {
+		return *blocks
+	}
+	return nil
+}
+
+func (p *PreparedWrites) addBlock(block *operation.Block, prepareTime time.Time) {
+	blocks := p.listBlocks()
+	if !slices.ContainsFunc(blocks, func(other *preparedBlock) bool { return other.Digest == block.Digest }) {
+		listTargets := sync.OnceValue(func() []writeTarget { return listWriteTargets(block) })
+		p.blocks.Store(new(append(slices.Clip(blocks), &preparedBlock{Block: block, prepareTime: prepareTime, listTargets: listTargets})))
+	}
+}
+
+// getPrepareTime returns the zero time for a block that is not held.
+func (p *PreparedWrites) getPrepareTime(digest wire.Digest) time.Time {
+	for _, block := range p.listBlocks() {
+		if block.Digest == digest {
+			return block.prepareTime
+		}
+	}
+	return time.Time{}
+}
+
+// removeDecided removes the blocks that were executed, and the branches that no longer can be.
+func (p *PreparedWrites) removeDecided(epoch uint64, executed consensus.Reference, now time.Time) {
+	isAbandoned := func(block *preparedBlock) bool {
+		return !block.IsExecutableIn(epoch) || block.Sequence == executed.Sequence+1 && block.Parent != executed.Digest
+	}
+	isDecided := func(block *preparedBlock) bool { return block.Sequence <= executed.Sequence || isAbandoned(block) }
+	blocks := p.listBlocks()
+	if !slices.ContainsFunc(blocks, isDecided) {
+		return
+	}
+	var kept, abandoned []*preparedBlock
+	for _, block := range blocks { // A parent precedes its children.
+		if isAbandoned(block) || slices.ContainsFunc(abandoned, func(other *preparedBlock) bool { return other.Digest == block.Parent }) {
+			abandoned = append(abandoned, block)
+		} else if !isDecided(block) {
+			kept = append(kept, block)
+		} else if p.hasOverdueTarget(block, now, func(writeTarget) bool { return true }) {
+			p.minReadSequence.Store(executed.Sequence)
+		}
+	}
+	p.blocks.Store(&kept)
+}
+
+// CheckRead returns ErrWriteUndecided if an overdue write could change the answer as of sequence. Every quorum of
+// answers has one of a correct member that prepared each block that can still commit. p may be nil.
+func (p *PreparedWrites) CheckRead(reader *membership.Identity, query *wire.Query, sequence uint64, now time.Time) error {
+	if p == nil {
+		return nil
+	}
+	var names []string
+	changesAnswer := func(target writeTarget) bool {
+		if names == nil {
+			names = listReadNames(query)
+		}
+		// An audit log can record any write, and its reader starts at the head.
+		isAuditHead := query.GetAudit() != nil && query.GetAudit().Selector == nil
+		return isAuditHead || target.revokes(reader) || slices.ContainsFunc(names, target.overlaps)
+	}
+	for _, block := range p.listBlocks() {
+		if p.hasOverdueTarget(block, now, changesAnswer) {
+			return fmt.Errorf("%w: sequence=%d", ErrWriteUndecided, block.Sequence)
+		}
+	}
+	// This follows the blocks, because removeDecided raises it before it removes one.
+	if minSequence := p.minReadSequence.Load(); sequence < minSequence {
+		return fmt.Errorf("%w: the read is as of sequence=%d, expected at least %d", ErrWriteUndecided, sequence, minSequence)
+	}
+	return nil
+}
+
+func (p *PreparedWrites) hasOverdueTarget(block *preparedBlock, now time.Time, isMatch func(writeTarget) bool) bool {
+	// The block executes no write whose deadline precedes its time.
+	return block.IsOverdue(block.Time, now, p.maxClockSkew) && slices.ContainsFunc(block.listTargets(), func(target writeTarget) bool {
+		return block.IsOverdue(target.deadlineNs, now, p.maxClockSkew) && isMatch(target)
+	})
+}
+
+func (t writeTarget) revokes(reader *membership.Identity) bool {
+	return t.revocation != nil && (t.revocation.GetId() == reader.ID ||
+		slices.ContainsFunc(reader.Fingerprints, func(fingerprint wire.Digest) bool { return slices.Equal(fingerprint[:], t.revocation.GetFingerprint()) }))
+}
+
+func (t writeTarget) overlaps(name string) bool {
+	covers := func(prefix, other string) bool {
+		return strings.HasSuffix(prefix, "/") && strings.HasPrefix(other, prefix)
+	}
+	return t.name == name || covers(t.name, name) || covers(name, t.name)
+}
+
+func listWriteTargets(block *operation.Block) (targets []writeTarget) {
+	for _, request := range block.Requests {
+		for _, write := range request.Writes {
+			deadlineNs := write.Body.DeadlineNs
+			var transaction wire.Transaction
+			var command wire.MembershipCommand
+			switch {
+			case !request.IsMembershipCommand():
+				_ = wire.DecodeBounded(write.Body.Transaction, &transaction) // Execution rejects what does not decode.
+			case wire.DecodeBounded(write.Body.MembershipCommand, &command) == nil && command.GetInstallKeys() == nil:
+				targets = append(targets, writeTarget{deadlineNs: deadlineNs})
+			}
+			for _, entry := range transaction.Operations {
+				if name, isVisible := getWrittenName(entry); isVisible {
+					targets = append(targets, writeTarget{deadlineNs: deadlineNs, name: name, revocation: entry.GetRevoke()})
+				}
+			}
+		}
+	}
+	return targets
+}
+
+// getWrittenName returns writeTarget.name. isVisible is false if no read of a user shows the operation.
+func getWrittenName(entry *wire.Operation) (name string, isVisible bool) {
+	if entry.GetCondition() != nil || entry.GetInstallDataKey() != nil || entry.GetRepairWraps() != nil {
+		return "", false
+	}
+	if namespace := entry.GetCreateNamespace().GetNamespace() + entry.GetSetGrant().GetNamespace() + entry.GetRemoveGrant().GetNamespace() + entry.GetSetBlock().GetNamespace(); namespace != "" {
+		return namespace + "/", true
+	}
+	return entry.GetPut().GetKey() + entry.GetDelete().GetKey() + entry.GetUndelete().GetKey() + entry.GetDestroy().GetKey() + entry.GetPurge().GetKey() + entry.GetUpdateMetadata().GetKey(), true
+}
+
+// listReadNames returns the keys and prefixes of a query, in the form of writeTarget.name.
+func listReadNames(query *wire.Query) (names []string) {
+	switch kind := query.GetKind().(type) {
+	case *wire.Query_Get:
+		return []string{kind.Get.GetKey()}
+	case *wire.Query_MultiGet:
+		for _, get := range kind.MultiGet.GetGets() {
+			names = append(names, get.GetKey())
+		}
+	case *wire.Query_Metadata:
+		return []string{kind.Metadata.GetKey()}
+	case *wire.Query_List:
+		return []string{kind.List.GetPrefix()}
+	case *wire.Query_Changes:
+		return []string{kind.Changes.GetKeyOrPrefix()}
+	case *wire.Query_Namespace:
+		return []string{kind.Namespace.GetNamespace() + "/"}
+	case *wire.Query_NamespaceList:
+		return []string{kind.NamespaceList.GetCompany() + "/"}
+	case *wire.Query_Membership, *wire.Query_Quota, *wire.Query_WorkloadList, *wire.Query_WrappingKeys:
+		return []string{""}
+	}
+	return names
+}

@@ -1,0 +1,151 @@
+package connpool
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	fetchRetryInterval  = 20 * time.Millisecond
+	maxDelayAfterQuorum = 250 * time.Millisecond
+)
+
+var (
+	errNoReply = errors.New("no reply")
+	errRemoved = errors.New("the company was removed")
+)
+
+// runOperation calls start under the pool's mutex, and returns the operation's error. It takes cancel as
+// unlockAndWait does.
+func (s *Session) runOperation(ctx context.Context, operation *clientcore.Operation, start func(now time.Time), cancel func() error) error {
+	pool, owner := s.pool, acquireWaiter(ctx)
+	defer owner.release()
+	operation.Owner = owner
+	now := pool.lockHost()
+	if err := s.CheckOpen(); err != nil {
+		pool.mutex.Unlock()
+		return err
+	}
+	start(now)
+	if err := pool.unlockAndWait(now, owner, cancel); err != nil {
+		return err
+	}
+	return operation.Err
+}
+
+// callMember sends message to one member once, and returns the reply, the refusal or why ctx ended.
+func (s *Session) callMember(ctx context.Context, member int, message *wire.ClientMessage) (*wire.ReplicaMessage, error) {
+	call := &clientcore.Call{Member: member, Message: &wire.ClientMessage{Body: message.Body}}
+	if err := s.runCall(ctx, call); err != nil {
+		return nil, err
+	}
+	return call.Reply, nil
+}
+
+// runCall proves no identity if s.core is nil.
+func (s *Session) runCall(ctx context.Context, call *clientcore.Call) error {
+	return s.runOperation(ctx, &call.Operation, func(now time.Time) { s.pool.host.StartCall(now, s.core, call) }, func() error {
+		s.pool.host.CancelCall(call)
+		return DescribeContextEnd(ctx)
+	})
+}
+
+// askMember is callMember, repeated after a temporary refusal.
+func (s *Session) askMember(ctx context.Context, member int, message *wire.ClientMessage) (*wire.ReplicaMessage, error) {
+	for {
+		reply, err := s.callMember(ctx, member, message)
+		switch clientcore.GetRefusalReason(err) {
+		case wire.RefusalReason_REFUSAL_REASON_OVERLOADED, wire.RefusalReason_REFUSAL_REASON_RATE_LIMITED, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED:
+		default:
+			return reply, err
+		}
+		select {
+		case <-time.After(fetchRetryInterval):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
+
+// MemberStatus is one replica's unverified answer to a status request.
+type MemberStatus struct {
+	// Member is the entry of the member list under which the replica was asked.
+	Member  *wire.Member
+	Address string
+	// Report is nil exactly if Err is set.
+	Report    *wire.StatusReport
+	Err       error
+	RoundTrip time.Duration
+	// ArrivalTime is when Report was received.
+	ArrivalTime time.Time
+}
+
+// GetStatus asks every replica, which also opens the session on all of them. It returns one entry
+// per member once all have answered or failed, or after timeout, or when ctx ends.
+func (s *Session) GetStatus(ctx context.Context, timeout time.Duration) ([]MemberStatus, error) {
+	for {
+		if err := s.CheckOpen(); err != nil {
+			return nil, err
+		}
+		members := s.pool.GetMembers()
+		statuses := s.callEveryMember(ctx, timeout, &wire.ClientMessage{Body: &wire.ClientMessage_Status{Status: true}}, func() {})
+		if members == s.pool.GetMembers() {
+			return statuses, s.CheckOpen()
+		}
+	}
+}
+
+// OpenEverywhere proves the session to every replica ahead of its first request. It returns when all have
+// processed the proof or failed, shortly after a quorum has, after timeout, or when ctx ends.
+func (s *Session) OpenEverywhere(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var replyCount atomic.Int64
+	quorumSize := int64(s.pool.GetMembers().GetQuorumSize())
+	s.callEveryMember(ctx, timeout, &wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}}, func() {
+		if replyCount.Add(1) == quorumSize { // A silent member must leave the caller time for its requests.
+			delay := maxDelayAfterQuorum
+			if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+				delay = min(delay, time.Until(deadline)/4)
+			}
+			time.AfterFunc(delay, cancel)
+		}
+	})
+}
+
+// callEveryMember calls onReply, concurrently, for each voter that replies.
+func (s *Session) callEveryMember(ctx context.Context, timeout time.Duration, message *wire.ClientMessage, onReply func()) []MemberStatus {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	members, startTime := s.pool.GetMembers(), time.Now()
+	statuses := make([]MemberStatus, members.GetMemberCount())
+	for member, entry := range members.Members {
+		status := &statuses[member]
+		if *status = (MemberStatus{Member: entry, Address: s.pool.getAddress(members, member), Err: errRemoved}); members.IsRemoved(member) {
+			continue
+		}
+		callers.Go(func() {
+			reply, err := s.callMember(ctx, member, message)
+			if err == nil && members.IsVoter(member) {
+				onReply()
+			}
+			status.Report, status.Err, status.ArrivalTime = reply.GetStatusReport(), err, time.Now()
+			switch status.RoundTrip = status.ArrivalTime.Sub(startTime); {
+			case err != nil && errors.Is(err, ctx.Err()):
+				status.Err = errNoReply
+			case err == nil && status.Report == nil:
+				status.Err = quorum.ErrMalformedReply
+			}
+		})
+	}
+	return statuses
+}

@@ -1,0 +1,268 @@
+package connpool
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// errWatchRateLimited is temporary, so it must not end a watch.
+var errWatchRateLimited = fmt.Errorf("%w: %w", ErrNoQuorum, clientcore.ErrRateLimited)
+
+// checkWork ends the goroutine's ownership if there is no watch.
+func (s *watchSet) checkWork() (hasWatches, hasDueWatches bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isRunning = len(s.watches) > 0; !s.isRunning {
+		s.due = nil
+	}
+	return s.isRunning, len(s.due) > 0
+}
+
+func (s *watchSet) run() {
+	// Every host hears of a hot key at the same time. Unequal intervals move their reads apart.
+	pacer := quorum.Pacer{Interval: watchReadInterval - rand.N(watchReadInterval/4), BurstCount: watchReadBurstCount}
+	// Hosts that start together must not poll together.
+	pollTime, hasBacklog := time.Now().Add(rand.N(watchPollInterval)), false
+	timer := time.NewTimer(watchPollInterval)
+	defer timer.Stop()
+	for s.pool.lifetime.Err() == nil {
+		hasWatches, hasDueWatches := s.checkWork()
+		if !hasWatches {
+			return
+		}
+		now := time.Now()
+		delay := pollTime.Sub(now)
+		switch {
+		case !now.Before(pollTime):
+			pollTime = now.Add(watchPollInterval)
+			s.pollWatches()
+			continue
+		case hasDueWatches && (hasBacklog || pacer.GetDelay(now) <= 0):
+			if !hasBacklog {
+				pacer.RecordEvent(now)
+			}
+			hasBacklog = s.readDueWatches()
+			continue
+		case hasDueWatches:
+			delay = min(delay, pacer.GetDelay(now))
+		}
+		timer.Reset(delay)
+		select {
+		case <-timer.C:
+		case <-s.wakeup:
+		case <-s.pool.lifetime.Done():
+		}
+	}
+}
+
+// pollWatches makes every watch read through the latest block, whatever hints were lost or withheld.
+// That also keeps the cursors of idle watches within the change log.
+func (s *watchSet) pollWatches() {
+	s.forgetHints((*quorum.HintTally).ForgetAll) // The poll covers the true ones, and a false one must not last.
+	limitedGroups := map[string]bool{}
+	for _, candidate := range s.getWatches() {
+		group := candidate.session.core.GetRateGroup()
+		if limitedGroups[group] {
+			continue
+		}
+		sequence, err := candidate.session.readWatchStart(s.pool.lifetime, candidate.keyOrPrefix, true)
+		if errors.Is(err, clientcore.ErrRateLimited) { // Another company may still read.
+			limitedGroups[group] = true
+			continue
+		}
+		if errors.Is(err, ErrNoQuorum) {
+			s.reportOutage(err)
+			return
+		}
+		if err != nil {
+			s.endWatch(candidate, err)
+			continue
+		}
+		s.mutex.Lock()
+		for _, watch := range s.watches {
+			watch.verifiedSequence, watch.outageErr = max(watch.verifiedSequence, sequence), nil
+			s.scheduleRead(watch)
+		}
+		s.mutex.Unlock()
+		return
+	}
+	if len(limitedGroups) > 0 {
+		s.reportOutage(errWatchRateLimited)
+	}
+}
+
+func (s *watchSet) reportOutage(cause error) {
+	if s.pool.lifetime.Err() != nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, watch := range s.watches {
+		watch.outageErr = cause
+		signalWakeup(watch.wakeup)
+	}
+}
+
+// readDueWatches reports whether a page ended early, so that the next read must not wait.
+func (s *watchSet) readDueWatches() (hasBacklog bool) {
+	s.mutex.Lock()
+	watches := slices.DeleteFunc(s.due, func(watch *Watch) bool {
+		// A watch whose hints were dropped must not read through a block before its cursor.
+		watch.isDue = watch.finalErr == nil && watch.getTarget() >= watch.readCursor.Sequence
+		return !watch.isDue
+	})
+	s.due = nil
+	var throughSequence uint64
+	for _, watch := range watches {
+		throughSequence = max(throughSequence, watch.getTarget())
+	}
+	s.mutex.Unlock()
+	slices.SortFunc(watches, func(first, second *Watch) int { // Equal neighbours share a page.
+		return cmp.Or(cmp.Compare(first.keyOrPrefix, second.keyOrPrefix), cmp.Compare(first.readCursor.Sequence, second.readCursor.Sequence), cmp.Compare(first.readCursor.Offset, second.readCursor.Offset))
+	})
+	// A read is refused as a whole, so it holds only watches that share a request rate.
+	groups := map[string][]*Watch{}
+	for _, watch := range watches {
+		group := watch.session.core.GetRateGroup()
+		groups[group] = append(groups[group], watch)
+	}
+	for _, group := range groups {
+		isTruncated, err := s.readGroup(group, throughSequence)
+		if hasBacklog = hasBacklog || isTruncated; err != nil {
+			s.reportOutage(err)
+			break
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, watch := range watches {
+		watch.isDue = false
+		s.scheduleRead(watch)
+	}
+	return hasBacklog
+}
+
+// readGroup returns an error only if no quorum answers.
+func (s *watchSet) readGroup(watches []*Watch, throughSequence uint64) (hasBacklog bool, err error) {
+	for start := 0; start < len(watches); start += wire.MaxWatchReadCount {
+		batch := watches[start:min(len(watches), start+wire.MaxWatchReadCount)]
+		isTruncated, err := s.readBatch(batch, throughSequence)
+		switch hasBacklog = hasBacklog || isTruncated; {
+		case errors.Is(err, ErrNoQuorum):
+			return hasBacklog, err
+		case errors.Is(err, clientcore.ErrRateLimited):
+			s.recordRateLimit(watches[start:])
+			return false, nil
+		case errors.Is(err, clientcore.ErrNotAdmitted):
+			s.endUnadmittedWatches(batch)
+		case err != nil && !errors.Is(err, clientcore.ErrClosed): // A session that closes ends only its own watches.
+			s.endWatches(batch, err)
+		}
+	}
+	return hasBacklog, nil
+}
+
+// recordRateLimit tells the callers of watches whose reads have been refused for watchReadTimeout.
+func (s *watchSet) recordRateLimit(watches []*Watch) {
+	now := time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, watch := range watches {
+		if watch.limitedTime.IsZero() {
+			watch.limitedTime = now
+		} else if now.Sub(watch.limitedTime) >= watchReadTimeout {
+			watch.limitedTime, watch.outageErr = now, errWatchRateLimited
+			signalWakeup(watch.wakeup)
+		}
+	}
+}
+
+// endUnadmittedWatches ends the watches whose sessions are not admitted in a read of their own. A shared read cannot
+// tell that from a session that the replicas lacked for a moment, as during a renewal. The others stay due.
+func (s *watchSet) endUnadmittedWatches(watches []*Watch) {
+	bySession := map[*Session][]*Watch{}
+	for _, watch := range watches {
+		bySession[watch.session] = append(bySession[watch.session], watch)
+	}
+	var readers sync.WaitGroup
+	for session, own := range bySession {
+		readers.Go(func() {
+			_, err := session.readWatchStart(s.pool.lifetime, own[0].keyOrPrefix, true)
+			if errors.Is(err, clientcore.ErrNotAdmitted) || errors.Is(err, CodeError{wire.Code_CODE_NOT_ADMITTED}) {
+				s.endWatches(own, err)
+			}
+		})
+	}
+	readers.Wait()
+}
+
+func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64) (isTruncated bool, err error) {
+	batch := &clientcore.Read{Message: wire.Read{ThroughSequence: throughSequence, WatchReads: make([]*wire.WatchRead, len(watches))}, WatchSessions: make([]*clientcore.Session, len(watches))}
+	reads, cursors := make([]wire.WatchRead, len(watches)), make([]wire.ChangeCursor, len(watches))
+	for index, watch := range watches { // Only this goroutine changes readCursor.
+		read, from := &reads[index], &cursors[index]
+		from.Sequence, from.Offset = watch.readCursor.Sequence, watch.readCursor.Offset
+		read.Session, read.KeyOrPrefix, read.From = watch.session.core.GetNumber(), watch.keyOrPrefix, from
+		batch.WatchSessions[index], batch.Message.WatchReads[index] = watch.session.core, read
+	}
+	answer, err := watches[0].session.runRead(s.pool.lifetime, batch, true)
+	if err != nil {
+		return false, err
+	}
+	results := answer.Result.WatchResults
+	isTruncated = len(results) < len(watches)
+	var lastPage *wire.ChangePage
+	var unadmitted []*Watch
+	for index, encoded := range results[:min(len(results), len(watches))] {
+		var result wire.QueryResult
+		if len(encoded) == 0 && lastPage != nil {
+			result.Code, result.Changes = wire.Code_CODE_OK, lastPage
+		}
+		switch err := wire.DecodeBounded(bytes.Clone(encoded), &result); {
+		case err != nil:
+			return false, fmt.Errorf("decode the changes on which a quorum agrees: %w", err)
+		case result.Code == wire.Code_CODE_NOT_ADMITTED:
+			unadmitted = append(unadmitted, watches[index])
+		case result.Code != wire.Code_CODE_OK:
+			s.endWatch(watches[index], CodeError{result.Code})
+		default:
+			s.applyPage(watches[index], result.Changes, throughSequence)
+			isTruncated = isTruncated || result.Changes.GetNext() != nil
+			if result.Changes.GetChangeCount() > 0 {
+				lastPage = result.Changes
+			}
+		}
+	}
+	s.endUnadmittedWatches(unadmitted)
+	return isTruncated, nil
+}
+
+func (s *watchSet) applyPage(watch *Watch, page *wire.ChangePage, throughSequence uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if watch.finalErr != nil {
+		return
+	}
+	if watch.changeCount == 0 {
+		watch.deliveredCursor = watch.readCursor
+	}
+	watch.readCursor, watch.verifiedSequence, watch.outageErr = Cursor{Sequence: throughSequence + 1}, max(watch.verifiedSequence, throughSequence), nil
+	watch.limitedTime = time.Time{}
+	if next := page.GetNext(); next != nil {
+		watch.readCursor = Cursor{Sequence: next.Sequence, Offset: next.Offset}
+	}
+	if changeCount := int(page.GetChangeCount()); changeCount > 0 {
+		watch.pages, watch.changeCount = append(watch.pages, page), watch.changeCount+changeCount
+		signalWakeup(watch.wakeup)
+	}
+}

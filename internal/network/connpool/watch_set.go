@@ -1,0 +1,144 @@
+package connpool
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// A host reads for its watches about once per watchReadInterval, after a burst of watchReadBurstCount.
+	// A change waits for at most this interval plus the replicas' hint interval, which together are 1 s.
+	watchReadInterval   = 640 * time.Millisecond
+	watchReadBurstCount = 2
+	// watchPollInterval is the period of the read that needs no hint. An outage is reported within it
+	// plus watchReadTimeout.
+	watchPollInterval = 5 * time.Second
+	watchReadTimeout  = 5 * time.Second
+	// maxBufferedChangeCount suspends the reads of a watch whose consumer is slow.
+	maxBufferedChangeCount = wire.MaxPageCount
+)
+
+// watchSet reads for all watches of a Pool, on one goroutine that runs while there are any.
+type watchSet struct {
+	pool   *Pool
+	wakeup chan struct{}
+
+	mutex     sync.Mutex
+	watches   map[uint32]*Watch
+	bySession map[*Session]map[uint32]*Watch
+	due       []*Watch
+	lastID    uint32
+	isRunning bool
+}
+
+func (s *watchSet) initialize(pool *Pool) {
+	s.pool, s.wakeup = pool, make(chan struct{}, 1)
+	s.watches, s.bySession = map[uint32]*Watch{}, map[*Session]map[uint32]*Watch{}
+}
+
+func (s *watchSet) addWatch(watch *Watch) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := watch.session.CheckOpen(); err != nil {
+		return err
+	}
+	if len(s.watches) >= wire.MaxSubscriptionsPerConnection {
+		return ErrTooManyWatches
+	}
+	for s.lastID++; s.watches[s.lastID] != nil; {
+		s.lastID++
+	}
+	watch.id, s.watches[s.lastID] = s.lastID, watch
+	if s.bySession[watch.session] == nil {
+		s.bySession[watch.session] = map[uint32]*Watch{}
+	}
+	s.bySession[watch.session][watch.id] = watch
+	s.scheduleRead(watch)
+	if !s.isRunning {
+		s.isRunning = true
+		s.pool.goroutines.Go(s.run)
+	}
+	return nil
+}
+
+func (s *watchSet) endWatch(watch *Watch, cause error) {
+	s.mutex.Lock()
+	isActive := watch.finalErr == nil
+	if isActive {
+		watch.finalErr = cause
+		delete(s.watches, watch.id)
+		if delete(s.bySession[watch.session], watch.id); len(s.bySession[watch.session]) == 0 {
+			delete(s.bySession, watch.session)
+		}
+	}
+	s.mutex.Unlock()
+	if isActive {
+		signalWakeup(watch.wakeup)
+		signalWakeup(s.wakeup)
+		now := s.pool.lockHost()
+		s.pool.host.Unsubscribe(watch.session.core, watch.id)
+		s.pool.unlockHost(now)
+	}
+}
+
+func (s *watchSet) endWatches(watches []*Watch, cause error) {
+	for _, watch := range watches {
+		s.endWatch(watch, cause)
+	}
+}
+
+func (s *watchSet) getWatches() []*Watch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Values(s.watches))
+}
+
+func (s *watchSet) getSessionWatches(session *Session) []*Watch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Values(s.bySession[session]))
+}
+
+// scheduleRead requires s.mutex.
+func (s *watchSet) scheduleRead(watch *Watch) {
+	if watch.isDue || watch.finalErr != nil || watch.changeCount >= maxBufferedChangeCount || watch.getTarget() < watch.readCursor.Sequence {
+		return
+	}
+	if len(s.due) == 0 {
+		signalWakeup(s.wakeup)
+	}
+	watch.isDue, s.due = true, append(s.due, watch)
+}
+
+func (s *watchSet) handleHints(member int, hints *wire.Hints) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range min(len(hints.GetSubscriptions()), len(hints.GetSequences())) {
+		if watch := s.watches[hints.Subscriptions[index]]; watch != nil {
+			if watch.hints.RecordHint(member, hints.Sequences[index]); hints.Sequences[index] >= watch.readCursor.Sequence {
+				s.scheduleRead(watch)
+			}
+		}
+	}
+}
+
+// forgetHints calls forget with the hints of each watch.
+func (s *watchSet) forgetHints(forget func(*quorum.HintTally)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, watch := range s.watches {
+		forget(&watch.hints)
+	}
+}
+
+func signalWakeup(wakeup chan<- struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,98 @@
+package connpool
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// No write takes effect later than maxWriteLifetime after it was first sent. Its signed deadline (W1) is earlier by
+	// deadlineMargin, which covers clock skew. A context's deadline shortens it, which frees the replicas' record sooner.
+	maxWriteLifetime = 2 * time.Minute
+	deadlineMargin   = 35 * time.Second
+
+	// MaxPayloadBytes is the longest encoded transaction that fits a request with any chain.
+	MaxPayloadBytes = wire.MaxRequestBytes - wire.MaxChainLength*wire.MaxCertificateBytes - 1<<10
+)
+
+// Payload is what a request asks for. Exactly one of Transaction and MembershipCommand is set.
+type Payload struct {
+	Transaction, MembershipCommand []byte
+	// IsData marks a transaction on keys. It may share a frame, and never delays the other writes.
+	IsData bool
+	// SettleTimeout, if positive, replaces the context from the moment when the request is first sent.
+	SettleTimeout time.Duration
+}
+
+// WriteOutcome is a recorded outcome and the signatures on it.
+type WriteOutcome struct {
+	*quorum.WriteOutcome
+	// Index is that of the write in Request.
+	Index  int
+	Result *wire.Result
+}
+
+// CheckWriteLoad returns clientcore.ErrOverloaded if the session must not begin a write of data.
+func (s *Session) CheckWriteLoad() error {
+	now := s.pool.lockHost()
+	defer s.pool.mutex.Unlock()
+	return s.pool.host.CheckWriteLoad(now, s.core)
+}
+
+// Write returns the recorded outcome of a request, which may be a rejection. After ErrOutcomeUnknown the
+// request may have executed, or may until its deadline (W5). Any other error means that it was not sent.
+func (s *Session) Write(ctx context.Context, payload Payload) (WriteOutcome, error) {
+	rewindSequence := s.loadRewindSequence(ctx)
+	pool, owner := s.pool, acquireWaiter(ctx)
+	defer owner.release()
+	write := &clientcore.Write{
+		Transaction: payload.Transaction, MembershipCommand: payload.MembershipCommand, IsCommand: !payload.IsData,
+		Lifetime: maxWriteLifetime - deadlineMargin, OutcomeTimeout: deadlineMargin, RewindSequence: rewindSequence,
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && payload.SettleTimeout <= 0 {
+		write.Deadline = deadline.Add(deadlineMargin)
+	}
+	if write.Owner = owner; payload.SettleTimeout > 0 {
+		write.Lifetime = min(write.Lifetime-deadlineMargin, payload.SettleTimeout) + deadlineMargin
+		var cancel context.CancelFunc
+		owner.ctx, cancel = context.WithCancel(ctx)
+		defer func() { cancel() }() // The write is done by then, so OnFirstSend cannot run.
+		write.OnFirstSend = func() {
+			cancel()
+			owner.ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), payload.SettleTimeout)
+		}
+	}
+	now := pool.lockHost()
+	if err := s.CheckOpen(); err != nil {
+		pool.mutex.Unlock()
+		return WriteOutcome{}, err
+	}
+	pool.host.StartWrite(now, s.core, write)
+	if err := pool.unlockAndWait(now, owner, func() error {
+		pool.host.Cancel(&write.Operation)
+		kind := ErrNoQuorum
+		if write.WasSent() {
+			kind = ErrOutcomeUnknown
+		}
+		return fmt.Errorf("%w: %w (%s)", kind, DescribeContextEnd(owner.ctx), pool.host.DescribeMembers())
+	}); err != nil {
+		return WriteOutcome{}, err
+	}
+	if write.Err == nil {
+		return WriteOutcome{WriteOutcome: write.Outcome, Index: write.Index, Result: &write.Result}, nil
+	}
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if !write.WasSent() {
+		return WriteOutcome{}, write.Err
+	}
+	if write.Result.Code == wire.Code_CODE_PAST_DEADLINE {
+		pool.rewind.isKnown.Store(false)
+	}
+	return WriteOutcome{}, fmt.Errorf("%w: %w (%s)", ErrOutcomeUnknown, write.Err, pool.host.DescribeMembers())
+}

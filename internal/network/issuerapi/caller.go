@@ -1,0 +1,159 @@
+package issuerapi
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// hedgeDelay is how long a call waits for a silent issuer before it also goes to the next one.
+const hedgeDelay = 250 * time.Millisecond
+
+// Config selects a company's issuers.
+type Config struct {
+	// Address is HOST:PORT, or several separated by commas.
+	Address   string
+	ClusterID wire.Digest
+	Members   *membership.MemberList
+	// GetMembers, if set, replaces Members with a list that can change.
+	GetMembers func() *membership.MemberList
+	// Company is the member whose root must vouch for the issuers.
+	Company string
+	// CheckAdmission returns nil if the cluster admits an issuer's chain (R10). Only LogIn needs it.
+	CheckAdmission func(ctx context.Context, chain *wire.CertificateChain) error
+}
+
+// Caller calls one company's issuers for any number of identities. It is safe for concurrent use.
+type Caller struct {
+	endpoints []*endpoint
+	// preferredIndex is the endpoint that last completed a call. It starts at random, to spread the load.
+	preferredIndex atomic.Int64
+}
+
+// pendingCall can be sent to any number of issuers, concurrently.
+type pendingCall struct {
+	// credential is nil for an anonymous call.
+	credential   *membership.Credential
+	resultCount  int
+	buildMessage func(Channel) *wire.IssuerCall
+	// admissionTime, unless it is zero, restricts the call to issuers that the cluster has admitted since then.
+	admissionTime time.Time
+	// isDenialLocal reports that a denial depends on one issuer's files, so that another may serve the call.
+	isDenialLocal bool
+}
+
+// endpointAnswer is the outcome of a call at one issuer.
+type endpointAnswer struct {
+	endpointIndex int
+	results       []*wire.IssuerResult
+	err           error
+}
+
+// NewCaller returns a Caller that connects on demand and closes idle connections.
+func NewCaller(settings Config) *Caller {
+	c := &Caller{}
+	for _, address := range config.SplitAddressList(settings.Address) {
+		c.endpoints = append(c.endpoints, &endpoint{config: &settings, address: address, permits: make(chan struct{}, maxConnectionCount)})
+	}
+	c.preferredIndex.Store(rand.Int64N(int64(len(c.endpoints))))
+	return c
+}
+
+// Close closes the idle connections, and the others as their calls end.
+func (c *Caller) Close() {
+	for _, endpoint := range c.endpoints {
+		endpoint.close()
+	}
+}
+
+// FetchCertificates returns the chains of the issuers that complete a handshake, or ErrUnavailable if none does.
+func (c *Caller) FetchCertificates(ctx context.Context) (certificates []*x509.Certificate, err error) {
+	for _, endpoint := range c.endpoints {
+		dialContext, cancel := context.WithTimeout(ctx, 2*stallTimeout)
+		dialed, dialErr := endpoint.dialIssuer(dialContext)
+		if cancel(); dialErr == nil {
+			certificates = append(certificates, dialed.certificates...)
+			dialed.Close()
+		}
+		err = errors.Join(err, dialErr)
+	}
+	if len(certificates) == 0 {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return certificates, nil
+}
+
+// startCall sends exactly one answer to answers, which must have capacity for it.
+func (c *Caller) startCall(ctx context.Context, endpointIndex int, call pendingCall, answers chan<- endpointAnswer) {
+	go func() {
+		results, err := c.endpoints[endpointIndex].callIssuer(ctx, call)
+		answers <- endpointAnswer{endpointIndex: endpointIndex, results: results, err: err}
+	}()
+}
+
+// callAnyIssuer tries the issuers in turn until each entry has a result that no other issuer would improve.
+func (c *Caller) callAnyIssuer(ctx context.Context, call pendingCall) ([]*wire.IssuerResult, error) {
+	endpointCount := len(c.endpoints)
+	if endpointCount == 1 {
+		return c.endpoints[0].callIssuer(ctx, call)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan endpointAnswer, endpointCount)
+	firstIndex := int(c.preferredIndex.Load())
+	results := make([]*wire.IssuerResult, call.resultCount)
+	var errs []error
+	for startedCount, answerCount := 0, 0; answerCount < endpointCount; {
+		var hedgeTimeout <-chan time.Time
+		if startedCount < endpointCount {
+			c.startCall(ctx, (firstIndex+startedCount)%endpointCount, call, answers)
+			startedCount++
+			hedgeTimeout = time.After(hedgeDelay)
+		}
+		select {
+		case <-hedgeTimeout:
+		case answer := <-answers:
+			answerCount++
+			if errors.Is(answer.err, ErrUnavailable) || errors.Is(answer.err, ErrUntrusted) || call.isDenialLocal && errors.Is(answer.err, ErrDenied) {
+				errs = append(errs, answer.err)
+			} else if answer.err != nil {
+				return nil, answer.err
+			} else if mergeResults(results, answer.results) {
+				c.preferredIndex.Store(int64(answer.endpointIndex))
+				return results, nil
+			}
+		}
+	}
+	// A token that the reachable issuers do not know may belong to an unreachable one.
+	if len(errs) == endpointCount || len(errs) > 0 && slices.ContainsFunc(results, isUnknownToken) {
+		return nil, errors.Join(errs...)
+	}
+	return results, nil
+}
+
+// mergeResults keeps the best result of each entry in merged, and reports whether all are final.
+func mergeResults(merged, results []*wire.IssuerResult) (isFinal bool) {
+	for index, result := range results {
+		if merged[index] == nil || !isFinalResult(merged[index]) && !isUnknownToken(result) {
+			merged[index] = result
+		}
+	}
+	return !slices.ContainsFunc(merged, func(result *wire.IssuerResult) bool { return !isFinalResult(result) })
+}
+
+func isUnknownToken(result *wire.IssuerResult) bool {
+	return result.GetFailure().GetReason() == wire.IssuerFailure_REASON_UNKNOWN_TOKEN
+}
+
+func isFinalResult(result *wire.IssuerResult) bool {
+	return !isUnknownToken(result) && result.GetFailure().GetReason() != wire.IssuerFailure_REASON_UNAVAILABLE
+}

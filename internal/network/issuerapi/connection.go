@@ -1,0 +1,243 @@
+package issuerapi
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	maxConnectionCount = 4
+	// Most hosts call their issuer in rare bursts, so connections are not kept between bursts.
+	idleTimeout = 2 * time.Second
+	// maxConnectionAge bounds how long a connection outlives the issuer's certificate.
+	maxConnectionAge = time.Minute
+	// exchangeTimeout bounds a call whose context has no earlier deadline.
+	exchangeTimeout = 30 * time.Second
+	// A firewall or load balancer that has lost its state drops a connection's bytes without closing it. So a call
+	// that is unanswered after stallTimeout is also made on a new connection, which has twice that time.
+	stallTimeout = 2 * time.Second
+)
+
+// endpoint holds the connections to one issuer.
+type endpoint struct {
+	config  *Config
+	address string
+	// permits holds one element per call in progress.
+	permits       chan struct{}
+	lastAdmission atomic.Pointer[admission]
+
+	mutex           sync.Mutex
+	idleConnections []*connection
+	isClosed        bool
+}
+
+type connection struct {
+	*transport.Conn
+	// certificates is the issuer's verified chain.
+	certificates []*x509.Certificate
+	dialTime     time.Time
+	idleTimer    *time.Timer
+}
+
+// close closes the idle connections, and the others as their calls end.
+func (e *endpoint) close() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isClosed = true
+	for _, idle := range e.idleConnections {
+		idle.idleTimer.Stop()
+		idle.Close()
+	}
+	e.idleConnections = nil
+}
+
+// callIssuer returns call.resultCount results, or the failure of the whole call.
+func (e *endpoint) callIssuer(ctx context.Context, call pendingCall) ([]*wire.IssuerResult, error) {
+	response, err := e.exchangeOnAnyConnection(ctx, call)
+	switch {
+	case errors.Is(err, ErrUntrusted), errors.Is(err, ErrInvalid), errors.Is(err, ErrDenied):
+		return nil, err
+	case err != nil:
+		return nil, fmt.Errorf("%w: address=%s: %w", ErrUnavailable, e.address, err)
+	case response.Failure != nil:
+		return nil, decodeFailure(response.Failure)
+	case len(response.Results) != call.resultCount:
+		return nil, fmt.Errorf("%w: %d results, expected %d", ErrUnavailable, len(response.Results), call.resultCount)
+	}
+	return response.Results, nil
+}
+
+func (e *endpoint) exchangeOnAnyConnection(ctx context.Context, call pendingCall) (*wire.IssuerResponse, error) {
+	select {
+	case e.permits <- struct{}{}:
+		defer func() { <-e.permits }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	type outcome struct {
+		response *wire.IssuerResponse
+		err      error
+	}
+	// The first attempt keeps all its time, which a slow link or issuer needs, and only its failure is final.
+	outcomes := make(chan outcome, 2)
+	go func() {
+		response, err := e.exchangeOnce(ctx, call)
+		outcomes <- outcome{response, err}
+	}()
+	repeater := time.AfterFunc(stallTimeout, func() {
+		if response := e.repeatExchange(ctx, call); response != nil {
+			outcomes <- outcome{response: response}
+		}
+	})
+	defer repeater.Stop()
+	first := <-outcomes
+	return first.response, first.err
+}
+
+// repeatExchange returns nil if ctx ends without a response.
+func (e *endpoint) repeatExchange(ctx context.Context, call pendingCall) *wire.IssuerResponse {
+	for ctx.Err() == nil {
+		attemptContext, cancel := context.WithTimeout(ctx, 2*stallTimeout)
+		response, err := e.exchangeOnNewConnection(attemptContext, call)
+		if err != nil {
+			<-attemptContext.Done()
+		}
+		if cancel(); err == nil {
+			return response
+		}
+	}
+	return nil
+}
+
+func (e *endpoint) exchangeOnce(ctx context.Context, call pendingCall) (*wire.IssuerResponse, error) {
+	// An idle connection may have been closed by a restart of the issuer, so its failure is not final.
+	if idle := e.takeIdleConnection(); idle != nil {
+		if response, err := e.exchangeMessages(ctx, idle, call); err == nil || errors.Is(err, ErrInvalid) || ctx.Err() != nil {
+			return response, err
+		}
+	}
+	return e.exchangeOnNewConnection(ctx, call)
+}
+
+func (e *endpoint) exchangeOnNewConnection(ctx context.Context, call pendingCall) (*wire.IssuerResponse, error) {
+	dialed, err := e.dialIssuer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return e.exchangeMessages(ctx, dialed, call)
+}
+
+// exchangeMessages takes ownership of the connection.
+func (e *endpoint) exchangeMessages(ctx context.Context, active *connection, call pendingCall) (*wire.IssuerResponse, error) {
+	if err := e.checkAdmission(ctx, active.certificates, call.admissionTime); err != nil {
+		active.Close()
+		return nil, err
+	}
+	request := e.buildRequest(call, NewChannel(e.config.ClusterID, active.Conn))
+	if size := request.SizeVT(); size > MaxRequestBytes {
+		e.releaseConnection(active)
+		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrInvalid, size, MaxRequestBytes)
+	}
+	stopAbort := context.AfterFunc(ctx, active.Close)
+	response := &wire.IssuerResponse{}
+	var frame []byte
+	err := active.Send(request)
+	if err == nil {
+		frame, err = active.ReadFrame()
+	}
+	if err == nil {
+		err = wire.DecodeBounded(frame, response)
+	}
+	if !stopAbort() {
+		return nil, ctx.Err()
+	}
+	if err != nil {
+		active.Close()
+		return nil, err
+	}
+	e.releaseConnection(active)
+	return response, nil
+}
+
+func (e *endpoint) buildRequest(call pendingCall, channel Channel) *wire.IssuerRequest {
+	request := &wire.IssuerRequest{FormatVersion: wire.FormatVersion, Call: wire.Encode(call.buildMessage(channel)), ClusterId: e.config.ClusterID[:]}
+	if call.credential != nil {
+		request.CallerChain = call.credential.Chain
+		request.CallerSignature = call.credential.Signer.Sign(channel.BuildCallBytes(request.Call))
+	}
+	return request
+}
+
+func (e *endpoint) dialIssuer(ctx context.Context) (*connection, error) {
+	members := e.config.Members
+	if e.config.GetMembers != nil {
+		members = e.config.GetMembers()
+	}
+	member := members.FindMember(e.config.Company)
+	if member < 0 {
+		return nil, fmt.Errorf("%w: company %q is not in the member list", ErrInvalid, e.config.Company)
+	}
+	tlsConfig := transport.NewClientConfig(transport.IssuerProtocol, members, member)
+	var certificates []*x509.Certificate
+	verifyConnection := tlsConfig.VerifyConnection
+	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		certificates = state.PeerCertificates
+		return verifyConnection(state)
+	}
+	dialed, err := transport.Dial(ctx, e.address, tlsConfig, transport.Options{MaxFrameBytes: maxResponseBytes})
+	if errors.Is(err, transport.ErrWrongMember) || errors.Is(err, pki.ErrUntrustedChain) || errors.Is(err, pki.ErrWrongRole) {
+		return nil, fmt.Errorf("%w: %w", ErrUntrusted, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &connection{Conn: dialed, certificates: certificates, dialTime: time.Now()}, nil
+}
+
+func (e *endpoint) takeIdleConnection() *connection {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	last := len(e.idleConnections) - 1
+	if last < 0 {
+		return nil
+	}
+	idle := e.idleConnections[last]
+	e.idleConnections = slices.Delete(e.idleConnections, last, last+1)
+	idle.idleTimer.Stop()
+	if time.Since(idle.dialTime) > maxConnectionAge {
+		idle.Close()
+		return nil
+	}
+	return idle
+}
+
+func (e *endpoint) releaseConnection(idle *connection) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isClosed {
+		idle.Close()
+		return
+	}
+	e.idleConnections = append(e.idleConnections, idle)
+	idle.idleTimer = time.AfterFunc(idleTimeout, func() {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		if index := slices.Index(e.idleConnections, idle); index >= 0 {
+			e.idleConnections = slices.Delete(e.idleConnections, index, index+1)
+			idle.Close()
+		}
+	})
+}

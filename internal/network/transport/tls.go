@@ -1,0 +1,155 @@
+// Package transport provides the connections between clients, replicas and issuers: TLS 1.3 that
+// is authenticated by the member list, length-prefixed frames, and bounded send queues.
+//
+// Sending never blocks, so one slow receiver delays nobody else, and an idle connection needs no
+// goroutine other than its reader.
+package transport
+
+import (
+	"context"
+	"crypto"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// Protocol is a kind of connection. Its value is the ALPN name, which carries the format version.
+type Protocol string
+
+// Protocols.
+const (
+	ClientProtocol Protocol = "heptad-client/3"
+	PeerProtocol   Protocol = "heptad-peer/3"
+	IssuerProtocol Protocol = "heptad-issuer/2"
+)
+
+const (
+	exporterValueSize = 32
+	// noProtocolAlert is no_application_protocol of RFC 7301.
+	noProtocolAlert tls.AlertError = 120
+)
+
+// Errors of a handshake.
+var (
+	ErrWrongProtocol = errors.New("the other end does not speak this protocol version")
+	ErrWrongMember   = errors.New("the server's certificate belongs to another member")
+)
+
+// NewCertificate returns the TLS form of a private key and its chain.
+func NewCertificate(privateKey crypto.Signer, chain *wire.CertificateChain) *tls.Certificate {
+	return &tls.Certificate{Certificate: chain.GetCertificates(), PrivateKey: privateKey}
+}
+
+// NewServerConfig returns the TLS configuration of a listener. getCertificate is called for each
+// handshake, so a renewed certificate takes effect at once. Clients prove who they are in band.
+func NewServerConfig(protocol Protocol, getCertificate func() *tls.Certificate) *tls.Config {
+	config := newConfig(protocol)
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil }
+	config.VerifyConnection = protocol.checkNegotiated
+	// A client of another version fails its own checkNegotiated, which names the cause. A TLS alert would not.
+	withoutProtocol := config.Clone()
+	withoutProtocol.NextProtos = nil
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, string(protocol)) {
+			return nil, nil
+		}
+		return withoutProtocol, nil
+	}
+	return config
+}
+
+// NewClientConfig returns the TLS configuration for dialing one member. The server's certificate
+// must chain to that member's root and have the role that serves protocol. Host names are ignored.
+func NewClientConfig(protocol Protocol, chains membership.ChainVerifier, member int) *tls.Config {
+	role := pki.RoleReplicaChannel
+	if protocol == IssuerProtocol {
+		role = pki.RoleIssuer
+	}
+	config := newConfig(protocol)
+	config.InsecureSkipVerify = true // VerifyConnection replaces the check of host names and system roots.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := protocol.checkNegotiated(state); err != nil {
+			return err
+		}
+		chain := &wire.CertificateChain{}
+		for _, certificate := range state.PeerCertificates {
+			chain.Certificates = append(chain.Certificates, certificate.Raw)
+		}
+		identity, err := chains.VerifyChain(chain, time.Now(), role)
+		if err != nil {
+			return err
+		}
+		if identity.Member != member {
+			return fmt.Errorf("%w: id=%s member=%d, expected %d", ErrWrongMember, identity.ID, identity.Member, member)
+		}
+		return nil
+	}
+	return config
+}
+
+func newConfig(protocol Protocol) *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  []string{string(protocol)},
+		SessionTicketsDisabled:      true, // Resumption would outlive certificates.
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+func (p Protocol) checkNegotiated(state tls.ConnectionState) error {
+	if state.NegotiatedProtocol != string(p) {
+		return fmt.Errorf("%w: got %q, expected %q", ErrWrongProtocol, state.NegotiatedProtocol, p)
+	}
+	return nil
+}
+
+// Dial connects to address and completes the handshake. ctx bounds both, and nothing afterwards.
+func Dial(ctx context.Context, address string, config *tls.Config, options Options) (*Conn, error) {
+	tcp, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return Connect(ctx, tcp, config, options)
+}
+
+// Connect completes the client's side of the handshake on tcp, and closes tcp if that fails.
+func Connect(ctx context.Context, tcp net.Conn, config *tls.Config, options Options) (*Conn, error) {
+	conn := &Conn{socket: socket{Conn: tcp}}
+	conn.tls = tls.Client(&conn.socket, config)
+	return conn.completeHandshake(ctx, options)
+}
+
+// Accept completes the server's side of the handshake on tcp, and closes tcp if that fails.
+func Accept(ctx context.Context, tcp net.Conn, config *tls.Config, limiter HandshakeLimiter, options Options) (*Conn, error) {
+	handshake := &limitedHandshake{ctx: ctx, tcp: tcp, limiter: limiter}
+	defer handshake.releaseSlot()
+	conn := &Conn{socket: socket{Conn: tcp, reader: handshake}}
+	conn.tls = tls.Server(&conn.socket, config)
+	return conn.completeHandshake(ctx, options)
+}
+
+func (c *Conn) completeHandshake(ctx context.Context, options Options) (*Conn, error) {
+	err := c.tls.HandshakeContext(ctx)
+	if err == nil {
+		// The label differs by protocol, so a proof for one kind of connection is useless on another.
+		state := c.tls.ConnectionState()
+		c.exporterValue, err = state.ExportKeyingMaterial("EXPORTER-"+state.NegotiatedProtocol, nil, exporterValueSize)
+	}
+	// crypto/tls exports no type for a received alert.
+	if remote, isRemote := errors.AsType[*net.OpError](err); isRemote && remote.Err.Error() == noProtocolAlert.Error() {
+		err = fmt.Errorf("%w: %w", ErrWrongProtocol, err)
+	}
+	if err != nil {
+		_ = c.socket.Close()
+		return nil, fmt.Errorf("TLS handshake with %s: %w", c.socket.RemoteAddr(), err)
+	}
+	c.start(options)
+	return c, nil
+}

@@ -1,0 +1,238 @@
+// Package membership defines who votes: the member list, epochs, channel bindings, and the one
+// verifier of quorum certificates.
+package membership
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const memberListDomain wire.Domain = "member-list"
+
+// ErrInvalidMemberList reports a member list that cannot be used.
+var ErrInvalidMemberList = errors.New("invalid member list")
+
+var memberNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,62}$`)
+
+// MemberList is an immutable, validated list of members. A member is named by its index, which is
+// the same in every later list: candidates are appended, and removed members keep their entries.
+type MemberList struct {
+	Members []*wire.Member
+	// Version orders the member lists of a cluster.
+	Version uint64
+	// EarlierDigests holds the digest of every earlier version, so a list vouches for its history.
+	EarlierDigests [][]byte
+	Encoded        []byte
+	Digest         wire.Digest
+	roots          []memberRoot
+	voters         []int
+	// hasOriginalRules is set only in the result of WithOriginalRules.
+	hasOriginalRules bool
+}
+
+type memberRoot struct {
+	certificate *x509.Certificate
+	fingerprint wire.Digest
+}
+
+// Identity is a verified identity and the index of the member whose root vouches for it.
+type Identity struct {
+	pki.Identity
+	Member int
+}
+
+// ComputeFaultCount returns f, the number of faulty members that memberCount members tolerate.
+func ComputeFaultCount(memberCount int) int { return (memberCount - 1) / 3 }
+
+// ComputeQuorumSize returns the smallest size at which any two quorums share f+1 members.
+func ComputeQuorumSize(memberCount int) int {
+	return (memberCount+ComputeFaultCount(memberCount))/2 + 1
+}
+
+// CheckMemberName returns an error unless name can be a company's name.
+func CheckMemberName(name string) error {
+	if !memberNamePattern.MatchString(name) {
+		return fmt.Errorf("name %q does not match %s", name, memberNamePattern)
+	}
+	return nil
+}
+
+// NewMemberList encodes and validates members.
+func NewMemberList(members []*wire.Member) (*MemberList, error) {
+	return DecodeMemberList(wire.Encode(&wire.MemberList{FormatVersion: wire.FormatVersion, Members: members}))
+}
+
+// BuildNextList returns the successor of this list, in which no member has changed its index.
+func (l *MemberList) BuildNextList(members []*wire.Member) (*MemberList, error) {
+	hasSameName := func(first, second *wire.Member) bool { return first.Name == second.Name }
+	if len(members) < len(l.Members) || !slices.EqualFunc(l.Members, members[:len(l.Members)], hasSameName) {
+		return nil, fmt.Errorf("%w: a member has changed its index", ErrInvalidMemberList)
+	}
+	return DecodeMemberList(wire.Encode(&wire.MemberList{FormatVersion: wire.FormatVersion, Members: members, Version: l.Version + 1, EarlierDigests: append(slices.Clip(l.EarlierDigests), l.Digest[:])}))
+}
+
+// DecodeMemberList decodes and validates a member list.
+func DecodeMemberList(encoded []byte) (*MemberList, error) {
+	var message wire.MemberList
+	if err := wire.DecodeVersioned(encoded, &message); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidMemberList, err)
+	}
+	if count := len(message.Members); count < wire.MinMemberCount || count > wire.MaxMemberCount {
+		return nil, fmt.Errorf("%w: %d members, expected %d to %d", ErrInvalidMemberList, count, wire.MinMemberCount, wire.MaxMemberCount)
+	}
+	if uint64(len(message.EarlierDigests)) != message.Version {
+		return nil, fmt.Errorf("%w: version %d has %d earlier digests", ErrInvalidMemberList, message.Version, len(message.EarlierDigests))
+	}
+	list := &MemberList{Members: message.Members, Version: message.Version, EarlierDigests: message.EarlierDigests, Encoded: encoded, Digest: wire.ComputeDigest(memberListDomain, encoded)}
+	for index, member := range list.Members {
+		if err := CheckMemberName(member.Name); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalidMemberList, err)
+		}
+		if list.FindMember(member.Name) != index || list.findTrustDomain(member.TrustDomain) != index {
+			return nil, fmt.Errorf("%w: the name or trust domain of %s occurs twice", ErrInvalidMemberList, member.Name)
+		}
+		root, err := pki.ParseCertificate(member.RootCertificate)
+		if err != nil {
+			return nil, fmt.Errorf("%w: root certificate of %s: %w", ErrInvalidMemberList, member.Name, err)
+		}
+		list.roots = append(list.roots, memberRoot{certificate: root, fingerprint: pki.ComputeFingerprint(root)})
+		if _, isKnown := wire.Standing_name[int32(member.Standing)]; !isKnown {
+			return nil, fmt.Errorf("%w: %s has standing %d", ErrInvalidMemberList, member.Name, member.Standing)
+		}
+		if list.IsVoter(index) {
+			list.voters = append(list.voters, index)
+		}
+	}
+	if len(list.voters) < wire.MinMemberCount {
+		return nil, fmt.Errorf("%w: %d voters, expected at least %d", ErrInvalidMemberList, len(list.voters), wire.MinMemberCount)
+	}
+	return list, nil
+}
+
+// GetMemberCount returns the number of entries, which bounds the member indexes.
+func (l *MemberList) GetMemberCount() int { return len(l.Members) }
+
+// GetVoterCount returns n.
+func (l *MemberList) GetVoterCount() int { return len(l.voters) }
+
+// IsVoter reports whether an index names a member that is neither a candidate nor removed.
+func (l *MemberList) IsVoter(member int) bool {
+	return l.hasStanding(member, wire.Standing_STANDING_VOTER)
+}
+
+// IsCandidate reports whether an index names an approved company that has not installed keys yet.
+func (l *MemberList) IsCandidate(member int) bool {
+	return l.hasStanding(member, wire.Standing_STANDING_CANDIDATE)
+}
+
+// GetVoters returns the indexes of the voters in ascending order. The caller does not change them.
+func (l *MemberList) GetVoters() []int { return l.voters }
+
+// GetRootFingerprint identifies the key of a member's root.
+func (l *MemberList) GetRootFingerprint(member int) wire.Digest { return l.roots[member].fingerprint }
+
+// IsRemoved reports whether an index names a removed member.
+func (l *MemberList) IsRemoved(member int) bool {
+	return l.hasStanding(member, wire.Standing_STANDING_REMOVED)
+}
+
+func (l *MemberList) hasStanding(member int, standing wire.Standing) bool {
+	return member >= 0 && member < len(l.Members) && l.Members[member].Standing == standing
+}
+
+// GetFaultCount returns f.
+func (l *MemberList) GetFaultCount() int { return ComputeFaultCount(len(l.voters)) }
+
+// GetQuorumSize returns q.
+func (l *MemberList) GetQuorumSize() int { return ComputeQuorumSize(len(l.voters)) }
+
+// GetPrimary returns the primary of a view (O1).
+func (l *MemberList) GetPrimary(view uint64) int { return l.voters[view%uint64(len(l.voters))] }
+
+// FindMember returns the index of the member with this name, or -1.
+func (l *MemberList) FindMember(name string) int {
+	return slices.IndexFunc(l.Members, func(member *wire.Member) bool { return member.Name == name })
+}
+
+func (l *MemberList) findTrustDomain(trustDomain string) int {
+	return slices.IndexFunc(l.Members, func(member *wire.Member) bool { return member.TrustDomain == trustDomain })
+}
+
+// VerifyChain verifies a chain at now against the root of its own trust domain (K1) and requires
+// one of roles. It does not know about revocations. A company that does not vote has no clients:
+// its root vouches only for what its replica needs to follow the log.
+func (l *MemberList) VerifyChain(encoded *wire.CertificateChain, now time.Time, roles ...pki.Role) (*Identity, error) {
+	return l.checkStanding(l.VerifyChainOfAnyStanding(encoded, now, roles...))
+}
+
+// VerifySigningChainAtIssuance verifies the chain of a replica's signing key at the first instant at which both it and its
+// root are valid. It thus accepts, at any later time, every chain that the log has admitted.
+func (l *MemberList) VerifySigningChainAtIssuance(encoded *wire.CertificateChain) (*Identity, error) {
+	chain, err := pki.ParseChain(encoded)
+	if err != nil {
+		return nil, err
+	}
+	issuanceTime := chain.GetNotBefore()
+	if member := l.findTrustDomain(chain.TrustDomain); member >= 0 && issuanceTime.Before(l.roots[member].certificate.NotBefore) {
+		issuanceTime = l.roots[member].certificate.NotBefore
+	}
+	return l.VerifyChain(encoded, issuanceTime, pki.RoleReplicaSigning)
+}
+
+// HasFirstReleaseRoot reports whether the first release created the member's root.
+func (l *MemberList) HasFirstReleaseRoot(member int) bool {
+	return member >= 0 && pki.IsFirstReleaseRoot(l.roots[member].certificate)
+}
+
+// WithOriginalRules returns a copy that verifies chains as a block of rules revision 0 requires.
+func (l *MemberList) WithOriginalRules() *MemberList {
+	list := *l
+	list.hasOriginalRules = true
+	return &list
+}
+
+func (l *MemberList) checkStanding(identity *Identity, err error) (*Identity, error) {
+	if err == nil && !l.IsVoter(identity.Member) && (identity.Role == pki.RoleOperator || identity.Role == pki.RoleWorkload) {
+		return nil, fmt.Errorf("%w: %s is not a voting member", pki.ErrUntrustedChain, l.Members[identity.Member].Name)
+	}
+	return identity, err
+}
+
+// VerifyChainOfAnyStanding is VerifyChain for an issuer, which leaves admission to the cluster. The
+// identity's last fingerprint is that of the root.
+func (l *MemberList) VerifyChainOfAnyStanding(encoded *wire.CertificateChain, now time.Time, roles ...pki.Role) (*Identity, error) {
+	return l.verifyChain(encoded, nil, now, roles)
+}
+
+func (l *MemberList) verifyChain(encoded *wire.CertificateChain, issuers []pki.IssuerCache, now time.Time, roles []pki.Role) (*Identity, error) {
+	chain, err := pki.ParseChain(encoded)
+	if err != nil {
+		return nil, err
+	}
+	member := l.findTrustDomain(chain.TrustDomain)
+	if member < 0 {
+		return nil, fmt.Errorf("%w: no member has trust domain %q", pki.ErrUntrustedChain, chain.TrustDomain)
+	}
+	var issuer *pki.IssuerCache
+	if issuers != nil {
+		issuer = &issuers[member]
+	}
+	var identity *pki.Identity
+	if l.hasOriginalRules {
+		identity, err = chain.VerifyUnderOriginalRules(l.roots[member].certificate, now, roles...)
+	} else {
+		identity, err = chain.Verify(l.roots[member].certificate, issuer, now, roles...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	identity.Fingerprints = append(slices.Clip(identity.Fingerprints), l.roots[member].fingerprint)
+	return &Identity{Identity: *identity, Member: member}, nil
+}

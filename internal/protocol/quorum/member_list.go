@@ -1,0 +1,37 @@
+package quorum
+
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+)
+
+// MemberListStatement is a member's direct word that it has started a member list, and so all of its
+// predecessors. The caller has verified the steps to it with MemberList.VerifyStep.
+type MemberListStatement struct {
+	// Members is nil if the member has stated nothing on its current connection.
+	Members *membership.MemberList
+	// NotAfter is when the binding of the statement lapses (K6).
+	NotAfter time.Time
+}
+
+// ChooseMemberList returns the latest successor of known that f+1 voters of known state, or else known
+// itself (R7). statements is indexed by member.
+func ChooseMemberList(known *membership.MemberList, statements []MemberListStatement, now time.Time) *membership.MemberList {
+	chosen := known
+	for _, candidate := range statements {
+		if candidate.Members == nil || candidate.Members.Version <= chosen.Version || !candidate.Members.Includes(known) {
+			continue
+		}
+		statementCount := 0
+		for member, statement := range statements {
+			if known.IsVoter(member) && statement.Members != nil && !now.After(statement.NotAfter) && statement.Members.Includes(candidate.Members) {
+				statementCount++
+			}
+		}
+		if statementCount > known.GetFaultCount() {
+			chosen = candidate.Members
+		}
+	}
+	return chosen
+}

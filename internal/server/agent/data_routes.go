@@ -1,0 +1,319 @@
+package agent
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/server/vaultdata"
+)
+
+// Vault numbers a key's versions from 1, also after a purge. Heptad never reuses a number, so the
+// agent subtracts the key's base version from every number that it sends, and adds it to every one
+// that it receives.
+
+// maxPatchConflictCount is how many writes of other hosts a patch outlasts before its timeout applies.
+const maxPatchConflictCount = 1000
+
+// versionState is one entry of a key's version list.
+type versionState struct {
+	CreatedTime  string `json:"created_time"`
+	DeletionTime string `json:"deletion_time"`
+	IsDestroyed  bool   `json:"destroyed"`
+}
+
+// versionMetadata accompanies a value.
+type versionMetadata struct {
+	versionState
+	CustomMetadata map[string]string `json:"custom_metadata"`
+	Version        uint64            `json:"version"`
+}
+
+func formatTime(instant time.Time) string {
+	if instant.IsZero() {
+		return ""
+	}
+	return instant.Format(time.RFC3339Nano)
+}
+
+func buildVersionState(info client.VersionInfo) versionState {
+	return versionState{CreatedTime: formatTime(info.CreatedAt), DeletionTime: formatTime(info.DeletionTime), IsDestroyed: info.IsDestroyed}
+}
+
+func buildVersionMetadata(info client.VersionInfo, baseVersion uint64, customMetadata map[string]string) *versionMetadata {
+	return &versionMetadata{versionState: buildVersionState(info), CustomMetadata: customMetadata, Version: info.Version - baseVersion}
+}
+
+// readSecret reads one version in Vault's numbering, or the current one for a version below 1.
+// hasValue is false for a deleted, expired or destroyed version.
+func (c *call) readSecret(version int64) (secret client.Secret, hasValue bool, err error) {
+	secret, err = c.session.GetVersion(c.ctx, c.key, uint64(max(version, 0)))
+	// The first read assumed base version 0. Each answer holds the base version of its own instant.
+	for baseVersion := uint64(0); version > 0 && secret.BaseVersion != baseVersion; {
+		baseVersion = secret.BaseVersion
+		secret, err = c.session.GetVersion(c.ctx, c.key, baseVersion+uint64(version))
+	}
+	c.token.workload.budget.recordValueSize(len(secret.Value))
+	if errors.Is(err, client.ErrNotFound) && secret.Version != 0 {
+		return secret, false, nil
+	}
+	return secret, err == nil, convertNotFound(err)
+}
+
+func readData(c *call) error { return c.sendSecret("data", vaultdata.AppendObject) }
+
+func readSubkeys(c *call) error {
+	depth := getOrZero(c.parameters.takeInteger("depth"))
+	if depth < 0 {
+		c.parameters.rejectField("depth", "at least 0")
+	}
+	return c.sendSecret("subkeys", func(body, value []byte) []byte {
+		return appendSubkeys(body, vaultdata.AppendObject(nil, value), depth)
+	})
+}
+
+// sendSecret answers with the requested version's metadata, and with what appendValue makes of its value.
+func (c *call) sendSecret(field string, appendValue func(body, value []byte) []byte) error {
+	version := getOrZero(c.parameters.takeInteger("version"))
+	if c.parameters.err != nil {
+		return c.parameters.err
+	}
+	for {
+		secret, hasValue, err := c.readSecret(version)
+		if err != nil {
+			return err
+		}
+		status, body := http.StatusOK, startEnvelope(len(secret.Value)*4/3)
+		body = append(append(append(body, `{"`...), field...), `":`...)
+		if hasValue {
+			body = appendValue(body, secret.Value)
+		} else {
+			status, body = http.StatusNotFound, append(body, jsonNull...)
+		}
+		if c.tryReserveBytes(len(body)) {
+			body = appendJSON(append(body, `,"metadata":`...), buildVersionMetadata(secret.VersionInfo, secret.BaseVersion, secret.CustomMetadata))
+			return c.sendEnvelope(status, append(body, '}'))
+		}
+		// The value is larger than expected. Reading it again is cheaper than holding it during the wait.
+		if err := c.reserveBytes(int64(len(body))); err != nil {
+			return err
+		}
+		c.restartTimeout()
+	}
+}
+
+// takeWriteParameters returns the data object and options.cas.
+func (c *call) takeWriteParameters() (data []byte, expectedVersion *int64, err error) {
+	var options parameters
+	data = c.parameters.takeRawValue("data")
+	c.parameters.takeValue("options", &options.fields, "an object")
+	if options.isBlank("cas") { // An unset shell variable yields this, where its caller expects a condition.
+		options.rejectField("cas", "an integer")
+	}
+	expectedVersion = options.takeInteger("cas")
+	switch {
+	case c.parameters.err != nil || options.err != nil:
+		return nil, nil, errors.Join(c.parameters.err, options.err)
+	case data == nil:
+		return nil, nil, newBadRequestError("no data provided")
+	case data[0] != '{':
+		return nil, nil, newBadRequestError("%v", vaultdata.ErrInvalidObject)
+	case getOrZero(expectedVersion) < 0:
+		return nil, nil, errCASMismatch
+	}
+	return data, expectedVersion, nil
+}
+
+func (c *call) buildPut(object []byte) (client.Operation, error) {
+	value, err := vaultdata.ConvertToValue(object)
+	if err != nil {
+		return client.Operation{}, newBadRequestError("%v", err)
+	}
+	return client.NewPut(c.key, value), nil
+}
+
+func writeData(c *call) error {
+	data, expectedVersion, err := c.takeWriteParameters()
+	if err != nil {
+		return err
+	}
+	put, err := c.buildPut(data)
+	if err != nil {
+		return err
+	}
+	if expectedVersion != nil {
+		nativeVersion := uint64(*expectedVersion)
+		if nativeVersion > 0 {
+			metadata, err := c.session.GetMetadata(c.ctx, c.key)
+			if errors.Is(err, client.ErrNotFound) {
+				return errCASMismatch
+			}
+			if err != nil {
+				return err
+			}
+			nativeVersion += metadata.BaseVersion
+		}
+		put = put.WithExpectedVersion(nativeVersion)
+	}
+	result, err := c.session.Commit(c.ctx, put)
+	if err != nil {
+		return err
+	}
+	return c.sendWrittenVersion(result.Version, result.BaseVersion)
+}
+
+// sendWrittenVersion reports a saved write. It never answers with an error, which would cause a retry.
+func (c *call) sendWrittenVersion(nativeVersion, baseVersion uint64) error {
+	c.restartTimeout() // The write may have outlasted c.ctx.
+	metadata, err := c.session.GetMetadata(c.ctx, c.key)
+	if err != nil || metadata.BaseVersion >= nativeVersion {
+		c.warnings = append(c.warnings, "The write is saved, but its metadata could not be read. Its created_time is the agent's, and its deletion_time and custom_metadata are unknown.")
+		metadata = client.KeyMetadata{}
+	}
+	info := client.VersionInfo{Version: nativeVersion, CreatedAt: time.Now().UTC()}
+	if index := slices.IndexFunc(metadata.Versions, func(other client.VersionInfo) bool { return other.Version == nativeVersion }); index >= 0 {
+		info = metadata.Versions[index]
+	}
+	return c.sendData(buildVersionMetadata(info, baseVersion, metadata.CustomMetadata))
+}
+
+func patchData(c *call) error {
+	patch, expectedVersion, err := c.takeWriteParameters()
+	if err != nil {
+		return err
+	}
+	switch metadata, err := c.session.GetMetadata(c.ctx, c.key); {
+	case err != nil:
+		return convertNotFound(err)
+	case metadata.CASRequired && expectedVersion == nil:
+		return errCASRequired
+	case metadata.CurrentVersion == 0 && getOrZero(expectedVersion) != 0:
+		return errCASMismatch
+	}
+	// Of n concurrent patches of one key only one would succeed per round, at a cost of n² writes, so they
+	// take turns. Only a caller that has just read the key can wait for its lock. The response is sent outside
+	// the lock, so a caller that does not read it delays nobody.
+	var secret client.Secret
+	var writtenVersion uint64
+	commit := func() error {
+		return c.runInKeyedQueue(c.agent.keyLocks, c.key, func() (err error) {
+			secret, writtenVersion, err = c.commitPatch(patch, expectedVersion)
+			return err
+		})
+	}
+	if err = commit(); errors.Is(err, errReservationTooSmall) {
+		// This wait is outside the lock, whose waiters hold reservations.
+		if err = c.reserveBytes(computePatchBytes(int64(len(patch)), client.MaxValueBytes)); err == nil {
+			err = commit()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if writtenVersion == 0 {
+		return c.sendEnvelope(http.StatusNotFound, appendJSON(startEnvelope(0), buildVersionMetadata(secret.VersionInfo, secret.BaseVersion, secret.CustomMetadata)))
+	}
+	return c.sendWrittenVersion(writtenVersion, secret.BaseVersion)
+}
+
+// computePatchBytes is the reservation for a patch and the value that it changes.
+func computePatchBytes(patchBytes int64, valueBytes int) int64 { return patchBytes + int64(valueBytes) }
+
+// commitPatch is a compare-and-swap loop, since replicas cannot merge ciphertext. It returns the version that
+// it has read, and a writtenVersion of 0 if that has no value.
+func (c *call) commitPatch(patch []byte, expectedVersion *int64) (previous client.Secret, writtenVersion uint64, err error) {
+	for conflictCount := 0; ; conflictCount++ {
+		secret, hasValue, err := c.readSecret(0)
+		switch {
+		case err != nil:
+			return client.Secret{}, 0, err
+		case expectedVersion != nil && uint64(*expectedVersion) != secret.Version-secret.BaseVersion:
+			return client.Secret{}, 0, errCASMismatch
+		case !hasValue:
+			return secret, 0, nil
+		case !c.tryReserveBytes(int(computePatchBytes(int64(len(patch)), len(secret.Value)))):
+			return client.Secret{}, 0, errReservationTooSmall
+		}
+		merged, err := applyMergePatch(vaultdata.AppendObject(nil, secret.Value), patch, 0)
+		if err != nil {
+			return client.Secret{}, 0, err
+		}
+		put, err := c.buildPut(merged)
+		if err != nil {
+			return client.Secret{}, 0, err
+		}
+		// A soft delete keeps the version number, so it needs a condition of its own.
+		result, err := c.session.Commit(c.ctx, client.NewValueCondition(c.key, true), put.WithExpectedVersion(secret.Version).WithExpiry(secret.ExplicitExpiry))
+		switch {
+		case err == nil:
+			return secret, result.Versions[1], nil
+		case !errors.Is(err, client.ErrConflict):
+			return client.Secret{}, 0, err
+		case conflictCount < maxPatchConflictCount:
+			c.restartTimeout() // Another host's write was saved, so the cluster makes progress.
+		}
+	}
+}
+
+// newDeleteHandler returns the handler of a DELETE. It refuses a version number, since
+// ignoring it would delete other versions than the caller named.
+func newDeleteHandler(newOperation func(key string) client.Operation) func(*call) error {
+	return func(c *call) error {
+		hasQueryVersion := c.parameters.fields["version"] != nil || c.parameters.fields["versions"] != nil
+		if err := c.parseBody(maxAnonymousBodyBytes); err != nil {
+			return err
+		}
+		if hasQueryVersion || c.parameters.takeRawValue("version") != nil || c.parameters.takeRawValue("versions") != nil {
+			return newBadRequestError("DELETE takes no version: send versions to the delete/ or destroy/ path with PUT")
+		}
+		return c.commitAfterRead(newOperation(c.key))
+	}
+}
+
+func newCurrentVersionDelete(key string) client.Operation { return client.NewDelete(key) }
+
+// commitAfterRead commits an operation that needs no read. It reads anyway, so that without a quorum,
+// or with a revoked certificate, the request fails before it is sent and has a known outcome.
+func (c *call) commitAfterRead(step client.Operation) error {
+	if err := c.session.CheckAdmission(c.ctx); err != nil {
+		return err
+	}
+	if _, err := c.session.Commit(c.ctx, step); err != nil {
+		return err
+	}
+	return c.sendNoContent()
+}
+
+// newVersionsHandler returns the handler of delete, undelete or destroy.
+func newVersionsHandler(newOperation func(key string, versions ...uint64) client.Operation) func(*call) error {
+	return func(c *call) error {
+		versions := c.parameters.takeVersions("versions")
+		if c.parameters.err != nil {
+			return c.parameters.err
+		}
+		if len(versions) == 0 {
+			return newBadRequestError("no version number provided")
+		}
+		metadata, err := c.session.GetMetadata(c.ctx, c.key)
+		if err != nil && !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+		var nativeVersions []uint64
+		for _, info := range metadata.Versions {
+			if slices.Contains(versions, int64(info.Version-metadata.BaseVersion)) {
+				nativeVersions = append(nativeVersions, info.Version)
+			}
+		}
+		if nativeVersions == nil {
+			// An empty selection means the current version. This one changes nothing, and still has
+			// the replicas check write access.
+			nativeVersions = []uint64{^uint64(0)}
+		}
+		if _, err := c.session.Commit(c.ctx, newOperation(c.key, nativeVersions...)); err != nil {
+			return err
+		}
+		return c.sendNoContent()
+	}
+}

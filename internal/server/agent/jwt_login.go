@@ -1,0 +1,250 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
+)
+
+const (
+	// maxConcurrentLoginCount bounds what callers without a token can make the issuer verify.
+	maxConcurrentLoginCount = 64
+	// A login first waits among those with its JWT, then with its subject and then with its provider, so that
+	// neither one workload's backlog nor one provider's outage is in front of the others.
+	maxProviderLoginCount = 24
+	maxSubjectLoginCount  = 16
+	maxJWTLoginCount      = 8
+	maxLoginWorkloadCount = 1024
+	// maxLoginSessionCount bounds a workload's sessions, each of which also takes memory on every replica.
+	maxLoginSessionCount = 4
+	// excessLoginTimeout is the queue timeout of a login beyond the shares of loginShares.
+	// It frees the connections of a stalled queue, and fails no queue that makes progress.
+	excessLoginTimeout = 500 * time.Millisecond
+	minLoginRetryDelay = 10 * time.Millisecond
+	maxLoginRetryDelay = 500 * time.Millisecond
+)
+
+var jwtLoginRoute = methodTable{http.MethodPut: logInWithJWT}
+
+// isLoginPath accepts any mount path of an auth method, such as auth/jwt, auth/kubernetes or auth/k8s-prod.
+// The issuer's rules decide by the JWT alone.
+func isLoginPath(path string) bool {
+	rest, isAuth := strings.CutPrefix(path, "auth/")
+	return isAuth && strings.HasSuffix(rest, "/login")
+}
+
+// loginWorkload is a SPIFFE ID that exists on this agent only while it has a valid token.
+type loginWorkload struct {
+	workload
+	// sessions is ordered from oldest to newest, and is never empty. None is renewed, so access
+	// beyond a certificate's lifetime needs a current JWT.
+	sessions []*client.Session
+}
+
+// loginSet holds the workloads that have logged in with a JWT.
+type loginSet struct {
+	queue                                    *fairQueue
+	jwtQueues, subjectQueues, providerQueues *keyedQueues
+	tokens                                   *tokenStore
+	shares                                   loginShares
+
+	mutex sync.Mutex
+	byID  map[string]*loginWorkload
+}
+
+func newLoginSet(tokens *tokenStore) *loginSet {
+	return &loginSet{
+		queue: newAnonymousQueue(maxConcurrentLoginCount), jwtQueues: newKeyedQueues(newFairQueue, maxJWTLoginCount),
+		subjectQueues: newKeyedQueues(newAnonymousQueue, maxSubjectLoginCount), providerQueues: newKeyedQueues(newAnonymousQueue, maxProviderLoginCount),
+		tokens: tokens, byID: map[string]*loginWorkload{},
+	}
+}
+
+func (a *Agent) buildLoginConfig(clientConfig *config.Client, getJWT func() (string, error)) client.LoginConfig {
+	return client.LoginConfig{
+		Company: clientConfig.Company, IssuerAddress: clientConfig.IssuerAddress.String(), SettleTimeout: a.config.SettleTimeout, GetJWT: getJWT,
+	}
+}
+
+// logInWithJWT has the issuer verify the JWT of every login, also of one that then shares a session.
+func logInWithJWT(c *call) error {
+	var jwt string
+	c.parameters.takeValue("jwt", &jwt, "a string")
+	c.parameters.ignoreNames("role") // The issuer's rules select the workload.
+	if jwt = strings.TrimSpace(jwt); c.parameters.err != nil || jwt == "" {
+		return newBadRequestError("missing jwt: the supported auth methods are jwt, kubernetes, cert and token")
+	}
+	var t *token
+	var secret string
+	if err := c.runInLoginQueues(jwt, func() (err error) {
+		t, secret, err = c.createLoginToken(jwt)
+		return err
+	}); err != nil {
+		return err
+	}
+	return c.sendAuth(t, secret)
+}
+
+// runInLoginQueues repeats run while no issuer can serve it. Between attempts it holds no permit, so logins
+// that wait for a provider's keys, as forged ones can, stall no queue.
+func (c *call) runInLoginQueues(jwt string, run func() error) error {
+	logins, digest := c.agent.logins, sha256.Sum256([]byte(jwt))
+	provider, subject := getUnverifiedClaims(jwt)
+	if logins.shares.tryAcquire(provider, c.agent.connections.limit) {
+		defer logins.shares.release(provider)
+	} else {
+		c.queueTimeout = min(excessLoginTimeout, c.agent.config.Timeout)
+	}
+	var startTime time.Time
+	runAttempt := func() error {
+		if startTime.IsZero() {
+			startTime = time.Now()
+		}
+		c.cancel() // All attempts share one timeout.
+		c.ctx, c.cancel = context.WithDeadline(c.request.Context(), startTime.Add(c.agent.config.Timeout))
+		return run()
+	}
+	for delay := minLoginRetryDelay; ; delay = min(2*delay, maxLoginRetryDelay) {
+		err := c.runInKeyedQueue(logins.jwtQueues, string(digest[:]), func() error {
+			return c.runInKeyedQueue(logins.subjectQueues, provider+" "+subject, func() error {
+				return c.runInKeyedQueue(logins.providerQueues, provider, func() error { return c.runInQueue(logins.queue, runAttempt) })
+			})
+		})
+		isRetriable := errors.Is(err, issuerapi.ErrUnavailable) && !errors.Is(err, client.ErrClosed) && !errors.Is(err, client.ErrHistoryChanged)
+		if !isRetriable || time.Since(startTime)+delay >= cmp.Or(c.queueTimeout, c.agent.config.Timeout) {
+			return err
+		}
+		select {
+		case <-time.After(delay):
+		case <-c.request.Context().Done():
+			return err
+		}
+	}
+}
+
+// getUnverifiedClaims selects only queues. All malformed JWTs share them.
+func getUnverifiedClaims(encoded string) (issuer, subject string) {
+	var claims struct {
+		Issuer  string `json:"iss"`
+		Subject string `json:"sub"`
+	}
+	if parts := strings.SplitN(encoded, ".", 3); len(parts) == 3 {
+		payload, _ := base64.RawURLEncoding.DecodeString(parts[1])
+		_ = json.Unmarshal(payload, &claims)
+	}
+	return claims.Issuer, claims.Subject
+}
+
+func (c *call) createLoginToken(jwt string) (t *token, secret string, err error) {
+	loginConfig := c.agent.buildLoginConfig(c.agent.workloads.clientConfig, func() (string, error) { return jwt, nil })
+	loginConfig.IsRenewalDisabled, loginConfig.IsRetryDisabled = true, true
+	session, err := c.agent.host.LogIn(c.ctx, loginConfig)
+	if err != nil {
+		return nil, "", err
+	}
+	defer func() {
+		if t == nil || t.session != session {
+			closeSession(session)
+		}
+	}()
+	// Many Vault clients log in for each request, so logins share a session that has enough time left.
+	var refused *client.Session
+	for {
+		selected := c.agent.logins.selectSession(session, refused)
+		switch err := selected.CheckAdmission(c.ctx); {
+		case err == nil:
+			if t, secret, err = c.agent.logins.addToken(session, selected, refused); t != nil || err != nil {
+				return t, secret, err
+			}
+		case selected != session && (errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrClosed)):
+			refused = selected // Its CA may be revoked.
+		default:
+			return nil, "", err
+		}
+	}
+}
+
+// findAnySession returns the newest session of any workload, or nil.
+func (s *loginSet) findAnySession() *client.Session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, w := range s.byID {
+		return w.sessions[len(w.sessions)-1]
+	}
+	return nil
+}
+
+// selectSession returns the session that a login should use: its workload's newest, or else its own.
+func (s *loginSet) selectSession(own, refused *client.Session) *client.Session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.byID[own.GetID()].selectSession(own, refused)
+}
+
+// selectSession accepts a nil w.
+func (w *loginWorkload) selectSession(own, refused *client.Session) *client.Session {
+	if w != nil {
+		if newest := w.sessions[len(w.sessions)-1]; newest != refused && time.Until(newest.GetExpiryTime()) > time.Until(own.GetExpiryTime())/2 {
+			return newest
+		}
+	}
+	return own
+}
+
+// addToken returns a token that ends with both sessions' certificates and uses selected. It returns nil
+// if selectSession would now choose another session.
+func (s *loginSet) addToken(own, selected, refused *client.Session) (t *token, secret string, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	w := s.byID[own.GetID()]
+	switch {
+	case w.selectSession(own, refused) != selected:
+		return nil, "", nil
+	case w == nil && len(s.byID) >= maxLoginWorkloadCount:
+		return nil, "", newStatusError(http.StatusTooManyRequests, "the agent already holds tokens of %d logged-in workloads, its limit", maxLoginWorkloadCount)
+	case w == nil:
+		w = &loginWorkload{workload: workload{budget: newWorkloadBudget()}}
+		s.byID[own.GetID()] = w
+	}
+	if selected == own {
+		if w.sessions = append(w.sessions, own); len(w.sessions) > maxLoginSessionCount {
+			w.removeOldestSession()
+		}
+	}
+	t = &token{workload: &w.workload, session: selected, maxExpiryTime: selectEarlierTime(own.GetExpiryTime(), selected.GetExpiryTime()), isRenewable: true}
+	return t, s.tokens.addToken(t, defaultTokenLifetime), nil
+}
+
+func (w *loginWorkload) removeOldestSession() {
+	closeSession(w.sessions[0])
+	w.sessions = slices.Delete(w.sessions, 0, 1)
+}
+
+// removeExpired frees the sessions that have expired, and the workloads that have no valid token.
+func (s *loginSet) removeExpired() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, w := range s.byID {
+		hasToken := s.tokens.hasValidToken(&w.workload)
+		for len(w.sessions) > 0 && (!hasToken || time.Now().After(w.sessions[0].GetExpiryTime())) {
+			w.removeOldestSession()
+		}
+		if len(w.sessions) == 0 {
+			s.tokens.revokeWorkloadTokens(&w.workload)
+			delete(s.byID, id)
+		}
+	}
+}

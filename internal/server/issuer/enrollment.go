@@ -1,0 +1,155 @@
+package issuer
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// maxAttemptedTokenCount bounds service.firstKeyDigests.
+const maxAttemptedTokenCount = 1 << 16
+
+var errSpentToken = fmt.Errorf("%w: the enrollment token has already been used", issuerapi.ErrDenied)
+
+// enrollment is an entry of an EnrollCall whose token is valid, unless it is spent.
+type enrollment struct {
+	entryIndex   int
+	tokenID      tokenID
+	workloadName string
+	request      *wire.CertificateRequest
+}
+
+func (c *call) createTokens(ctx context.Context, message *wire.CreateTokensCall) ([]*wire.IssuerResult, error) {
+	if err := c.authenticateCaller(pki.RoleOperator); err != nil {
+		return nil, err
+	}
+	// The thief of an earlier CA could otherwise enroll workloads that outlive its revocation.
+	if chain, err := pki.ParseChain(c.request.CallerChain); err != nil || len(c.authority.ListEarlierAuthorities(chain)) > 0 {
+		return nil, fmt.Errorf("%w: %s descends from a replaced CA; create tokens with a credential from `heptad company create-operator`", issuerapi.ErrDenied, c.caller.ID)
+	}
+	if err := checkBatchSize(len(message.GetWorkloadNames())); err != nil {
+		return nil, err
+	}
+	lifetime := time.Duration(message.LifetimeNs)
+	if lifetime <= 0 || lifetime > issuerapi.MaxTokenLifetime {
+		return nil, fmt.Errorf("%w: token lifetime is %s, expected more than 0 and at most %s", issuerapi.ErrInvalid, lifetime, issuerapi.MaxTokenLifetime)
+	}
+	for _, name := range message.WorkloadNames {
+		if err := pki.CheckName(pki.RoleWorkload, name); err != nil {
+			return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)
+		}
+	}
+	if err := c.checkAdmission(ctx, c.buildSubject()); err != nil {
+		return nil, err
+	}
+	var results []*wire.IssuerResult
+	creator := wire.Encode(c.buildSubject())
+	for _, name := range message.WorkloadNames {
+		id, token := c.tokens.createToken(name, c.now.Add(lifetime))
+		if err := c.store.saveTokenCreator(id, name, creator); err != nil {
+			return nil, err
+		}
+		results = append(results, &wire.IssuerResult{Kind: &wire.IssuerResult_Token{Token: token}})
+	}
+	if err := c.store.syncWrites(); err != nil {
+		return nil, err
+	}
+	c.logger.Info("created enrollment tokens", "operator", c.caller.ID, "workloads", message.WorkloadNames, "lifetime", lifetime)
+	return results, nil
+}
+
+func (c *call) enrollWorkloads(ctx context.Context, entries []*wire.EnrollCall_Entry) ([]*wire.IssuerResult, error) {
+	if err := checkBatchSize(len(entries)); err != nil {
+		return nil, err
+	}
+	results := make([]*wire.IssuerResult, len(entries))
+	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
+	defer cancel()
+	c.creatorVerdicts = map[string]error{}
+	var candidates []enrollment
+	for index, entry := range entries {
+		if id, name, err := c.verifyEnrollment(ctx, entry); err != nil {
+			results[index] = newFailureResult(err)
+		} else {
+			candidates = append(candidates, enrollment{entryIndex: index, tokenID: id, workloadName: name, request: entry.Request})
+		}
+	}
+	spendErrs := c.spendTokensInLog(ctx, candidates)
+	var enrolledNames []string
+	for index, candidate := range candidates {
+		result, err := c.enrollWorkload(candidate, spendErrs[index])
+		if err != nil {
+			results[candidate.entryIndex] = newFailureResult(err)
+			continue
+		}
+		results[candidate.entryIndex], enrolledNames = result, append(enrolledNames, candidate.workloadName)
+	}
+	if len(enrolledNames) == 0 {
+		return results, nil
+	}
+	if err := c.store.syncWrites(); err != nil {
+		return nil, err
+	}
+	c.logger.Info("enrolled workloads", "workloads", enrolledNames)
+	return results, nil
+}
+
+func (c *call) verifyEnrollment(ctx context.Context, entry *wire.EnrollCall_Entry) (id tokenID, workloadName string, err error) {
+	if id, workloadName, err = c.tokens.verifyToken(entry.GetToken(), c.channel, c.now); err != nil {
+		return tokenID{}, "", err
+	}
+	if err := c.checkPossession(entry.Request); err != nil {
+		return tokenID{}, "", err
+	}
+	return id, workloadName, c.checkTokenCreator(ctx, id, workloadName)
+}
+
+// spendTokensInLog returns one error, or nil, for each candidate. The store alone would not do: a snapshot or
+// clone of its disk does not know of later enrollments.
+func (c *call) spendTokensInLog(ctx context.Context, candidates []enrollment) []error {
+	errs := make([]error, len(candidates))
+	var operations []*wire.Operation
+	var candidateIndexes []int
+	for index, candidate := range candidates {
+		var enrolledKey []byte
+		if enrolledKey, errs[index] = c.store.loadEnrolledKey(candidate.tokenID); enrolledKey != nil || errs[index] != nil {
+			continue
+		}
+		// An earlier attempt's write may execute after its timeout, so a retry with another key repeats that write.
+		keyDigest := wire.Digest(sha256.Sum256(candidate.request.PublicKey))
+		if earlier, isRetry, _ := c.firstKeyDigests.PeekOrAdd(candidate.tokenID, keyDigest); isRetry {
+			keyDigest = earlier
+		}
+		spend := &wire.SpendToken{TokenId: candidate.tokenID[:], KeyDigest: keyDigest[:]}
+		operations, candidateIndexes = append(operations, &wire.Operation{Kind: &wire.Operation_SpendToken{SpendToken: spend}}), append(candidateIndexes, index)
+	}
+	if len(operations) == 0 {
+		return errs
+	}
+	results, err := c.writeCluster(ctx, operations)
+	for operationIndex, index := range candidateIndexes {
+		if err != nil {
+			errs[index] = fmt.Errorf("%w: record the enrollment token in the cluster: %w", issuerapi.ErrUnavailable, err)
+		} else if results[operationIndex].Version == 0 {
+			errs[index] = errSpentToken
+			c.firstKeyDigests.Remove(candidates[index].tokenID)
+		}
+	}
+	return errs
+}
+
+// enrollWorkload spends the token in the store, which decides among the keys of this process's attempts.
+func (c *call) enrollWorkload(candidate enrollment, spendErr error) (*wire.IssuerResult, error) {
+	if spendErr != nil {
+		return nil, spendErr
+	}
+	if err := c.store.spendToken(candidate.tokenID, candidate.request.PublicKey); err != nil {
+		return nil, err
+	}
+	return c.issueCertificate(pki.RoleWorkload, candidate.workloadName, candidate.request, c.settings.WorkloadCertificateLifetime.Duration)
+}

@@ -1,0 +1,288 @@
+// Package issuer is a company's online process. It certifies the keys of its replica, workloads and
+// operators, stores its replica's WAL position (C3), and unwraps data keys (S3).
+//
+// Whatever the replica needs works while the cluster is down. Enrollments, renewals, tokens and data keys
+// need a verified read, because only the cluster knows the revocations and grants.
+package issuer
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/network/connpool"
+	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/envelope"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/server/jwtlogin"
+	"github.com/rivenmoor/heptad/internal/server/monitoring"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// The issuer's own leaf certificate is replaced at half its lifetime.
+	ownCertificateLifetime = 2 * time.Hour
+	// maintenanceInterval is short because timers do not run while a machine is suspended.
+	maintenanceInterval = time.Second
+	// expiryWarningPeriod is how early the issuer warns that the root must sign new certificates.
+	expiryWarningPeriod = 90 * 24 * time.Hour
+)
+
+type service struct {
+	settings *config.Issuer
+	logger   *slog.Logger
+
+	clusterID wire.Digest
+	// originID is the cluster ID to which data keys are bound.
+	originID wire.Digest
+	// members is the list at the start. Only its own root is used, so no later list can give callers
+	// under another root access to this issuer's keys.
+	members                     *membership.MemberList
+	member                      int
+	rotationInterval, clockSkew time.Duration
+
+	authority    *pki.Authority
+	wrappingKeys envelope.PrivateWrappingKeys
+	// wrappingKeyErr, unless it is nil, says why wrappingKeys may be the wrong keys.
+	wrappingKeyErr atomic.Pointer[error]
+	// isRevoked is set if the cluster has answered that it does not admit this issuer, although its company votes.
+	isRevoked atomic.Bool
+	// isStarting is set until the first check of the wrapping key has ended.
+	isStarting    atomic.Bool
+	enrollmentKey []byte
+	// longLivedNotAfter is when the CA or the enrollment certificate expires.
+	longLivedNotAfter time.Time
+	certificate       atomic.Pointer[tls.Certificate]
+
+	store  *store
+	tokens tokenCodec
+	// firstKeyDigests holds what this process first sent to the cluster for each token. No copy of the disk has it.
+	firstKeyDigests *lru.Cache[tokenID, wire.Digest]
+	logins          *jwtlogin.Verifier
+	// recentLogins is keyed by the digest of the encoded chain.
+	recentLogins *lru.Cache[wire.Digest, *membership.Identity]
+	// registeredIDs also holds those in queuedRegistrations.
+	registeredIDs       *lru.Cache[string, struct{}]
+	queuedRegistrations chan string
+
+	// getLatestMembers follows the cluster, unlike members.
+	getLatestMembers func() *membership.MemberList
+	readCluster      clusterReader
+	// writeCluster commits a transaction, and returns one result for each operation.
+	writeCluster func(ctx context.Context, operations []*wire.Operation) ([]*wire.OperationResult, error)
+	readPermits  *semaphore.Weighted
+	// subjectPermits is keyed by SPIFFE ID.
+	subjectPermits    *lru.Cache[string, *semaphore.Weighted]
+	connections       connectionTable
+	failureLogLimiter rate.Sometimes
+	metrics           callMetrics
+}
+
+// Run serves until ctx ends, and then returns nil.
+func Run(ctx context.Context, settings *config.Issuer, logger *slog.Logger) (err error) {
+	s, err := loadService(settings, logger)
+	if err != nil {
+		return err
+	}
+	credential, err := s.renewOwnCertificate(time.Now())
+	if err != nil {
+		return fmt.Errorf("%w: authority_file: %w", config.ErrInvalid, err)
+	}
+	if err := os.MkdirAll(settings.DataDirectory, config.PrivateDirectoryMode); err != nil {
+		return err
+	}
+	// The store creates its files with the process's umask, and they hold the key of enrollment tokens.
+	if err := os.Chmod(settings.DataDirectory, config.PrivateDirectoryMode); err != nil {
+		return fmt.Errorf("data_directory: %w", err)
+	}
+	if err := s.openStore(vfs.Default); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.store.close()) }()
+	listener, err := net.Listen("tcp", settings.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen_address: %w", err)
+	}
+	defer listener.Close()
+	s.isStarting.Store(true)
+	stopMonitoring, err := monitoring.Start(settings.Monitoring, s.buildMonitoredProcess(), logger)
+	if err != nil {
+		return err
+	}
+	defer stopMonitoring()
+
+	pool := connpool.NewPool(connpool.Config{ClusterID: s.clusterID, Members: s.members, Addresses: settings.DialAddresses, Logger: logger, OnMembersChange: s.saveMembers})
+	defer pool.Close()
+	session := pool.NewSession(credential)
+	s.getLatestMembers = pool.GetMembers
+	s.readCluster = func(ctx context.Context, query *wire.Query) (*wire.QueryResult, error) {
+		read, err := session.Read(ctx, query)
+		return read.Result, err
+	}
+	s.writeCluster = func(ctx context.Context, operations []*wire.Operation) ([]*wire.OperationResult, error) {
+		return writeOperations(ctx, session, operations)
+	}
+
+	logger.Info("issuer is listening", "company", settings.Company, "address", listener.Addr().String(), "cluster_id", s.clusterID.String())
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var server sync.WaitGroup
+	server.Go(func() { s.serveListener(ctx, listener) })
+	server.Go(func() { pollMembers(ctx, session) })
+	server.Go(func() { s.pollWrappingKey(ctx) })
+	server.Go(func() { s.runRegistrations(ctx) })
+	if s.originID != s.clusterID {
+		server.Go(func() { s.repairRecoveryWraps(ctx) })
+	}
+	err = s.runMaintenance(ctx, session)
+	cancel()
+	server.Wait()
+	return err
+}
+
+func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error) {
+	genesis, err := config.LoadGenesis(settings.GenesisFile)
+	if err != nil {
+		return nil, config.NewFieldError("genesis_file", err)
+	}
+	s := &service{
+		settings:          settings,
+		logger:            logger,
+		clusterID:         genesis.ClusterID,
+		originID:          genesis.GetOriginID(),
+		rotationInterval:  time.Duration(genesis.Message.Parameters.RotationIntervalNs),
+		clockSkew:         time.Duration(genesis.Message.Parameters.MaxClockSkewNs),
+		readPermits:       semaphore.NewWeighted(maxReadCount),
+		connections:       connectionTable{capacity: maxConnectionCount},
+		metrics:           newCallMetrics(),
+		failureLogLimiter: rate.Sometimes{Interval: time.Second},
+	}
+	if s.members, err = config.LoadServerMembers(settings.TrustFile, genesis); err != nil {
+		return nil, err
+	}
+	s.getLatestMembers = func() *membership.MemberList { return s.members }
+	if s.member, err = config.FindCompany(s.members, settings.Company, settings.DialAddresses); err != nil {
+		return nil, err
+	}
+	if s.authority, err = config.LoadAuthority(settings.AuthorityFile); err != nil {
+		return nil, config.NewFieldError("authority_file", err)
+	}
+	if s.wrappingKeys, err = loadWrappingKeys(settings.WrappingKeyFile); err != nil {
+		return nil, config.NewFieldError("wrapping_key_file", err)
+	}
+	s.checkWrappingKeyOffline(genesis)
+	if s.recentLogins, err = lru.New[wire.Digest, *membership.Identity](maxRecentLoginCount); err != nil {
+		return nil, err
+	}
+	if s.subjectPermits, err = lru.New[string, *semaphore.Weighted](maxConnectionCount); err != nil {
+		return nil, err
+	}
+	if s.firstKeyDigests, err = lru.New[tokenID, wire.Digest](maxAttemptedTokenCount); err != nil {
+		return nil, err
+	}
+	s.queuedRegistrations = make(chan string, maxQueuedRegistrationCount)
+	if s.registeredIDs, err = lru.New[string, struct{}](maxRegisteredIDCount); err != nil {
+		return nil, err
+	}
+	if s.logins, err = jwtlogin.NewVerifier(settings.JWTLogins, logger); err != nil {
+		return nil, err
+	}
+	enrollment, err := config.LoadFile(settings.EnrollmentCertificateFile, func(content []byte) (*membership.Identity, error) {
+		chain, err := pki.DecodeChain(content)
+		if err != nil {
+			return nil, err
+		}
+		return s.verifyOwnChain(chain, time.Now(), pki.RoleReplicaEnrollment)
+	})
+	if err != nil {
+		return nil, config.NewFieldError("enrollment_certificate_file", err)
+	}
+	s.enrollmentKey, s.longLivedNotAfter = enrollment.PublicKey, enrollment.NotAfter
+	if s.authority.Certificate.NotAfter.Before(s.longLivedNotAfter) {
+		s.longLivedNotAfter = s.authority.Certificate.NotAfter
+	}
+	return s, nil
+}
+
+func (s *service) openStore(fileSystem vfs.FS) (err error) {
+	if s.store, err = openStore(fileSystem, s.settings.DataDirectory, s.clusterID, s.settings.Company, s.logger); err != nil {
+		return fmt.Errorf("data_directory: %w", err)
+	}
+	if err := s.store.bindAuthority(pki.ComputeFingerprint(s.authority.Certificate), s.logger); err != nil {
+		return errors.Join(fmt.Errorf("data_directory: %w", err), s.store.close())
+	}
+	s.tokens = newTokenCodec(s.settings.Company, s.store.tokenSecret)
+	return nil
+}
+
+// verifyOwnChain requires a valid chain of this company.
+func (s *service) verifyOwnChain(chain *wire.CertificateChain, now time.Time, roles ...pki.Role) (*membership.Identity, error) {
+	identity, err := s.members.VerifyChainOfAnyStanding(chain, now, roles...)
+	if err != nil {
+		return nil, err
+	}
+	if identity.Member != s.member {
+		return nil, fmt.Errorf("%s does not belong to %s", identity.ID, s.settings.Company)
+	}
+	return identity, nil
+}
+
+// renewOwnCertificate replaces the key of the TLS listener, and returns it for the issuer's reads.
+func (s *service) renewOwnCertificate(now time.Time) (membership.Credential, error) {
+	pair, err := s.authority.IssueKeyPair(pki.RoleIssuer, "", signature.GenerateKey(rand.Reader), pki.NewValidity(now, ownCertificateLifetime, s.clockSkew))
+	if err != nil {
+		return membership.Credential{}, err
+	}
+	if _, err := s.verifyOwnChain(pair.Chain, now, pki.RoleIssuer); err != nil {
+		return membership.Credential{}, err
+	}
+	if s.longLivedNotAfter.Sub(now) < expiryWarningPeriod {
+		s.logger.Warn("the certificate in authority_file or enrollment_certificate_file expires soon", "not_after", s.longLivedNotAfter)
+	}
+	s.certificate.Store(transport.NewCertificate(pair.PrivateKey, pair.Chain))
+	return membership.NewCredential(pair)
+}
+
+// runMaintenance renews the issuer's certificate and purges spent tokens until ctx ends.
+func (s *service) runMaintenance(ctx context.Context, session *connpool.Session) error {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	// Round(0) selects the wall clock, by which certificates expire.
+	renewalTime := time.Now().Round(0)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		now := time.Now().Round(0)
+		if age := now.Sub(renewalTime); age >= -s.clockSkew && age < ownCertificateLifetime/2 {
+			continue
+		}
+		credential, err := s.renewOwnCertificate(now)
+		if err != nil {
+			return fmt.Errorf("authority_file: %w", err)
+		}
+		session.SetCredential(credential)
+		renewalTime = now
+		if err := s.store.purgeSpentTokens(now); err != nil {
+			return fmt.Errorf("purge spent tokens: %w", err)
+		}
+	}
+}

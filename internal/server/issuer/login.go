@@ -1,0 +1,67 @@
+package issuer
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/server/jwtlogin"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// maxRecentLoginCount covers the time from a login to the workload's first unwrap.
+const maxRecentLoginCount = maxConnectionCount
+
+// verifyCallerChain skips the signatures of a chain that this process has just issued.
+func (c *call) verifyCallerChain(roles []pki.Role) (*membership.Identity, error) {
+	if identity, isRecent := c.recentLogins.Get(sha256.Sum256(wire.Encode(c.request.CallerChain))); isRecent {
+		return identity, errors.Join(identity.CheckRole(roles...), identity.CheckValidity(c.now))
+	}
+	verificationTime := c.now
+	if c.acceptsFutureCaller {
+		if chain, err := pki.ParseChain(c.request.CallerChain); err == nil && chain.GetNotBefore().After(c.now) {
+			verificationTime = chain.GetNotBefore()
+		}
+	}
+	return c.verifyOwnChain(c.request.CallerChain, verificationTime, roles...)
+}
+
+// logInWorkload writes nothing to disk, so any issuer with the same rules can serve a login.
+func (c *call) logInWorkload(ctx context.Context, message *wire.LoginCall) ([]*wire.IssuerResult, error) {
+	if err := issuerapi.CheckJWTSize(len(message.GetJwt())); err != nil {
+		return nil, err
+	}
+	if err := c.checkPossession(message.GetRequest()); err != nil {
+		return nil, err
+	}
+	login, err := c.logins.VerifyToken(ctx, string(message.Jwt))
+	if errors.Is(err, jwtlogin.ErrKeysUnavailable) {
+		return nil, fmt.Errorf("%w: %w", issuerapi.ErrUnavailable, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", issuerapi.ErrDenied, err)
+	}
+	validity := pki.NewValidity(c.now, c.settings.GetLoginCertificateLifetime(login.Rule), c.clockSkew)
+	chain, err := c.authority.IssueLogin(login.WorkloadName, message.Request.PublicKey, validity)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)
+	}
+	parsed, err := pki.ParseChain(chain)
+	if err != nil {
+		return nil, err
+	}
+	identity := &membership.Identity{Identity: parsed.GetUnverifiedIdentity(), Member: c.member}
+	identity.Fingerprints = append(identity.Fingerprints, c.members.GetRootFingerprint(c.member))
+	if err := c.checkAdmission(ctx, buildSubjectOf(&identity.Identity)); err != nil {
+		return nil, err
+	}
+	c.recentLogins.Add(sha256.Sum256(wire.Encode(chain)), identity)
+	c.queueRegistration(identity.ID)
+	c.isAuthenticated = true
+	c.logger.Info("workload logged in", "workload", login.WorkloadName, "jwt_issuer", login.Rule.Issuer, "jwt_subject", login.Subject)
+	return []*wire.IssuerResult{{Kind: &wire.IssuerResult_Chain{Chain: chain}}}, nil
+}

@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/storage/auditlog"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	maxAuditFetchesPerCompany = 4
+	// auditFetchCost is in requests of the company's rate.
+	auditFetchCost = 256
+)
+
+func (r *replica) newAuditRecorder(settings *config.Replica, fileSystem vfs.FS, spoolDirectory string) *auditlog.Recorder {
+	return auditlog.NewRecorder(auditlog.Options{
+		FileSystem:     fileSystem,
+		Directory:      settings.GetAuditDirectory(),
+		ClusterID:      r.genesis.ClusterID,
+		Restore:        r.genesis.Restore,
+		SpoolDirectory: spoolDirectory,
+		ChangeLogBytes: settings.AuditChangeLogBytes,
+		ReadLogBytes:   settings.AuditReadLogBytes,
+		GetCompanies: func() (companies []string) {
+			for _, member := range r.node.GetServingState().Members.Members {
+				companies = append(companies, member.Name)
+			}
+			return companies
+		},
+	})
+}
+
+// authorizeOperator returns the session's identity if it may read the audit anchor, as only an operator
+// that is not revoked may.
+func (c *clientConn) authorizeOperator(session uint32) (*membership.Identity, error) {
+	reader := c.GetIdentity(session, time.Now())
+	if reader == nil {
+		return nil, frontend.ErrNoSession
+	}
+	result, err := c.replica.frontend.ReadLocally(reader, &wire.Query{Kind: &wire.Query_Audit{Audit: &wire.AuditQuery{}}})
+	if err == nil && result.Code != wire.Code_CODE_OK {
+		err = fmt.Errorf("%w: only an admitted operator may read audit logs and backups", frontend.ErrSessionNotAdmitted)
+	}
+	return reader, err
+}
+
+// handleAuditFetch reads on another goroutine, so that a stuck disk blocks no other request.
+func (c *clientConn) handleAuditFetch(requestID uint64, request *wire.AuditFetch) error {
+	server := c.replica
+	reader, err := c.authorizeOperator(request.GetSession())
+	if err != nil {
+		return err
+	}
+	if err := server.frontend.ChargeRequest(reader, auditFetchCost, time.Now()); err != nil {
+		return err
+	}
+	fetchCount := &server.auditFetchCounts[reader.Member]
+	if fetchCount.Add(1) > maxAuditFetchesPerCompany {
+		fetchCount.Add(-1)
+		return fmt.Errorf("%w: too many audit fetches", frontend.ErrOverloaded)
+	}
+	company, request := server.node.GetServingState().Members.Members[reader.Member].Name, request.CloneVT()
+	go func() {
+		page, err := server.audit.Fetch(c.ctx, company, request)
+		fetchCount.Add(-1)
+		if errors.Is(err, auditlog.ErrUnavailable) {
+			err = fmt.Errorf("%w: %w", frontend.ErrUnavailable, err)
+		}
+		c.sendReply(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_AuditPage{AuditPage: page}}, err)
+	}()
+	return nil
+}
+
+// addAuditStatus adds the audit logs' alarms and counters to a report.
+func (r *replica) addAuditStatus(report *wire.StatusReport) {
+	report.Alarms = append(report.Alarms, r.audit.ListAlarms()...)
+	if readCount := r.audit.GetLostReadCount(); readCount > 0 {
+		report.Counters = append([]*wire.Counter{{Name: "audit.lost_reads", Value: readCount}}, report.Counters...)
+	}
+}

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// clientConn is the process's side of one client connection. It implements frontend.Client.
+type clientConn struct {
+	*frontend.Connection
+	ctx             context.Context // Ends with the connection.
+	replica         *replica
+	conn            *transport.Conn
+	accepted        *acceptedConn
+	mayResume       wakeup
+	isAuthenticated bool
+
+	subscriber *subscriber // Nil until the first subscription.
+}
+
+func (c *clientConn) Resume() { c.mayResume.signal() }
+
+func (c *clientConn) EndAuthentication(identity *membership.Identity) {
+	c.isAuthenticated = true
+	groups := &c.replica.driver.operatorReadGroups
+	if identity.Role == pki.RoleWorkload {
+		groups = &c.replica.driver.workloadReadGroups
+	}
+	c.conn.SetReadGroup(&groups[identity.Member])
+	c.conn.SetMaxFrameBytes(wire.MaxClientMessageBytes)
+	c.accepted.endAuthentication()
+}
+
+func (c *clientConn) HandleSessionClosed(session uint32) {
+	c.replica.hints.unsubscribeSession(c, session)
+}
+
+func (c *clientConn) HandleRequest(message *wire.ClientMessage, effects *frontend.Effects) error {
+	switch body := message.Body.(type) {
+	case *wire.ClientMessage_Status:
+		report, err := c.replica.buildStatusReport(c.ctx)
+		if err == nil {
+			c.QueueMessage(&wire.ReplicaMessage{RequestId: message.RequestId, Body: &wire.ReplicaMessage_StatusReport{StatusReport: report}}, effects)
+		}
+		return err
+	case *wire.ClientMessage_Subscribe:
+		return c.replica.hints.subscribe(c, body.Subscribe)
+	case *wire.ClientMessage_Unsubscribe:
+		c.replica.hints.unsubscribe(c, body.Unsubscribe)
+		return nil
+	case *wire.ClientMessage_AuditFetch:
+		return c.handleAuditFetch(message.RequestId, body.AuditFetch)
+	case *wire.ClientMessage_BackupFetch:
+		return c.handleBackupFetch(message.RequestId, body.BackupFetch)
+	default:
+		return fmt.Errorf("%w: it has no known body", frontend.ErrInvalidMessage)
+	}
+}
+
+// sendReply sends message, or a refusal for cause, from any goroutine.
+func (c *clientConn) sendReply(message *wire.ReplicaMessage, cause error) {
+	effects := &frontend.Effects{Now: time.Now()}
+	if cause != nil {
+		c.QueueRefusal(message.RequestId, cause, effects)
+	} else {
+		c.QueueMessage(message, effects)
+	}
+	effects.Flush(nil)
+}

@@ -1,0 +1,170 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivenmoor/heptad/internal/base/runtimeconfig"
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/storage/datadir"
+	"github.com/rivenmoor/heptad/internal/storage/diskfile"
+	"github.com/rivenmoor/heptad/internal/storage/kvstore"
+	"github.com/rivenmoor/heptad/internal/storage/wal"
+)
+
+const movedDataInterval = 3 * time.Second
+
+// disk is the open data directory.
+type disk struct {
+	fileSystem vfs.FS
+	directory  *datadir.Directory
+	wal        *wal.WAL
+	store      *kvstore.Store
+	// closeStore may be called early, to end the jobs that wait for disk space.
+	closeStore func() error
+	preloader  sync.WaitGroup
+}
+
+func (d *disk) close() error {
+	var err error
+	if d.store != nil {
+		err = d.closeStore()
+		d.preloader.Wait()
+	}
+	if d.wal != nil {
+		err = errors.Join(err, d.wal.Close())
+	}
+	return errors.Join(err, d.directory.Close())
+}
+
+// leasedLogMemoryDivisor gives the part of the memory that the log may take for peers that fetch a checkpoint.
+const leasedLogMemoryDivisor = 8
+
+// openNode opens the disk and replays it into r.node. A corrupt disk is moved aside, never deleted,
+// and the node recovers on an empty one (C5).
+func (r *replica) openNode(settings *config.Replica, dependencies Dependencies, issuerPosition node.Position, isPositionIncomplete bool) (*disk, error) {
+	limits := node.DefaultLimits()
+	limits.RetainedLogBytes = cmp.Or(int(settings.RetainedLogBytes), limits.RetainedLogBytes)
+	limits.MaxLeasedLogBytes = cmp.Or(int(runtimeconfig.GetMemoryBytes()/leasedLogMemoryDivisor), limits.MaxLeasedLogBytes)
+	limits.SegmentBytes = cmp.Or(int(settings.SegmentBytes), limits.SegmentBytes)
+	nodeConfig := node.Config{Genesis: r.genesis, Self: r.self, TrustedMembers: r.members.Load(), Verifier: r.verifier, IssuerPosition: issuerPosition, Limits: limits}
+	nodeConfig.PauseCheckpoint, nodeConfig.CoreCount, nodeConfig.IsIssuerPositionIncomplete = pauseCheckpoint, getCoreCount(), isPositionIncomplete
+	nodeConfig.IsSaturated = func() bool { return r.driver != nil && r.driver.isSaturated(time.Now()) }
+	d, err := r.openOrMoveAside(settings, dependencies, nodeConfig)
+	if err != nil {
+		return nil, err
+	}
+	if status := r.node.GetStatus(time.Now()); !status.IsRecovering || status.IsAwaitingIssuers {
+		return d, nil
+	}
+	// More than f recoveries halt the cluster, so a disk whose read errors have ended takes over again (C5).
+	movedPath := datadir.FindReadableAgain(dependencies.FileSystem, settings.DataDirectory)
+	if movedPath == "" {
+		return d, nil
+	}
+	r.node.Close()
+	if err := d.close(); err != nil {
+		return nil, err
+	}
+	if err := datadir.PutBack(dependencies.FileSystem, settings.DataDirectory, movedPath); err != nil {
+		return nil, fmt.Errorf("put %s back: %w", movedPath, err)
+	}
+	r.monitor.logWarning("the data that was moved aside is readable again and was put back", "moved_path", movedPath)
+	return r.openOrMoveAside(settings, dependencies, nodeConfig)
+}
+
+func (r *replica) openOrMoveAside(settings *config.Replica, dependencies Dependencies, nodeConfig node.Config) (*disk, error) {
+	d, err := r.openNodeOnce(settings, dependencies, nodeConfig)
+	if !errors.Is(err, diskfile.ErrCorrupt) && !errors.Is(err, node.ErrCorruptLog) {
+		return d, err
+	}
+	if errors.Is(err, diskfile.ErrUnreadable) { // Without the marker, intact data would never be put back.
+		if markErr := datadir.MarkUnreadable(dependencies.FileSystem, settings.DataDirectory, err); markErr != nil {
+			return nil, fmt.Errorf("%w; marking it as unreadable failed: %w", err, markErr)
+		}
+	}
+	movedPath, moveErr := datadir.MoveAside(dependencies.FileSystem, settings.DataDirectory)
+	if moveErr != nil {
+		return nil, fmt.Errorf("%w; moving it aside failed: %w", err, moveErr)
+	}
+	r.monitor.logWarning("the disk is corrupt and was moved aside; the replica recovers from its peers", "moved_path", movedPath, "error", err)
+	nodeConfig.IsDiskDamaged = true
+	return r.openNodeOnce(settings, dependencies, nodeConfig)
+}
+
+// watchMovedData stops a replica whose recovery has no quorum once its next start can put its own data back.
+func (r *replica) watchMovedData(ctx context.Context, fileSystem vfs.FS, path string) error {
+	for sleepFor(ctx, movedDataInterval) {
+		status, err := r.getNodeStatus(ctx)
+		if err != nil {
+			break
+		}
+		if !status.IsRecovering || status.IsAwaitingIssuers {
+			if err := datadir.UnmarkUnreadable(fileSystem, path); err != nil {
+				r.monitor.logWarning("cannot remove the marker of data that was moved aside", "error", err)
+			}
+			break
+		}
+		if status.IsStalled && !status.IsFetchingSnapshot && datadir.FindReadableAgain(fileSystem, path) != "" {
+			return errors.New("the data that was moved aside is readable again; start the replica again to use it")
+		}
+	}
+	return nil
+}
+
+func (r *replica) openNodeOnce(settings *config.Replica, dependencies Dependencies, nodeConfig node.Config) (_ *disk, err error) {
+	directory, err := datadir.OpenDirectory(dependencies.FileSystem, settings.DataDirectory, datadir.Owner{ClusterID: r.genesis.ClusterID, Member: settings.Company})
+	if err != nil {
+		return nil, err
+	}
+	d := &disk{fileSystem: dependencies.FileSystem, directory: directory}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, d.close())
+		}
+	}()
+	if err = directory.UpgradeFormat(); err != nil {
+		return nil, err
+	}
+	if err := datadir.RemoveAbandonedDirectories(dependencies.FileSystem, settings.DataDirectory); err != nil {
+		r.monitor.logWarning("cannot delete the copy of the state that a killed command has left", "error", err)
+	}
+	if nodeConfig.Keys, err = loadSigningKeys(directory); err != nil {
+		return nil, err
+	}
+	if d.wal, nodeConfig.Records, err = directory.OpenWAL(); err != nil {
+		return nil, err
+	}
+	if d.store, err = directory.OpenStore(r.monitor.logger); err != nil {
+		return nil, err
+	}
+	d.closeStore = sync.OnceValue(d.store.Close)
+	d.preloader.Go(func() { d.store.PreloadValues(runtimeconfig.GetMemoryBytes() / 2) })
+	nodeConfig.Store = d.store
+	if r.node, err = dependencies.OpenNode(nodeConfig, time.Now()); err != nil {
+		return nil, err
+	}
+	r.walWriter = newWALWriter(d.wal, r)
+	return d, nil
+}
+
+// checkpointPause is about as long as the work between two pauses.
+const checkpointPause = 250 * time.Microsecond
+
+// pauseCheckpoint keeps a checkpoint, which all replicas take at the same moment, from holding a core.
+// Only a sleep lets the scheduler poll the network, but a checkpoint that is late would stall execution.
+func pauseCheckpoint(isBehind bool) {
+	if isBehind {
+		runtime.Gosched()
+	} else {
+		time.Sleep(checkpointPause)
+	}
+}

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	positionReportInterval = 100 * time.Millisecond
+	// issuerProbeInterval keeps the issuer's health known while the position does not change.
+	issuerProbeInterval = time.Second
+)
+
+// fetchPosition waits for the position that at least one issuer holds (C3). It fails only when ctx ends.
+func (r *replica) fetchPosition(ctx context.Context) (position node.Position, isIncomplete, hasPosition bool) {
+	hasPosition = r.retryUntilSuccess(ctx, "waiting for the issuer, which must confirm that this disk is current", func(ctx context.Context) (err error) {
+		position, err = r.getPosition(ctx)
+		if isIncomplete = errors.Is(err, issuerapi.ErrPositionIncomplete); isIncomplete {
+			return nil
+		}
+		return err
+	})
+	return position, isIncomplete, hasPosition
+}
+
+func (r *replica) getPosition(ctx context.Context) (node.Position, error) {
+	stored, err := r.positionQuery.GetPosition(ctx, r.enrollment)
+	return node.Position{KeyGeneration: stored.GetKeyGeneration(), RecordIndex: stored.GetRecordIndex()}, err
+}
+
+// waitForAllIssuers asks for the position until every issuer answers, or until new keys have ended the recovery.
+func (r *replica) waitForAllIssuers(ctx context.Context) {
+	for sleepFor(ctx, retryDelay) && r.position.Load() == nil {
+		position, err := r.getPosition(ctx)
+		if err == nil {
+			r.inbox.pushLocal(node.AllIssuersAnswered{Position: position})
+			return
+		}
+		r.monitor.logWarning("the replica votes once a quorum of other members has ordered new keys for it, or all issuers confirm its disk; start them, or remove them from issuer_address", "error", err)
+	}
+}
+
+// reportPositions keeps the issuer's position current. Nothing waits for it.
+func (r *replica) reportPositions(ctx context.Context) {
+	var reported node.Position
+	var reportTime time.Time
+	for sleepFor(ctx, positionReportInterval) {
+		if position := r.position.Load(); (position == nil || *position == reported) && time.Since(reportTime) < issuerProbeInterval {
+			continue
+		}
+		r.retryUntilSuccess(ctx, "cannot report the WAL position to the issuer", func(ctx context.Context) error {
+			if position := r.position.Load(); position != nil {
+				reported = *position
+			}
+			_, err := r.issuer.ReportPosition(ctx, r.enrollment, &wire.WalPosition{KeyGeneration: reported.KeyGeneration, RecordIndex: reported.RecordIndex})
+			return err
+		})
+		reportTime = time.Now()
+	}
+}

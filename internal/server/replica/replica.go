@@ -1,0 +1,236 @@
+// Package replica is the replica process: sockets, disks and timers around one node.Node. It makes
+// no protocol decision.
+//
+// One goroutine, the node loop, feeds events to the node and hands its effects to workers: the WAL
+// writer, the job lanes, the reply sender and the callers of the issuer. Reads never enter the
+// loop. Package frontend answers them, on their connection's goroutine or on a worker.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
+	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/server/monitoring"
+	"github.com/rivenmoor/heptad/internal/storage/auditlog"
+	"github.com/rivenmoor/heptad/internal/storage/kvstore"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// verifierCapacity covers the requests between their arrival from a client and their proposal.
+const verifierCapacity = 128 << 10
+
+type replica struct {
+	genesis       *membership.Genesis
+	self          int
+	members       *memberTracker
+	verifier      *signature.Verifier
+	issuer        *issuerapi.Caller
+	positionQuery *issuerapi.PositionQuery
+	enrollment    membership.Credential
+	resumptionKey *channel.ResumptionKey
+	monitor       *monitor
+
+	node           Node
+	inbox          *inbox
+	statusRequests chan chan node.Status
+	statusCache    statusCache
+	proofs         *proofStore
+	// isRunning reports that the node loop answers statusRequests.
+	isRunning, isLeaving, isIssuerReachable atomic.Bool
+	store                                   atomic.Pointer[kvstore.Store]
+
+	walWriter   *walWriter
+	lanes       [node.LaneCount]*workQueue[node.Job]
+	keyRequests *workQueue[node.KeyRequest]
+	keyErasures *workQueue[[]byte]
+	position    atomic.Pointer[node.Position]
+
+	credentials atomic.Pointer[channelCredentials]
+	mustRenew   wakeup
+	links       *peerLinks
+	relayLinks  *peerLinks
+	frontend    *frontend.Server
+	driver      *frontendDriver
+	fileLimit   int
+	hints       *hintSender
+	audit       *auditlog.Recorder
+	// announcementMutex lets one announceBinding run at a time.
+	announcementMutex sync.Mutex
+	// backupReadCount counts the parts of a backup that are being read.
+	backupReadCount  atomic.Int32
+	auditFetchCounts [wire.MaxMemberCount]atomic.Int32
+	// relayChannels holds the connection on which each member relays reads to this replica.
+	relayChannels [wire.MaxMemberCount]atomic.Pointer[transport.Conn]
+}
+
+func newReplica(genesis *membership.Genesis, members *membership.MemberList, self int, dialAddresses map[string]string, logger *slog.Logger) *replica {
+	tracker := newMemberTracker(members)
+	r := &replica{
+		members:        tracker,
+		genesis:        genesis,
+		self:           self,
+		verifier:       signature.NewVerifier(verifierCapacity),
+		monitor:        newMonitor(logger, tracker),
+		inbox:          newInbox(members.GetMemberCount()),
+		statusRequests: make(chan chan node.Status),
+		keyRequests:    newWorkQueue[node.KeyRequest](),
+		keyErasures:    newWorkQueue[[]byte](),
+		mustRenew:      newWakeup(),
+		fileLimit:      getFileLimit(),
+	}
+	for lane := range r.lanes {
+		r.lanes[lane] = newWorkQueue[node.Job]()
+	}
+	r.links = newPeerLinks(genesis, tracker, self, dialAddresses, &r.credentials, r.monitor)
+	r.proofs = newProofStore(r)
+	r.hints = newHintSender(r)
+	r.relayLinks = newPeerLinks(genesis, tracker, self, dialAddresses, &r.credentials, r.monitor)
+	r.relayLinks.serveRelayLink = r.serveRelayLink
+	return r
+}
+
+// Run runs a replica until ctx ends, hands over, and then returns nil. It returns an error if the replica
+// cannot start or must stop (O6, C6). It waits for its issuer as long as necessary (C3).
+func Run(ctx context.Context, settings *config.Replica, logger *slog.Logger) error {
+	return RunWith(ctx, settings, logger, NewDependencies())
+}
+
+// RunWith is Run with the caller's dependencies.
+func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger, dependencies Dependencies) (err error) {
+	genesis, err := config.LoadSignedGenesis(settings.GenesisFile)
+	if err != nil {
+		return config.NewFieldError("genesis_file", err)
+	}
+	members, err := config.LoadServerMembers(settings.TrustFile, genesis)
+	if err != nil {
+		return err
+	}
+	self, err := config.FindCompany(members, settings.Company, settings.DialAddresses)
+	if err != nil {
+		return err
+	}
+	r := newReplica(genesis, members, self, settings.DialAddresses, logger)
+	if err := r.loadEnrollment(settings.EnrollmentCredentialFile); err != nil {
+		return config.NewFieldError("enrollment_credential_file", err)
+	}
+	r.issuer = issuerapi.NewCaller(issuerapi.Config{Address: settings.IssuerAddress.String(), ClusterID: genesis.ClusterID, Members: members, Company: settings.Company})
+	defer r.issuer.Close()
+	r.positionQuery = r.issuer.NewPositionQuery()
+	defer r.monitor.startLog()()
+	stopMonitoring, err := monitoring.Start(settings.Monitoring, r.buildMonitoredProcess(), logger)
+	if err != nil {
+		return err
+	}
+	defer stopMonitoring()
+
+	position, isIncomplete, hasPosition := r.fetchPosition(ctx)
+	if !hasPosition {
+		return nil
+	}
+	disk, err := r.openNode(settings, dependencies, position, isIncomplete)
+	if err != nil {
+		return fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err)
+	}
+	defer func() { err = errors.Join(err, disk.close()) }()
+	defer r.node.Close()
+	r.audit = r.newAuditRecorder(settings, dependencies.FileSystem, disk.directory.GetAuditSpoolPath())
+	defer r.audit.Start()()
+	r.followMembers()
+	credentials := r.obtainCredentials(ctx)
+	if credentials == nil {
+		return nil
+	}
+	r.credentials.Store(credentials)
+	if err := r.openFrontend(); err != nil {
+		return err
+	}
+	return r.listenAndServe(ctx, settings, disk)
+}
+
+// listenAndServe listens only now, so that clients of a starting replica fail at once instead of
+// waiting in the kernel's backlog. It returns once every goroutine has ended.
+func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, disk *disk) error {
+	clientListener, err := net.Listen("tcp", settings.ClientListenAddress)
+	if err != nil {
+		return fmt.Errorf("client_listen_address: %w", err)
+	}
+	defer clientListener.Close()
+	peerListener, err := net.Listen("tcp", settings.PeerListenAddress)
+	if err != nil {
+		return fmt.Errorf("peer_listen_address: %w", err)
+	}
+	defer peerListener.Close()
+	r.monitor.logLimited(slog.LevelInfo, "replica is listening", "company", settings.Company,
+		"client_address", clientListener.Addr().String(), "peer_address", peerListener.Addr().String())
+
+	shutdownRequested := ctx.Done()
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	r.proofs.load(settings.DataDirectory)
+	r.store.Store(disk.store)
+	isAwaitingIssuers := r.node.GetStatus(time.Now()).IsAwaitingIssuers
+	group, ctx := errgroup.WithContext(ctx)
+	r.isRunning.Store(true)
+	defer r.isRunning.Store(false)
+	group.Go(func() error { return r.serveNetwork(ctx, clientListener, peerListener) })
+	group.Go(func() error { return r.walWriter.run(ctx) })
+	group.Go(func() error { return r.createKeys(ctx, disk.directory) })
+	group.Go(func() error { return r.eraseKeys(ctx, disk.directory) })
+	group.Go(func() error { return r.watchMovedData(ctx, disk.fileSystem, settings.DataDirectory) })
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for _, lane := range r.lanes {
+		workers.Go(func() { r.runLane(ctx, lane) })
+	}
+	workers.Go(func() { disk.store.RunErasure(ctx) })
+	workers.Go(func() { r.reportPositions(ctx) })
+	if isAwaitingIssuers {
+		workers.Go(func() { r.waitForAllIssuers(ctx) })
+	}
+	workers.Go(func() { r.persistMembers(ctx, settings.TrustFile) })
+	workers.Go(func() { r.renewCredentials(ctx) })
+	workers.Go(func() { r.recertifyActiveKey(ctx) })
+	workers.Go(func() { r.proofs.run(ctx) })
+	workers.Go(func() {
+		defer stop()
+		select {
+		case <-shutdownRequested:
+			r.handOver(ctx)
+		case <-ctx.Done():
+		}
+	})
+	err = group.Wait()
+	_ = disk.closeStore() // Ends the jobs that wait for space. disk.close reports the error.
+	return err
+}
+
+// serveNetwork runs the node loop and everything that connects it to peers and clients.
+func (r *replica) serveNetwork(ctx context.Context, clientListener, peerListener net.Listener) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	workers.Go(func() { r.links.run(ctx) })
+	workers.Go(func() { r.relayLinks.run(ctx) })
+	workers.Go(func() { r.servePeers(ctx, peerListener) })
+	workers.Go(func() { r.serveClients(ctx, clientListener) })
+	workers.Go(func() { r.driver.run(ctx) })
+	workers.Go(func() { r.hints.run(ctx) })
+	return r.runNodeLoop(ctx)
+}

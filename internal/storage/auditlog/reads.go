@@ -1,0 +1,250 @@
+package auditlog
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/audit"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// The shards hold about half a second of reads at full load.
+const (
+	readShardCount      = 8
+	maxShardRecordCount = 16 << 10
+	maxShardNameBytes   = 1280 << 10
+	cacheLineBytes      = 128
+	// yieldIntervalRecordCount records take about 200 microseconds to encode.
+	yieldIntervalRecordCount = 256
+)
+
+type bufferedRead struct {
+	timeMs int64
+	number uint64
+	// The reader's ID and the target follow those of the previous record in readBuffer.names.
+	readerLength, targetLength uint16
+	member                     uint16
+	kind                       audit.ReadKind
+	isRejected                 bool
+}
+
+type readBuffer struct {
+	records []bufferedRead
+	names   []byte
+}
+
+type readShard struct {
+	mutex sync.Mutex
+	readBuffer
+	_ [cacheLineBytes]byte
+}
+
+type readBuffers struct {
+	shards       [readShardCount]readShard
+	spare        readBuffer
+	droppedCount atomic.Uint64
+}
+
+func (b *readBuffers) allocate() {
+	newBuffer := func() readBuffer {
+		return readBuffer{make([]bufferedRead, 0, maxShardRecordCount), make([]byte, 0, maxShardNameBytes)}
+	}
+	b.spare = newBuffer()
+	for index := range b.shards {
+		b.shards[index].readBuffer = newBuffer()
+	}
+}
+
+// RecordRead records an answered query about keys or data keys. It does not allocate, and retains no argument.
+func (r *Recorder) RecordRead(now time.Time, reader *membership.Identity, query *wire.Query, answer *wire.ReadAnswer) {
+	rejections := answer.Rejections
+	record := bufferedRead{member: uint16(reader.Member), timeMs: now.UnixMilli(), isRejected: len(rejections) > 0}
+	var target string
+	switch kind := query.GetKind().(type) {
+	case *wire.Query_Get:
+		record.kind, record.number, target = audit.KindGet, kind.Get.GetVersion(), kind.Get.GetKey()
+	case *wire.Query_Metadata:
+		record.kind, target = audit.KindMetadata, kind.Metadata.GetKey()
+	case *wire.Query_List:
+		record.kind, target = audit.KindList, kind.List.GetPrefix()
+	case *wire.Query_Changes:
+		record.kind, target = audit.KindChanges, kind.Changes.GetKeyOrPrefix()
+	case *wire.Query_Wraps:
+		record.kind, record.number, target = audit.KindDataKey, kind.Wraps.GetDataKeyVersion(), kind.Wraps.GetNamespace()
+	case *wire.Query_MultiGet:
+		gets := kind.MultiGet.GetGets()
+		for index, get := range gets[:min(len(gets), wire.MaxMultiGetCount)] {
+			record.kind, record.number = audit.KindMultiGet, get.GetVersion()
+			record.isRejected = index/8 < len(rejections) && rejections[index/8]>>(index%8)&1 != 0
+			r.bufferRead(record, reader.ID, get.GetKey())
+		}
+		return
+	default:
+		return
+	}
+	r.bufferRead(record, reader.ID, target)
+}
+
+// bufferRead takes the first shard that is free and has space. It waits for a lock only after one
+// round without success.
+func (r *Recorder) bufferRead(record bufferedRead, reader, target string) {
+	reader, target = reader[:min(len(reader), audit.MaxNameBytes)], target[:min(len(target), audit.MaxNameBytes)]
+	record.readerLength, record.targetLength = uint16(len(reader)), uint16(len(target))
+	firstIndex := rand.Uint32()
+	for attempt := range uint32(2 * readShardCount) {
+		shard := &r.reads.shards[(firstIndex+attempt)%readShardCount]
+		if attempt >= readShardCount {
+			shard.mutex.Lock()
+		} else if !shard.mutex.TryLock() {
+			continue
+		}
+		if len(shard.records) == maxShardRecordCount || len(shard.names)+len(reader)+len(target) > maxShardNameBytes {
+			shard.mutex.Unlock()
+			continue
+		}
+		shard.names = append(append(shard.names, reader...), target...)
+		shard.records = append(shard.records, record)
+		isHalfFull := len(shard.records) >= maxShardRecordCount/2 || len(shard.names) >= maxShardNameBytes/2
+		shard.mutex.Unlock()
+		if isHalfFull {
+			select {
+			case r.hasHalfFullReadShard <- struct{}{}:
+			default:
+			}
+		}
+		return
+	}
+	r.reads.droppedCount.Add(1)
+}
+
+// readStream builds the next frame of one company.
+type readStream struct {
+	company string
+	encoder audit.ReadEncoder
+	task    writeTask
+	// restartMarker is nil once a frame that holds it was queued.
+	restartMarker *audit.Read
+}
+
+func (r *Recorder) encodeReads() {
+	r.encoderMutex.Lock()
+	defer r.encoderMutex.Unlock()
+	r.addReadStreams()
+	// The companies of these records are unknown, so each gets the marker.
+	if droppedCount := r.reads.droppedCount.Swap(0); droppedCount > 0 {
+		r.readLog.lostCount.Add(droppedCount)
+		for _, stream := range r.readStreams {
+			r.readLog.addGap(stream.company, droppedCount)
+		}
+	}
+	gaps := r.readLog.takeGaps()
+	for _, stream := range r.readStreams {
+		if gapCount := gaps[stream.company]; gapCount > 0 {
+			stream.appendRead(&audit.Read{Kind: audit.KindGap, TimeMs: time.Now().UnixMilli(), Number: gapCount})
+			stream.task.gapCount = gapCount
+		}
+	}
+	for index := range r.reads.shards {
+		shard, buffer := &r.reads.shards[index], &r.reads.spare
+		shard.mutex.Lock()
+		shard.readBuffer, *buffer = *buffer, shard.readBuffer
+		shard.mutex.Unlock()
+		r.encodeBuffer(buffer)
+		buffer.records, buffer.names = buffer.records[:0], buffer.names[:0]
+	}
+	for _, stream := range r.readStreams {
+		r.queueReadFrame(stream)
+	}
+}
+
+// encodeReadsAndMarker also queues the restart marker of a company that has had no read since the start.
+func (r *Recorder) encodeReadsAndMarker(company string) {
+	r.encodeReads()
+	r.encoderMutex.Lock()
+	defer r.encoderMutex.Unlock()
+	for _, stream := range r.readStreams {
+		if marker := stream.restartMarker; marker != nil && stream.company == company {
+			stream.restartMarker = nil
+			stream.appendRead(marker)
+			stream.task.gapCount = 1 // If the frame is lost, a gap marker follows.
+			r.queueReadFrame(stream)
+		}
+	}
+}
+
+func (r *Recorder) addReadStreams() {
+	for member, company := range r.getCompanies() {
+		if member == len(r.readStreams) {
+			r.readStreams = append(r.readStreams, &readStream{company: company, restartMarker: &audit.Read{Kind: audit.KindRestart, TimeMs: r.startTime.UnixMilli()}})
+		}
+	}
+}
+
+// encodeBuffer gives each record to the reader's company and, unless the read was rejected, to the
+// owner. Otherwise any identity could displace an owner's history.
+func (r *Recorder) encodeBuffer(buffer *readBuffer) {
+	var read audit.Read
+	names := buffer.names
+	for index := range buffer.records {
+		record := &buffer.records[index]
+		read.Kind, read.IsRejected, read.TimeMs, read.Number = record.kind, record.isRejected, record.timeMs, record.number
+		read.Reader, names = names[:record.readerLength], names[record.readerLength:]
+		read.Target, names = names[:record.targetLength], names[record.targetLength:]
+		if index%yieldIntervalRecordCount == yieldIntervalRecordCount-1 {
+			runtime.Gosched()
+		}
+		if int(record.member) >= len(r.readStreams) {
+			r.addReadStreams()
+		}
+		own := r.readStreams[record.member]
+		r.appendToStream(own, &read)
+		if read.IsRejected || own.ownsTarget(read.Target) {
+			continue
+		}
+		if owner := slices.IndexFunc(r.readStreams, func(stream *readStream) bool { return stream.ownsTarget(read.Target) }); owner >= 0 {
+			r.appendToStream(r.readStreams[owner], &read)
+		}
+	}
+}
+
+func (s *readStream) ownsTarget(target []byte) bool {
+	length := len(s.company)
+	return len(target) > length && target[length] == '/' && string(target[:length]) == s.company
+}
+
+func (r *Recorder) appendToStream(stream *readStream, read *audit.Read) {
+	stream.appendRead(read)
+	stream.task.recordCount++
+	if len(stream.encoder.Output) >= audit.FullFrameBytes {
+		r.queueReadFrame(stream)
+	}
+}
+
+func (s *readStream) appendRead(read *audit.Read) {
+	frame, timeNs := &s.task.frame, uint64(read.TimeMs)*uint64(time.Millisecond)
+	if len(s.encoder.Output) == 0 {
+		frame.FirstKey = timeNs
+		if s.restartMarker != nil {
+			s.encoder.Append(s.restartMarker)
+		}
+	}
+	frame.FirstKey, frame.LastKey = min(frame.FirstKey, timeNs), max(frame.LastKey, timeNs)
+	s.encoder.Append(read)
+}
+
+func (r *Recorder) queueReadFrame(stream *readStream) {
+	if len(stream.encoder.Output) == 0 {
+		return
+	}
+	stream.task.company, stream.task.frame.Content = stream.company, audit.CompressFrame(stream.encoder.Output)
+	if r.readLog.queueFrame(stream.task) {
+		stream.restartMarker = nil
+	}
+	stream.task = writeTask{}
+	stream.encoder.Reset()
+}

@@ -1,0 +1,192 @@
+// Package kvstore implements mvcc.Store on a disk. docs/storage.md describes the formats.
+package kvstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/storage/diskfile"
+	"github.com/rivenmoor/heptad/internal/storage/kvstore/keyindex"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// maxBackgroundWriteCount staged ranges are written at a time, each to another file, because the kernel
+// serializes the writes to one.
+const maxBackgroundWriteCount = 4
+
+// Options configures a Store.
+type Options struct {
+	// Logger receives a warning when a write starts to wait. If it is nil, that is discarded.
+	Logger *slog.Logger
+	// CorruptionMarkerPath names the file that marks damage found after Open. Without that file a restart
+	// would succeed and then stop at the same value again.
+	CorruptionMarkerPath string
+	// IsTemporary makes a write fail instead of waiting for disk space or a file descriptor.
+	IsTemporary bool
+}
+
+// Store implements mvcc.Store with an index of all keys in memory and the values in append-only
+// files. On a full disk its writes wait until there is space.
+type Store struct {
+	corruptionMarkerPath string
+	guard                writeGuard
+	files                storeFiles
+
+	// A background write holds one of writeSlots, and any other holds all.
+	writeSlots *semaphore.Weighted
+	// writeMutex guards the fields below it.
+	writeMutex sync.Mutex
+	values     valueLog
+	// indexHeaders describes the index files that are needed, oldest first. It is not empty.
+	indexHeaders []indexHeader
+	staged       map[wire.Digest]stagedRange
+	// olderVersions holds the predecessors of current that may still have snapshots.
+	olderVersions []*storeVersion
+
+	// versionMutex makes loading current and counting its snapshot atomic. Writers hold both mutexes.
+	versionMutex sync.Mutex
+	current      *storeVersion
+
+	// readMutex is held for reading while a snapshot reads a file, so that Close can wait for that.
+	readMutex      sync.RWMutex
+	isClosed       atomic.Bool
+	corruptionOnce sync.Once
+}
+
+var _ mvcc.Store = (*Store)(nil)
+
+// Open opens the store in the existing directory at path. It returns ErrCorrupt if the index is damaged, a value file is
+// missing or truncated, or an earlier process found a damaged value.
+func Open(fileSystem vfs.FS, path string, options Options) (*Store, error) {
+	if _, err := fileSystem.Stat(options.CorruptionMarkerPath); err == nil {
+		return nil, fmt.Errorf("%w: an earlier run found damage, see %s", diskfile.ErrCorrupt, options.CorruptionMarkerPath)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return nil, fmt.Errorf("open state store: %w", err)
+	}
+	s := &Store{corruptionMarkerPath: options.CorruptionMarkerPath, staged: map[wire.Digest]stagedRange{}}
+	s.writeSlots = semaphore.NewWeighted(maxBackgroundWriteCount)
+	s.guard.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	s.guard.isTemporary = options.IsTemporary
+	s.files = storeFiles{fileSystem: fileSystem, path: path, guard: &s.guard, directory: directory}
+	s.values = valueLog{directory: &s.files, targetFileBytes: defaultValueFileBytes, files: map[uint64]*valueFile{}}
+	if err := s.loadFiles(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open state store: %w", err), s.Close())
+	}
+	return s, nil
+}
+
+// recordIfCorrupt returns err. If it is an ErrCorrupt, the store fails, now and at the next start.
+func (s *Store) recordIfCorrupt(err error) error {
+	if errors.Is(err, diskfile.ErrCorrupt) {
+		s.corruptionOnce.Do(func() {
+			_ = s.guard.recordFailure(errors.Join(err, diskfile.WriteCorruptionMarker(s.files.fileSystem, s.corruptionMarkerPath, err)))
+		})
+	}
+	return err
+}
+
+// runWrite makes any error of write final, because write may leave the bookkeeping half updated.
+func (s *Store) runWrite(write func() error) error {
+	defer s.acquireWriteSlots(maxBackgroundWriteCount)()
+	return s.lockAndWrite(write)
+}
+
+// startWrite runs write in the background, beside other such writes but no call of runWrite. write must use
+// lockAndWrite for shared state and for errors, which later writes return.
+func (s *Store) startWrite(write func()) error {
+	release := s.acquireWriteSlots(1)
+	err := s.guard.getFailure()
+	go func() {
+		defer release()
+		write()
+	}()
+	return err
+}
+
+func (s *Store) acquireWriteSlots(count int64) (release func()) {
+	_ = s.writeSlots.Acquire(context.Background(), count) // It fails only if the context ends.
+	return func() { s.writeSlots.Release(count) }
+}
+
+func (s *Store) lockAndWrite(write func() error) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if err := s.guard.getFailure(); err != nil {
+		return err
+	}
+	if err := s.recordIfCorrupt(write()); err != nil {
+		return s.guard.recordFailure(err)
+	}
+	return nil
+}
+
+// IsDiskFull reports whether a write is waiting for disk space, or for a file descriptor.
+func (s *Store) IsDiskFull() bool { return s.guard.waitingCount.Load() > 0 }
+
+// commitIndex makes index durable through file, publishes it, and removes the files that it obsoletes.
+func (s *Store) commitIndex(index keyindex.Tree, file indexFile) error {
+	if err := s.values.committing.syncValues(); err != nil {
+		return err
+	}
+	if err := s.files.writeIndexFile(file); err != nil {
+		return err
+	}
+	s.publishIndex(index)
+	for s.indexHeaders = append(s.indexHeaders, file.indexHeader); file.supersedes(s.indexHeaders[0]); s.indexHeaders = s.indexHeaders[1:] {
+		if err := s.files.removeFile(s.indexHeaders[0].number, indexFileSuffix); err != nil {
+			return err
+		}
+	}
+	return s.removeUnusedValueFiles()
+}
+
+func (s *Store) removeUnusedValueFiles() error {
+	s.olderVersions = slices.DeleteFunc(s.olderVersions, func(version *storeVersion) bool { return version.snapshotCount.Load() == 0 })
+	return s.values.removeUnusedFiles(func(number uint64) bool {
+		hasFile := func(version *storeVersion) bool { return version.files[number] != nil }
+		return hasFile(s.current) || slices.ContainsFunc(s.olderVersions, hasFile)
+	})
+}
+
+func (s *Store) publishIndex(index keyindex.Tree) {
+	version := &storeVersion{store: s, index: index, files: make(map[uint64]*valueFile, len(s.values.files))}
+	for number, file := range s.values.files {
+		if file.liveBytes > 0 {
+			version.files[number] = file
+		}
+	}
+	if s.current != nil {
+		s.olderVersions = append(s.olderVersions, s.current)
+	}
+	s.versionMutex.Lock()
+	defer s.versionMutex.Unlock()
+	s.current = version
+}
+
+// Close closes the store; later calls, also of its snapshots, return ErrClosed. It waits for calls in
+// progress, but not for disk space.
+func (s *Store) Close() error {
+	if s.isClosed.Swap(true) {
+		return nil
+	}
+	_ = s.guard.recordFailure(diskfile.ErrClosed)
+	defer s.acquireWriteSlots(maxBackgroundWriteCount)()
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	return errors.Join(s.values.closeFiles(), s.files.directory.Close())
+}

@@ -1,0 +1,171 @@
+package byzantine
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	mathrand "math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// A raw flood ignores windows and refusals, so only TCP slows it.
+const (
+	rawFloodInterval = 10 * time.Millisecond
+	// A round sends rawFrameCount messages or rawWriteCount writes to each replica.
+	rawFrameCount = 128
+	rawWriteCount = 16
+	// A marked frame has markedReadCount reads, and its number is used markedRepeatCount times.
+	markedReadCount   = 64
+	markedRepeatCount = 16
+)
+
+// sendBatches skips a connection with a backlog, so that a replica that reads slowly does not relieve the others.
+func (c *Client) sendBatches(buildBatch func(member int) []transport.Message) {
+	for member, conn := range c.conns {
+		if conn.GetQueuedBytes() > 0 {
+			continue
+		}
+		if batch := buildBatch(member); conn.Send(batch...) == nil {
+			c.countEffects("sent_messages", len(batch))
+		}
+	}
+}
+
+// sendFrames passes buildFrame ascending even numbers, which do not mark a frame as bulk.
+func (c *Client) sendFrames(round uint64, buildFrame func(member int, number uint64) *wire.ReadFrame) {
+	c.sendBatches(func(member int) (batch []transport.Message) {
+		for index := range uint64(rawFrameCount) {
+			number := 2 * (round*rawFrameCount + index)
+			frame := buildFrame(member, number)
+			frame.IncludesResults = true
+			batch = append(batch, &wire.ClientMessage{RequestId: number, Body: &wire.ClientMessage_Read{Read: frame}})
+		}
+		return batch
+	})
+}
+
+func (c *Client) encodeGet() []byte {
+	return wire.AppendPacked(nil, &wire.Read{Query: &wire.Query{Kind: &wire.Query_Get{Get: &wire.GetQuery{Key: c.ReadKey}}}})
+}
+
+// addTickets has relayMember pass the frame to the other members (R8).
+func (c *Client) addTickets(frame *wire.ReadFrame, relayMember int) *wire.ReadFrame {
+	readsDigest := frame.ComputeReadsDigest()
+	for member, conn := range c.conns {
+		if member != relayMember {
+			key := channel.Exporter(conn.GetExporterValue()).DeriveRelayKey()
+			ticket := wire.RelayTicket{Member: uint8(member), ConnectionID: key.ConnectionID, MAC: key.ComputeTicketMAC(frame.Number, readsDigest)}
+			frame.Tickets = ticket.Append(frame.Tickets)
+		}
+	}
+	return frame
+}
+
+func (c *Client) sendSmallFrames(round uint64) {
+	read := c.encodeGet()
+	c.sendFrames(round, func(_ int, number uint64) *wire.ReadFrame { return &wire.ReadFrame{Number: number, Reads: read} })
+}
+
+// sendMarkedFrames claims the classes that have more weight than new reads. Each frame is a key check with
+// tickets, and is then repeated, alternately with the same reads and with fewer.
+func (c *Client) sendMarkedFrames(round uint64) {
+	read := c.encodeGet()
+	reads := bytes.Repeat(read, markedReadCount)
+	c.sendFrames(round, func(member int, number uint64) *wire.ReadFrame {
+		repeatIndex := number / 2 % markedRepeatCount
+		frame := &wire.ReadFrame{Number: number - 2*repeatIndex, Reads: reads, IsKeyCheck: true}
+		if repeatIndex == 0 {
+			return c.addTickets(frame, member)
+		}
+		if repeatIndex%2 == 0 {
+			frame.Reads = reads[len(read):]
+		}
+		return frame
+	})
+}
+
+// sendUnmarkedLists relies on key names that start with hexadecimal digits.
+func (c *Client) sendUnmarkedLists(round uint64) {
+	c.sendFrames(round, func(member int, number uint64) *wire.ReadFrame {
+		list := &wire.ListQuery{Prefix: c.ListedNamespace + "/", IsRecursive: true, After: fmt.Sprintf("%s/%04x", c.ListedNamespace, mathrand.IntN(1<<16))}
+		read := wire.AppendPacked(nil, &wire.Read{Query: &wire.Query{Kind: &wire.Query_List{List: list}}})
+		return c.addTickets(&wire.ReadFrame{Number: number, Reads: read, IsKeyCheck: number%4 == 0}, member)
+	})
+}
+
+// signWrites waits until every connection has space, since each write goes to several.
+func (c *Client) signWrites(round uint64) (requests []*operation.Request) {
+	for _, conn := range c.conns {
+		conn.WaitForSpace(0)
+	}
+	for index := range uint64(rawWriteCount) {
+		requests = append(requests, c.signMetadataUpdate(round*rawWriteCount+index, "flood"))
+	}
+	return requests
+}
+
+// sendSmallWrites sends every second write to the backups only.
+func (c *Client) sendSmallWrites(round uint64) {
+	for pair := range slices.Chunk(c.signWrites(round), 2) {
+		c.broadcastRequest(pair[0])
+		c.broadcastToBackups(pair[1])
+	}
+}
+
+// sendInvalidWrites keeps the first signature of a round valid, and changes the first byte of the others.
+func (c *Client) sendInvalidWrites(round uint64) {
+	for index, request := range c.signWrites(round) {
+		var message wire.Request
+		if index > 0 && message.UnmarshalVTUnsafe(request.Encoded) == nil {
+			message.Signature[0]++ // It aliases request.Encoded.
+		}
+		c.broadcastRequest(request)
+	}
+}
+
+// sendControlMessages sends one kind per client, so that the costly ones do not slow the cheap ones: pings,
+// statuses, session proofs, undecodable messages or the transport's empty frames.
+func (c *Client) sendControlMessages(uint64) {
+	c.sendBatches(func(member int) []transport.Message {
+		message, count := transport.Message(transport.Encoded(nil)), rawFrameCount
+		switch c.Index % 5 {
+		case 0:
+			message = &wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}}
+		case 1:
+			message = &wire.ClientMessage{Body: &wire.ClientMessage_Status{Status: true}}
+		case 2:
+			message = c.signSession(c.conns[member])
+		case 3:
+			message = transport.Encoded{0xff}
+		default:
+			count *= 64
+		}
+		return slices.Repeat([]transport.Message{message}, count)
+	})
+}
+
+// repeatHandshakes closes each connection at the reply to its session proof.
+func (c *Client) repeatHandshakes(uint64) {
+	var dialers sync.WaitGroup
+	for member := range c.conns {
+		dialers.Go(func() {
+			conn, err := c.connectMember(member)
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			defer context.AfterFunc(c.ctx, conn.Close)()
+			if _, err := conn.ReadFrame(); err == nil {
+				c.countEffects(AnsweredDetail, 1)
+			}
+		})
+	}
+	dialers.Wait()
+}

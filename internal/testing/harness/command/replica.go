@@ -1,0 +1,35 @@
+package command
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rivenmoor/heptad/internal/base/runtimeconfig"
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/testing/harness/byzantine"
+)
+
+// NewReplicaCommand returns the subcommand "replica".
+func NewReplicaCommand() *cobra.Command {
+	var configPath, controlPath string
+	command := &cobra.Command{
+		Use:   "replica --config FILE --control-file FILE",
+		Short: "Run a replica that a workload's byzantine faults can make misbehave",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if configPath == "" || controlPath == "" {
+				return errors.New("--config and --control-file are required")
+			}
+			settings, err := config.LoadReplica(configPath)
+			if err != nil {
+				return err
+			}
+			return byzantine.RunReplica(command.Context(), settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)), controlPath)
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", "", "the replica's configuration `file`")
+	command.Flags().StringVar(&controlPath, "control-file", "", "write the loopback address that switches the mode to this `file`")
+	return runtimeconfig.Replica.AttachTo(command)
+}

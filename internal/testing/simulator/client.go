@@ -1,0 +1,354 @@
+package simulator
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// readRetryInterval is the pause before a read that has ended with an error starts again.
+	readRetryInterval = 100 * time.Millisecond
+	// longDeadline outlasts every seed, so that the write ends with a recorded outcome.
+	longDeadline = 4 * time.Minute
+)
+
+var errConnectionRefused = errors.New("no replica listens at the address")
+
+// client drives one clientcore.Host, as internal/network/connpool does. Its clock has no offset.
+type client struct {
+	name     string
+	host     *clientcore.Host
+	keys     []pkitest.Key
+	sessions []*clientcore.Session // By key.
+	// side selects which twin of a member the client reaches.
+	side bool
+	// blockedMembers complete a handshake, and then no packet passes. With isRelayBlocked, nor does a relayed frame.
+	blockedMembers quorum.MemberSet
+	isRelayBlocked bool
+
+	timerDueTime                     time.Duration // Zero if no timer is pending.
+	overdueCount                     int
+	operationCount, activeWriteCount int
+	lastRequest                      []byte
+	// knownVersions holds the version that the client last read of each key.
+	knownVersions [KeyCount]uint64
+}
+
+// newClient returns a host with one session per key.
+func (s *Simulation) newClient(name string, keys ...pkitest.Key) *client {
+	keySeed := s.random.drawSecret()
+	added := &client{name: name, keys: keys, host: clientcore.NewHost(clientcore.Config{
+		ClusterID: s.genesis.ClusterID, Members: s.genesis.Epoch.MemberList, Seed: s.random.drawSecret(),
+		HostKey: signature.NewEd25519Signer(ed25519.NewKeyFromSeed(keySeed[:])), HasDirectReads: s.options.HasDirectReads,
+	})}
+	for _, key := range keys {
+		added.sessions = append(added.sessions, added.host.NewSession(key.Credential))
+	}
+	s.hosts = append(s.hosts, added)
+	return added
+}
+
+func (c *client) canReach(target *machine) bool {
+	return !c.blockedMembers.Has(target.member) && (target.twin == nil || target.side == c.side)
+}
+
+// findServer returns the process of a member that a host reaches, or nil.
+func (s *Simulation) findServer(host *client, member int) *process {
+	target := s.companies[member].machine
+	if target.twin != nil && target.side != host.side {
+		target = target.twin
+	}
+	return target.process
+}
+
+// flushClient carries out the effects of the preceding calls of sender.host.
+func (s *Simulation) flushClient(sender *client) {
+	var effects clientcore.Effects
+	sender.host.TakeEffects(s.GetTime(), &effects)
+	s.checkMemberCounters(sender)
+	for _, unflushed := range effects.Unflushed {
+		unflushed.Flush()
+	}
+	for _, dial := range effects.Dials {
+		roundTrip := 2 * s.random.drawLatency(s.options.NetworkLatency)
+		s.scheduleAfter(2*roundTrip, func() { s.connectClient(sender, dial, roundTrip) })
+	}
+	if adopted := effects.AdoptedMembers; adopted != nil {
+		if s.tracef("%s adopts member list version=%d", sender.name, adopted.Version); !s.ledger.getLatestEpoch().Includes(adopted) {
+			s.failf(RuleRetiredKey, "%s adopted a member list of version=%d that the log does not hold", sender.name, adopted.Version)
+		}
+	}
+	if !effects.Deadline.IsZero() {
+		s.scheduleClientTimer(sender, effects.Deadline.Sub(s.GetTime()))
+	}
+	for _, completed := range effects.Completed {
+		switch owner := completed.Owner.(type) {
+		case *Write:
+			s.finishWrite(owner)
+		case *Read:
+			s.finishRead(owner)
+		}
+	}
+}
+
+func (s *Simulation) scheduleClientTimer(sender *client, delay time.Duration) {
+	if delay > 0 {
+		sender.overdueCount = 0
+	} else if sender.overdueCount++; sender.overdueCount > maxOverdueCount {
+		s.failf(RuleLiveness, "%s returned %d consecutive deadlines that had passed", sender.name, sender.overdueCount)
+	}
+	dueTime := s.now + max(delay, minTimerDelay)
+	if sender.timerDueTime != 0 && sender.timerDueTime <= dueTime {
+		return
+	}
+	sender.timerDueTime = dueTime
+	s.scheduleAfter(dueTime-s.now, func() {
+		if sender.timerDueTime == dueTime {
+			sender.timerDueTime = 0
+			s.flushClient(sender)
+		}
+	})
+}
+
+func (s *Simulation) connectClient(sender *client, dial clientcore.Dial, roundTrip time.Duration) {
+	defer s.flushClient(sender)
+	target, cause := s.findServer(sender, dial.Member), errSocketClosed
+	if target == nil {
+		sender.host.HandleDisconnected(s.GetTime(), dial.Member, errConnectionRefused)
+		return
+	}
+	dialed, exporter := target.acceptClient(sender)
+	closeOnError := func(err error) {
+		if err != nil {
+			cause = err
+			dialed.Close()
+		}
+	}
+	dialed.alterMessage = func(encoded []byte) [][]byte {
+		s.registerWrites(sender, encoded)
+		return [][]byte{encoded}
+	}
+	dialed.handleMessage = func(encoded []byte) {
+		message := &wire.ReplicaMessage{}
+		err := wire.DecodeBounded(encoded, message)
+		if s.traceReply(sender, target, message); err == nil {
+			err = sender.host.HandleMessage(s.GetTime(), dial.Member, message, len(encoded))
+		}
+		closeOnError(err)
+		s.flushClient(sender)
+	}
+	dialed.handleClose = func() {
+		s.tracef("%s is disconnected from %s: %v", sender.name, target.name, cause)
+		sender.host.HandleDisconnected(s.GetTime(), dial.Member, cause)
+		s.flushClient(sender)
+	}
+	s.tracef("%s connects to %s", sender.name, target.name)
+	closeOnError(sender.host.HandleConnected(s.GetTime(), dial.Member, clientcore.Connection{Sender: dialed, Exporter: exporter, Members: dial.Members, RoundTrip: roundTrip}))
+}
+
+// Write is a client's write over all its attempts.
+type Write struct {
+	// IsDone is set with a receipt, an error, or when the deadline has passed.
+	IsDone bool
+	// Result is the recorded outcome, or nil while or if it is unknown.
+	Result *wire.Result
+	// Request is the latest attempt, which may be a frame. It is nil until the host has sent one.
+	Request *operation.Request
+
+	core           clientcore.Write
+	name           string
+	client         *client
+	transaction    *wire.Transaction
+	deadline       time.Time
+	startSequence  uint64
+	recordedResult []byte // From the ledger.
+	onDone         func()
+}
+
+// IsAbandoned implements clientcore.Owner.
+func (*Write) IsAbandoned() bool { return false }
+
+// startWrite sends a transaction or, if that is nil, a membership command.
+func (s *Simulation) startWrite(sender *client, transaction *wire.Transaction, command *wire.MembershipCommand, timeout time.Duration) *Write {
+	defer s.flushClient(sender)
+	return s.queueWrite(sender, transaction, command, timeout)
+}
+
+// queueWrite is startWrite without flushClient, so that the next write can share the frame.
+func (s *Simulation) queueWrite(sender *client, transaction *wire.Transaction, command *wire.MembershipCommand, timeout time.Duration) *Write {
+	sender.operationCount++
+	sender.activeWriteCount++
+	write := &Write{
+		name:          fmt.Sprintf("%s/write%d", sender.name, sender.operationCount),
+		client:        sender,
+		transaction:   transaction,
+		deadline:      s.GetTime().Add(timeout),
+		startSequence: s.model.observedSequence,
+	}
+	for s.writesByDeadline[write.deadline.UnixNano()] != nil {
+		write.deadline = write.deadline.Add(time.Nanosecond)
+	}
+	s.writesByDeadline[write.deadline.UnixNano()] = write
+	write.core.Owner, write.core.Deadline = write, write.deadline
+	if transaction != nil {
+		write.core.Transaction, write.core.IsCommand = wire.Encode(transaction), transaction.Operations[0].GetRevoke() != nil
+	} else {
+		write.core.MembershipCommand, write.core.IsCommand = wire.Encode(command), true
+	}
+	s.tracef("%s begins %.150v %v", write.name, transaction, command)
+	sender.host.StartWrite(s.GetTime(), drawElement(s.random, sender.sessions...), &write.core)
+	if timeout < longDeadline {
+		s.scheduleAfter(timeout, func() {
+			if !write.IsDone {
+				sender.host.Cancel(&write.core.Operation)
+				s.finishWrite(write)
+			}
+		})
+	}
+	return write
+}
+
+// registerWrites tells the model of each attempt that a host signs. A write's deadline identifies it.
+func (s *Simulation) registerWrites(sender *client, encoded []byte) {
+	message := &wire.ClientMessage{}
+	if message.UnmarshalVTUnsafe(encoded) != nil || message.GetWrite() == nil || bytes.Equal(message.GetWrite(), sender.lastRequest) {
+		return
+	}
+	sender.lastRequest = message.GetWrite()
+	request, err := operation.DecodeRequest(sender.lastRequest, s.genesis.ClusterID, s.verifier)
+	if err != nil {
+		s.failf(RuleReplicaFailure, "%s sent an invalid request: %v", sender.name, err)
+		return
+	}
+	if len(request.Writes) > 1 {
+		s.statistics.WriteFrameCount++
+	}
+	for _, attempt := range request.Writes {
+		write := s.writesByDeadline[attempt.Body.DeadlineNs]
+		if write == nil || !bytes.Equal(attempt.Body.Transaction, write.core.Transaction) || !bytes.Equal(attempt.Body.MembershipCommand, write.core.MembershipCommand) {
+			s.failf(RuleExactlyOnce, "%s signed a write with deadline=%d that its caller did not start", sender.name, attempt.Body.DeadlineNs)
+			return
+		}
+		s.tracef("%s is attempt=%d in request=%s", write.name, attempt.Body.Attempt, formatDigest(request.Digest[:]))
+		write.Request, s.model.writes[attempt.Digest] = request, write
+	}
+}
+
+func (s *Simulation) finishWrite(write *Write) {
+	write.client.activeWriteCount--
+	if write.IsDone = true; write.core.Outcome != nil {
+		write.Result = &write.core.Result
+		s.statistics.WriteCount++
+		s.checkReceipt(write)
+	} else if write.deadline.Sub(s.GetTime()) > longDeadline/2 {
+		s.checkClientError(write.client, write.name, write.core.Err)
+	}
+	s.tracef("%s ends code=%s sequence=%d error=%v", write.name, write.Result.GetCode(), write.Result.GetSequence(), write.core.Err)
+	if write.onDone != nil {
+		write.onDone()
+	}
+}
+
+// Read is a client's query. It is retried until it has an answer.
+type Read struct {
+	// Result is nil until a quorum has answered.
+	Result *wire.QueryResult
+
+	core          *clientcore.Read
+	name          string
+	client        *client
+	query         *wire.Query
+	startSequence uint64
+	onDone        func()
+}
+
+// IsAbandoned implements clientcore.Owner.
+func (*Read) IsAbandoned() bool { return false }
+
+func (s *Simulation) startRead(sender *client, query *wire.Query) *Read {
+	defer s.flushClient(sender)
+	return s.queueRead(sender, query)
+}
+
+// queueRead is startRead without flushClient, so that the next read can share the frame.
+func (s *Simulation) queueRead(sender *client, query *wire.Query) *Read {
+	read := s.newRead(sender, query)
+	_ = s.submitRead(read, true) // An exempt read is never refused.
+	return read
+}
+
+func (s *Simulation) newRead(sender *client, query *wire.Query) *Read {
+	sender.operationCount++
+	read := &Read{name: fmt.Sprintf("%s/read%d", sender.name, sender.operationCount), client: sender, query: query, startSequence: s.model.observedSequence}
+	s.tracef("%s begins %v", read.name, query)
+	return read
+}
+
+// submitRead takes isExempt and returns an error as clientcore.Host.StartRead does.
+func (s *Simulation) submitRead(read *Read, isExempt bool) error {
+	read.core = &clientcore.Read{Operation: clientcore.Operation{Owner: read}, Message: wire.Read{Query: read.query}}
+	return read.client.host.StartRead(s.GetTime(), drawElement(s.random, read.client.sessions...), read.core, isExempt)
+}
+
+func (s *Simulation) finishRead(read *Read) {
+	if err := read.core.Err; err != nil {
+		s.tracef("%s fails: %v", read.name, err)
+		if errors.Is(err, clientcore.ErrOverloaded) && s.options.CPUCosts != (CPUCosts{}) {
+			return
+		}
+		s.checkClientError(read.client, read.name, err)
+		s.scheduleAfter(readRetryInterval, func() {
+			_ = s.submitRead(read, true) // An exempt read is never refused.
+			s.flushClient(read.client)
+		})
+		return
+	}
+	read.Result = &wire.QueryResult{}
+	if err := read.Result.UnmarshalVT(read.core.Result); err != nil {
+		s.failf(RuleLinearizability, "%s accepted a result that does not decode: %v", read.name, err)
+	}
+	s.tracef("%s ends code=%s last_change=%d", read.name, read.Result.Code, read.core.LastChange)
+	s.statistics.ReadCount++
+	s.checkRead(read, read.core.Epoch)
+	if read.onDone != nil {
+		read.onDone()
+	}
+}
+
+// checkClientError requires that liars cannot fail an operation (W5, R8). Correct replicas refuse the operator of a
+// company that is not a member, and may refuse anyone while their clocks are wrong.
+func (s *Simulation) checkClientError(sender *client, name string, err error) {
+	if slices.Contains(s.clients, sender) && !slices.Contains(s.options.Faults, "clock_skew") && !slices.Contains(s.options.Faults, "clock_step") {
+		s.failf(RuleLiveness, "%s ended with an error: %v", name, err)
+	}
+}
+
+// checkMemberCounters requires that a host has named no correct member as a liar.
+func (s *Simulation) checkMemberCounters(sender *client) {
+	for member, counters := range sender.host.GetMemberCounters() {
+		if counters.OutvotedCount+counters.ForgedCount > 0 && !s.companies[member].machine.isByzantine {
+			s.failf(RuleFalseAccusation, "%s has outvoted_count=%d forged_count=%d for correct member=%d", sender.name, counters.OutvotedCount, counters.ForgedCount, member)
+		}
+	}
+}
+
+// countRejectedReplies returns the replies and relayed answers that hosts did not count.
+func (s *Simulation) countRejectedReplies() (rejectedCount uint64) {
+	for _, sender := range s.hosts {
+		counters := sender.host.GetStatistics()
+		rejectedCount += counters.MalformedReplyCount + counters.WrongEpochReplyCount + counters.InactiveKeyReplyCount +
+			counters.InvalidSignatureReplyCount + counters.ForgedRelayedAnswerCount
+	}
+	return rejectedCount
+}

@@ -1,0 +1,319 @@
+package simulator
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// replyStrategy is what all liars do with replies to clients, and as relays, until the plan changes.
+type replyStrategy int
+
+const (
+	withholdReplies replyStrategy = iota
+	// replayReplies repeats the first answer to the same query, and other members' answers to earlier frames.
+	replayReplies
+	// copyLaggingReplica answers a read as the correct replica that lags most would.
+	copyLaggingReplica
+	// forgeReplies invents receipts and results, also in the names of the members for which a liar relays.
+	forgeReplies
+	varyReplies
+	replyStrategyCount
+	// stateFutureFloors forges results as of blocks that do not exist yet. A liar that is not asked for the results
+	// answers late, so that its floor becomes a target after the others' floors. In every third seed it replaces half
+	// of the plans with copyLaggingReplica, so that the other seeds keep their runs.
+	stateFutureFloors
+)
+
+var forgedResult = wire.Encode(&wire.QueryResult{Code: wire.Code_CODE_OK, Value: &wire.KeyValue{Code: wire.Code_CODE_OK, Ciphertext: []byte("forged")}})
+
+// connectionLies is what a liar remembers of a client connection.
+type connectionLies struct {
+	// frames holds the frames of reads that await a reply, by request ID.
+	frames map[uint64]*wire.ReadFrame
+	// epoch is the last record that a lie has put on the connection.
+	epoch *membership.Epoch
+	// earlierAnswers holds other members' answers to earlier frames, with their MACs.
+	earlierAnswers []*wire.FrameAnswer
+}
+
+func (a *adversary) isLyingToClients(server *process) bool {
+	isLying := (a.lies.LiesToClients || a.isSilent) && a.isLiar(server.member)
+	if isLying {
+		a.simulation.statistics.LieCount++
+	}
+	return isLying
+}
+
+// varyMessage returns a copy of message with one field changed.
+func varyMessage[M proto.Message](a *adversary, message M) M {
+	a.rememberValues(message)
+	varied := proto.CloneOf(message)
+	a.mutateField(varied)
+	return varied
+}
+
+// observeClientMessage takes a message that reached a Byzantine member.
+func (a *adversary) observeClientMessage(c *clientConnection, encoded []byte) {
+	s, message := a.simulation, &wire.ClientMessage{}
+	if message.UnmarshalVTUnsafe(encoded) != nil {
+		return
+	}
+	if frame := message.GetRead(); frame != nil {
+		if c.lies.frames == nil {
+			c.lies.frames = map[uint64]*wire.ReadFrame{}
+		}
+		c.lies.frames[message.RequestId] = frame
+	}
+	if request, err := operation.DecodeRequest(message.GetWrite(), s.genesis.ClusterID, s.verifier); err == nil {
+		a.earlierRequests = rememberElement(a.random, a.earlierRequests, request)
+		if a.replyStrategy == forgeReplies && a.isLyingToClients(c.socket.owner) {
+			a.forgeWriteReply(c, message.RequestId, request)
+		}
+	}
+}
+
+// forgeWriteReply needs no consensus, so it precedes every true reply.
+func (a *adversary) forgeWriteReply(c *clientConnection, requestID uint64, request *operation.Request) {
+	s := a.simulation
+	epoch := s.ledger.getLatestEpoch()
+	reply := buildForgedWriteReply(epoch, s.model.observedSequence+1, request)
+	a.signWriteReply(c.socket.owner.member, epoch, reply)
+	a.bindToEpoch(c, epoch)
+	c.queueLie(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_WriteReply{WriteReply: reply}})
+	c.socket.Flush()
+}
+
+// buildForgedWriteReply returns an unsigned reply that denies every write of request.
+func buildForgedWriteReply(epoch *membership.Epoch, sequence uint64, request *operation.Request) *wire.WriteReply {
+	block := operation.NewBlock(operation.BlockHeader{Epoch: epoch.Number, Sequence: sequence}, []*operation.Request{request})
+	denial := wire.Encode(&wire.Result{Code: wire.Code_CODE_DENIED, IsRecorded: true, Sequence: sequence})
+	return &wire.WriteReply{Proof: operation.NewBlockResults(epoch.Digest, block, slices.Repeat([][]byte{denial}, len(request.Writes))).BuildRangeProof(0)}
+}
+
+func (c *clientConnection) queueLie(message *wire.ReplicaMessage) {
+	if !c.socket.isClosed {
+		c.socket.unflushed = append(c.socket.unflushed, wire.Encode(message))
+	}
+}
+
+// bindToEpoch sends an epoch record, and a binding with the liar's active key in that epoch.
+func (a *adversary) bindToEpoch(c *clientConnection, epoch *membership.Epoch) {
+	s, liar := a.simulation, c.socket.owner
+	key, isKnown := s.signers[string(epoch.GetActiveKey(liar.member))]
+	if !isKnown || c.lies.epoch != nil && c.lies.epoch.Digest == epoch.Digest {
+		return
+	}
+	c.lies.epoch = epoch
+	binding := membership.SignBinding(s.genesis.ClusterID, c.exporter, liar.credentials.Channel, key)
+	c.queueLie(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_NextBinding{NextBinding: binding}})
+	c.queueLie(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Epoch{Epoch: epoch.Encoded}})
+}
+
+func (a *adversary) signWriteReply(member int, epoch *membership.Epoch, reply *wire.WriteReply) {
+	if signer := a.findSigner(epoch.Number, member); signer != nil && reply.GetProof().GetExecuted() != nil {
+		reply.Signature = signer.Sign(operation.BuildExecutedBytes(epoch.ClusterID, reply.Proof.Executed))
+	}
+}
+
+// alterReplicaMessage returns what a liar sends to a host instead of a message of its front end.
+func (a *adversary) alterReplicaMessage(c *clientConnection, encoded []byte) [][]byte {
+	liar, message := c.socket.owner, &wire.ReplicaMessage{}
+	_ = message.UnmarshalVTUnsafe(encoded) // The front end has just encoded it.
+	frame := c.lies.frames[message.RequestId]
+	if delete(c.lies.frames, message.RequestId); message.GetBinding() != nil {
+		c.lies.epoch = nil
+	}
+	isReply := message.GetReadReply() != nil || message.GetWriteReply() != nil
+	if !isReply && (a.replyStrategy != varyReplies || a.random.drawBool(0.7)) || !a.isLyingToClients(liar) {
+		return [][]byte{encoded}
+	}
+	switch reply := message.GetWriteReply(); {
+	case a.replyStrategy == withholdReplies, a.replyStrategy == forgeReplies && reply != nil:
+		return nil
+	case a.replyStrategy == varyReplies && a.random.drawBool(0.1):
+		reason := wire.RefusalReason(a.random.IntN(int(wire.RefusalReason_REFUSAL_REASON_INTERNAL_ERROR) + 1))
+		reason = drawElement(a.random, reason, reason, wire.RefusalReason_REFUSAL_REASON_RATE_LIMITED, wire.RefusalReason_REFUSAL_REASON_HISTORY_CHANGED)
+		message.Body = &wire.ReplicaMessage_Refusal{Refusal: varyMessage(a, &wire.Refusal{Reason: reason})}
+	case a.replyStrategy == varyReplies:
+		if message = varyMessage(a, message); message.GetWriteReply() != nil && a.random.drawBool(0.8) {
+			a.signWriteReply(liar.member, liar.node.GetServingState().Epoch, message.GetWriteReply())
+		}
+	case a.replyStrategy == replayReplies && reply != nil:
+		reply.Signature = a.mutateBytes(reply.Signature)
+	case frame != nil && reply == nil:
+		a.alterReadReply(c, frame, message.GetReadReply())
+		if a.replyStrategy == stateFutureFloors && !frame.IncludesResults {
+			a.simulation.scheduleAfter(a.random.drawDuration(0, 500*time.Millisecond), func() {
+				c.queueLie(message)
+				c.socket.Flush()
+			})
+			return nil
+		}
+	}
+	return [][]byte{wire.Encode(message)}
+}
+
+// alterReadReply replaces the liar's own answers, and has those that it relays agree with them if it can.
+func (a *adversary) alterReadReply(c *clientConnection, frame *wire.ReadFrame, reply *wire.ReadReply) {
+	self, earlierAnswers := uint32(c.socket.owner.member), c.lies.earlierAnswers
+	var own *wire.FrameAnswer
+	for _, answer := range reply.Answers {
+		if answer.Member == self {
+			a.alterAnswer(c, frame, answer)
+			own = answer
+		} else {
+			c.lies.earlierAnswers = rememberElement(a.random, c.lies.earlierAnswers, answer.CloneVT())
+		}
+	}
+	if len(frame.Tickets) == 0 || own == nil {
+		return
+	}
+	switch a.replyStrategy {
+	case forgeReplies:
+		if a.random.drawBool(0.5) { // Only the results are false, and every statement is true.
+			a.forgeOnlyResults(reply, own)
+			return
+		}
+		for _, answer := range reply.Answers {
+			answer.Statements, answer.Selection = own.Statements, own.Selection
+		}
+	case replayReplies:
+		reply.Answers = []*wire.FrameAnswer{own}
+		for _, earlier := range earlierAnswers {
+			if bytes.Equal(earlier.Statements, own.Statements) && len(reply.Answers) < 2*len(a.statuses) {
+				reply.Answers = append(reply.Answers, earlier)
+			}
+		}
+	default:
+		a.random.Shuffle(len(reply.Answers), func(first, second int) {
+			reply.Answers[first], reply.Answers[second] = reply.Answers[second], reply.Answers[first]
+		})
+	}
+}
+
+// forgeOnlyResults attaches the results of own to one answer with another member's statements.
+func (a *adversary) forgeOnlyResults(reply *wire.ReadReply, own *wire.FrameAnswer) {
+	other := drawElement(a.random, reply.Answers...)
+	if own.Statements = other.Statements; a.random.drawBool(0.5) {
+		other.Results, own.Results = own.Results, nil
+	}
+}
+
+// alterAnswer replaces each statement of a liar's answer, and adds the results even if nobody asked for them.
+func (a *adversary) alterAnswer(c *clientConnection, frame *wire.ReadFrame, answer *wire.FrameAnswer) {
+	s, source := a.simulation, c.socket.owner
+	if a.replyStrategy == copyLaggingReplica {
+		for _, other := range s.machines {
+			if running := other.process; running != nil && running.canServe() && running.node.GetExecutedSequence() < source.node.GetExecutedSequence() {
+				source = running
+			}
+		}
+		epoch := source.node.GetServingState().Epoch
+		answer.EpochDigest, answer.Sequence = epoch.Digest[:], source.node.GetExecutedSequence()
+		a.bindToEpoch(c, epoch)
+	}
+	if a.replyStrategy == stateFutureFloors { // Correct members hold a request for such a block, and refuse a later one at once.
+		answer.Sequence = source.node.GetExecutedSequence() + 1 + a.random.Uint64N(wire.MaxHealthyLag)
+	}
+	reads, _ := wire.SplitPacked(nil, frame.Reads) // The front end has answered the frame.
+	var results []byte
+	answer.Statements = slices.Clone(answer.Statements)
+	for position := range answer.GetStatementCount() {
+		var result []byte
+		if index := wire.GetSelectedIndex(answer.Selection, position); index < len(reads) {
+			if lie := a.buildReadAnswer(c, source, reads[index]); lie != nil {
+				digest := operation.ComputeResultDigest(lie.Result)
+				*answer.GetStatement(position), result = wire.NewStatement(lie.LastChange, digest[:]), lie.Result
+			}
+		}
+		results = protowire.AppendBytes(results, result)
+	}
+	answer.Results = results
+}
+
+// buildReadAnswer returns nil if source cannot answer the read.
+func (a *adversary) buildReadAnswer(c *clientConnection, source *process, encoded []byte) *wire.ReadAnswer {
+	read := &wire.Read{}
+	_ = read.UnmarshalVT(encoded) // A malformed read has no session or no query.
+	reader := c.GetIdentity(read.Session, a.simulation.GetTime())
+	if reader == nil || read.Query == nil {
+		return nil
+	}
+	answer, err := source.node.Read(reader, read.Query, mvcc.Latest, true)
+	switch key := string(wire.Encode(read.Query)); {
+	case err != nil:
+		return nil
+	case a.replyStrategy == forgeReplies, a.replyStrategy == stateFutureFloors:
+		return &wire.ReadAnswer{LastChange: answer.LastChange, Result: forgedResult}
+	case a.replyStrategy == replayReplies && a.earlierReplies[key] != nil:
+		return a.earlierReplies[key]
+	case a.replyStrategy == replayReplies:
+		a.earlierReplies[key] = answer
+	}
+	return answer
+}
+
+// alterRelayRequest returns what a liar's relay sends to a member instead of a request.
+func (a *adversary) alterRelayRequest(liar *process, member int, encoded []byte) [][]byte {
+	request := &wire.RelayRequest{}
+	if request.UnmarshalVTUnsafe(encoded) != nil || !a.isLyingToClients(liar) {
+		return [][]byte{encoded}
+	}
+	earlier := a.earlierRelayRequests[member]
+	a.earlierRelayRequests[member] = rememberElement(a.random, earlier, request)
+	altered := request.CloneVT()
+	switch a.replyStrategy {
+	case withholdReplies:
+		return nil
+	case copyLaggingReplica:
+		altered.Frame.MinSequence = 0
+	case varyReplies:
+		altered = varyMessage(a, request)
+	case replayReplies:
+		if len(earlier) > 0 { // The earlier ticket, and the same under the number of this frame.
+			altered = drawElement(a.random, earlier...).CloneVT()
+			altered.Frame.Number = drawElement(a.random, altered.Frame.Number, request.Frame.Number)
+			return [][]byte{wire.Encode(altered), encoded}
+		}
+	default:
+		// The next frame's number with other reads, or the present frame with other reads or a part of them.
+		altered.Frame.Number += drawElement[uint64](a.random, 0, 2)
+		if altered.Frame.Selection = drawElement(a.random, nil, []byte{0}, []byte{1}); len(earlier) > 0 {
+			altered.Frame.Reads = drawElement(a.random, earlier...).Frame.Reads
+		}
+	}
+	return [][]byte{wire.Encode(altered)}
+}
+
+// alterRelayResponse returns what a liar sends to a relay instead of a response. It usually repairs the MAC.
+func (a *adversary) alterRelayResponse(liar *process, requests map[uint64]*wire.RelayRequest, encoded []byte) [][]byte {
+	response := &wire.RelayResponse{}
+	_ = response.UnmarshalVTUnsafe(encoded) // The front end has just encoded it.
+	request := requests[response.Handle]
+	c := liar.clientConnections[request.GetConnectionId()]
+	if c == nil || response.Answer == nil || request.Frame == nil || !a.isLyingToClients(liar) {
+		return [][]byte{encoded}
+	}
+	switch a.replyStrategy {
+	case withholdReplies:
+		return nil
+	case varyReplies:
+		response = varyMessage(a, response)
+	default:
+		a.alterAnswer(c, request.Frame, response.Answer)
+	}
+	if response.Answer != nil && a.random.drawBool(0.9) {
+		mac := c.relayKey.ComputeAnswerMAC(request.Frame.Number, response.Answer)
+		response.Answer.Mac = mac[:]
+	}
+	return [][]byte{wire.Encode(response)}
+}

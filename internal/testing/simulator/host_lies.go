@@ -1,0 +1,193 @@
+package simulator
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	hostLieInterval = 100 * time.Millisecond
+	// floodLength exceeds the window that a replica enforces on a connection.
+	floodLength = 40
+	// byzantineCompany has no access to the namespace of the clients.
+	byzantineCompany = 1
+)
+
+// The sessions of a Byzantine host.
+const (
+	ownSession = iota
+	revokedSession
+	// foreignSession presents the certificate of a correct client, whose private key the host lacks.
+	foreignSession
+	byzantineSessionCount
+)
+
+// byzantineHost bypasses the client's code. It must get no value, and change none.
+type byzantineHost struct {
+	simulation *Simulation
+	hostKey    signature.Signer
+	keys       [byzantineSessionCount]pkitest.Key
+	revocation *Write
+	sockets    []*socket // By member.
+	// earlierFrames holds frames of reads and of writes to send again.
+	earlierFrames []*wire.ClientMessage
+	lastNumber    uint64
+	// handleReply gets each reply of a correct member.
+	handleReply func(message *wire.ReplicaMessage)
+}
+
+func (s *Simulation) newByzantineHost(owner *company) *byzantineHost {
+	h := &byzantineHost{simulation: s, hostKey: signature.NewEd25519Signer(owner.GenerateKey()), sockets: make([]*socket, len(s.companies))}
+	h.keys[ownSession] = owner.IssueFor(pki.RoleWorkload, "byzantine", s.GetTime(), pkitest.LongLifetime)
+	h.keys[revokedSession] = owner.IssueFor(pki.RoleWorkload, "revoked", s.GetTime(), pkitest.LongLifetime)
+	h.keys[foreignSession] = s.clients[0].keys[0]
+	h.keys[foreignSession].Signer = h.hostKey
+	return h
+}
+
+// startByzantineHost sends lies until the simulation ends.
+func (s *Simulation) startByzantineHost() {
+	h := s.newByzantineHost(s.companies[byzantineCompany])
+	h.handleReply = func(message *wire.ReplicaMessage) {
+		for _, answer := range message.GetReadReply().GetAnswers() {
+			if bytes.Contains(answer.Results, []byte(valuePrefix)) {
+				s.failf(RuleUnauthorized, "member=%d gave the Byzantine host the results %.200q", answer.Member, answer.Results)
+			}
+		}
+	}
+	h.revokeSession()
+	s.scheduleEvery(hostLieInterval, h.sendLie)
+}
+
+func (h *byzantineHost) revokeSession() {
+	identity := h.keys[revokedSession].Identity
+	h.revocation = h.simulation.revokeCertificate(h.simulation.companies[identity.Member], identity)
+}
+
+// sendMessage connects first if it must, and does nothing if the member has no process.
+func (h *byzantineHost) sendMessage(member int, message *wire.ClientMessage) {
+	s, conn := h.simulation, h.sockets[member]
+	if conn == nil || conn.isClosed {
+		target := s.findServer(s.clients[0], member)
+		if target == nil {
+			return
+		}
+		dialed, exporter := target.acceptClient(s.clients[0])
+		conn, h.sockets[member] = dialed, dialed
+		conn.handleMessage = func(encoded []byte) {
+			if reply := (&wire.ReplicaMessage{}); !target.isByzantine && reply.UnmarshalVTUnsafe(encoded) == nil {
+				h.handleReply(reply)
+			}
+		}
+		for session, key := range h.keys {
+			proof := exporter.SignSession(s.genesis.ClusterID, uint32(session), key.Credential, h.hostKey)
+			_ = conn.Queue(&wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: proof}}) // The socket is open.
+		}
+	}
+	s.statistics.LieCount++
+	_ = conn.Queue(message) // The socket is open.
+	conn.Flush()
+}
+
+func (h *byzantineHost) sendLie() {
+	s, a := h.simulation, h.simulation.adversary
+	member, message := s.random.IntN(len(s.companies)), h.buildReadFrame(s.random.IntN(KeyCount), s.random.Perm(byzantineSessionCount+1)...)
+	if s.random.drawBool(0.4) {
+		sessions := []int{ownSession, s.random.IntN(byzantineSessionCount), s.random.IntN(byzantineSessionCount)}
+		message = &wire.ClientMessage{Body: &wire.ClientMessage_Write{Write: h.signWriteFrame(sessions...).Encoded}}
+	}
+	h.earlierFrames = rememberElement(s.random, h.earlierFrames, message)
+	switch s.random.IntN(9) {
+	case 8: // Some members get it from the host, and a lying primary may propose it (W6).
+		request := h.buildUnsignedWrite(s.random.IntN(byzantineSessionCount))
+		a.earlierRequests = rememberElement(s.random, a.earlierRequests, request)
+		message = &wire.ClientMessage{Body: &wire.ClientMessage_Write{Write: request.Encoded}}
+		for _, receiver := range s.random.Perm(len(s.companies))[s.random.IntN(2):] {
+			h.sendMessage(receiver, message)
+		}
+	case 0, 1, 2:
+		message = varyMessage(a, message)
+	case 3:
+		message = drawElement(s.random, h.earlierFrames...)
+	case 4:
+		if len(a.earlierRequests) > 0 { // A correct host's request, changed or not.
+			message = &wire.ClientMessage{Body: &wire.ClientMessage_Write{Write: drawElement(s.random, a.earlierRequests...).Encoded}}
+			message = drawElement(s.random, message, varyMessage(a, message))
+		}
+	case 5:
+		for range floodLength {
+			h.sendMessage(member, drawElement(s.random, message, h.buildReadFrame(0, ownSession)))
+		}
+	}
+	h.sendMessage(member, message)
+}
+
+// buildReadFrame returns a new frame with a get of key by each session.
+func (h *byzantineHost) buildReadFrame(key int, sessions ...int) *wire.ClientMessage {
+	h.lastNumber += 2
+	frame := &wire.ReadFrame{Number: h.lastNumber, IncludesResults: true}
+	for _, session := range sessions {
+		frame.Reads = wire.AppendPacked(frame.Reads, &wire.Read{Session: uint32(session), Query: buildGet(key)})
+	}
+	return &wire.ClientMessage{RequestId: h.lastNumber, Body: &wire.ClientMessage_Read{Read: frame}}
+}
+
+// buildFramedWrite returns a put that names the session's certificate, with whatever delegation the host can sign.
+func (h *byzantineHost) buildFramedWrite(session int) *wire.RequestBody {
+	s, key, id := h.simulation, h.keys[session], h.simulation.random.drawSecret()
+	body := &wire.RequestBody{
+		SessionId: id[:operation.SessionIDSize], DeadlineNs: s.GetTime().Add(time.Minute).UnixNano(), SignerChain: key.Chain,
+		Transaction: wire.Encode(&wire.Transaction{Operations: []*wire.Operation{s.buildPut(0, nil)}}),
+	}
+	delegation := operation.SignDelegation(s.genesis.ClusterID, key.Signer, h.hostKey.GetPublicKey(), key.Identity.NotAfter)
+	delegation.SignerKey = key.Identity.PublicKey
+	delegation.ApplyTo(body)
+	return body
+}
+
+// signWriteFrame returns a frame with a put by each session. The model learns of it only if its signatures are valid.
+func (h *byzantineHost) signWriteFrame(sessions ...int) *operation.Request {
+	s := h.simulation
+	var bodies []*wire.RequestBody
+	for _, session := range sessions {
+		bodies = append(bodies, h.buildFramedWrite(session))
+	}
+	request := operation.SignFrame(s.genesis.ClusterID, h.hostKey, bodies)
+	if !slices.Contains(sessions, foreignSession) {
+		for index, write := range request.Writes {
+			h.addToModel(write.Digest, sessions[index])
+		}
+	}
+	return request
+}
+
+// impostorSigner claims publicKey, and signs with another key.
+type impostorSigner struct {
+	signature.Signer
+	publicKey []byte
+}
+
+func (s impostorSigner) GetPublicKey() []byte { return s.publicKey }
+
+// buildUnsignedWrite returns a single put with an invalid signature. The model learns of it only if the host has that session.
+func (h *byzantineHost) buildUnsignedWrite(session int) *operation.Request {
+	s, body := h.simulation, h.buildFramedWrite(session)
+	body.Delegation, body.DelegationNotAfterNs = nil, 0
+	request := operation.SignRequest(s.genesis.ClusterID, impostorSigner{Signer: h.hostKey, publicKey: body.SignerKey}, body)
+	h.addToModel(request.Digest, session)
+	return request
+}
+
+func (h *byzantineHost) addToModel(writeDigest wire.Digest, session int) {
+	if session != foreignSession {
+		isRevoked := session == revokedSession && h.revocation != nil && h.revocation.Result.GetCode() == wire.Code_CODE_OK
+		h.simulation.model.forbiddenWrites[writeDigest] = forbiddenWrite{isSignerRevoked: isRevoked}
+	}
+}

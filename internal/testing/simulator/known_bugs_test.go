@@ -1,0 +1,160 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
+)
+
+// The issuer has missed the last reports, and the peers have restarted since they saw the votes.
+func TestRollbackThatNobodyWitnessedIsDetected(t *testing.T) {
+	s := startCluster(t, 4)
+	rollBack, issuerPosition := s.SaveDisk(3), s.companies[3].issuerPosition
+	s.BlockClients(2)
+	requireSavedPut(t, s, 0)
+	rollBack()
+	s.companies[3].issuerPosition = issuerPosition
+	for member := range 3 {
+		s.Kill(member)
+		s.Start(member)
+	}
+	s.Start(3)
+	require.NoError(t, s.RunFor(time.Second))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+		require.NotEmpty(t, slices.Concat(s.GetNotices(node.NoticeRecoveryStarted), s.GetNotices(node.NoticeKeyDistrusted)))
+	})
+}
+
+func TestHandOverFinishesWithoutTheReplacedMember(t *testing.T) {
+	const down, replaced, added = 2, 3, 4
+	options := DefaultOptions(4)
+	options.SpareCount = 1
+	s := startClusterWithOptions(t, options)
+	s.Kill(down)
+	dropMessages(s, func(packet Packet) bool {
+		return packet.From == replaced && packet.Message.GetStatus() != nil && s.ledger.getLatestEpoch().IsVoter(added)
+	})
+	s.AddMember(added, replaced)
+	waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().IsVoter(added) })
+	require.NoError(t, s.RunFor(10*time.Millisecond))
+	s.Kill(replaced)
+	require.NoError(t, s.RunFor(10*time.Second))
+	require.Equal(t, s.GetCommittedSequence(), s.GetStatus(added).ExecutedSequence)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, s.GetStatus(0).Epoch.IsVoter(added)) })
+}
+
+func TestReturningReplicaFollowsListsThatItsVotersHaveLeft(t *testing.T) {
+	const returning = 4
+	options := DefaultOptions(5)
+	options.SpareCount = 3
+	s := startClusterWithOptions(t, options)
+	s.RemoveMember(returning)
+	waitForVoters(t, s, 0, 1, 2, 3)
+	s.Partition(returning) // It would otherwise finish a transfer that a replaced member has confirmed.
+	for index := range options.SpareCount {
+		s.AddMember(options.MemberCount+index, 1+index)
+		waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
+		requireSavedPut(t, s, 0)
+		s.Kill(1 + index)
+	}
+	s.Heal()
+	running := s.companies[returning].machine.process
+	s.companies[returning].keepsDiskOnReturn, s.companies[returning].keepsProcessOnReturn = true, true
+	s.AddMember(returning, -1)
+	require.NoError(t, s.RunFor(10*time.Second))
+	require.True(t, running.isRunning())
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, s.ledger.getLatestEpoch().IsVoter(returning)) })
+}
+
+// Two members state fast disks and do not vote, so the quorum needs two slow ones.
+func TestDisksThatBecomeSlowDeposeNoPrimary(t *testing.T) {
+	s := startClusterWithOptions(t, buildLocalOptions(5, 6))
+	dropMessages(s, func(packet Packet) bool { return packet.From >= 5 && !isMessageKind(packet, "status") })
+	s.SetDiskLatency(3, 1500*time.Millisecond)
+	s.SetDiskLatency(4, 1500*time.Millisecond)
+	write := s.Put(0)
+	require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, s.GetNotices(node.NoticeViewEntered)) })
+}
+
+// Two members have prepared the put, and the disks of the others take no record.
+func TestKeyWithOverdueWriteIsReadableOnFullDisks(t *testing.T) {
+	s := startCluster(t, 4)
+	requireSavedPut(t, s, 1)
+	require.NoError(t, s.RunFor(20*time.Millisecond))
+	s.SetDiskLatency(2, time.Hour)
+	s.SetDiskLatency(3, time.Hour)
+	s.startWrite(s.clients[0], s.buildTransaction(s.buildPut(0, nil)), nil, time.Second)
+	require.NoError(t, s.RunFor(5*time.Second))
+	requireVersion(t, s, 1, 1)
+	read := s.Get(0)
+	require.NoError(t, s.RunFor(5*time.Second))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, read.Result) })
+}
+
+// Two members have locked a block, and their disks fill before their COMMITs leave. They have no room for the segment that a start opens.
+func TestOtherKeysAreReadableAfterRestartOnFullDisks(t *testing.T) {
+	s := startCluster(t, 4)
+	requireSavedPut(t, s, 1)
+	require.NoError(t, s.RunFor(20*time.Millisecond))
+	_, repair := dropMessages(s, func(packet Packet) bool {
+		isCommit := packet.From >= 2 && isMessageKind(packet, "commit")
+		if isCommit {
+			s.SetDiskLatency(packet.From, time.Hour)
+		}
+		return isCommit || packet.To >= 2 && isMessageKind(packet, "commit")
+	})
+	s.Put(0)
+	require.NoError(t, s.RunFor(2*time.Second))
+	requireVersion(t, s, 1, 1)
+	repair()
+	for _, member := range []int{2, 3} {
+		s.Crash(member)
+		s.Start(member)
+	}
+	read := s.Get(1)
+	require.NoError(t, s.RunFor(5*time.Second))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, read.Result) })
+}
+
+// The writes take a sixth of the link. A higher maxSnapshotCount only lengthens the run.
+func TestReplicaCatchesUpIfWritesOfTransferExceedLeasedLog(t *testing.T) {
+	const lagging, megabits, maxSnapshotCount = 3, 10, 2
+	options := DefaultOptions(4)
+	options.NetworkLatency, options.MaxClockSkew, options.ValuePaddingBytes = 5*time.Millisecond, 30*time.Second, 400<<10
+	options.Limits.RetainedLogBytes, options.Limits.MaxLeasedLogBytes, options.CheckpointIntervalBlocks = 64<<10, 128<<10, 8
+	s := startClusterWithOptions(t, options)
+	s.Kill(lagging)
+	for index := range 10 {
+		requireSavedPut(t, s, 1+index%3)
+	}
+	s.options.ValuePaddingBytes, s.options.LinkBytesPerSecond = 4<<10, megabits*bytesPerMegabit
+	s.scheduleEvery(20*time.Millisecond, func() { s.Put(0) })
+	require.NoError(t, s.RunFor(time.Second))
+	s.Start(lagging)
+	hasCaughtUp := false
+	require.NoError(t, s.RunUntil(time.Minute, func() bool {
+		hasCaughtUp = s.GetStatus(lagging).ExecutedSequence+2 >= s.GetCommittedSequence()
+		return hasCaughtUp || len(s.GetNotices(node.NoticeSnapshotInstalled)) > maxSnapshotCount
+	}))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasCaughtUp) })
+}
+
+// Nothing that the two replicas can reach tells this from a rollback of both disks.
+func TestClusterStartsWhileMoreThanFaultCountIssuersStaySilent(t *testing.T) {
+	s := startCluster(t, 4)
+	requireSavedPut(t, s, 0)
+	for member := range 2 {
+		s.SilenceIssuer(member)
+		s.Crash(member)
+		s.Start(member)
+	}
+	write := s.Put(0)
+	require.NoError(t, s.RunFor(10*time.Second))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, write.IsDone) })
+}

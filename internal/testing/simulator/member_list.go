@@ -1,0 +1,187 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// getMembers returns the member list of an epoch, or the latest one for an epoch that has not begun.
+func (l *ledger) getMembers(epochNumber uint64) *membership.MemberList {
+	return l.epochs[min(epochNumber, uint64(len(l.epochs)-1))].MemberList
+}
+
+// RemoveMember sends every voter's approval of a removal.
+func (s *Simulation) RemoveMember(member int) { s.approveChange(s.buildRemoval(member)) }
+
+// AddMember sends every voter's approval of a spare or removed company, whose replica starts once it is
+// a candidate. replacedMember is -1, or the voter that its promotion removes.
+func (s *Simulation) AddMember(member, replacedMember int) {
+	s.approveChange(s.buildAddition(member, replacedMember))
+}
+
+// IsChangingMembers reports whether a change has yet to reach an epoch that a correct replica has started.
+func (s *Simulation) IsChangingMembers() bool {
+	return s.ledger.getMembers(s.startedEpoch).Version < s.plannedLists[len(s.plannedLists)-1].Version
+}
+
+func (s *Simulation) buildRemoval(member int) *wire.ClusterChange {
+	return &wire.ClusterChange{Kind: &wire.ClusterChange_RemoveMember{RemoveMember: s.companies[member].Name}}
+}
+
+func (s *Simulation) buildAddition(member, replacedMember int) *wire.ClusterChange {
+	entry := s.companies[member].BuildEntry(s.GetTime().Add(-time.Minute))
+	if replacedMember >= 0 {
+		entry.Member.ReplacedCompany = s.companies[replacedMember].Name
+	}
+	return &wire.ClusterChange{Kind: &wire.ClusterChange_AddMember{AddMember: entry}}
+}
+
+// predictLists returns the lists to which a change leads, except for their removal sequence numbers, or
+// nil if it is invalid.
+func (s *Simulation) predictLists(change *wire.ClusterChange) []*membership.MemberList {
+	next, err := s.ledger.getLatestEpoch().ApplyStep(&wire.MemberListStep{Change: wire.Encode(change)})
+	if err != nil {
+		return nil
+	}
+	lists := []*membership.MemberList{next}
+	if promoted, err := next.ApplyStep(&wire.MemberListStep{PromotedMember: uint32(next.FindMember(membership.GetChangedCompany(change)))}); err == nil {
+		lists = append(lists, promoted)
+	}
+	return lists
+}
+
+func (s *Simulation) approveChange(change *wire.ClusterChange) {
+	members, encoded := s.ledger.getLatestEpoch().MemberList, wire.Encode(change)
+	s.plannedLists = append(s.plannedLists, s.predictLists(change)...)
+	s.tracef("MEMBER LIST CHANGE company=%s planned_voters=%v", membership.GetChangedCompany(change), s.plannedLists[len(s.plannedLists)-1].GetVoters())
+	decisionCounter := s.readMembership().GetDecisionCounter()
+	for _, member := range members.GetVoters() {
+		approval := members.SignApproval(s.genesis.ClusterID, encoded, s.companies[member].Operator.Credential)
+		s.sendApproval(member, &wire.Approve{Change: encoded, DecisionCounter: decisionCounter, Approval: approval})
+	}
+}
+
+// sendApproval repeats an approval that replicas refuse while their clocks are wrong.
+func (s *Simulation) sendApproval(member int, approve *wire.Approve) {
+	write := s.SendCommand(member, &wire.MembershipCommand{Kind: &wire.MembershipCommand_Approve{Approve: approve}})
+	write.onDone = func() {
+		if write.Result.GetCode() != wire.Code_CODE_OK && slices.Contains(s.options.Faults, "clock_step") && s.IsChangingMembers() && s.readMembership().GetDecisionCounter() == approve.DecisionCounter {
+			s.scheduleAfter(readRetryInterval, func() { s.sendApproval(member, approve) })
+		}
+	}
+}
+
+// injectMemberListChange starts one change at a time, and none that would leave a list with more than
+// its f faulty voters. Member 0 stays, because it owns the clients' namespace.
+func (s *Simulation) injectMemberListChange() {
+	if !s.isInjectingFaults || s.IsChangingMembers() || slices.ContainsFunc(s.companies, func(owner *company) bool { return owner.isSuspensionPending }) {
+		return
+	}
+	members, target := s.ledger.getLatestEpoch().MemberList, 1+s.random.IntN(len(s.companies)-1)
+	change := s.buildRemoval(target)
+	if !members.IsVoter(target) {
+		// A new company gets the next index, and a Byzantine candidate need never become a voter.
+		if target = min(target, members.GetMemberCount()); s.companies[target].machine.isByzantine {
+			return
+		}
+		change = s.buildAddition(target, drawElement(s.random, -1, -1, drawElement(s.random, members.GetVoters()[1:]...)))
+	}
+	lists := s.predictLists(change)
+	if lists != nil && !slices.ContainsFunc(lists, func(list *membership.MemberList) bool { return !s.isWithinFaultBound(list, nil) }) {
+		s.approveChange(change)
+		s.triggerFault(s.companies[target].machine)
+	}
+}
+
+// isWithinFaultBound reports whether at most f voters of a list are faulty if added is.
+func (s *Simulation) isWithinFaultBound(members *membership.MemberList, added *company) bool {
+	faultyCount := 0
+	for _, member := range members.GetVoters() {
+		if other := s.companies[member]; other == added || s.isFaulty(other) {
+			faultyCount++
+		}
+	}
+	return faultyCount <= members.GetFaultCount()
+}
+
+// followMembers does what the process does with a new member list: it saves it outside the disk (R7).
+// The first correct replica that has it also gives each candidate a trust file.
+func (p *process) followMembers() {
+	s, members := p.simulation, p.node.GetServingState().Members
+	if members.Version <= p.trustedMembers.Version {
+		return
+	}
+	if p.node.GetServingState().IsMemberListConfirmed {
+		p.trustedMembers = members
+	}
+	if p.isByzantine || members.Version <= s.announcedVersion {
+		return
+	}
+	s.announcedVersion = members.Version
+	s.statistics.MemberListChangeCount++
+	for _, owner := range s.companies {
+		if !members.IsCandidate(owner.Index) {
+			continue
+		}
+		// A returning company may keep its replica running, or start it again with its old disk or none.
+		if owner.isApproved && !owner.keepsDiskOnReturn && s.random.drawBool(0.3) && s.canBecomeFaulty(owner) {
+			s.replaceDisk(owner.machine, &disk{store: mvcc.NewMemoryStore()})
+		}
+		// docs/governance.md prescribes a restart on every return. Omitting it where R7 suffices tests R7.
+		if running := owner.machine.process; running != nil && !owner.keepsProcessOnReturn && !s.canAdoptMemberList(running, members) {
+			s.stopMachine(owner.machine, len(owner.machine.disk.records), false)
+		}
+		owner.isApproved = true
+		s.installTrustFile(owner.machine, members)
+		s.startMachine(owner.machine)
+	}
+}
+
+// canAdoptMemberList reports whether R7 leads a running replica to latest: each list from its own
+// onward must have f+1 correct voters that are also voters of latest.
+func (s *Simulation) canAdoptMemberList(running *process, latest *membership.MemberList) bool {
+	knownVersion := running.node.GetServingState().Members.Version
+	return !slices.ContainsFunc(s.ledger.epochs, func(epoch *membership.Epoch) bool {
+		if epoch.Version < knownVersion || epoch.Version >= latest.Version {
+			return false
+		}
+		remainingCount := 0
+		for _, member := range epoch.GetVoters() {
+			if latest.IsVoter(member) && !s.companies[member].machine.isByzantine {
+				remainingCount++
+			}
+		}
+		return remainingCount <= epoch.GetFaultCount()
+	})
+}
+
+// installTrustFile takes effect at the machine's next start.
+func (s *Simulation) installTrustFile(target *machine, members *membership.MemberList) {
+	if members.Version > target.trustedMembers.Version {
+		target.trustedMembers = members
+	}
+}
+
+// checkMemberListSteps requires that a client can derive next from the approvals in the log.
+func (s *Simulation) checkMemberListSteps(members, next *membership.MemberList) {
+	steps, err := s.ledger.machine.GetMemberListSteps(next.Version)
+	for err == nil && members.Version < next.Version {
+		members, err = members.VerifyStep(s.genesis.ClusterID, steps[members.Version])
+	}
+	if err != nil || members.Digest != next.Digest {
+		s.failf(RuleRetiredKey, "the approvals in the log do not lead to member list version=%d: %v", next.Version, err)
+	}
+}
+
+func (s *Simulation) countByzantineVoters(epochNumber uint64) (byzantineCount int) {
+	for _, member := range s.ledger.getMembers(epochNumber).GetVoters() {
+		if s.companies[member].machine.isByzantine {
+			byzantineCount++
+		}
+	}
+	return byzantineCount
+}
