@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -45,7 +46,7 @@ func TestRewrapRefusesPublishedKeyThatIssuerHasReplaced(t *testing.T) {
 func startUpgradedCluster(t *testing.T) (c *testCluster, publish *wire.Operation) {
 	c = startCluster(t)
 	publish = c.buildPublication(c.Companies[1].IssuerWrappingKey)
-	header := operation.BlockHeader{Sequence: 1, Parent: c.Machine.GetHead().Digest, Time: time.Now().UnixNano(), HasRevision1Rules: true}
+	header := operation.BlockHeader{Sequence: 1, Parent: c.Machine.GetHead().Digest, Time: time.Now().UnixNano(), Rules: rules.Revision1}
 	_, err := c.Machine.Execute(operation.NewBlock(header, []*operation.Request{c.signOperation(c.Companies[1].Operator, publish)}))
 	require.NoError(t, err)
 	require.NoError(t, c.ExecuteBlock(0))

@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -154,7 +155,7 @@ func (r *recordReader) admitChain(chains membership.ChainVerifier, body *wire.Re
 			return admittedSigner{}, fmt.Errorf("%s belongs to a removed company", identity.ID)
 		}
 		var command wire.MembershipCommand
-		if wire.DecodeUnderRules(body.MembershipCommand, &command, r.hasOriginalRules) != nil || command.GetInstallKeys() == nil {
+		if r.rules.Decode(body.MembershipCommand, &command) != nil || command.GetInstallKeys() == nil {
 			return admittedSigner{}, fmt.Errorf("%s may only install keys", identity.ID)
 		}
 		return admittedSigner{Identity: identity, isUsedSigningKey: r.loadSigningKey(identity.PublicKey) != nil}, nil
@@ -165,7 +166,7 @@ func (r *recordReader) admitChain(chains membership.ChainVerifier, body *wire.Re
 
 // applyBlockRules returns members for the verification of chains in this block.
 func (e *executor) applyBlockRules(members *membership.MemberList) *membership.MemberList {
-	if e.hasOriginalRules {
+	if !e.rules.Has(rules.RestrictedAuthorities) {
 		return members.WithOriginalRules()
 	}
 	return members
@@ -173,14 +174,14 @@ func (e *executor) applyBlockRules(members *membership.MemberList) *membership.M
 
 // getChainVerifier bypasses the cache under the original rules, because it holds verdicts of the current ones.
 func (e *executor) getChainVerifier() membership.ChainVerifier {
-	if e.hasOriginalRules {
+	if !e.rules.Has(rules.RestrictedAuthorities) {
 		return e.members.WithOriginalRules()
 	}
 	return e.chains
 }
 
 func (e *executor) saveSigner(identity *membership.Identity) {
-	if !e.hasOriginalRules && !e.reserveSignerRecord(identity) {
+	if e.rules.Has(rules.SignerQuota) && !e.reserveSignerRecord(identity) {
 		return
 	}
 	record := e.members.EncodeIdentity(identity)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -148,7 +149,7 @@ func (e *executor) describeOperation(step *wire.Operation, entry *wire.AuditEntr
 		grant := kind.SetGrant.Grant
 		entry.Action, entry.Target, principal = "grant", kind.SetGrant.Namespace, grant.Principal
 		entry.Detail = fmt.Sprintf("principal=%s read=%t write=%t", principal, grant.CanRead, grant.CanWrite)
-		if grant.CanPut && !e.hasOriginalRules {
+		if grant.CanPut && e.rules.Has(rules.PutPermission) {
 			entry.Detail += " put=true"
 		}
 	case *wire.Operation_RemoveGrant:
@@ -202,7 +203,7 @@ func (e *executor) auditCommand(encoded []byte, result *wire.Result) {
 	case *wire.MembershipCommand_Approve:
 		describeProposal(entry, kind.Approve.Change)
 	case *wire.MembershipCommand_Withdraw:
-		if describeProposal(entry, kind.Withdraw.GetChange()); len(kind.Withdraw.GetChange()) == 0 && !e.predatesRevision2 {
+		if describeProposal(entry, kind.Withdraw.GetChange()); len(kind.Withdraw.GetChange()) == 0 && e.rules.Has(rules.PendingSuspensions) {
 			entry.Target = e.getCompanyName(int(kind.Withdraw.GetMember()))
 			entry.Detail += fmt.Sprintf(" change=suspend is_lift=%t", kind.Withdraw.GetIsLift())
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -37,7 +38,7 @@ type Summary struct {
 
 // ReadSummary describes the state in source, and fails if this build cannot execute on it.
 func ReadSummary(source mvcc.Reader) (Summary, error) {
-	records, message := &recordReader{source: source}, &wire.Epoch{}
+	records, message := &recordReader{rules: rules.Current, source: source}, &wire.Epoch{}
 	head := records.loadHead()
 	if records.err == nil && head.FormatVersion != wire.FormatVersion {
 		return Summary{}, fmt.Errorf("state: %w: got %d, expected %d", wire.ErrFormatVersion, head.FormatVersion, wire.FormatVersion)

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -115,7 +116,7 @@ func (e *executor) buildChangeMessages(index uint32) []*wire.Change {
 		change, message := &e.changes[index], messages[len(messages)-1]
 		message.Kind, message.Version, message.Index = change.kind, change.version, change.requestIndex
 		// An operation names its key once for thousands of versions, and its quota assumes that the log does too.
-		if change.key != previousKey || e.predatesRevision2 {
+		if change.key != previousKey || !e.rules.Has(rules.SplitChangeRecords) {
 			message.Key, previousKey = change.key[change.namespaceLength+1:], change.key
 		}
 	}
@@ -126,7 +127,7 @@ func (e *executor) buildChangeMessages(index uint32) []*wire.Change {
 // fillChangeRecord moves the changes of one part to e.changeRecord.
 func (e *executor) fillChangeRecord(changes []*wire.Change) (rest []*wire.Change, recordBytes int) {
 	changeCount := 0
-	for ; changeCount < len(changes) && (recordBytes < maxChangeEntryBytes || e.predatesRevision2); changeCount++ {
+	for ; changeCount < len(changes) && (recordBytes < maxChangeEntryBytes || !e.rules.Has(rules.SplitChangeRecords)); changeCount++ {
 		recordBytes += protowire.SizeTag(1) + protowire.SizeBytes(changes[changeCount].SizeVT())
 	}
 	e.changeRecord.Changes = changes[:changeCount]

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -101,14 +102,14 @@ func TestChangesOfOneBlockAreSplitIntoBoundedRecords(t *testing.T) {
 
 func TestUpgradeRemovesChangeRecordThatFitsNoChunk(t *testing.T) {
 	f := newEmptyFixture(t, newFixture(t).Cluster, mvcc.NewMemoryStore())
-	f.hasRevision1Rules = true
+	f.rules = rules.Revision1
 	f.installDataKey(f.owner, testNamespace)
 	f.undeleteRepeatedly()
 	sequence := f.machine.GetHead().Sequence
 	largestBytes, _ := f.measureChangeLog()
 	require.Greater(t, largestBytes, 7<<20)
 
-	f.hasRevision1Rules = false
+	f.rules = rules.Current
 	f.applyOperations(buildPut(testKey, "x"))
 	largestBytes, _ = f.measureChangeLog()
 	require.Less(t, largestBytes, maxPackedBytes)

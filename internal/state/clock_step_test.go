@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -123,12 +124,12 @@ func TestOutageDoesNotCountTowardRetentionOfChanges(t *testing.T) {
 
 func TestUpgradeDuringProbationKeepsStepReversible(t *testing.T) {
 	f := newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{}), mvcc.NewMemoryStore())
-	f.hasRevision1Rules = true
+	f.rules = rules.Revision1
 	f.installDataKey(f.owner, testNamespace)
 	f.putExpiringValue(time.Hour)
 	f.stepClock(year)
 	require.EqualValues(t, year, f.machine.latest.Load().record.TimerLagNs)
-	f.hasRevision1Rules = false
+	f.rules = rules.Current
 	f.advanceTime(2 * ClockStepProbation)
 	f.leapTime(-year)
 	f.readAsOwner(buildGet(testKey, 0))

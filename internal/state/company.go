@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -128,7 +129,7 @@ func (e *executor) executeRevoke(revoke *wire.Revoke) wire.Code {
 		e.addUsage(company, computeRecordBytes(string(key)), 0)
 		e.invalidateDataKeys(company, nil, nil)
 		e.countRevocation()
-		e.hasAdmissionChanged, e.isSignerRevoked = true, !e.hasOriginalRules && e.findRevocation(e.signer) != 0
+		e.hasAdmissionChanged, e.isSignerRevoked = true, e.rules.Has(rules.RevokedPrincipals) && e.findRevocation(e.signer) != 0
 	}
 	return wire.Code_CODE_OK
 }
@@ -137,7 +138,7 @@ func (e *executor) executePublishWrappingKeys(publish *wire.PublishWrappingKeys)
 	if !canActForCompany(e.signer.Role) || publish.RecoveryKey != nil && e.signer.Role != pki.RoleOperator {
 		return wire.Code_CODE_DENIED
 	}
-	if !e.hasOriginalRules {
+	if e.rules.Has(rules.OrderedWrappingKeys) {
 		// A later one would only replace these keys, and a transaction's work is checked against no quota while it runs.
 		if e.hasPublishedKeys {
 			return wire.Code_CODE_LIMIT_EXCEEDED
@@ -167,7 +168,7 @@ func (e *executor) admitWrappingKey(key, current *wire.WrappingKey, role pki.Rol
 		return nil, true
 	}
 	admitted, identity := e.verifyWrappingKey(e.members, e.signer.Member, key, role)
-	return admitted, admitted != nil && e.findRevocation(identity) == 0 && (e.hasOriginalRules || canReplaceWrappingKey(key, identity, current))
+	return admitted, admitted != nil && e.findRevocation(identity) == 0 && (!e.rules.Has(rules.OrderedWrappingKeys) || canReplaceWrappingKey(key, identity, current))
 }
 
 // canReplaceWrappingKey requires a key that the offline root has certified, and no earlier than current. A published

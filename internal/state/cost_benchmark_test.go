@@ -11,11 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-var usesOriginalRules = flag.Bool("original-rules", false, "execute BenchmarkCostliestRequests under the original rules")
+var benchmarkRevision = flag.Uint("rules-revision", uint(rules.Current), "the rules of BenchmarkCostliestRequests")
 
 // costMeter reports the longest of the steps that it times.
 type costMeter struct {
@@ -147,7 +148,7 @@ func BenchmarkCostliestRequests(b *testing.B) {
 			meter := &costMeter{}
 			for b.Loop() {
 				meter.fixture, _ = newDiskFixture(b)
-				meter.hasOriginalRules = *usesOriginalRules
+				meter.rules = rules.Revision(*benchmarkRevision)
 				meter.installDataKey(meter.owner, testNamespace)
 				runScenario(meter)
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -25,7 +26,7 @@ func (e *executor) executeInstallDataKey(install *wire.InstallDataKey, result *w
 		return wire.Code_CODE_STALE_DATA_KEY
 	}
 	// Replicas cannot check a wrap, so a writer that finds a bad one must be able to replace another author's key.
-	if !status.IsStale && !e.isOwnerOperator(e.signer, name) && (e.predatesRevision2 || e.loadDataKey(name.Namespace, status.Version).Author == e.signer.ID) {
+	if !status.IsStale && !e.isOwnerOperator(e.signer, name) && (!e.rules.Has(rules.RepairableWraps) || e.loadDataKey(name.Namespace, status.Version).Author == e.signer.ID) {
 		return wire.Code_CODE_DENIED
 	}
 	for _, wrap := range install.Wraps {
@@ -43,7 +44,7 @@ func (e *executor) executeInstallDataKey(install *wire.InstallDataKey, result *w
 // Whoever lost access before the write began never had that key. A rejection would hide the ciphertext
 // from no replica, and would let a grantee that keeps revoking starve every writer (S4).
 func (e *executor) isDataKeyUsable(put *wire.Put, status *wire.DataKeyStatus) bool {
-	if put.IsDataKeyFresh && !e.hasOriginalRules {
+	if put.IsDataKeyFresh && e.rules.Has(rules.FreshDataKeys) {
 		return put.DataKeyVersion != 0 && put.DataKeyVersion <= status.Version
 	}
 	return !status.IsStale && put.DataKeyVersion == status.Version
@@ -58,7 +59,7 @@ const (
 
 // takePublicationToken reports whether the signer's company may replace its wrapping keys now.
 func (e *executor) takePublicationToken() bool {
-	if e.hasOriginalRules {
+	if !e.rules.Has(rules.OrderedWrappingKeys) {
 		return true
 	}
 	isAllowed := false
@@ -76,7 +77,7 @@ func (e *executor) takePublicationToken() bool {
 // countRevocation exempts the invalidation that a revocation causes from the access version. A pending
 // install stays valid: its key is wrapped to issuers alone, which give it to no revoked identity.
 func (e *executor) countRevocation() {
-	if !e.hasOriginalRules {
+	if e.rules.Has(rules.FreshDataKeys) {
 		e.updateSignerCompany(func(record *wire.CompanyRecord) { record.RevocationCount++ })
 	}
 }
@@ -111,7 +112,7 @@ func (e *executor) saveRecipientWraps(namespace string, wraps []*wire.KeyWrap, c
 	if !areWrapSizesValid(wraps) {
 		return wire.Code_CODE_INVALID
 	}
-	if len(wraps) > wire.MaxPageCount && !e.hasOriginalRules {
+	if len(wraps) > wire.MaxPageCount && e.rules.Has(rules.BoundedWork) {
 		return wire.Code_CODE_LIMIT_EXCEEDED
 	}
 	var lastVersion uint64
@@ -133,7 +134,7 @@ func (e *executor) saveRecipientWraps(namespace string, wraps []*wire.KeyWrap, c
 // saveOriginalWrap keeps the repairs of a company that was a recipient before.
 func (e *executor) saveOriginalWrap(namespace string, wrap *wire.KeyWrap) {
 	key, record := buildWrapsKey(namespace, wrap.DataKeyVersion, wrap.Company, wrap.IsRecovery), &wire.WrapsRecord{}
-	if !e.predatesRevision2 && e.loadRecord(key, record) {
+	if e.rules.Has(rules.RepairableWraps) && e.loadRecord(key, record) {
 		e.addUsage(audit.GetOwner(namespace), len(wrap.Ciphertext)-len(record.Wraps[0].Ciphertext), 0)
 		record.Wraps[0] = e.attributeWrap(wrap)
 	} else {
@@ -151,7 +152,7 @@ func (e *executor) attributeWrap(wrap *wire.KeyWrap) *wire.KeyWrap {
 // executeRepairWraps never replaces another company's wrap: that would let one grantee destroy
 // every copy of a data key.
 func (e *executor) executeRepairWraps(repair *wire.RepairWraps) wire.Code {
-	if e.predatesRevision2 {
+	if !e.rules.Has(rules.RepairableWraps) {
 		repair = &wire.RepairWraps{Namespace: repair.Namespace, Wraps: repair.Wraps}
 	}
 	name, err := operation.ParseNamespace(repair.Namespace)
@@ -182,7 +183,7 @@ func (e *executor) executeRepairWraps(repair *wire.RepairWraps) wire.Code {
 			continue
 		}
 		// An equal repair of another company does not count: that company could replace it.
-		if !e.predatesRevision2 && bytes.Equal(record.Wraps[0].Ciphertext, wrap.Ciphertext) {
+		if e.rules.Has(rules.RepairableWraps) && bytes.Equal(record.Wraps[0].Ciphertext, wrap.Ciphertext) {
 			continue
 		}
 		previousBytes := record.SizeVT()

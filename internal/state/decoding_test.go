@@ -7,13 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func TestDecodedSizeLimitsOnlyTransactionsUnderTheNewRules(t *testing.T) {
-	for hasOriginalRules, expected := range map[bool]wire.Code{false: wire.Code_CODE_LIMIT_EXCEEDED, true: wire.Code_CODE_OK} {
+	for revision, expected := range map[rules.Revision]wire.Code{rules.Current: wire.Code_CODE_LIMIT_EXCEEDED, rules.Revision0: wire.Code_CODE_OK} {
 		f := newFixture(t)
-		f.hasOriginalRules = hasOriginalRules
+		f.rules = revision
 		// Each empty put is decoded, and replaced by the next one.
 		entry := &wire.Operation{}
 		entry.ProtoReflect().SetUnknown(slices.Concat(slices.Repeat(wire.Encode(wrapPut(&wire.Put{})), 1<<18), wire.Encode(buildCreateNamespace(testNamespace+"2"))))

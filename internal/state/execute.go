@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -119,7 +120,7 @@ func (m *Machine) newExecutor(epoch *membership.Epoch, chains *membership.ChainC
 	m.memory.reset()
 	writes := &meteredBatch{batch: m.database.Begin()}
 	return &executor{
-		recordReader:    recordReader{source: writes, members: epoch.MemberList, cache: cache, namespaces: &namespaceMemo{}, scratch: &m.memory.ownScratch, predatesRevision2: true},
+		recordReader:    recordReader{source: writes, members: epoch.MemberList, cache: cache, namespaces: &namespaceMemo{}, scratch: &m.memory.ownScratch, rules: rules.Revision1},
 		executionMemory: &m.memory,
 		writes:          writes,
 		chains:          chains,
@@ -145,7 +146,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	record := parent.record.CloneVT()
 	record.Sequence, record.BlockEpoch, record.BlockDigest = block.Sequence, parent.head.Epoch.Number, bytes.Clone(block.Digest[:])
 	e := m.newExecutor(parent.head.Epoch, parent.chains, parent.cache, record)
-	e.hasOriginalRules, e.predatesRevision2 = block.HasOriginalRules, block.GetRulesRevision() < 2
+	e.rules = block.Rules
 	e.derivedState, e.digests = parent.derivedState, growDigestCache(parent.digests, m.database, block.Sequence)
 
 	writeCount := block.GetWriteCount()
@@ -153,7 +154,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	e.expectedChainLength = 3 * writeCount / len(e.members.Members) // Most entries are in two chains.
 
 	e.advanceLogTime(block.BlockHeader)
-	e.upgradeRecords(block.GetRulesRevision())
+	e.upgradeRecords()
 	e.reverseExpiries()
 	e.fireTimers()
 	e.removeDiscardedVersions(time.Duration(record.TimeNs - parent.record.TimeNs))
@@ -195,7 +196,7 @@ func (e *executor) countTowardCheckpoint(blockBytes int, parentTimeNs int64) (is
 	e.head.BlocksSinceCheckpoint++
 	e.head.BytesSinceCheckpoint += uint64(max(blockBytes, e.writes.batch.GetByteCount()/maxWriteAmplification))
 	isDue := e.head.BlocksSinceCheckpoint >= e.parameters.CheckpointIntervalBlocks || e.head.BytesSinceCheckpoint >= e.parameters.CheckpointIntervalBytes
-	if !e.hasOriginalRules && parentTimeNs != 0 && e.head.TimeNs/int64(maxCheckpointInterval) != parentTimeNs/int64(maxCheckpointInterval) {
+	if e.rules.Has(rules.ErasureCheckpoints) && parentTimeNs != 0 && e.head.TimeNs/int64(maxCheckpointInterval) != parentTimeNs/int64(maxCheckpointInterval) {
 		isDue = true
 	}
 	if !isDue && len(e.checkpointRequesters) == 0 {
@@ -249,7 +250,7 @@ func (e *executor) executeRequest(body *wire.RequestBody) []byte {
 	case isDeadlineTooFar(body, e.head.TimeNs, 2*e.parameters.MaxClockSkewNs):
 		return encodeUnrecorded(wire.Code_CODE_INVALID)
 	}
-	if e.predatesRevision2 {
+	if !e.rules.Has(rules.UntracedSigners) {
 		signer.Identity = &membership.Identity{Member: signer.Member, Identity: signer.WithoutUntracedFingerprints()}
 	}
 	e.signer = signer.Identity

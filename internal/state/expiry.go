@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -22,9 +23,9 @@ func (e *executor) scheduleExpiry(key *mutableKey, version *wire.VersionRecord, 
 
 // setExpiry is scheduleExpiry without the key's setting: an expiresAtNs of 0 means never.
 func (e *executor) setExpiry(key *mutableKey, version *wire.VersionRecord, expiresAtNs int64, isDefault bool) {
-	version.Metadata.HasDefaultExpiry = expiresAtNs != 0 && isDefault && !e.hasOriginalRules
+	version.Metadata.HasDefaultExpiry = expiresAtNs != 0 && isDefault && e.rules.Has(rules.DefaultExpiry)
 	version.IsExpired = false
-	version.HasExplicitExpiry = expiresAtNs != 0 && !isDefault && !e.predatesRevision2
+	version.HasExplicitExpiry = expiresAtNs != 0 && !isDefault && e.rules.Has(rules.ExplicitExpiry)
 	if version.Metadata.DeletionTimeNs = expiresAtNs; expiresAtNs != 0 {
 		e.scheduleTimer(buildExpiryKey(key, version), nil)
 	}
@@ -40,7 +41,7 @@ func (e *executor) cancelExpiry(key *mutableKey, version *wire.VersionRecord) {
 // markIfExpired is applyExpiry for a version that may be saved.
 func (e *executor) markIfExpired(version *wire.VersionRecord) bool {
 	hasExpired := applyExpiry(version, e.head.TimeNs)
-	if hasExpired && !e.predatesRevision2 {
+	if hasExpired && e.rules.Has(rules.ExplicitExpiry) {
 		version.IsExpired = true
 	}
 	return hasExpired

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -48,10 +49,10 @@ func TestExpiryOfOriginalRulesKeepsItsKind(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, _ := newFirstReleaseFixture(t)
-			f.hasOriginalRules, f.now = true, f.now.Add(123_456_789)
+			f.rules, f.now = rules.Revision0, f.now.Add(123_456_789)
 			f.installDataKey(f.owner, testNamespace)
 			test.writeKey(f)
-			f.hasOriginalRules = false
+			f.rules = rules.Current
 			f.advanceTime(time.Millisecond)
 			require.Equal(t, test.isDefault, f.readVersion(1).HasDefaultExpiry)
 			f.applyOperations(buildPut(testKey, "y"), buildSetLifetime(testKey, time.Minute))
@@ -64,7 +65,7 @@ func TestExpiryOfOriginalRulesKeepsItsKind(t *testing.T) {
 
 func TestExplicitExpiryOfRevision1StaysExplicitAfterLaterChange(t *testing.T) {
 	f := newFixture(t)
-	f.hasRevision1Rules = true
+	f.rules = rules.Revision1
 	f.applyOperations(buildSetLifetime(testKey, time.Minute), f.buildExpiringPut(testKey, 2*time.Minute+7))
 	f.advanceTime(90 * time.Second)
 	f.applyOperations(buildPut(testKey, "y"))

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -77,9 +78,9 @@ func TestKeyThatIsMeantToLastIsNeverPurged(t *testing.T) {
 			f.applyOperations(f.buildExpiringPut(testKey, 0), buildPurge(testKey), buildPut(testKey, "x"))
 		},
 		"put under the original rules": func(f *fixture) {
-			f.hasOriginalRules = true
+			f.rules = rules.Revision0
 			f.applyOperations(f.buildExpiringPut(testKey, 0))
-			f.hasOriginalRules = false
+			f.rules = rules.Current
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -36,8 +37,8 @@ type fixture struct {
 	owner         pkitest.Key
 	now           time.Time
 	requestNumber uint64
-	// These apply to the blocks that the fixture builds.
-	hasOriginalRules, hasRevision1Rules bool
+	// rules applies to the blocks that the fixture builds.
+	rules rules.Revision
 	// observeBlock, if set, receives each executed block.
 	observeBlock func(block *operation.Block, execution *Execution, checkpoint *mvcc.Snapshot)
 }
@@ -51,7 +52,7 @@ func newFixture(t testing.TB) *fixture {
 func newEmptyFixture(t testingT, cluster *pkitest.Cluster, store mvcc.Store) *fixture {
 	machine, err := Open(store, cluster.Genesis)
 	require.NoError(t, err)
-	return &fixture{testingT: t, Cluster: cluster, machine: machine, store: store, owner: cluster.Companies[0].Operator, now: cluster.Time}
+	return &fixture{testingT: t, rules: rules.Current, Cluster: cluster, machine: machine, store: store, owner: cluster.Companies[0].Operator, now: cluster.Time}
 }
 
 func (f *fixture) issueKey(member int, role pki.Role, name string) pkitest.Key {
@@ -89,7 +90,7 @@ func (f *fixture) buildBlock(requests ...*operation.Request) *operation.Block {
 	head := f.machine.GetHead()
 	return operation.NewBlock(operation.BlockHeader{
 		Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: f.now.UnixNano(),
-		HasOriginalRules: f.hasOriginalRules, HasRevision1Rules: f.hasRevision1Rules,
+		Rules: f.rules,
 	}, requests)
 }
 

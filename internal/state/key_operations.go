@@ -7,6 +7,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -33,14 +34,14 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 	case put.ExpectedVersion != nil && *put.ExpectedVersion != result.Version:
 		return wire.Code_CODE_CONFLICT
 	}
-	hasDefaultExpiry := put.HasDefaultExpiry && !e.predatesRevision2
+	hasDefaultExpiry := put.HasDefaultExpiry && e.rules.Has(rules.ExplicitExpiry)
 	if hasDefaultExpiry {
 		e.cancelPurge(key)
 	} else {
 		e.postponePurge(key, put.ExpiresAtNs)
 	}
 	e.createKeyIfAbsent(key)
-	if record.Current == nil && !e.predatesRevision2 {
+	if record.Current == nil && e.rules.Has(rules.BaseVersions) {
 		record.BaseVersion = max(record.BaseVersion, e.versionFloor)
 	}
 	number := max(result.Version, record.BaseVersion, e.versionFloor) + 1
@@ -78,14 +79,14 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 	e.saveKey(key)
 	e.addChange(key, wire.ChangeKind_CHANGE_KIND_PUT, number)
 	result.Version = number
-	if !e.predatesRevision2 {
+	if e.rules.Has(rules.BaseVersions) {
 		result.BaseVersion = record.BaseVersion
 	}
 	return wire.Code_CODE_OK
 }
 
 func (e *executor) setImportID(version *wire.VersionRecord, importID uint64) {
-	if !e.predatesRevision2 {
+	if e.rules.Has(rules.ImportIDs) {
 		version.Metadata.ImportId = importID
 	}
 }
@@ -125,12 +126,12 @@ func (e *executor) changeVersions(selection *wire.VersionSelection, kind wire.Ch
 	if e.selectedVersionCount += len(numbers); e.selectedVersionCount > wire.MaxSelectedVersionCount {
 		return e.selectLimitCode(wire.Code_CODE_TOO_MANY_SELECTED_VERSIONS)
 	}
-	if slices.Contains(numbers, 0) || !e.predatesRevision2 && selection.DefaultExpiryNs != nil && (*selection.DefaultExpiryNs < 0 || kind != wire.ChangeKind_CHANGE_KIND_UNDELETE) {
+	if slices.Contains(numbers, 0) || e.rules.Has(rules.ExplicitExpiry) && selection.DefaultExpiryNs != nil && (*selection.DefaultExpiryNs < 0 || kind != wire.ChangeKind_CHANGE_KIND_UNDELETE) {
 		return wire.Code_CODE_INVALID
 	}
 	if len(numbers) == 0 {
 		numbers = []uint64{0}
-	} else if !e.predatesRevision2 {
+	} else if e.rules.Has(rules.VersionConditions) {
 		numbers = removeRepeatedNumbers(numbers)
 	}
 	result.Version, result.IsUnchanged = getCurrentVersion(key.record), true
@@ -170,7 +171,7 @@ func (e *executor) deleteVersion(key *mutableKey, version *wire.VersionRecord) b
 		return false
 	}
 	e.cancelExpiry(key, version)
-	if !e.hasOriginalRules && !version.Metadata.HasDefaultExpiry {
+	if e.rules.Has(rules.DefaultExpiry) && !version.Metadata.HasDefaultExpiry {
 		version.SuspendedExpiryNs = version.Metadata.DeletionTimeNs
 	}
 	version.Metadata.IsDeleted, version.Metadata.DeletionTimeNs = true, e.head.TimeNs
@@ -178,7 +179,7 @@ func (e *executor) deleteVersion(key *mutableKey, version *wire.VersionRecord) b
 }
 
 func (e *executor) executeUndelete(selection *wire.VersionSelection, result *wire.OperationResult) wire.Code {
-	if selection.DefaultExpiryNs == nil || e.predatesRevision2 {
+	if selection.DefaultExpiryNs == nil || !e.rules.Has(rules.ExplicitExpiry) {
 		return e.changeVersions(selection, wire.ChangeKind_CHANGE_KIND_UNDELETE, e.undeleteVersion, result)
 	}
 	return e.changeVersions(selection, wire.ChangeKind_CHANGE_KIND_UNDELETE, func(key *mutableKey, version *wire.VersionRecord) bool {
@@ -196,7 +197,7 @@ func (e *executor) executeUndelete(selection *wire.VersionSelection, result *wir
 // undeleteVersion keeps an explicit expiry that lies ahead. Otherwise it applies the key's setting anew,
 // as Vault does also for a version that has not expired yet.
 func (e *executor) undeleteVersion(key *mutableKey, version *wire.VersionRecord) bool {
-	gainsExpiry := !e.predatesRevision2 && version.Metadata.DeletionTimeNs == 0 && key.record.DeleteVersionAfterNs != 0
+	gainsExpiry := e.rules.Has(rules.ExplicitExpiry) && version.Metadata.DeletionTimeNs == 0 && key.record.DeleteVersionAfterNs != 0
 	if !version.Metadata.IsDeleted && !version.Metadata.HasDefaultExpiry && !gainsExpiry || version.Metadata.IsDestroyed {
 		return false
 	}
@@ -258,7 +259,7 @@ func (e *executor) executeCondition(condition *wire.Condition, result *wire.Oper
 	}
 	result.Version = getCurrentVersion(key.record)
 	version := key.record.Current
-	if !e.predatesRevision2 {
+	if e.rules.Has(rules.VersionConditions) {
 		version = e.loadVersion(key.name, key.record, condition.Version)
 		applyExpiry(version, e.head.TimeNs)
 		if change := condition.ExpectedChange; change != nil && (change.Sequence != key.record.ChangeSequence || change.Index != key.record.ChangeIndex || e.hasUnloggedExpiry(key)) {
@@ -288,12 +289,12 @@ func (e *executor) executeUpdateMetadata(update *wire.UpdateMetadata, result *wi
 		return code
 	}
 	e.addUsage(key.parsed.Company, computeMetadataBytes(record)-previousBytes, 0)
-	if !e.hasOriginalRules && max(previousBytes, computeMetadataBytes(record)) > maxFreeMetadataBytes {
+	if e.rules.Has(rules.BoundedWork) && max(previousBytes, computeMetadataBytes(record)) > maxFreeMetadataBytes {
 		record.PresenceSequence = e.head.Sequence // Where a page of a list ends depends on this size.
 	}
 	e.cancelPurge(key)
 	e.createKeyIfAbsent(key)
-	if !e.predatesRevision2 {
+	if e.rules.Has(rules.ImportIDs) {
 		record.MetadataImportId = update.ImportId
 	}
 	if update.MaxVersions != nil {

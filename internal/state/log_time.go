@@ -6,6 +6,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -22,7 +23,7 @@ const (
 // deadlines use log time. A leap may be an outage or a wrong clock, so what removes data also waits for running time.
 func (e *executor) advanceLogTime(block operation.BlockHeader) {
 	head := e.head
-	if e.hasOriginalRules {
+	if !e.rules.Has(rules.LogTimeRewind) {
 		head.TimeNs = max(head.TimeNs, block.Time)
 		return
 	}
@@ -31,7 +32,7 @@ func (e *executor) advanceLogTime(block operation.BlockHeader) {
 	}
 	leap := block.Time - head.TimeNs
 	isRewind := leap < -e.parameters.MaxClockSkewNs
-	if e.predatesRevision2 {
+	if !e.rules.Has(rules.RunningTime) {
 		e.updateTimerLag(block, leap, isRewind)
 	} else {
 		head.SkippedNs, head.TimerLagNs, head.TimerLagEndNs = head.SkippedNs+head.TimerLagNs, 0, 0
@@ -90,7 +91,7 @@ func (e *executor) getRunningTime() int64 { return e.head.TimeNs - e.head.Skippe
 
 // recordOutcomeRemoval notes that the outcomes whose timers were due by timerTimeNs may be gone.
 func (e *executor) recordOutcomeRemoval(timerTimeNs int64) {
-	if !e.hasOriginalRules {
+	if e.rules.Has(rules.LogTimeRewind) {
 		e.head.RemovedDeadlineNs = max(e.head.RemovedDeadlineNs, timerTimeNs-int64(outcomeRetention))
 	}
 }
@@ -99,7 +100,7 @@ func (e *executor) recordOutcomeRemoval(timerTimeNs int64) {
 // otherwise execute again (W2). That excludes one that was signed since, and an installation of keys, whose key enters the log once.
 func (e *executor) isPastDeadline(body *wire.RequestBody, signer admittedSigner) bool {
 	cannotRepeat := body.RewindSequence == e.head.RewindSequence && body.RewindSequence != 0 || signer.Role == pki.RoleReplicaSigning
-	return body.DeadlineNs < e.head.TimeNs || body.DeadlineNs <= e.head.RemovedDeadlineNs && (e.predatesRevision2 || !cannotRepeat)
+	return body.DeadlineNs < e.head.TimeNs || body.DeadlineNs <= e.head.RemovedDeadlineNs && (!e.rules.Has(rules.RunningTime) || !cannotRepeat)
 }
 
 // rewindRateLimits refills the token buckets, which would stay empty until log time has caught up.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -112,7 +113,7 @@ func (m *Machine) loadLatestState() error {
 		return err
 	}
 	defer view.Release()
-	records := &recordReader{source: view}
+	records := &recordReader{rules: rules.Current, source: view}
 	record := records.loadHead()
 	switch {
 	case records.err != nil:

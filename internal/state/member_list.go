@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -70,7 +71,7 @@ func (e *executor) prepareEntry(next *membership.MemberList, entry *wire.Company
 	if issuerKey == nil || recoveryKey == nil || e.getBytes(buildRevocationKey(company, replacedRoot, root[:])) != nil {
 		return nil
 	}
-	if index := e.members.FindMember(company); index >= 0 && e.members.GetRootFingerprint(index) == root && !e.predatesRevision2 {
+	if index := e.members.FindMember(company); index >= 0 && e.members.GetRootFingerprint(index) == root && e.rules.Has(rules.RemovalEndsGrants) {
 		// The description of a company that returns may predate the replacement of its keys.
 		record := e.loadCompany(company)
 		selectKey := func(key *wire.WrappingKey, identity *membership.Identity, current *wire.WrappingKey) *wire.WrappingKey {
@@ -154,7 +155,7 @@ func (e *executor) removeGrantsBefore(member int, sequence uint64) {
 		var record wire.NamespaceRecord
 		e.decodeRecord(key, value, &record)
 		// A company whose grants are all blocked is no recipient.
-		isAffected := e.predatesRevision2 && slices.Contains(record.RecipientCompanies, company) || !e.predatesRevision2 && slices.ContainsFunc(record.Grants, isEnded)
+		isAffected := !e.rules.Has(rules.RemovalEndsGrants) && slices.Contains(record.RecipientCompanies, company) || e.rules.Has(rules.RemovalEndsGrants) && slices.ContainsFunc(record.Grants, isEnded)
 		if name := string(key[1:]); isAffected && !strings.HasPrefix(name, company+"/") {
 			names = append(names, name)
 		}
@@ -166,7 +167,7 @@ func (e *executor) removeGrantsBefore(member int, sequence uint64) {
 			return // A storage error, which fails the block.
 		}
 		record.Grants = slices.DeleteFunc(record.Grants, isEnded)
-		if e.predatesRevision2 || !e.shouldReceiveKeys(name, record, member) {
+		if !e.rules.Has(rules.RemovalEndsGrants) || !e.shouldReceiveKeys(name, record, member) {
 			record.RecipientCompanies = slices.DeleteFunc(record.RecipientCompanies, func(other string) bool { return other == company })
 		}
 		e.saveAccessChange(name, record, true, &wire.OperationResult{})

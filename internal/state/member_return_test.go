@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -33,7 +34,7 @@ func TestM9RemovalEndsBlockedGrants(t *testing.T) {
 
 func TestUpgradeEndsGrantsThatOutlivedRemoval(t *testing.T) {
 	f := newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{MemberCount: 5}), mvcc.NewMemoryStore())
-	f.hasRevision1Rules = true
+	f.rules = rules.Revision1
 	f.installDataKey(f.owner, testNamespace)
 	f.removeBlockedCompany()
 	f.readmitCompany(f.Companies[4].BuildEntry(f.now))
@@ -41,7 +42,7 @@ func TestUpgradeEndsGrantsThatOutlivedRemoval(t *testing.T) {
 	app := f.issueKey(4, pki.RoleWorkload, "app")
 	f.requireRead(wire.Code_CODE_OK, app, buildStatusQuery())
 
-	f.hasRevision1Rules = false
+	f.rules = rules.Current
 	f.executeBlock()
 	f.requireRead(wire.Code_CODE_DENIED, app, buildStatusQuery())
 	f.requireRead(wire.Code_CODE_OK, f.issueKey(4, pki.RoleIssuer, ""), buildWrapsQuery(f.issueKey(4, pki.RoleWorkload, "later")))

@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -64,7 +65,7 @@ func (e *executor) buildNextEpoch(blockDigest wire.Digest) *membership.Epoch {
 func (e *executor) executeCommand(body *wire.RequestBody) *wire.Result {
 	var command wire.MembershipCommand
 	shared := e.loadMembership()
-	if shared == nil || wire.DecodeUnderRules(body.MembershipCommand, &command, e.hasOriginalRules) != nil || command.Kind == nil {
+	if shared == nil || e.rules.Decode(body.MembershipCommand, &command) != nil || command.Kind == nil {
 		return &wire.Result{Code: wire.Code_CODE_INVALID}
 	}
 	requiredRole := pki.RoleOperator
@@ -75,7 +76,7 @@ func (e *executor) executeCommand(body *wire.RequestBody) *wire.Result {
 		return &wire.Result{Code: wire.Code_CODE_DENIED}
 	}
 	// An installation of keys is exempt, so that no operator can keep a replica from rotating.
-	if requiredRole == pki.RoleOperator && !e.hasOriginalRules && !e.chargeCommand(&command, shared) {
+	if requiredRole == pki.RoleOperator && e.rules.Has(rules.BoundedWork) && !e.chargeCommand(&command, shared) {
 		return &wire.Result{Code: wire.Code_CODE_RATE_LIMITED}
 	}
 	record, result := shared.CloneVT(), &wire.Result{Code: wire.Code_CODE_OK}
@@ -115,7 +116,7 @@ func (e *executor) chargeCommand(command *wire.MembershipCommand, record *wire.M
 		meter.chargeWork()
 	}
 	// Neither a stolen key nor a primary that holds log time back may keep a company from locking a member out.
-	return isAllowed || !e.predatesRevision2 && (command.GetRevokeKey() != nil || command.GetSuspend() != nil) && meter.takeFreeSlot()
+	return isAllowed || e.rules.Has(rules.PendingSuspensions) && (command.GetRevokeKey() != nil || command.GetSuspend() != nil) && meter.takeFreeSlot()
 }
 
 // takeEpochToken reports whether the signer's company may end the epoch (M8).
@@ -203,7 +204,7 @@ func (e *executor) executeSuspend(record *wire.MembershipRecord, suspend *wire.S
 		return wire.Code_CODE_CONFLICT
 	case status.IsSuspendedByApproval == !suspend.IsLift:
 		// The company takes back its approval of the opposite.
-		result.IsUnchanged = e.predatesRevision2 || e.executeWithdraw(record, &wire.PendingApproval{Member: suspend.Member, IsLift: !suspend.IsLift}) != wire.Code_CODE_OK
+		result.IsUnchanged = !e.rules.Has(rules.PendingSuspensions) || e.executeWithdraw(record, &wire.PendingApproval{Member: suspend.Member, IsLift: !suspend.IsLift}) != wire.Code_CODE_OK
 		return wire.Code_CODE_OK
 	default:
 		approvalCount := len(e.addApproval(record, &wire.PendingApproval{Member: suspend.Member, IsLift: suspend.IsLift}, nil))

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -97,14 +98,14 @@ func (e *executor) openPrincipalChange(namespace, principal string) (record *wir
 func (e *executor) executeSetGrant(set *wire.SetGrant, result *wire.OperationResult) wire.Code {
 	principal := set.Grant.GetPrincipal()
 	grant := &wire.Grant{Principal: principal, CanRead: set.Grant.GetCanRead(), CanWrite: set.Grant.GetCanWrite()}
-	grant.CanPut = set.Grant.GetCanPut() && !grant.CanWrite && !e.hasOriginalRules
+	grant.CanPut = set.Grant.GetCanPut() && !grant.CanWrite && e.rules.Has(rules.PutPermission)
 	record, member, code := e.openPrincipalChange(set.Namespace, principal)
 	switch {
 	case code != wire.Code_CODE_OK:
 		return code
 	case getPermissions(grant) == 0 || !e.members.IsVoter(member):
 		return wire.Code_CODE_INVALID
-	case !e.hasOriginalRules && e.findPrincipalRevocation(principal) != 0:
+	case e.rules.Has(rules.RevokedPrincipals) && e.findPrincipalRevocation(principal) != 0:
 		return wire.Code_CODE_PRINCIPAL_REVOKED
 	}
 	index, isFound := findGrant(record, principal)

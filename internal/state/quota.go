@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -132,7 +133,7 @@ func (e *executor) reserveSignerRecord(identity *membership.Identity) bool {
 
 // addSignerUsage stops at zero, because the original rules counted no record.
 func (e *executor) addSignerUsage(company string, byteCount int64) {
-	if !e.hasOriginalRules {
+	if e.rules.Has(rules.SignerQuota) {
 		usage := e.openAccount(company).record
 		usage.SignerByteCount, usage.ChangeSequence = max(0, usage.SignerByteCount+byteCount), e.head.Sequence
 	}
@@ -156,7 +157,7 @@ func (e *executor) addPrincipalWork(record *wire.NamespaceRecord) {
 }
 
 func (e *executor) computePrincipalWork(record *wire.NamespaceRecord) int64 {
-	if e.hasOriginalRules {
+	if !e.rules.Has(rules.BoundedWork) {
 		return int64(computePrincipalBytes(record) / originalPrincipalBytesPerWork)
 	}
 	return int64(computePrincipalBytes(record) / principalBytesPerWork)
@@ -222,7 +223,7 @@ func (e *executor) startMeter(requestBytes int, operations []*wire.Operation) (m
 // computeCredit never exceeds the bucket's debt, so an idle company saves none up.
 func (m *transactionMeter) computeCredit() int64 {
 	e, credit := m.executor, *m.credit
-	if e.predatesRevision2 || credit == nil {
+	if !e.rules.Has(rules.WorkCredit) || credit == nil {
 		return 0
 	}
 	limitNs := min(2*e.parameters.MaxClockSkewNs, max(0, *m.refillTimeNs-e.head.TimeNs))
@@ -234,7 +235,7 @@ func (m *transactionMeter) computeCredit() int64 {
 // or issuer key shares that bucket with the operator that revokes it. It counts IDs, because a thief can renew a key.
 func (m *transactionMeter) takeFreeRevocation() bool {
 	maxCount := maxFreeRevocationCount
-	if m.executor.predatesRevision2 {
+	if !m.executor.rules.Has(rules.WorkCredit) {
 		maxCount = 2
 	}
 	isRevocation := len(m.operations) <= maxCount && !slices.ContainsFunc(m.operations, func(entry *wire.Operation) bool { return entry.GetRevoke() == nil })
@@ -244,7 +245,7 @@ func (m *transactionMeter) takeFreeRevocation() bool {
 // takeFreeSlot admits each operator once per block.
 func (m *transactionMeter) takeFreeSlot() bool {
 	signer, account := m.executor.signer, m.account
-	if m.executor.hasOriginalRules || signer.Role != pki.RoleOperator || len(account.freeRevokers) == maxFreeRevokerCount || slices.Contains(account.freeRevokers, signer.ID) {
+	if !m.executor.rules.Has(rules.BoundedWork) || signer.Role != pki.RoleOperator || len(account.freeRevokers) == maxFreeRevokerCount || slices.Contains(account.freeRevokers, signer.ID) {
 		return false
 	}
 	account.freeRevokers = append(account.freeRevokers, signer.ID)
@@ -260,9 +261,9 @@ func (m *transactionMeter) getDecodingWork() int64 {
 // checkLimits follows each operation. Bytes and keys are checked after the last one, so a transaction
 // may free what it adds.
 func (m *transactionMeter) checkLimits(operationIndex int) wire.Code {
-	if e := m.executor; e.hasOriginalRules && m.getExcessWork() > maxOriginalExcessWork {
+	if e := m.executor; !e.rules.Has(rules.BoundedWork) && m.getExcessWork() > maxOriginalExcessWork {
 		return wire.Code_CODE_LIMIT_EXCEEDED
-	} else if !e.hasOriginalRules && e.writes.workCount-m.initialWork+m.getDecodingWork() > maxTransactionWork {
+	} else if e.rules.Has(rules.BoundedWork) && e.writes.workCount-m.initialWork+m.getDecodingWork() > maxTransactionWork {
 		return wire.Code_CODE_TOO_MUCH_WORK
 	}
 	if operationIndex == len(m.operations)-1 && slices.ContainsFunc(m.executor.accounts, (*companyAccount).hasGrownAboveQuota) &&
@@ -280,7 +281,7 @@ func (a *companyAccount) hasGrownAboveQuota() bool {
 
 // isLimitedByQuota exempts the operations that add bytes in order to withdraw access, or to keep existing values readable.
 func (e *executor) isLimitedByQuota(entry *wire.Operation) bool {
-	if repair := entry.GetRepairWraps(); repair != nil && !e.predatesRevision2 {
+	if repair := entry.GetRepairWraps(); repair != nil && e.rules.Has(rules.RepairableWraps) {
 		return slices.ContainsFunc(repair.Wraps, func(wrap *wire.KeyWrap) bool { return len(wrap.Ciphertext) > maxExemptWrapBytes })
 	}
 	return entry.GetRevoke() == nil && entry.GetSetBlock() == nil && entry.GetRemoveGrant() == nil
@@ -295,11 +296,11 @@ func (m *transactionMeter) restoreUsage() {
 // chargeWork also charges a transaction that failed, and may leave the token bucket in debt.
 func (m *transactionMeter) chargeWork() {
 	work, head, account := m.getExcessWork(), m.executor.head, m.account
-	if account.decodingWork += m.getDecodingWork(); !m.executor.hasOriginalRules {
+	if account.decodingWork += m.getDecodingWork(); m.executor.rules.Has(rules.BoundedWork) {
 		work += min(m.getDecodingWork(), max(0, account.decodingWork-freeDecodingWork))
 	}
 	if work > 0 {
-		if !m.executor.predatesRevision2 {
+		if m.executor.rules.Has(rules.WorkCredit) {
 			*m.credit = &wire.WorkCredit{CreditNs: m.computeCredit(), Sequence: head.Sequence}
 		}
 		*m.refillTimeNs = max(*m.refillTimeNs, head.TimeNs) + work*int64(time.Second)/int64(getMaxWork(account.record.Quota))

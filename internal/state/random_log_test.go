@@ -16,6 +16,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -139,7 +140,10 @@ func runRandomLog(t *testing.T, seed uint64) {
 			l.digests[block.Sequence] = checkpoint.Digest
 		}
 	}
-	l.hasOriginalRules, l.grantee = seed%2 == 1, l.issueKey(1, pki.RoleWorkload, "app")
+	if seed%2 == 1 {
+		l.rules = rules.Revision0
+	}
+	l.grantee = l.issueKey(1, pki.RoleWorkload, "app")
 	l.signers = []pkitest.Key{l.issueKey(0, pki.RoleWorkload, "ci"), l.grantee, l.owner, l.owner, l.owner, l.owner}
 	l.applyOperations(buildCreateNamespace(randomLogNamespaces[2]), buildCreateNamespace(randomLogNamespaces[3]))
 	l.replaceStaleDataKeys()

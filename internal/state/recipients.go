@@ -5,6 +5,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -14,7 +15,7 @@ func (e *executor) shouldReceiveKeys(name string, record *wire.NamespaceRecord, 
 		return true
 	}
 	blocked := record.BlockedPrincipals
-	if e.hasOriginalRules {
+	if !e.rules.Has(rules.BlockedRecipients) {
 		blocked = nil
 	} else {
 		e.writes.workCount += int64((len(record.Grants) + len(blocked)) / comparedPrincipalsPerWork)
@@ -42,7 +43,7 @@ func (e *executor) updateRecipient(name string, record *wire.NamespaceRecord, me
 		return wire.Code_CODE_OK
 	default:
 		record.RecipientCompanies = slices.Insert(record.RecipientCompanies, index, company)
-		if len(wraps) == 0 && record.DataKeyStatus.Version > 0 && !e.predatesRevision2 {
+		if len(wraps) == 0 && record.DataKeyStatus.Version > 0 && e.rules.Has(rules.RepairableWraps) {
 			record.DataKeyStatus.IsStale = true // The company has no wrap of the current key.
 			record.IncompleteRecipients = slices.Compact(slices.Sorted(slices.Values(append(record.IncompleteRecipients, company))))
 			return wire.Code_CODE_OK

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -79,10 +80,10 @@ func TestUnblockGivesRemovedCompanyNoDataKey(t *testing.T) {
 
 func TestUpgradeExcludesCompanyThatWasBlockedUnderOriginalRules(t *testing.T) {
 	f := newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{}), mvcc.NewMemoryStore())
-	f.hasOriginalRules = true
+	f.rules = rules.Revision0
 	f.applyOperations(f.buildGrant("org2", org2Prefix, permissionRead), buildSetBlock(org2Prefix, true))
 	f.requireRecipient(true)
-	f.hasOriginalRules = false
+	f.rules = rules.Current
 	f.executeBlock()
 	require.True(t, f.readDataKeyStatus().IsStale)
 	f.requireRecipient(false)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -25,12 +26,10 @@ type recordReader struct {
 	cache *accessCache
 	// namespaces belongs to one block or one query, and may be nil.
 	namespaces *namespaceMemo
-	// hasOriginalRules is the executing block's operation.BlockHeader.HasOriginalRules.
-	hasOriginalRules bool
-	// predatesRevision2 is set while a block of rules revision 0 or 1 executes.
-	predatesRevision2 bool
-	scratch           *scratch
-	err               error
+	// rules is the revision of the executing block, or rules.Current for a query.
+	rules   rules.Revision
+	scratch *scratch
+	err     error
 }
 
 func (r *recordReader) setError(err error) {

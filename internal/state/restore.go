@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -38,7 +39,7 @@ func ApplyRestore(store mvcc.Store, genesis *membership.Genesis) error {
 		return fmt.Errorf("%w: the state or its last block has digest %s, expected %x", membership.ErrInvalidRestore, actual, expected)
 	}
 	e := (&Machine{database: database, genesis: genesis}).newExecutor(genesis.Epoch, nil, nil, nil)
-	e.head, e.predatesRevision2 = e.loadHead(), !restore.Plan.KeepsWithdrawals()
+	e.head, e.rules = e.loadHead(), max(e.rules, restore.Plan.GetRules())
 	e.head.ClusterId, e.head.BlockDigest = genesis.ClusterID[:], genesis.ClusterID[:]
 	if restore.Plan.KeepsWithdrawals() {
 		e.skipForwardLeap(restore.Plan.TimeNs - e.head.TimeNs)
@@ -49,7 +50,7 @@ func ApplyRestore(store mvcc.Store, genesis *membership.Genesis) error {
 	tables := []byte{tableAudit, tableEpoch, tableListStep, tableMemberList}
 	if restore.Plan.KeepsWithdrawals() {
 		e.restoreAuditChains()
-		if tables = tables[1:]; e.head.RulesRevision < 2 {
+		if tables = tables[1:]; !rules.Revision(e.head.RulesRevision).Has(rules.RemovalEndsGrants) {
 			e.removeGrantsOfRemovedCompanies() // The upgrade would find no earlier member list.
 		}
 	}

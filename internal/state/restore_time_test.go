@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -18,7 +19,7 @@ func (f *fixture) restoreAfter(delay time.Duration) {
 	source.Release()
 	f.machine.database.Close()
 	f.now = f.now.Add(delay)
-	plan := &wire.RestorePlan{RulesRevision: membership.RestoreRulesRevision, StateDigest: digest[:], TimeNs: f.now.UnixNano()}
+	plan := &wire.RestorePlan{RulesRevision: uint32(rules.Current), StateDigest: digest[:], TimeNs: f.now.UnixNano()}
 	genesis.Restore = &membership.Restore{Plan: &membership.RestorePlan{RestorePlan: plan, Members: genesis.Epoch.MemberList, OriginID: genesis.ClusterID}}
 	require.NoError(f, ApplyRestore(f.store, &genesis))
 	var err error

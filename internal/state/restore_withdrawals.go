@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -28,7 +29,7 @@ func ListLaterRevocations(known mvcc.Reader, sequence uint64, members *membershi
 // MayHaveLaterWithdrawals is false only if ListWithdrawals would return nothing but revocations for known's own state at sequence,
 // and wrapping keys for which isListed holds.
 func MayHaveLaterWithdrawals(known mvcc.Reader, sequence uint64, isListed func(*wire.WrappingKey) bool) (isPossible bool, err error) {
-	records, members := &recordReader{source: known}, &wire.MembershipRecord{}
+	records, members := &recordReader{rules: rules.Current, source: known}, &wire.MembershipRecord{}
 	isPossible = records.loadRequiredRecord(buildMembershipKey(), members) && members.ChangeSequence > sequence &&
 		slices.ContainsFunc(members.Members, func(status *wire.MemberState) bool { return status.IsSuspendedByOwner || status.IsSuspendedByApproval })
 	records.scanRange([]byte{tableNamespace}, []byte{tableNamespace + 1}, func(key, value []byte) bool {
@@ -47,7 +48,7 @@ func MayHaveLaterWithdrawals(known mvcc.Reader, sequence uint64, isListed func(*
 
 // RemoveReplacedRoots drops the revocations that a decision on a new root has written to known.
 func RemoveReplacedRoots(known mvcc.Reader, revocations []*wire.KnownRevocation) ([]*wire.KnownRevocation, error) {
-	records := &recordReader{source: known}
+	records := &recordReader{rules: rules.Current, source: known}
 	revocations = slices.DeleteFunc(revocations, func(revocation *wire.KnownRevocation) bool {
 		return records.getBytes(buildRevocationKey(revocation.Company, replacedRoot, revocation.Fingerprint)) != nil
 	})
@@ -64,7 +65,7 @@ func removeVoidRevocations(revocations []*wire.KnownRevocation, known, latest *m
 }
 
 func listRevocations(source mvcc.Reader, isSelected func(*wire.RevocationRecord) bool) (revocations []*wire.KnownRevocation, err error) {
-	records := &recordReader{source: source}
+	records := &recordReader{rules: rules.Current, source: source}
 	records.scanRange([]byte{tableRevocation}, []byte{tableRevocation + 1}, func(key, value []byte) bool {
 		if record := (&wire.RevocationRecord{}); !records.decodeRecord(key, value, record) || !isSelected(record) {
 			return records.err == nil
@@ -101,7 +102,7 @@ func ListWithdrawals(source, known mvcc.Reader, members *membership.MemberList) 
 			body.Revocations = append(body.Revocations, revocation)
 		}
 	}
-	sourceRecords, knownRecords := &recordReader{source: source}, &recordReader{source: known, members: summary.Members}
+	sourceRecords, knownRecords := &recordReader{rules: rules.Current, source: source}, &recordReader{rules: rules.Current, source: known, members: summary.Members}
 	body.AccessWithdrawals = listAccessWithdrawals(sourceRecords, knownRecords)
 	body.Suspensions = listSuspensions(sourceRecords, knownRecords)
 	body.WrappingKeys = listPublishedKeys(sourceRecords, knownRecords)

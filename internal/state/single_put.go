@@ -3,6 +3,7 @@ package state
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -25,7 +26,7 @@ func cutFirstField(encoded []byte) (content, rest []byte) {
 }
 
 // decodeOperations returns the operations of a transaction, which are valid until the next call.
-func (s *singlePut) decodeOperations(encoded []byte, hasOriginalRules bool) ([]*wire.Operation, error) {
+func (s *singlePut) decodeOperations(encoded []byte, revision rules.Revision) ([]*wire.Operation, error) {
 	operation, laterOperations := cutFirstField(encoded)
 	if put, laterFields := cutFirstField(operation); put != nil && len(laterOperations)+len(laterFields) == 0 {
 		if s.put = (wire.Put{}); s.put.UnmarshalVTUnsafe(put) == nil && s.put.ProtoReflect().GetUnknown() == nil {
@@ -34,6 +35,6 @@ func (s *singlePut) decodeOperations(encoded []byte, hasOriginalRules bool) ([]*
 		}
 	}
 	var transaction wire.Transaction
-	err := wire.DecodeUnderRules(encoded, &transaction, hasOriginalRules)
+	err := revision.Decode(encoded, &transaction)
 	return transaction.Operations, err
 }

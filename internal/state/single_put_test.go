@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -36,10 +37,10 @@ func FuzzSinglePutMatchesGeneratedDecoder(fuzz *testing.F) {
 	earlier := wire.Encode(&wire.Transaction{Operations: []*wire.Operation{wrapPut(&wire.Put{Key: "earlier", ExpectedVersion: new(uint64(1))})}})
 	fuzz.Fuzz(func(t *testing.T, encoded []byte) {
 		var memory singlePut
-		_, err := memory.decodeOperations(earlier, false)
+		_, err := memory.decodeOperations(earlier, rules.Current)
 		require.NoError(t, err)
 		var expected wire.Transaction
-		operations, err := memory.decodeOperations(encoded, false)
+		operations, err := memory.decodeOperations(encoded, rules.Current)
 		require.Equal(t, wire.DecodeBounded(encoded, &expected), err)
 		require.Equal(t, wire.Encode(&wire.Transaction{Operations: expected.Operations}), wire.Encode(&wire.Transaction{Operations: operations}))
 	})

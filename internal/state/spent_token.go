@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -22,7 +23,7 @@ const (
 // executeSpendToken makes a token single-use for every copy of an issuer's disk.
 func (e *executor) executeSpendToken(spend *wire.SpendToken, result *wire.OperationResult) wire.Code {
 	switch {
-	case e.predatesRevision2 || len(spend.TokenId) != tokenIDBytes || len(spend.KeyDigest) != len(wire.Digest{}):
+	case !e.rules.Has(rules.SpentTokens) || len(spend.TokenId) != tokenIDBytes || len(spend.KeyDigest) != len(wire.Digest{}):
 		return wire.Code_CODE_INVALID
 	case e.signer.Role != pki.RoleIssuer:
 		return wire.Code_CODE_DENIED

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -38,7 +39,7 @@ func TestCreditOfBlocksEndsAtTwiceTheSkew(t *testing.T) {
 	f := newLowWorkQuotaFixture(t)
 	limit := workBurstDuration + 2*time.Duration(f.Genesis.Message.Parameters.MaxClockSkewNs)
 	meter := transactionMeter{
-		executor:     &executor{parameters: f.Genesis.Message.Parameters, head: &wire.HeadRecord{Sequence: 1 << 60}},
+		executor:     &executor{recordReader: recordReader{rules: rules.Current}, parameters: f.Genesis.Message.Parameters, head: &wire.HeadRecord{Sequence: 1 << 60}},
 		refillTimeNs: new(int64(time.Hour)), credit: new(&wire.WorkCredit{}),
 	}
 	require.EqualValues(t, limit-workBurstDuration, meter.computeCredit())

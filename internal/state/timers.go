@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -107,7 +108,7 @@ func (e *executor) visitTimers(cursor *[]byte, endNs int64, budget *timerBudget,
 	*cursor, isFinished = nil, true
 	e.scanRange(start, []byte{start[0] + 1}, func(key, value []byte) bool {
 		isDue := getTimerTime(key) <= endNs
-		if !isDue || budget.recordCount <= 0 || e.writes.workCount+e.namespaces.workCount >= budget.workEnd && !e.hasOriginalRules {
+		if !isDue || budget.recordCount <= 0 || e.writes.workCount+e.namespaces.workCount >= budget.workEnd && e.rules.Has(rules.BoundedWork) {
 			lowerCursor(cursor, bytes.Clone(key))
 			isFinished = !isDue
 			return false
@@ -135,7 +136,7 @@ func (e *executor) handleTimer(key []byte, timer *wire.TimerRecord) {
 		key = moveTimerKey(key, tableTimer, getTimerTime(key)+timer.SkippedNs)
 	}
 	switch runningNs := getTimerTime(key) - timer.SkippedNs; {
-	case e.predatesRevision2 || !waitsForRunningTime(key):
+	case !e.rules.Has(rules.RunningTime) || !waitsForRunningTime(key):
 		e.fireTimer(key, timer)
 	case runningNs > e.getRunningTime():
 		e.saveTimer(moveTimerKey(key, tableDeferredTimer, runningNs), timer, &e.head.DeferredTimerCursor)
@@ -166,7 +167,7 @@ func (e *executor) fireTimer(timerKey []byte, timer *wire.TimerRecord) {
 		e.expireVersion(timerKey)
 	case timerPurge: // A change of the key cannot cancel a deferred timer.
 		key := e.openTimerKey(string(subject))
-		if e.predatesRevision2 || key.record.PurgeTimeNs == getTimerTime(timerKey) && key.record.PurgeSkippedNs == timer.SkippedNs {
+		if !e.rules.Has(rules.RunningTime) || key.record.PurgeTimeNs == getTimerTime(timerKey) && key.record.PurgeSkippedNs == timer.SkippedNs {
 			e.purgeKey(key)
 		}
 	case timerToken:
@@ -200,7 +201,7 @@ func (e *executor) deleteSigner(publicKey []byte, record *wire.SignerRecord) {
 // for good. Any sign that the key is meant to last, such as a put without an expiry, cancels the purge.
 func (e *executor) postponePurge(key *mutableKey, expiresAtNs int64) {
 	isTemporary := key.record.IsTombstone || key.record.PurgeTimeNs != 0
-	if !isTemporary || expiresAtNs == 0 || expiresAtNs > math.MaxInt64-int64(expiredKeyRetention) || e.hasOriginalRules {
+	if !isTemporary || expiresAtNs == 0 || expiresAtNs > math.MaxInt64-int64(expiredKeyRetention) || !e.rules.Has(rules.TemporaryKeys) {
 		e.cancelPurge(key)
 		return
 	}
@@ -229,14 +230,14 @@ func (e *executor) openTimerKey(name string) *mutableKey {
 func (e *executor) removeTombstone(name string, timerTimeNs int64) {
 	key := e.openTimerKey(name)
 	dueNs := key.record.UpdatedAtNs + int64(tombstoneRetention)
-	if !key.isStored || !key.record.IsTombstone || dueNs > e.head.TimeNs || dueNs != timerTimeNs && !e.predatesRevision2 {
+	if !key.isStored || !key.record.IsTombstone || dueNs > e.head.TimeNs || dueNs != timerTimeNs && e.rules.Has(rules.RunningTime) {
 		return // A later purge has its own timer.
 	}
-	if !e.predatesRevision2 { // A key without a record has no change in the log, whose timer may be in the other table.
+	if e.rules.Has(rules.RunningTime) { // A key without a record has no change in the log, whose timer may be in the other table.
 		e.head.ChangeLogHorizon = max(e.head.ChangeLogHorizon, key.record.ChangeSequence)
 	}
 	e.writes.deleteKey(buildKey(tableKey, name))
-	if !e.hasOriginalRules {
+	if e.rules.Has(rules.ErasureCheckpoints) {
 		e.head.BytesSinceCheckpoint += checkpointBytesPerRemovedKey
 	}
 	namespace, bucketKey := key.parsed.Namespace, buildPurgeBucketKey(key.parsed)

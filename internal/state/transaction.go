@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -21,7 +22,7 @@ type transactionState struct {
 
 // selectLimitCode returns code, which names a limit, unless the block's rules predate it.
 func (e *executor) selectLimitCode(code wire.Code) wire.Code {
-	if e.hasOriginalRules {
+	if !e.rules.Has(rules.BoundedWork) {
 		return wire.Code_CODE_LIMIT_EXCEEDED
 	}
 	return code
@@ -29,7 +30,7 @@ func (e *executor) selectLimitCode(code wire.Code) wire.Code {
 
 // executeTransaction returns a result that is valid until the next call.
 func (e *executor) executeTransaction(encoded []byte) *wire.Result {
-	operations, err := e.singlePut.decodeOperations(encoded, e.hasOriginalRules)
+	operations, err := e.singlePut.decodeOperations(encoded, e.rules)
 	switch {
 	case errors.Is(err, wire.ErrDecodedSize), err == nil && len(operations) > wire.MaxOperationCount:
 		return &wire.Result{Code: wire.Code_CODE_LIMIT_EXCEEDED}
@@ -56,7 +57,7 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 		*results[index] = wire.OperationResult{}
 		code := e.executeOperation(entry, results[index])
 		if code == wire.Code_CODE_OK {
-			if e.hasOriginalRules || index == len(results)-1 || !isPrincipalChange(operations[index+1]) {
+			if !e.rules.Has(rules.BoundedWork) || index == len(results)-1 || !isPrincipalChange(operations[index+1]) {
 				e.saveChangedNamespace()
 			}
 			code = meter.checkLimits(index)
@@ -69,7 +70,7 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 			}
 			e.cache, e.changes, e.hasAdmissionChanged = cache, e.changes[:changeCount], hasAdmissionChanged
 			failure := &wire.Result{Code: code, FailedOperationIndex: uint32(index)}
-			if code == wire.Code_CODE_CONFLICT || code == wire.Code_CODE_CAS_REQUIRED && !e.predatesRevision2 {
+			if code == wire.Code_CODE_CONFLICT || code == wire.Code_CODE_CAS_REQUIRED && e.rules.Has(rules.VersionConditions) {
 				failure.Operations = results[index : index+1]
 			}
 			return failure

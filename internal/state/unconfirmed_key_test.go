@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -17,14 +18,14 @@ func TestUpgradeMarksWrappingKeyThatMayHaveBeenReinstated(t *testing.T) {
 	isUnconfirmed := func(company string) bool {
 		return f.readAsOwner(&wire.Query{Kind: &wire.Query_WrappingKeys{WrappingKeys: &wire.WrappingKeysQuery{Company: company}}}).WrappingKeys[0].IsUnconfirmed
 	}
-	f.hasRevision1Rules = true
+	f.rules = rules.Revision1
 	f.requireWrite(wire.Code_CODE_OK, f.Companies[1].Operator, buildRevokeFingerprint(wire.Digest{1}))
 	f.decide(buildRemoval("org5"))
 	f.readmitCompany(f.Companies[4].BuildEntry(f.now))
 	f.decide(buildRemoval("org4"))
 	require.False(t, isUnconfirmed("org5"))
 
-	f.hasRevision1Rules = false
+	f.rules = rules.Current
 	f.executeBlock()
 	for company, expected := range map[string]bool{"org1": false, "org2": false, "org4": true, "org5": true} {
 		require.Equal(t, expected, isUnconfirmed(company), company)

@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -59,9 +60,9 @@ func TestRevocationCoversWhatFirstReleaseMayHaveRenewed(t *testing.T) {
 		enrolled := createKey(func(key []byte) (*wire.CertificateChain, error) {
 			return authority.Enroll(pki.RoleWorkload, "app", key, validity)
 		})
-		f.hasRevision1Rules = true
+		f.rules = rules.Revision1
 		f.requireWrite(wire.Code_CODE_DENIED, untraced, buildDelete(testKey))
-		f.hasRevision1Rules = false
+		f.rules = rules.Current
 
 		revoked, err := x509.ParseCertificate(f.issueKey(0, pki.RoleWorkload, "app").Chain.Certificates[0])
 		require.NoError(t, err)

@@ -5,19 +5,20 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // upgradeRecords precedes the first block of a rules revision. It repairs the records that only earlier ones could write.
-func (e *executor) upgradeRecords(revision uint32) {
-	previous := e.head.RulesRevision
-	e.head.RulesRevision = max(previous, revision)
-	if previous < 1 && revision >= 1 {
+func (e *executor) upgradeRecords() {
+	previous := rules.Revision(e.head.RulesRevision)
+	e.head.RulesRevision = uint32(max(previous, e.rules))
+	if previous < rules.Revision1 && e.rules >= rules.Revision1 {
 		e.removeBlockedRecipients()
 		e.removePrivilegedSigners()
 		e.removeUnverifiableApprovals()
 	}
-	if previous < 2 && revision >= 2 {
+	if previous < rules.Revision2 && e.rules >= rules.Revision2 {
 		e.removeOversizedChanges()
 		e.removeGrantsOfRemovedCompanies()
 		e.registerSigners()
@@ -81,7 +82,7 @@ func (e *executor) removeUnverifiableApprovals() {
 // one. A default expiry is a setting added to a block's time, whose nanoseconds no client could have predicted.
 func (r *recordReader) classifyExpiry(record *wire.KeyRecord, version *wire.VersionRecord) {
 	metadata := version.GetMetadata()
-	if r.predatesRevision2 || metadata.GetDeletionTimeNs() == 0 || metadata.HasDefaultExpiry || version.HasExplicitExpiry {
+	if !r.rules.Has(rules.ExplicitExpiry) || metadata.GetDeletionTimeNs() == 0 || metadata.HasDefaultExpiry || version.HasExplicitExpiry {
 		return
 	}
 	expiresAtNs := metadata.DeletionTimeNs

@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -15,7 +16,7 @@ const (
 
 // retireVersion stores the version that a put has replaced.
 func (e *executor) retireVersion(key *mutableKey, version *wire.VersionRecord) {
-	if e.hasOriginalRules {
+	if !e.rules.Has(rules.VersionLengths) {
 		e.saveVersion(key, version)
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -21,7 +22,7 @@ const (
 func (e *executor) removeOldestVersions(key *mutableKey, versionCount uint64) {
 	if versionCount > 1 {
 		e.removedVersionCount += int(versionCount)
-		if e.removedVersionCount > maxRemovedVersionCount && !e.hasOriginalRules {
+		if e.removedVersionCount > maxRemovedVersionCount && e.rules.Has(rules.BoundedWork) {
 			e.discardOldestVersions(key, versionCount)
 			return
 		}

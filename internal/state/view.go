@@ -3,6 +3,7 @@ package state
 import (
 	"sync"
 
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 
@@ -39,7 +40,7 @@ func (m *Machine) acquirePinnedView(owner mvcc.PinOwner, sequence uint64) (*stat
 		state.view = *view
 	}
 	state.latest = latest
-	state.recordReader = recordReader{source: &state.view, members: latest.head.Epoch.MemberList, scratch: &state.ownScratch, namespaces: &state.ownMemo}
+	state.recordReader = recordReader{rules: rules.Current, source: &state.view, members: latest.head.Epoch.MemberList, scratch: &state.ownScratch, namespaces: &state.ownMemo}
 	// The view is ahead of the head only inside FinishRestore.
 	if latest.cache.firstSequence <= state.view.Sequence && state.view.Sequence <= latest.head.Sequence {
 		state.cache = latest.cache

@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -27,12 +28,12 @@ var withdrawalEvents = map[string]func(f *withdrawalFixture, withdraw func()){
 	"nothing": func(_ *withdrawalFixture, withdraw func()) { withdraw() },
 	"upgrade from revision 0": func(f *withdrawalFixture, withdraw func()) {
 		withdraw()
-		f.hasOriginalRules = false
+		f.rules = rules.Current
 		f.executeBlock()
 	},
 	"upgrade from revision 1": func(f *withdrawalFixture, withdraw func()) {
 		withdraw()
-		f.hasRevision1Rules = false
+		f.rules = rules.Current
 		f.executeBlock()
 	},
 	"removal and return": func(f *withdrawalFixture, withdraw func()) {
@@ -46,7 +47,12 @@ var withdrawalEvents = map[string]func(f *withdrawalFixture, withdraw func()){
 
 func newWithdrawalFixture(t *testing.T, event string) *withdrawalFixture {
 	f := &withdrawalFixture{fixture: newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{MemberCount: 5}), mvcc.NewMemoryStore())}
-	f.hasOriginalRules, f.hasRevision1Rules = event == "upgrade from revision 0", event == "upgrade from revision 1"
+	switch event {
+	case "upgrade from revision 0":
+		f.rules = rules.Revision0
+	case "upgrade from revision 1":
+		f.rules = rules.Revision1
+	}
 	f.company, f.oldAuthority = f.Companies[4], f.Companies[4].Issuer
 	f.installDataKey(f.owner, testNamespace)
 	first := f.issueKey(4, pki.RoleWorkload, "app")
@@ -65,7 +71,7 @@ func newWithdrawalFixture(t *testing.T, event string) *withdrawalFixture {
 	require.NoError(t, err)
 
 	f.grantAccess()
-	if f.holders = []pkitest.Key{first, renewed}; f.hasOriginalRules {
+	if f.holders = []pkitest.Key{first, renewed}; f.rules == rules.Revision0 {
 		f.holders = f.holders[:1] // The first release's issuers wrote no lineage, so this renewal follows the upgrade.
 	}
 	require.NotContains(t, f.probeAccess(), false)

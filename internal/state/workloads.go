@@ -5,6 +5,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -19,7 +20,7 @@ func (r *recordReader) findPrincipalRevocation(principal string) uint64 {
 func (e *executor) executeRegisterWorkload(register *wire.RegisterWorkload, result *wire.OperationResult) wire.Code {
 	subject, isValid := e.parseSubjectID(register.Id)
 	switch {
-	case !isValid || e.hasOriginalRules:
+	case !isValid || !e.rules.Has(rules.WorkloadRegistry):
 		return wire.Code_CODE_INVALID
 	case !canActForCompany(e.signer.Role) || subject.Member != e.signer.Member:
 		return wire.Code_CODE_DENIED
@@ -33,7 +34,7 @@ func (e *executor) executeRegisterWorkload(register *wire.RegisterWorkload, resu
 // registerIdentity adds nothing above the company's quota. It does not fail there either, because the
 // list is for operators to read and decides no access.
 func (e *executor) registerIdentity(identity *membership.Identity) (isAdded bool) {
-	if e.hasOriginalRules || !canHoldGrant(identity.Role) {
+	if !e.rules.Has(rules.WorkloadRegistry) || !canHoldGrant(identity.Role) {
 		return false
 	}
 	key, company, byteCount := buildKey(tableWorkload, identity.ID), e.getCompanyName(identity.Member), computeRecordBytes(identity.ID)

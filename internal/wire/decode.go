@@ -35,15 +35,6 @@ func DecodeBounded(encoded []byte, message BoundedMessage) error {
 	return decodeWithinLimit(encoded, message, min(baseDecodedBytes+maxSmallExpansion*len(encoded), largeBaseDecodedBytes+maxLargeExpansion*len(encoded)))
 }
 
-// DecodeUnderRules decodes a part of a block. The original rules had no limit on the decoded size, and a
-// block that was committed under them must keep its results.
-func DecodeUnderRules(encoded []byte, message BoundedMessage, hasOriginalRules bool) error {
-	if hasOriginalRules {
-		return message.UnmarshalVTUnsafe(encoded)
-	}
-	return DecodeBounded(encoded, message)
-}
-
 // decodeWithinLimit requires maxDecodedBytes >= baseDecodedBytes.
 func decodeWithinLimit(encoded []byte, message BoundedMessage, maxDecodedBytes int) error {
 	if len(encoded) > maxUncheckedBytes {

@@ -185,11 +185,14 @@ func BenchmarkDecodeBounded(b *testing.B) {
 		"256 writes": {Writes: slices.Repeat([][]byte{make([]byte, 500)}, MaxFrameLength)},
 	} {
 		encoded := Encode(message)
-		for variant, isUnbounded := range map[string]bool{"bounded": false, "unbounded": true} {
+		for variant, decode := range map[string]func([]byte) error{
+			"bounded":   func(encoded []byte) error { return DecodeBounded(encoded, message) },
+			"unbounded": message.UnmarshalVTUnsafe,
+		} {
 			b.Run(name+"/"+variant, func(b *testing.B) {
 				for b.Loop() {
 					*message = Request{}
-					if err := DecodeUnderRules(encoded, message, isUnbounded); err != nil {
+					if err := decode(encoded); err != nil {
 						b.Fatal(err)
 					}
 				}

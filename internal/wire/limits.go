@@ -5,9 +5,6 @@ import "time"
 // FormatVersion is the version of every signed, hashed or stored message in this package.
 const FormatVersion = 1
 
-// BlockRulesRevision names the execution rules of the blocks that this build proposes.
-const BlockRulesRevision = 2
-
 // MaxProtocolVersion is the highest version of the replicated rules that this build implements. A
 // cluster starts at 1, and q companies switch on a later one (M9).
 const MaxProtocolVersion = 1

@@ -17,6 +17,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage/datadir"
@@ -117,7 +118,7 @@ func (c *testCluster) signDecision(change *wire.ClusterChange) (requests []*oper
 
 // buildBlock returns a block of epoch 0. A nil parent is the genesis record.
 func (c *testCluster) buildBlock(parent *operation.Block, requests ...*operation.Request) *operation.Block {
-	header := operation.BlockHeader{Sequence: 1, Parent: c.genesis.ClusterID, Time: c.now.UnixNano()}
+	header := operation.BlockHeader{Rules: rules.Current, Sequence: 1, Parent: c.genesis.ClusterID, Time: c.now.UnixNano()}
 	if parent != nil {
 		header.Sequence, header.Parent = parent.Sequence+1, parent.Digest
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage/datadir"
@@ -125,7 +126,7 @@ func TestNewerFormatsAreRefusedByName(t *testing.T) {
 
 	ownerPath := filepath.Join(f.replica.DataDirectory, "current", "OWNER")
 	owner := readFile(t, ownerPath)
-	owner[8] = wire.BlockRulesRevision + 1
+	owner[8] = byte(rules.Current + 1)
 	checksumOffset := len(owner) - 4
 	binary.LittleEndian.PutUint32(owner[checksumOffset:], crc32.Checksum(owner[:checksumOffset], crc32.MakeTable(crc32.Castagnoli)))
 	require.NoError(t, os.WriteFile(ownerPath, owner, 0o600))

@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -65,7 +66,7 @@ func (c *Company) buildPlan(source *File, now time.Time) *wire.RestorePlan {
 	plan := &wire.RestorePlan{
 		FormatVersion: wire.FormatVersion, PreviousClusterId: c.genesis.ClusterID[:], OriginClusterId: originID[:],
 		MemberList: c.trust.Members.Encoded, Parameters: c.genesis.Message.Parameters,
-		Sequence: sequence, StateDigest: source.manifest.Digest[:], TimeNs: now.UnixNano(), RulesRevision: membership.RestoreRulesRevision,
+		Sequence: sequence, StateDigest: source.manifest.Digest[:], TimeNs: now.UnixNano(), RulesRevision: uint32(rules.Current),
 	}
 	if sequence > source.Sequence {
 		plan.LockedBlockDigest = digest[:]

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -34,7 +35,7 @@ func TestW5UnrecordedOutcomeYieldsToAttemptWithChain(t *testing.T) {
 			decoded, err := operation.DecodeRequest(request.GetWrite(), f.Genesis.ClusterID, nil)
 			require.NoError(t, err)
 			if decoded.Body.SignerChain == nil {
-				block := operation.NewBlock(operation.BlockHeader{Sequence: 1}, []*operation.Request{decoded})
+				block := operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Sequence: 1}, []*operation.Request{decoded})
 				results := operation.NewBlockResults(f.Genesis.Epoch.Digest, block, [][]byte{wire.Encode(&wire.Result{Code: wire.Code_CODE_NOT_ADMITTED})})
 				signature := f.Companies[member].ActiveKey.Signer.Sign(operation.BuildExecutedBytes(f.Genesis.ClusterID, results.Executed))
 				reply.Body = &wire.ReplicaMessage_WriteReply{WriteReply: &wire.WriteReply{Proof: results.BuildRangeProof(0), Signature: signature}}

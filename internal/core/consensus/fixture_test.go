@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -57,7 +58,7 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	cluster := getCluster()
 	f := &fixture{Cluster: cluster, t: t, clock: &consensus.Clock{Now: cluster.Time}, outbox: consensus.NewOutbox(0)}
-	f.parent = operation.NewBlock(operation.BlockHeader{Sequence: 10, Time: cluster.Time.UnixNano()}, nil)
+	f.parent = operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Sequence: 10, Time: cluster.Time.UnixNano()}, nil)
 	keys := slices.Clone(cluster.Genesis.Epoch.Keys)
 	keys[rotatedMember] = &wire.MemberKeys{ActiveKey: keys[rotatedMember].StandbyKey}
 	var err error
@@ -148,7 +149,7 @@ func (f *fixture) signRequest(body *wire.RequestBody) *operation.Request {
 }
 
 func (f *fixture) buildBlock(parent *operation.Block, requests ...*operation.Request) *operation.Block {
-	return operation.NewBlock(operation.BlockHeader{Epoch: f.epoch.Number, Sequence: parent.Sequence + 1, Parent: parent.Digest, Time: f.clock.Now.UnixNano()}, requests)
+	return operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Epoch: f.epoch.Number, Sequence: parent.Sequence + 1, Parent: parent.Digest, Time: f.clock.Now.UnixNano()}, requests)
 }
 
 func buildBallot(phase wire.Phase, view uint64, block *operation.Block) *wire.Ballot {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -199,8 +200,8 @@ func (c *Core) isValidChild(block *operation.Block, parentTime int64) bool {
 	}
 	// Only a view's tip and its ancestors can have earlier rules, and they do not pass here. So no
 	// such block follows one with the current rules.
-	if block.GetRulesRevision() != wire.BlockRulesRevision {
-		c.rejectProposal("O3", fmt.Errorf("block %d has rules_revision=%d, expected %d", block.Sequence, block.GetRulesRevision(), wire.BlockRulesRevision))
+	if block.Rules != rules.Current {
+		c.rejectProposal("O3", fmt.Errorf("block %d has rules_revision=%d, expected %d", block.Sequence, block.Rules, rules.Current))
 		return false
 	}
 	// The block is kept: a quorum may have locked it under rules revision 1, which did not verify every signature (W6).

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -19,6 +20,7 @@ func (c *Core) proposeBlock() {
 		return
 	}
 	header := operation.BlockHeader{
+		Rules:    rules.Current,
 		Epoch:    c.epoch.Number,
 		Sequence: c.voting.anchor.Sequence + 1,
 		Parent:   c.voting.anchor.Digest,

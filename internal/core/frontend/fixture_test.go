@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -156,7 +157,7 @@ func (f *fixture) signRequest(signer pkitest.Key, write *wire.Operation) *operat
 // executeBlock does not tell the server.
 func (f *fixture) executeBlock(requests ...*operation.Request) *node.SignedBlock {
 	head := f.node.GetHead()
-	block := operation.NewBlock(operation.BlockHeader{Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: f.now.UnixNano()}, requests)
+	block := operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: f.now.UnixNano()}, requests)
 	execution, err := f.node.Execute(block)
 	require.NoError(f.t, err)
 	return &node.SignedBlock{Epoch: head.Epoch, Results: operation.NewBlockResults(head.Epoch.Digest, block, execution.Results)}

@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -35,16 +36,17 @@ func TestLogResponsesUseBoundedMemory(t *testing.T) {
 		HostKey: make([]byte, signature.Ed25519KeySize), Writes: slices.Repeat([][]byte{unsignedWrite}, wire.MaxFrameLength),
 	})}
 	for name, testCase := range map[string]struct {
-		requests                     []*operation.Request
-		hasOriginalRules, isAccepted bool
+		requests   []*operation.Request
+		revision   rules.Revision
+		isAccepted bool
 	}{
-		"one long chain":                 {requests: []*operation.Request{signChain(1_000_000)}},
-		"one long chain, original rules": {requests: []*operation.Request{signChain(1_000_000)}, hasOriginalRules: true, isAccepted: true},
-		"many shorter chains":            {requests: slices.Repeat([]*operation.Request{signChain(1000)}, 1000), isAccepted: true},
-		"writes without signatures":      {requests: slices.Repeat([]*operation.Request{unsignedFrame}, 256)},
+		"one long chain":                 {revision: rules.Current, requests: []*operation.Request{signChain(1_000_000)}},
+		"one long chain, original rules": {revision: rules.Revision0, requests: []*operation.Request{signChain(1_000_000)}, isAccepted: true},
+		"many shorter chains":            {revision: rules.Current, requests: slices.Repeat([]*operation.Request{signChain(1000)}, 1000), isAccepted: true},
+		"writes without signatures":      {revision: rules.Current, requests: slices.Repeat([]*operation.Request{unsignedFrame}, 256)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			block := operation.NewBlock(operation.BlockHeader{HasOriginalRules: testCase.hasOriginalRules}, testCase.requests)
+			block := operation.NewBlock(operation.BlockHeader{Rules: testCase.revision}, testCase.requests)
 			frame := wire.Encode(&wire.PeerMessage{Body: &wire.PeerMessage_LogResponse{LogResponse: &wire.LogResponse{Blocks: slices.Repeat([][]byte{block.Encoded}, 4)}}})
 			initialBytes := measureLiveBytes()
 			message, err := wire.DecodePeerMessage(frame)

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -64,7 +65,7 @@ func buildFirstBlock(cluster *pkitest.Cluster) (*operation.Block, func(wire.Phas
 	request := operation.SignRequest(clusterID, operator.Signer, &wire.RequestBody{
 		SignerChain: operator.Chain, SessionId: make([]byte, operation.SessionIDSize), DeadlineNs: cluster.Time.Add(time.Minute).UnixNano(), Transaction: []byte{0},
 	})
-	block := operation.NewBlock(operation.BlockHeader{Sequence: 1, Parent: clusterID, Time: cluster.Time.UnixNano()}, []*operation.Request{request})
+	block := operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Sequence: 1, Parent: clusterID, Time: cluster.Time.UnixNano()}, []*operation.Request{request})
 	return block, func(phase wire.Phase, member int) *wire.Vote {
 		return membership.SignBallot(clusterID, member, cluster.Companies[member].ActiveKey.Signer, &wire.Ballot{Phase: phase, Sequence: 1, Digest: block.Digest[:]})
 	}

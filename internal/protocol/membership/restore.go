@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -18,8 +19,6 @@ const (
 	restorePlanDomain     wire.Domain = "restore-plan"
 	restoreApprovalDomain wire.Domain = "restore-approval"
 
-	// RestoreRulesRevision is that of a new plan. An earlier plan keeps its rules, and so its first state digest.
-	RestoreRulesRevision = 2
 	// MaxApprovalBytes holds 50,000 revocations of the longest IDs.
 	MaxApprovalBytes = 32 << 20
 	// MaxGenesisBytes bounds a genesis record, which in a restored cluster holds the approvals.
@@ -65,7 +64,10 @@ func (p *RestorePlan) GetNumberFloor() uint64 {
 }
 
 // KeepsWithdrawals reports whether the restore applies more of the approvals' withdrawals of trust than revocations.
-func (p *RestorePlan) KeepsWithdrawals() bool { return p.RulesRevision >= 2 }
+func (p *RestorePlan) KeepsWithdrawals() bool { return p.GetRules().Has(rules.RestoredWithdrawals) }
+
+// GetRules returns the revision of the build that wrote the plan. Every build derives the same first state under it.
+func (p *RestorePlan) GetRules() rules.Revision { return rules.Revision(p.RulesRevision) }
 
 // ListEarlierClusterIDs returns the ID of each cluster from which the restored one descends.
 func (p *RestorePlan) ListEarlierClusterIDs() []wire.Digest {
@@ -97,8 +99,8 @@ func DecodeRestorePlan(encoded []byte) (*RestorePlan, error) {
 	if err := errors.Join(previousErr, originErr, membersErr); err != nil {
 		return nil, fmt.Errorf("%w: plan: %w", ErrInvalidRestore, err)
 	}
-	if plan.RulesRevision > RestoreRulesRevision {
-		return nil, fmt.Errorf("%w: plan: rules_revision=%d, highest supported %d", ErrInvalidRestore, plan.RulesRevision, RestoreRulesRevision)
+	if rules.Revision(plan.RulesRevision) > rules.Current {
+		return nil, fmt.Errorf("%w: plan: rules_revision=%d, highest supported %d", ErrInvalidRestore, plan.RulesRevision, rules.Current)
 	}
 	if slices.ContainsFunc(plan.EarlierClusterIds, func(id []byte) bool { return len(id) != len(wire.Digest{}) }) {
 		return nil, fmt.Errorf("%w: plan: an entry of earlier_cluster_ids is no digest", ErrInvalidRestore)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -21,31 +22,16 @@ type BlockHeader struct {
 	Parent   wire.Digest
 	// Time is log time in nanoseconds since 1970.
 	Time int64
-	// HasOriginalRules marks a block of rules revision 0. Its outcomes may have been confirmed, so it
-	// executes under the rules that held when it was proposed.
-	HasOriginalRules bool
-	// HasRevision1Rules marks a block of rules revision 1 in the same way.
-	HasRevision1Rules bool
+	// Rules is the revision under which the block was proposed, and under which every build executes it.
+	Rules rules.Revision
 	// FollowsClockStep reports that the primary's wall clock has recently stepped (O8).
 	FollowsClockStep bool
-}
-
-// GetRulesRevision returns the revision of the rules that execute the block.
-func (h BlockHeader) GetRulesRevision() uint32 {
-	switch {
-	case h.HasOriginalRules:
-		return 0
-	case h.HasRevision1Rules:
-		return 1
-	default:
-		return wire.BlockRulesRevision
-	}
 }
 
 // IsExecutableIn reports whether the block may be committed and executed in epoch. Replicas with the
 // original rules could commit a block that names an earlier epoch, and their log must still execute.
 func (h BlockHeader) IsExecutableIn(epoch uint64) bool {
-	return h.Epoch == epoch || h.HasOriginalRules && h.Epoch < epoch
+	return h.Epoch == epoch || (!h.Rules.Has(rules.ExactBlockEpoch) && h.Epoch < epoch)
 }
 
 // IsOverdue reports whether the block would execute a write whose deadline is more than maxClockSkew before now (W7).
@@ -88,7 +74,7 @@ func NewBlock(header BlockHeader, requests []*Request) *Block {
 		TimeNs:        header.Time,
 		Requests:      make([][]byte, len(requests)),
 
-		RulesRevision:    header.GetRulesRevision(),
+		RulesRevision:    uint32(header.Rules),
 		FollowsClockStep: header.FollowsClockStep,
 	}
 	for index, request := range requests {
@@ -129,8 +115,8 @@ func parseBlock(encoded []byte, clusterID wire.Digest, authenticated *RequestCac
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: parent: %w", ErrInvalidBlock, err)
 	}
-	if message.RulesRevision > wire.BlockRulesRevision {
-		return nil, nil, fmt.Errorf("%w: rules_revision=%d, highest supported %d", ErrInvalidBlock, message.RulesRevision, wire.BlockRulesRevision)
+	if rules.Revision(message.RulesRevision) > rules.Current {
+		return nil, nil, fmt.Errorf("%w: rules_revision=%d, highest supported %d", ErrInvalidBlock, message.RulesRevision, rules.Current)
 	}
 	if len(message.Requests) > wire.MaxBlockRequestCount {
 		return nil, nil, fmt.Errorf("%w: %d requests, limit %d", ErrInvalidBlock, len(message.Requests), wire.MaxBlockRequestCount)
@@ -138,7 +124,7 @@ func parseBlock(encoded []byte, clusterID wire.Digest, authenticated *RequestCac
 	block := &Block{
 		BlockHeader: BlockHeader{
 			Epoch: message.Epoch, Sequence: message.Sequence, Parent: parent, Time: message.TimeNs,
-			HasOriginalRules: message.RulesRevision == 0, HasRevision1Rules: message.RulesRevision == 1, FollowsClockStep: message.FollowsClockStep,
+			Rules: rules.Revision(message.RulesRevision), FollowsClockStep: message.FollowsClockStep,
 		},
 		Requests: make([]*Request, len(message.Requests)),
 		Encoded:  encoded,
@@ -146,11 +132,11 @@ func parseBlock(encoded []byte, clusterID wire.Digest, authenticated *RequestCac
 	}
 	var entries []signature.Entry
 	for index, encodedRequest := range message.Requests {
-		if !block.HasOriginalRules { // Cached requests were parsed under the current rules.
+		if block.Rules.Has(rules.BoundedDecoding) { // Cached requests were parsed under the current rules.
 			block.Requests[index] = authenticated.takeRequest(encodedRequest)
 		}
 		if block.Requests[index] == nil {
-			if block.Requests[index], entries, err = parseRequest(encodedRequest, clusterID, entries, block.HasOriginalRules); err != nil {
+			if block.Requests[index], entries, err = parseRequest(encodedRequest, clusterID, entries, block.Rules); err != nil {
 				return nil, nil, fmt.Errorf("%w: index=%d: %w: %w", ErrInvalidBlock, index, ErrInvalidRequest, err)
 			}
 		}

@@ -13,13 +13,14 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 var (
 	requestClusterID = wire.Digest{1}
 	requestSigner    = signature.NewEd25519Signer(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
-	blockHeader      = operation.BlockHeader{Epoch: 1, Sequence: 2, Parent: wire.Digest{3}, Time: 4}
+	blockHeader      = operation.BlockHeader{Rules: rules.Current, Epoch: 1, Sequence: 2, Parent: wire.Digest{3}, Time: 4}
 )
 
 func signEditedRequest(edit func(*wire.RequestBody)) *operation.Request {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -97,7 +98,7 @@ type UnverifiedRequest struct {
 
 // ParseRequest is DecodeRequest without the verification.
 func ParseRequest(encoded []byte, clusterID wire.Digest) (UnverifiedRequest, error) {
-	request, entries, err := parseRequest(encoded, clusterID, nil, false)
+	request, entries, err := parseRequest(encoded, clusterID, nil, rules.Current)
 	if err != nil {
 		return UnverifiedRequest{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
@@ -116,7 +117,7 @@ func (u UnverifiedRequest) VerifySignatures(verifier *signature.Verifier) error 
 func PeekSignerChain(encoded []byte) *wire.CertificateChain {
 	var message wire.Request
 	var body wire.RequestBody
-	if wire.DecodeBounded(encoded, &message) != nil || decodeBody(message.Body, &body, false) != nil {
+	if wire.DecodeBounded(encoded, &message) != nil || decodeBody(message.Body, &body, rules.Current) != nil {
 		return nil
 	}
 	return body.SignerChain
@@ -133,7 +134,7 @@ func DecodeRequests(encoded [][]byte, clusterID wire.Digest, verifier *signature
 	requests, entries := make([]DecodedRequest, len(encoded)), make([]signature.Entry, 0, len(encoded))
 	entryEnds := make([]int, len(encoded))
 	for index := range encoded {
-		request, extended, err := parseRequest(encoded[index], clusterID, entries, false)
+		request, extended, err := parseRequest(encoded[index], clusterID, entries, rules.Current)
 		if err != nil {
 			requests[index].Err = fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 		} else {
@@ -149,7 +150,7 @@ func DecodeRequests(encoded [][]byte, clusterID wire.Digest, verifier *signature
 }
 
 // parseRequest leaves the verification of the signatures, which it appends to entries, to the caller.
-func parseRequest(encoded []byte, clusterID wire.Digest, entries []signature.Entry, hasOriginalRules bool) (*Request, []signature.Entry, error) {
+func parseRequest(encoded []byte, clusterID wire.Digest, entries []signature.Entry, revision rules.Revision) (*Request, []signature.Entry, error) {
 	if len(encoded) > wire.MaxRequestBytes {
 		return nil, nil, fmt.Errorf("%d bytes, limit %d", len(encoded), wire.MaxRequestBytes)
 	}
@@ -172,7 +173,7 @@ func parseRequest(encoded []byte, clusterID wire.Digest, entries []signature.Ent
 		return parseFrame(encoded, &message, clusterID, entries)
 	}
 	body := &wire.RequestBody{}
-	if err := decodeBody(message.Body, body, hasOriginalRules); err != nil {
+	if err := decodeBody(message.Body, body, revision); err != nil {
 		return nil, nil, err
 	}
 	if err := wire.CheckFormatVersion(body); err != nil {
@@ -193,8 +194,8 @@ func parseRequest(encoded []byte, clusterID wire.Digest, entries []signature.Ent
 
 // decodeBody shortens an overlong chain, which stays too long to be valid. A body lives as long as its
 // block, and each empty certificate would take twelve times its encoding.
-func decodeBody(encoded []byte, body *wire.RequestBody, hasOriginalRules bool) error {
-	err := wire.DecodeUnderRules(encoded, body, hasOriginalRules)
+func decodeBody(encoded []byte, body *wire.RequestBody, revision rules.Revision) error {
+	err := revision.Decode(encoded, body)
 	if certificates := body.SignerChain.GetCertificates(); len(certificates) > wire.MaxChainLength {
 		body.SignerChain.Certificates = slices.Clone(certificates[:wire.MaxChainLength+1])
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -112,7 +113,7 @@ func parseFrame(encoded []byte, message *wire.Request, clusterID wire.Digest, en
 }
 
 func parseFramedWrite(encoded, hostKey []byte, body *wire.RequestBody) (wire.Digest, error) {
-	if err := decodeBody(encoded, body, false); err != nil {
+	if err := decodeBody(encoded, body, rules.Current); err != nil {
 		return wire.Digest{}, err
 	}
 	delegation := Delegation{NotAfterNs: body.DelegationNotAfterNs}

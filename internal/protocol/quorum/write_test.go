@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func buildRequest(digest wire.Digest) *operation.Request {
 
 // buildWriteReplies returns each member's reply for a request at index 1 of a block.
 func (f fixture) buildWriteReplies(epoch *membership.Epoch, sequence uint64, attempt wire.Digest, result *wire.Result) []writeReply {
-	block := operation.NewBlock(operation.BlockHeader{Epoch: epoch.Number, Sequence: sequence}, []*operation.Request{buildRequest(wire.Digest{}), buildRequest(attempt)})
+	block := operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Epoch: epoch.Number, Sequence: sequence}, []*operation.Request{buildRequest(wire.Digest{}), buildRequest(attempt)})
 	results := operation.NewBlockResults(epoch.Digest, block, [][]byte{nil, wire.Encode(result)})
 	replies := make([]writeReply, len(f.Companies))
 	for member, company := range f.Companies {

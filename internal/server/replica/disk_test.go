@@ -18,6 +18,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/server/replica"
 	"github.com/rivenmoor/heptad/internal/storage/datadir"
 	"github.com/rivenmoor/heptad/internal/storage/diskfile"
@@ -116,7 +117,7 @@ func TestReplicaMakesEarlierReleasesRefuseItsDirectory(t *testing.T) {
 	require.NoError(t, c.replicas[0].stop())
 	path := filepath.Join(c.Companies[0].Replica.DataDirectory, "current", "OWNER")
 	const magic = "HEPTADOW"
-	payload, _, _, err := diskfile.DecodeEnvelopeUpTo(magic, wire.BlockRulesRevision, disktest.MustReadFile(t, vfs.Default, path))
+	payload, _, _, err := diskfile.DecodeEnvelopeUpTo(magic, uint32(rules.Current), disktest.MustReadFile(t, vfs.Default, path))
 	require.NoError(t, err)
 	require.NoError(t, diskfile.WriteFileAtomically(vfs.Default, path, diskfile.EncodeEnvelope(magic, 1, payload)))
 

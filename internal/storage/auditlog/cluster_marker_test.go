@@ -14,6 +14,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -63,7 +64,7 @@ func TestLogsOfAnotherClusterAreArchived(t *testing.T) {
 
 func TestUnmarkedLogOfPreviousClusterIsArchived(t *testing.T) {
 	// The previous cluster has outlived the plan's time.
-	fileSystem, restore := vfs.NewMem(), buildRestore(membership.RestoreRulesRevision, time.Now().Add(-time.Hour))
+	fileSystem, restore := vfs.NewMem(), buildRestore(uint32(rules.Current), time.Now().Add(-time.Hour))
 	recordClusterRead(t, fileSystem, wire.Digest{1}, "org1/default/first")
 	renameMarkers(t, fileSystem, wire.Digest{1}, nil)
 	reads := recordReadAndList(t, newClusterRecorder(fileSystem, wire.Digest{2}, restore), "org1/default/second")
@@ -111,7 +112,7 @@ func TestUpgradeDividesLogsThatEarlierReleaseContinuedAfterRestore(t *testing.T)
 }
 
 func TestRestoredClusterWritesNoRecordBeforeItsMarker(t *testing.T) {
-	disk, restore := vfs.NewMem(), buildRestore(membership.RestoreRulesRevision, time.Now())
+	disk, restore := vfs.NewMem(), buildRestore(uint32(rules.Current), time.Now())
 	var isFull atomic.Bool
 	isFull.Store(true)
 	recorder := newClusterRecorder(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {

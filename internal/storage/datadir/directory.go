@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/storage/diskfile"
 	"github.com/rivenmoor/heptad/internal/storage/kvstore"
 	"github.com/rivenmoor/heptad/internal/storage/wal"
@@ -35,7 +36,7 @@ const (
 
 	ownerMagic = "HEPTADOW"
 	// ownerVersion keeps out a build with earlier execution rules, which would misread the WAL's blocks.
-	ownerVersion = wire.BlockRulesRevision
+	ownerVersion = uint32(rules.Current)
 )
 
 var (

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -94,7 +95,7 @@ func (a *adversary) forgeWriteReply(c *clientConnection, requestID uint64, reque
 
 // buildForgedWriteReply returns an unsigned reply that denies every write of request.
 func buildForgedWriteReply(epoch *membership.Epoch, sequence uint64, request *operation.Request) *wire.WriteReply {
-	block := operation.NewBlock(operation.BlockHeader{Epoch: epoch.Number, Sequence: sequence}, []*operation.Request{request})
+	block := operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Epoch: epoch.Number, Sequence: sequence}, []*operation.Request{request})
 	denial := wire.Encode(&wire.Result{Code: wire.Code_CODE_DENIED, IsRecorded: true, Sequence: sequence})
 	return &wire.WriteReply{Proof: operation.NewBlockResults(epoch.Digest, block, slices.Repeat([][]byte{denial}, len(request.Writes))).BuildRangeProof(0)}
 }

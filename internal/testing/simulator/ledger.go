@@ -206,8 +206,8 @@ func (s *Simulation) executeDecisions() {
 
 func (s *Simulation) executeBlock(block *operation.Block) error {
 	ledger, epoch := s.ledger, s.ledger.getLatestEpoch()
-	if parent := ledger.findEntry(block.Sequence - 1); block.HasOriginalRules && parent != nil && !parent.block.HasOriginalRules {
-		return errors.New("it has the original rules, and its parent the current ones")
+	if parent := ledger.findEntry(block.Sequence - 1); parent != nil && block.Rules < parent.block.Rules {
+		return errors.New("its rules revision is below its parent's")
 	}
 	execution, err := ledger.machine.Execute(block)
 	if err != nil {

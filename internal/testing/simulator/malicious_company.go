@@ -18,6 +18,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -74,7 +75,7 @@ func (m *maliciousCompany) buildBlock(head state.Head, decisionCounter uint64) *
 	// Few drawn credentials are valid, so only an approval by the real operator reliably reaches the checks of its change.
 	operator := m.company.Operator.Credential
 	requests = append(requests, m.signRequest(operator, &wire.RequestBody{MembershipCommand: m.drawApproval(head, decisionCounter, operator)}))
-	return operation.NewBlock(operation.BlockHeader{Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: m.now.UnixNano()}, requests)
+	return operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: m.now.UnixNano()}, requests)
 }
 
 // drawApproval returns an encoded command that approves a random change.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -34,7 +35,7 @@ func sendUnsignedWrite(t *testing.T, s *Simulation, session int, receivers ...in
 func proposeAsLiar(s *Simulation, request *operation.Request) *operation.Block {
 	dropMessages(s, func(packet Packet) bool { return packet.From == 0 && !isMessageKind(packet, "status") })
 	head := s.GetCommittedBlock(s.GetCommittedSequence())
-	block := operation.NewBlock(operation.BlockHeader{Sequence: head.Sequence + 1, Parent: head.Digest, Time: s.GetTime().UnixNano()}, []*operation.Request{request})
+	block := operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Sequence: head.Sequence + 1, Parent: head.Digest, Time: s.GetTime().UnixNano()}, []*operation.Request{request})
 	for backup := 1; backup < len(s.companies); backup++ {
 		s.Inject(Packet{From: 0, To: backup, Message: wrapProposal(s.SignBallot(0, buildBallot(wire.Phase_PHASE_PREPARE, 0, block)), block)})
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -19,7 +20,7 @@ func wrapProposal(vote *wire.Vote, block *operation.Block) *wire.PeerMessage {
 // delivers the body under an unsigned ballot that matches the header.
 func TestBlockOfPreviousEpochIsNotCommitted(t *testing.T) {
 	const primary, memberCount = 0, 7
-	for _, hasOriginalRules := range []bool{false, true} {
+	for _, revision := range []rules.Revision{rules.Current, rules.Revision0} {
 		s := startCluster(t, memberCount, primary)
 		rotateKeys(t, s, 3)
 		requireSavedPut(t, s, 0)
@@ -27,7 +28,7 @@ func TestBlockOfPreviousEpochIsNotCommitted(t *testing.T) {
 		require.NoError(t, s.RunFor(20*time.Millisecond))
 
 		head := s.GetCommittedBlock(s.GetCommittedSequence())
-		header := operation.BlockHeader{Epoch: head.Epoch - 1, Sequence: head.Sequence + 1, Parent: head.Digest, Time: head.Time, HasOriginalRules: hasOriginalRules}
+		header := operation.BlockHeader{Epoch: head.Epoch - 1, Sequence: head.Sequence + 1, Parent: head.Digest, Time: head.Time, Rules: revision}
 		block := operation.NewBlock(header, nil)
 		ballot := buildBallot(wire.Phase_PHASE_PREPARE, 0, block)
 		ballot.Epoch = head.Epoch
@@ -78,7 +79,7 @@ func TestClusterThatHaltedAtBlockOfPreviousEpochResumes(t *testing.T) {
 				s.Kill(member)
 			}
 			buildChild := func(parent *operation.Block, epoch uint64, requests ...*operation.Request) (*operation.Block, *wire.Record) {
-				header := operation.BlockHeader{Epoch: epoch, Sequence: parent.Sequence + 1, Parent: parent.Digest, Time: s.GetTime().UnixNano(), HasOriginalRules: true}
+				header := operation.BlockHeader{Epoch: epoch, Sequence: parent.Sequence + 1, Parent: parent.Digest, Time: s.GetTime().UnixNano(), Rules: rules.Revision0}
 				block := operation.NewBlock(header, requests)
 				return s.ledger.addBlock(block.Encoded), &wire.Record{Body: &wire.Record_Block{Block: block.Encoded}}
 			}
@@ -122,7 +123,7 @@ func TestW6LockedBlockWithInvalidSignatureSurvivesUpgradeAndCatchUp(t *testing.T
 		dropMessages(s, func(Packet) bool { return true })
 		require.NoError(t, s.RunFor(20*time.Millisecond))
 		request := s.newByzantineHost(s.companies[byzantineCompany]).buildUnsignedWrite(ownSession)
-		header := operation.BlockHeader{Sequence: 1, Parent: s.genesis.ClusterID, Time: s.GetTime().UnixNano(), HasRevision1Rules: true}
+		header := operation.BlockHeader{Sequence: 1, Parent: s.genesis.ClusterID, Time: s.GetTime().UnixNano(), Rules: rules.Revision1}
 		block := s.ledger.addBlock(operation.NewBlock(header, []*operation.Request{request}).Encoded)
 		lock := &wire.Certificate{Ballot: buildBallot(wire.Phase_PHASE_PREPARE, 0, block)}
 		for member := range 5 {

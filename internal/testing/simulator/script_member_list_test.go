@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -98,7 +99,7 @@ func TestBlockOfFormerMemberListIsNotCommitted(t *testing.T) {
 
 	// Even the direct votes of a whole quorum of the former list, the removed member's included, commit nothing.
 	head := s.GetCommittedBlock(s.GetStatus(victim).CommittedSequence)
-	block := operation.NewBlock(operation.BlockHeader{Epoch: 0, Sequence: head.Sequence + 1, Parent: head.Digest, Time: head.Time}, nil)
+	block := operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Epoch: 0, Sequence: head.Sequence + 1, Parent: head.Digest, Time: head.Time}, nil)
 	proposal := &wire.Proposal{Vote: s.SignBallot(liar, buildBallot(wire.Phase_PHASE_PREPARE, 0, block)), Block: block.Encoded}
 	s.Inject(Packet{From: liar, To: victim, Message: &wire.PeerMessage{Body: &wire.PeerMessage_Proposal{Proposal: proposal}}})
 	for _, phase := range []wire.Phase{wire.Phase_PHASE_PREPARE, wire.Phase_PHASE_COMMIT} {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -149,7 +150,7 @@ func TestEclipsedReplicaRejectsCertificateOfRetiredKeys(t *testing.T) {
 	_, endPartition := dropMessages(s, func(packet Packet) bool { return packet.To == victim })
 	rotateKeys(t, s, 0, 1, 2)
 	head := s.GetCommittedBlock(s.GetStatus(victim).CommittedSequence)
-	forged := operation.NewBlock(operation.BlockHeader{Sequence: head.Sequence + 1, Parent: head.Digest, Time: head.Time}, nil)
+	forged := operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Sequence: head.Sequence + 1, Parent: head.Digest, Time: head.Time}, nil)
 	certificate := s.adversary.forgeCertificate(buildBallot(wire.Phase_PHASE_COMMIT, 0, forged))
 	require.NoError(t, s.GetStatus(victim).Epoch.VerifyCertificate(nil, certificate, wire.Phase_PHASE_COMMIT))
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -135,7 +136,7 @@ func TestO2NoSecondPrepareAfterCommitMovesAnchorOffLosingBranch(t *testing.T) {
 	_, removeFilter := dropMessages(s, func(packet Packet) bool { return packet.From == victim || packet.To == victim })
 	losing := head
 	for range losingBlockCount {
-		losing = operation.NewBlock(operation.BlockHeader{Sequence: losing.Sequence + 1, Parent: losing.Digest, Time: head.Time}, nil)
+		losing = operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Sequence: losing.Sequence + 1, Parent: losing.Digest, Time: head.Time}, nil)
 		proposal := &wire.Proposal{Vote: s.SignBallot(primary, buildBallot(wire.Phase_PHASE_PREPARE, 0, losing)), Block: losing.Encoded}
 		s.Inject(Packet{From: primary, To: victim, Message: &wire.PeerMessage{Body: &wire.PeerMessage_Proposal{Proposal: proposal}}})
 	}

@@ -7,24 +7,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func TestO3ProposalWithEarlierRulesIsNotCommitted(t *testing.T) {
 	const primary, memberCount = 0, 4
-	for _, hasRevision1Rules := range []bool{false, true} {
+	for revision := range rules.Current + 1 {
 		s := startCluster(t, memberCount, primary)
 		requireSavedPut(t, s, 0)
 		dropMessages(s, func(packet Packet) bool { return packet.From == primary && !isMessageKind(packet, "status") })
 		require.NoError(t, s.RunFor(20*time.Millisecond))
 
 		head := s.GetCommittedBlock(s.GetCommittedSequence())
-		header := operation.BlockHeader{Epoch: head.Epoch, Sequence: head.Sequence + 1, Parent: head.Digest, Time: head.Time, HasRevision1Rules: hasRevision1Rules}
+		header := operation.BlockHeader{Epoch: head.Epoch, Sequence: head.Sequence + 1, Parent: head.Digest, Time: head.Time, Rules: revision}
 		block := operation.NewBlock(header, nil)
 		for backup := 1; backup < memberCount; backup++ {
 			s.Inject(Packet{From: primary, To: backup, Message: wrapProposal(s.SignBallot(primary, buildBallot(wire.Phase_PHASE_PREPARE, 0, block)), block)})
 		}
 		requireSavedPut(t, s, 0)
-		require.Equal(t, !hasRevision1Rules, block.Digest == s.GetCommittedBlock(block.Sequence).Digest)
+		require.Equal(t, revision == rules.Current, block.Digest == s.GetCommittedBlock(block.Sequence).Digest)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -123,7 +124,7 @@ func TestPrimaryThatCensorsBehindFullBlocksIsDeposedWithinSecond(t *testing.T) {
 	block, padding := s.GetCommittedBlock(s.GetCommittedSequence()), buildUnadmittedRequest(s, operation.FullBlockCost)
 	firstSequence, write := block.Sequence, s.Put(0)
 	for range time.Second / (50 * time.Millisecond) {
-		block = operation.NewBlock(operation.BlockHeader{Sequence: block.Sequence + 1, Parent: block.Digest, Time: s.GetTime().UnixNano()}, []*operation.Request{padding})
+		block = operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Sequence: block.Sequence + 1, Parent: block.Digest, Time: s.GetTime().UnixNano()}, []*operation.Request{padding})
 		for backup := 1; backup < 4 && !write.IsDone; backup++ {
 			s.Inject(Packet{From: 0, To: backup, Message: wrapProposal(s.SignBallot(0, buildBallot(wire.Phase_PHASE_PREPARE, 0, block)), block)})
 		}
@@ -152,7 +153,7 @@ func TestPrimaryThatAlternatesPaddedAndTimelyBlocksIsDeposedWithinSecond(t *test
 				require.NoError(t, s.RunFor(min(delay, endTime-s.now)))
 			}
 			proposeBlock := func(request *operation.Request, delay time.Duration) {
-				block = operation.NewBlock(operation.BlockHeader{Sequence: block.Sequence + 1, Parent: block.Digest, Time: s.GetTime().UnixNano()}, []*operation.Request{request})
+				block = operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Sequence: block.Sequence + 1, Parent: block.Digest, Time: s.GetTime().UnixNano()}, []*operation.Request{request})
 				broadcastMessage(wrapProposal(s.SignBallot(0, buildBallot(wire.Phase_PHASE_PREPARE, 0, block)), block), delay)
 			}
 			for s.now < endTime {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -23,7 +24,7 @@ func TestPrimaryThatWithholdsBodiesCannotLengthenFetches(t *testing.T) {
 	require.NoError(t, s.RunFor(20*time.Millisecond))
 	block := s.GetCommittedBlock(s.GetCommittedSequence())
 	for index := range 30 {
-		block = operation.NewBlock(operation.BlockHeader{Sequence: block.Sequence + 1, Parent: block.Digest, Time: s.GetTime().UnixNano()}, nil)
+		block = operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Sequence: block.Sequence + 1, Parent: block.Digest, Time: s.GetTime().UnixNano()}, nil)
 		vote := s.SignBallot(0, buildBallot(wire.Phase_PHASE_PREPARE, 0, block))
 		for _, backup := range correctMembers {
 			message := wrapProposal(vote, block)

@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -107,7 +108,7 @@ func (c *Cluster) executeBlock(timeOffset time.Duration, requests ...*operation.
 
 func (c *Cluster) executeBlockAt(logTime int64, requests []*operation.Request) error {
 	head := c.Machine.GetHead()
-	block := operation.NewBlock(operation.BlockHeader{Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: logTime}, requests)
+	block := operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: logTime}, requests)
 	execution, err := c.Machine.Execute(block)
 	if err != nil {
 		return err

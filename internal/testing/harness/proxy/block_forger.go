@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -40,7 +41,7 @@ func (b *blockForger) forgeLog(victim *wire.Status, sequence uint64) (response *
 		return nil, ""
 	}
 	if b.forged == nil || b.forged.Sequence != sequence || b.forged.Epoch != victim.Epoch {
-		b.forged = operation.NewBlock(operation.BlockHeader{Epoch: victim.Epoch, Sequence: sequence, Parent: wire.Digest(b.head.Digest), Time: time.Now().UnixNano()}, nil)
+		b.forged = operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Epoch: victim.Epoch, Sequence: sequence, Parent: wire.Digest(b.head.Digest), Time: time.Now().UnixNano()}, nil)
 	}
 	ballot := &wire.Ballot{Phase: wire.Phase_PHASE_COMMIT, Epoch: victim.Epoch, View: victim.View, Sequence: sequence, Digest: b.forged.Digest[:]}
 	var valid, invalid []*wire.MemberSignature

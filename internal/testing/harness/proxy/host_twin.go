@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -188,7 +189,7 @@ func (t *hostTwin) forgeWriteReply(requestID uint64, encoded []byte) {
 	if err != nil || key == nil {
 		return
 	}
-	block := operation.NewBlock(operation.BlockHeader{Epoch: t.staleEpoch.Number, Sequence: t.staleEpoch.ParentSequence + 1}, []*operation.Request{request})
+	block := operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Epoch: t.staleEpoch.Number, Sequence: t.staleEpoch.ParentSequence + 1}, []*operation.Request{request})
 	results := make([][]byte, len(request.Writes))
 	for index := range results {
 		results[index] = wire.Encode(&wire.Result{Code: wire.Code_CODE_OK, IsRecorded: true, Sequence: block.Sequence, Index: uint32(index)})

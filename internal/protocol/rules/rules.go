@@ -1,0 +1,100 @@
+// Package rules names the revisions of the execution rules and the features that each one introduced.
+//
+// A block executes under the revision that it stores, in every later build, because its outcomes may have been
+// confirmed. So each change to execution is a Feature of Current, and the code keeps the earlier behavior.
+package rules
+
+import "github.com/rivenmoor/heptad/internal/wire"
+
+// Revision is the version of the execution rules of a block or a restore plan.
+type Revision uint32
+
+// Stored blocks hold these numbers, so a released one never changes.
+const (
+	Revision0 Revision = 0 // v0.1.0
+	Revision1 Revision = 1 // v0.2.0
+	Revision2 Revision = 2 // v0.3.0
+
+	// Current is the revision of the blocks that this build proposes, and the highest that it executes.
+	Current = Revision2
+)
+
+// Feature is a change to execution. Its value is the first revision that has it.
+type Feature Revision
+
+// Features of Revision1.
+const (
+	// BoundedDecoding: a request's decoded size is limited.
+	BoundedDecoding = Feature(Revision1)
+	// ExactBlockEpoch: a block executes only in the epoch that it names.
+	ExactBlockEpoch = Feature(Revision1)
+	// RestrictedAuthorities: a CA certifies only the roles that it is meant for.
+	RestrictedAuthorities = Feature(Revision1)
+	// SignerQuota: signer records count against a quota.
+	SignerQuota = Feature(Revision1)
+	// PutPermission: a grant can allow puts alone.
+	PutPermission = Feature(Revision1)
+	// RevokedPrincipals: a revoked identity receives no grant, and its transaction stops at its revocation.
+	RevokedPrincipals = Feature(Revision1)
+	// OrderedWrappingKeys: publications of wrapping keys are rate-limited, and never bring back an earlier key.
+	OrderedWrappingKeys = Feature(Revision1)
+	// FreshDataKeys: a put may use a data key that its writer has confirmed since the last revocation (S4).
+	FreshDataKeys = Feature(Revision1)
+	// BlockedRecipients: a blocked company receives no new data key.
+	BlockedRecipients = Feature(Revision1)
+	// ErasureCheckpoints: log time and removed keys make a checkpoint due, which erases removed data.
+	ErasureCheckpoints = Feature(Revision1)
+	// DefaultExpiry: a version records that its expiry came from the key's setting.
+	DefaultExpiry = Feature(Revision1)
+	// TemporaryKeys: a key whose versions all expire is purged.
+	TemporaryKeys = Feature(Revision1)
+	// LogTimeRewind: log time can move backward after a clock jump (O8).
+	LogTimeRewind = Feature(Revision1)
+	// BoundedWork: the work of a transaction, a command and a block's timers is metered and limited.
+	BoundedWork = Feature(Revision1)
+	// VersionLengths: a replaced version's length is stored apart from its value.
+	VersionLengths = Feature(Revision1)
+	// WorkloadRegistry: a company's workloads are listed.
+	WorkloadRegistry = Feature(Revision1)
+)
+
+// Features of Revision2.
+const (
+	// SplitChangeRecords: a block's changes fill several bounded records, which name each key once.
+	SplitChangeRecords = Feature(Revision2)
+	// RepairableWraps: a writer can replace another author's data key, and missing wraps are tracked and repaired.
+	RepairableWraps = Feature(Revision2)
+	// UntracedSigners: a signer's record names the CAs that may have certified it.
+	UntracedSigners = Feature(Revision2)
+	// ExplicitExpiry: a version records the kind of its expiry and that it has expired.
+	ExplicitExpiry = Feature(Revision2)
+	// BaseVersions: a key records the version from which its numbers count, and a put reports it.
+	BaseVersions = Feature(Revision2)
+	// ImportIDs: versions and metadata name the import that wrote them.
+	ImportIDs = Feature(Revision2)
+	// VersionConditions: a condition can name an earlier version, and a selection's repeated numbers count once.
+	VersionConditions = Feature(Revision2)
+	// RunningTime: timers that erase data count only the time during which the cluster ran.
+	RunningTime = Feature(Revision2)
+	// RemovalEndsGrants: a company's removal ends all its grants, and its return keeps its later wrapping keys.
+	RemovalEndsGrants = Feature(Revision2)
+	// PendingSuspensions: an approval of a suspension can be withdrawn, and no quota prevents a suspension.
+	PendingSuspensions = Feature(Revision2)
+	// WorkCredit: a company earns work credit while log time stands still.
+	WorkCredit = Feature(Revision2)
+	// SpentTokens: issuers spend enrollment tokens in the log.
+	SpentTokens = Feature(Revision2)
+	// RestoredWithdrawals: a restore applies the approvals' withdrawals of trust, and continues the audit chains.
+	RestoredWithdrawals = Feature(Revision2)
+)
+
+// Has reports whether the revision includes feature.
+func (r Revision) Has(feature Feature) bool { return r >= Revision(feature) }
+
+// Decode decodes a part of a block of this revision. The message's fields alias encoded.
+func (r Revision) Decode(encoded []byte, message wire.BoundedMessage) error {
+	if !r.Has(BoundedDecoding) {
+		return message.UnmarshalVTUnsafe(encoded)
+	}
+	return wire.DecodeBounded(encoded, message)
+}
