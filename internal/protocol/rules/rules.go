@@ -14,9 +14,10 @@ const (
 	Revision0 Revision = 0 // v0.1.0
 	Revision1 Revision = 1 // v0.2.0
 	Revision2 Revision = 2 // v0.3.0
+	Revision3 Revision = 3
 
 	// Current is the revision of the blocks that this build proposes, and the highest that it executes.
-	Current = Revision2
+	Current = Revision3
 )
 
 // Feature is a change to execution. Its value is the first revision that has it.
@@ -86,6 +87,32 @@ const (
 	SpentTokens = Feature(Revision2)
 	// RestoredWithdrawals: a restore applies the approvals' withdrawals of trust, and continues the audit chains.
 	RestoredWithdrawals = Feature(Revision2)
+)
+
+// Features of Revision3.
+const (
+	// ImmediateKeyRevocation: the revocation of a member's last signing key ends the epoch.
+	ImmediateKeyRevocation = Feature(Revision3)
+	// ConfirmedRestore: a company has no access after a restore until its root confirms its trust.
+	ConfirmedRestore = Feature(Revision3)
+	// ScopedStaleness: the revocation of an ID makes stale only the data keys that it could obtain.
+	ScopedStaleness = Feature(Revision3)
+	// PrunedDataKeys: a superseded data key is deleted once no value uses it.
+	PrunedDataKeys = Feature(Revision3)
+	// BoundedRevocations: revocations count against a quota, and one can cover all that was issued before a time.
+	BoundedRevocations = Feature(Revision3)
+	// RemovedOwners: a removed company receives no data key of its own namespaces.
+	RemovedOwners = Feature(Revision3)
+	// KnownOrigins: a certificate or wrapping key whose origin is not recorded fails closed.
+	KnownOrigins = Feature(Revision3)
+	// PrunedEpochs: the records of old epochs and of retired signing keys are deleted.
+	PrunedEpochs = Feature(Revision3)
+	// KeyStateConditions: a write can depend on the whole state of a key that its client has read.
+	KeyStateConditions = Feature(Revision3)
+	// UniqueVersions: no interface reuses a key's version number after a purge or a restore.
+	UniqueVersions = Feature(Revision3)
+	// IndexedChanges: the change log is stored so that a reader's cost does not grow with its lag.
+	IndexedChanges = Feature(Revision3)
 )
 
 // Has reports whether the revision includes feature.
