@@ -52,6 +52,7 @@ const (
 	Code_CODE_TOO_MANY_RETAINED_VERSIONS Code = 45
 	Code_CODE_TOO_MANY_METADATA_ENTRIES  Code = 46
 	Code_CODE_TOO_MANY_PROPOSALS         Code = 47
+	Code_CODE_TOO_MANY_REVOCATIONS       Code = 60
 )
 
 // Enum value maps for Code.
@@ -82,6 +83,7 @@ var (
 		45: "CODE_TOO_MANY_RETAINED_VERSIONS",
 		46: "CODE_TOO_MANY_METADATA_ENTRIES",
 		47: "CODE_TOO_MANY_PROPOSALS",
+		60: "CODE_TOO_MANY_REVOCATIONS",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":                0,
@@ -109,6 +111,7 @@ var (
 		"CODE_TOO_MANY_RETAINED_VERSIONS": 45,
 		"CODE_TOO_MANY_METADATA_ENTRIES":  46,
 		"CODE_TOO_MANY_PROPOSALS":         47,
+		"CODE_TOO_MANY_REVOCATIONS":       60,
 	}
 )
 
@@ -1552,15 +1555,22 @@ func (x *RepairWraps) GetCompletedCompanies() []string {
 	return nil
 }
 
-// Revoke permanently revokes a certificate or an identity of the signer's company (M10). It marks
-// the data key stale in every namespace of which that company is a recipient.
+// Revoke permanently revokes a certificate or an identity of the signer's company (M10). A workload's ID marks
+// the data key stale in the namespaces with a grant that covers it, and any other target in every namespace of
+// which that company is a recipient.
 type Revoke struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Target:
 	//
 	//	*Revoke_Fingerprint
 	//	*Revoke_Id
-	Target        isRevoke_Target `protobuf_oneof:"target"`
+	Target isRevoke_Target `protobuf_oneof:"target"`
+	// Without a target, exactly one of these cutoffs is set. It revokes every certificate of that role whose series
+	// of renewals began before this time, in seconds since 1970. It needs an operator, and no quota.
+	WorkloadsBeforeS int64 `protobuf:"varint,3,opt,name=workloads_before_s,json=workloadsBeforeS,proto3" json:"workloads_before_s,omitempty"`
+	OperatorsBeforeS int64 `protobuf:"varint,4,opt,name=operators_before_s,json=operatorsBeforeS,proto3" json:"operators_before_s,omitempty"`
+	// The certificate of fingerprint, in DER. If the company's root has signed it, the revocation needs no quota.
+	Certificate   []byte `protobuf:"bytes,5,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1620,6 +1630,27 @@ func (x *Revoke) GetId() string {
 	return ""
 }
 
+func (x *Revoke) GetWorkloadsBeforeS() int64 {
+	if x != nil {
+		return x.WorkloadsBeforeS
+	}
+	return 0
+}
+
+func (x *Revoke) GetOperatorsBeforeS() int64 {
+	if x != nil {
+		return x.OperatorsBeforeS
+	}
+	return 0
+}
+
+func (x *Revoke) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 type isRevoke_Target interface {
 	isRevoke_Target()
 }
@@ -1636,7 +1667,7 @@ func (*Revoke_Fingerprint) isRevoke_Target() {}
 
 func (*Revoke_Id) isRevoke_Target() {}
 
-// PublishWrappingKeys replaces the keys that are present, and marks data keys stale as Revoke does.
+// PublishWrappingKeys replaces the keys that are present, and marks all data keys of the company stale.
 // Only an operator may replace the recovery key.
 type PublishWrappingKeys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2353,10 +2384,13 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12(\n" +
 	"\x05wraps\x18\x02 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\x12%\n" +
 	"\x0eaccess_version\x18\x03 \x01(\x04R\raccessVersion\x12/\n" +
-	"\x13completed_companies\x18\x04 \x03(\tR\x12completedCompanies\"H\n" +
+	"\x13completed_companies\x18\x04 \x03(\tR\x12completedCompanies\"\xc6\x01\n" +
 	"\x06Revoke\x12\"\n" +
 	"\vfingerprint\x18\x01 \x01(\fH\x00R\vfingerprint\x12\x10\n" +
-	"\x02id\x18\x02 \x01(\tH\x00R\x02idB\b\n" +
+	"\x02id\x18\x02 \x01(\tH\x00R\x02id\x12,\n" +
+	"\x12workloads_before_s\x18\x03 \x01(\x03R\x10workloadsBeforeS\x12,\n" +
+	"\x12operators_before_s\x18\x04 \x01(\x03R\x10operatorsBeforeS\x12 \n" +
+	"\vcertificate\x18\x05 \x01(\fR\vcertificateB\b\n" +
 	"\x06target\"\x87\x01\n" +
 	"\x13PublishWrappingKeys\x125\n" +
 	"\n" +
@@ -2398,7 +2432,7 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x17\n" +
 	"\ais_lift\x18\x02 \x01(\bR\x06isLift\x12)\n" +
 	"\x10decision_counter\x18\x03 \x01(\x04R\x0fdecisionCounter\"\x11\n" +
-	"\x0fRequestRotation*\xfd\x04\n" +
+	"\x0fRequestRotation*\x9c\x05\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aCODE_OK\x10\x01\x12\x12\n" +
@@ -2425,7 +2459,8 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x1fCODE_TOO_MANY_SELECTED_VERSIONS\x10,\x12#\n" +
 	"\x1fCODE_TOO_MANY_RETAINED_VERSIONS\x10-\x12\"\n" +
 	"\x1eCODE_TOO_MANY_METADATA_ENTRIES\x10.\x12\x1b\n" +
-	"\x17CODE_TOO_MANY_PROPOSALS\x10/B+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
+	"\x17CODE_TOO_MANY_PROPOSALS\x10/\x12\x1d\n" +
+	"\x19CODE_TOO_MANY_REVOCATIONS\x10<B+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
 	file_heptad_v1_operation_proto_rawDescOnce sync.Once

@@ -100,6 +100,7 @@ type Query struct {
 	//	*Query_Namespace
 	//	*Query_NamespaceList
 	//	*Query_Commitments
+	//	*Query_DataKeyList
 	//	*Query_WrapDigests
 	//	*Query_Wraps
 	//	*Query_Admission
@@ -230,6 +231,15 @@ func (x *Query) GetCommitments() *CommitmentsQuery {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_Commitments); ok {
 			return x.Commitments
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetDataKeyList() *DataKeyListQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_DataKeyList); ok {
+			return x.DataKeyList
 		}
 	}
 	return nil
@@ -374,6 +384,10 @@ type Query_Commitments struct {
 	Commitments *CommitmentsQuery `protobuf:"bytes,14,opt,name=commitments,proto3,oneof"`
 }
 
+type Query_DataKeyList struct {
+	DataKeyList *DataKeyListQuery `protobuf:"bytes,50,opt,name=data_key_list,json=dataKeyList,proto3,oneof"`
+}
+
 type Query_WrapDigests struct {
 	// This needs an operator of the owner.
 	WrapDigests *WrapDigestsQuery `protobuf:"bytes,16,opt,name=wrap_digests,json=wrapDigests,proto3,oneof"`
@@ -435,6 +449,8 @@ func (*Query_Namespace) isQuery_Kind() {}
 func (*Query_NamespaceList) isQuery_Kind() {}
 
 func (*Query_Commitments) isQuery_Kind() {}
+
+func (*Query_DataKeyList) isQuery_Kind() {}
 
 func (*Query_WrapDigests) isQuery_Kind() {}
 
@@ -545,6 +561,7 @@ type QueryResult struct {
 	Audit              *AuditAnchor           `protobuf:"bytes,41,opt,name=audit,proto3" json:"audit,omitempty"`
 	RevocationSequence uint64                 `protobuf:"varint,16,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"` // For admission, on request. It rises with each revocation and new root of the reader's company.
 	WrapDigests        [][]byte               `protobuf:"bytes,17,rep,name=wrap_digests,json=wrapDigests,proto3" json:"wrap_digests,omitempty"`                       // In query order; empty for a version without a wrap.
+	DataKeyVersions    []uint64               `protobuf:"varint,50,rep,packed,name=data_key_versions,json=dataKeyVersions,proto3" json:"data_key_versions,omitempty"` // Ascending. A page of MaxPageCount may have a successor.
 	Workloads          []*Workload            `protobuf:"bytes,42,rep,name=workloads,proto3" json:"workloads,omitempty"`                                              // With list, of which only next_after is set.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -723,6 +740,13 @@ func (x *QueryResult) GetRevocationSequence() uint64 {
 func (x *QueryResult) GetWrapDigests() [][]byte {
 	if x != nil {
 		return x.WrapDigests
+	}
+	return nil
+}
+
+func (x *QueryResult) GetDataKeyVersions() []uint64 {
+	if x != nil {
+		return x.DataKeyVersions
 	}
 	return nil
 }
@@ -1982,6 +2006,59 @@ func (x *CommitmentsQuery) GetVersions() []uint64 {
 	return nil
 }
 
+// DataKeyListQuery reads one page of the stored versions of a namespace's data key. The owner's issuer may send it too.
+type DataKeyListQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	AfterVersion  uint64                 `protobuf:"varint,2,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DataKeyListQuery) Reset() {
+	*x = DataKeyListQuery{}
+	mi := &file_heptad_v1_query_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DataKeyListQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DataKeyListQuery) ProtoMessage() {}
+
+func (x *DataKeyListQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_query_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DataKeyListQuery.ProtoReflect.Descriptor instead.
+func (*DataKeyListQuery) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *DataKeyListQuery) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *DataKeyListQuery) GetAfterVersion() uint64 {
+	if x != nil {
+		return x.AfterVersion
+	}
+	return 0
+}
+
 // WrapDigestsQuery reads the SHA-256 digests of the original wraps of 1 to MaxPageCount data keys to a company's issuer.
 type WrapDigestsQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1994,7 +2071,7 @@ type WrapDigestsQuery struct {
 
 func (x *WrapDigestsQuery) Reset() {
 	*x = WrapDigestsQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[20]
+	mi := &file_heptad_v1_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2083,7 @@ func (x *WrapDigestsQuery) String() string {
 func (*WrapDigestsQuery) ProtoMessage() {}
 
 func (x *WrapDigestsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[20]
+	mi := &file_heptad_v1_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2096,7 @@ func (x *WrapDigestsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrapDigestsQuery.ProtoReflect.Descriptor instead.
 func (*WrapDigestsQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{20}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WrapDigestsQuery) GetNamespace() string {
@@ -2052,7 +2129,7 @@ type NamespaceQuery struct {
 
 func (x *NamespaceQuery) Reset() {
 	*x = NamespaceQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[21]
+	mi := &file_heptad_v1_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2141,7 @@ func (x *NamespaceQuery) String() string {
 func (*NamespaceQuery) ProtoMessage() {}
 
 func (x *NamespaceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[21]
+	mi := &file_heptad_v1_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2154,7 @@ func (x *NamespaceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceQuery.ProtoReflect.Descriptor instead.
 func (*NamespaceQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{21}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NamespaceQuery) GetNamespace() string {
@@ -2103,7 +2180,7 @@ type Recipient struct {
 
 func (x *Recipient) Reset() {
 	*x = Recipient{}
-	mi := &file_heptad_v1_query_proto_msgTypes[22]
+	mi := &file_heptad_v1_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2192,7 @@ func (x *Recipient) String() string {
 func (*Recipient) ProtoMessage() {}
 
 func (x *Recipient) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[22]
+	mi := &file_heptad_v1_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2205,7 @@ func (x *Recipient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recipient.ProtoReflect.Descriptor instead.
 func (*Recipient) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{22}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Recipient) GetCompany() string {
@@ -2184,7 +2261,7 @@ type DataKey struct {
 
 func (x *DataKey) Reset() {
 	*x = DataKey{}
-	mi := &file_heptad_v1_query_proto_msgTypes[23]
+	mi := &file_heptad_v1_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2273,7 @@ func (x *DataKey) String() string {
 func (*DataKey) ProtoMessage() {}
 
 func (x *DataKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[23]
+	mi := &file_heptad_v1_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2286,7 @@ func (x *DataKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKey.ProtoReflect.Descriptor instead.
 func (*DataKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{23}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DataKey) GetVersion() uint64 {
@@ -2249,7 +2326,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_heptad_v1_query_proto_msgTypes[24]
+	mi := &file_heptad_v1_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2338,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[24]
+	mi := &file_heptad_v1_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2351,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{24}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Namespace) GetAccessVersion() uint64 {
@@ -2330,14 +2407,15 @@ func (x *Namespace) GetDataKeyAuthor() string {
 type Subject struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Fingerprints  [][]byte               `protobuf:"bytes,2,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"` // Of the chain and its root.
+	Fingerprints  [][]byte               `protobuf:"bytes,2,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`                         // Of the chain and its root.
+	FirstIssuedS  int64                  `protobuf:"varint,10,opt,name=first_issued_s,json=firstIssuedS,proto3" json:"first_issued_s,omitempty"` // pki.Identity.FirstIssuedUnix. For the reader's own ID, 0 selects the reader's.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subject) Reset() {
 	*x = Subject{}
-	mi := &file_heptad_v1_query_proto_msgTypes[25]
+	mi := &file_heptad_v1_query_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2427,7 @@ func (x *Subject) String() string {
 func (*Subject) ProtoMessage() {}
 
 func (x *Subject) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[25]
+	mi := &file_heptad_v1_query_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2440,7 @@ func (x *Subject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subject.ProtoReflect.Descriptor instead.
 func (*Subject) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{25}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Subject) GetId() string {
@@ -2377,6 +2455,13 @@ func (x *Subject) GetFingerprints() [][]byte {
 		return x.Fingerprints
 	}
 	return nil
+}
+
+func (x *Subject) GetFirstIssuedS() int64 {
+	if x != nil {
+		return x.FirstIssuedS
+	}
+	return 0
 }
 
 // WrapsQuery is the issuer's read before it unwraps (S3): CODE_OK only if the subject is not revoked
@@ -2394,7 +2479,7 @@ type WrapsQuery struct {
 
 func (x *WrapsQuery) Reset() {
 	*x = WrapsQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[26]
+	mi := &file_heptad_v1_query_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2491,7 @@ func (x *WrapsQuery) String() string {
 func (*WrapsQuery) ProtoMessage() {}
 
 func (x *WrapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[26]
+	mi := &file_heptad_v1_query_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2504,7 @@ func (x *WrapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrapsQuery.ProtoReflect.Descriptor instead.
 func (*WrapsQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{26}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WrapsQuery) GetNamespace() string {
@@ -2461,7 +2546,7 @@ type WrappedDataKey struct {
 
 func (x *WrappedDataKey) Reset() {
 	*x = WrappedDataKey{}
-	mi := &file_heptad_v1_query_proto_msgTypes[27]
+	mi := &file_heptad_v1_query_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2558,7 @@ func (x *WrappedDataKey) String() string {
 func (*WrappedDataKey) ProtoMessage() {}
 
 func (x *WrappedDataKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[27]
+	mi := &file_heptad_v1_query_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2571,7 @@ func (x *WrappedDataKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrappedDataKey.ProtoReflect.Descriptor instead.
 func (*WrappedDataKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{27}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WrappedDataKey) GetDataKey() *DataKey {
@@ -2515,7 +2600,7 @@ type AdmissionQuery struct {
 
 func (x *AdmissionQuery) Reset() {
 	*x = AdmissionQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[28]
+	mi := &file_heptad_v1_query_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2612,7 @@ func (x *AdmissionQuery) String() string {
 func (*AdmissionQuery) ProtoMessage() {}
 
 func (x *AdmissionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[28]
+	mi := &file_heptad_v1_query_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2625,7 @@ func (x *AdmissionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmissionQuery.ProtoReflect.Descriptor instead.
 func (*AdmissionQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{28}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AdmissionQuery) GetSubject() *Subject {
@@ -2567,7 +2652,7 @@ type EpochQuery struct {
 
 func (x *EpochQuery) Reset() {
 	*x = EpochQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[29]
+	mi := &file_heptad_v1_query_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2664,7 @@ func (x *EpochQuery) String() string {
 func (*EpochQuery) ProtoMessage() {}
 
 func (x *EpochQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[29]
+	mi := &file_heptad_v1_query_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2677,7 @@ func (x *EpochQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochQuery.ProtoReflect.Descriptor instead.
 func (*EpochQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{29}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EpochQuery) GetNumber() uint64 {
@@ -2620,7 +2705,7 @@ type EpochRecord struct {
 
 func (x *EpochRecord) Reset() {
 	*x = EpochRecord{}
-	mi := &file_heptad_v1_query_proto_msgTypes[30]
+	mi := &file_heptad_v1_query_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2717,7 @@ func (x *EpochRecord) String() string {
 func (*EpochRecord) ProtoMessage() {}
 
 func (x *EpochRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[30]
+	mi := &file_heptad_v1_query_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2730,7 @@ func (x *EpochRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRecord.ProtoReflect.Descriptor instead.
 func (*EpochRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{30}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EpochRecord) GetEpoch() []byte {
@@ -2679,7 +2764,7 @@ type MemberCertificates struct {
 
 func (x *MemberCertificates) Reset() {
 	*x = MemberCertificates{}
-	mi := &file_heptad_v1_query_proto_msgTypes[31]
+	mi := &file_heptad_v1_query_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2776,7 @@ func (x *MemberCertificates) String() string {
 func (*MemberCertificates) ProtoMessage() {}
 
 func (x *MemberCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[31]
+	mi := &file_heptad_v1_query_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2789,7 @@ func (x *MemberCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberCertificates.ProtoReflect.Descriptor instead.
 func (*MemberCertificates) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{31}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MemberCertificates) GetActiveChain() *CertificateChain {
@@ -2724,7 +2809,7 @@ type HeadQuery struct {
 
 func (x *HeadQuery) Reset() {
 	*x = HeadQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[32]
+	mi := &file_heptad_v1_query_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2736,7 +2821,7 @@ func (x *HeadQuery) String() string {
 func (*HeadQuery) ProtoMessage() {}
 
 func (x *HeadQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[32]
+	mi := &file_heptad_v1_query_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2749,7 +2834,7 @@ func (x *HeadQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadQuery.ProtoReflect.Descriptor instead.
 func (*HeadQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{32}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{33}
 }
 
 type MembershipQuery struct {
@@ -2760,7 +2845,7 @@ type MembershipQuery struct {
 
 func (x *MembershipQuery) Reset() {
 	*x = MembershipQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[33]
+	mi := &file_heptad_v1_query_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2857,7 @@ func (x *MembershipQuery) String() string {
 func (*MembershipQuery) ProtoMessage() {}
 
 func (x *MembershipQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[33]
+	mi := &file_heptad_v1_query_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2870,7 @@ func (x *MembershipQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipQuery.ProtoReflect.Descriptor instead.
 func (*MembershipQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{33}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{34}
 }
 
 type MembershipState struct {
@@ -2800,7 +2885,7 @@ type MembershipState struct {
 
 func (x *MembershipState) Reset() {
 	*x = MembershipState{}
-	mi := &file_heptad_v1_query_proto_msgTypes[34]
+	mi := &file_heptad_v1_query_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2897,7 @@ func (x *MembershipState) String() string {
 func (*MembershipState) ProtoMessage() {}
 
 func (x *MembershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[34]
+	mi := &file_heptad_v1_query_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2910,7 @@ func (x *MembershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
 func (*MembershipState) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{34}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MembershipState) GetDecisionCounter() uint64 {
@@ -2870,7 +2955,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_heptad_v1_query_proto_msgTypes[35]
+	mi := &file_heptad_v1_query_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2967,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[35]
+	mi := &file_heptad_v1_query_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2980,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{35}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MemberState) GetCheckpointRequestedAtNs() int64 {
@@ -2950,7 +3035,7 @@ type WrappingKeysQuery struct {
 
 func (x *WrappingKeysQuery) Reset() {
 	*x = WrappingKeysQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[36]
+	mi := &file_heptad_v1_query_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3047,7 @@ func (x *WrappingKeysQuery) String() string {
 func (*WrappingKeysQuery) ProtoMessage() {}
 
 func (x *WrappingKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[36]
+	mi := &file_heptad_v1_query_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3060,7 @@ func (x *WrappingKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrappingKeysQuery.ProtoReflect.Descriptor instead.
 func (*WrappingKeysQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{36}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WrappingKeysQuery) GetCompany() string {
@@ -2996,7 +3081,7 @@ type WorkloadListQuery struct {
 
 func (x *WorkloadListQuery) Reset() {
 	*x = WorkloadListQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[37]
+	mi := &file_heptad_v1_query_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3093,7 @@ func (x *WorkloadListQuery) String() string {
 func (*WorkloadListQuery) ProtoMessage() {}
 
 func (x *WorkloadListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[37]
+	mi := &file_heptad_v1_query_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3106,7 @@ func (x *WorkloadListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkloadListQuery.ProtoReflect.Descriptor instead.
 func (*WorkloadListQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{37}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WorkloadListQuery) GetIdPrefix() string {
@@ -3049,7 +3134,7 @@ type Workload struct {
 
 func (x *Workload) Reset() {
 	*x = Workload{}
-	mi := &file_heptad_v1_query_proto_msgTypes[38]
+	mi := &file_heptad_v1_query_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3146,7 @@ func (x *Workload) String() string {
 func (*Workload) ProtoMessage() {}
 
 func (x *Workload) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[38]
+	mi := &file_heptad_v1_query_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3159,7 @@ func (x *Workload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workload.ProtoReflect.Descriptor instead.
 func (*Workload) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{38}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Workload) GetId() string {
@@ -3102,7 +3187,7 @@ var File_heptad_v1_query_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\"\xef\b\n" +
+	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\"\xb2\t\n" +
 	"\x05Query\x12'\n" +
 	"\x03get\x18\x01 \x01(\v2\x13.heptad.v1.GetQueryH\x00R\x03get\x127\n" +
 	"\tmulti_get\x18\x02 \x01(\v2\x18.heptad.v1.MultiGetQueryH\x00R\bmultiGet\x126\n" +
@@ -3112,7 +3197,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x0fdata_key_status\x18\x06 \x01(\v2\x1d.heptad.v1.DataKeyStatusQueryH\x00R\rdataKeyStatus\x129\n" +
 	"\tnamespace\x18\a \x01(\v2\x19.heptad.v1.NamespaceQueryH\x00R\tnamespace\x12F\n" +
 	"\x0enamespace_list\x18\b \x01(\v2\x1d.heptad.v1.NamespaceListQueryH\x00R\rnamespaceList\x12?\n" +
-	"\vcommitments\x18\x0e \x01(\v2\x1b.heptad.v1.CommitmentsQueryH\x00R\vcommitments\x12@\n" +
+	"\vcommitments\x18\x0e \x01(\v2\x1b.heptad.v1.CommitmentsQueryH\x00R\vcommitments\x12A\n" +
+	"\rdata_key_list\x182 \x01(\v2\x1b.heptad.v1.DataKeyListQueryH\x00R\vdataKeyList\x12@\n" +
 	"\fwrap_digests\x18\x10 \x01(\v2\x1b.heptad.v1.WrapDigestsQueryH\x00R\vwrapDigests\x12-\n" +
 	"\x05wraps\x18\t \x01(\v2\x15.heptad.v1.WrapsQueryH\x00R\x05wraps\x129\n" +
 	"\tadmission\x18\n" +
@@ -3131,7 +3217,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\bLogPoint\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x1b\n" +
-	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\"\x8c\b\n" +
+	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\"\xb8\b\n" +
 	"\vQueryResult\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.heptad.v1.KeyValueR\x05value\x12+\n" +
@@ -3156,7 +3242,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x05quota\x18( \x01(\v2\x16.heptad.v1.QuotaStatusR\x05quota\x12,\n" +
 	"\x05audit\x18) \x01(\v2\x16.heptad.v1.AuditAnchorR\x05audit\x12/\n" +
 	"\x13revocation_sequence\x18\x10 \x01(\x04R\x12revocationSequence\x12!\n" +
-	"\fwrap_digests\x18\x11 \x03(\fR\vwrapDigests\x121\n" +
+	"\fwrap_digests\x18\x11 \x03(\fR\vwrapDigests\x12*\n" +
+	"\x11data_key_versions\x182 \x03(\x04R\x0fdataKeyVersions\x121\n" +
 	"\tworkloads\x18* \x03(\v2\x13.heptad.v1.WorkloadR\tworkloads\"\xfc\x02\n" +
 	"\n" +
 	"ReadAnswer\x12!\n" +
@@ -3267,7 +3354,10 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"namespaces\x18\x01 \x03(\tR\n" +
 	"namespaces\x12\x1a\n" +
-	"\bversions\x18\x02 \x03(\x04R\bversions\"f\n" +
+	"\bversions\x18\x02 \x03(\x04R\bversions\"U\n" +
+	"\x10DataKeyListQuery\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12#\n" +
+	"\rafter_version\x18\x02 \x01(\x04R\fafterVersion\"f\n" +
 	"\x10WrapDigestsQuery\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
 	"\acompany\x18\x02 \x01(\tR\acompany\x12\x1a\n" +
@@ -3297,10 +3387,12 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"recipients\x18\x05 \x03(\v2\x14.heptad.v1.RecipientR\n" +
 	"recipients\x12*\n" +
 	"\x11origin_cluster_id\x18\x06 \x01(\fR\x0foriginClusterId\x12&\n" +
-	"\x0fdata_key_author\x18\a \x01(\tR\rdataKeyAuthor\"=\n" +
+	"\x0fdata_key_author\x18\a \x01(\tR\rdataKeyAuthor\"c\n" +
 	"\aSubject\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
-	"\ffingerprints\x18\x02 \x03(\fR\ffingerprints\"\xa3\x01\n" +
+	"\ffingerprints\x18\x02 \x03(\fR\ffingerprints\x12$\n" +
+	"\x0efirst_issued_s\x18\n" +
+	" \x01(\x03R\ffirstIssuedS\"\xa3\x01\n" +
 	"\n" +
 	"WrapsQuery\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12(\n" +
@@ -3376,7 +3468,7 @@ func file_heptad_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_heptad_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_heptad_v1_query_proto_goTypes = []any{
 	(ChangeKind)(0),            // 0: heptad.v1.ChangeKind
 	(*Query)(nil),              // 1: heptad.v1.Query
@@ -3399,36 +3491,37 @@ var file_heptad_v1_query_proto_goTypes = []any{
 	(*DataKeyStatusQuery)(nil), // 18: heptad.v1.DataKeyStatusQuery
 	(*DataKeyStatus)(nil),      // 19: heptad.v1.DataKeyStatus
 	(*CommitmentsQuery)(nil),   // 20: heptad.v1.CommitmentsQuery
-	(*WrapDigestsQuery)(nil),   // 21: heptad.v1.WrapDigestsQuery
-	(*NamespaceQuery)(nil),     // 22: heptad.v1.NamespaceQuery
-	(*Recipient)(nil),          // 23: heptad.v1.Recipient
-	(*DataKey)(nil),            // 24: heptad.v1.DataKey
-	(*Namespace)(nil),          // 25: heptad.v1.Namespace
-	(*Subject)(nil),            // 26: heptad.v1.Subject
-	(*WrapsQuery)(nil),         // 27: heptad.v1.WrapsQuery
-	(*WrappedDataKey)(nil),     // 28: heptad.v1.WrappedDataKey
-	(*AdmissionQuery)(nil),     // 29: heptad.v1.AdmissionQuery
-	(*EpochQuery)(nil),         // 30: heptad.v1.EpochQuery
-	(*EpochRecord)(nil),        // 31: heptad.v1.EpochRecord
-	(*MemberCertificates)(nil), // 32: heptad.v1.MemberCertificates
-	(*HeadQuery)(nil),          // 33: heptad.v1.HeadQuery
-	(*MembershipQuery)(nil),    // 34: heptad.v1.MembershipQuery
-	(*MembershipState)(nil),    // 35: heptad.v1.MembershipState
-	(*MemberState)(nil),        // 36: heptad.v1.MemberState
-	(*WrappingKeysQuery)(nil),  // 37: heptad.v1.WrappingKeysQuery
-	(*WorkloadListQuery)(nil),  // 38: heptad.v1.WorkloadListQuery
-	(*Workload)(nil),           // 39: heptad.v1.Workload
-	(*QuotaQuery)(nil),         // 40: heptad.v1.QuotaQuery
-	(*AuditQuery)(nil),         // 41: heptad.v1.AuditQuery
-	(Code)(0),                  // 42: heptad.v1.Code
-	(*QuotaStatus)(nil),        // 43: heptad.v1.QuotaStatus
-	(*AuditAnchor)(nil),        // 44: heptad.v1.AuditAnchor
-	(*MetadataEntry)(nil),      // 45: heptad.v1.MetadataEntry
-	(*WrappingKey)(nil),        // 46: heptad.v1.WrappingKey
-	(*Grant)(nil),              // 47: heptad.v1.Grant
-	(*KeyWrap)(nil),            // 48: heptad.v1.KeyWrap
-	(*CertificateChain)(nil),   // 49: heptad.v1.CertificateChain
-	(*PendingApproval)(nil),    // 50: heptad.v1.PendingApproval
+	(*DataKeyListQuery)(nil),   // 21: heptad.v1.DataKeyListQuery
+	(*WrapDigestsQuery)(nil),   // 22: heptad.v1.WrapDigestsQuery
+	(*NamespaceQuery)(nil),     // 23: heptad.v1.NamespaceQuery
+	(*Recipient)(nil),          // 24: heptad.v1.Recipient
+	(*DataKey)(nil),            // 25: heptad.v1.DataKey
+	(*Namespace)(nil),          // 26: heptad.v1.Namespace
+	(*Subject)(nil),            // 27: heptad.v1.Subject
+	(*WrapsQuery)(nil),         // 28: heptad.v1.WrapsQuery
+	(*WrappedDataKey)(nil),     // 29: heptad.v1.WrappedDataKey
+	(*AdmissionQuery)(nil),     // 30: heptad.v1.AdmissionQuery
+	(*EpochQuery)(nil),         // 31: heptad.v1.EpochQuery
+	(*EpochRecord)(nil),        // 32: heptad.v1.EpochRecord
+	(*MemberCertificates)(nil), // 33: heptad.v1.MemberCertificates
+	(*HeadQuery)(nil),          // 34: heptad.v1.HeadQuery
+	(*MembershipQuery)(nil),    // 35: heptad.v1.MembershipQuery
+	(*MembershipState)(nil),    // 36: heptad.v1.MembershipState
+	(*MemberState)(nil),        // 37: heptad.v1.MemberState
+	(*WrappingKeysQuery)(nil),  // 38: heptad.v1.WrappingKeysQuery
+	(*WorkloadListQuery)(nil),  // 39: heptad.v1.WorkloadListQuery
+	(*Workload)(nil),           // 40: heptad.v1.Workload
+	(*QuotaQuery)(nil),         // 41: heptad.v1.QuotaQuery
+	(*AuditQuery)(nil),         // 42: heptad.v1.AuditQuery
+	(Code)(0),                  // 43: heptad.v1.Code
+	(*QuotaStatus)(nil),        // 44: heptad.v1.QuotaStatus
+	(*AuditAnchor)(nil),        // 45: heptad.v1.AuditAnchor
+	(*MetadataEntry)(nil),      // 46: heptad.v1.MetadataEntry
+	(*WrappingKey)(nil),        // 47: heptad.v1.WrappingKey
+	(*Grant)(nil),              // 48: heptad.v1.Grant
+	(*KeyWrap)(nil),            // 49: heptad.v1.KeyWrap
+	(*CertificateChain)(nil),   // 50: heptad.v1.CertificateChain
+	(*PendingApproval)(nil),    // 51: heptad.v1.PendingApproval
 }
 var file_heptad_v1_query_proto_depIdxs = []int32{
 	5,  // 0: heptad.v1.Query.get:type_name -> heptad.v1.GetQuery
@@ -3437,62 +3530,63 @@ var file_heptad_v1_query_proto_depIdxs = []int32{
 	11, // 3: heptad.v1.Query.list:type_name -> heptad.v1.ListQuery
 	14, // 4: heptad.v1.Query.changes:type_name -> heptad.v1.ChangesQuery
 	18, // 5: heptad.v1.Query.data_key_status:type_name -> heptad.v1.DataKeyStatusQuery
-	22, // 6: heptad.v1.Query.namespace:type_name -> heptad.v1.NamespaceQuery
+	23, // 6: heptad.v1.Query.namespace:type_name -> heptad.v1.NamespaceQuery
 	12, // 7: heptad.v1.Query.namespace_list:type_name -> heptad.v1.NamespaceListQuery
 	20, // 8: heptad.v1.Query.commitments:type_name -> heptad.v1.CommitmentsQuery
-	21, // 9: heptad.v1.Query.wrap_digests:type_name -> heptad.v1.WrapDigestsQuery
-	27, // 10: heptad.v1.Query.wraps:type_name -> heptad.v1.WrapsQuery
-	29, // 11: heptad.v1.Query.admission:type_name -> heptad.v1.AdmissionQuery
-	30, // 12: heptad.v1.Query.epoch:type_name -> heptad.v1.EpochQuery
-	34, // 13: heptad.v1.Query.membership:type_name -> heptad.v1.MembershipQuery
-	37, // 14: heptad.v1.Query.wrapping_keys:type_name -> heptad.v1.WrappingKeysQuery
-	33, // 15: heptad.v1.Query.head:type_name -> heptad.v1.HeadQuery
-	40, // 16: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
-	41, // 17: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
-	38, // 18: heptad.v1.Query.workload_list:type_name -> heptad.v1.WorkloadListQuery
-	2,  // 19: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
-	42, // 20: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
-	8,  // 21: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
-	8,  // 22: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
-	10, // 23: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
-	13, // 24: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
-	17, // 25: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
-	19, // 26: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	25, // 27: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
-	28, // 28: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
-	31, // 29: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
-	35, // 30: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
-	23, // 31: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
-	2,  // 32: heptad.v1.QueryResult.head:type_name -> heptad.v1.LogPoint
-	43, // 33: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
-	44, // 34: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
-	39, // 35: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
-	5,  // 36: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
-	42, // 37: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
-	7,  // 38: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
-	45, // 39: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	45, // 40: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	7,  // 41: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
-	15, // 42: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
-	0,  // 43: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
-	15, // 44: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
-	46, // 45: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
-	19, // 46: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	47, // 47: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
-	23, // 48: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
-	26, // 49: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
-	24, // 50: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
-	48, // 51: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	26, // 52: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
-	32, // 53: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
-	49, // 54: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
-	36, // 55: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
-	50, // 56: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	21, // 9: heptad.v1.Query.data_key_list:type_name -> heptad.v1.DataKeyListQuery
+	22, // 10: heptad.v1.Query.wrap_digests:type_name -> heptad.v1.WrapDigestsQuery
+	28, // 11: heptad.v1.Query.wraps:type_name -> heptad.v1.WrapsQuery
+	30, // 12: heptad.v1.Query.admission:type_name -> heptad.v1.AdmissionQuery
+	31, // 13: heptad.v1.Query.epoch:type_name -> heptad.v1.EpochQuery
+	35, // 14: heptad.v1.Query.membership:type_name -> heptad.v1.MembershipQuery
+	38, // 15: heptad.v1.Query.wrapping_keys:type_name -> heptad.v1.WrappingKeysQuery
+	34, // 16: heptad.v1.Query.head:type_name -> heptad.v1.HeadQuery
+	41, // 17: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
+	42, // 18: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
+	39, // 19: heptad.v1.Query.workload_list:type_name -> heptad.v1.WorkloadListQuery
+	2,  // 20: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
+	43, // 21: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
+	8,  // 22: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
+	8,  // 23: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
+	10, // 24: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
+	13, // 25: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
+	17, // 26: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
+	19, // 27: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	26, // 28: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
+	29, // 29: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
+	32, // 30: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
+	36, // 31: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
+	24, // 32: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
+	2,  // 33: heptad.v1.QueryResult.head:type_name -> heptad.v1.LogPoint
+	44, // 34: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
+	45, // 35: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
+	40, // 36: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
+	5,  // 37: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
+	43, // 38: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
+	7,  // 39: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
+	46, // 40: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	46, // 41: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	7,  // 42: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
+	15, // 43: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
+	0,  // 44: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
+	15, // 45: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
+	47, // 46: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
+	19, // 47: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	48, // 48: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
+	24, // 49: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
+	27, // 50: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
+	25, // 51: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
+	49, // 52: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	27, // 53: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
+	33, // 54: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
+	50, // 55: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
+	37, // 56: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
+	51, // 57: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_query_proto_init() }
@@ -3515,6 +3609,7 @@ func file_heptad_v1_query_proto_init() {
 		(*Query_Namespace)(nil),
 		(*Query_NamespaceList)(nil),
 		(*Query_Commitments)(nil),
+		(*Query_DataKeyList)(nil),
 		(*Query_WrapDigests)(nil),
 		(*Query_Wraps)(nil),
 		(*Query_Admission)(nil),
@@ -3527,14 +3622,14 @@ func file_heptad_v1_query_proto_init() {
 		(*Query_WorkloadList)(nil),
 	}
 	file_heptad_v1_query_proto_msgTypes[13].OneofWrappers = []any{}
-	file_heptad_v1_query_proto_msgTypes[29].OneofWrappers = []any{}
+	file_heptad_v1_query_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_query_proto_rawDesc), len(file_heptad_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

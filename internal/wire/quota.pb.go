@@ -182,12 +182,14 @@ func (*QuotaQuery) Descriptor() ([]byte, []int) {
 }
 
 type QuotaStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"` // With the defaults filled in.
-	ByteCount     int64                  `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	KeyCount      int64                  `protobuf:"varint,3,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Quota               *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"` // With the defaults filled in.
+	ByteCount           int64                  `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	KeyCount            int64                  `protobuf:"varint,3,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	RevocationByteCount int64                  `protobuf:"varint,10,opt,name=revocation_byte_count,json=revocationByteCount,proto3" json:"revocation_byte_count,omitempty"`
+	MaxRevocationBytes  int64                  `protobuf:"varint,11,opt,name=max_revocation_bytes,json=maxRevocationBytes,proto3" json:"max_revocation_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *QuotaStatus) Reset() {
@@ -241,6 +243,20 @@ func (x *QuotaStatus) GetKeyCount() int64 {
 	return 0
 }
 
+func (x *QuotaStatus) GetRevocationByteCount() int64 {
+	if x != nil {
+		return x.RevocationByteCount
+	}
+	return 0
+}
+
+func (x *QuotaStatus) GetMaxRevocationBytes() int64 {
+	if x != nil {
+		return x.MaxRevocationBytes
+	}
+	return 0
+}
+
 // UsageRecord is a company's quota and usage in the replicated state.
 type UsageRecord struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -255,8 +271,12 @@ type UsageRecord struct {
 	TokenByteCount       int64       `protobuf:"varint,20,opt,name=token_byte_count,json=tokenByteCount,proto3" json:"token_byte_count,omitempty"`   // Of the records of spent enrollment tokens, which have a quota of their own.
 	WorkloadCredit       *WorkCredit `protobuf:"bytes,21,opt,name=workload_credit,json=workloadCredit,proto3" json:"workload_credit,omitempty"`
 	OperatorCredit       *WorkCredit `protobuf:"bytes,22,opt,name=operator_credit,json=operatorCredit,proto3" json:"operator_credit,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Each of these has a quota of its own, and counts from rules revision 3 on.
+	RevocationByteCount     int64 `protobuf:"varint,30,opt,name=revocation_byte_count,json=revocationByteCount,proto3" json:"revocation_byte_count,omitempty"`
+	ReservedRevocationCount int64 `protobuf:"varint,31,opt,name=reserved_revocation_count,json=reservedRevocationCount,proto3" json:"reserved_revocation_count,omitempty"` // Of certificates under the root, beyond the quota of revocations.
+	PurgeByteCount          int64 `protobuf:"varint,32,opt,name=purge_byte_count,json=purgeByteCount,proto3" json:"purge_byte_count,omitempty"`                            // Of the PurgeRecords of hash buckets.
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *UsageRecord) Reset() {
@@ -359,6 +379,27 @@ func (x *UsageRecord) GetOperatorCredit() *WorkCredit {
 	return nil
 }
 
+func (x *UsageRecord) GetRevocationByteCount() int64 {
+	if x != nil {
+		return x.RevocationByteCount
+	}
+	return 0
+}
+
+func (x *UsageRecord) GetReservedRevocationCount() int64 {
+	if x != nil {
+		return x.ReservedRevocationCount
+	}
+	return 0
+}
+
+func (x *UsageRecord) GetPurgeByteCount() int64 {
+	if x != nil {
+		return x.PurgeByteCount
+	}
+	return 0
+}
+
 // WorkCredit is the part of a token bucket's debt that blocks have covered ahead of log time.
 type WorkCredit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -426,12 +467,15 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12&\n" +
 	"\x05quota\x18\x02 \x01(\v2\x10.heptad.v1.QuotaR\x05quota\"\f\n" +
 	"\n" +
-	"QuotaQuery\"q\n" +
+	"QuotaQuery\"\xd7\x01\n" +
 	"\vQuotaStatus\x12&\n" +
 	"\x05quota\x18\x01 \x01(\v2\x10.heptad.v1.QuotaR\x05quota\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x03R\tbyteCount\x12\x1b\n" +
-	"\tkey_count\x18\x03 \x01(\x03R\bkeyCount\"\xde\x03\n" +
+	"\tkey_count\x18\x03 \x01(\x03R\bkeyCount\x122\n" +
+	"\x15revocation_byte_count\x18\n" +
+	" \x01(\x03R\x13revocationByteCount\x120\n" +
+	"\x14max_revocation_bytes\x18\v \x01(\x03R\x12maxRevocationBytes\"\xf8\x04\n" +
 	"\vUsageRecord\x12'\n" +
 	"\x0fchange_sequence\x18\x01 \x01(\x04R\x0echangeSequence\x12&\n" +
 	"\x05quota\x18\x02 \x01(\v2\x10.heptad.v1.QuotaR\x05quota\x12\x1d\n" +
@@ -443,7 +487,10 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\x11signer_byte_count\x18\a \x01(\x03R\x0fsignerByteCount\x12(\n" +
 	"\x10token_byte_count\x18\x14 \x01(\x03R\x0etokenByteCount\x12>\n" +
 	"\x0fworkload_credit\x18\x15 \x01(\v2\x15.heptad.v1.WorkCreditR\x0eworkloadCredit\x12>\n" +
-	"\x0foperator_credit\x18\x16 \x01(\v2\x15.heptad.v1.WorkCreditR\x0eoperatorCredit\"E\n" +
+	"\x0foperator_credit\x18\x16 \x01(\v2\x15.heptad.v1.WorkCreditR\x0eoperatorCredit\x122\n" +
+	"\x15revocation_byte_count\x18\x1e \x01(\x03R\x13revocationByteCount\x12:\n" +
+	"\x19reserved_revocation_count\x18\x1f \x01(\x03R\x17reservedRevocationCount\x12(\n" +
+	"\x10purge_byte_count\x18  \x01(\x03R\x0epurgeByteCount\"E\n" +
 	"\n" +
 	"WorkCredit\x12\x1b\n" +
 	"\tcredit_ns\x18\x01 \x01(\x03R\bcreditNs\x12\x1a\n" +

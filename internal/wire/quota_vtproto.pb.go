@@ -82,6 +82,8 @@ func (m *QuotaStatus) CloneVT() *QuotaStatus {
 	r.Quota = m.Quota.CloneVT()
 	r.ByteCount = m.ByteCount
 	r.KeyCount = m.KeyCount
+	r.RevocationByteCount = m.RevocationByteCount
+	r.MaxRevocationBytes = m.MaxRevocationBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -108,6 +110,9 @@ func (m *UsageRecord) CloneVT() *UsageRecord {
 	r.TokenByteCount = m.TokenByteCount
 	r.WorkloadCredit = m.WorkloadCredit.CloneVT()
 	r.OperatorCredit = m.OperatorCredit.CloneVT()
+	r.RevocationByteCount = m.RevocationByteCount
+	r.ReservedRevocationCount = m.ReservedRevocationCount
+	r.PurgeByteCount = m.PurgeByteCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -218,6 +223,12 @@ func (this *QuotaStatus) EqualVT(that *QuotaStatus) bool {
 	if this.KeyCount != that.KeyCount {
 		return false
 	}
+	if this.RevocationByteCount != that.RevocationByteCount {
+		return false
+	}
+	if this.MaxRevocationBytes != that.MaxRevocationBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -262,6 +273,15 @@ func (this *UsageRecord) EqualVT(that *UsageRecord) bool {
 		return false
 	}
 	if !this.OperatorCredit.EqualVT(that.OperatorCredit) {
+		return false
+	}
+	if this.RevocationByteCount != that.RevocationByteCount {
+		return false
+	}
+	if this.ReservedRevocationCount != that.ReservedRevocationCount {
+		return false
+	}
+	if this.PurgeByteCount != that.PurgeByteCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -462,6 +482,16 @@ func (m *QuotaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxRevocationBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRevocationBytes))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.RevocationByteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationByteCount))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.KeyCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyCount))
 		i--
@@ -514,6 +544,27 @@ func (m *UsageRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PurgeByteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeByteCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.ReservedRevocationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedRevocationCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.RevocationByteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationByteCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.OperatorCredit != nil {
 		size, err := m.OperatorCredit.MarshalToSizedBufferVT(dAtA[:i])
@@ -698,6 +749,12 @@ func (m *QuotaStatus) SizeVT() (n int) {
 	if m.KeyCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyCount))
 	}
+	if m.RevocationByteCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationByteCount))
+	}
+	if m.MaxRevocationBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRevocationBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -740,6 +797,15 @@ func (m *UsageRecord) SizeVT() (n int) {
 	if m.OperatorCredit != nil {
 		l = m.OperatorCredit.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RevocationByteCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationByteCount))
+	}
+	if m.ReservedRevocationCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedRevocationCount))
+	}
+	if m.PurgeByteCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgeByteCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1161,6 +1227,44 @@ func (m *QuotaStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationByteCount", wireType)
+			}
+			m.RevocationByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationByteCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRevocationBytes", wireType)
+			}
+			m.MaxRevocationBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRevocationBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1453,6 +1557,63 @@ func (m *UsageRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationByteCount", wireType)
+			}
+			m.RevocationByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationByteCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedRevocationCount", wireType)
+			}
+			m.ReservedRevocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedRevocationCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeByteCount", wireType)
+			}
+			m.PurgeByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeByteCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1968,6 +2129,44 @@ func (m *QuotaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationByteCount", wireType)
+			}
+			m.RevocationByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationByteCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRevocationBytes", wireType)
+			}
+			m.MaxRevocationBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRevocationBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2260,6 +2459,63 @@ func (m *UsageRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationByteCount", wireType)
+			}
+			m.RevocationByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationByteCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedRevocationCount", wireType)
+			}
+			m.ReservedRevocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedRevocationCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeByteCount", wireType)
+			}
+			m.PurgeByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeByteCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -47,10 +47,13 @@ type HeadRecord struct {
 	SkippedNs           int64  `protobuf:"varint,35,opt,name=skipped_ns,json=skippedNs,proto3" json:"skipped_ns,omitempty"`                                // The sum of the leaps of time_ns. Running time is time_ns without them (O8).
 	DeferredTimerCursor []byte `protobuf:"bytes,36,opt,name=deferred_timer_cursor,json=deferredTimerCursor,proto3" json:"deferred_timer_cursor,omitempty"` // As timer_cursor, for the timers that wait for running time.
 	// Until reversal_cursor is empty, the expiries from there through reversal_end_ns remain to be reversed.
-	ReversalCursor []byte `protobuf:"bytes,37,opt,name=reversal_cursor,json=reversalCursor,proto3" json:"reversal_cursor,omitempty"`
-	ReversalEndNs  int64  `protobuf:"varint,38,opt,name=reversal_end_ns,json=reversalEndNs,proto3" json:"reversal_end_ns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ReversalCursor     []byte `protobuf:"bytes,37,opt,name=reversal_cursor,json=reversalCursor,proto3" json:"reversal_cursor,omitempty"`
+	ReversalEndNs      int64  `protobuf:"varint,38,opt,name=reversal_end_ns,json=reversalEndNs,proto3" json:"reversal_end_ns,omitempty"`
+	RevocationNumber   uint64 `protobuf:"varint,60,opt,name=revocation_number,json=revocationNumber,proto3" json:"revocation_number,omitempty"`          // The last RevocationRecord.number that was assigned.
+	HasDataKeyCounts   bool   `protobuf:"varint,61,opt,name=has_data_key_counts,json=hasDataKeyCounts,proto3" json:"has_data_key_counts,omitempty"`      // Each change of a value updates its DataKeyUseRecord.
+	DataKeyCountCursor []byte `protobuf:"bytes,62,opt,name=data_key_count_cursor,json=dataKeyCountCursor,proto3" json:"data_key_count_cursor,omitempty"` // Until it is empty, the next record of the scan that counts earlier values.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HeadRecord) Reset() {
@@ -244,6 +247,27 @@ func (x *HeadRecord) GetReversalEndNs() int64 {
 	return 0
 }
 
+func (x *HeadRecord) GetRevocationNumber() uint64 {
+	if x != nil {
+		return x.RevocationNumber
+	}
+	return 0
+}
+
+func (x *HeadRecord) GetHasDataKeyCounts() bool {
+	if x != nil {
+		return x.HasDataKeyCounts
+	}
+	return false
+}
+
+func (x *HeadRecord) GetDataKeyCountCursor() []byte {
+	if x != nil {
+		return x.DataKeyCountCursor
+	}
+	return nil
+}
+
 // KeyRecord holds all that a read of the current version needs.
 type KeyRecord struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -268,8 +292,10 @@ type KeyRecord struct {
 	PurgeTimeNs      int64  `protobuf:"varint,17,opt,name=purge_time_ns,json=purgeTimeNs,proto3" json:"purge_time_ns,omitempty"`          // Set while the key has no settings and each of its puts had an explicit expiry.
 	PurgeSkippedNs   int64  `protobuf:"varint,18,opt,name=purge_skipped_ns,json=purgeSkippedNs,proto3" json:"purge_skipped_ns,omitempty"` // TimerRecord.skipped_ns of that purge.
 	MetadataImportId uint64 `protobuf:"varint,19,opt,name=metadata_import_id,json=metadataImportId,proto3" json:"metadata_import_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A varint for each of the newest entries of version_lengths, oldest first: its data key version.
+	VersionDataKeys []byte `protobuf:"bytes,30,opt,name=version_data_keys,json=versionDataKeys,proto3" json:"version_data_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *KeyRecord) Reset() {
@@ -433,6 +459,13 @@ func (x *KeyRecord) GetMetadataImportId() uint64 {
 		return x.MetadataImportId
 	}
 	return 0
+}
+
+func (x *KeyRecord) GetVersionDataKeys() []byte {
+	if x != nil {
+		return x.VersionDataKeys
+	}
+	return nil
 }
 
 // DiscardRecord holds consecutive versions that a key no longer retains, until their records are removed.
@@ -853,6 +886,7 @@ type NamespaceRecord struct {
 	RevocationSum        uint64         `protobuf:"varint,12,opt,name=revocation_sum,json=revocationSum,proto3" json:"revocation_sum,omitempty"`                     // The part of invalidation_sum that leaves access_version as it is.
 	HasPurgeRecords      bool           `protobuf:"varint,11,opt,name=has_purge_records,json=hasPurgeRecords,proto3" json:"has_purge_records,omitempty"`             // False spares each new or absent key a lookup.
 	IncompleteRecipients []string       `protobuf:"bytes,13,rep,name=incomplete_recipients,json=incompleteRecipients,proto3" json:"incomplete_recipients,omitempty"` // Sorted. They may lack wraps of earlier data key versions.
+	RevocationNumber     uint64         `protobuf:"varint,30,opt,name=revocation_number,json=revocationNumber,proto3" json:"revocation_number,omitempty"`            // HeadRecord.revocation_number when the current data key was installed.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -978,6 +1012,74 @@ func (x *NamespaceRecord) GetIncompleteRecipients() []string {
 	return nil
 }
 
+func (x *NamespaceRecord) GetRevocationNumber() uint64 {
+	if x != nil {
+		return x.RevocationNumber
+	}
+	return 0
+}
+
+// DataKeyUseRecord counts the stored ciphertexts under one data key version. An absent record counts none.
+type DataKeyUseRecord struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	ValueCount       int64                  `protobuf:"varint,1,opt,name=value_count,json=valueCount,proto3" json:"value_count,omitempty"`
+	RemovalTimeNs    int64                  `protobuf:"varint,2,opt,name=removal_time_ns,json=removalTimeNs,proto3" json:"removal_time_ns,omitempty"`          // Of the timer that deletes the version if it is superseded by then, or 0.
+	RemovalSkippedNs int64                  `protobuf:"varint,3,opt,name=removal_skipped_ns,json=removalSkippedNs,proto3" json:"removal_skipped_ns,omitempty"` // TimerRecord.skipped_ns of that timer.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DataKeyUseRecord) Reset() {
+	*x = DataKeyUseRecord{}
+	mi := &file_heptad_v1_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DataKeyUseRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DataKeyUseRecord) ProtoMessage() {}
+
+func (x *DataKeyUseRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DataKeyUseRecord.ProtoReflect.Descriptor instead.
+func (*DataKeyUseRecord) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DataKeyUseRecord) GetValueCount() int64 {
+	if x != nil {
+		return x.ValueCount
+	}
+	return 0
+}
+
+func (x *DataKeyUseRecord) GetRemovalTimeNs() int64 {
+	if x != nil {
+		return x.RemovalTimeNs
+	}
+	return 0
+}
+
+func (x *DataKeyUseRecord) GetRemovalSkippedNs() int64 {
+	if x != nil {
+		return x.RemovalSkippedNs
+	}
+	return 0
+}
+
 // WrapsRecord holds the wraps of one data key version to one recipient: the original, then repairs.
 type WrapsRecord struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -989,7 +1091,7 @@ type WrapsRecord struct {
 
 func (x *WrapsRecord) Reset() {
 	*x = WrapsRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[10]
+	mi := &file_heptad_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1103,7 @@ func (x *WrapsRecord) String() string {
 func (*WrapsRecord) ProtoMessage() {}
 
 func (x *WrapsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[10]
+	mi := &file_heptad_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1116,7 @@ func (x *WrapsRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrapsRecord.ProtoReflect.Descriptor instead.
 func (*WrapsRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WrapsRecord) GetWraps() []*KeyWrap {
@@ -1040,13 +1142,15 @@ type CompanyRecord struct {
 	RevocationCount         uint64                 `protobuf:"varint,5,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`                             // Those of invalidation_count that void no InstallDataKey.
 	PublicationRefillTimeNs int64                  `protobuf:"varint,6,opt,name=publication_refill_time_ns,json=publicationRefillTimeNs,proto3" json:"publication_refill_time_ns,omitempty"` // When the token bucket of PublishWrappingKeys is full again.
 	IsIssuerKeyUnconfirmed  bool                   `protobuf:"varint,7,opt,name=is_issuer_key_unconfirmed,json=isIssuerKeyUnconfirmed,proto3" json:"is_issuer_key_unconfirmed,omitempty"`    // An earlier release may have reinstated issuer_key, and the company has published none since.
+	IsRemoved               bool                   `protobuf:"varint,30,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`                                              // The company receives no wrap, although it stays in its namespaces' recipient_companies.
+	RevocationNumber        uint64                 `protobuf:"varint,31,opt,name=revocation_number,json=revocationNumber,proto3" json:"revocation_number,omitempty"`                         // The highest of its RevocationRecords.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
 
 func (x *CompanyRecord) Reset() {
 	*x = CompanyRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[11]
+	mi := &file_heptad_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1162,7 @@ func (x *CompanyRecord) String() string {
 func (*CompanyRecord) ProtoMessage() {}
 
 func (x *CompanyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[11]
+	mi := &file_heptad_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1175,7 @@ func (x *CompanyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompanyRecord.ProtoReflect.Descriptor instead.
 func (*CompanyRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CompanyRecord) GetIssuerKey() *WrappingKey {
@@ -1123,16 +1227,33 @@ func (x *CompanyRecord) GetIsIssuerKeyUnconfirmed() bool {
 	return false
 }
 
+func (x *CompanyRecord) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
+}
+
+func (x *CompanyRecord) GetRevocationNumber() uint64 {
+	if x != nil {
+		return x.RevocationNumber
+	}
+	return 0
+}
+
 type RevocationRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Orders the revocation of a workload's ID among the installs of data keys. 0 if it made all data keys stale.
+	Number        uint64 `protobuf:"varint,10,opt,name=number,proto3" json:"number,omitempty"`
+	BeforeS       int64  `protobuf:"varint,11,opt,name=before_s,json=beforeS,proto3" json:"before_s,omitempty"` // Of a cutoff.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevocationRecord) Reset() {
 	*x = RevocationRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[12]
+	mi := &file_heptad_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1265,7 @@ func (x *RevocationRecord) String() string {
 func (*RevocationRecord) ProtoMessage() {}
 
 func (x *RevocationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[12]
+	mi := &file_heptad_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,12 +1278,26 @@ func (x *RevocationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationRecord.ProtoReflect.Descriptor instead.
 func (*RevocationRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RevocationRecord) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RevocationRecord) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RevocationRecord) GetBeforeS() int64 {
+	if x != nil {
+		return x.BeforeS
 	}
 	return 0
 }
@@ -1176,13 +1311,14 @@ type SignerRecord struct {
 	NotBeforeS    int64                  `protobuf:"varint,4,opt,name=not_before_s,json=notBeforeS,proto3" json:"not_before_s,omitempty"`
 	NotAfterS     int64                  `protobuf:"varint,5,opt,name=not_after_s,json=notAfterS,proto3" json:"not_after_s,omitempty"`
 	Fingerprints  [][]byte               `protobuf:"bytes,6,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	FirstIssuedS  int64                  `protobuf:"varint,10,opt,name=first_issued_s,json=firstIssuedS,proto3" json:"first_issued_s,omitempty"` // pki.Identity.FirstIssuedUnix.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignerRecord) Reset() {
 	*x = SignerRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[13]
+	mi := &file_heptad_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1330,7 @@ func (x *SignerRecord) String() string {
 func (*SignerRecord) ProtoMessage() {}
 
 func (x *SignerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[13]
+	mi := &file_heptad_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1343,7 @@ func (x *SignerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignerRecord.ProtoReflect.Descriptor instead.
 func (*SignerRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SignerRecord) GetId() string {
@@ -1252,6 +1388,13 @@ func (x *SignerRecord) GetFingerprints() [][]byte {
 	return nil
 }
 
+func (x *SignerRecord) GetFirstIssuedS() int64 {
+	if x != nil {
+		return x.FirstIssuedS
+	}
+	return 0
+}
+
 // ResumedSession is the content of a resumption token (R1).
 type ResumedSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1263,7 +1406,7 @@ type ResumedSession struct {
 
 func (x *ResumedSession) Reset() {
 	*x = ResumedSession{}
-	mi := &file_heptad_v1_state_proto_msgTypes[14]
+	mi := &file_heptad_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1418,7 @@ func (x *ResumedSession) String() string {
 func (*ResumedSession) ProtoMessage() {}
 
 func (x *ResumedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[14]
+	mi := &file_heptad_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1431,7 @@ func (x *ResumedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumedSession.ProtoReflect.Descriptor instead.
 func (*ResumedSession) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResumedSession) GetSigner() *SignerRecord {
@@ -1317,7 +1460,7 @@ type TimerRecord struct {
 
 func (x *TimerRecord) Reset() {
 	*x = TimerRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[15]
+	mi := &file_heptad_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1472,7 @@ func (x *TimerRecord) String() string {
 func (*TimerRecord) ProtoMessage() {}
 
 func (x *TimerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[15]
+	mi := &file_heptad_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1485,7 @@ func (x *TimerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerRecord.ProtoReflect.Descriptor instead.
 func (*TimerRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TimerRecord) GetKeys() [][]byte {
@@ -1370,7 +1513,7 @@ type SigningKeyRecord struct {
 
 func (x *SigningKeyRecord) Reset() {
 	*x = SigningKeyRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[16]
+	mi := &file_heptad_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1525,7 @@ func (x *SigningKeyRecord) String() string {
 func (*SigningKeyRecord) ProtoMessage() {}
 
 func (x *SigningKeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[16]
+	mi := &file_heptad_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1538,7 @@ func (x *SigningKeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningKeyRecord.ProtoReflect.Descriptor instead.
 func (*SigningKeyRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SigningKeyRecord) GetCompany() string {
@@ -1426,7 +1569,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[17]
+	mi := &file_heptad_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1581,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[17]
+	mi := &file_heptad_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1594,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MembershipRecord) GetChangeSequence() uint64 {
@@ -1500,7 +1643,7 @@ type ApprovalRecord struct {
 
 func (x *ApprovalRecord) Reset() {
 	*x = ApprovalRecord{}
-	mi := &file_heptad_v1_state_proto_msgTypes[18]
+	mi := &file_heptad_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1655,7 @@ func (x *ApprovalRecord) String() string {
 func (*ApprovalRecord) ProtoMessage() {}
 
 func (x *ApprovalRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_state_proto_msgTypes[18]
+	mi := &file_heptad_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1668,7 @@ func (x *ApprovalRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRecord.ProtoReflect.Descriptor instead.
 func (*ApprovalRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ApprovalRecord) GetApproval() *PendingApproval {
@@ -1553,7 +1696,7 @@ var File_heptad_v1_state_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\"\x9c\a\n" +
+	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\"\xab\b\n" +
 	"\n" +
 	"HeadRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1584,7 +1727,10 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"skipped_ns\x18# \x01(\x03R\tskippedNs\x122\n" +
 	"\x15deferred_timer_cursor\x18$ \x01(\fR\x13deferredTimerCursor\x12'\n" +
 	"\x0freversal_cursor\x18% \x01(\fR\x0ereversalCursor\x12&\n" +
-	"\x0freversal_end_ns\x18& \x01(\x03R\rreversalEndNs\"\xb7\x06\n" +
+	"\x0freversal_end_ns\x18& \x01(\x03R\rreversalEndNs\x12+\n" +
+	"\x11revocation_number\x18< \x01(\x04R\x10revocationNumber\x12-\n" +
+	"\x13has_data_key_counts\x18= \x01(\bR\x10hasDataKeyCounts\x121\n" +
+	"\x15data_key_count_cursor\x18> \x01(\fR\x12dataKeyCountCursor\"\xe3\x06\n" +
 	"\tKeyRecord\x122\n" +
 	"\acurrent\x18\x01 \x01(\v2\x18.heptad.v1.VersionRecordR\acurrent\x12'\n" +
 	"\x0fchange_sequence\x18\x02 \x01(\x04R\x0echangeSequence\x12!\n" +
@@ -1605,7 +1751,8 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x0fversion_lengths\x18\x10 \x01(\fR\x0eversionLengths\x12\"\n" +
 	"\rpurge_time_ns\x18\x11 \x01(\x03R\vpurgeTimeNs\x12(\n" +
 	"\x10purge_skipped_ns\x18\x12 \x01(\x03R\x0epurgeSkippedNs\x12,\n" +
-	"\x12metadata_import_id\x18\x13 \x01(\x04R\x10metadataImportId\"W\n" +
+	"\x12metadata_import_id\x18\x13 \x01(\x04R\x10metadataImportId\x12*\n" +
+	"\x11version_data_keys\x18\x1e \x01(\fR\x0fversionDataKeys\"W\n" +
 	"\rDiscardRecord\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\"E\n" +
@@ -1636,7 +1783,7 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x03(\v2\x11.heptad.v1.ChangeR\achanges\"Q\n" +
 	"\vGrantRecord\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.heptad.v1.GrantR\x05grant\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xed\x04\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x9a\x05\n" +
 	"\x0fNamespaceRecord\x12)\n" +
 	"\x10created_sequence\x18\x01 \x01(\x04R\x0fcreatedSequence\x12'\n" +
 	"\x0fchange_sequence\x18\x02 \x01(\x04R\x0echangeSequence\x12/\n" +
@@ -1651,10 +1798,16 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	" \x01(\v2\x18.heptad.v1.DataKeyStatusR\rdataKeyStatus\x12%\n" +
 	"\x0erevocation_sum\x18\f \x01(\x04R\rrevocationSum\x12*\n" +
 	"\x11has_purge_records\x18\v \x01(\bR\x0fhasPurgeRecords\x123\n" +
-	"\x15incomplete_recipients\x18\r \x03(\tR\x14incompleteRecipients\"h\n" +
+	"\x15incomplete_recipients\x18\r \x03(\tR\x14incompleteRecipients\x12+\n" +
+	"\x11revocation_number\x18\x1e \x01(\x04R\x10revocationNumber\"\x89\x01\n" +
+	"\x10DataKeyUseRecord\x12\x1f\n" +
+	"\vvalue_count\x18\x01 \x01(\x03R\n" +
+	"valueCount\x12&\n" +
+	"\x0fremoval_time_ns\x18\x02 \x01(\x03R\rremovalTimeNs\x12,\n" +
+	"\x12removal_skipped_ns\x18\x03 \x01(\x03R\x10removalSkippedNs\"h\n" +
 	"\vWrapsRecord\x12(\n" +
 	"\x05wraps\x18\x01 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\x12/\n" +
-	"\x13repairing_companies\x18\x02 \x03(\tR\x12repairingCompanies\"\x88\x03\n" +
+	"\x13repairing_companies\x18\x02 \x03(\tR\x12repairingCompanies\"\xd4\x03\n" +
 	"\rCompanyRecord\x125\n" +
 	"\n" +
 	"issuer_key\x18\x01 \x01(\v2\x16.heptad.v1.WrappingKeyR\tissuerKey\x129\n" +
@@ -1663,9 +1816,15 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x15invalidation_sequence\x18\x04 \x01(\x04R\x14invalidationSequence\x12)\n" +
 	"\x10revocation_count\x18\x05 \x01(\x04R\x0frevocationCount\x12;\n" +
 	"\x1apublication_refill_time_ns\x18\x06 \x01(\x03R\x17publicationRefillTimeNs\x129\n" +
-	"\x19is_issuer_key_unconfirmed\x18\a \x01(\bR\x16isIssuerKeyUnconfirmed\".\n" +
+	"\x19is_issuer_key_unconfirmed\x18\a \x01(\bR\x16isIssuerKeyUnconfirmed\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\x1e \x01(\bR\tisRemoved\x12+\n" +
+	"\x11revocation_number\x18\x1f \x01(\x04R\x10revocationNumber\"a\n" +
 	"\x10RevocationRecord\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\xb2\x01\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06number\x18\n" +
+	" \x01(\x04R\x06number\x12\x19\n" +
+	"\bbefore_s\x18\v \x01(\x03R\abeforeS\"\xd8\x01\n" +
 	"\fSignerRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -1673,7 +1832,9 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\fnot_before_s\x18\x04 \x01(\x03R\n" +
 	"notBeforeS\x12\x1e\n" +
 	"\vnot_after_s\x18\x05 \x01(\x03R\tnotAfterS\x12\"\n" +
-	"\ffingerprints\x18\x06 \x03(\fR\ffingerprints\"`\n" +
+	"\ffingerprints\x18\x06 \x03(\fR\ffingerprints\x12$\n" +
+	"\x0efirst_issued_s\x18\n" +
+	" \x01(\x03R\ffirstIssuedS\"`\n" +
 	"\x0eResumedSession\x12/\n" +
 	"\x06signer\x18\x01 \x01(\v2\x17.heptad.v1.SignerRecordR\x06signer\x12\x1d\n" +
 	"\n" +
@@ -1708,7 +1869,7 @@ func file_heptad_v1_state_proto_rawDescGZIP() []byte {
 	return file_heptad_v1_state_proto_rawDescData
 }
 
-var file_heptad_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_heptad_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_heptad_v1_state_proto_goTypes = []any{
 	(*HeadRecord)(nil),       // 0: heptad.v1.HeadRecord
 	(*KeyRecord)(nil),        // 1: heptad.v1.KeyRecord
@@ -1720,46 +1881,47 @@ var file_heptad_v1_state_proto_goTypes = []any{
 	(*ChangeRecord)(nil),     // 7: heptad.v1.ChangeRecord
 	(*GrantRecord)(nil),      // 8: heptad.v1.GrantRecord
 	(*NamespaceRecord)(nil),  // 9: heptad.v1.NamespaceRecord
-	(*WrapsRecord)(nil),      // 10: heptad.v1.WrapsRecord
-	(*CompanyRecord)(nil),    // 11: heptad.v1.CompanyRecord
-	(*RevocationRecord)(nil), // 12: heptad.v1.RevocationRecord
-	(*SignerRecord)(nil),     // 13: heptad.v1.SignerRecord
-	(*ResumedSession)(nil),   // 14: heptad.v1.ResumedSession
-	(*TimerRecord)(nil),      // 15: heptad.v1.TimerRecord
-	(*SigningKeyRecord)(nil), // 16: heptad.v1.SigningKeyRecord
-	(*MembershipRecord)(nil), // 17: heptad.v1.MembershipRecord
-	(*ApprovalRecord)(nil),   // 18: heptad.v1.ApprovalRecord
-	(*MetadataEntry)(nil),    // 19: heptad.v1.MetadataEntry
-	(*VersionMetadata)(nil),  // 20: heptad.v1.VersionMetadata
-	(*Change)(nil),           // 21: heptad.v1.Change
-	(*Grant)(nil),            // 22: heptad.v1.Grant
-	(*DataKeyStatus)(nil),    // 23: heptad.v1.DataKeyStatus
-	(*KeyWrap)(nil),          // 24: heptad.v1.KeyWrap
-	(*WrappingKey)(nil),      // 25: heptad.v1.WrappingKey
-	(*CertificateChain)(nil), // 26: heptad.v1.CertificateChain
-	(*MemberState)(nil),      // 27: heptad.v1.MemberState
-	(*PendingApproval)(nil),  // 28: heptad.v1.PendingApproval
-	(*SignedApproval)(nil),   // 29: heptad.v1.SignedApproval
+	(*DataKeyUseRecord)(nil), // 10: heptad.v1.DataKeyUseRecord
+	(*WrapsRecord)(nil),      // 11: heptad.v1.WrapsRecord
+	(*CompanyRecord)(nil),    // 12: heptad.v1.CompanyRecord
+	(*RevocationRecord)(nil), // 13: heptad.v1.RevocationRecord
+	(*SignerRecord)(nil),     // 14: heptad.v1.SignerRecord
+	(*ResumedSession)(nil),   // 15: heptad.v1.ResumedSession
+	(*TimerRecord)(nil),      // 16: heptad.v1.TimerRecord
+	(*SigningKeyRecord)(nil), // 17: heptad.v1.SigningKeyRecord
+	(*MembershipRecord)(nil), // 18: heptad.v1.MembershipRecord
+	(*ApprovalRecord)(nil),   // 19: heptad.v1.ApprovalRecord
+	(*MetadataEntry)(nil),    // 20: heptad.v1.MetadataEntry
+	(*VersionMetadata)(nil),  // 21: heptad.v1.VersionMetadata
+	(*Change)(nil),           // 22: heptad.v1.Change
+	(*Grant)(nil),            // 23: heptad.v1.Grant
+	(*DataKeyStatus)(nil),    // 24: heptad.v1.DataKeyStatus
+	(*KeyWrap)(nil),          // 25: heptad.v1.KeyWrap
+	(*WrappingKey)(nil),      // 26: heptad.v1.WrappingKey
+	(*CertificateChain)(nil), // 27: heptad.v1.CertificateChain
+	(*MemberState)(nil),      // 28: heptad.v1.MemberState
+	(*PendingApproval)(nil),  // 29: heptad.v1.PendingApproval
+	(*SignedApproval)(nil),   // 30: heptad.v1.SignedApproval
 }
 var file_heptad_v1_state_proto_depIdxs = []int32{
 	5,  // 0: heptad.v1.KeyRecord.current:type_name -> heptad.v1.VersionRecord
-	19, // 1: heptad.v1.KeyRecord.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	20, // 1: heptad.v1.KeyRecord.custom_metadata:type_name -> heptad.v1.MetadataEntry
 	4,  // 2: heptad.v1.KeyRecord.gaps:type_name -> heptad.v1.VersionGap
-	20, // 3: heptad.v1.VersionRecord.metadata:type_name -> heptad.v1.VersionMetadata
-	21, // 4: heptad.v1.ChangeRecord.changes:type_name -> heptad.v1.Change
-	22, // 5: heptad.v1.GrantRecord.grant:type_name -> heptad.v1.Grant
+	21, // 3: heptad.v1.VersionRecord.metadata:type_name -> heptad.v1.VersionMetadata
+	22, // 4: heptad.v1.ChangeRecord.changes:type_name -> heptad.v1.Change
+	23, // 5: heptad.v1.GrantRecord.grant:type_name -> heptad.v1.Grant
 	8,  // 6: heptad.v1.NamespaceRecord.grants:type_name -> heptad.v1.GrantRecord
-	23, // 7: heptad.v1.NamespaceRecord.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	24, // 8: heptad.v1.WrapsRecord.wraps:type_name -> heptad.v1.KeyWrap
-	25, // 9: heptad.v1.CompanyRecord.issuer_key:type_name -> heptad.v1.WrappingKey
-	25, // 10: heptad.v1.CompanyRecord.recovery_key:type_name -> heptad.v1.WrappingKey
-	13, // 11: heptad.v1.ResumedSession.signer:type_name -> heptad.v1.SignerRecord
-	26, // 12: heptad.v1.SigningKeyRecord.chain:type_name -> heptad.v1.CertificateChain
-	27, // 13: heptad.v1.MembershipRecord.members:type_name -> heptad.v1.MemberState
-	18, // 14: heptad.v1.MembershipRecord.approvals:type_name -> heptad.v1.ApprovalRecord
-	28, // 15: heptad.v1.ApprovalRecord.approval:type_name -> heptad.v1.PendingApproval
-	13, // 16: heptad.v1.ApprovalRecord.signer:type_name -> heptad.v1.SignerRecord
-	29, // 17: heptad.v1.ApprovalRecord.signed:type_name -> heptad.v1.SignedApproval
+	24, // 7: heptad.v1.NamespaceRecord.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	25, // 8: heptad.v1.WrapsRecord.wraps:type_name -> heptad.v1.KeyWrap
+	26, // 9: heptad.v1.CompanyRecord.issuer_key:type_name -> heptad.v1.WrappingKey
+	26, // 10: heptad.v1.CompanyRecord.recovery_key:type_name -> heptad.v1.WrappingKey
+	14, // 11: heptad.v1.ResumedSession.signer:type_name -> heptad.v1.SignerRecord
+	27, // 12: heptad.v1.SigningKeyRecord.chain:type_name -> heptad.v1.CertificateChain
+	28, // 13: heptad.v1.MembershipRecord.members:type_name -> heptad.v1.MemberState
+	19, // 14: heptad.v1.MembershipRecord.approvals:type_name -> heptad.v1.ApprovalRecord
+	29, // 15: heptad.v1.ApprovalRecord.approval:type_name -> heptad.v1.PendingApproval
+	14, // 16: heptad.v1.ApprovalRecord.signer:type_name -> heptad.v1.SignerRecord
+	30, // 17: heptad.v1.ApprovalRecord.signed:type_name -> heptad.v1.SignedApproval
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -1782,7 +1944,7 @@ func file_heptad_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_state_proto_rawDesc), len(file_heptad_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,6 +42,8 @@ func (m *HeadRecord) CloneVT() *HeadRecord {
 	r.RewindSequence = m.RewindSequence
 	r.SkippedNs = m.SkippedNs
 	r.ReversalEndNs = m.ReversalEndNs
+	r.RevocationNumber = m.RevocationNumber
+	r.HasDataKeyCounts = m.HasDataKeyCounts
 	if rhs := m.ClusterId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -71,6 +73,11 @@ func (m *HeadRecord) CloneVT() *HeadRecord {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.ReversalCursor = tmpBytes
+	}
+	if rhs := m.DataKeyCountCursor; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.DataKeyCountCursor = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -122,6 +129,11 @@ func (m *KeyRecord) CloneVT() *KeyRecord {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.VersionLengths = tmpBytes
+	}
+	if rhs := m.VersionDataKeys; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.VersionDataKeys = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -288,6 +300,7 @@ func (m *NamespaceRecord) CloneVT() *NamespaceRecord {
 	r.DataKeyStatus = m.DataKeyStatus.CloneVT()
 	r.RevocationSum = m.RevocationSum
 	r.HasPurgeRecords = m.HasPurgeRecords
+	r.RevocationNumber = m.RevocationNumber
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*GrantRecord, len(rhs))
 		for k, v := range rhs {
@@ -318,6 +331,25 @@ func (m *NamespaceRecord) CloneVT() *NamespaceRecord {
 }
 
 func (m *NamespaceRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *DataKeyUseRecord) CloneVT() *DataKeyUseRecord {
+	if m == nil {
+		return (*DataKeyUseRecord)(nil)
+	}
+	r := new(DataKeyUseRecord)
+	r.ValueCount = m.ValueCount
+	r.RemovalTimeNs = m.RemovalTimeNs
+	r.RemovalSkippedNs = m.RemovalSkippedNs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DataKeyUseRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -361,6 +393,8 @@ func (m *CompanyRecord) CloneVT() *CompanyRecord {
 	r.RevocationCount = m.RevocationCount
 	r.PublicationRefillTimeNs = m.PublicationRefillTimeNs
 	r.IsIssuerKeyUnconfirmed = m.IsIssuerKeyUnconfirmed
+	r.IsRemoved = m.IsRemoved
+	r.RevocationNumber = m.RevocationNumber
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -378,6 +412,8 @@ func (m *RevocationRecord) CloneVT() *RevocationRecord {
 	}
 	r := new(RevocationRecord)
 	r.Sequence = m.Sequence
+	r.Number = m.Number
+	r.BeforeS = m.BeforeS
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -399,6 +435,7 @@ func (m *SignerRecord) CloneVT() *SignerRecord {
 	r.Company = m.Company
 	r.NotBeforeS = m.NotBeforeS
 	r.NotAfterS = m.NotAfterS
+	r.FirstIssuedS = m.FirstIssuedS
 	if rhs := m.Fingerprints; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -616,6 +653,15 @@ func (this *HeadRecord) EqualVT(that *HeadRecord) bool {
 	if this.ReversalEndNs != that.ReversalEndNs {
 		return false
 	}
+	if this.RevocationNumber != that.RevocationNumber {
+		return false
+	}
+	if this.HasDataKeyCounts != that.HasDataKeyCounts {
+		return false
+	}
+	if string(this.DataKeyCountCursor) != string(that.DataKeyCountCursor) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -715,6 +761,9 @@ func (this *KeyRecord) EqualVT(that *KeyRecord) bool {
 		return false
 	}
 	if this.MetadataImportId != that.MetadataImportId {
+		return false
+	}
+	if string(this.VersionDataKeys) != string(that.VersionDataKeys) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -984,11 +1033,39 @@ func (this *NamespaceRecord) EqualVT(that *NamespaceRecord) bool {
 			return false
 		}
 	}
+	if this.RevocationNumber != that.RevocationNumber {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *NamespaceRecord) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*NamespaceRecord)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *DataKeyUseRecord) EqualVT(that *DataKeyUseRecord) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ValueCount != that.ValueCount {
+		return false
+	}
+	if this.RemovalTimeNs != that.RemovalTimeNs {
+		return false
+	}
+	if this.RemovalSkippedNs != that.RemovalSkippedNs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *DataKeyUseRecord) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*DataKeyUseRecord)
 	if !ok {
 		return false
 	}
@@ -1063,6 +1140,12 @@ func (this *CompanyRecord) EqualVT(that *CompanyRecord) bool {
 	if this.IsIssuerKeyUnconfirmed != that.IsIssuerKeyUnconfirmed {
 		return false
 	}
+	if this.IsRemoved != that.IsRemoved {
+		return false
+	}
+	if this.RevocationNumber != that.RevocationNumber {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1080,6 +1163,12 @@ func (this *RevocationRecord) EqualVT(that *RevocationRecord) bool {
 		return false
 	}
 	if this.Sequence != that.Sequence {
+		return false
+	}
+	if this.Number != that.Number {
+		return false
+	}
+	if this.BeforeS != that.BeforeS {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1121,6 +1210,9 @@ func (this *SignerRecord) EqualVT(that *SignerRecord) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.FirstIssuedS != that.FirstIssuedS {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1324,6 +1416,34 @@ func (m *HeadRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DataKeyCountCursor) > 0 {
+		i -= len(m.DataKeyCountCursor)
+		copy(dAtA[i:], m.DataKeyCountCursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DataKeyCountCursor)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
+	}
+	if m.HasDataKeyCounts {
+		i--
+		if m.HasDataKeyCounts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.RevocationNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationNumber))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ReversalEndNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReversalEndNs))
 		i--
@@ -1501,6 +1621,15 @@ func (m *KeyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.VersionDataKeys) > 0 {
+		i -= len(m.VersionDataKeys)
+		copy(dAtA[i:], m.VersionDataKeys)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VersionDataKeys)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.MetadataImportId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetadataImportId))
@@ -2024,6 +2153,13 @@ func (m *NamespaceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevocationNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationNumber))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.IncompleteRecipients) > 0 {
 		for iNdEx := len(m.IncompleteRecipients) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.IncompleteRecipients[iNdEx])
@@ -2121,6 +2257,54 @@ func (m *NamespaceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *DataKeyUseRecord) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DataKeyUseRecord) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DataKeyUseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemovalSkippedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalSkippedNs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.RemovalTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalTimeNs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.ValueCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValueCount))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *WrapsRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2205,6 +2389,25 @@ func (m *CompanyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevocationNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationNumber))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.IsRemoved {
+		i--
+		if m.IsRemoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.IsIssuerKeyUnconfirmed {
 		i--
 		if m.IsIssuerKeyUnconfirmed {
@@ -2288,6 +2491,16 @@ func (m *RevocationRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BeforeS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeforeS))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Number != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
 		i--
@@ -2325,6 +2538,11 @@ func (m *SignerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstIssuedS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstIssuedS))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Fingerprints) > 0 {
 		for iNdEx := len(m.Fingerprints) - 1; iNdEx >= 0; iNdEx-- {
@@ -2748,6 +2966,16 @@ func (m *HeadRecord) SizeVT() (n int) {
 	if m.ReversalEndNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReversalEndNs))
 	}
+	if m.RevocationNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationNumber))
+	}
+	if m.HasDataKeyCounts {
+		n += 3
+	}
+	l = len(m.DataKeyCountCursor)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2822,6 +3050,10 @@ func (m *KeyRecord) SizeVT() (n int) {
 	}
 	if m.MetadataImportId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MetadataImportId))
+	}
+	l = len(m.VersionDataKeys)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3015,6 +3247,28 @@ func (m *NamespaceRecord) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RevocationNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationNumber))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *DataKeyUseRecord) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ValueCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ValueCount))
+	}
+	if m.RemovalTimeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalTimeNs))
+	}
+	if m.RemovalSkippedNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalSkippedNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3070,6 +3324,12 @@ func (m *CompanyRecord) SizeVT() (n int) {
 	if m.IsIssuerKeyUnconfirmed {
 		n += 2
 	}
+	if m.IsRemoved {
+		n += 3
+	}
+	if m.RevocationNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationNumber))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3082,6 +3342,12 @@ func (m *RevocationRecord) SizeVT() (n int) {
 	_ = l
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
+	if m.Number != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
+	}
+	if m.BeforeS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeforeS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3116,6 +3382,9 @@ func (m *SignerRecord) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FirstIssuedS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstIssuedS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3789,6 +4058,79 @@ func (m *HeadRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationNumber", wireType)
+			}
+			m.RevocationNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDataKeyCounts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDataKeyCounts = bool(v != 0)
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataKeyCountCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DataKeyCountCursor = append(m.DataKeyCountCursor[:0], dAtA[iNdEx:postIndex]...)
+			if m.DataKeyCountCursor == nil {
+				m.DataKeyCountCursor = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4265,6 +4607,40 @@ func (m *KeyRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionDataKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VersionDataKeys = append(m.VersionDataKeys[:0], dAtA[iNdEx:postIndex]...)
+			if m.VersionDataKeys == nil {
+				m.VersionDataKeys = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5401,6 +5777,133 @@ func (m *NamespaceRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IncompleteRecipients = append(m.IncompleteRecipients, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationNumber", wireType)
+			}
+			m.RevocationNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DataKeyUseRecord) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DataKeyUseRecord: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DataKeyUseRecord: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValueCount", wireType)
+			}
+			m.ValueCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValueCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalTimeNs", wireType)
+			}
+			m.RemovalTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalSkippedNs", wireType)
+			}
+			m.RemovalSkippedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalSkippedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5737,6 +6240,45 @@ func (m *CompanyRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIssuerKeyUnconfirmed = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemoved = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationNumber", wireType)
+			}
+			m.RevocationNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5803,6 +6345,44 @@ func (m *RevocationRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Number", wireType)
+			}
+			m.Number = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Number |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeS", wireType)
+			}
+			m.BeforeS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeforeS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6024,6 +6604,25 @@ func (m *SignerRecord) UnmarshalVT(dAtA []byte) error {
 			m.Fingerprints = append(m.Fingerprints, make([]byte, postIndex-iNdEx))
 			copy(m.Fingerprints[len(m.Fingerprints)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstIssuedS", wireType)
+			}
+			m.FirstIssuedS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstIssuedS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7318,6 +7917,76 @@ func (m *HeadRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationNumber", wireType)
+			}
+			m.RevocationNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDataKeyCounts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDataKeyCounts = bool(v != 0)
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataKeyCountCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DataKeyCountCursor = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7791,6 +8460,37 @@ func (m *KeyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionDataKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VersionDataKeys = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8936,6 +9636,133 @@ func (m *NamespaceRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.IncompleteRecipients = append(m.IncompleteRecipients, stringValue)
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationNumber", wireType)
+			}
+			m.RevocationNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DataKeyUseRecord) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DataKeyUseRecord: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DataKeyUseRecord: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValueCount", wireType)
+			}
+			m.ValueCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValueCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalTimeNs", wireType)
+			}
+			m.RemovalTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalSkippedNs", wireType)
+			}
+			m.RemovalSkippedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalSkippedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9276,6 +10103,45 @@ func (m *CompanyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsIssuerKeyUnconfirmed = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemoved = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationNumber", wireType)
+			}
+			m.RevocationNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9342,6 +10208,44 @@ func (m *RevocationRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Number", wireType)
+			}
+			m.Number = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Number |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeS", wireType)
+			}
+			m.BeforeS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeforeS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9574,6 +10478,25 @@ func (m *SignerRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Fingerprints = append(m.Fingerprints, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstIssuedS", wireType)
+			}
+			m.FirstIssuedS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstIssuedS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
