@@ -193,10 +193,8 @@ func (w *versionWrapper) selectRecipients(record *wire.Namespace) (recipients []
 		w.remainingCount = w.versionCount
 	}
 	var incompleteCompanies []string
-	members := w.session.client.trust.getMembers()
 	for _, recipient := range record.Recipients {
-		// A removed owner cannot confirm its key, which must not fail the rewrap of its grantees.
-		if member := members.FindMember(recipient.Company); !w.isSelected(recipient) || recipient.IsUnconfirmed && member >= 0 && members.IsRemoved(member) {
+		if !w.isSelected(recipient) {
 			continue
 		}
 		recipients = append(recipients, recipient)

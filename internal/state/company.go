@@ -197,12 +197,13 @@ func (e *executor) verifyWrappingKey(members *membership.MemberList, member int,
 }
 
 // invalidateDataKeys makes every data key that is wrapped to company stale (S4), and replaces the
-// wrapping keys that are not nil.
+// wrapping keys that are not nil. It follows each removal and return of the company.
 func (e *executor) invalidateDataKeys(company string, issuerKey, recoveryKey *wire.WrappingKey) {
 	key, record := buildKey(tableCompany, company), &wire.CompanyRecord{}
 	e.loadRequiredRecord(key, record)
 	record.InvalidationCount++
 	record.InvalidationSequence = e.head.Sequence
+	record.IsRemoved = e.rules.Has(rules.RemovedOwners) && e.members.IsRemoved(e.members.FindMember(company))
 	if issuerKey != nil {
 		record.IssuerKey = issuerKey
 	}

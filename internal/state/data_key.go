@@ -22,7 +22,7 @@ func (e *executor) executeInstallDataKey(install *wire.InstallDataKey, result *w
 	status := access.namespace.DataKeyStatus
 	version := status.Version + 1
 	if install.AccessVersion != access.namespace.AccessVersion || install.PreviousVersion != status.Version ||
-		!coversRecipients(install.Wraps, version, name.Company, access.namespace.RecipientCompanies) {
+		!coversRecipients(install.Wraps, version, name.Company, e.listRecipients(access.namespace)) {
 		return wire.Code_CODE_STALE_DATA_KEY
 	}
 	// Replicas cannot check a wrap, so a writer that finds a bad one must be able to replace another author's key.
@@ -96,14 +96,21 @@ func areWrapSizesValid(wraps []*wire.KeyWrap) bool {
 }
 
 // coversRecipients reports whether wraps has exactly one entry for the issuer of each of companies,
-// and one for the owner's recovery key.
+// and one for the owner's recovery key if the owner is among them.
 func coversRecipients(wraps []*wire.KeyWrap, version uint64, owner string, companies []string) bool {
 	hasWrap := func(company string, isRecovery bool) bool {
 		return slices.ContainsFunc(wraps, func(wrap *wire.KeyWrap) bool {
 			return wrap.DataKeyVersion == version && wrap.Company == company && wrap.IsRecovery == isRecovery
 		})
 	}
-	return len(wraps) == len(companies)+1 && hasWrap(owner, true) &&
+	expectedCount := len(companies)
+	if slices.Contains(companies, owner) {
+		if !hasWrap(owner, true) {
+			return false
+		}
+		expectedCount++
+	}
+	return len(wraps) == expectedCount &&
 		!slices.ContainsFunc(companies, func(company string) bool { return !hasWrap(company, false) })
 }
 
@@ -163,7 +170,7 @@ func (e *executor) executeRepairWraps(repair *wire.RepairWraps) wire.Code {
 		return wire.Code_CODE_LIMIT_EXCEEDED
 	}
 	namespace := e.loadNamespace(repair.Namespace)
-	author, recipients := e.getCompanyName(e.signer.Member), namespace.GetRecipientCompanies()
+	author, recipients := e.getCompanyName(e.signer.Member), e.listRecipients(namespace)
 	if !canActForCompany(e.signer.Role) || !slices.Contains(recipients, author) {
 		return wire.Code_CODE_DENIED
 	}
@@ -176,10 +183,12 @@ func (e *executor) executeRepairWraps(repair *wire.RepairWraps) wire.Code {
 			return wire.Code_CODE_NOT_FOUND
 		}
 		if !e.loadRecord(key, record) {
-			if wrap.IsRecovery || wrap.DataKeyVersion == 0 || wrap.DataKeyVersion > namespace.DataKeyStatus.Version {
+			// A first grant has omitted this version, or it was installed while the owner was removed.
+			canBeMissing := !wrap.IsRecovery || (wrap.Company == name.Company && e.rules.Has(rules.RemovedOwners))
+			if !canBeMissing || wrap.DataKeyVersion == 0 || wrap.DataKeyVersion > namespace.DataKeyStatus.Version {
 				return wire.Code_CODE_NOT_FOUND
 			}
-			e.saveOriginalWrap(repair.Namespace, wrap) // The company's first grant omitted this version.
+			e.saveOriginalWrap(repair.Namespace, wrap)
 			continue
 		}
 		// An equal repair of another company does not count: that company could replace it.

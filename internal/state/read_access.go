@@ -30,10 +30,12 @@ func (q *queryEvaluator) readNamespace(query *wire.NamespaceQuery) *wire.QueryRe
 	for _, grant := range record.Grants {
 		namespace.Grants = append(namespace.Grants, grant.Grant)
 	}
-	for _, company := range record.RecipientCompanies {
+	for _, company := range q.listRecipients(record) {
 		namespace.Recipients = append(namespace.Recipients, q.buildRecipient(company, false))
 	}
-	namespace.Recipients = append(namespace.Recipients, q.buildRecipient(name.Company, true))
+	if q.canReceiveWraps(name.Company) {
+		namespace.Recipients = append(namespace.Recipients, q.buildRecipient(name.Company, true))
+	}
 	namespace.OriginClusterId = q.getOriginID()
 	if version := record.DataKeyStatus.Version; version > 0 {
 		namespace.DataKeyAuthor = q.loadDataKey(name.Namespace, version).Author

@@ -9,6 +9,29 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// listRecipients returns the companies to whose issuers a namespace's data keys are wrapped now (S3).
+func (r *recordReader) listRecipients(record *wire.NamespaceRecord) []string {
+	return slices.DeleteFunc(slices.Clone(record.GetRecipientCompanies()), func(company string) bool {
+		return !r.canReceiveWraps(company)
+	})
+}
+
+// canReceiveWraps is false for a company that gets no wrap, not even as the owner or for its recovery key. Whatever
+// changes the result also calls invalidateDataKeys.
+func (r *recordReader) canReceiveWraps(company string) bool {
+	return !r.loadCompany(company).GetIsRemoved()
+}
+
+// excludeRemovedOwners is part of the upgrade. Earlier rules wrapped the data keys of a removed company's namespaces
+// to that company.
+func (e *executor) excludeRemovedOwners() {
+	for member, entry := range e.members.Members {
+		if e.members.IsRemoved(member) {
+			e.invalidateDataKeys(entry.Name, nil, nil)
+		}
+	}
+}
+
 // shouldReceiveKeys reports whether a member owns the namespace, or has a grant that no block covers (S3).
 func (e *executor) shouldReceiveKeys(name string, record *wire.NamespaceRecord, member int) bool {
 	if e.getCompanyName(member) == audit.GetOwner(name) {

@@ -25,6 +25,9 @@ func (e *executor) upgradeRecords() {
 		e.removeUntracedSigners()
 		e.markUnconfirmedWrappingKeys()
 	}
+	if previous < rules.Revision3 && e.rules >= rules.Revision3 {
+		e.excludeRemovedOwners()
+	}
 }
 
 // removePrivilegedSigners makes each signer under a CA, other than a workload, send its chain again. Any CA could
