@@ -46,8 +46,10 @@ const (
 	HiddenName ViolationKind = "hidden_name"
 	// PhantomChange is a delivered change that no write explains.
 	PhantomChange ViolationKind = "phantom_change"
-	// MissedChange is an answered write that a watcher did not receive, even a minute after it was stopped.
+	// MissedChange is an answered write that a watcher did not receive, although its cursor has passed it.
 	MissedChange ViolationKind = "missed_change"
+	// LaggingWatcher is an answered write that a watcher's cursor had not reached a minute after it was stopped.
+	LaggingWatcher ViolationKind = "lagging_watcher"
 	// WatchOrder is a change that a watcher skipped, repeated or reordered.
 	WatchOrder ViolationKind = "watch_order"
 	// InvalidReceipt is a receipt without a quorum or for another result, or a broken epoch chain.

@@ -104,7 +104,11 @@ func checkWatch(watch *entry, deliveries []*entry, log *keyLog, writes *keyWrite
 			received = received[1:]
 		}
 		if write.Position.Compare(end) <= 0 && (len(received) == 0 || received[0].Position != write.Position) {
-			result.Violations.Add(MissedChange, "%v did not receive %v", watch.Operation, write.Operation)
+			kind, isBeforeCursor := MissedChange, watch.Version == 0 || write.Position.Sequence < watch.Version
+			if len(received) == 0 && !isBeforeCursor {
+				kind = LaggingWatcher
+			}
+			result.Violations.Add(kind, "%v did not receive %v", watch.Operation, write.Operation)
 			return
 		}
 	}

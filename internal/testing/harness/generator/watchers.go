@@ -188,6 +188,7 @@ func (g *Generator) runWatcher(ctx, running context.Context, watcher Watcher, wa
 		receiveChanges(pollContext)
 		cancel()
 	}
+	watch.Version = watcher.GetSequence() + 1
 	g.observations.appendOperations(append(deliveries, watch)...)
 }
 

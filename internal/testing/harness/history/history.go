@@ -20,7 +20,8 @@ const (
 	// List is what a page of a list says of one key that it covers: OK if it names the key, NotFound if not.
 	List
 	// Watch is one watcher, identified by RequestID. It must receive the changes to its key after the
-	// block LastChange, at least through Position. Its times are those of its start.
+	// block LastChange, at least through Position. Its times are those of its start. Version is the
+	// block of its final cursor, which it has not read, or 0 if that is unknown.
 	Watch
 	// Change is a put (OK) or a delete (NotFound) that at least one watcher received.
 	Change
