@@ -133,6 +133,7 @@ func TestNewerFormatsAreRefusedByName(t *testing.T) {
 	err = f.useStore(f.replica.DataDirectory, f.genesis, nil)
 	require.ErrorIs(t, err, wire.ErrFormatVersion)
 	require.NotErrorIs(t, err, diskfile.ErrCorrupt, "a replica would move a corrupt directory aside")
-	require.ErrorContains(t, err, "OWNER: unsupported format version: file has version 3, this build reads version 2")
+	require.ErrorContains(t, err, fmt.Sprintf(
+		"OWNER: unsupported format version: file has version %d, this build reads version %d", rules.Current+1, rules.Current))
 	require.Equal(t, owner, readFile(t, ownerPath))
 }
