@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
@@ -80,7 +81,7 @@ func Enroll(ctx context.Context, trust *Trust, issuerAddress, token string) (Cre
 	issuer := issuerapi.NewCaller(trust.buildIssuerConfig(company, issuerAddress))
 	defer issuer.Close()
 	privateKey, signer := generateKey()
-	certified, err := callIssuer(ctx, func() (issuerapi.Certified, error) {
+	certified, err := callIssuer(ctx, issuer, func() (issuerapi.Certified, error) {
 		return issuer.Enroll(ctx, token, signer)
 	})
 	if err != nil {
@@ -98,7 +99,7 @@ func (s *Session) CreateEnrollmentToken(ctx context.Context, workloadName string
 	if _, err := s.RegisterWorkloads(ctx, s.buildWorkloadID(workloadName)); err != nil {
 		return "", err
 	}
-	tokens, err := callIssuer(ctx, func() ([]string, error) {
+	tokens, err := callIssuer(ctx, s.issuer, func() ([]string, error) {
 		return s.issuer.CreateTokens(ctx, s.replicas.GetCredential(), []string{workloadName}, lifetime)
 	})
 	if err != nil {
@@ -117,15 +118,14 @@ func (s *Session) RevokeWorkload(ctx context.Context, id string) (WriteResult, e
 }
 
 // callIssuer repeats call while the issuer is unavailable, until ctx ends or a quorum reports a restore.
-func callIssuer[T any](ctx context.Context, call func() (T, error)) (T, error) {
-	for delay := minIssuerRetryDelay; ; delay = min(2*delay, maxIssuerRetryDelay) {
+func callIssuer[T any](ctx context.Context, issuer *issuerapi.Caller, call func() (T, error)) (T, error) {
+	backoff := retry.Backoff{MinDelay: minIssuerRetryDelay, MaxDelay: maxIssuerRetryDelay}
+	for {
 		result, err := call()
 		if !errors.Is(err, issuerapi.ErrUnavailable) || errors.Is(err, ErrClosed) || errors.Is(err, ErrHistoryChanged) {
 			return result, convertIssuerError(err)
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if backoff.Wait(ctx) != nil || issuer.WaitForRetry(ctx) != nil {
 			return result, fmt.Errorf("%w: %w", connpool.DescribeContextEnd(ctx), err)
 		}
 	}

@@ -37,7 +37,7 @@ func (s *Session) SetCredential(replacement Credential) error {
 	defer r.mutex.Unlock()
 	s.replicas.SetCredential(credential)
 	r.notAfter.Store(&identity.NotAfter)
-	r.retryDelay = 0
+	r.backoff.Reset()
 	if !r.isStopped.Load() {
 		r.timer.Reset(computeRenewalDelay(identity))
 	}

@@ -159,7 +159,7 @@ func isWrapUnusable(err error) bool {
 // getDataKeys returns one key for each name, and asks the issuer once for those not in the cache.
 func (s *Session) getDataKeys(ctx context.Context, names []issuerapi.DataKeyName) ([]envelope.DataKey, error) {
 	var commitments commitmentSet
-	keys, err := callIssuer(ctx, func() ([]envelope.DataKey, error) {
+	keys, err := callIssuer(ctx, s.issuer, func() ([]envelope.DataKey, error) {
 		keys := make([]envelope.DataKey, len(names))
 		var missingNames []issuerapi.DataKeyName
 		var missingIndexes []int

@@ -83,7 +83,7 @@ func (c *Client) LogIn(ctx context.Context, loginConfig LoginConfig) (*Session, 
 		certified, err = logIn()
 		err = convertIssuerError(err)
 	} else {
-		certified, err = callIssuer(ctx, logIn)
+		certified, err = callIssuer(ctx, issuer, logIn)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("log in at the issuer of %s: %w", company, err)

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
@@ -51,7 +52,7 @@ type renewer struct {
 
 	mutex        sync.Mutex // Held during a renewal, but not during onRenew.
 	timer        *time.Timer
-	retryDelay   time.Duration
+	backoff      retry.Backoff
 	timeoutCount int
 }
 
@@ -71,6 +72,7 @@ func (r *renewer) start(session *Session, identity pki.Identity, sessionConfig S
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.session, r.onRenew = session, sessionConfig.OnRenew
+	r.backoff.MinDelay = minRenewalRetryDelay
 	r.isStopped.Store(sessionConfig.IsRenewalDisabled)
 	r.notAfter.Store(&identity.NotAfter)
 	delay := computeRenewalDelay(identity)
@@ -125,14 +127,14 @@ func (r *renewer) renewAndReschedule() error {
 	remaining := time.Until(*r.notAfter.Load())
 	if err == nil {
 		// A backdated certificate, or one that its CA's expiry cuts short, can be due at once.
-		r.retryDelay = 0
+		r.backoff.Reset()
 		r.timer.Reset(max(computeRenewalDelay(identity), remaining/4, minRenewalRetryDelay))
 		return nil
 	}
 	r.session.client.logger.Warn("certificate renewal failed", "id", r.session.id, "not_after", *r.notAfter.Load(), "error", err)
 	if remaining > 0 || r.getJWT != nil { // An issuer renews only a valid certificate, but a login needs none.
-		r.retryDelay = max(minRenewalRetryDelay, min(2*r.retryDelay, maxRenewalRetryDelay, remaining.Abs()/4))
-		r.timer.Reset(r.retryDelay)
+		r.backoff.MaxDelay = max(minRenewalRetryDelay, min(maxRenewalRetryDelay, remaining.Abs()/4))
+		r.timer.Reset(r.backoff.DrawDelay())
 	}
 	return err
 }
@@ -163,7 +165,7 @@ func (r *renewer) logInIf(ctx context.Context, isNeeded func() bool) error {
 		}
 		return nil, r.renewAndReschedule()
 	}
-	_, err := callIssuer(ctx, func() (any, error) {
+	_, err := callIssuer(ctx, r.session.issuer, func() (any, error) {
 		select {
 		case result := <-r.logins.DoChan("", logIn):
 			return nil, result.Err

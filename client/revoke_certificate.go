@@ -71,7 +71,9 @@ func (s *Session) isRenewal(ctx context.Context, certificate, root *x509.Certifi
 		return isRenewal, err
 	}
 	const remedy = "pass its whole chain, or revoke its ID with `heptad workload revoke`"
-	authorities, err := callIssuer(ctx, func() ([]*x509.Certificate, error) { return s.issuer.FetchCertificates(ctx) })
+	authorities, err := callIssuer(ctx, s.issuer, func() ([]*x509.Certificate, error) {
+		return s.issuer.FetchCertificates(ctx)
+	})
 	if err != nil {
 		return false, fmt.Errorf("fetch the issuer's CA: %w; %s", err, remedy)
 	}

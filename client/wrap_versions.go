@@ -176,7 +176,7 @@ func (w *versionWrapper) confirmOwnKey(ctx context.Context, recipient *wire.Reci
 	if recipient.Company != w.session.company || recipient.IsRecovery {
 		return nil
 	}
-	_, err := callIssuer(ctx, func() (struct{}, error) {
+	_, err := callIssuer(ctx, w.session.issuer, func() (struct{}, error) {
 		return struct{}{}, w.session.issuer.ConfirmWrappingKey(ctx, w.session.replicas.GetCredential(), recipient.Key.PublicKey)
 	})
 	if err != nil {

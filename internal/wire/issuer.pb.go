@@ -514,6 +514,7 @@ type LoginCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Jwt           []byte                 `protobuf:"bytes,1,opt,name=jwt,proto3" json:"jwt,omitempty"`
 	Request       *CertificateRequest    `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Role          []byte                 `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"` // If not empty, only the rules with this role apply.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +559,13 @@ func (x *LoginCall) GetJwt() []byte {
 func (x *LoginCall) GetRequest() *CertificateRequest {
 	if x != nil {
 		return x.Request
+	}
+	return nil
+}
+
+func (x *LoginCall) GetRole() []byte {
+	if x != nil {
+		return x.Role
 	}
 	return nil
 }
@@ -848,6 +856,7 @@ type IssuerResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Failure       *IssuerFailure         `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
 	Results       []*IssuerResult        `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	IsPending     bool                   `protobuf:"varint,3,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"` // The call is in progress, and another response follows.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +903,13 @@ func (x *IssuerResponse) GetResults() []*IssuerResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *IssuerResponse) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
 }
 
 type EnrollCall_Entry struct {
@@ -1037,10 +1053,11 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x1b.heptad.v1.EnrollCall.EntryR\aentries\x1aV\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x127\n" +
-	"\arequest\x18\x02 \x01(\v2\x1d.heptad.v1.CertificateRequestR\arequest\"V\n" +
+	"\arequest\x18\x02 \x01(\v2\x1d.heptad.v1.CertificateRequestR\arequest\"j\n" +
 	"\tLoginCall\x12\x10\n" +
 	"\x03jwt\x18\x01 \x01(\fR\x03jwt\x127\n" +
-	"\arequest\x18\x02 \x01(\v2\x1d.heptad.v1.CertificateRequestR\arequest\"]\n" +
+	"\arequest\x18\x02 \x01(\v2\x1d.heptad.v1.CertificateRequestR\arequest\x12\x12\n" +
+	"\x04role\x18\x03 \x01(\fR\x04role\"]\n" +
 	"\vWalPosition\x12%\n" +
 	"\x0ekey_generation\x18\x01 \x01(\x04R\rkeyGeneration\x12!\n" +
 	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndexJ\x04\b\x03\x10\x04\"\x84\x01\n" +
@@ -1068,10 +1085,12 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\x05chain\x18\x03 \x01(\v2\x1b.heptad.v1.CertificateChainH\x00R\x05chain\x124\n" +
 	"\bposition\x18\x04 \x01(\v2\x16.heptad.v1.WalPositionH\x00R\bposition\x12\x1b\n" +
 	"\bdata_key\x18\x05 \x01(\fH\x00R\adataKeyB\x06\n" +
-	"\x04kind\"w\n" +
+	"\x04kind\"\x96\x01\n" +
 	"\x0eIssuerResponse\x122\n" +
 	"\afailure\x18\x01 \x01(\v2\x18.heptad.v1.IssuerFailureR\afailure\x121\n" +
-	"\aresults\x18\x02 \x03(\v2\x17.heptad.v1.IssuerResultR\aresultsB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
+	"\aresults\x18\x02 \x03(\v2\x17.heptad.v1.IssuerResultR\aresults\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x03 \x01(\bR\tisPendingB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
 	file_heptad_v1_issuer_proto_rawDescOnce sync.Once

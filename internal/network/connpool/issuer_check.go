@@ -45,6 +45,9 @@ func (p *Pool) checkIssuerWithMembers(ctx context.Context, chain *wire.Certifica
 		if p.GetMembers() != members {
 			return errMembersChanged
 		}
+		if latest.verdict == (issuerVerdict{}) {
+			continue // A busy member closes the connection after its answer, which still counts.
+		}
 		answers[latest.member] = latest
 		matchCount := 0
 		for _, answer := range answers {

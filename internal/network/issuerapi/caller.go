@@ -10,13 +10,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // hedgeDelay is how long a call waits for a silent issuer before it also goes to the next one.
 const hedgeDelay = 250 * time.Millisecond
+
+// Bounds of the time between a Caller's retries while no issuer answers.
+const (
+	minRetryInterval = 10 * time.Millisecond
+	maxRetryInterval = 2 * time.Second
+)
 
 // Config selects a company's issuers.
 type Config struct {
@@ -28,6 +36,8 @@ type Config struct {
 	GetMembers func() *membership.MemberList
 	// Company is the member whose root must vouch for the issuers.
 	Company string
+	// Enrollment is set only by a replica. Its key selects the capacity that the issuers reserve for it.
+	Enrollment signature.Signer
 	// CheckAdmission returns nil if the cluster admits an issuer's chain (R10). Only LogIn needs it.
 	CheckAdmission func(ctx context.Context, chain *wire.CertificateChain) error
 }
@@ -35,6 +45,7 @@ type Config struct {
 // Caller calls one company's issuers for any number of identities. It is safe for concurrent use.
 type Caller struct {
 	endpoints []*endpoint
+	retries   *retry.Budget
 	// preferredIndex is the endpoint that last completed a call. It starts at random, to spread the load.
 	preferredIndex atomic.Int64
 }
@@ -60,9 +71,11 @@ type endpointAnswer struct {
 
 // NewCaller returns a Caller that connects on demand and closes idle connections.
 func NewCaller(settings Config) *Caller {
-	c := &Caller{}
+	c := &Caller{retries: retry.NewBudget(retry.Backoff{MinDelay: minRetryInterval, MaxDelay: maxRetryInterval})}
 	for _, address := range config.SplitAddressList(settings.Address) {
-		c.endpoints = append(c.endpoints, &endpoint{config: &settings, address: address, permits: make(chan struct{}, maxConnectionCount)})
+		c.endpoints = append(c.endpoints, &endpoint{
+			config: &settings, address: address, retries: c.retries, permits: make(chan struct{}, maxConnectionCount),
+		})
 	}
 	c.preferredIndex.Store(rand.Int64N(int64(len(c.endpoints))))
 	return c
@@ -74,6 +87,9 @@ func (c *Caller) Close() {
 		endpoint.close()
 	}
 }
+
+// WaitForRetry precedes the repetition of a call that failed with ErrUnavailable. It returns only the error of ctx.
+func (c *Caller) WaitForRetry(ctx context.Context) error { return c.retries.Acquire(ctx) }
 
 // FetchCertificates returns the chains of the issuers that complete a handshake, or ErrUnavailable if none does.
 func (c *Caller) FetchCertificates(ctx context.Context) (certificates []*x509.Certificate, err error) {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -25,14 +26,18 @@ const (
 	// exchangeTimeout bounds a call whose context has no earlier deadline.
 	exchangeTimeout = 30 * time.Second
 	// A firewall or load balancer that has lost its state drops a connection's bytes without closing it. So a call
-	// that is unanswered after stallTimeout is also made on a new connection, which has twice that time.
+	// whose issuer is silent for stallTimeout is also made on a new connection, which has twice that time.
 	stallTimeout = 2 * time.Second
+	// PendingNoticeInterval is how often an issuer states that a call is still in progress.
+	PendingNoticeInterval = stallTimeout / 2
 )
 
 // endpoint holds the connections to one issuer.
 type endpoint struct {
 	config  *Config
 	address string
+	// retries is shared by all endpoints of a Caller.
+	retries *retry.Budget
 	// permits holds one element per call in progress.
 	permits       chan struct{}
 	lastAdmission atomic.Pointer[admission]
@@ -93,55 +98,73 @@ func (e *endpoint) exchangeOnAnyConnection(ctx context.Context, call pendingCall
 	}
 	// The first attempt keeps all its time, which a slow link or issuer needs, and only its failure is final.
 	outcomes := make(chan outcome, 2)
-	go func() {
-		response, err := e.exchangeOnce(ctx, call)
-		outcomes <- outcome{response, err}
-	}()
-	repeater := time.AfterFunc(stallTimeout, func() {
+	repeat := sync.OnceFunc(func() {
 		if response := e.repeatExchange(ctx, call); response != nil {
 			outcomes <- outcome{response: response}
 		}
 	})
-	defer repeater.Stop()
+	go func() {
+		response, err := e.exchangeOnce(ctx, call, startStallTimer(stallTimeout, repeat))
+		outcomes <- outcome{response, err}
+	}()
 	first := <-outcomes
 	return first.response, first.err
 }
 
+// stallTimer expires when an attempt has waited for its issuer for timeout without a message.
+type stallTimer struct {
+	*time.Timer
+	timeout time.Duration
+}
+
+func startStallTimer(timeout time.Duration, onStall func()) stallTimer {
+	return stallTimer{Timer: time.AfterFunc(timeout, onStall), timeout: timeout}
+}
+
+func (t stallTimer) restart() { t.Reset(t.timeout) }
+
 // repeatExchange returns nil if ctx ends without a response.
 func (e *endpoint) repeatExchange(ctx context.Context, call pendingCall) *wire.IssuerResponse {
-	for ctx.Err() == nil {
-		attemptContext, cancel := context.WithTimeout(ctx, 2*stallTimeout)
-		response, err := e.exchangeOnNewConnection(attemptContext, call)
-		if err != nil {
-			<-attemptContext.Done()
-		}
-		if cancel(); err == nil {
+	for e.retries.Acquire(ctx) == nil {
+		attemptContext, cancel := context.WithCancel(ctx)
+		stall := startStallTimer(2*stallTimeout, cancel)
+		response, err := e.exchangeOnNewConnection(attemptContext, call, stall)
+		stall.Stop()
+		cancel()
+		if err == nil {
 			return response
 		}
 	}
 	return nil
 }
 
-func (e *endpoint) exchangeOnce(ctx context.Context, call pendingCall) (*wire.IssuerResponse, error) {
+func (e *endpoint) exchangeOnce(ctx context.Context, call pendingCall, stall stallTimer) (*wire.IssuerResponse, error) {
+	defer stall.Stop()
 	// An idle connection may have been closed by a restart of the issuer, so its failure is not final.
 	if idle := e.takeIdleConnection(); idle != nil {
-		if response, err := e.exchangeMessages(ctx, idle, call); err == nil || errors.Is(err, ErrInvalid) || ctx.Err() != nil {
+		response, err := e.exchangeMessages(ctx, idle, call, stall)
+		if err == nil || errors.Is(err, ErrInvalid) || ctx.Err() != nil {
 			return response, err
 		}
 	}
-	return e.exchangeOnNewConnection(ctx, call)
+	return e.exchangeOnNewConnection(ctx, call, stall)
 }
 
-func (e *endpoint) exchangeOnNewConnection(ctx context.Context, call pendingCall) (*wire.IssuerResponse, error) {
+func (e *endpoint) exchangeOnNewConnection(
+	ctx context.Context, call pendingCall, stall stallTimer,
+) (*wire.IssuerResponse, error) {
 	dialed, err := e.dialIssuer(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return e.exchangeMessages(ctx, dialed, call)
+	return e.exchangeMessages(ctx, dialed, call, stall)
 }
 
 // exchangeMessages takes ownership of the connection.
-func (e *endpoint) exchangeMessages(ctx context.Context, active *connection, call pendingCall) (*wire.IssuerResponse, error) {
+func (e *endpoint) exchangeMessages(
+	ctx context.Context, active *connection, call pendingCall, stall stallTimer,
+) (*wire.IssuerResponse, error) {
+	stall.Stop() // The check waits for the replicas.
 	if err := e.checkAdmission(ctx, active.certificates, call.admissionTime); err != nil {
 		active.Close()
 		return nil, err
@@ -152,14 +175,11 @@ func (e *endpoint) exchangeMessages(ctx context.Context, active *connection, cal
 		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrInvalid, size, MaxRequestBytes)
 	}
 	stopAbort := context.AfterFunc(ctx, active.Close)
-	response := &wire.IssuerResponse{}
-	var frame []byte
+	response := &wire.IssuerResponse{IsPending: true}
 	err := active.Send(request)
-	if err == nil {
-		frame, err = active.ReadFrame()
-	}
-	if err == nil {
-		err = wire.DecodeBounded(frame, response)
+	for err == nil && response.IsPending {
+		stall.restart()
+		response, err = active.receiveResponse()
 	}
 	if !stopAbort() {
 		return nil, ctx.Err()
@@ -169,7 +189,17 @@ func (e *endpoint) exchangeMessages(ctx context.Context, active *connection, cal
 		return nil, err
 	}
 	e.releaseConnection(active)
+	e.retries.Refill()
 	return response, nil
+}
+
+func (c *connection) receiveResponse() (*wire.IssuerResponse, error) {
+	frame, err := c.ReadFrame()
+	if err != nil {
+		return nil, err
+	}
+	response := &wire.IssuerResponse{}
+	return response, wire.DecodeBounded(frame, response)
 }
 
 func (e *endpoint) buildRequest(call pendingCall, channel Channel) *wire.IssuerRequest {
@@ -191,6 +221,9 @@ func (e *endpoint) dialIssuer(ctx context.Context) (*connection, error) {
 		return nil, fmt.Errorf("%w: company %q is not in the member list", ErrInvalid, e.config.Company)
 	}
 	tlsConfig := transport.NewClientConfig(transport.IssuerProtocol, members, member)
+	if e.config.Enrollment != nil {
+		transport.AddTicket(tlsConfig, CreateTicket(e.config.ClusterID, e.config.Enrollment, time.Now()))
+	}
 	var certificates []*x509.Certificate
 	verifyConnection := tlsConfig.VerifyConnection
 	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {

@@ -41,6 +41,10 @@ type Options struct {
 	// OnProgress, if set, is called by the reader with the length of each part of a frame's payload but the last,
 	// and of every part of a bulk fragment that has a successor. A part has at most 16 KiB. It must not block.
 	OnProgress func(byteCount int)
+	// RedeemTicket, if set, reports whether a ticket from AddTicket exempts Accept from its limiter.
+	RedeemTicket func(ticket []byte) bool
+	// OnAdmission, if set, is called by Accept when its limiter admits the handshake.
+	OnAdmission func()
 }
 
 // Conn is an established connection. One goroutine calls ReadFrame; every other method is safe

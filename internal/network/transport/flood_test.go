@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/tls"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -13,16 +14,13 @@ func TestHandshakeFloodOfOneSourceLeavesTurnsToAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const floodCount = 50
 		limiter := NewHandshakeLimiter(1)
-		require.True(t, limiter.burst.AllowN(time.Now(), burstStepCount))
+		require.True(t, limiter.burst.AllowN(time.Now(), burstHandshakeCount))
 		flooder, other := &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}, &net.TCPAddr{IP: net.IPv4(192, 0, 2, 2)}
-		for limiter.getSourceSlots(other) == limiter.getSourceSlots(flooder) {
-			other.IP[len(other.IP)-1]++
-		}
 		admitted := make(chan *limitedHandshake)
 		startHandshake := func(remote net.Addr) {
 			go func() {
 				handshake := &limitedHandshake{ctx: t.Context(), tcp: readyConn{remote: remote}, limiter: limiter}
-				if _, err := handshake.readCiphertext(nil); err == nil {
+				if err := handshake.waitForAdmission(&tls.ClientHelloInfo{}); err == nil {
 					admitted <- handshake
 				}
 			}()

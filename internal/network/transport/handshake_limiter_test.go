@@ -2,6 +2,8 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
+	"io"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -28,7 +30,7 @@ func countConcurrentSteps(t *testing.T, limiter HandshakeLimiter, stepCount int)
 		go func() {
 			handshake := &limitedHandshake{ctx: ctx, tcp: readyConn{}, limiter: limiter}
 			defer handshake.releaseSlot()
-			if _, err := handshake.readCiphertext(make([]byte, 1)); err == nil {
+			if err := handshake.waitForAdmission(&tls.ClientHelloInfo{}); err == nil {
 				admitted <- struct{}{}
 			}
 			<-ctx.Done()
@@ -45,19 +47,19 @@ func TestBurstOfHandshakesEndsAndRefills(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const coreCount = 2
 		limiter := NewHandshakeLimiter(coreCount)
-		for range burstStepCount / (2 * burstSlotCount) {
+		for range burstHandshakeCount / (2 * burstSlotCount) {
 			require.Equal(t, burstSlotCount, countConcurrentSteps(t, limiter, 2*burstSlotCount))
 		}
 		require.Equal(t, coreCount, countConcurrentSteps(t, limiter, 2*burstSlotCount))
 		time.Sleep(time.Second)
-		require.Equal(t, burstSlotCount, countConcurrentSteps(t, limiter, burstStepsPerSecond))
+		require.Equal(t, burstSlotCount, countConcurrentSteps(t, limiter, burstHandshakesPerSecond))
 		require.Equal(t, coreCount, countConcurrentSteps(t, limiter, 2*burstSlotCount))
 	})
 }
 
 func TestStalledHandshakeDoesNotHoldLimiter(t *testing.T) {
 	config := newServerConfig(ClientProtocol, issueChannelKey(0))
-	for name, usedStepCount := range map[string]int{"in a burst": 0, "after a burst": burstStepCount} {
+	for name, usedStepCount := range map[string]int{"in a burst": 0, "after a burst": burstHandshakeCount} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				limiter := NewHandshakeLimiter(1)
@@ -71,10 +73,11 @@ func TestStalledHandshakeDoesNotHoldLimiter(t *testing.T) {
 					_, err := Accept(ctx, server, config, limiter, Options{})
 					stalledErr <- err
 				}()
-				_, err := client.Write([]byte{0x16})
+				go func() { _, _ = io.Copy(io.Discard, client) }()
+				_, err := client.Write(append(buildClientHello(t), 0x16))
 				require.NoError(t, err)
 				synctest.Wait()
-				require.Zero(t, len(limiter.slots)+len(limiter.burstSlots))
+				require.Equal(t, 1+burstSlotCount, limiter.slots.CountFreeSlots()+limiter.burstSlots.CountFreeSlots())
 				cancel()
 				require.ErrorIs(t, <-stalledErr, context.Canceled)
 			})
@@ -86,5 +89,34 @@ func TestCompletedHandshakeDoesNotHoldLimiter(t *testing.T) {
 	limiter := NewHandshakeLimiter(1)
 	clientTCP, serverTCP := connectTCP(t)
 	connectPairOver(t, clientTCP, serverTCP, limiter, Options{}, Options{})
-	require.Zero(t, len(limiter.slots)+len(limiter.burstSlots))
+	require.Equal(t, 1+burstSlotCount, limiter.slots.CountFreeSlots()+limiter.burstSlots.CountFreeSlots())
+}
+
+func buildClientHello(t *testing.T) []byte {
+	client, server := net.Pipe()
+	defer server.Close()
+	config := NewClientConfig(ClientProtocol, nil, 0)
+	go func() { _ = tls.Client(client, config).HandshakeContext(t.Context()) }()
+	hello := make([]byte, 16<<10)
+	count, err := server.Read(hello)
+	require.NoError(t, err)
+	return hello[:count]
+}
+
+func TestAbandonedHandshakeIsDroppedBeforeKeyExchange(t *testing.T) {
+	clientTCP, serverTCP := connectTCP(t)
+	_, err := clientTCP.Write(buildClientHello(t))
+	require.NoError(t, err)
+	require.NoError(t, clientTCP.Close())
+	limiter := NewHandshakeLimiter(1)
+	limiter.burst.SetBurst(0)
+	require.NoError(t, limiter.slots.AcquireFirst(t.Context()))
+	go func() {
+		for !isClosedByPeer(serverTCP) {
+			time.Sleep(time.Millisecond)
+		}
+		limiter.slots.Release()
+	}()
+	_, err = Accept(t.Context(), serverTCP, newServerConfig(ClientProtocol, issueChannelKey(0)), limiter, Options{})
+	require.ErrorIs(t, err, errHandshakeAbandoned)
 }

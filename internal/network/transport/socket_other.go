@@ -2,7 +2,10 @@
 
 package transport
 
-import "errors"
+import (
+	"errors"
+	"net"
+)
 
 // hasNonblockingCalls is false, which leaves every write to a goroutine.
 const hasNonblockingCalls = false
@@ -12,3 +15,5 @@ func readWithoutBlocking(uintptr, []byte) (int, error) { return 0, errors.ErrUns
 func writeWithoutBlocking(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }
 
 func limitUnsentBytes(uintptr) {}
+
+func isClosedByPeer(net.Conn) bool { return false }

@@ -57,6 +57,11 @@ func NewServerConfig(protocol Protocol, getCertificate func() *tls.Certificate) 
 	withoutProtocol := config.Clone()
 	withoutProtocol.NextProtos = nil
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if accepted, isLimited := hello.Conn.(*socket); isLimited {
+			if err := accepted.reader.(*limitedHandshake).waitForAdmission(hello); err != nil {
+				return nil, err
+			}
+		}
 		if slices.Contains(hello.SupportedProtos, string(protocol)) {
 			return nil, nil
 		}
@@ -126,9 +131,10 @@ func Connect(ctx context.Context, tcp net.Conn, config *tls.Config, options Opti
 	return conn.completeHandshake(ctx, options)
 }
 
-// Accept completes the server's side of the handshake on tcp, and closes tcp if that fails.
+// Accept completes the server's side of the handshake on tcp, and closes tcp if that fails. config must come from
+// NewServerConfig, which applies limiter.
 func Accept(ctx context.Context, tcp net.Conn, config *tls.Config, limiter HandshakeLimiter, options Options) (*Conn, error) {
-	handshake := &limitedHandshake{ctx: ctx, tcp: tcp, limiter: limiter}
+	handshake := &limitedHandshake{ctx: ctx, tcp: tcp, limiter: limiter, options: options}
 	defer handshake.releaseSlot()
 	conn := &Conn{socket: socket{Conn: tcp, reader: handshake}}
 	conn.tls = tls.Server(&conn.socket, config)

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/rivenmoor/heptad/internal/base/admission"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
@@ -27,6 +27,8 @@ const (
 	maxReadCount        = 256
 )
 
+var errTooManyReads = fmt.Errorf("%w: too many reads wait for the cluster", issuerapi.ErrUnavailable)
+
 // clusterReader returns the result of a verified read (R3).
 type clusterReader func(ctx context.Context, query *wire.Query) (*wire.QueryResult, error)
 
@@ -40,20 +42,23 @@ func buildSubjectOf(identity *pki.Identity) *wire.Subject {
 	return subject
 }
 
-func (s *service) getSubjectPermits(id string) *semaphore.Weighted {
-	created := semaphore.NewWeighted(maxSubjectReadCount)
+func (s *service) getSubjectPermits(id string) *admission.Queue[string] {
+	created := admission.NewQueue[string](maxSubjectReadCount)
 	existing, _, _ := s.subjectPermits.PeekOrAdd(id, created)
 	return cmp.Or(existing, created)
 }
 
 // readForSubject returns the result of a query about subject if its code is CODE_OK.
 func (c *call) readForSubject(ctx context.Context, subject *wire.Subject, query *wire.Query) (*wire.QueryResult, error) {
-	for _, permits := range []*semaphore.Weighted{c.getSubjectPermits(subject.Id), c.readPermits} {
-		if err := permits.Acquire(ctx, 1); err != nil {
-			return nil, fmt.Errorf("%w: too many reads wait for the cluster", issuerapi.ErrUnavailable)
-		}
-		defer permits.Release(1)
+	subjectPermits := c.getSubjectPermits(subject.Id)
+	if subjectPermits.Acquire(ctx, subject.Id) != nil {
+		return nil, errTooManyReads
 	}
+	defer subjectPermits.Release()
+	if c.readPermits.Acquire(ctx, subject.Id) != nil {
+		return nil, errTooManyReads
+	}
+	defer c.readPermits.Release()
 	result, err := c.readCluster(ctx, query)
 	if err != nil {
 		return nil, fmt.Errorf("%w: read from the cluster: %w", issuerapi.ErrUnavailable, err)

@@ -38,6 +38,8 @@ type fixture struct {
 	stopService          func()
 	// editService, if set, changes the service before it starts.
 	editService func(*service)
+	// readCluster, if set, replaces the scripted cluster at the next start.
+	readCluster clusterReader
 	// spentTokens is the scripted cluster's record of each token's key.
 	spentTokens       sync.Map
 	losesWriteReplies atomic.Bool
@@ -82,6 +84,9 @@ func (f *fixture) startService(connectionCapacity int) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		return f.answerQuery(query)
+	}
+	if f.readCluster != nil {
+		s.readCluster = f.readCluster
 	}
 	s.writeCluster = func(_ context.Context, operations []*wire.Operation) (results []*wire.OperationResult, _ error) {
 		for _, operation := range operations {

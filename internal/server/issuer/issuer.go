@@ -13,20 +13,23 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/rivenmoor/heptad/internal/base/admission"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -86,9 +89,12 @@ type service struct {
 	readCluster      clusterReader
 	// writeCluster commits a transaction, and returns one result for each operation.
 	writeCluster func(ctx context.Context, operations []*wire.Operation) ([]*wire.OperationResult, error)
-	readPermits  *semaphore.Weighted
+	// readPermits has SPIFFE IDs as its sources.
+	readPermits     *admission.Queue[string]
+	callStarts      *admission.Queue[netip.Prefix]
+	redeemedTickets *lru.Cache[issuerapi.TicketID, struct{}]
 	// subjectPermits is keyed by SPIFFE ID.
-	subjectPermits    *lru.Cache[string, *semaphore.Weighted]
+	subjectPermits    *lru.Cache[string, *admission.Queue[string]]
 	connections       connectionTable
 	failureLogLimiter rate.Sometimes
 	metrics           callMetrics
@@ -168,8 +174,9 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 		originID:          genesis.GetOriginID(),
 		rotationInterval:  time.Duration(genesis.Message.Parameters.RotationIntervalNs),
 		clockSkew:         time.Duration(genesis.Message.Parameters.MaxClockSkewNs),
-		readPermits:       semaphore.NewWeighted(maxReadCount),
-		connections:       connectionTable{capacity: maxConnectionCount},
+		readPermits:       admission.NewQueue[string](maxReadCount),
+		callStarts:        admission.NewQueue[netip.Prefix](runtime.GOMAXPROCS(0)),
+		connections:       connectionTable{capacity: min(maxConnectionCount, transport.GetFileLimit()/2)},
 		metrics:           newCallMetrics(),
 		failureLogLimiter: rate.Sometimes{Interval: time.Second},
 	}
@@ -190,7 +197,10 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 	if s.recentLogins, err = lru.New[wire.Digest, *membership.Identity](maxRecentLoginCount); err != nil {
 		return nil, err
 	}
-	if s.subjectPermits, err = lru.New[string, *semaphore.Weighted](maxConnectionCount); err != nil {
+	if s.subjectPermits, err = lru.New[string, *admission.Queue[string]](maxConnectionCount); err != nil {
+		return nil, err
+	}
+	if s.redeemedTickets, err = lru.New[issuerapi.TicketID, struct{}](maxRedeemedTicketCount); err != nil {
 		return nil, err
 	}
 	if s.firstKeyDigests, err = lru.New[tokenID, wire.Digest](maxAttemptedTokenCount); err != nil {

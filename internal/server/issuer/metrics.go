@@ -49,12 +49,6 @@ func getCallKind(call *wire.IssuerCall) string {
 	return ""
 }
 
-func (t *connectionTable) countEntries() int {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.anonymous.Len() + t.authenticated.Len()
-}
-
 // buildMonitoredProcess keeps the issuer ready while the cluster does not answer, because the replica needs its
 // issuer most then.
 func (s *service) buildMonitoredProcess() monitoring.Process {

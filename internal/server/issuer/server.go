@@ -1,7 +1,6 @@
 package issuer
 
 import (
-	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -12,72 +11,16 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
-	maxConnectionCount = 4096
+	// maxRedeemedTicketCount exceeds the connections that a replica opens during a ticket's lifetime.
+	maxRedeemedTicketCount = 1 << 14
 	// requestTimeout bounds a handshake, and the wait for each complete request.
 	requestTimeout   = 15 * time.Second
 	acceptRetryDelay = 50 * time.Millisecond
 )
-
-// connectionTable bounds the open connections. When it is full, a new connection evicts the oldest
-// anonymous one, or else the least recently used: refusing instead would let idle connections lock
-// out the replica. Callers repeat an interrupted call.
-type connectionTable struct {
-	capacity int
-
-	mutex sync.Mutex
-	// Both hold *connectionEntry, oldest first.
-	anonymous, authenticated list.List
-}
-
-type connectionEntry struct {
-	cancel  context.CancelFunc
-	owner   *list.List // Nil once the entry is removed.
-	element *list.Element
-}
-
-func (e *connectionEntry) moveTo(owner *list.List) {
-	if e.owner != nil {
-		e.owner.Remove(e.element)
-	}
-	if e.owner = owner; owner != nil {
-		e.element = owner.PushBack(e)
-	}
-}
-
-func (t *connectionTable) addEntry(cancel context.CancelFunc) *connectionEntry {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.anonymous.Len()+t.authenticated.Len() >= t.capacity {
-		oldest := t.anonymous.Front()
-		if oldest == nil {
-			oldest = t.authenticated.Front()
-		}
-		evicted := oldest.Value.(*connectionEntry)
-		evicted.moveTo(nil)
-		evicted.cancel()
-	}
-	entry := &connectionEntry{cancel: cancel}
-	entry.moveTo(&t.anonymous)
-	return entry
-}
-
-func (t *connectionTable) markAuthenticated(entry *connectionEntry) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if entry.owner != nil {
-		entry.moveTo(&t.authenticated)
-	}
-}
-
-func (t *connectionTable) removeEntry(entry *connectionEntry) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	entry.moveTo(nil)
-	entry.cancel()
-}
 
 // serveListener closes listener when ctx ends, and returns once every connection has ended.
 func (s *service) serveListener(ctx context.Context, listener net.Listener) {
@@ -106,28 +49,103 @@ func (s *service) serveListener(ctx context.Context, listener net.Listener) {
 	}
 }
 
+// redeemTicket reports whether ticket is the replica's and unused. Anyone on the path can copy it.
+func (s *service) redeemTicket(ticket []byte) bool {
+	id, isValid := issuerapi.VerifyTicket(s.clusterID, s.enrollmentKey, ticket, time.Now())
+	if !isValid {
+		return false
+	}
+	isRedeemed, _ := s.redeemedTickets.ContainsOrAdd(id, struct{}{})
+	return !isRedeemed
+}
+
 func (s *service) serveConnection(ctx context.Context, entry *connectionEntry, socket net.Conn, tlsConfig *tls.Config, limiter transport.HandshakeLimiter) {
 	timeout := time.AfterFunc(requestTimeout, entry.cancel)
 	defer timeout.Stop()
-	// A caller waits for each response, so the send queue needs room for one message only.
-	connection, err := transport.Accept(ctx, socket, tlsConfig, limiter, transport.Options{MaxFrameBytes: issuerapi.MaxRequestBytes, MaxQueuedBytes: 1})
+	isReserved := false
+	connection, err := transport.Accept(ctx, socket, tlsConfig, limiter, transport.Options{
+		MaxFrameBytes: issuerapi.MaxRequestBytes,
+		// A caller waits for each response, so the send queue needs room for one message only.
+		MaxQueuedBytes: 1,
+		OnAdmission:    func() { s.connections.setClass(entry, classAnonymous) },
+		RedeemTicket: func(ticket []byte) bool {
+			isReserved = s.redeemTicket(ticket)
+			if isReserved {
+				s.connections.setClass(entry, classReserved)
+			}
+			return isReserved
+		},
+	})
 	if err != nil {
 		return
 	}
 	defer connection.Close()
 	channel := issuerapi.NewChannel(s.clusterID, connection)
-	for {
-		frame, err := connection.ReadFrame()
-		if err != nil || !timeout.Stop() {
+	for frame := range receiveRequests(ctx, connection, entry.cancel) {
+		if !timeout.Stop() {
+			return
+		}
+		stopNotices := startPendingNotices(connection)
+		if !isReserved && s.waitForProcessor(ctx, socket.RemoteAddr()) != nil {
+			stopNotices()
 			return
 		}
 		response, isAuthenticated := s.handleRequest(ctx, channel, frame)
+		stopNotices()
 		if isAuthenticated {
-			s.connections.markAuthenticated(entry)
+			s.connections.setClass(entry, classAuthenticated)
 		}
+		connection.WaitForSpace(0)
 		if connection.Send(response) != nil {
 			return
 		}
 		timeout.Reset(requestTimeout)
 	}
+}
+
+// waitForProcessor starts calls no faster than the Go scheduler runs those already started. The replica's calls
+// bypass it, and so compete with only a few others.
+func (s *service) waitForProcessor(ctx context.Context, remote net.Addr) error {
+	if err := s.callStarts.Acquire(ctx, transport.GetSource(remote)); err != nil {
+		return err
+	}
+	s.callStarts.Release()
+	return ctx.Err()
+}
+
+// receiveRequests reads during a call too, and calls cancel when the connection ends, which drops an abandoned call.
+func receiveRequests(ctx context.Context, connection *transport.Conn, cancel context.CancelFunc) <-chan []byte {
+	frames := make(chan []byte)
+	go func() {
+		defer close(frames)
+		defer cancel()
+		for {
+			frame, err := connection.ReadFrame()
+			if err != nil {
+				return
+			}
+			select {
+			case frames <- frame:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return frames
+}
+
+// startPendingNotices keeps a caller from repeating a slow call. No notice follows the return of stop.
+func startPendingNotices(connection *transport.Conn) (stop func()) {
+	stopped := make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-time.After(issuerapi.PendingNoticeInterval):
+				_ = connection.Send(&wire.IssuerResponse{IsPending: true}) // The reader detects a failed connection.
+			case <-stopped:
+				return
+			}
+		}
+	}()
+	return func() { stopped <- struct{}{} }
 }

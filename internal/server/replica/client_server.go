@@ -13,8 +13,10 @@ import (
 
 const (
 	clientAuthenticationTimeout = 10 * time.Second
-	maxUnauthenticatedClients   = 1024
-	maxClientConnections        = 64 << 10
+	// Connections without a session always have minUnauthenticatedClients descriptors, and can borrow unused ones.
+	minUnauthenticatedClients = 1024
+	maxUnauthenticatedClients = 4096
+	maxClientConnections      = 64 << 10
 	// reservedFileCount is kept from clients, for peers, the WAL and the state store.
 	reservedFileCount = 2048
 
@@ -29,7 +31,7 @@ const (
 // computeConnectionLimits shares out the open files among the connections with and without a session (R1).
 func computeConnectionLimits(fileLimit int) (authenticated, unauthenticated int) {
 	total := min(maxClientConnections, max(fileLimit/2, fileLimit-reservedFileCount))
-	unauthenticated = min(maxUnauthenticatedClients, total/4)
+	unauthenticated = min(minUnauthenticatedClients, total/4)
 	return total - unauthenticated, unauthenticated
 }
 
@@ -46,14 +48,17 @@ func (r *replica) serveClients(ctx context.Context, listener net.Listener) {
 		tlsConfig: transport.NewServerConfig(transport.ClientProtocol, r.getCertificate),
 		limiter:   transport.NewHandshakeLimiter(getCoreCount() / 2),
 	}
-	_, maxUnauthenticated := computeConnectionLimits(r.fileLimit)
-	acceptor := &acceptor{listener: listener, maxUnauthenticated: maxUnauthenticated, timeout: clientAuthenticationTimeout, monitor: r.monitor}
+	authenticated, unauthenticated := computeConnectionLimits(r.fileLimit)
+	acceptor := &acceptor{
+		listener: listener, maxUnauthenticated: maxUnauthenticatedClients, maxOpen: authenticated + unauthenticated,
+		timeout: clientAuthenticationTimeout, monitor: r.monitor,
+	}
 	acceptor.run(ctx, server.serveConnection)
 }
 
 func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptedConn) {
 	var client *clientConn
-	conn, err := transport.Accept(ctx, accepted.tcp, s.tlsConfig, s.limiter, transport.Options{
+	conn, err := transport.Accept(accepted.handshakeContext, accepted.tcp, s.tlsConfig, s.limiter, transport.Options{
 		MaxFrameBytes:  maxUnauthenticatedFrameBytes,
 		MaxQueuedBytes: maxClientQueuedBytes,
 		OnProgress: func(int) {
@@ -90,6 +95,9 @@ func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptedCo
 		if err != nil {
 			client.Close()
 			return
+		}
+		if !client.isAuthenticated {
+			accepted.markServed()
 		}
 		if delay := client.GetReadDelay(time.Now()); delay > 0 {
 			conn.Flush()

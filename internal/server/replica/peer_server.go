@@ -51,7 +51,7 @@ func (r *replica) servePeers(ctx context.Context, listener net.Listener) {
 
 func (s *peerServer) serveConnection(ctx context.Context, accepted *acceptedConn) {
 	progress := &progressReporter{inbox: s.inbox}
-	conn, err := transport.Accept(ctx, accepted.tcp, s.tlsConfig, s.limiter, transport.Options{
+	conn, err := transport.Accept(accepted.handshakeContext, accepted.tcp, s.tlsConfig, s.limiter, transport.Options{
 		OnProgress:        progress.recordBytes,
 		MaxFrameBytes:     maxUnauthenticatedFrameBytes,
 		MaxBulkBytes:      maxPeerBulkBytes,

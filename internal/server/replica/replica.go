@@ -92,7 +92,7 @@ func newReplica(genesis *membership.Genesis, members *membership.MemberList, sel
 		keyRequests:    newWorkQueue[node.KeyRequest](),
 		keyErasures:    newWorkQueue[[]byte](),
 		mustRenew:      newWakeup(),
-		fileLimit:      getFileLimit(),
+		fileLimit:      transport.GetFileLimit(),
 	}
 	for lane := range r.lanes {
 		r.lanes[lane] = newWorkQueue[node.Job]()
@@ -129,7 +129,10 @@ func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger,
 	if err := r.loadEnrollment(settings.EnrollmentCredentialFile); err != nil {
 		return config.NewFieldError("enrollment_credential_file", err)
 	}
-	r.issuer = issuerapi.NewCaller(issuerapi.Config{Address: settings.IssuerAddress.String(), ClusterID: genesis.ClusterID, Members: members, Company: settings.Company})
+	r.issuer = issuerapi.NewCaller(issuerapi.Config{
+		Address: settings.IssuerAddress.String(), ClusterID: genesis.ClusterID, Members: members,
+		Company: settings.Company, Enrollment: r.enrollment.Signer,
+	})
 	defer r.issuer.Close()
 	r.positionQuery = r.issuer.NewPositionQuery()
 	defer r.monitor.startLog()()
