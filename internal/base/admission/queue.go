@@ -12,7 +12,10 @@ import (
 
 // overloadDelay is the wait after which the newest waiter is admitted first. In a standing queue the oldest
 // waiter is about to time out, so the order of arrival would spend all capacity on work that is then abandoned.
-const overloadDelay = 500 * time.Millisecond
+const overloadDelay = time.Second
+
+// One admission per oldestTurnPeriod goes to the oldest waiter even then, or closed-loop callers would starve it.
+const oldestTurnPeriod = 8
 
 // Queue is a semaphore whose waiters' sources take turns. It is safe for concurrent use. Each waiter is a goroutine
 // of the caller, which bounds their number.
@@ -24,8 +27,9 @@ type Queue[Source comparable] struct {
 	flows      map[Source]*flow[Source]
 	// turns holds the values of flows, the next one first.
 	turns list.List
-	// arrivalTimes holds the time.Time of every waiter, oldest first.
-	arrivalTimes list.List
+	// arrivals holds every *waiter, oldest first.
+	arrivals       list.List
+	admissionCount uint64
 }
 
 type flow[Source comparable] struct {
@@ -34,9 +38,12 @@ type flow[Source comparable] struct {
 	turn    *list.Element // Nil for Queue.continuing.
 }
 
-type waiter struct {
-	arrival  *list.Element // In Queue.arrivalTimes.
-	admitted chan struct{}
+type waiter[Source comparable] struct {
+	arrivalTime time.Time
+	owner       *flow[Source]
+	// position is in owner.waiters, and arrival in Queue.arrivals.
+	position, arrival *list.Element
+	admitted          chan struct{}
 }
 
 // NewQueue returns a queue that admits slotCount holders at a time.
@@ -72,14 +79,13 @@ func (q *Queue[Source]) acquireSlot(ctx context.Context, getFlow func() *flow[So
 		q.freeSlotCount--
 		q.mutex.Unlock()
 	} else {
-		owner := getFlow()
-		added := &waiter{arrival: q.arrivalTimes.PushBack(time.Now()), admitted: make(chan struct{})}
-		position := owner.waiters.PushBack(added)
+		added := &waiter[Source]{arrivalTime: time.Now(), owner: getFlow(), admitted: make(chan struct{})}
+		added.position, added.arrival = added.owner.waiters.PushBack(added), q.arrivals.PushBack(added)
 		q.mutex.Unlock()
 		select {
 		case <-added.admitted:
 		case <-ctx.Done():
-			q.cancelWaiter(owner, position)
+			q.cancelWaiter(added)
 			return ctx.Err()
 		}
 	}
@@ -89,14 +95,14 @@ func (q *Queue[Source]) acquireSlot(ctx context.Context, getFlow func() *flow[So
 	return nil
 }
 
-func (q *Queue[Source]) cancelWaiter(owner *flow[Source], position *list.Element) {
+func (q *Queue[Source]) cancelWaiter(canceled *waiter[Source]) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	select {
-	case <-position.Value.(*waiter).admitted:
+	case <-canceled.admitted:
 		q.passSlot()
 	default:
-		q.removeWaiter(owner, position)
+		q.removeWaiter(canceled)
 	}
 }
 
@@ -115,34 +121,45 @@ func (q *Queue[Source]) CountFreeSlots() int {
 }
 
 func (q *Queue[Source]) isOverloaded() bool {
-	oldest := q.arrivalTimes.Front()
-	return oldest != nil && time.Since(oldest.Value.(time.Time)) > overloadDelay
+	oldest := q.arrivals.Front()
+	return oldest != nil && time.Since(oldest.Value.(*waiter[Source]).arrivalTime) > overloadDelay
 }
 
 func (q *Queue[Source]) passSlot() {
-	if first := q.continuing.waiters.Front(); first != nil {
-		close(q.removeWaiter(&q.continuing, first).admitted)
-		return
-	}
-	if q.turns.Len() == 0 {
+	if q.arrivals.Len() == 0 {
 		q.freeSlotCount++
 		return
 	}
-	next := q.turns.Front().Value.(*flow[Source])
-	q.turns.MoveToBack(next.turn)
-	position := next.waiters.Front()
-	if q.isOverloaded() {
-		position = next.waiters.Back()
+	next := q.selectWaiter().Value.(*waiter[Source])
+	if turn := next.owner.turn; turn != nil {
+		q.turns.MoveToBack(turn)
 	}
-	close(q.removeWaiter(next, position).admitted)
+	q.admissionCount++
+	q.removeWaiter(next)
+	close(next.admitted)
 }
 
-func (q *Queue[Source]) removeWaiter(owner *flow[Source], position *list.Element) *waiter {
-	removed := owner.waiters.Remove(position).(*waiter)
-	q.arrivalTimes.Remove(removed.arrival)
+func (q *Queue[Source]) selectWaiter() *list.Element {
+	if first := q.continuing.waiters.Front(); first != nil {
+		return first
+	}
+	waiters := &q.turns.Front().Value.(*flow[Source]).waiters
+	switch {
+	case !q.isOverloaded():
+		return waiters.Front()
+	case q.admissionCount%oldestTurnPeriod == 0:
+		return q.arrivals.Front()
+	default:
+		return waiters.Back()
+	}
+}
+
+func (q *Queue[Source]) removeWaiter(removed *waiter[Source]) {
+	owner := removed.owner
+	owner.waiters.Remove(removed.position)
+	q.arrivals.Remove(removed.arrival)
 	if owner.turn != nil && owner.waiters.Len() == 0 {
 		q.turns.Remove(owner.turn)
 		delete(q.flows, owner.source)
 	}
-	return removed
 }

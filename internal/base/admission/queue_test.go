@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -39,7 +40,8 @@ func requireFullThroughput(t *testing.T, sourceCount int) {
 			time.Sleep(serviceTime / 4)
 		}
 		callers.Wait()
-		require.GreaterOrEqual(t, completedCount.Load(), int64(duration/serviceTime), "source_count=%d", sourceCount)
+		const expectedCount = int64(duration/serviceTime) * (oldestTurnPeriod - 1) / oldestTurnPeriod
+		require.GreaterOrEqual(t, completedCount.Load(), expectedCount, "source_count=%d", sourceCount)
 		require.Equal(t, 1, queue.CountFreeSlots())
 		require.Empty(t, queue.flows)
 	})
@@ -64,5 +66,25 @@ func TestSourcesTakeTurnsAfterContinuingWork(t *testing.T) {
 			queue.Release()
 			require.Equal(t, expected, <-admitted)
 		}
+	})
+}
+
+func TestClosedLoopCallersStarveNoWaiter(t *testing.T) {
+	const callerCount, serviceTime = 20, 100 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewQueue[int](1)
+		var callers sync.WaitGroup
+		for range callerCount {
+			callers.Go(func() {
+				for range 100 {
+					startTime := time.Now()
+					assert.NoError(t, queue.Acquire(t.Context(), 0))
+					assert.LessOrEqual(t, time.Since(startTime), oldestTurnPeriod*callerCount*serviceTime)
+					time.Sleep(serviceTime)
+					queue.Release()
+				}
+			})
+		}
+		callers.Wait()
 	})
 }

@@ -18,8 +18,10 @@ type Backoff struct {
 // DrawDelay returns a random delay in the upper half of the next bound.
 func (b *Backoff) DrawDelay() time.Duration {
 	b.bound = min(max(2*b.bound, b.MinDelay), b.MaxDelay)
-	return b.bound - rand.N(b.bound/2+1)
+	return applyJitter(b.bound)
 }
+
+func applyJitter(bound time.Duration) time.Duration { return bound - rand.N(bound/2+1) }
 
 // Reset makes MinDelay the next bound.
 func (b *Backoff) Reset() { b.bound = 0 }
@@ -76,6 +78,13 @@ func (b *Budget) tryAcquire() (delay time.Duration, refilled <-chan struct{}) {
 		b.refilled = make(chan struct{})
 	}
 	return delay, b.refilled
+}
+
+// Postpone allows the next retry after half to all of maxDelay, for a server that has stated its overload.
+func (b *Budget) Postpone(maxDelay time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.nextTime = time.Now().Add(applyJitter(maxDelay))
 }
 
 // Refill records that the server has answered, which ends the backoff and releases every waiting retry.

@@ -37,6 +37,9 @@ func TestCallsShareOneBudgetUntilTheServerAnswers(t *testing.T) {
 			}()
 		}
 		time.Sleep(10 * time.Second)
+		synctest.Wait()
+		budget.Postpone(time.Minute)
+		time.Sleep(20 * time.Second)
 		require.InDelta(t, 8, retryCount.Load(), 3)
 		budget.Refill()
 		synctest.Wait()

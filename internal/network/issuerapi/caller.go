@@ -95,7 +95,7 @@ func (c *Caller) WaitForRetry(ctx context.Context) error { return c.retries.Acqu
 func (c *Caller) FetchCertificates(ctx context.Context) (certificates []*x509.Certificate, err error) {
 	for _, endpoint := range c.endpoints {
 		dialContext, cancel := context.WithTimeout(ctx, 2*stallTimeout)
-		dialed, dialErr := endpoint.dialIssuer(dialContext)
+		dialed, dialErr := endpoint.dialIssuer(dialContext, nil)
 		if cancel(); dialErr == nil {
 			certificates = append(certificates, dialed.certificates...)
 			dialed.Close()

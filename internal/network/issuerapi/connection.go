@@ -28,6 +28,9 @@ const (
 	// A firewall or load balancer that has lost its state drops a connection's bytes without closing it. So a call
 	// whose issuer is silent for stallTimeout is also made on a new connection, which has twice that time.
 	stallTimeout = 2 * time.Second
+	// queuedTimeout replaces stallTimeout for a handshake that waits in the issuer's queue. If it fails there, the
+	// issuer is overloaded, and the next retry is postponed by up to that time.
+	queuedTimeout = 16 * time.Second
 	// PendingNoticeInterval is how often an issuer states that a call is still in progress.
 	PendingNoticeInterval = stallTimeout / 2
 )
@@ -153,8 +156,15 @@ func (e *endpoint) exchangeOnce(ctx context.Context, call pendingCall, stall sta
 func (e *endpoint) exchangeOnNewConnection(
 	ctx context.Context, call pendingCall, stall stallTimer,
 ) (*wire.IssuerResponse, error) {
-	dialed, err := e.dialIssuer(ctx)
+	wasQueued := false
+	dialed, err := e.dialIssuer(ctx, func() {
+		wasQueued = true
+		stall.Reset(queuedTimeout)
+	})
 	if err != nil {
+		if wasQueued && !errors.Is(err, context.Canceled) {
+			e.retries.Postpone(queuedTimeout)
+		}
 		return nil, err
 	}
 	return e.exchangeMessages(ctx, dialed, call, stall)
@@ -211,7 +221,7 @@ func (e *endpoint) buildRequest(call pendingCall, channel Channel) *wire.IssuerR
 	return request
 }
 
-func (e *endpoint) dialIssuer(ctx context.Context) (*connection, error) {
+func (e *endpoint) dialIssuer(ctx context.Context, onQueued func()) (*connection, error) {
 	members := e.config.Members
 	if e.config.GetMembers != nil {
 		members = e.config.GetMembers()
@@ -230,7 +240,8 @@ func (e *endpoint) dialIssuer(ctx context.Context) (*connection, error) {
 		certificates = state.PeerCertificates
 		return verifyConnection(state)
 	}
-	dialed, err := transport.Dial(ctx, e.address, tlsConfig, transport.Options{MaxFrameBytes: maxResponseBytes})
+	options := transport.Options{MaxFrameBytes: maxResponseBytes, OnQueued: onQueued}
+	dialed, err := transport.Dial(ctx, e.address, tlsConfig, options)
 	if errors.Is(err, transport.ErrWrongMember) || errors.Is(err, pki.ErrUntrustedChain) || errors.Is(err, pki.ErrWrongRole) {
 		return nil, fmt.Errorf("%w: %w", ErrUntrusted, err)
 	}

@@ -45,6 +45,9 @@ type Options struct {
 	RedeemTicket func(ticket []byte) bool
 	// OnAdmission, if set, is called by Accept when its limiter admits the handshake.
 	OnAdmission func()
+	// SendsQueueNotice makes Accept tell a client that its handshake waits. Connect then calls OnQueued, if set.
+	SendsQueueNotice bool
+	OnQueued         func()
 }
 
 // Conn is an established connection. One goroutine calls ReadFrame; every other method is safe

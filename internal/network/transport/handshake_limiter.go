@@ -80,6 +80,9 @@ func (h *limitedHandshake) waitForAdmission(hello *tls.ClientHelloInfo) error {
 	if ticket := findTicket(hello); ticket != nil && h.options.RedeemTicket != nil && h.options.RedeemTicket(ticket) {
 		return nil
 	}
+	if h.options.SendsQueueNotice {
+		defer scheduleQueueNotice(h.tcp)()
+	}
 	slots := h.limiter.slots
 	if h.limiter.burst.Allow() {
 		slots = h.limiter.burstSlots

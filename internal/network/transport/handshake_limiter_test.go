@@ -120,3 +120,19 @@ func TestAbandonedHandshakeIsDroppedBeforeKeyExchange(t *testing.T) {
 	_, err = Accept(t.Context(), serverTCP, newServerConfig(ClientProtocol, issueChannelKey(0)), limiter, Options{})
 	require.ErrorIs(t, err, errHandshakeAbandoned)
 }
+
+func TestQueuedClientGetsNoticeAndTicketHolderBypassesQueue(t *testing.T) {
+	limiter := NewHandshakeLimiter(1)
+	limiter.burst.SetBurst(0)
+	require.NoError(t, limiter.slots.AcquireFirst(t.Context()))
+	serverOptions := Options{SendsQueueNotice: true, RedeemTicket: func(ticket []byte) bool { return len(ticket) == 5 }}
+
+	handshake := &limitedHandshake{ctx: t.Context(), tcp: readyConn{}, limiter: limiter, options: serverOptions}
+	config := &tls.Config{}
+	AddTicket(config, []byte("valid"))
+	require.NoError(t, handshake.waitForAdmission(&tls.ClientHelloInfo{SupportedProtos: config.NextProtos}))
+
+	clientTCP, serverTCP := connectTCP(t)
+	connectPairOver(t, clientTCP, serverTCP, limiter, Options{OnQueued: limiter.slots.Release}, serverOptions)
+	require.Equal(t, 1, limiter.slots.CountFreeSlots())
+}

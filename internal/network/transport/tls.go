@@ -126,7 +126,7 @@ func Dial(ctx context.Context, address string, config *tls.Config, options Optio
 
 // Connect completes the client's side of the handshake on tcp, and closes tcp if that fails.
 func Connect(ctx context.Context, tcp net.Conn, config *tls.Config, options Options) (*Conn, error) {
-	conn := &Conn{socket: socket{Conn: tcp}}
+	conn := &Conn{socket: socket{Conn: tcp, reader: &queueNoticeReader{tcp: tcp, onQueued: options.OnQueued}}}
 	conn.tls = tls.Client(&conn.socket, config)
 	return conn.completeHandshake(ctx, options)
 }

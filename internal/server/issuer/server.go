@@ -66,8 +66,9 @@ func (s *service) serveConnection(ctx context.Context, entry *connectionEntry, s
 	connection, err := transport.Accept(ctx, socket, tlsConfig, limiter, transport.Options{
 		MaxFrameBytes: issuerapi.MaxRequestBytes,
 		// A caller waits for each response, so the send queue needs room for one message only.
-		MaxQueuedBytes: 1,
-		OnAdmission:    func() { s.connections.setClass(entry, classAnonymous) },
+		MaxQueuedBytes:   1,
+		SendsQueueNotice: true,
+		OnAdmission:      func() { s.connections.setClass(entry, classAnonymous) },
 		RedeemTicket: func(ticket []byte) bool {
 			isReserved = s.redeemTicket(ticket)
 			if isReserved {
