@@ -169,13 +169,16 @@ func (e *executor) applyBlockRules(members *membership.MemberList) *membership.M
 	if !e.rules.Has(rules.RestrictedAuthorities) {
 		return members.WithOriginalRules()
 	}
+	if !e.rules.Has(rules.KnownOrigins) {
+		return members.WithAnyKeyUsage()
+	}
 	return members
 }
 
-// getChainVerifier bypasses the cache under the original rules, because it holds verdicts of the current ones.
+// getChainVerifier bypasses the cache under earlier rules, because it holds verdicts of the current ones.
 func (e *executor) getChainVerifier() membership.ChainVerifier {
-	if !e.rules.Has(rules.RestrictedAuthorities) {
-		return e.members.WithOriginalRules()
+	if !e.rules.Has(rules.KnownOrigins) {
+		return e.applyBlockRules(e.members)
 	}
 	return e.chains
 }

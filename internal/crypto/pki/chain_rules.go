@@ -42,6 +42,15 @@ func checkAuthorityKey(publicKey crypto.PublicKey) error {
 	return nil
 }
 
+// CheckKeyUsage refuses a leaf with a key usage of a CA, as the X.509-SVID specification requires.
+func (c *Chain) CheckKeyUsage() error {
+	if c.certificates[0].KeyUsage&(x509.KeyUsageCertSign|x509.KeyUsageCRLSign) != 0 {
+		return fmt.Errorf("%w: id=%s: the leaf has the key usage keyCertSign or cRLSign; issue it without them",
+			ErrMalformedChain, c.identity.ID)
+	}
+	return nil
+}
+
 // checkStructure verifies no signature. It returns the CAs between the leaf and root. Each is named by the
 // certificate before it and by no other, so crypto/x509 has one path to try and checks each signature once.
 func (c *Chain) checkStructure(root *x509.Certificate) (intermediates []*x509.Certificate, err error) {

@@ -87,7 +87,7 @@ func (g *Genesis) decode() error {
 func (l *MemberList) verifySigningKeys(member int, entry *wire.GenesisMember, timeNs int64, seenKeys map[string]bool) (*wire.MemberKeys, error) {
 	var pair [2][]byte
 	for index, chain := range []*wire.CertificateChain{entry.GetActiveKey(), entry.GetStandbyKey()} {
-		identity, err := l.VerifyChain(chain, time.Unix(0, timeNs), pki.RoleReplicaSigning)
+		identity, err := l.WithAnyKeyUsage().VerifyChain(chain, time.Unix(0, timeNs), pki.RoleReplicaSigning)
 		if err != nil {
 			return nil, fmt.Errorf("signing key of %s: %w", l.Members[member].Name, err)
 		}

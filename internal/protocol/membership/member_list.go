@@ -35,6 +35,8 @@ type MemberList struct {
 	voters         []int
 	// hasOriginalRules is set only in the result of WithOriginalRules.
 	hasOriginalRules bool
+	// allowsAnyKeyUsage is set only in the results of WithAnyKeyUsage and WithOriginalRules.
+	allowsAnyKeyUsage bool
 }
 
 type memberRoot struct {
@@ -183,7 +185,7 @@ func (l *MemberList) VerifySigningChainAtIssuance(encoded *wire.CertificateChain
 	if member := l.findTrustDomain(chain.TrustDomain); member >= 0 && issuanceTime.Before(l.roots[member].certificate.NotBefore) {
 		issuanceTime = l.roots[member].certificate.NotBefore
 	}
-	return l.VerifyChain(encoded, issuanceTime, pki.RoleReplicaSigning)
+	return l.WithAnyKeyUsage().VerifyChain(encoded, issuanceTime, pki.RoleReplicaSigning)
 }
 
 // HasFirstReleaseRoot reports whether the first release created the member's root.
@@ -194,7 +196,14 @@ func (l *MemberList) HasFirstReleaseRoot(member int) bool {
 // WithOriginalRules returns a copy that verifies chains as a block of rules revision 0 requires.
 func (l *MemberList) WithOriginalRules() *MemberList {
 	list := *l
-	list.hasOriginalRules = true
+	list.hasOriginalRules, list.allowsAnyKeyUsage = true, true
+	return &list
+}
+
+// WithAnyKeyUsage returns a copy that does not check a leaf's key usage, for what an earlier release has accepted.
+func (l *MemberList) WithAnyKeyUsage() *MemberList {
+	list := *l
+	list.allowsAnyKeyUsage = true
 	return &list
 }
 
@@ -219,6 +228,9 @@ func (l *MemberList) verifyChain(encoded *wire.CertificateChain, issuers []pki.I
 	member := l.findTrustDomain(chain.TrustDomain)
 	if member < 0 {
 		return nil, fmt.Errorf("%w: no member has trust domain %q", pki.ErrUntrustedChain, chain.TrustDomain)
+	}
+	if err := chain.CheckKeyUsage(); err != nil && !l.allowsAnyKeyUsage {
+		return nil, err
 	}
 	var issuer *pki.IssuerCache
 	if issuers != nil {

@@ -71,7 +71,7 @@ func (l *MemberList) VerifyApproval(clusterID wire.Digest, change []byte, approv
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidApproval, err)
 	}
-	operator, err := l.VerifyChain(approval.Chain, chain.GetNotBefore(), pki.RoleOperator)
+	operator, err := l.WithAnyKeyUsage().VerifyChain(approval.Chain, chain.GetNotBefore(), pki.RoleOperator)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidApproval, err)
 	}
