@@ -45,26 +45,6 @@ that it sends to the other founding companies.`,
 	})
 }
 
-func newReissueCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "reissue",
-		Short: "Replace the credentials that the company's root signs",
-		Long: `Replace the issuer's CA and wrapping key, the replica's enrollment credential and the first operator's
-credential, for example after one expired or was lost. This needs the root key, and no running cluster.
-The previous CA and operator credential stay valid until they are revoked.`,
-		Example: "  heptad company reissue --dir org1 --root /mnt/offline/root.pem",
-		Args:    cobra.NoArgs,
-	}
-	var directory, rootPath string
-	addRequiredFlag(command, &directory, "dir", "the `DIR` of your company")
-	addRequiredFlag(command, &rootPath, "root", "`FILE` with the company's root key")
-	return setOfflineAction(command, func([]string) (string, error) {
-		message := fmt.Sprintf("Replaced the credentials in %s. Restart the issuer, then the replica, and run `heptad company publish-keys %s`.",
-			directory, filepath.Join(directory, provisioning.DescriptionFile))
-		return message, provisioning.ReissueCredentials(directory, rootPath, time.Now())
-	})
-}
-
 // classifyProvisioningError marks the errors that a command's arguments or input files caused.
 func classifyProvisioningError(err error) error {
 	for _, sentinel := range []error{provisioning.ErrInvalidOptions, membership.ErrInvalidGenesis, config.ErrInvalid, fs.ErrExist, fs.ErrNotExist} {

@@ -148,7 +148,16 @@ func newPublishKeysCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return call.printWrite(result, "Published the wrapping keys of %s", session.GetCompany())
+			revokedCount, err := revokeReplacedCertificates(ctx, session, call.arguments[0], description)
+			if err != nil {
+				return addHint(markPartialWrite(err, call.command), "The wrapping keys are published, but replaced "+
+					"credentials are still valid. Repeat this command as the new operator.")
+			}
+			message := "Published the wrapping keys of " + session.GetCompany()
+			if revokedCount > 0 {
+				message += fmt.Sprintf(" and revoked %d replaced certificates", revokedCount)
+			}
+			return call.printWrite(result, "%s", message)
 		})
 	})
 }

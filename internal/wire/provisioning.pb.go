@@ -29,8 +29,10 @@ type CompanyDescription struct {
 	Keys          *GenesisMember         `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
 	Parameters    *Parameters            `protobuf:"bytes,4,opt,name=parameters,proto3" json:"parameters,omitempty"` // The same in the descriptions of all companies.
 	CreatedAtNs   int64                  `protobuf:"varint,5,opt,name=created_at_ns,json=createdAtNs,proto3" json:"created_at_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// What `company reissue` has replaced, and `company publish-keys` has yet to revoke.
+	PendingRevocations []*CertificateChain `protobuf:"bytes,6,rep,name=pending_revocations,json=pendingRevocations,proto3" json:"pending_revocations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CompanyDescription) Reset() {
@@ -98,11 +100,18 @@ func (x *CompanyDescription) GetCreatedAtNs() int64 {
 	return 0
 }
 
+func (x *CompanyDescription) GetPendingRevocations() []*CertificateChain {
+	if x != nil {
+		return x.PendingRevocations
+	}
+	return nil
+}
+
 var File_heptad_v1_provisioning_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_provisioning_proto_rawDesc = "" +
 	"\n" +
-	"\x1cheptad/v1/provisioning.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\"\xef\x01\n" +
+	"\x1cheptad/v1/provisioning.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\"\xbd\x02\n" +
 	"\x12CompanyDescription\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x06member\x18\x02 \x01(\v2\x11.heptad.v1.MemberR\x06member\x12,\n" +
@@ -110,7 +119,8 @@ const file_heptad_v1_provisioning_proto_rawDesc = "" +
 	"\n" +
 	"parameters\x18\x04 \x01(\v2\x15.heptad.v1.ParametersR\n" +
 	"parameters\x12\"\n" +
-	"\rcreated_at_ns\x18\x05 \x01(\x03R\vcreatedAtNsB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
+	"\rcreated_at_ns\x18\x05 \x01(\x03R\vcreatedAtNs\x12L\n" +
+	"\x13pending_revocations\x18\x06 \x03(\v2\x1b.heptad.v1.CertificateChainR\x12pendingRevocationsB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
 	file_heptad_v1_provisioning_proto_rawDescOnce sync.Once
@@ -130,16 +140,18 @@ var file_heptad_v1_provisioning_proto_goTypes = []any{
 	(*Member)(nil),             // 1: heptad.v1.Member
 	(*GenesisMember)(nil),      // 2: heptad.v1.GenesisMember
 	(*Parameters)(nil),         // 3: heptad.v1.Parameters
+	(*CertificateChain)(nil),   // 4: heptad.v1.CertificateChain
 }
 var file_heptad_v1_provisioning_proto_depIdxs = []int32{
 	1, // 0: heptad.v1.CompanyDescription.member:type_name -> heptad.v1.Member
 	2, // 1: heptad.v1.CompanyDescription.keys:type_name -> heptad.v1.GenesisMember
 	3, // 2: heptad.v1.CompanyDescription.parameters:type_name -> heptad.v1.Parameters
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: heptad.v1.CompanyDescription.pending_revocations:type_name -> heptad.v1.CertificateChain
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_provisioning_proto_init() }

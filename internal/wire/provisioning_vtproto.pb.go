@@ -29,6 +29,13 @@ func (m *CompanyDescription) CloneVT() *CompanyDescription {
 	r.Keys = m.Keys.CloneVT()
 	r.Parameters = m.Parameters.CloneVT()
 	r.CreatedAtNs = m.CreatedAtNs
+	if rhs := m.PendingRevocations; rhs != nil {
+		tmpContainer := make([]*CertificateChain, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.PendingRevocations = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -60,6 +67,23 @@ func (this *CompanyDescription) EqualVT(that *CompanyDescription) bool {
 	}
 	if this.CreatedAtNs != that.CreatedAtNs {
 		return false
+	}
+	if len(this.PendingRevocations) != len(that.PendingRevocations) {
+		return false
+	}
+	for i, vx := range this.PendingRevocations {
+		vy := that.PendingRevocations[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &CertificateChain{}
+			}
+			if q == nil {
+				q = &CertificateChain{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -100,6 +124,18 @@ func (m *CompanyDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PendingRevocations) > 0 {
+		for iNdEx := len(m.PendingRevocations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PendingRevocations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.CreatedAtNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedAtNs))
@@ -167,6 +203,12 @@ func (m *CompanyDescription) SizeVT() (n int) {
 	}
 	if m.CreatedAtNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreatedAtNs))
+	}
+	if len(m.PendingRevocations) > 0 {
+		for _, e := range m.PendingRevocations {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -347,6 +389,40 @@ func (m *CompanyDescription) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingRevocations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PendingRevocations = append(m.PendingRevocations, &CertificateChain{})
+			if err := m.PendingRevocations[len(m.PendingRevocations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -544,6 +620,40 @@ func (m *CompanyDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingRevocations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PendingRevocations = append(m.PendingRevocations, &CertificateChain{})
+			if err := m.PendingRevocations[len(m.PendingRevocations)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,6 +44,7 @@ func CreateRoot(directory, outputDirectory string, now time.Time) error {
 			description.Member.ClientAddress, description.Member.PeerAddress = listed.ClientAddress, listed.PeerAddress
 		}
 	}
+	description.PendingRevocations = nil // They end with the previous root.
 	keys := description.Keys
 	description.Member.RootCertificate, keys.ActiveKey, keys.StandbyKey = builder.root.Certificate.Raw, nil, nil
 	// Only the previous keys open the existing data keys and backups, so no copy of these may replace them.

@@ -126,18 +126,11 @@ func testIssuerReplacement(c *cluster) {
 	require.NoError(t, err)
 	endtoend.PutValue(t, previousOperator, key, []byte("before"))
 	endtoend.RequireValue(t, previousWorkload, key, []byte("before"))
-	previousFiles := t.TempDir()
-	for _, name := range []string{provisioning.IssuerAuthorityFile, provisioning.OperatorFile} {
-		copyFile(t, c.getPath(member, name), filepath.Join(previousFiles, filepath.Base(name)))
-	}
 
 	c.RequireCommand(member, "company", "reissue", "--dir", directory, "--root", rootPath)
 	c.RequireCommand(member, "company", "replace-wrapping-key", "--dir", directory, "--root", rootPath)
 	c.restartCompany(member)
 	c.RequireCommand(member, "company", "publish-keys", c.getPath(member, provisioning.DescriptionFile))
-	for _, name := range []string{provisioning.IssuerAuthorityFile, provisioning.OperatorFile} {
-		c.RequireCommand(member, "company", "revoke-certificate", filepath.Join(previousFiles, filepath.Base(name)))
-	}
 	c.requireExitStatus(exitDenied, member, "company", "revoke-certificate", rootPath)
 	c.RequireCommand(member, "member", "rotate")
 

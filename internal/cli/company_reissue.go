@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/cli/provisioning"
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+)
+
+func newReissueCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "reissue",
+		Short: "Replace the credentials that the company's root signs",
+		Long: `Replace the issuer's CA and wrapping key, the replica's enrollment credential and the first operator's
+credential, for example after one expired or was lost. This needs the root key, and no running cluster.
+The next "heptad company publish-keys" revokes the previous CA and operator, so workloads enroll again.`,
+		Example: "  heptad company reissue --dir org1 --root /mnt/offline/root.pem",
+		Args:    cobra.NoArgs,
+	}
+	var directory, rootPath string
+	addRequiredFlag(command, &directory, "dir", "the `DIR` of your company")
+	addRequiredFlag(command, &rootPath, "root", "`FILE` with the company's root key")
+	keepsPrevious := command.Flags().Bool("keep-previous", false,
+		"leave the previous CA and operator valid; use it only if nobody else can have their keys")
+	return setOfflineAction(command, func([]string) (message string, err error) {
+		message = fmt.Sprintf("Replaced the credentials in %s. Restart the issuer, then the replica, and run "+
+			"`heptad company publish-keys %s`.", directory, filepath.Join(directory, provisioning.DescriptionFile))
+		var unreadablePaths []string
+		if !*keepsPrevious {
+			message += " That revokes the previous CA and operator, so enrolled workloads must enroll again."
+			if unreadablePaths, err = provisioning.ScheduleRevocations(directory, rootPath, time.Now()); err != nil {
+				return "", err
+			}
+		}
+		for _, path := range unreadablePaths {
+			message += fmt.Sprintf("\nThe previous %s is unreadable, so its key stays valid. Run `heptad company "+
+				"revoke-certificate` on a copy, or with --ca on a credential that it signed.", path)
+		}
+		return message, provisioning.ReissueCredentials(directory, rootPath, time.Now())
+	})
+}
+
+// revokeReplacedCertificates carries out the pending revocations in content, the description that was read from
+// path, and returns their number.
+func revokeReplacedCertificates(ctx context.Context, session *client.Session, path string, content []byte) (int, error) {
+	description, err := config.ParseDescription(content)
+	if err != nil || len(description.PendingRevocations) == 0 {
+		return 0, err
+	}
+	chains := description.PendingRevocations
+	for index, chain := range chains {
+		certificates, err := selectCertificates(pki.EncodeChain(chain), false)
+		if err == nil {
+			_, err = session.RevokeCertificate(ctx, certificates[0], certificates[1:]...)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("pending_revocations[%d]: %w", index, err)
+		}
+	}
+	if status, err := os.Lstat(path); err == nil && status.Mode().IsRegular() && path != standardInputName {
+		description.PendingRevocations = nil
+		_ = config.SaveDescription(path, description) // With a read-only file, the next publication repeats them.
+	}
+	return len(chains), nil
+}
