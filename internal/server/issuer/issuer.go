@@ -110,11 +110,7 @@ func Run(ctx context.Context, settings *config.Issuer, logger *slog.Logger) (err
 	if err != nil {
 		return fmt.Errorf("%w: authority_file: %w", config.ErrInvalid, err)
 	}
-	if err := os.MkdirAll(settings.DataDirectory, config.PrivateDirectoryMode); err != nil {
-		return err
-	}
-	// The store creates its files with the process's umask, and they hold the key of enrollment tokens.
-	if err := os.Chmod(settings.DataDirectory, config.PrivateDirectoryMode); err != nil {
+	if err := createPrivateDirectory(settings.DataDirectory, os.Chmod); err != nil {
 		return fmt.Errorf("data_directory: %w", err)
 	}
 	if err := s.openStore(vfs.Default); err != nil {

@@ -82,7 +82,8 @@ func (o *storeOpener) openFiles(owner []byte) (err error) {
 	if o.seal == nil {
 		logErr = o.readLogs()
 	}
-	o.database, err = pebble.Open(o.directory, newDatabaseOptions(o.fileSystem, o.logger))
+	fileSystem := storeFileSystem{FS: o.fileSystem, directory: o.directory}
+	o.database, err = pebble.Open(o.directory, newDatabaseOptions(fileSystem, o.logger))
 	if errors.Is(err, syscall.EAGAIN) {
 		return fmt.Errorf("only one issuer may use it at a time: %w", err)
 	}
