@@ -30,6 +30,8 @@ type LoginConfig struct {
 	// GetJWT is called for each login, also on a background goroutine. Its error fails LogIn with ErrInvalid.
 	// Later, an error or an empty JWT fails only the requests that need a login, and not with ErrRejected.
 	GetJWT func() (string, error)
+	// Role, if not empty, selects the jwt_login rules with that role. The login is denied if there is none.
+	Role string
 	// IsRenewalDisabled makes the session end with its first certificate.
 	IsRenewalDisabled bool
 	// IsRetryDisabled makes LogIn fail if no issuer can serve it, instead of trying again until its context ends.
@@ -76,7 +78,7 @@ func (c *Client) LogIn(ctx context.Context, loginConfig LoginConfig) (*Session, 
 		if err != nil {
 			return issuerapi.Certified{}, newInvalidError(err)
 		}
-		return issuer.LogIn(ctx, jwt, signer)
+		return issuer.LogIn(ctx, jwt, loginConfig.Role, signer)
 	}
 	var certified issuerapi.Certified
 	if loginConfig.IsRetryDisabled {
@@ -91,7 +93,7 @@ func (c *Client) LogIn(ctx context.Context, loginConfig LoginConfig) (*Session, 
 	return c.addSession(SessionConfig{
 		Credential:    Credential{PrivateKey: privateKey, Chain: certified.Chain.GetCertificates()},
 		IssuerAddress: loginConfig.IssuerAddress, IsRenewalDisabled: loginConfig.IsRenewalDisabled, SettleTimeout: loginConfig.SettleTimeout,
-	}, loginConfig.GetJWT)
+	}, loginConfig)
 }
 
 func readJWT(getJWT func() (string, error)) (string, error) {
@@ -112,7 +114,7 @@ func (r *renewer) logInAgain(ctx context.Context, signer signature.Signer) (issu
 	if jwt == "" {
 		return issuerapi.Certified{}, issuerapi.ErrEmptyJWT
 	}
-	return r.session.issuer.LogIn(ctx, jwt, signer)
+	return r.session.issuer.LogIn(ctx, jwt, r.loginRole, signer)
 }
 
 // GetExpiryTime returns when the session's current certificate expires.

@@ -38,9 +38,10 @@ type renewer struct {
 	session *Session
 	onRenew func(Credential) error
 	// getJWT is nil unless the session renews by logging in again.
-	getJWT   func() (string, error)
-	notAfter atomic.Pointer[time.Time]
-	logins   singleflight.Group
+	getJWT    func() (string, error)
+	loginRole string
+	notAfter  atomic.Pointer[time.Time]
+	logins    singleflight.Group
 
 	isStopped atomic.Bool
 	// renewalDone is not nil while a renewal or its onRenew runs, and is closed afterwards.
@@ -68,7 +69,7 @@ func computeRenewalDelay(identity pki.Identity) time.Duration {
 	return time.Until(identity.NotBefore.Add(lifetime/2 + rand.N(lifetime/6)))
 }
 
-func (r *renewer) start(session *Session, identity pki.Identity, sessionConfig SessionConfig, getJWT func() (string, error)) {
+func (r *renewer) start(session *Session, identity pki.Identity, sessionConfig SessionConfig, login LoginConfig) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.session, r.onRenew = session, sessionConfig.OnRenew
@@ -76,8 +77,9 @@ func (r *renewer) start(session *Session, identity pki.Identity, sessionConfig S
 	r.isStopped.Store(sessionConfig.IsRenewalDisabled)
 	r.notAfter.Store(&identity.NotAfter)
 	delay := computeRenewalDelay(identity)
-	if getJWT != nil && !sessionConfig.IsRenewalDisabled {
-		r.getJWT, delay = getJWT, max(delay, time.Until(identity.NotAfter)/4)
+	if login.GetJWT != nil && !sessionConfig.IsRenewalDisabled {
+		r.getJWT, r.loginRole = login.GetJWT, login.Role
+		delay = max(delay, time.Until(identity.NotAfter)/4)
 	}
 	r.timer = time.AfterFunc(delay, r.handleTimer)
 }

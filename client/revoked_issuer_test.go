@@ -26,7 +26,7 @@ func TestIssuerUnderRevokedAuthorityReceivesNoJWT(t *testing.T) {
 	unusedProvider := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { isJWTReceived.Store(true) }))
 	defer unusedProvider.Close()
 	provider := jwtlogintest.NewProvider(t)
-	c.jwtLogins = []config.JWTLogin{provider.BuildRule("ci"), {Issuer: unusedProvider.URL, Audience: jwtlogintest.Audience, Workload: "other"}}
+	c.jwtLogins = []config.JWTLogin{provider.BuildRule("ci"), {Issuer: unusedProvider.URL, Audience: jwtlogintest.Audience, AllowsAnySubject: true, Workload: "other"}}
 	revokedAuthority, revokedAddress := c.replaceIssuer()
 	owner := c.openOperator(0)
 
@@ -70,7 +70,9 @@ func TestR10LoginNeedsQuorumWithActiveKeys(t *testing.T) {
 		editChecks(edit, 0, 1)
 		require.NoError(t, logIn(c.ctx, c.newHost(), address, token))
 		editChecks(edit, 2)
-		require.ErrorIs(t, logIn(c.newExpiringContext(), c.newHost(), address, token), context.DeadlineExceeded)
+		err := logIn(c.newExpiringContext(), c.newHost(), address, token)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.NotRegexp(t, "issuer unavailable.*no quorum", err.Error())
 	}
 	c.SetScript(nil, 2)
 	c.Replicas[2].BindingKey.Store(&c.Companies[2].StandbyKey)

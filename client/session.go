@@ -49,11 +49,11 @@ type Session struct {
 // NewSession returns a session on the client's connections. It fails with ErrDenied if the
 // certificate has expired.
 func (c *Client) NewSession(sessionConfig SessionConfig) (*Session, error) {
-	return c.addSession(sessionConfig, nil)
+	return c.addSession(sessionConfig, LoginConfig{})
 }
 
-// addSession returns a session that renews by a login if getJWT is not nil.
-func (c *Client) addSession(sessionConfig SessionConfig, getJWT func() (string, error)) (*Session, error) {
+// addSession returns a session that renews by a login if login.GetJWT is not nil.
+func (c *Client) addSession(sessionConfig SessionConfig, login LoginConfig) (*Session, error) {
 	credential, chain, err := sessionConfig.Credential.parse()
 	if err != nil {
 		return nil, fmt.Errorf("%w: credential: %w", ErrInvalid, err)
@@ -77,7 +77,7 @@ func (c *Client) addSession(sessionConfig SessionConfig, getJWT func() (string, 
 	}
 	session := &Session{client: c, replicas: c.pool.NewSession(credential), issuer: issuer, id: identity.ID, company: company, isOperator: identity.Role == pki.RoleOperator}
 	session.settleTimeout = sessionConfig.SettleTimeout
-	session.renewer.start(session, identity, sessionConfig, getJWT)
+	session.renewer.start(session, identity, sessionConfig, login)
 	c.sessions[session] = struct{}{}
 	return session, nil
 }

@@ -41,7 +41,9 @@ type fixture struct {
 
 func TestCompatibility(t *testing.T) {
 	provider := jwtlogintest.NewProvider(t)
-	cluster := endtoend.StartCluster(t, endtoend.Options{JWTLogins: []heptadconfig.JWTLogin{provider.BuildRule("ci/{repository}")}})
+	rule := provider.BuildRule("ci/{repository}")
+	rule.Role = "api"
+	cluster := endtoend.StartCluster(t, endtoend.Options{JWTLogins: []heptadconfig.JWTLogin{rule}})
 	config := agent.Config{ClientConfigPath: cluster.Companies[0].ClientConfigPath, Timeout: endtoend.OperationTimeout}
 	f := &fixture{Caller: agenttest.StartAgent(t, config), session: cluster.OpenSession(0), configPath: config.ClientConfigPath, provider: provider}
 

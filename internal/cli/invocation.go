@@ -87,7 +87,7 @@ func (i *invocation) runSessionInContext(ctx context.Context, action sessionActi
 	defer cancel()
 	session, err := client.OpenContext(ctx, i.configPath)
 	switch {
-	case errors.Is(err, client.ErrHistoryChanged):
+	case errors.Is(err, client.ErrHistoryChanged), errors.Is(err, client.ErrNoQuorum):
 		return err
 	case errors.Is(err, issuerapi.ErrDenied):
 		return addHint(err, "Obtain a fresh JWT, or compare its claims with the jwt_login rules of your company's issuer.")

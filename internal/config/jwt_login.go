@@ -19,6 +19,10 @@ type JWTLogin struct {
 	JWKSFile string `toml:"jwks_file,omitempty"`
 	// BoundClaims maps claim names to the string, integer or Boolean that each must equal.
 	BoundClaims map[string]any `toml:"bound_claims,inline,omitempty"`
+	// AllowsAnySubject permits a rule without BoundClaims, for a provider that serves only this company.
+	AllowsAnySubject bool `toml:"allows_any_subject,omitempty"`
+	// Role is the name by which a login can select this rule.
+	Role string `toml:"role,omitempty"`
 	// Workload is the workload's name, with claim names in braces.
 	Workload            string    `toml:"workload"`
 	CertificateLifetime *Duration `toml:"certificate_lifetime,omitempty"`

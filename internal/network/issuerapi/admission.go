@@ -3,6 +3,7 @@ package issuerapi
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,6 +15,12 @@ type admission struct {
 	chain     *wire.CertificateChain
 	startTime time.Time
 }
+
+// admissionError is a failure of Config.CheckAdmission. It matches ErrUnavailable, because the call can be repeated,
+// but its message does not attribute the failure to the issuer.
+type admissionError struct{ error }
+
+func (e admissionError) Unwrap() []error { return []error{e.error, ErrUnavailable} }
 
 // checkAdmission requires a check of certificates that started after minStartTime, unless that is zero. So the
 // calls that wait for a connection share a check, and none overlooks a revocation that preceded it.
@@ -31,8 +38,11 @@ func (e *endpoint) checkAdmission(ctx context.Context, certificates []*x509.Cert
 	if last := e.lastAdmission.Load(); last != nil && last.startTime.After(minStartTime) && last.chain.EqualVT(check.chain) {
 		return nil
 	}
-	if err := e.config.CheckAdmission(ctx, check.chain); err != nil {
+	switch err := e.config.CheckAdmission(ctx, check.chain); {
+	case errors.Is(err, ErrDenied):
 		return err
+	case err != nil:
+		return admissionError{err}
 	}
 	e.lastAdmission.Store(check)
 	return nil

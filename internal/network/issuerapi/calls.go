@@ -93,12 +93,13 @@ func (c *Caller) EnrollAll(ctx context.Context, enrollments []Enrollment) ([]Cer
 
 // LogIn exchanges a platform's JWT for a workload certificate for signer's key. The JWT is a bearer
 // token, so only an issuer that passes Config.CheckAdmission during this call receives it.
-func (c *Caller) LogIn(ctx context.Context, jwt string, signer signature.Signer) (Certified, error) {
+func (c *Caller) LogIn(ctx context.Context, jwt, role string, signer signature.Signer) (Certified, error) {
 	if err := CheckJWTSize(len(jwt)); err != nil {
 		return Certified{}, err
 	}
 	certified, err := c.certifyKey(ctx, pendingCall{admissionTime: time.Now()}, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
-		return &wire.IssuerCall{Kind: &wire.IssuerCall_Login{Login: &wire.LoginCall{Jwt: []byte(jwt), Request: request}}}
+		login := &wire.LoginCall{Jwt: []byte(jwt), Role: []byte(role), Request: request}
+		return &wire.IssuerCall{Kind: &wire.IssuerCall_Login{Login: login}}
 	})
 	if jwt == "" && errors.Is(err, ErrDenied) {
 		err = fmt.Errorf("%w: %w", ErrEmptyJWT, err)

@@ -76,6 +76,8 @@ func (e *endpoint) callIssuer(ctx context.Context, call pendingCall) ([]*wire.Is
 	switch {
 	case errors.Is(err, ErrUntrusted), errors.Is(err, ErrInvalid), errors.Is(err, ErrDenied):
 		return nil, err
+	case errors.As(err, &admissionError{}):
+		return nil, fmt.Errorf("%w; issuer_address=%s", err, e.address)
 	case err != nil:
 		return nil, fmt.Errorf("%w: address=%s: %w", ErrUnavailable, e.address, err)
 	case response.Failure != nil:

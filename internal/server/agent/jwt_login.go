@@ -40,7 +40,7 @@ const (
 var jwtLoginRoute = methodTable{http.MethodPut: logInWithJWT}
 
 // isLoginPath accepts any mount path of an auth method, such as auth/jwt, auth/kubernetes or auth/k8s-prod.
-// The issuer's rules decide by the JWT alone.
+// The issuer's rules decide by the JWT and the role.
 func isLoginPath(path string) bool {
 	rest, isAuth := strings.CutPrefix(path, "auth/")
 	return isAuth && strings.HasSuffix(rest, "/login")
@@ -81,16 +81,19 @@ func (a *Agent) buildLoginConfig(clientConfig *config.Client, getJWT func() (str
 
 // logInWithJWT has the issuer verify the JWT of every login, also of one that then shares a session.
 func logInWithJWT(c *call) error {
-	var jwt string
+	var jwt, role string
 	c.parameters.takeValue("jwt", &jwt, "a string")
-	c.parameters.ignoreNames("role") // The issuer's rules select the workload.
 	if jwt = strings.TrimSpace(jwt); c.parameters.err != nil || jwt == "" {
 		return newBadRequestError("missing jwt: the supported auth methods are jwt, kubernetes, cert and token")
+	}
+	c.parameters.takeValue("role", &role, "a string")
+	if c.parameters.err != nil {
+		return c.parameters.err
 	}
 	var t *token
 	var secret string
 	if err := c.runInLoginQueues(jwt, func() (err error) {
-		t, secret, err = c.createLoginToken(jwt)
+		t, secret, err = c.createLoginToken(jwt, role)
 		return err
 	}); err != nil {
 		return err
@@ -148,8 +151,9 @@ func getUnverifiedClaims(encoded string) (issuer, subject string) {
 	return claims.Issuer, claims.Subject
 }
 
-func (c *call) createLoginToken(jwt string) (t *token, secret string, err error) {
+func (c *call) createLoginToken(jwt, role string) (t *token, secret string, err error) {
 	loginConfig := c.agent.buildLoginConfig(c.agent.workloads.clientConfig, func() (string, error) { return jwt, nil })
+	loginConfig.Role = role
 	loginConfig.IsRenewalDisabled, loginConfig.IsRetryDisabled = true, true
 	session, err := c.agent.host.LogIn(c.ctx, loginConfig)
 	if err != nil {

@@ -20,7 +20,7 @@ import (
 
 const jwtLoginPath = "auth/jwt/login"
 
-func buildLoginBody(jwt string) string { return fmt.Sprintf(`{"role":"any","jwt":%q}`, jwt) }
+func buildLoginBody(jwt string) string { return fmt.Sprintf(`{"jwt":%q}`, jwt) }
 
 // buildLastingLoginBody selects the rule whose certificates outlast the test.
 func (f *fixture) buildLastingLoginBody(name string) string {
@@ -69,6 +69,9 @@ func (f *fixture) testJWTLogin(t *testing.T) {
 	} {
 		require.NotContains(t, string(anonymous.Require(t, 403, "PUT", jwtLoginPath, buildLoginBody(jwt)).Body), jwt, name)
 	}
+	bodyWithRole := `{"role":"reader",` + body[1:]
+	require.Contains(t, string(anonymous.Require(t, 403, "PUT", jwtLoginPath, bodyWithRole).Body), "add role = ")
+	anonymous.Require(t, 400, "PUT", jwtLoginPath, `{"role":[],`+body[1:])
 	anonymous.Require(t, 413, "PUT", jwtLoginPath, buildLoginBody(strings.Repeat("x", 2*client.MaxJWTBytes)))
 	for _, body := range []string{"", `{"jwt":""}`, `{"jwt":1}`, `{"role_id":"a","secret_id":"b"}`} {
 		anonymous.Require(t, 400, "PUT", jwtLoginPath, body)

@@ -38,7 +38,7 @@ func (c *call) logInWorkload(ctx context.Context, message *wire.LoginCall) ([]*w
 	if err := c.checkPossession(message.GetRequest()); err != nil {
 		return nil, err
 	}
-	login, err := c.logins.VerifyToken(ctx, string(message.Jwt))
+	login, err := c.logins.VerifyToken(ctx, string(message.Jwt), string(message.Role))
 	if errors.Is(err, jwtlogin.ErrKeysUnavailable) {
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrUnavailable, err)
 	}

@@ -19,7 +19,7 @@ func TestLoginYieldsShortCertificateThatCannotBeRenewed(t *testing.T) {
 	f.settings.JWTLogins = []config.JWTLogin{provider.BuildRule("ci/{repository}")}
 	f.crashAndRestart()
 	token := provider.SignToken(map[string]any{"repository": "acme/api"})
-	certified, err := f.caller.LogIn(t.Context(), token, f.generateSigner())
+	certified, err := f.caller.LogIn(t.Context(), token, "", f.generateSigner())
 	require.NoError(t, err)
 	f.requireIdentity(certified, pki.RoleWorkload, "spiffe://org1.example/ci/acme/api", time.Hour)
 	_, err = f.caller.Renew(t.Context(), certified.Credential, f.generateSigner())
@@ -30,11 +30,11 @@ func TestLoginYieldsShortCertificateThatCannotBeRenewed(t *testing.T) {
 	laterCall := &call{service: f.service, request: &wire.IssuerRequest{CallerChain: certified.Chain}, now: time.Now().Add(2 * time.Hour)}
 	require.ErrorIs(t, laterCall.authenticateCaller(pki.RoleWorkload), pki.ErrExpired)
 
-	_, err = f.caller.LogIn(t.Context(), token, mismatchedSigner{Signer: f.generateSigner(), publicKey: certified.Identity.PublicKey})
+	_, err = f.caller.LogIn(t.Context(), token, "", mismatchedSigner{Signer: f.generateSigner(), publicKey: certified.Identity.PublicKey})
 	require.ErrorIs(t, err, issuerapi.ErrInvalid)
 	_, err = (&call{service: f.service}).logInWorkload(t.Context(), &wire.LoginCall{Jwt: []byte(token + strings.Repeat("A", issuerapi.MaxJWTBytes))})
 	require.ErrorContains(t, err, "exceeds the limit")
 	f.setClusterCode(wire.Code_CODE_NOT_ADMITTED)
-	_, err = f.caller.LogIn(t.Context(), token, f.generateSigner())
+	_, err = f.caller.LogIn(t.Context(), token, "", f.generateSigner())
 	require.ErrorIs(t, err, issuerapi.ErrDenied)
 }

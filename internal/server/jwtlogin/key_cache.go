@@ -76,7 +76,10 @@ func newKeyCache(settings *config.JWTLogin, logger *slog.Logger) (*keyCache, err
 		if err := checkProviderURL(settings.Issuer); err != nil {
 			return nil, fmt.Errorf("issuer: without jwks_file: %w", err)
 		}
-		return newKeyCacheWith(discoveryPolicy, logger, func(ctx context.Context) ([]jose.JSONWebKey, error) { return discoverKeys(ctx, settings.Issuer) }), nil
+		transport := newProviderTransport()
+		return newKeyCacheWith(discoveryPolicy, logger, func(ctx context.Context) ([]jose.JSONWebKey, error) {
+			return discoverKeys(ctx, transport, settings.Issuer)
+		}), nil
 	}
 	loadKeys := func(context.Context) ([]jose.JSONWebKey, error) {
 		return config.LoadFile(settings.JWKSFile, decodeKeySet)
@@ -200,5 +203,6 @@ func (s keyState) verifySignature(signed *jose.JSONWebSignature) ([]byte, error)
 			return payload, nil
 		}
 	}
-	return nil, fmt.Errorf("the JWT's signature matches no key of the provider: kid=%.100q alg=%s", header.KeyID, header.Algorithm)
+	return nil, fmt.Errorf("the JWT's signature matches no key of the provider: kid=%.100q alg=%s "+
+		"(keys that are malformed, weak or not for signatures are skipped)", header.KeyID, header.Algorithm)
 }

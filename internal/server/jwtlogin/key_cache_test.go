@@ -65,7 +65,7 @@ func TestDiscoveryRefusesOversizedDocument(t *testing.T) {
 		fmt.Fprintf(writer, `{"issuer": "http://%s"%s}`, request.Host, strings.Repeat(" ", maxDocumentBytes))
 	}))
 	defer server.Close()
-	_, err := discoverKeys(t.Context(), server.URL)
+	_, err := discoverKeys(t.Context(), newProviderTransport(), server.URL)
 	require.ErrorContains(t, err, "too large")
 }
 

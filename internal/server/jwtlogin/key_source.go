@@ -43,13 +43,21 @@ func checkProviderURL(text string) error {
 }
 
 // providerTransport applies checkProviderURL and maxDocumentBytes to every request, redirects included.
-type providerTransport struct{}
+type providerTransport struct{ *http.Transport }
 
-func (providerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+// newProviderTransport returns a transport that reuses no connection. A timeout resets only an HTTP/2 stream, so a
+// half-open connection would fail every later load, and a removed key would stay valid as in an outage.
+func newProviderTransport() providerTransport {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.DisableKeepAlives = true
+	return providerTransport{transport}
+}
+
+func (t providerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err := checkProviderURL(request.URL.String()); err != nil {
 		return nil, err
 	}
-	response, err := http.DefaultTransport.RoundTrip(request)
+	response, err := t.Transport.RoundTrip(request)
 	if err == nil {
 		response.Body = http.MaxBytesReader(nil, response.Body, maxDocumentBytes)
 	}
@@ -57,8 +65,8 @@ func (providerTransport) RoundTrip(request *http.Request) (*http.Response, error
 }
 
 // discoverKeys repeats the discovery at each load, so it follows a change of jwks_uri too.
-func discoverKeys(ctx context.Context, issuerURL string) ([]jose.JSONWebKey, error) {
-	httpClient := &http.Client{Transport: providerTransport{}}
+func discoverKeys(ctx context.Context, transport providerTransport, issuerURL string) ([]jose.JSONWebKey, error) {
+	httpClient := &http.Client{Transport: transport}
 	var metadata struct {
 		KeySetURL string `json:"jwks_uri"`
 	}
@@ -139,7 +147,16 @@ func decodeSignatureKey(encoded []byte) (key jose.JSONWebKey, err error) {
 	if err := key.UnmarshalJSON(encoded); err != nil {
 		return key, err
 	}
-	if !key.IsPublic() || key.Use != "" && key.Use != "sig" {
+	var purpose struct {
+		Operations []string `json:"key_ops"`
+	}
+	if err := json.Unmarshal(encoded, &purpose); err != nil {
+		return key, err
+	}
+	// A SPIFFE bundle has the use "jwt-svid".
+	hasSignatureUse := slices.Contains([]string{"", "sig", "jwt-svid"}, key.Use)
+	allowsVerification := len(purpose.Operations) == 0 || slices.Contains(purpose.Operations, "verify")
+	if !key.IsPublic() || !hasSignatureUse || !allowsVerification {
 		return key, errors.New("expected a public key for signatures")
 	}
 	if rsaKey, isRSA := key.Key.(*rsa.PublicKey); isRSA && (rsaKey.N.BitLen() < minRSAKeyBits || rsaKey.N.BitLen() > maxRSAKeyBits) {

@@ -15,7 +15,7 @@ func TestProvidersWithOneIssuerTextShareNoTemplate(t *testing.T) {
 	buildRule := func() config.JWTLogin {
 		path := filepath.Join(t.TempDir(), "jwks.json")
 		require.NoError(t, os.WriteFile(path, jwtlogintest.NewProvider(t).EncodeKeySet(), 0o600))
-		return config.JWTLogin{Issuer: "https://kubernetes.default.svc.cluster.local", Audience: "heptad", JWKSFile: path, Workload: "k8s/{sub}"}
+		return config.JWTLogin{Issuer: "https://kubernetes.default.svc.cluster.local", Audience: "heptad", AllowsAnySubject: true, JWKSFile: path, Workload: "k8s/{sub}"}
 	}
 	production, staging := buildRule(), buildRule()
 	_, err := NewVerifier([]config.JWTLogin{production, staging}, discardLogger)

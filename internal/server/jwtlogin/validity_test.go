@@ -50,7 +50,7 @@ func TestClaimInAnotherCaseDoesNotChangeValidity(t *testing.T) {
 	require.NoError(t, err)
 	keySet, err := json.Marshal(jose.JSONWebKeySet{Keys: []jose.JSONWebKey{{Key: key.Public()}}})
 	require.NoError(t, err)
-	rule := config.JWTLogin{Issuer: "cluster", Audience: "heptad", Workload: "ci", JWKSFile: filepath.Join(t.TempDir(), "jwks.json")}
+	rule := config.JWTLogin{Issuer: "cluster", Audience: "heptad", AllowsAnySubject: true, Workload: "ci", JWKSFile: filepath.Join(t.TempDir(), "jwks.json")}
 	require.NoError(t, os.WriteFile(rule.JWKSFile, keySet, 0o600))
 	verifier := newTestVerifier(t, rule)
 	signer, err := jose.NewSigner(jose.SigningKey{Algorithm: jose.ES256, Key: key}, nil)

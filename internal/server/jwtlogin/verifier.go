@@ -3,6 +3,7 @@
 package jwtlogin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -79,8 +81,22 @@ func (v *Verifier) addRule(added *rule, logger *slog.Logger) (err error) {
 			return err
 		}
 	}
+	if !added.settings.AllowsAnySubject && !added.restrictsSubjects() {
+		return errors.New("bound_claims: the rule admits every account of its provider; bind a claim that names " +
+			"yours, or set allows_any_subject = true if all of them may log in")
+	}
 	v.rules = append(v.rules, added)
 	return nil
+}
+
+// restrictsSubjects reports whether the rule binds a claim besides iss and aud, which every account can match.
+func (r *rule) restrictsSubjects() bool {
+	for name := range r.settings.BoundClaims {
+		if !slices.Contains([]string{"iss", "aud"}, strings.TrimPrefix(name, "/")) {
+			return true
+		}
+	}
+	return false
 }
 
 // canShareNames reports whether two rules that yield one name always mean one workload: the name is
@@ -100,8 +116,9 @@ type signatureVerdict struct {
 	err     error
 }
 
-// VerifyToken applies the first rule that accepts token. Its errors never contain the token.
-func (v *Verifier) VerifyToken(ctx context.Context, token string) (Login, error) {
+// VerifyToken applies the first rule that accepts token, and that has role unless that is empty. Its errors never
+// contain the token.
+func (v *Verifier) VerifyToken(ctx context.Context, token, role string) (Login, error) {
 	parsed, err := jwt.ParseSigned(token, signatureAlgorithms)
 	if wrongAlgorithm, isWrongAlgorithm := errors.AsType[*jose.ErrUnexpectedSignatureAlgorithm](err); isWrongAlgorithm {
 		return Login{}, fmt.Errorf("the JWT has the algorithm %.20q, expected one of %v", wrongAlgorithm.Got, signatureAlgorithms)
@@ -112,6 +129,7 @@ func (v *Verifier) VerifyToken(ctx context.Context, token string) (Login, error)
 	}
 	// The unverified claims only select the rules, so that a token causes no work for other providers.
 	refusal := fmt.Errorf("no jwt_login rule has the JWT's issuer %.200q", unverified.Issuer)
+	var roleRefusal error
 	var errs []error
 	// Rules with the same keys share a verdict, so that a load between two of them cannot let the later one name the workload.
 	verdicts := map[*keyCache]signatureVerdict{}
@@ -121,6 +139,11 @@ func (v *Verifier) VerifyToken(ctx context.Context, token string) (Login, error)
 		}
 		if !unverified.Audience.Contains(rule.settings.Audience) {
 			refusal = fmt.Errorf("no jwt_login rule for issuer %q has the JWT's audience %.200q", unverified.Issuer, unverified.Audience[:min(len(unverified.Audience), 4)])
+			continue
+		}
+		if role != "" && rule.settings.Role != role {
+			roleRefusal = fmt.Errorf("no jwt_login rule for the JWT's issuer and audience has the login's role: "+
+				"add role = %.200q to a rule in the issuer's configuration, or log in without a role", role)
 			continue
 		}
 		verdict, isKnown := verdicts[rule.keys]
@@ -139,7 +162,7 @@ func (v *Verifier) VerifyToken(ctx context.Context, token string) (Login, error)
 		}
 	}
 	if len(errs) == 0 {
-		return Login{}, refusal
+		return Login{}, cmp.Or(roleRefusal, refusal)
 	}
 	return Login{}, errors.Join(errs...)
 }

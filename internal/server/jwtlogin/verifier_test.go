@@ -29,14 +29,14 @@ func newTestVerifier(t *testing.T, rules ...config.JWTLogin) *Verifier {
 
 func requireWorkloadName(t *testing.T, verifier *Verifier, token, expected string) {
 	t.Helper()
-	login, err := verifier.VerifyToken(t.Context(), token)
+	login, err := verifier.VerifyToken(t.Context(), token, "")
 	require.NoError(t, err)
 	require.Equal(t, expected, login.WorkloadName)
 }
 
 func requireRefusal(t *testing.T, verifier *Verifier, token, expectedMessage string) {
 	t.Helper()
-	_, err := verifier.VerifyToken(t.Context(), token)
+	_, err := verifier.VerifyToken(t.Context(), token, "")
 	require.ErrorContains(t, err, expectedMessage)
 	require.NotErrorIs(t, err, ErrKeysUnavailable)
 	for part := range strings.SplitSeq(token, ".") {
@@ -132,7 +132,7 @@ func TestNoClaimYieldsReservedNameOrNameOfAnotherRule(t *testing.T) {
 
 func TestUnsafeRulesAreRefused(t *testing.T) {
 	buildRule := func(issuer, workload string) config.JWTLogin {
-		return config.JWTLogin{Issuer: issuer, Audience: "heptad", Workload: workload}
+		return config.JWTLogin{Issuer: issuer, Audience: "heptad", Workload: workload, AllowsAnySubject: true}
 	}
 	first := buildRule("https://ci.example", "ci/{repository}")
 	for expectedMessage, second := range map[string]config.JWTLogin{

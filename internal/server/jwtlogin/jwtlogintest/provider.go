@@ -67,7 +67,7 @@ func (p *Provider) EncodeKeySet() []byte {
 
 // BuildRule returns a rule that accepts the provider's tokens, and finds its keys by discovery.
 func (p *Provider) BuildRule(workload string) config.JWTLogin {
-	return config.JWTLogin{Issuer: p.URL, Audience: Audience, Workload: workload}
+	return config.JWTLogin{Issuer: p.URL, Audience: Audience, Workload: workload, AllowsAnySubject: true}
 }
 
 // SignToken returns a JWT that is valid for an hour, unless claims override iss, aud or exp.

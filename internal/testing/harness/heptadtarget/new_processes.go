@@ -42,6 +42,7 @@ func (s *system) configureLogins() (err error) {
 		return err
 	}
 	rule := config.JWTLogin{Issuer: jwtIssuer, Audience: jwtAudience, JWKSFile: filepath.Join(s.cluster.Directory, "jwks.json"), Workload: "process/{sub}"}
+	rule.AllowsAnySubject = true
 	for _, company := range s.cluster.Companies {
 		if err := company.EditIssuerConfig(func(issuer *config.Issuer) { issuer.JWTLogins = []config.JWTLogin{rule} }); err != nil {
 			return err
