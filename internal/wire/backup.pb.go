@@ -548,7 +548,8 @@ type RestoreApprovalBody struct {
 	AccessWithdrawals []*KnownAccessWithdrawal `protobuf:"bytes,4,rep,name=access_withdrawals,json=accessWithdrawals,proto3" json:"access_withdrawals,omitempty"`
 	Suspensions       []*KnownSuspension       `protobuf:"bytes,5,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	WrappingKeys      []*KnownWrappingKey      `protobuf:"bytes,6,rep,name=wrapping_keys,json=wrappingKeys,proto3" json:"wrapping_keys,omitempty"`
-	History           *KnownHistory            `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"` // The latest in the source, on the approver's disk or in its certified files. Only the checks of `apply` use it.
+	History           *KnownHistory            `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"`     // The latest in the source, on the approver's disk or in its certified files. Only the checks of `apply` use it.
+	Statement         *TrustStatement          `protobuf:"bytes,9,opt,name=statement,proto3" json:"statement,omitempty"` // From rules revision 3, in place of fields 3 to 6.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -628,6 +629,13 @@ func (x *RestoreApprovalBody) GetWrappingKeys() []*KnownWrappingKey {
 func (x *RestoreApprovalBody) GetHistory() *KnownHistory {
 	if x != nil {
 		return x.History
+	}
+	return nil
+}
+
+func (x *RestoreApprovalBody) GetStatement() *TrustStatement {
+	if x != nil {
+		return x.Statement
 	}
 	return nil
 }
@@ -964,7 +972,7 @@ var File_heptad_v1_backup_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x16heptad/v1/backup.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\x1a\x14heptad/v1/peer.proto\"e\n" +
+	"\x16heptad/v1/backup.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\x1a\x14heptad/v1/peer.proto\x1a\x15heptad/v1/trust.proto\"e\n" +
 	"\vBackupFetch\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
@@ -1012,7 +1020,7 @@ const file_heptad_v1_backup_proto_rawDesc = "" +
 	"\x0fRestoreApproval\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xa5\x03\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xde\x03\n" +
 	"\x13RestoreApprovalBody\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12,\n" +
 	"\x04keys\x18\x02 \x01(\v2\x18.heptad.v1.GenesisMemberR\x04keys\x12<\n" +
@@ -1020,7 +1028,8 @@ const file_heptad_v1_backup_proto_rawDesc = "" +
 	"\x12access_withdrawals\x18\x04 \x03(\v2 .heptad.v1.KnownAccessWithdrawalR\x11accessWithdrawals\x12<\n" +
 	"\vsuspensions\x18\x05 \x03(\v2\x1a.heptad.v1.KnownSuspensionR\vsuspensions\x12@\n" +
 	"\rwrapping_keys\x18\x06 \x03(\v2\x1b.heptad.v1.KnownWrappingKeyR\fwrappingKeys\x121\n" +
-	"\ahistory\x18\b \x01(\v2\x17.heptad.v1.KnownHistoryR\ahistoryJ\x04\b\a\x10\b\"\x93\x01\n" +
+	"\ahistory\x18\b \x01(\v2\x17.heptad.v1.KnownHistoryR\ahistory\x127\n" +
+	"\tstatement\x18\t \x01(\v2\x19.heptad.v1.TrustStatementR\tstatementJ\x04\b\a\x10\b\"\x93\x01\n" +
 	"\fKnownHistory\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fblock_digest\x18\x02 \x01(\fR\vblockDigest\x120\n" +
@@ -1078,7 +1087,8 @@ var file_heptad_v1_backup_proto_goTypes = []any{
 	(*Certificate)(nil),           // 15: heptad.v1.Certificate
 	(*Parameters)(nil),            // 16: heptad.v1.Parameters
 	(*GenesisMember)(nil),         // 17: heptad.v1.GenesisMember
-	(*WrappingKey)(nil),           // 18: heptad.v1.WrappingKey
+	(*TrustStatement)(nil),        // 18: heptad.v1.TrustStatement
+	(*WrappingKey)(nil),           // 19: heptad.v1.WrappingKey
 }
 var file_heptad_v1_backup_proto_depIdxs = []int32{
 	13, // 0: heptad.v1.BackupPart.chain:type_name -> heptad.v1.CertificateChain
@@ -1094,12 +1104,13 @@ var file_heptad_v1_backup_proto_depIdxs = []int32{
 	10, // 10: heptad.v1.RestoreApprovalBody.suspensions:type_name -> heptad.v1.KnownSuspension
 	11, // 11: heptad.v1.RestoreApprovalBody.wrapping_keys:type_name -> heptad.v1.KnownWrappingKey
 	8,  // 12: heptad.v1.RestoreApprovalBody.history:type_name -> heptad.v1.KnownHistory
-	18, // 13: heptad.v1.KnownWrappingKey.key:type_name -> heptad.v1.WrappingKey
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	18, // 13: heptad.v1.RestoreApprovalBody.statement:type_name -> heptad.v1.TrustStatement
+	19, // 14: heptad.v1.KnownWrappingKey.key:type_name -> heptad.v1.WrappingKey
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_backup_proto_init() }
@@ -1109,6 +1120,7 @@ func file_heptad_v1_backup_proto_init() {
 	}
 	file_heptad_v1_member_list_proto_init()
 	file_heptad_v1_peer_proto_init()
+	file_heptad_v1_trust_proto_init()
 	file_heptad_v1_backup_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -209,6 +209,7 @@ type Operation struct {
 	//	*Operation_PublishWrappingKeys
 	//	*Operation_RegisterWorkload
 	//	*Operation_SpendToken
+	//	*Operation_ConfirmTrust
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -404,6 +405,15 @@ func (x *Operation) GetSpendToken() *SpendToken {
 	return nil
 }
 
+func (x *Operation) GetConfirmTrust() *ConfirmTrust {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ConfirmTrust); ok {
+			return x.ConfirmTrust
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -481,6 +491,10 @@ type Operation_SpendToken struct {
 	SpendToken *SpendToken `protobuf:"bytes,17,opt,name=spend_token,json=spendToken,proto3,oneof"` // Needs the issuer.
 }
 
+type Operation_ConfirmTrust struct {
+	ConfirmTrust *ConfirmTrust `protobuf:"bytes,81,opt,name=confirm_trust,json=confirmTrust,proto3,oneof"` // Needs an operator, and the signature of its root.
+}
+
 func (*Operation_Put) isOperation_Kind() {}
 
 func (*Operation_Delete) isOperation_Kind() {}
@@ -514,6 +528,8 @@ func (*Operation_PublishWrappingKeys) isOperation_Kind() {}
 func (*Operation_RegisterWorkload) isOperation_Kind() {}
 
 func (*Operation_SpendToken) isOperation_Kind() {}
+
+func (*Operation_ConfirmTrust) isOperation_Kind() {}
 
 // Put adds a version. Version numbers start at 1 and are never reused, even after a purge.
 type Put struct {
@@ -2269,11 +2285,11 @@ var File_heptad_v1_operation_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\n" +
-	"\x19heptad/v1/operation.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\"C\n" +
+	"\x19heptad/v1/operation.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x15heptad/v1/trust.proto\"C\n" +
 	"\vTransaction\x124\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x14.heptad.v1.OperationR\n" +
-	"operations\"\x83\b\n" +
+	"operations\"\xc3\b\n" +
 	"\tOperation\x12\"\n" +
 	"\x03put\x18\x01 \x01(\v2\x0e.heptad.v1.PutH\x00R\x03put\x125\n" +
 	"\x06delete\x18\x02 \x01(\v2\x1b.heptad.v1.VersionSelectionH\x00R\x06delete\x129\n" +
@@ -2293,7 +2309,8 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x15publish_wrapping_keys\x18\x0f \x01(\v2\x1e.heptad.v1.PublishWrappingKeysH\x00R\x13publishWrappingKeys\x12J\n" +
 	"\x11register_workload\x18\x10 \x01(\v2\x1b.heptad.v1.RegisterWorkloadH\x00R\x10registerWorkload\x128\n" +
 	"\vspend_token\x18\x11 \x01(\v2\x15.heptad.v1.SpendTokenH\x00R\n" +
-	"spendTokenB\x06\n" +
+	"spendToken\x12>\n" +
+	"\rconfirm_trust\x18Q \x01(\v2\x17.heptad.v1.ConfirmTrustH\x00R\fconfirmTrustB\x06\n" +
 	"\x04kind\"\xc0\x02\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
@@ -2505,10 +2522,11 @@ var file_heptad_v1_operation_proto_goTypes = []any{
 	(*RevokeKey)(nil),           // 25: heptad.v1.RevokeKey
 	(*Suspend)(nil),             // 26: heptad.v1.Suspend
 	(*RequestRotation)(nil),     // 27: heptad.v1.RequestRotation
-	(*WrappingKey)(nil),         // 28: heptad.v1.WrappingKey
-	(*Approve)(nil),             // 29: heptad.v1.Approve
-	(*PendingApproval)(nil),     // 30: heptad.v1.PendingApproval
-	(*CertificateChain)(nil),    // 31: heptad.v1.CertificateChain
+	(*ConfirmTrust)(nil),        // 28: heptad.v1.ConfirmTrust
+	(*WrappingKey)(nil),         // 29: heptad.v1.WrappingKey
+	(*Approve)(nil),             // 30: heptad.v1.Approve
+	(*PendingApproval)(nil),     // 31: heptad.v1.PendingApproval
+	(*CertificateChain)(nil),    // 32: heptad.v1.CertificateChain
 }
 var file_heptad_v1_operation_proto_depIdxs = []int32{
 	2,  // 0: heptad.v1.Transaction.operations:type_name -> heptad.v1.Operation
@@ -2529,27 +2547,28 @@ var file_heptad_v1_operation_proto_depIdxs = []int32{
 	19, // 15: heptad.v1.Operation.publish_wrapping_keys:type_name -> heptad.v1.PublishWrappingKeys
 	20, // 16: heptad.v1.Operation.register_workload:type_name -> heptad.v1.RegisterWorkload
 	21, // 17: heptad.v1.Operation.spend_token:type_name -> heptad.v1.SpendToken
-	6,  // 18: heptad.v1.UpdateMetadata.set_custom_metadata:type_name -> heptad.v1.MetadataEntry
-	9,  // 19: heptad.v1.Condition.expected_change:type_name -> heptad.v1.LastChange
-	11, // 20: heptad.v1.SetGrant.grant:type_name -> heptad.v1.Grant
-	15, // 21: heptad.v1.SetGrant.wraps:type_name -> heptad.v1.KeyWrap
-	15, // 22: heptad.v1.SetBlock.wraps:type_name -> heptad.v1.KeyWrap
-	15, // 23: heptad.v1.InstallDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	15, // 24: heptad.v1.RepairWraps.wraps:type_name -> heptad.v1.KeyWrap
-	28, // 25: heptad.v1.PublishWrappingKeys.issuer_key:type_name -> heptad.v1.WrappingKey
-	28, // 26: heptad.v1.PublishWrappingKeys.recovery_key:type_name -> heptad.v1.WrappingKey
-	24, // 27: heptad.v1.MembershipCommand.install_keys:type_name -> heptad.v1.InstallKeys
-	25, // 28: heptad.v1.MembershipCommand.revoke_key:type_name -> heptad.v1.RevokeKey
-	26, // 29: heptad.v1.MembershipCommand.suspend:type_name -> heptad.v1.Suspend
-	27, // 30: heptad.v1.MembershipCommand.request_rotation:type_name -> heptad.v1.RequestRotation
-	29, // 31: heptad.v1.MembershipCommand.approve:type_name -> heptad.v1.Approve
-	30, // 32: heptad.v1.MembershipCommand.withdraw:type_name -> heptad.v1.PendingApproval
-	31, // 33: heptad.v1.InstallKeys.standby_chain:type_name -> heptad.v1.CertificateChain
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	28, // 18: heptad.v1.Operation.confirm_trust:type_name -> heptad.v1.ConfirmTrust
+	6,  // 19: heptad.v1.UpdateMetadata.set_custom_metadata:type_name -> heptad.v1.MetadataEntry
+	9,  // 20: heptad.v1.Condition.expected_change:type_name -> heptad.v1.LastChange
+	11, // 21: heptad.v1.SetGrant.grant:type_name -> heptad.v1.Grant
+	15, // 22: heptad.v1.SetGrant.wraps:type_name -> heptad.v1.KeyWrap
+	15, // 23: heptad.v1.SetBlock.wraps:type_name -> heptad.v1.KeyWrap
+	15, // 24: heptad.v1.InstallDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	15, // 25: heptad.v1.RepairWraps.wraps:type_name -> heptad.v1.KeyWrap
+	29, // 26: heptad.v1.PublishWrappingKeys.issuer_key:type_name -> heptad.v1.WrappingKey
+	29, // 27: heptad.v1.PublishWrappingKeys.recovery_key:type_name -> heptad.v1.WrappingKey
+	24, // 28: heptad.v1.MembershipCommand.install_keys:type_name -> heptad.v1.InstallKeys
+	25, // 29: heptad.v1.MembershipCommand.revoke_key:type_name -> heptad.v1.RevokeKey
+	26, // 30: heptad.v1.MembershipCommand.suspend:type_name -> heptad.v1.Suspend
+	27, // 31: heptad.v1.MembershipCommand.request_rotation:type_name -> heptad.v1.RequestRotation
+	30, // 32: heptad.v1.MembershipCommand.approve:type_name -> heptad.v1.Approve
+	31, // 33: heptad.v1.MembershipCommand.withdraw:type_name -> heptad.v1.PendingApproval
+	32, // 34: heptad.v1.InstallKeys.standby_chain:type_name -> heptad.v1.CertificateChain
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_operation_proto_init() }
@@ -2559,6 +2578,7 @@ func file_heptad_v1_operation_proto_init() {
 	}
 	file_heptad_v1_governance_proto_init()
 	file_heptad_v1_member_list_proto_init()
+	file_heptad_v1_trust_proto_init()
 	file_heptad_v1_operation_proto_msgTypes[1].OneofWrappers = []any{
 		(*Operation_Put)(nil),
 		(*Operation_Delete)(nil),
@@ -2577,6 +2597,7 @@ func file_heptad_v1_operation_proto_init() {
 		(*Operation_PublishWrappingKeys)(nil),
 		(*Operation_RegisterWorkload)(nil),
 		(*Operation_SpendToken)(nil),
+		(*Operation_ConfirmTrust)(nil),
 	}
 	file_heptad_v1_operation_proto_msgTypes[2].OneofWrappers = []any{}
 	file_heptad_v1_operation_proto_msgTypes[3].OneofWrappers = []any{}

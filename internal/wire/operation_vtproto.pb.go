@@ -215,6 +215,15 @@ func (m *Operation_SpendToken) CloneVT() isOperation_Kind {
 	return r
 }
 
+func (m *Operation_ConfirmTrust) CloneVT() isOperation_Kind {
+	if m == nil {
+		return (*Operation_ConfirmTrust)(nil)
+	}
+	r := new(Operation_ConfirmTrust)
+	r.ConfirmTrust = m.ConfirmTrust.CloneVT()
+	return r
+}
+
 func (m *Put) CloneVT() *Put {
 	if m == nil {
 		return (*Put)(nil)
@@ -1356,6 +1365,31 @@ func (this *Operation_SpendToken) EqualVT(thatIface isOperation_Kind) bool {
 		}
 		if q == nil {
 			q = &SpendToken{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Operation_ConfirmTrust) EqualVT(thatIface isOperation_Kind) bool {
+	that, ok := thatIface.(*Operation_ConfirmTrust)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ConfirmTrust, that.ConfirmTrust; p != q {
+		if p == nil {
+			p = &ConfirmTrust{}
+		}
+		if q == nil {
+			q = &ConfirmTrust{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2715,6 +2749,27 @@ func (m *Operation_SpendToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Operation_ConfirmTrust) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Operation_ConfirmTrust) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ConfirmTrust != nil {
+		size, err := m.ConfirmTrust.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x8a
 	}
@@ -4539,6 +4594,18 @@ func (m *Operation_SpendToken) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Operation_ConfirmTrust) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ConfirmTrust != nil {
+		l = m.ConfirmTrust.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Put) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5993,6 +6060,47 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Operation_SpendToken{SpendToken: v}
+			}
+			iNdEx = postIndex
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmTrust", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Operation_ConfirmTrust); ok {
+				if err := oneof.ConfirmTrust.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ConfirmTrust{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Operation_ConfirmTrust{ConfirmTrust: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -10525,6 +10633,47 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Operation_SpendToken{SpendToken: v}
+			}
+			iNdEx = postIndex
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmTrust", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Operation_ConfirmTrust); ok {
+				if err := oneof.ConfirmTrust.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ConfirmTrust{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Operation_ConfirmTrust{ConfirmTrust: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -111,6 +111,7 @@ type Query struct {
 	//	*Query_Quota
 	//	*Query_Audit
 	//	*Query_WorkloadList
+	//	*Query_HoldList
 	Kind isQuery_Kind `protobuf_oneof:"kind"`
 	// If present, the query is evaluated in the state of that block instead (R9).
 	Point         *LogPoint `protobuf:"bytes,60,opt,name=point,proto3" json:"point,omitempty"`
@@ -335,6 +336,15 @@ func (x *Query) GetWorkloadList() *WorkloadListQuery {
 	return nil
 }
 
+func (x *Query) GetHoldList() *HoldListQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_HoldList); ok {
+			return x.HoldList
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetPoint() *LogPoint {
 	if x != nil {
 		return x.Point
@@ -432,6 +442,10 @@ type Query_WorkloadList struct {
 	WorkloadList *WorkloadListQuery `protobuf:"bytes,42,opt,name=workload_list,json=workloadList,proto3,oneof"`
 }
 
+type Query_HoldList struct {
+	HoldList *HoldListQuery `protobuf:"bytes,81,opt,name=hold_list,json=holdList,proto3,oneof"`
+}
+
 func (*Query_Get) isQuery_Kind() {}
 
 func (*Query_MultiGet) isQuery_Kind() {}
@@ -471,6 +485,8 @@ func (*Query_Quota) isQuery_Kind() {}
 func (*Query_Audit) isQuery_Kind() {}
 
 func (*Query_WorkloadList) isQuery_Kind() {}
+
+func (*Query_HoldList) isQuery_Kind() {}
 
 // LogPoint names a block that q replicas have executed. A query gets CODE_INVALID before that block,
 // and CODE_CURSOR_TOO_OLD once log time is 1.5 s past time_ns or the reader's access has ended.
@@ -563,6 +579,7 @@ type QueryResult struct {
 	WrapDigests        [][]byte               `protobuf:"bytes,17,rep,name=wrap_digests,json=wrapDigests,proto3" json:"wrap_digests,omitempty"`                       // In query order; empty for a version without a wrap.
 	DataKeyVersions    []uint64               `protobuf:"varint,50,rep,packed,name=data_key_versions,json=dataKeyVersions,proto3" json:"data_key_versions,omitempty"` // Ascending. A page of MaxPageCount may have a successor.
 	Workloads          []*Workload            `protobuf:"bytes,42,rep,name=workloads,proto3" json:"workloads,omitempty"`                                              // With list, of which only next_after is set.
+	HoldList           *HoldList              `protobuf:"bytes,81,opt,name=hold_list,json=holdList,proto3" json:"hold_list,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -754,6 +771,13 @@ func (x *QueryResult) GetDataKeyVersions() []uint64 {
 func (x *QueryResult) GetWorkloads() []*Workload {
 	if x != nil {
 		return x.Workloads
+	}
+	return nil
+}
+
+func (x *QueryResult) GetHoldList() *HoldList {
+	if x != nil {
+		return x.HoldList
 	}
 	return nil
 }
@@ -2409,6 +2433,7 @@ type Subject struct {
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Fingerprints  [][]byte               `protobuf:"bytes,2,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`                         // Of the chain and its root.
 	FirstIssuedS  int64                  `protobuf:"varint,10,opt,name=first_issued_s,json=firstIssuedS,proto3" json:"first_issued_s,omitempty"` // pki.Identity.FirstIssuedUnix. For the reader's own ID, 0 selects the reader's.
+	RootSigned    *RootSigned            `protobuf:"bytes,81,opt,name=root_signed,json=rootSigned,proto3" json:"root_signed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2462,6 +2487,13 @@ func (x *Subject) GetFirstIssuedS() int64 {
 		return x.FirstIssuedS
 	}
 	return 0
+}
+
+func (x *Subject) GetRootSigned() *RootSigned {
+	if x != nil {
+		return x.RootSigned
+	}
+	return nil
 }
 
 // WrapsQuery is the issuer's read before it unwraps (S3): CODE_OK only if the subject is not revoked
@@ -3187,7 +3219,7 @@ var File_heptad_v1_query_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\"\xb2\t\n" +
+	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\x1a\x15heptad/v1/trust.proto\"\xeb\t\n" +
 	"\x05Query\x12'\n" +
 	"\x03get\x18\x01 \x01(\v2\x13.heptad.v1.GetQueryH\x00R\x03get\x127\n" +
 	"\tmulti_get\x18\x02 \x01(\v2\x18.heptad.v1.MultiGetQueryH\x00R\bmultiGet\x126\n" +
@@ -3211,13 +3243,14 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x04head\x18\x0f \x01(\v2\x14.heptad.v1.HeadQueryH\x00R\x04head\x12-\n" +
 	"\x05quota\x18( \x01(\v2\x15.heptad.v1.QuotaQueryH\x00R\x05quota\x12-\n" +
 	"\x05audit\x18) \x01(\v2\x15.heptad.v1.AuditQueryH\x00R\x05audit\x12C\n" +
-	"\rworkload_list\x18* \x01(\v2\x1c.heptad.v1.WorkloadListQueryH\x00R\fworkloadList\x12)\n" +
+	"\rworkload_list\x18* \x01(\v2\x1c.heptad.v1.WorkloadListQueryH\x00R\fworkloadList\x127\n" +
+	"\thold_list\x18Q \x01(\v2\x18.heptad.v1.HoldListQueryH\x00R\bholdList\x12)\n" +
 	"\x05point\x18< \x01(\v2\x13.heptad.v1.LogPointR\x05pointB\x06\n" +
 	"\x04kind\"\\\n" +
 	"\bLogPoint\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x1b\n" +
-	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\"\xb8\b\n" +
+	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\"\xea\b\n" +
 	"\vQueryResult\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.heptad.v1.KeyValueR\x05value\x12+\n" +
@@ -3244,7 +3277,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x13revocation_sequence\x18\x10 \x01(\x04R\x12revocationSequence\x12!\n" +
 	"\fwrap_digests\x18\x11 \x03(\fR\vwrapDigests\x12*\n" +
 	"\x11data_key_versions\x182 \x03(\x04R\x0fdataKeyVersions\x121\n" +
-	"\tworkloads\x18* \x03(\v2\x13.heptad.v1.WorkloadR\tworkloads\"\xfc\x02\n" +
+	"\tworkloads\x18* \x03(\v2\x13.heptad.v1.WorkloadR\tworkloads\x120\n" +
+	"\thold_list\x18Q \x01(\v2\x13.heptad.v1.HoldListR\bholdList\"\xfc\x02\n" +
 	"\n" +
 	"ReadAnswer\x12!\n" +
 	"\fepoch_digest\x18\x01 \x01(\fR\vepochDigest\x12+\n" +
@@ -3387,12 +3421,14 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"recipients\x18\x05 \x03(\v2\x14.heptad.v1.RecipientR\n" +
 	"recipients\x12*\n" +
 	"\x11origin_cluster_id\x18\x06 \x01(\fR\x0foriginClusterId\x12&\n" +
-	"\x0fdata_key_author\x18\a \x01(\tR\rdataKeyAuthor\"c\n" +
+	"\x0fdata_key_author\x18\a \x01(\tR\rdataKeyAuthor\"\x9b\x01\n" +
 	"\aSubject\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\ffingerprints\x18\x02 \x03(\fR\ffingerprints\x12$\n" +
 	"\x0efirst_issued_s\x18\n" +
-	" \x01(\x03R\ffirstIssuedS\"\xa3\x01\n" +
+	" \x01(\x03R\ffirstIssuedS\x126\n" +
+	"\vroot_signed\x18Q \x01(\v2\x15.heptad.v1.RootSignedR\n" +
+	"rootSigned\"\xa3\x01\n" +
 	"\n" +
 	"WrapsQuery\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12(\n" +
@@ -3513,15 +3549,18 @@ var file_heptad_v1_query_proto_goTypes = []any{
 	(*Workload)(nil),           // 40: heptad.v1.Workload
 	(*QuotaQuery)(nil),         // 41: heptad.v1.QuotaQuery
 	(*AuditQuery)(nil),         // 42: heptad.v1.AuditQuery
-	(Code)(0),                  // 43: heptad.v1.Code
-	(*QuotaStatus)(nil),        // 44: heptad.v1.QuotaStatus
-	(*AuditAnchor)(nil),        // 45: heptad.v1.AuditAnchor
-	(*MetadataEntry)(nil),      // 46: heptad.v1.MetadataEntry
-	(*WrappingKey)(nil),        // 47: heptad.v1.WrappingKey
-	(*Grant)(nil),              // 48: heptad.v1.Grant
-	(*KeyWrap)(nil),            // 49: heptad.v1.KeyWrap
-	(*CertificateChain)(nil),   // 50: heptad.v1.CertificateChain
-	(*PendingApproval)(nil),    // 51: heptad.v1.PendingApproval
+	(*HoldListQuery)(nil),      // 43: heptad.v1.HoldListQuery
+	(Code)(0),                  // 44: heptad.v1.Code
+	(*QuotaStatus)(nil),        // 45: heptad.v1.QuotaStatus
+	(*AuditAnchor)(nil),        // 46: heptad.v1.AuditAnchor
+	(*HoldList)(nil),           // 47: heptad.v1.HoldList
+	(*MetadataEntry)(nil),      // 48: heptad.v1.MetadataEntry
+	(*WrappingKey)(nil),        // 49: heptad.v1.WrappingKey
+	(*Grant)(nil),              // 50: heptad.v1.Grant
+	(*RootSigned)(nil),         // 51: heptad.v1.RootSigned
+	(*KeyWrap)(nil),            // 52: heptad.v1.KeyWrap
+	(*CertificateChain)(nil),   // 53: heptad.v1.CertificateChain
+	(*PendingApproval)(nil),    // 54: heptad.v1.PendingApproval
 }
 var file_heptad_v1_query_proto_depIdxs = []int32{
 	5,  // 0: heptad.v1.Query.get:type_name -> heptad.v1.GetQuery
@@ -3544,49 +3583,52 @@ var file_heptad_v1_query_proto_depIdxs = []int32{
 	41, // 17: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
 	42, // 18: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
 	39, // 19: heptad.v1.Query.workload_list:type_name -> heptad.v1.WorkloadListQuery
-	2,  // 20: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
-	43, // 21: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
-	8,  // 22: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
-	8,  // 23: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
-	10, // 24: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
-	13, // 25: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
-	17, // 26: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
-	19, // 27: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	26, // 28: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
-	29, // 29: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
-	32, // 30: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
-	36, // 31: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
-	24, // 32: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
-	2,  // 33: heptad.v1.QueryResult.head:type_name -> heptad.v1.LogPoint
-	44, // 34: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
-	45, // 35: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
-	40, // 36: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
-	5,  // 37: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
-	43, // 38: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
-	7,  // 39: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
-	46, // 40: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	46, // 41: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	7,  // 42: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
-	15, // 43: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
-	0,  // 44: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
-	15, // 45: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
-	47, // 46: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
-	19, // 47: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	48, // 48: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
-	24, // 49: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
-	27, // 50: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
-	25, // 51: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
-	49, // 52: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	27, // 53: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
-	33, // 54: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
-	50, // 55: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
-	37, // 56: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
-	51, // 57: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	43, // 20: heptad.v1.Query.hold_list:type_name -> heptad.v1.HoldListQuery
+	2,  // 21: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
+	44, // 22: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
+	8,  // 23: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
+	8,  // 24: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
+	10, // 25: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
+	13, // 26: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
+	17, // 27: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
+	19, // 28: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	26, // 29: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
+	29, // 30: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
+	32, // 31: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
+	36, // 32: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
+	24, // 33: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
+	2,  // 34: heptad.v1.QueryResult.head:type_name -> heptad.v1.LogPoint
+	45, // 35: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
+	46, // 36: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
+	40, // 37: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
+	47, // 38: heptad.v1.QueryResult.hold_list:type_name -> heptad.v1.HoldList
+	5,  // 39: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
+	44, // 40: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
+	7,  // 41: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
+	48, // 42: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	48, // 43: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	7,  // 44: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
+	15, // 45: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
+	0,  // 46: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
+	15, // 47: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
+	49, // 48: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
+	19, // 49: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	50, // 50: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
+	24, // 51: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
+	51, // 52: heptad.v1.Subject.root_signed:type_name -> heptad.v1.RootSigned
+	27, // 53: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
+	25, // 54: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
+	52, // 55: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	27, // 56: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
+	33, // 57: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
+	53, // 58: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
+	37, // 59: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
+	54, // 60: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_query_proto_init() }
@@ -3599,6 +3641,7 @@ func file_heptad_v1_query_proto_init() {
 	file_heptad_v1_member_list_proto_init()
 	file_heptad_v1_operation_proto_init()
 	file_heptad_v1_quota_proto_init()
+	file_heptad_v1_trust_proto_init()
 	file_heptad_v1_query_proto_msgTypes[0].OneofWrappers = []any{
 		(*Query_Get)(nil),
 		(*Query_MultiGet)(nil),
@@ -3620,6 +3663,7 @@ func file_heptad_v1_query_proto_init() {
 		(*Query_Quota)(nil),
 		(*Query_Audit)(nil),
 		(*Query_WorkloadList)(nil),
+		(*Query_HoldList)(nil),
 	}
 	file_heptad_v1_query_proto_msgTypes[13].OneofWrappers = []any{}
 	file_heptad_v1_query_proto_msgTypes[30].OneofWrappers = []any{}

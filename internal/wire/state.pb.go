@@ -818,11 +818,12 @@ func (x *ChangeRecord) GetChanges() []*Change {
 }
 
 type GrantRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Grant         *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Grant           *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	Sequence        uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	HeldPermissions uint32                 `protobuf:"varint,81,opt,name=held_permissions,json=heldPermissions,proto3" json:"held_permissions,omitempty"` // As TrustChange.permissions: those that a hold withdraws.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GrantRecord) Reset() {
@@ -869,6 +870,13 @@ func (x *GrantRecord) GetSequence() uint64 {
 	return 0
 }
 
+func (x *GrantRecord) GetHeldPermissions() uint32 {
+	if x != nil {
+		return x.HeldPermissions
+	}
+	return 0
+}
+
 type NamespaceRecord struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	CreatedSequence    uint64                 `protobuf:"varint,1,opt,name=created_sequence,json=createdSequence,proto3" json:"created_sequence,omitempty"`
@@ -887,6 +895,8 @@ type NamespaceRecord struct {
 	HasPurgeRecords      bool           `protobuf:"varint,11,opt,name=has_purge_records,json=hasPurgeRecords,proto3" json:"has_purge_records,omitempty"`             // False spares each new or absent key a lookup.
 	IncompleteRecipients []string       `protobuf:"bytes,13,rep,name=incomplete_recipients,json=incompleteRecipients,proto3" json:"incomplete_recipients,omitempty"` // Sorted. They may lack wraps of earlier data key versions.
 	RevocationNumber     uint64         `protobuf:"varint,30,opt,name=revocation_number,json=revocationNumber,proto3" json:"revocation_number,omitempty"`            // HeadRecord.revocation_number when the current data key was installed.
+	HeldPrincipals       []string       `protobuf:"bytes,81,rep,name=held_principals,json=heldPrincipals,proto3" json:"held_principals,omitempty"`                   // Sorted. A hold blocks each.
+	AreAllGrantsHeld     bool           `protobuf:"varint,82,opt,name=are_all_grants_held,json=areAllGrantsHeld,proto3" json:"are_all_grants_held,omitempty"`        // The namespace has more holds than it can list.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1019,6 +1029,20 @@ func (x *NamespaceRecord) GetRevocationNumber() uint64 {
 	return 0
 }
 
+func (x *NamespaceRecord) GetHeldPrincipals() []string {
+	if x != nil {
+		return x.HeldPrincipals
+	}
+	return nil
+}
+
+func (x *NamespaceRecord) GetAreAllGrantsHeld() bool {
+	if x != nil {
+		return x.AreAllGrantsHeld
+	}
+	return false
+}
+
 // DataKeyUseRecord counts the stored ciphertexts under one data key version. An absent record counts none.
 type DataKeyUseRecord struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1144,6 +1168,7 @@ type CompanyRecord struct {
 	IsIssuerKeyUnconfirmed  bool                   `protobuf:"varint,7,opt,name=is_issuer_key_unconfirmed,json=isIssuerKeyUnconfirmed,proto3" json:"is_issuer_key_unconfirmed,omitempty"`    // An earlier release may have reinstated issuer_key, and the company has published none since.
 	IsRemoved               bool                   `protobuf:"varint,30,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`                                              // The company receives no wrap, although it stays in its namespaces' recipient_companies.
 	RevocationNumber        uint64                 `protobuf:"varint,31,opt,name=revocation_number,json=revocationNumber,proto3" json:"revocation_number,omitempty"`                         // The highest of its RevocationRecords.
+	RestoredTrust           *RestoredTrust         `protobuf:"bytes,81,opt,name=restored_trust,json=restoredTrust,proto3" json:"restored_trust,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1241,6 +1266,13 @@ func (x *CompanyRecord) GetRevocationNumber() uint64 {
 	return 0
 }
 
+func (x *CompanyRecord) GetRestoredTrust() *RestoredTrust {
+	if x != nil {
+		return x.RestoredTrust
+	}
+	return nil
+}
+
 type RevocationRecord struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -1312,6 +1344,7 @@ type SignerRecord struct {
 	NotAfterS     int64                  `protobuf:"varint,5,opt,name=not_after_s,json=notAfterS,proto3" json:"not_after_s,omitempty"`
 	Fingerprints  [][]byte               `protobuf:"bytes,6,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	FirstIssuedS  int64                  `protobuf:"varint,10,opt,name=first_issued_s,json=firstIssuedS,proto3" json:"first_issued_s,omitempty"` // pki.Identity.FirstIssuedUnix.
+	RootSigned    *RootSigned            `protobuf:"bytes,81,opt,name=root_signed,json=rootSigned,proto3" json:"root_signed,omitempty"`          // The state holds it only in a restored cluster.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1393,6 +1426,13 @@ func (x *SignerRecord) GetFirstIssuedS() int64 {
 		return x.FirstIssuedS
 	}
 	return 0
+}
+
+func (x *SignerRecord) GetRootSigned() *RootSigned {
+	if x != nil {
+		return x.RootSigned
+	}
+	return nil
 }
 
 // ResumedSession is the content of a resumption token (R1).
@@ -1696,7 +1736,7 @@ var File_heptad_v1_state_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\"\xab\b\n" +
+	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\x1a\x15heptad/v1/trust.proto\"\xab\b\n" +
 	"\n" +
 	"HeadRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1780,10 +1820,11 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12'\n" +
 	"\x0fhighest_version\x18\x02 \x01(\x04R\x0ehighestVersion\";\n" +
 	"\fChangeRecord\x12+\n" +
-	"\achanges\x18\x01 \x03(\v2\x11.heptad.v1.ChangeR\achanges\"Q\n" +
+	"\achanges\x18\x01 \x03(\v2\x11.heptad.v1.ChangeR\achanges\"|\n" +
 	"\vGrantRecord\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.heptad.v1.GrantR\x05grant\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x9a\x05\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12)\n" +
+	"\x10held_permissions\x18Q \x01(\rR\x0fheldPermissions\"\xf2\x05\n" +
 	"\x0fNamespaceRecord\x12)\n" +
 	"\x10created_sequence\x18\x01 \x01(\x04R\x0fcreatedSequence\x12'\n" +
 	"\x0fchange_sequence\x18\x02 \x01(\x04R\x0echangeSequence\x12/\n" +
@@ -1799,7 +1840,9 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x0erevocation_sum\x18\f \x01(\x04R\rrevocationSum\x12*\n" +
 	"\x11has_purge_records\x18\v \x01(\bR\x0fhasPurgeRecords\x123\n" +
 	"\x15incomplete_recipients\x18\r \x03(\tR\x14incompleteRecipients\x12+\n" +
-	"\x11revocation_number\x18\x1e \x01(\x04R\x10revocationNumber\"\x89\x01\n" +
+	"\x11revocation_number\x18\x1e \x01(\x04R\x10revocationNumber\x12'\n" +
+	"\x0fheld_principals\x18Q \x03(\tR\x0eheldPrincipals\x12-\n" +
+	"\x13are_all_grants_held\x18R \x01(\bR\x10areAllGrantsHeld\"\x89\x01\n" +
 	"\x10DataKeyUseRecord\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x03R\n" +
 	"valueCount\x12&\n" +
@@ -1807,7 +1850,7 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x12removal_skipped_ns\x18\x03 \x01(\x03R\x10removalSkippedNs\"h\n" +
 	"\vWrapsRecord\x12(\n" +
 	"\x05wraps\x18\x01 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\x12/\n" +
-	"\x13repairing_companies\x18\x02 \x03(\tR\x12repairingCompanies\"\xd4\x03\n" +
+	"\x13repairing_companies\x18\x02 \x03(\tR\x12repairingCompanies\"\x95\x04\n" +
 	"\rCompanyRecord\x125\n" +
 	"\n" +
 	"issuer_key\x18\x01 \x01(\v2\x16.heptad.v1.WrappingKeyR\tissuerKey\x129\n" +
@@ -1819,12 +1862,13 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x19is_issuer_key_unconfirmed\x18\a \x01(\bR\x16isIssuerKeyUnconfirmed\x12\x1d\n" +
 	"\n" +
 	"is_removed\x18\x1e \x01(\bR\tisRemoved\x12+\n" +
-	"\x11revocation_number\x18\x1f \x01(\x04R\x10revocationNumber\"a\n" +
+	"\x11revocation_number\x18\x1f \x01(\x04R\x10revocationNumber\x12?\n" +
+	"\x0erestored_trust\x18Q \x01(\v2\x18.heptad.v1.RestoredTrustR\rrestoredTrust\"a\n" +
 	"\x10RevocationRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06number\x18\n" +
 	" \x01(\x04R\x06number\x12\x19\n" +
-	"\bbefore_s\x18\v \x01(\x03R\abeforeS\"\xd8\x01\n" +
+	"\bbefore_s\x18\v \x01(\x03R\abeforeS\"\x90\x02\n" +
 	"\fSignerRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -1834,7 +1878,9 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\vnot_after_s\x18\x05 \x01(\x03R\tnotAfterS\x12\"\n" +
 	"\ffingerprints\x18\x06 \x03(\fR\ffingerprints\x12$\n" +
 	"\x0efirst_issued_s\x18\n" +
-	" \x01(\x03R\ffirstIssuedS\"`\n" +
+	" \x01(\x03R\ffirstIssuedS\x126\n" +
+	"\vroot_signed\x18Q \x01(\v2\x15.heptad.v1.RootSignedR\n" +
+	"rootSigned\"`\n" +
 	"\x0eResumedSession\x12/\n" +
 	"\x06signer\x18\x01 \x01(\v2\x17.heptad.v1.SignerRecordR\x06signer\x12\x1d\n" +
 	"\n" +
@@ -1898,10 +1944,12 @@ var file_heptad_v1_state_proto_goTypes = []any{
 	(*DataKeyStatus)(nil),    // 24: heptad.v1.DataKeyStatus
 	(*KeyWrap)(nil),          // 25: heptad.v1.KeyWrap
 	(*WrappingKey)(nil),      // 26: heptad.v1.WrappingKey
-	(*CertificateChain)(nil), // 27: heptad.v1.CertificateChain
-	(*MemberState)(nil),      // 28: heptad.v1.MemberState
-	(*PendingApproval)(nil),  // 29: heptad.v1.PendingApproval
-	(*SignedApproval)(nil),   // 30: heptad.v1.SignedApproval
+	(*RestoredTrust)(nil),    // 27: heptad.v1.RestoredTrust
+	(*RootSigned)(nil),       // 28: heptad.v1.RootSigned
+	(*CertificateChain)(nil), // 29: heptad.v1.CertificateChain
+	(*MemberState)(nil),      // 30: heptad.v1.MemberState
+	(*PendingApproval)(nil),  // 31: heptad.v1.PendingApproval
+	(*SignedApproval)(nil),   // 32: heptad.v1.SignedApproval
 }
 var file_heptad_v1_state_proto_depIdxs = []int32{
 	5,  // 0: heptad.v1.KeyRecord.current:type_name -> heptad.v1.VersionRecord
@@ -1915,18 +1963,20 @@ var file_heptad_v1_state_proto_depIdxs = []int32{
 	25, // 8: heptad.v1.WrapsRecord.wraps:type_name -> heptad.v1.KeyWrap
 	26, // 9: heptad.v1.CompanyRecord.issuer_key:type_name -> heptad.v1.WrappingKey
 	26, // 10: heptad.v1.CompanyRecord.recovery_key:type_name -> heptad.v1.WrappingKey
-	14, // 11: heptad.v1.ResumedSession.signer:type_name -> heptad.v1.SignerRecord
-	27, // 12: heptad.v1.SigningKeyRecord.chain:type_name -> heptad.v1.CertificateChain
-	28, // 13: heptad.v1.MembershipRecord.members:type_name -> heptad.v1.MemberState
-	19, // 14: heptad.v1.MembershipRecord.approvals:type_name -> heptad.v1.ApprovalRecord
-	29, // 15: heptad.v1.ApprovalRecord.approval:type_name -> heptad.v1.PendingApproval
-	14, // 16: heptad.v1.ApprovalRecord.signer:type_name -> heptad.v1.SignerRecord
-	30, // 17: heptad.v1.ApprovalRecord.signed:type_name -> heptad.v1.SignedApproval
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	27, // 11: heptad.v1.CompanyRecord.restored_trust:type_name -> heptad.v1.RestoredTrust
+	28, // 12: heptad.v1.SignerRecord.root_signed:type_name -> heptad.v1.RootSigned
+	14, // 13: heptad.v1.ResumedSession.signer:type_name -> heptad.v1.SignerRecord
+	29, // 14: heptad.v1.SigningKeyRecord.chain:type_name -> heptad.v1.CertificateChain
+	30, // 15: heptad.v1.MembershipRecord.members:type_name -> heptad.v1.MemberState
+	19, // 16: heptad.v1.MembershipRecord.approvals:type_name -> heptad.v1.ApprovalRecord
+	31, // 17: heptad.v1.ApprovalRecord.approval:type_name -> heptad.v1.PendingApproval
+	14, // 18: heptad.v1.ApprovalRecord.signer:type_name -> heptad.v1.SignerRecord
+	32, // 19: heptad.v1.ApprovalRecord.signed:type_name -> heptad.v1.SignedApproval
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_state_proto_init() }
@@ -1938,6 +1988,7 @@ func file_heptad_v1_state_proto_init() {
 	file_heptad_v1_member_list_proto_init()
 	file_heptad_v1_operation_proto_init()
 	file_heptad_v1_query_proto_init()
+	file_heptad_v1_trust_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -275,6 +275,7 @@ func (m *GrantRecord) CloneVT() *GrantRecord {
 	r := new(GrantRecord)
 	r.Grant = m.Grant.CloneVT()
 	r.Sequence = m.Sequence
+	r.HeldPermissions = m.HeldPermissions
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -301,6 +302,7 @@ func (m *NamespaceRecord) CloneVT() *NamespaceRecord {
 	r.RevocationSum = m.RevocationSum
 	r.HasPurgeRecords = m.HasPurgeRecords
 	r.RevocationNumber = m.RevocationNumber
+	r.AreAllGrantsHeld = m.AreAllGrantsHeld
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*GrantRecord, len(rhs))
 		for k, v := range rhs {
@@ -322,6 +324,11 @@ func (m *NamespaceRecord) CloneVT() *NamespaceRecord {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.IncompleteRecipients = tmpContainer
+	}
+	if rhs := m.HeldPrincipals; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HeldPrincipals = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -395,6 +402,7 @@ func (m *CompanyRecord) CloneVT() *CompanyRecord {
 	r.IsIssuerKeyUnconfirmed = m.IsIssuerKeyUnconfirmed
 	r.IsRemoved = m.IsRemoved
 	r.RevocationNumber = m.RevocationNumber
+	r.RestoredTrust = m.RestoredTrust.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -436,6 +444,7 @@ func (m *SignerRecord) CloneVT() *SignerRecord {
 	r.NotBeforeS = m.NotBeforeS
 	r.NotAfterS = m.NotAfterS
 	r.FirstIssuedS = m.FirstIssuedS
+	r.RootSigned = m.RootSigned.CloneVT()
 	if rhs := m.Fingerprints; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -946,6 +955,9 @@ func (this *GrantRecord) EqualVT(that *GrantRecord) bool {
 	if this.Sequence != that.Sequence {
 		return false
 	}
+	if this.HeldPermissions != that.HeldPermissions {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1034,6 +1046,18 @@ func (this *NamespaceRecord) EqualVT(that *NamespaceRecord) bool {
 		}
 	}
 	if this.RevocationNumber != that.RevocationNumber {
+		return false
+	}
+	if len(this.HeldPrincipals) != len(that.HeldPrincipals) {
+		return false
+	}
+	for i, vx := range this.HeldPrincipals {
+		vy := that.HeldPrincipals[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.AreAllGrantsHeld != that.AreAllGrantsHeld {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1146,6 +1170,9 @@ func (this *CompanyRecord) EqualVT(that *CompanyRecord) bool {
 	if this.RevocationNumber != that.RevocationNumber {
 		return false
 	}
+	if !this.RestoredTrust.EqualVT(that.RestoredTrust) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1212,6 +1239,9 @@ func (this *SignerRecord) EqualVT(that *SignerRecord) bool {
 		}
 	}
 	if this.FirstIssuedS != that.FirstIssuedS {
+		return false
+	}
+	if !this.RootSigned.EqualVT(that.RootSigned) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2105,6 +2135,13 @@ func (m *GrantRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldPermissions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldPermissions))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
 		i--
@@ -2152,6 +2189,29 @@ func (m *NamespaceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AreAllGrantsHeld {
+		i--
+		if m.AreAllGrantsHeld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
+	if len(m.HeldPrincipals) > 0 {
+		for iNdEx := len(m.HeldPrincipals) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HeldPrincipals[iNdEx])
+			copy(dAtA[i:], m.HeldPrincipals[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeldPrincipals[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x8a
+		}
 	}
 	if m.RevocationNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationNumber))
@@ -2389,6 +2449,18 @@ func (m *CompanyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoredTrust != nil {
+		size, err := m.RestoredTrust.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
+	}
 	if m.RevocationNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationNumber))
 		i--
@@ -2538,6 +2610,18 @@ func (m *SignerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RootSigned != nil {
+		size, err := m.RootSigned.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.FirstIssuedS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstIssuedS))
@@ -3185,6 +3269,9 @@ func (m *GrantRecord) SizeVT() (n int) {
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
+	if m.HeldPermissions != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldPermissions))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3249,6 +3336,15 @@ func (m *NamespaceRecord) SizeVT() (n int) {
 	}
 	if m.RevocationNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationNumber))
+	}
+	if len(m.HeldPrincipals) > 0 {
+		for _, s := range m.HeldPrincipals {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.AreAllGrantsHeld {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3330,6 +3426,10 @@ func (m *CompanyRecord) SizeVT() (n int) {
 	if m.RevocationNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationNumber))
 	}
+	if m.RestoredTrust != nil {
+		l = m.RestoredTrust.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3385,6 +3485,10 @@ func (m *SignerRecord) SizeVT() (n int) {
 	}
 	if m.FirstIssuedS != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstIssuedS))
+	}
+	if m.RootSigned != nil {
+		l = m.RootSigned.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5407,6 +5511,25 @@ func (m *GrantRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldPermissions", wireType)
+			}
+			m.HeldPermissions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldPermissions |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5796,6 +5919,58 @@ func (m *NamespaceRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldPrincipals", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldPrincipals = append(m.HeldPrincipals, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreAllGrantsHeld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreAllGrantsHeld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6279,6 +6454,42 @@ func (m *CompanyRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredTrust", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RestoredTrust == nil {
+				m.RestoredTrust = &RestoredTrust{}
+			}
+			if err := m.RestoredTrust.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6623,6 +6834,42 @@ func (m *SignerRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RootSigned", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RootSigned == nil {
+				m.RootSigned = &RootSigned{}
+			}
+			if err := m.RootSigned.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9254,6 +9501,25 @@ func (m *GrantRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldPermissions", wireType)
+			}
+			m.HeldPermissions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldPermissions |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9655,6 +9921,62 @@ func (m *NamespaceRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldPrincipals", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.HeldPrincipals = append(m.HeldPrincipals, stringValue)
+			iNdEx = postIndex
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreAllGrantsHeld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreAllGrantsHeld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10142,6 +10464,42 @@ func (m *CompanyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredTrust", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RestoredTrust == nil {
+				m.RestoredTrust = &RestoredTrust{}
+			}
+			if err := m.RestoredTrust.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10497,6 +10855,42 @@ func (m *SignerRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RootSigned", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RootSigned == nil {
+				m.RootSigned = &RootSigned{}
+			}
+			if err := m.RootSigned.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

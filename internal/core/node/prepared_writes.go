@@ -188,7 +188,8 @@ func listReadNames(query *wire.Query) (names []string) {
 		return []string{kind.Namespace.GetNamespace() + "/"}
 	case *wire.Query_NamespaceList:
 		return []string{kind.NamespaceList.GetCompany() + "/"}
-	case *wire.Query_Membership, *wire.Query_Quota, *wire.Query_WorkloadList, *wire.Query_WrappingKeys:
+	case *wire.Query_Membership, *wire.Query_Quota, *wire.Query_WorkloadList, *wire.Query_WrappingKeys,
+		*wire.Query_HoldList:
 		return []string{""}
 	}
 	return names

@@ -66,6 +66,9 @@ func (p *RestorePlan) GetNumberFloor() uint64 {
 // KeepsWithdrawals reports whether the restore applies more of the approvals' withdrawals of trust than revocations.
 func (p *RestorePlan) KeepsWithdrawals() bool { return p.GetRules().Has(rules.RestoredWithdrawals) }
 
+// NeedsConfirmations reports whether each approval has a statement, and a company no access until its root confirms.
+func (p *RestorePlan) NeedsConfirmations() bool { return p.GetRules().Has(rules.ConfirmedRestore) }
+
 // GetRules returns the revision of the build that wrote the plan. Every build derives the same first state under it.
 func (p *RestorePlan) GetRules() rules.Revision { return rules.Revision(p.RulesRevision) }
 
