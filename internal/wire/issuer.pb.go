@@ -176,6 +176,7 @@ type IssuerCall struct {
 	//	*IssuerCall_Unwrap
 	//	*IssuerCall_Login
 	//	*IssuerCall_ConfirmWrappingKey
+	//	*IssuerCall_JournalWithdrawals
 	Kind          isIssuerCall_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -299,6 +300,15 @@ func (x *IssuerCall) GetConfirmWrappingKey() []byte {
 	return nil
 }
 
+func (x *IssuerCall) GetJournalWithdrawals() *JournalEntry {
+	if x != nil {
+		if x, ok := x.Kind.(*IssuerCall_JournalWithdrawals); ok {
+			return x.JournalWithdrawals
+		}
+	}
+	return nil
+}
+
 type isIssuerCall_Kind interface {
 	isIssuerCall_Kind()
 }
@@ -342,6 +352,11 @@ type IssuerCall_ConfirmWrappingKey struct {
 	ConfirmWrappingKey []byte `protobuf:"bytes,9,opt,name=confirm_wrapping_key,json=confirmWrappingKey,proto3,oneof"`
 }
 
+type IssuerCall_JournalWithdrawals struct {
+	// Stores an operator's withdrawals of trust for a restore. The result is empty.
+	JournalWithdrawals *JournalEntry `protobuf:"bytes,81,opt,name=journal_withdrawals,json=journalWithdrawals,proto3,oneof"`
+}
+
 func (*IssuerCall_CreateTokens) isIssuerCall_Kind() {}
 
 func (*IssuerCall_Enroll) isIssuerCall_Kind() {}
@@ -359,6 +374,8 @@ func (*IssuerCall_Unwrap) isIssuerCall_Kind() {}
 func (*IssuerCall_Login) isIssuerCall_Kind() {}
 
 func (*IssuerCall_ConfirmWrappingKey) isIssuerCall_Kind() {}
+
+func (*IssuerCall_JournalWithdrawals) isIssuerCall_Kind() {}
 
 // CertificateRequest asks to certify a key.
 type CertificateRequest struct {
@@ -1020,14 +1037,14 @@ var File_heptad_v1_issuer_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\n" +
-	"\x16heptad/v1/issuer.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\"\xd4\x01\n" +
+	"\x16heptad/v1/issuer.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\x1a\x15heptad/v1/trust.proto\"\xd4\x01\n" +
 	"\rIssuerRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\fR\x04call\x12>\n" +
 	"\fcaller_chain\x18\x03 \x01(\v2\x1b.heptad.v1.CertificateChainR\vcallerChain\x12)\n" +
 	"\x10caller_signature\x18\x04 \x01(\fR\x0fcallerSignature\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\fR\tclusterId\"\xb8\x04\n" +
+	"cluster_id\x18\x05 \x01(\fR\tclusterId\"\x84\x05\n" +
 	"\n" +
 	"IssuerCall\x12B\n" +
 	"\rcreate_tokens\x18\x01 \x01(\v2\x1b.heptad.v1.CreateTokensCallH\x00R\fcreateTokens\x12/\n" +
@@ -1038,7 +1055,8 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\x0freport_position\x18\x06 \x01(\v2\x16.heptad.v1.WalPositionH\x00R\x0ereportPosition\x12/\n" +
 	"\x06unwrap\x18\a \x01(\v2\x15.heptad.v1.UnwrapCallH\x00R\x06unwrap\x12,\n" +
 	"\x05login\x18\b \x01(\v2\x14.heptad.v1.LoginCallH\x00R\x05login\x122\n" +
-	"\x14confirm_wrapping_key\x18\t \x01(\fH\x00R\x12confirmWrappingKeyB\x06\n" +
+	"\x14confirm_wrapping_key\x18\t \x01(\fH\x00R\x12confirmWrappingKey\x12J\n" +
+	"\x13journal_withdrawals\x18Q \x01(\v2\x17.heptad.v1.JournalEntryH\x00R\x12journalWithdrawalsB\x06\n" +
 	"\x04kind\"^\n" +
 	"\x12CertificateRequest\x12\x1d\n" +
 	"\n" +
@@ -1122,6 +1140,7 @@ var file_heptad_v1_issuer_proto_goTypes = []any{
 	(*EnrollCall_Entry)(nil),   // 12: heptad.v1.EnrollCall.Entry
 	(*UnwrapCall_Entry)(nil),   // 13: heptad.v1.UnwrapCall.Entry
 	(*CertificateChain)(nil),   // 14: heptad.v1.CertificateChain
+	(*JournalEntry)(nil),       // 15: heptad.v1.JournalEntry
 }
 var file_heptad_v1_issuer_proto_depIdxs = []int32{
 	14, // 0: heptad.v1.IssuerRequest.caller_chain:type_name -> heptad.v1.CertificateChain
@@ -1133,21 +1152,22 @@ var file_heptad_v1_issuer_proto_depIdxs = []int32{
 	7,  // 6: heptad.v1.IssuerCall.report_position:type_name -> heptad.v1.WalPosition
 	8,  // 7: heptad.v1.IssuerCall.unwrap:type_name -> heptad.v1.UnwrapCall
 	6,  // 8: heptad.v1.IssuerCall.login:type_name -> heptad.v1.LoginCall
-	12, // 9: heptad.v1.EnrollCall.entries:type_name -> heptad.v1.EnrollCall.Entry
-	3,  // 10: heptad.v1.LoginCall.request:type_name -> heptad.v1.CertificateRequest
-	13, // 11: heptad.v1.UnwrapCall.entries:type_name -> heptad.v1.UnwrapCall.Entry
-	0,  // 12: heptad.v1.IssuerFailure.reason:type_name -> heptad.v1.IssuerFailure.Reason
-	9,  // 13: heptad.v1.IssuerResult.failure:type_name -> heptad.v1.IssuerFailure
-	14, // 14: heptad.v1.IssuerResult.chain:type_name -> heptad.v1.CertificateChain
-	7,  // 15: heptad.v1.IssuerResult.position:type_name -> heptad.v1.WalPosition
-	9,  // 16: heptad.v1.IssuerResponse.failure:type_name -> heptad.v1.IssuerFailure
-	10, // 17: heptad.v1.IssuerResponse.results:type_name -> heptad.v1.IssuerResult
-	3,  // 18: heptad.v1.EnrollCall.Entry.request:type_name -> heptad.v1.CertificateRequest
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 9: heptad.v1.IssuerCall.journal_withdrawals:type_name -> heptad.v1.JournalEntry
+	12, // 10: heptad.v1.EnrollCall.entries:type_name -> heptad.v1.EnrollCall.Entry
+	3,  // 11: heptad.v1.LoginCall.request:type_name -> heptad.v1.CertificateRequest
+	13, // 12: heptad.v1.UnwrapCall.entries:type_name -> heptad.v1.UnwrapCall.Entry
+	0,  // 13: heptad.v1.IssuerFailure.reason:type_name -> heptad.v1.IssuerFailure.Reason
+	9,  // 14: heptad.v1.IssuerResult.failure:type_name -> heptad.v1.IssuerFailure
+	14, // 15: heptad.v1.IssuerResult.chain:type_name -> heptad.v1.CertificateChain
+	7,  // 16: heptad.v1.IssuerResult.position:type_name -> heptad.v1.WalPosition
+	9,  // 17: heptad.v1.IssuerResponse.failure:type_name -> heptad.v1.IssuerFailure
+	10, // 18: heptad.v1.IssuerResponse.results:type_name -> heptad.v1.IssuerResult
+	3,  // 19: heptad.v1.EnrollCall.Entry.request:type_name -> heptad.v1.CertificateRequest
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_issuer_proto_init() }
@@ -1156,6 +1176,7 @@ func file_heptad_v1_issuer_proto_init() {
 		return
 	}
 	file_heptad_v1_member_list_proto_init()
+	file_heptad_v1_trust_proto_init()
 	file_heptad_v1_issuer_proto_msgTypes[1].OneofWrappers = []any{
 		(*IssuerCall_CreateTokens)(nil),
 		(*IssuerCall_Enroll)(nil),
@@ -1166,6 +1187,7 @@ func file_heptad_v1_issuer_proto_init() {
 		(*IssuerCall_Unwrap)(nil),
 		(*IssuerCall_Login)(nil),
 		(*IssuerCall_ConfirmWrappingKey)(nil),
+		(*IssuerCall_JournalWithdrawals)(nil),
 	}
 	file_heptad_v1_issuer_proto_msgTypes[9].OneofWrappers = []any{
 		(*IssuerResult_Failure)(nil),
