@@ -8,15 +8,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
-	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/state"
-	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/storage/datadir"
-	"github.com/rivenmoor/heptad/internal/storage/kvstore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -107,28 +102,4 @@ func TestApplyEmptiesConfiguredDirectoriesWithoutReplacingThem(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, archived, 1)
 	}
-}
-
-// The second release wrote these files. The lost history removed one company and replaced another's root.
-func TestReleasedRestoreYieldsItsDigest(t *testing.T) {
-	const directory = "testdata/released-2-restore/"
-	trust, err := config.LoadTrust(directory + "previous-trust.toml")
-	require.NoError(t, err)
-	source, err := Open(directory+"source.backup", trust)
-	require.NoError(t, err)
-	defer source.Close()
-	genesis, err := config.LoadSignedGenesis(directory + "genesis.bin")
-	require.NoError(t, err)
-	restored, err := Open(directory+"restored.backup", config.NewTrust(genesis, genesis.Epoch.MemberList))
-	require.NoError(t, err)
-	defer restored.Close()
-	company := &Company{replica: &config.Replica{Company: "org1"}, storeFileSystem: vfs.Default}
-	require.NoError(t, company.useStore(t.TempDir(), genesis, func(_ *datadir.Directory, store *kvstore.Store) error {
-		require.NoError(t, source.copyChunks(t.Context(), store, nil))
-		require.NoError(t, state.ApplyRestore(store, genesis))
-		return useCheckpoint(store, func(snapshot *mvcc.Snapshot) error {
-			require.Equal(t, restored.StateDigest, snapshot.Digest.String())
-			return nil
-		})
-	}))
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage/auditlog"
@@ -35,12 +36,13 @@ type releasedFixture struct {
 		Results          []string
 		AuditChangeCount uint64 `json:"audit_change_count"`
 		AuditReadCount   int    `json:"audit_read_count"`
+		HasNoLockedBlock bool   `json:"has_no_locked_block"`
 	}
 }
 
-// forEachRelease runs check with the files of commits 6d4d89d and 508d104.
+// forEachRelease runs check with the files of v0.1.0, v0.2.0 and v0.3.0.
 func forEachRelease(t *testing.T, check func(t *testing.T, f releasedFixture)) {
-	for _, name := range []string{"released-1", "released-2"} {
+	for _, name := range []string{"released-1", "released-2", "released-3"} {
 		t.Run(name, func(t *testing.T) { check(t, loadReleasedFixture(t, name)) })
 	}
 }
@@ -60,7 +62,7 @@ func (f releasedFixture) buildPath(elements ...string) string {
 }
 
 // The first WAL includes a wrapping key and approvals under certificates with a zero NotBefore that have since expired.
-// The second has the operations whose rules revision 2 has changed.
+// The second has the operations whose rules revision 2 has changed, and the third those of revision 3.
 func TestReleasedWALReplaysToItsResultsAndDigest(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, f releasedFixture) {
 		info, err := f.Export(t.Context(), f.buildPath("export"), mvcc.Latest, nil)
@@ -102,9 +104,12 @@ func TestReleasedWALReplaysToItsResultsAndDigest(t *testing.T) {
 		}))
 		require.Equal(t, f.expected.Results, actual)
 
-		// Both WALs end with one locked block, which the releases' exports executed.
-		require.Equal(t, f.expected.Disk.Sequence-1, info.Sequence)
-		require.Equal(t, f.expected.Disk.Sequence, info.LockedSequence)
+		// The first two WALs end with one locked block, which those releases' exports executed.
+		expectedSequences := []uint64{f.expected.Disk.Sequence - 1, f.expected.Disk.Sequence}
+		if f.expected.HasNoLockedBlock {
+			expectedSequences = []uint64{f.expected.Disk.Sequence, 0}
+		}
+		require.Equal(t, expectedSequences, []uint64{info.Sequence, info.LockedSequence})
 		export, err := f.OpenSource(f.buildPath("export"))
 		require.NoError(t, err)
 		defer export.Close()
@@ -162,7 +167,10 @@ func TestReleasedConfigurationAndCredentialsLoad(t *testing.T) {
 
 func TestReleasedAuditLogsOpenWhole(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, f releasedFixture) {
-		recorder := auditlog.NewRecorder(auditlog.Options{FileSystem: vfs.Default, Directory: f.replica.GetAuditDirectory(), GetCompanies: func() []string { return []string{"org1"} }})
+		recorder := auditlog.NewRecorder(auditlog.Options{
+			FileSystem: vfs.Default, Directory: f.replica.GetAuditDirectory(), ClusterID: f.genesis.ClusterID,
+			GetCompanies: func() []string { return []string{"org1"} },
+		})
 		defer recorder.Start()()
 		visitFrames := func(request *wire.AuditFetch, visit func(content []byte)) {
 			page, err := recorder.Fetch(t.Context(), "org1", request)
@@ -188,4 +196,57 @@ func TestReleasedAuditLogsOpenWhole(t *testing.T) {
 		require.Equal(t, f.expected.AuditChangeCount, changeCount)
 		require.Equal(t, f.expected.AuditReadCount, readCount)
 	})
+}
+
+func TestReleasedBlocksKeepTheirRulesRevision(t *testing.T) {
+	for name, expected := range map[string]rules.Revision{"released-1": 0, "released-2": 1, "released-3": 2} {
+		f, blockCount := loadReleasedFixture(t, name), 0
+		checkBlocks := func(directory *datadir.Directory, _ *kvstore.Store) error {
+			wal, records, err := directory.OpenWAL()
+			require.NoError(t, err)
+			for _, record := range records {
+				if record.GetBlock() == nil {
+					continue
+				}
+				block, err := operation.DecodeCommittedBlock(record.GetBlock(), f.genesis.ClusterID)
+				require.NoError(t, err)
+				require.Equal(t, expected, block.Rules, name)
+				require.Equal(t, block.Digest, operation.NewBlock(block.BlockHeader, block.Requests).Digest, name)
+				blockCount++
+			}
+			return wal.Close()
+		}
+		require.NoError(t, f.useStore(f.replica.DataDirectory, f.genesis, checkBlocks))
+		require.NotZero(t, blockCount, name)
+	}
+}
+
+// In the restore of v0.2.0, the lost history removed one company and replaced another's root. In that of v0.3.0,
+// the approvals list revocations, a removed grant, a block and a suspension.
+func TestReleasedRestoreYieldsItsDigest(t *testing.T) {
+	for _, name := range []string{"released-2-restore", "released-3-restore"} {
+		t.Run(name, func(t *testing.T) { requireSameRestore(t, "testdata/"+name+"/") })
+	}
+}
+
+func requireSameRestore(t *testing.T, directory string) {
+	trust, err := config.LoadTrust(directory + "previous-trust.toml")
+	require.NoError(t, err)
+	source, err := Open(directory+"source.backup", trust)
+	require.NoError(t, err)
+	defer source.Close()
+	genesis, err := config.LoadSignedGenesis(directory + "genesis.bin")
+	require.NoError(t, err)
+	restored, err := Open(directory+"restored.backup", config.NewTrust(genesis, genesis.Epoch.MemberList))
+	require.NoError(t, err)
+	defer restored.Close()
+	company := &Company{replica: &config.Replica{Company: "org1"}, storeFileSystem: vfs.Default}
+	require.NoError(t, company.useStore(t.TempDir(), genesis, func(_ *datadir.Directory, store *kvstore.Store) error {
+		require.NoError(t, source.copyChunks(t.Context(), store, nil))
+		require.NoError(t, state.ApplyRestore(store, genesis))
+		return useCheckpoint(store, func(snapshot *mvcc.Snapshot) error {
+			require.Equal(t, restored.StateDigest, snapshot.Digest.String())
+			return nil
+		})
+	}))
 }

@@ -12,10 +12,17 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// Commit 508d104 wrote this directory. It ties tokens to the original files, so a copy shows only the position.
-func TestIssuerDirectoryOfSecondReleaseKeepsItsPosition(t *testing.T) {
+// v0.2.0 and v0.3.0 wrote these directories. They tie tokens to the original files, so a copy shows only
+// the position.
+func TestReleasedIssuerDirectoriesKeepTheirPositions(t *testing.T) {
+	for _, name := range []string{"released-2", "released-3"} {
+		t.Run(name, func(t *testing.T) { requireReleasedPosition(t, name) })
+	}
+}
+
+func requireReleasedPosition(t *testing.T, name string) {
 	directory := t.TempDir()
-	require.NoError(t, os.CopyFS(directory, os.DirFS("../../cli/backup/testdata/released-2/org1")))
+	require.NoError(t, os.CopyFS(directory, os.DirFS("../../cli/backup/testdata/"+name+"/org1")))
 	settings, err := config.LoadIssuer(filepath.Join(directory, "issuer.toml"))
 	require.NoError(t, err)
 	genesis, err := config.LoadSignedGenesis(settings.GenesisFile)
