@@ -28,6 +28,8 @@ and the generators on four, with timeouts of 60 s. Each figure is one run on a s
 
 In the last run the issuer served exactly 6,000 logins, and a replica 6,016 handshakes. The changes within a row were not measured apart.
 
+With the scripts' own layout on 11 cores, one run each: the first write came 0.1 s after the restart and all gets ended within 5.8 s, and all 6,000 logins ended within 8.1 s.
+
 ## What failed
 
 - I expected a repeated connection to be harmless once it is dropped before the key exchange. An issuer with a fifth of a core could not even accept 1,500 a second, so the
