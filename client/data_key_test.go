@@ -60,7 +60,7 @@ func TestGranteeThatKeepsRevokingCannotStarveWriters(t *testing.T) {
 	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
 		if request.GetRead().GetIncludesResults() && replicatest.HasQuery(request, isDataKeyQuery) {
 			number := revocationCount.Add(1)
-			revoke := &wire.Revoke{Target: &wire.Revoke_Id{Id: fmt.Sprint("spiffe://org2.example/unrelated-", number)}}
+			revoke := &wire.Revoke{Target: &wire.Revoke_Id{Id: fmt.Sprint("spiffe://org2.example/heptad/operator/unrelated-", number)}}
 			err := c.ExecuteBlock(0, operation.SignRequest(c.Genesis.ClusterID, grantee.Signer, &wire.RequestBody{
 				SignerChain: grantee.Chain, SessionId: make([]byte, operation.SessionIDSize), RequestNumber: number, DeadlineNs: time.Now().Add(time.Minute).UnixNano(),
 				Transaction: wire.Encode(&wire.Transaction{Operations: []*wire.Operation{{Kind: &wire.Operation_Revoke{Revoke: revoke}}}}),

@@ -17,6 +17,9 @@ var limitErrors = map[wire.Code]error{
 	wire.Code_CODE_TOO_MANY_RETAINED_VERSIONS: fmt.Errorf(
 		"%w: the key has %d versions, which is the limit; only a put with the write permission prunes them", ErrInvalid, wire.MaxVersionCount),
 	wire.Code_CODE_TOO_MANY_METADATA_ENTRIES: fmt.Errorf("%w: a key has at most %d custom metadata entries", ErrInvalid, wire.MaxMetadataEntryCount),
+	wire.Code_CODE_TOO_MANY_REVOCATIONS: fmt.Errorf("%w: the company's revocations fill their quota; revoke an ID from "+
+		"`heptad workload list` or a CA, run `heptad company revoke-issued-before`, or have max_bytes raised",
+		ErrQuotaExceeded),
 	wire.Code_CODE_TOO_MANY_PROPOSALS: fmt.Errorf(
 		"%w: a company has at most %d pending proposals; withdraw one", ErrInvalid, wire.MaxProposalsPerCompany),
 }

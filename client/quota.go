@@ -24,6 +24,9 @@ type QuotaStatus struct {
 	Company   string `json:"company"`
 	ByteCount int64  `json:"byte_count"`
 	KeyCount  int64  `json:"key_count"`
+	// Revocations have a quota of their own.
+	RevocationByteCount int64 `json:"revocation_byte_count"`
+	MaxRevocationBytes  int64 `json:"max_revocation_bytes"`
 	Quota
 }
 
@@ -38,5 +41,5 @@ func (s *Session) GetQuota(ctx context.Context) (QuotaStatus, error) {
 	return QuotaStatus{Company: s.company, ByteCount: status.GetByteCount(), KeyCount: status.GetKeyCount(), Quota: Quota{
 		MaxBytes: quota.GetMaxBytes(), MaxKeys: quota.GetMaxKeys(),
 		MaxRequestsPerSecond: quota.GetMaxRequestsPerSecond(), MaxWorkPerSecond: quota.GetMaxWorkPerSecond(),
-	}}, nil
+	}, RevocationByteCount: status.GetRevocationByteCount(), MaxRevocationBytes: status.GetMaxRevocationBytes()}, nil
 }

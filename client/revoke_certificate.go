@@ -60,6 +60,9 @@ func (s *Session) RevokeCertificate(ctx context.Context, certificate *x509.Certi
 	var operations []*wire.Operation
 	for _, fingerprint := range fingerprints {
 		revoke := &wire.Revoke{Target: &wire.Revoke_Fingerprint{Fingerprint: fingerprint[:]}}
+		if certificate.CheckSignatureFrom(root) == nil {
+			revoke.Certificate = certificate.Raw // It exempts the revocation from the quota.
+		}
 		operations = append(operations, &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: revoke}})
 	}
 	return s.writeOperations(ctx, "certificate of "+name, operations...)

@@ -138,7 +138,7 @@ func TestSnapshotFetchesItsDataKeysTogether(t *testing.T) {
 	c := startCluster(t)
 	writer := c.openOperator(0)
 	for index := range keyCount { // Each revocation makes the next put install a data key.
-		c.requireWritten(writer.RevokeWorkload(c.ctx, fmt.Sprint("spiffe://org1.example/retired", index)))
+		c.requireWritten(writer.RevokeWorkload(c.ctx, fmt.Sprint("spiffe://org1.example/heptad/operator/retired", index)))
 		c.requireWritten(writer.Put(c.ctx, fmt.Sprint("org1/default/", index), fmt.Append(nil, index)))
 	}
 	var queries sync.Map // The client reads commitments once for each call to the issuer.

@@ -28,7 +28,7 @@ func TestQuotaAllowsTransactionThatFreesBytesAndInstallsDataKey(t *testing.T) {
 	c := startCluster(t)
 	session := c.openOperator(0)
 	c.requireWritten(session.Put(c.ctx, testKey, make([]byte, 500<<10)))
-	c.requireWritten(session.RevokeWorkload(c.ctx, "spiffe://org1.example/revoked")) // The data key becomes stale.
+	c.requireWritten(session.RevokeWorkload(c.ctx, "spiffe://org1.example/heptad/operator/revoked")) // The data key becomes stale.
 	for member := range 5 {
 		_, err := c.openOperator(member).ApproveChange(c.ctx, client.NewQuotaChange("org1", client.Quota{MaxBytes: 400 << 10}))
 		require.NoError(t, err)

@@ -42,7 +42,7 @@ func (c *testCluster) signOperation(signer pkitest.Key, step *wire.Operation) *o
 
 // putUnderNewDataKey uses a revocation to make the current data key stale.
 func (c *testCluster) putUnderNewDataKey(owner *client.Session, key string) {
-	c.requireWritten(owner.RevokeWorkload(c.ctx, fmt.Sprintf("spiffe://org1.example/unused-%d", c.Machine.GetHead().Sequence)))
+	c.requireWritten(owner.RevokeWorkload(c.ctx, fmt.Sprintf("spiffe://org1.example/heptad/operator/unused-%d", c.Machine.GetHead().Sequence)))
 	c.requireWritten(owner.Put(c.ctx, key, []byte("value")))
 }
 

@@ -25,7 +25,7 @@ const maxKeyFileBytes = 1 << 20
 func newCompanyKeyCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newEnterCommand(), newCreateRootCommand(), newCreateOperatorCommand(), newSignWorkloadAuthorityCommand(), newRevokeCertificateCommand(),
-		newReplaceWrappingKeyCommand(), newPublishKeysCommand(), newRewrapCommand(),
+		newRevokeIssuedBeforeCommand(), newReplaceWrappingKeyCommand(), newPublishKeysCommand(), newRewrapCommand(),
 	}
 }
 

@@ -18,7 +18,8 @@ func newShowQuotaCommand() *cobra.Command {
 		Short: "Show your company's quota and usage",
 		Long: `Show the bytes and keys in your company's namespaces, their limits, and the limits on its rates.
 
-Reads, deletes and revocations work at quota. Destroying versions and purging keys frees space; a soft
+Reads and deletes work at quota, and revocations have their own.
+Destroying versions and purging keys frees space; a soft
 delete does not. A quota changes only with the approval of a quorum of companies.`,
 		Example: "  heptad quota show\n  heptad quota show --json",
 		Args:    cobra.NoArgs,
@@ -27,7 +28,9 @@ delete does not. A quota changes only with the approval of a quorum of companies
 		if err != nil {
 			return err
 		}
-		return call.printResult(status, "Company   %s\nBytes     %d of %d\nKeys      %d of %d\nRequests  %d per second at each replica\nWork      %d units per second",
-			status.Company, status.ByteCount, status.MaxBytes, status.KeyCount, status.MaxKeys, status.MaxRequestsPerSecond, status.MaxWorkPerSecond)
+		return call.printResult(status, "Company   %s\nBytes     %d of %d\nKeys      %d of %d\nRequests  %d per second at each replica\nWork      %d units per second"+
+			"\nRevoked   %d of %d bytes",
+			status.Company, status.ByteCount, status.MaxBytes, status.KeyCount, status.MaxKeys, status.MaxRequestsPerSecond, status.MaxWorkPerSecond,
+			status.RevocationByteCount, status.MaxRevocationBytes)
 	})
 }

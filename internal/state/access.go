@@ -80,6 +80,7 @@ func (r *recordReader) loadCachedNamespace(name string) *namespaceAccess {
 		for _, principal := range record.BlockedPrincipals {
 			access.addPrincipal(principal, principalAccess{isBlocked: true})
 		}
+		r.applyScopedRevocations(&access)
 		return r.applyInvalidations(access)
 	})
 }

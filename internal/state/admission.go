@@ -124,6 +124,9 @@ func (r *recordReader) admitSigner(chains membership.ChainVerifier, body *wire.R
 			return admittedSigner{}, ErrUnknownSigner
 		}
 		if err := r.checkRevocation(stored); err != nil {
+			if stored.FirstIssuedUnix == 0 && r.findCutoffSequence(stored) != 0 {
+				return admittedSigner{}, ErrUnknownSigner // Earlier rules did not record the time, which the chain may have.
+			}
 			return admittedSigner{}, fmt.Errorf("%w: %w", ErrNotAdmitted, err)
 		}
 		return admittedSigner{Identity: stored}, nil
@@ -173,6 +176,19 @@ func (e *executor) applyBlockRules(members *membership.MemberList) *membership.M
 		return members.WithAnyKeyUsage()
 	}
 	return members
+}
+
+// convertToBlockRules returns identity without the fields that this block's rules do not record.
+func (e *executor) convertToBlockRules(identity *membership.Identity) *membership.Identity {
+	if e.rules.Has(rules.BoundedRevocations) {
+		return identity
+	}
+	converted := &membership.Identity{Member: identity.Member, Identity: identity.Identity}
+	if !e.rules.Has(rules.UntracedSigners) {
+		converted.Identity = identity.WithoutUntracedFingerprints()
+	}
+	converted.FirstIssuedUnix = 0
+	return converted
 }
 
 // getChainVerifier bypasses the cache under earlier rules, because it holds verdicts of the current ones.

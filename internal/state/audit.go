@@ -8,11 +8,13 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -164,7 +166,10 @@ func (e *executor) describeOperation(step *wire.Operation, entry *wire.AuditEntr
 		entry.Action, entry.Target = "register_workload", kind.RegisterWorkload.Id
 	case *wire.Operation_Revoke:
 		entry.Action, entry.Target = "revoke_identity", kind.Revoke.GetId()
-		if entry.Target == "" {
+		if role, beforeS := operation.GetCutoff(kind.Revoke); role != "" {
+			entry.Action, entry.Target = "revoke_issued_before", time.Unix(beforeS, 0).UTC().Format(time.RFC3339)
+			entry.Detail = "role=" + string(role)
+		} else if entry.Target == "" {
 			entry.Action, entry.Target = "revoke_certificate", hex.EncodeToString(kind.Revoke.GetFingerprint())
 		}
 	default:

@@ -41,13 +41,13 @@ func (r *recordReader) findRevocation(identity *membership.Identity) uint64 {
 		}
 	}
 	company := r.getCompanyName(identity.Member)
-	if r.loadCompany(company).GetInvalidationCount() == 0 {
+	if record := r.loadCompany(company); record.GetInvalidationCount() == 0 && record.GetRevocationNumber() == 0 {
 		if r.cache != nil && r.err == nil {
 			r.cache.unrevokedMembers.Or(memberBit)
 		}
 		return 0
 	}
-	var earliest uint64
+	earliest := r.findCutoffSequence(identity)
 	observeRevocation := func(key []byte) {
 		if value := r.getBytes(key); value != nil {
 			record := &wire.RevocationRecord{}
@@ -104,35 +104,6 @@ func (r *recordReader) parseSubjectID(id string) (*membership.Identity, bool) {
 func canHoldGrant(role pki.Role) bool { return role == pki.RoleWorkload || role == pki.RoleOperator }
 
 func canActForCompany(role pki.Role) bool { return role == pki.RoleOperator || role == pki.RoleIssuer }
-
-func (e *executor) executeRevoke(revoke *wire.Revoke) wire.Code {
-	if !canActForCompany(e.signer.Role) {
-		return wire.Code_CODE_DENIED
-	}
-	// The key includes the signer's company, so another company's fingerprint has no effect.
-	company := e.getCompanyName(e.signer.Member)
-	var key []byte
-	if fingerprint := revoke.GetFingerprint(); len(fingerprint) == len(wire.Digest{}) {
-		if wire.Digest(fingerprint) == e.members.GetRootFingerprint(e.signer.Member) {
-			return wire.Code_CODE_DENIED // A stolen operator key must not disable the root that revokes it.
-		}
-		key = buildRevocationKey(company, revokedFingerprint, fingerprint)
-	} else if subject, isValid := e.parseSubjectID(revoke.GetId()); !isValid {
-		return wire.Code_CODE_INVALID
-	} else if subject.Member != e.signer.Member {
-		return wire.Code_CODE_DENIED
-	} else {
-		key = buildRevocationKey(company, revokedID, subject.ID)
-	}
-	if e.getBytes(key) == nil {
-		e.saveAccessRecord(key, &wire.RevocationRecord{Sequence: e.head.Sequence})
-		e.addUsage(company, computeRecordBytes(string(key)), 0)
-		e.invalidateDataKeys(company, nil, nil)
-		e.countRevocation()
-		e.hasAdmissionChanged, e.isSignerRevoked = true, e.rules.Has(rules.RevokedPrincipals) && e.findRevocation(e.signer) != 0
-	}
-	return wire.Code_CODE_OK
-}
 
 func (e *executor) executePublishWrappingKeys(publish *wire.PublishWrappingKeys) wire.Code {
 	if !canActForCompany(e.signer.Role) || publish.RecoveryKey != nil && e.signer.Role != pki.RoleOperator {

@@ -35,6 +35,7 @@ func (e *executor) executeInstallDataKey(install *wire.InstallDataKey, result *w
 	e.saveRecord(buildNumberedKey(tableDataKey, name.Namespace, version), &wire.DataKey{Version: version, Commitment: install.Commitment, Author: e.signer.ID})
 	record := access.namespace.CloneVT()
 	record.DataKeyStatus = &wire.DataKeyStatus{Version: version, Commitment: install.Commitment}
+	record.RevocationNumber = e.head.RevocationNumber
 	e.saveNamespace(name.Namespace, record)
 	result.Version = version
 	return wire.Code_CODE_OK
@@ -74,16 +75,12 @@ func (e *executor) takePublicationToken() bool {
 	return isAllowed
 }
 
-// countRevocation exempts the invalidation that a revocation causes from the access version. A pending
-// install stays valid: its key is wrapped to issuers alone, which give it to no revoked identity.
-func (e *executor) countRevocation() {
-	if e.rules.Has(rules.FreshDataKeys) {
-		e.updateSignerCompany(func(record *wire.CompanyRecord) { record.RevocationCount++ })
-	}
+func (e *executor) updateSignerCompany(update func(record *wire.CompanyRecord)) {
+	e.updateCompanyRecord(e.getCompanyName(e.signer.Member), update)
 }
 
-func (e *executor) updateSignerCompany(update func(record *wire.CompanyRecord)) {
-	key, record := buildKey(tableCompany, e.getCompanyName(e.signer.Member)), &wire.CompanyRecord{}
+func (e *executor) updateCompanyRecord(company string, update func(record *wire.CompanyRecord)) {
+	key, record := buildKey(tableCompany, company), &wire.CompanyRecord{}
 	e.loadRequiredRecord(key, record)
 	update(record)
 	e.saveAccessRecord(key, record)

@@ -250,9 +250,7 @@ func (e *executor) executeRequest(body *wire.RequestBody) []byte {
 	case isDeadlineTooFar(body, e.head.TimeNs, 2*e.parameters.MaxClockSkewNs):
 		return encodeUnrecorded(wire.Code_CODE_INVALID)
 	}
-	if !e.rules.Has(rules.UntracedSigners) {
-		signer.Identity = &membership.Identity{Member: signer.Member, Identity: signer.WithoutUntracedFingerprints()}
-	}
+	signer.Identity = e.convertToBlockRules(signer.Identity)
 	e.signer = signer.Identity
 	if signer.shouldBeSaved {
 		e.saveSigner(signer.Identity)

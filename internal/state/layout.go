@@ -48,6 +48,9 @@ const (
 	revokedFingerprint = 'f'
 	revokedID          = 'i'
 	replacedRoot       = 'r' // Beside the fingerprint's revocation: that root can never return.
+	revokedUnderPrefix = 'p' // Revokes nothing: a copy of the latest revocation of a workload under an ID prefix.
+	workloadCutoff     = 'w'
+	operatorCutoff     = 'o'
 )
 
 func buildKey[T string | []byte](table byte, name T) []byte {

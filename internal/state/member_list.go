@@ -134,6 +134,7 @@ func (e *executor) updateCompany(record *wire.MembershipRecord, previous *member
 	default:
 		// Every identity carries its root's fingerprint, so this covers logged signers and open sessions.
 		if replaced := previous.GetRootFingerprint(member); replaced != e.members.GetRootFingerprint(member) {
+			e.clearCutoffs(company)
 			for _, kind := range []byte{revokedFingerprint, replacedRoot} {
 				e.saveAccessRecord(buildRevocationKey(company, kind, replaced[:]), &wire.RevocationRecord{Sequence: e.head.Sequence})
 			}

@@ -89,6 +89,7 @@ func TestDecodedNamespaceFollowsRevocationsAndRollbacks(t *testing.T) {
 	f.applyOperations(buildOperations(2*minMemoizedWork, func(index int) *wire.Operation { return buildSetBlock(fmt.Sprint(org2Prefix, index), true) })...)
 	f.installDataKey(f.owner, testNamespace)
 	put, conflict := wrapPut(&wire.Put{Key: testKey, Ciphertext: []byte("x"), DataKeyVersion: 2}), wrapCondition(&wire.Condition{Key: testKey, ExpectedVersion: new(uint64(99))})
+	f.applyOperations(f.buildGrant("org1", "spiffe://org1.example/other", permissionRead))
 	revoke, install := buildRevokeID("spiffe://org1.example/other"), f.buildInstall(f.owner, testNamespace)
 	var requests []*operation.Request
 	var expected, actual []wire.Code

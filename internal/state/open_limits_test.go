@@ -20,12 +20,11 @@ func TestVersionAfterRestoreFits32Bits(t *testing.T) {
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, version, uint64(math.MaxInt32)) })
 }
 
-func TestRevocationsAndEpochsAreBoundedByStorageQuota(t *testing.T) {
+func TestEpochsAreBoundedByStorageQuota(t *testing.T) {
 	f := newGovernanceFixture(t, 4)
 	f.decide(&wire.ClusterChange{Kind: &wire.ClusterChange_SetQuota{SetQuota: &wire.SetQuota{Company: "org1", Quota: &wire.Quota{MaxBytes: 1}}}})
-	countRecords := func() int { return f.countRecords(tableRevocation) + f.countRecords(tableEpoch) }
+	countRecords := func() int { return f.countRecords(tableEpoch) }
 	initialCount := countRecords()
-	f.executeBlock(f.signTransaction(f.owner, buildUnusedRevocations("unused", 100)...))
 	f.executeBlock(f.signRotation(0))
 	finalCount := countRecords()
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, initialCount, finalCount) })

@@ -67,12 +67,23 @@ const (
 type companyAccount struct {
 	company string
 	record  *wire.UsageRecord
-	// These are the counts before the current transaction.
-	initialByteCount, initialKeyCount, initialTokenByteCount int64
+	// initial holds the counts before the current transaction.
+	initial usageCounts
 	// decodingWork is the part of namespaceMemo.workCount that the company's transactions have caused.
 	decodingWork int64
 	// freeRevokers holds the IDs that takeFreeRevocation has admitted in this block.
 	freeRevokers []string
+}
+
+// usageCounts holds the fields of a UsageRecord that the rollback of a transaction restores.
+type usageCounts struct {
+	byteCount, keyCount, tokenByteCount, revocationByteCount, reservedRevocationCount int64
+}
+
+func getUsageCounts(record *wire.UsageRecord) usageCounts {
+	return usageCounts{
+		record.ByteCount, record.KeyCount, record.TokenByteCount, record.RevocationByteCount, record.ReservedRevocationCount,
+	}
 }
 
 func (r *recordReader) loadUsage(company string) *wire.UsageRecord {
@@ -95,7 +106,7 @@ func (e *executor) openAccount(company string) *companyAccount {
 		}
 	}
 	record := e.loadUsage(company)
-	account := &companyAccount{company: company, record: record, initialByteCount: record.ByteCount, initialKeyCount: record.KeyCount, initialTokenByteCount: record.TokenByteCount}
+	account := &companyAccount{company: company, record: record, initial: getUsageCounts(record)}
 	e.accounts = append(e.accounts, account)
 	return account
 }
@@ -215,7 +226,7 @@ func (e *executor) startMeter(requestBytes int, operations []*wire.Operation) (m
 	meter.initialWork, meter.initialDecodingWork = e.writes.workCount, e.namespaces.workCount
 	meter.freeWorkEnd = meter.initialWork + int64(freeWorkPerOperation*len(operations)+requestBytes/requestBytesPerFreeWork)
 	for _, account := range e.accounts {
-		account.initialByteCount, account.initialKeyCount, account.initialTokenByteCount = account.record.ByteCount, account.record.KeyCount, account.record.TokenByteCount
+		account.initial = getUsageCounts(account.record)
 	}
 	return meter, *meter.refillTimeNs <= e.head.TimeNs+int64(workBurstDuration)+meter.computeCredit()
 }
@@ -275,8 +286,8 @@ func (m *transactionMeter) checkLimits(operationIndex int) wire.Code {
 
 func (a *companyAccount) hasGrownAboveQuota() bool {
 	record := a.record
-	return record.ByteCount > max(a.initialByteCount, int64(getMaxBytes(record.Quota))) ||
-		record.KeyCount > max(a.initialKeyCount, int64(getMaxKeys(record.Quota)))
+	return record.ByteCount > max(a.initial.byteCount, int64(getMaxBytes(record.Quota))) ||
+		record.KeyCount > max(a.initial.keyCount, int64(getMaxKeys(record.Quota)))
 }
 
 // isLimitedByQuota exempts the operations that add bytes in order to withdraw access, or to keep existing values readable.
@@ -289,7 +300,10 @@ func (e *executor) isLimitedByQuota(entry *wire.Operation) bool {
 
 func (m *transactionMeter) restoreUsage() {
 	for _, account := range m.executor.accounts {
-		account.record.ByteCount, account.record.KeyCount, account.record.TokenByteCount = account.initialByteCount, account.initialKeyCount, account.initialTokenByteCount
+		record, initial := account.record, account.initial
+		record.ByteCount, record.KeyCount, record.TokenByteCount = initial.byteCount, initial.keyCount, initial.tokenByteCount
+		record.RevocationByteCount = initial.revocationByteCount
+		record.ReservedRevocationCount = initial.reservedRevocationCount
 	}
 }
 
@@ -341,5 +355,8 @@ func (q *queryEvaluator) readQuota() *wire.QueryResult {
 		MaxBytes: getMaxBytes(record.Quota), MaxKeys: getMaxKeys(record.Quota), MaxWorkPerSecond: getMaxWork(record.Quota),
 		MaxRequestsPerSecond: cmp.Or(record.Quota.GetMaxRequestsPerSecond(), defaultMaxRequestsPerSecond),
 	}
-	return &wire.QueryResult{Code: wire.Code_CODE_OK, Quota: &wire.QuotaStatus{Quota: quota, ByteCount: record.ByteCount, KeyCount: record.KeyCount}}
+	return &wire.QueryResult{Code: wire.Code_CODE_OK, Quota: &wire.QuotaStatus{
+		Quota: quota, ByteCount: record.ByteCount, KeyCount: record.KeyCount,
+		RevocationByteCount: record.RevocationByteCount, MaxRevocationBytes: getMaxRevocationBytes(record.Quota),
+	}}
 }

@@ -119,7 +119,11 @@ func (q *queryEvaluator) admitSubject(subject *wire.Subject, isOwnID bool) (*mem
 	if !canActForCompany(q.reader.Role) && !isOwnID || identity.Member != q.reader.Member {
 		return nil, wire.Code_CODE_DENIED
 	}
-	if identity.Fingerprints = fingerprints; q.isRevoked(identity) {
+	identity.Fingerprints, identity.FirstIssuedUnix = fingerprints, subject.GetFirstIssuedS()
+	if isOwnID && identity.FirstIssuedUnix == 0 {
+		identity.FirstIssuedUnix = q.reader.FirstIssuedUnix
+	}
+	if q.isRevoked(identity) {
 		return nil, wire.Code_CODE_NOT_ADMITTED
 	}
 	return identity, wire.Code_CODE_OK

@@ -16,6 +16,8 @@ type transactionState struct {
 	// savedNamespaces lists the names whose entries in the namespaceMemo a rollback invalidates.
 	savedNamespaces  []string
 	hasPublishedKeys bool
+	// memoBeforeRevocation, unless nil, holds the entries of the namespaceMemo that a rollback restores.
+	memoBeforeRevocation map[string]memoizedNamespace
 	// isSignerRevoked reports that an earlier operation has revoked the signer.
 	isSignerRevoked bool
 }
@@ -65,6 +67,9 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 		if code != wire.Code_CODE_OK {
 			meter.restoreUsage()
 			e.writes.batch.RollBack(savepoint)
+			if e.memoBeforeRevocation != nil {
+				e.namespaces.entries = e.memoBeforeRevocation
+			}
 			for _, name := range e.savedNamespaces {
 				e.namespaces.invalidateEntry(name)
 			}

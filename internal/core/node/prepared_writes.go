@@ -125,6 +125,9 @@ func (p *PreparedWrites) hasOverdueTarget(block *preparedBlock, now time.Time, i
 }
 
 func (t writeTarget) revokes(reader *membership.Identity) bool {
+	if role, beforeS := operation.GetCutoff(t.revocation); role != "" { // The signer's company is not known here.
+		return reader.Role == role && reader.FirstIssuedUnix < beforeS
+	}
 	return t.revocation != nil && (t.revocation.GetId() == reader.ID ||
 		slices.ContainsFunc(reader.Fingerprints, func(fingerprint wire.Digest) bool { return slices.Equal(fingerprint[:], t.revocation.GetFingerprint()) }))
 }

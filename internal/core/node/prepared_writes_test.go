@@ -45,7 +45,7 @@ func TestW7ExemptsOnlyQueriesForKeysAndVerification(t *testing.T) {
 			exemptKinds = append(exemptKinds, string(field.Name()))
 		}
 	}
-	require.ElementsMatch(t, []string{"data_key_status", "commitments", "wrap_digests", "wraps", "admission", "epoch", "head"}, exemptKinds)
+	require.ElementsMatch(t, []string{"data_key_status", "commitments", "data_key_list", "wrap_digests", "wraps", "admission", "epoch", "head"}, exemptKinds)
 }
 
 // A frame that was held through the repair is still answered as of the block before the write (R5).

@@ -33,6 +33,9 @@ type Identity struct {
 	PublicKey []byte
 	// NotBefore and NotAfter bound the time in which every certificate of the chain is valid.
 	NotBefore, NotAfter time.Time
+	// FirstIssuedUnix is the NotBefore, in seconds, of the certificate with which the leaf's series of renewals began.
+	// It is 0 if that is unknown, as after a renewal by v0.3.0 or earlier.
+	FirstIssuedUnix int64
 	// Fingerprints identifies each certificate of the chain, leaf first, and then what the leaf was renewed
 	// from, for revocation (M10).
 	Fingerprints []wire.Digest
@@ -107,6 +110,7 @@ func (c *Chain) parseLeaf() error {
 		}
 	}
 	c.identity.Fingerprints = append(c.identity.Fingerprints, c.listInheritedFingerprints()...)
+	c.identity.FirstIssuedUnix = c.parseFirstIssuance()
 	return nil
 }
 

@@ -11,11 +11,12 @@ import (
 // EncodeIdentity returns a verified identity without its public key, for storage that the verifier trusts.
 func (l *MemberList) EncodeIdentity(identity *Identity) *wire.SignerRecord {
 	record := &wire.SignerRecord{
-		Id:         identity.ID,
-		Role:       string(identity.Role),
-		Company:    l.Members[identity.Member].Name,
-		NotBeforeS: identity.NotBefore.Unix(),
-		NotAfterS:  identity.NotAfter.Unix(),
+		Id:           identity.ID,
+		Role:         string(identity.Role),
+		Company:      l.Members[identity.Member].Name,
+		NotBeforeS:   identity.NotBefore.Unix(),
+		NotAfterS:    identity.NotAfter.Unix(),
+		FirstIssuedS: identity.FirstIssuedUnix,
 	}
 	for _, fingerprint := range identity.Fingerprints {
 		record.Fingerprints = append(record.Fingerprints, fingerprint[:])
@@ -31,12 +32,13 @@ func (l *MemberList) DecodeIdentity(record *wire.SignerRecord, publicKey []byte)
 		return nil
 	}
 	return &Identity{Member: member, Identity: pki.Identity{
-		ID:           record.Id,
-		Role:         pki.Role(record.Role),
-		PublicKey:    publicKey,
-		NotBefore:    time.Unix(record.NotBeforeS, 0),
-		NotAfter:     time.Unix(record.NotAfterS, 0),
-		Fingerprints: fingerprints,
+		ID:              record.Id,
+		Role:            pki.Role(record.Role),
+		PublicKey:       publicKey,
+		NotBefore:       time.Unix(record.NotBeforeS, 0),
+		NotAfter:        time.Unix(record.NotAfterS, 0),
+		FirstIssuedUnix: record.FirstIssuedS,
+		Fingerprints:    fingerprints,
 	}}
 }
 

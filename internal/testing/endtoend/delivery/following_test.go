@@ -57,7 +57,7 @@ func (f *fixture) testUnavailableDataKey(t *testing.T) {
 	sync.waitForOutput(t, "written", 3)
 	server.waitForOutput(t, "started one one.", 1)
 
-	_, err := f.session.RevokeWorkload(endtoend.NewContext(t), "spiffe://org1.example/retired") // The next put installs a data key.
+	_, err := f.session.RevokeWorkload(endtoend.NewContext(t), "spiffe://org1.example/heptad/operator/retired") // The next put installs a data key.
 	require.NoError(t, err)
 	f.KillIssuers(0)
 	f.putValue(t, prefix+"changed", "two")
