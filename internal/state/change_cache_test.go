@@ -12,7 +12,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// The log is several windows long, so that reads extend, replace and overflow the window.
 func TestCachedChangesEqualTheLog(t *testing.T) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
 	var log []wire.PagedChange
@@ -51,20 +50,22 @@ func TestCachedChangesEqualTheLog(t *testing.T) {
 			require.Equal(t, expected, actual, "name=%s first=%d last=%d", prefix+suffix, first, last)
 		}
 	}
-	require.Greater(t, len(log)*cachedChangeOverheadBytes, 2*maxChangeWindowBytes)
 }
 
 func TestChangeCacheIsEmptiedAtItsLimit(t *testing.T) {
 	var cache changeCache
-	window := cache.getWindow(testNamespace)
-	require.Same(t, window, cache.getWindow(testNamespace))
+	cache.records.Store(recordName{}, []byte{})
 	cache.chargeBytes(maxChangeCacheBytes)
-	require.NotSame(t, window, cache.getWindow(testNamespace))
+	_, isCached := cache.records.Load(recordName{})
+	require.True(t, isCached)
+	cache.chargeBytes(1)
+	_, isCached = cache.records.Load(recordName{})
+	require.False(t, isCached)
 }
 
 func TestConcurrentChangePagesEqualThoseOfEmptyCache(t *testing.T) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(3, 4))
-	for range 100 { // This is more than one window.
+	for range 100 {
 		f.applyOperations(buildOperations(200, func(int) *wire.Operation { return buildPut(fmt.Sprint(testPrefix, random.IntN(400)), "x") })...)
 	}
 	var readers errgroup.Group

@@ -61,11 +61,12 @@ func TestChangesAreFoundAfterRestartsAndExpiry(t *testing.T) {
 	require.NotZero(t, expected.Changes.ChangeCount)
 	f.advanceTime(maxRunningGap)
 	f.advanceTime(0)
-	f.machine.changeCache.windows.Clear()
+	f.machine.changeCache.records.Clear()
 	actual, _ := f.readAt(f.owner, query, sequence)
 	require.Equal(t, expected, actual)
 	for range 2 {
 		f.advanceTime(time.Hour)
 	}
 	require.Empty(t, f.machine.latest.Load().changeIndex.locations)
+	require.Empty(t, f.machine.latest.Load().changeIndex.topics)
 }

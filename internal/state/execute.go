@@ -175,7 +175,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	}
 
 	head := Head{Sequence: block.Sequence, Digest: block.Digest, Time: record.TimeNs, BlockEpoch: record.BlockEpoch, Epoch: epoch}
-	e.changeIndex.addBlock(head.Sequence, e.changedNamespaces)
+	e.changeIndex.addBlock(head.Sequence, e.changedNamespaces, e.changes)
 	m.commitMutex.Lock()
 	e.writes.batch.Commit(head.Sequence, head.Time)
 	m.latest.Store(&publishedState{head: head, record: record, version: m.database.GetLatestVersion(), cache: e.cache, chains: e.chains, digests: e.digests, derivedState: e.derivedState})

@@ -124,7 +124,7 @@ type queryEvaluator struct {
 	lastChange      uint64
 	nextExpiryNs    int64
 	isReaderRevoked bool
-	// loadedValueBytes counts the values of a multi-get, which may end without them.
+	// loadedValueBytes counts what a result may not show: the values of a multi-get, and scanned change records.
 	loadedValueBytes int
 	// headRecord is loaded on first use; most queries do not need it.
 	headRecord *wire.HeadRecord

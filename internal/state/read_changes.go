@@ -1,16 +1,20 @@
 package state
 
 import (
-	"bytes"
-	"cmp"
-	"slices"
+	"fmt"
 	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// readChanges serves R6.
+// changeRecordOverheadBytes is what the lookup of a change record costs, in bytes that take as long to scan.
+const changeRecordOverheadBytes = 256
+
+// readChanges returns one page of the changes to a key or under a prefix (R6). It reads only the blocks that hold
+// such a change, so its cost does not depend on how far the cursor lags.
 func (q *queryEvaluator) readChanges(query *wire.ChangesQuery) *wire.QueryResult {
 	name, access := q.authorizeReader(operation.ParseKeyOrPrefix, query.GetKeyOrPrefix(), permissionRead)
 	if access.code != wire.Code_CODE_OK {
@@ -32,126 +36,95 @@ func (q *queryEvaluator) readChanges(query *wire.ChangesQuery) *wire.QueryResult
 	if query.ThroughSequence != nil {
 		last = min(last, *query.ThroughSequence)
 	}
-	isPrefix := strings.HasSuffix(query.KeyOrPrefix, "/")
-	filter := changeFilter{name: query.KeyOrPrefix[len(name.Namespace)+1:], isPrefix: isPrefix, from: query.From, limit: getPageLimit(query.Limit)}
-	page := &wire.ChangePage{}
-	window := q.changeCache.getWindow(name.Namespace)
-	if !isPrefix && !window.isContiguousWith(first) {
-		first, last = q.narrowChangeRange(query.KeyOrPrefix, first, last)
+	filter := changeFilter{name: query.KeyOrPrefix[len(name.Namespace)+1:], from: query.From}
+	filter.isPrefix, filter.limit = strings.HasSuffix(query.KeyOrPrefix, "/"), getPageLimit(query.Limit)
+	filter.topic = topic{name.Namespace, filter.name}
+	if filter.isPrefix {
+		filter.topic.name = findTopicName(filter.name)
 	}
-	if first <= last {
-		if changes, isCached := q.loadCachedChanges(window, name.Namespace, first, last); isCached {
-			q.appendMatches(page, &filter, changes)
-		} else {
-			if !isPrefix { // The scan budget must not depend on the cache.
-				first, last = q.narrowChangeRange(query.KeyOrPrefix, first, last)
-			}
-			q.scanChanges(page, &filter, name.Namespace, first, last)
-		}
-	}
-	return &wire.QueryResult{Code: wire.Code_CODE_OK, Changes: page}
+	return &wire.QueryResult{Code: wire.Code_CODE_OK, Changes: q.buildChangePage(&filter, first, last)}
 }
 
-// changeFilter selects the changes of one page. name is relative to the namespace.
+// changeFilter selects the changes of one page. name is relative to the namespace, and topic covers it.
 type changeFilter struct {
 	name     string
 	isPrefix bool
+	topic    topic
 	from     *wire.ChangeCursor
 	limit    int
 }
 
-func (f *changeFilter) isMatch(change *wire.PagedChange) bool {
-	return (change.Suffix == f.name || f.isPrefix && strings.HasPrefix(change.Suffix, f.name)) &&
-		(change.Sequence != f.from.GetSequence() || change.Offset >= f.from.GetOffset())
+// isCovered reports whether name, which is the filter's or its topic's, covers the key.
+func (f *changeFilter) isCovered(key, name string) bool {
+	if f.isPrefix {
+		return strings.HasPrefix(key, name)
+	}
+	return key == name
 }
 
-// appendMatches sets page.Next when the page is full. The suffixes of changes follow the namespace.
-func (q *queryEvaluator) appendMatches(page *wire.ChangePage, filter *changeFilter, changes []wire.PagedChange) {
-	var buffer [128]int
-	matches := buffer[:0]
-	for index := 0; index < len(changes) && len(matches) < filter.limit-int(page.ChangeCount); index++ {
-		if filter.isMatch(&changes[index]) {
-			matches = append(matches, index)
+// buildChangePage reads the blocks from first through last, within a scanBudget. Only a record with a change of the
+// topic is charged, so replicas agree on the page and its cost, whichever hashes collide in their indexes.
+func (q *queryEvaluator) buildChangePage(filter *changeFilter, first, last uint64) *wire.ChangePage {
+	page, budget := &wire.ChangePage{}, scanBudget{}
+	q.visitTopicBlocks(filter.topic, first, last, func(sequence uint64) bool {
+		record := q.loadChangeRecord(filter.topic.namespace, sequence)
+		if hasTopic := q.appendMatches(page, filter, sequence, record); !hasTopic {
+			return true
 		}
-	}
-	page.Grow(len(matches))
-	for _, index := range matches {
-		change := changes[index]
-		change.Suffix = change.Suffix[len(filter.name):]
-		page.AppendChange(change)
-		q.observeChange(change.Sequence)
-		if int(page.ChangeCount) == filter.limit {
-			page.Next = &wire.ChangeCursor{Sequence: change.Sequence, Offset: change.Offset + 1}
-		}
-	}
-}
-
-// scanChanges fills page from the stored records, within a scanBudget.
-func (q *queryEvaluator) scanChanges(page *wire.ChangePage, filter *changeFilter, namespace string, first, last uint64) {
-	budget, name := scanBudget{}, []byte(filter.name)
-	q.visitChangeRecords(namespace, first, last, func(sequence uint64, value []byte) bool {
-		if bytes.Contains(value, name) { // Most records name only other keys, and need no decoding.
-			q.appendMatches(page, filter, q.loadRecordChanges(namespace, sequence, value))
-		}
-		if page.Next == nil && budget.chargeRecord(len(value)) {
+		isExhausted := budget.chargeRecord(len(record) + changeRecordOverheadBytes)
+		if isExhausted && page.Next == nil {
 			page.Next = &wire.ChangeCursor{Sequence: sequence + 1}
 			q.observeChange(sequence)
 		}
 		return page.Next == nil
 	})
+	q.loadedValueBytes += budget.byteCount
+	return page
 }
 
-// appendRecordChanges decodes a ChangeRecord. The result does not alias value.
-func (q *queryEvaluator) appendRecordChanges(changes []wire.PagedChange, sequence uint64, value []byte) []wire.PagedChange {
-	var record wire.ChangeRecord
-	q.decodeRecord([]byte{tableChange}, bytes.Clone(value), &record)
-	changes = slices.Grow(changes, len(record.Changes))
-	name := ""
-	for offset, change := range record.Changes {
-		name = cmp.Or(change.Key, name)
-		changes = append(changes, wire.PagedChange{
-			Suffix: name, Sequence: sequence, Offset: uint32(offset), Index: change.Index, Kind: change.Kind, Version: change.Version,
-		})
-	}
-	return changes
+// appendMatches adds the selected changes of a block's record to page, and sets page.Next if that fills it. It reports
+// whether the record has a change of the filter's topic.
+func (q *queryEvaluator) appendMatches(page *wire.ChangePage, filter *changeFilter, sequence uint64, record []byte,
+) (hasTopic bool) {
+	q.visitChanges(record, func(change wire.PagedChange) bool {
+		if !filter.isCovered(change.Suffix, filter.topic.name) {
+			return true
+		}
+		hasTopic = true
+		isBeforeCursor := sequence == filter.from.GetSequence() && change.Offset < filter.from.GetOffset()
+		if isBeforeCursor || !filter.isCovered(change.Suffix, filter.name) {
+			return true
+		}
+		change.Sequence, change.Suffix = sequence, change.Suffix[len(filter.name):]
+		page.AppendChange(change)
+		q.observeChange(sequence)
+		if int(page.ChangeCount) == filter.limit {
+			page.Next = &wire.ChangeCursor{Sequence: sequence, Offset: change.Offset + 1}
+		}
+		return page.Next == nil
+	})
+	return hasTopic
 }
 
-// narrowChangeRange excludes blocks that the key's record shows not to have changed it. A key without
-// a record has no change in the log, because its tombstone is removed after the purge's log record.
-func (q *queryEvaluator) narrowChangeRange(key string, first, last uint64) (narrowedFirst, narrowedLast uint64) {
-	record, _ := q.loadKeyRecord(key)
-	if record.PreviousChangeSequence < first {
-		first = max(first, record.ChangeSequence)
-	}
-	return first, min(last, record.ChangeSequence)
-}
-
-// visitChangeRecords visits a namespace's encoded ChangeRecord of each block from first through last that
-// has one. The value is valid during the call.
-func (q *queryEvaluator) visitChangeRecords(namespace string, first, last uint64, visit func(sequence uint64, value []byte) bool) {
-	if first > last {
-		return
-	}
-	var key, earlierParts []byte
-	buffer, locations := q.scratch.allocateBuffer(), q.listChangeLocations(namespace, first, last)
-	for index, location := range locations {
-		sequence, part := q.changeIndex.splitLocation(location)
-		key = buildChangeKey(key[:0], sequence, part)
-		value := q.findPackedEntry(q.appendBytes(buffer, key), namespace)
-		if value == nil {
-			q.reportMissingRecord(key)
+// visitChanges visits the entries of an encoded ChangeRecord without allocating. A change has no Sequence, and its
+// Suffix, which aliases record, follows the namespace.
+func (r *recordReader) visitChanges(record []byte, visit func(change wire.PagedChange) (shouldContinue bool)) {
+	var change wire.PagedChange
+	for ; len(record) > 0; change.Offset++ {
+		encoded, length := protowire.ConsumeBytes(record[1:])
+		var entry wire.Change
+		isEntry := uint64(record[0]) == protowire.EncodeTag(1, protowire.BytesType) && length >= 0
+		if !isEntry || entry.UnmarshalVTUnsafe(encoded) != nil {
+			r.setError(fmt.Errorf("%w: a change record ends with %d malformed bytes", ErrCorruptState, len(record)))
 			return
 		}
-		// Concatenated encodings decode as one record.
-		if index+1 < len(locations) && locations[index+1] == location+1 {
-			earlierParts = append(earlierParts, value...)
-			continue
+		if entry.Key != "" {
+			change.Suffix = entry.Key
 		}
-		if earlierParts != nil {
-			value, earlierParts = append(earlierParts, value...), nil
-		}
-		if !visit(sequence, value) {
+		change.Index, change.Kind, change.Version = entry.Index, entry.Kind, entry.Version
+		if !visit(change) {
 			return
 		}
+		record = record[1+length:]
 	}
 }

@@ -65,6 +65,7 @@ type Connection struct {
 	pacing     pacingState
 	// memberListVersion is the latest that the client has stated or was sent (R7).
 	memberListVersion atomic.Uint64
+	isClosed          atomic.Bool
 
 	// These change only with the first session, before any job that depends on them.
 	account                   *account
@@ -221,6 +222,7 @@ func (j *messageJob) handleBody(effects *Effects) error {
 	switch body := j.message.Body.(type) {
 	case *wire.ClientMessage_Read:
 		frame := &frameJob{connection: c, frame: body.Read, requestID: requestID, isBusy: isBusy, isPaced: j.isPaced, byteCount: j.byteCount}
+		frame.arrivalTime = j.arrivalTime
 		j.byteCount, j.isPaced = 0, false
 		frame.start(effects)
 	case *wire.ClientMessage_Write:
@@ -255,8 +257,9 @@ func (j *messageJob) handleBody(effects *Effects) error {
 	return nil
 }
 
-// Close ends the sessions. Frames and writes in progress are left to finish or time out.
+// Close ends the sessions. Frames that wait are not evaluated, and writes are left to finish or time out.
 func (c *Connection) Close() {
+	c.isClosed.Store(true)
 	if c.firstIdentity == nil {
 		return
 	}

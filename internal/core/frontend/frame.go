@@ -16,7 +16,13 @@ const (
 	recentFrameCount = 128
 	// maxUnreadBytes bounds the results that wait for a client that does not read them.
 	maxUnreadBytes = wire.MaxReplicaMessageBytes
+	// frameLifetime is how long a client waits for a read of its watches before it sends another. The answer to an older
+	// frame would only delay that one. A caller that still waits repeats its read after the refusal.
+	frameLifetime = 5 * time.Second
 )
+
+var errFrameAbandoned = fmt.Errorf("%w: the frame has waited for %s, or its connection is closed",
+	errWaitTimeout, frameLifetime)
 
 var errFrameUsed = fmt.Errorf("%w: the frame is too old, was used too often or has changed", ErrInvalidMessage)
 
@@ -39,6 +45,7 @@ type frameJob struct {
 	connection  *Connection
 	frame       *wire.ReadFrame
 	readsDigest wire.Digest
+	arrivalTime time.Time
 	// byteCount is held in the account's pendingBytes until the frame is answered.
 	byteCount int
 	// A client's frame has requestID. A relay's has request, and channel unless the relay is this replica.
@@ -142,6 +149,8 @@ func (j *frameJob) startEvaluation(now time.Time) (*evaluator, error) {
 		return nil, err
 	case s.isLeaving.Load():
 		return nil, errLeaving
+	case c.isClosed.Load() || now.Sub(j.arrivalTime) >= frameLifetime:
+		return nil, errFrameAbandoned
 	case !j.takeUse():
 		return nil, errFrameUsed
 	}

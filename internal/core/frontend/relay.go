@@ -62,6 +62,7 @@ func (s *Server) unlockRelay(effects *Effects) {
 		origin := request.Owner.(*frameJob)
 		request.Message.Frame.IncludesResults = true
 		job := &frameJob{connection: origin.connection, frame: request.Message.Frame, readsDigest: origin.readsDigest, request: request.Message, origin: origin}
+		job.arrivalTime = effects.Now
 		s.scheduler.submitJob(job, job.getAdmittedFlow(), nil)
 	}
 	// A timer that is too early costs one call, and moving it after every frame would cost more.
@@ -128,6 +129,7 @@ func (s *Server) HandleRelayRequest(channel Sender, encoded []byte, effects *Eff
 	}{}
 	job, request := &parts.frameJob, &parts.request
 	request.Frame, job.request, job.frame, job.channel = &parts.frame, request, &parts.frame, channel
+	job.arrivalTime = effects.Now
 	if err := wire.DecodeBounded(encoded, request); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidMessage, err)
 	}

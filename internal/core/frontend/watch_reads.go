@@ -10,23 +10,23 @@ import (
 )
 
 const (
-	// fullWatchResultBytes leaves room below wire.MaxQueryResultBytes for one more page of changes.
-	fullWatchResultBytes = wire.MaxQueryResultBytes / 2
-	// Most watches are cheap, but each may scan a page, so a job has as many as it may have other pages. The
-	// read is continued and not cut short, because members must agree on its result whatever each has cached.
+	// fullWatchReadBytes of results or scanned records end a read, which so answers its first watches in bounded time.
+	// It leaves room below wire.MaxQueryResultBytes for one more page of changes.
+	fullWatchReadBytes = wire.MaxQueryResultBytes / 2
+	// Most watches are cheap, but each may scan a page, so a job has as many as it may have other pages.
 	watchesPerTurn = wire.MaxFrameLength / operation.PageCost
 )
 
 // watchProgress combines the node's answers to a host's watches, so that they share one read (R6).
 type watchProgress struct {
-	read        *wire.Read
-	changes     wire.ChangesQuery
-	query       wire.Query
-	result      wire.QueryResult
-	resultBytes int
-	lastChange  uint64
-	hasReader   bool
-	isPaid      bool
+	read           *wire.Read
+	changes        wire.ChangesQuery
+	query          wire.Query
+	result         wire.QueryResult
+	evaluatedBytes int
+	lastChange     uint64
+	hasReader      bool
+	isPaid         bool
 	// lastPage is the last watch whose result is a page with changes.
 	lastPage *wire.WatchRead
 }
@@ -69,7 +69,8 @@ func (e *evaluator) continueWatches() (*wire.ReadAnswer, error) {
 			return nil, err
 		}
 		w.lastChange, w.result.WatchResults = max(w.lastChange, answer.LastChange), append(w.result.WatchResults, answer.Result)
-		if w.resultBytes += len(answer.Result); w.resultBytes >= fullWatchResultBytes {
+		w.evaluatedBytes += int(answer.EvaluatedBytes) // It depends only on the log, so members agree on the end.
+		if w.evaluatedBytes >= fullWatchReadBytes {
 			break
 		}
 	}

@@ -127,8 +127,13 @@ func (s *watchSet) readDueWatches() (hasBacklog bool) {
 		throughSequence = max(throughSequence, watch.getTarget())
 	}
 	s.mutex.Unlock()
-	slices.SortFunc(watches, func(first, second *Watch) int { // Equal neighbours share a page.
-		return cmp.Or(cmp.Compare(first.keyOrPrefix, second.keyOrPrefix), cmp.Compare(first.readCursor.Sequence, second.readCursor.Sequence), cmp.Compare(first.readCursor.Offset, second.readCursor.Offset))
+	// The oldest cursors come first, so a pass that times out starves no watch. Equal neighbours share a page.
+	slices.SortFunc(watches, func(first, second *Watch) int {
+		return cmp.Or(
+			cmp.Compare(first.readCursor.Sequence, second.readCursor.Sequence),
+			cmp.Compare(first.readCursor.Offset, second.readCursor.Offset),
+			cmp.Compare(first.keyOrPrefix, second.keyOrPrefix),
+		)
 	})
 	// A read is refused as a whole, so it holds only watches that share a request rate.
 	groups := map[string][]*Watch{}
@@ -154,20 +159,24 @@ func (s *watchSet) readDueWatches() (hasBacklog bool) {
 
 // readGroup returns an error only if no quorum answers.
 func (s *watchSet) readGroup(watches []*Watch, throughSequence uint64) (hasBacklog bool, err error) {
-	for start := 0; start < len(watches); start += wire.MaxWatchReadCount {
-		batch := watches[start:min(len(watches), start+wire.MaxWatchReadCount)]
-		isTruncated, err := s.readBatch(batch, throughSequence)
-		switch hasBacklog = hasBacklog || isTruncated; {
+	for len(watches) > 0 {
+		batch := watches[:min(len(watches), wire.MaxWatchReadCount)]
+		answeredCount, isTruncated, err := s.readBatch(batch, throughSequence)
+		hasBacklog = hasBacklog || isTruncated
+		switch {
+		case err == nil:
+			batch = batch[:max(1, answeredCount)] // The next read starts with the watches that did not fit.
 		case errors.Is(err, ErrNoQuorum):
 			return hasBacklog, err
 		case errors.Is(err, clientcore.ErrRateLimited):
-			s.recordRateLimit(watches[start:])
+			s.recordRateLimit(watches)
 			return false, nil
 		case errors.Is(err, clientcore.ErrNotAdmitted):
 			s.endUnadmittedWatches(batch)
-		case err != nil && !errors.Is(err, clientcore.ErrClosed): // A session that closes ends only its own watches.
+		case !errors.Is(err, clientcore.ErrClosed): // A session that closes ends only its own watches.
 			s.endWatches(batch, err)
 		}
+		watches = watches[len(batch):]
 	}
 	return hasBacklog, nil
 }
@@ -206,7 +215,9 @@ func (s *watchSet) endUnadmittedWatches(watches []*Watch) {
 	readers.Wait()
 }
 
-func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64) (isTruncated bool, err error) {
+// readBatch returns for how many of the first watches it has read, and whether the page of one ended early.
+func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64,
+) (answeredCount int, isTruncated bool, err error) {
 	batch := &clientcore.Read{Message: wire.Read{ThroughSequence: throughSequence, WatchReads: make([]*wire.WatchRead, len(watches))}, WatchSessions: make([]*clientcore.Session, len(watches))}
 	reads, cursors := make([]wire.WatchRead, len(watches)), make([]wire.ChangeCursor, len(watches))
 	for index, watch := range watches { // Only this goroutine changes readCursor.
@@ -217,20 +228,20 @@ func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64) (isTrunca
 	}
 	answer, err := watches[0].session.runRead(s.pool.lifetime, batch, true)
 	if err != nil {
-		return false, err
+		return 0, false, err
 	}
 	results := answer.Result.WatchResults
-	isTruncated = len(results) < len(watches)
+	answeredCount = min(len(results), len(watches))
 	var lastPage *wire.ChangePage
 	var unadmitted []*Watch
-	for index, encoded := range results[:min(len(results), len(watches))] {
+	for index, encoded := range results[:answeredCount] {
 		var result wire.QueryResult
 		if len(encoded) == 0 && lastPage != nil {
 			result.Code, result.Changes = wire.Code_CODE_OK, lastPage
 		}
 		switch err := wire.DecodeBounded(bytes.Clone(encoded), &result); {
 		case err != nil:
-			return false, fmt.Errorf("decode the changes on which a quorum agrees: %w", err)
+			return 0, false, fmt.Errorf("decode the changes on which a quorum agrees: %w", err)
 		case result.Code == wire.Code_CODE_NOT_ADMITTED:
 			unadmitted = append(unadmitted, watches[index])
 		case result.Code != wire.Code_CODE_OK:
@@ -244,7 +255,7 @@ func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64) (isTrunca
 		}
 	}
 	s.endUnadmittedWatches(unadmitted)
-	return isTruncated, nil
+	return answeredCount, isTruncated, nil
 }
 
 func (s *watchSet) applyPage(watch *Watch, page *wire.ChangePage, throughSequence uint64) {
