@@ -54,7 +54,7 @@ var (
 	// ErrHistoryChanged accompanies ErrNoQuorum when a quorum states that the cluster was restored.
 	// The client needs the new trust file, and must discard what it has read.
 	ErrHistoryChanged = clientcore.ErrHistoryChanged
-	// ErrDeferred reports that the revocation of a member's last key was recorded, and takes effect
+	// ErrDeferred reports that a release up to v0.3.0 recorded the revocation of a member's last key. It takes effect
 	// only when that member installs new keys. Suspend the member to exclude it now.
 	ErrDeferred = errors.New("revocation deferred: it is the member's last key")
 	// ErrDataKey reports that the issuer gave no usable data key, or that a value does not decrypt.

@@ -126,9 +126,9 @@ func TestK3KeyChangesCauseNoErrorAndNoReconnect(t *testing.T) {
 		c.requireValue(session, company)
 	}
 	require.Equal(t, uint64(7), session.GetClient().GetStatistics().HandshakeCount)
-	_, err := session.RevokeMemberKey(c.ctx, "org3")
-	require.ErrorIs(t, err, client.ErrDeferred)
-	require.NotErrorIs(t, err, client.ErrRejected)
+	c.requireWritten(session.RevokeMemberKey(c.ctx, "org3")) // Its last key, with which this fake replica keeps signing.
+	signers := c.requirePut(session, "value").Receipt.GetInfo().Signers
+	require.False(t, slices.ContainsFunc(signers, func(signer client.ReceiptSigner) bool { return signer.Company == "org3" }))
 }
 
 // The reads are direct, because a relayed answer may overtake the binding that replaces a valid one.

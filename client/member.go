@@ -23,8 +23,8 @@ func (s *Session) RotateMember(ctx context.Context) (WriteResult, error) {
 	return approval.WriteResult, err
 }
 
-// RevokeMemberKey revokes the signing key that is active for any company's replica at the call. It
-// returns ErrDeferred for a member's last key, and ErrNotFound for a member without a key.
+// RevokeMemberKey revokes the signing key with which any company's replica votes at the call, also its last one or an
+// interim key. It returns ErrNotFound for a member without a key.
 func (s *Session) RevokeMemberKey(ctx context.Context, company string) (WriteResult, error) {
 	answer, err := s.readMembership(ctx)
 	if err != nil {
@@ -34,11 +34,13 @@ func (s *Session) RevokeMemberKey(ctx context.Context, company string) (WriteRes
 	if err != nil {
 		return WriteResult{}, err
 	}
-	key := answer.Epoch.GetActiveKey(member)
-	if key == nil {
+	keys := answer.Epoch.GetMemberKeys(member)
+	if !membership.CanVote(keys) {
 		return WriteResult{}, fmt.Errorf("%s: active signing key %w in epoch %d", company, ErrNotFound, answer.Epoch.Number)
 	}
-	revoke := &wire.RevokeKey{Member: uint32(member), PublicKey: key}
+	revoke := &wire.RevokeKey{
+		Member: uint32(member), PublicKey: keys.ActiveKey, BarrierDigest: keys.AwaitedKey.GetBarrierDigest(),
+	}
 	approval, err := s.sendCommand(ctx, company, &wire.MembershipCommand{Kind: &wire.MembershipCommand_RevokeKey{RevokeKey: revoke}})
 	return approval.WriteResult, err
 }

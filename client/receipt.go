@@ -80,7 +80,8 @@ func describeReceipt(receipt *wire.Receipt, epoch *membership.Epoch, result *wir
 	}
 	for _, signed := range receipt.Signatures {
 		member := int(signed.Member)
-		info.Signers = append(info.Signers, ReceiptSigner{Company: epoch.Members[member].Name, PublicKey: hex.EncodeToString(epoch.GetActiveKey(member))})
+		publicKey, _, _ := epoch.ResolveSigningKey(member, signed.Signature) // The signatures are verified.
+		info.Signers = append(info.Signers, ReceiptSigner{Company: epoch.Members[member].Name, PublicKey: hex.EncodeToString(publicKey)})
 	}
 	var transaction wire.Transaction
 	if wire.DecodeBounded(write.Transaction, &transaction) != nil {

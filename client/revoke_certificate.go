@@ -57,15 +57,40 @@ func (s *Session) RevokeCertificate(ctx context.Context, certificate *x509.Certi
 	if fingerprint, isFound := pki.FindUntracedDescendants(certificate, root); isFound {
 		fingerprints = append(fingerprints, fingerprint)
 	}
+	isLeaf := !certificate.IsCA && !isEnrollment(certificate)
 	var operations []*wire.Operation
 	for _, fingerprint := range fingerprints {
-		revoke := &wire.Revoke{Target: &wire.Revoke_Fingerprint{Fingerprint: fingerprint[:]}}
+		revoke := &wire.Revoke{Target: &wire.Revoke_Fingerprint{Fingerprint: fingerprint[:]}, IsLeaf: isLeaf}
 		if certificate.CheckSignatureFrom(root) == nil {
 			revoke.Certificate = certificate.Raw // It exempts the revocation from the quota.
 		}
 		operations = append(operations, &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: revoke}})
 	}
-	return s.writeOperations(ctx, "certificate of "+name, operations...)
+	result, err := s.writeOperations(ctx, "certificate of "+name, operations...)
+	if err != nil || isLeaf {
+		return result, err
+	}
+	// A session that has revoked its own CA can do no more.
+	if err := s.revokeOwnInterimKeys(ctx); err != nil && !errors.Is(err, ErrDenied) {
+		return result, fmt.Errorf("%w: %s is revoked, but may still certify interim keys; repeat the revocation: %v",
+			ErrOutcomeUnknown, name, err)
+	}
+	return result, nil
+}
+
+func isEnrollment(leaf *x509.Certificate) bool {
+	role, _ := pki.ParseRole(leaf.URIs[0].Path)
+	return role == pki.RoleReplicaEnrollment
+}
+
+// revokeOwnInterimKeys starts an epoch that lists the company's revoked CAs, if its replica awaits keys (M7).
+func (s *Session) revokeOwnInterimKeys(ctx context.Context) error {
+	answer, err := s.readMembership(ctx)
+	if err != nil || answer.Epoch.GetAwaitedKey(answer.Epoch.FindMember(s.company)) == nil {
+		return err
+	}
+	_, err = s.RevokeMemberKey(ctx, s.company)
+	return err
 }
 
 // isRenewal asks the issuer for its CA only if none of authorities has signed the certificate.

@@ -56,6 +56,8 @@ type MemberStatus struct {
 	Epoch              uint64 `json:"epoch"`
 	View               uint64 `json:"view"`
 	ExecutedSequence   uint64 `json:"executed_sequence"`
+	// AwaitsKey reports that the member's last key was revoked. It votes with an interim key until it installs new ones.
+	AwaitsKey bool `json:"awaits_key"`
 	// ActiveKey is in hexadecimal.
 	ActiveKey     string        `json:"active_key"`
 	KeyGeneration uint64        `json:"key_generation"`
@@ -110,6 +112,7 @@ func (s *Session) GetStatus(ctx context.Context) (ClusterStatus, error) {
 	for index := range status.Members {
 		keys, member := selectMemberKeys(reports, status.Epoch, index), &status.Members[index]
 		member.ActiveKey, member.KeyGeneration, member.IsSuspended = hex.EncodeToString(keys.GetActiveKey()), keys.GetGeneration(), keys.GetIsSuspended()
+		member.AwaitsKey = keys.GetAwaitedKey() != nil
 	}
 	status.addHealth(s.client.trust.clusterID, members, answers)
 	return status, nil

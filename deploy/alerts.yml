@@ -70,7 +70,13 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "A revoked key of {{ $labels.member }} is still valid. Consider heptad member suspend."
+          summary: "A revoked key of {{ $labels.member }} is still valid, because an earlier release deferred that. Repeat heptad member revoke."
+      - alert: HeptadMemberAwaitsKey
+        expr: heptad_replica_member_awaits_key == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} has installed no keys since its last one was revoked. Check its replica and issuers."
       - alert: HeptadKeyOverdue
         expr: heptad_replica_member_key_overdue == 1
         for: 1m

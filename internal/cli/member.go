@@ -2,8 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -56,17 +54,13 @@ func newRevokeKeyCommand() *cobra.Command {
 		Long: `Revoke the active signing key of a member. Any one company may do this. The standby key takes
 over in the same step, and the member installs fresh keys.
 
-Revoking a member's last key is deferred until it installs new ones, and exits with status 1.
-Use "heptad member suspend" to lock a member out at once.`,
+A member's last key ends at once too. It then votes with an interim key from its issuer, which
+this command revokes in turn. Use "heptad member suspend" to lock a member out.`,
 		Example: "  heptad member revoke org3",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, session *client.Session, call *invocation) error {
 		company := call.arguments[0]
 		result, err := session.RevokeMemberKey(ctx, company)
-		if errors.Is(err, client.ErrDeferred) {
-			return addHint(fmt.Errorf("not done: the last signing key of %s stays valid until that member installs new keys: %w", company, err),
-				"To lock it out now, SUSPEND it: its owner or f+1 companies run `heptad member suspend %s`.", company)
-		}
 		if err != nil {
 			return err
 		}

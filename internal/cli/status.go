@@ -117,7 +117,10 @@ func formatStatus(status statusRecord) string {
 			fmt.Fprintf(&notes, "\n%s: alarm: %q", member.Company, alarm)
 		}
 		if member.HasDeferredRevocation {
-			fmt.Fprintf(&notes, "\n%s: ALARM: its last key was revoked, but stays valid until it installs new keys", member.Company)
+			fmt.Fprintf(&notes, "\n%s: ALARM: an earlier release deferred the revocation of its key; revoke it again", member.Company)
+		}
+		if member.AwaitsKey {
+			fmt.Fprintf(&notes, "\n%s: ALARM: its last key was revoked, and it has not installed new keys", member.Company)
 		}
 		if member.IsKeyOverdue {
 			fmt.Fprintf(&notes, "\n%s: ALARM: its keys are older than two rotation intervals", member.Company)

@@ -92,6 +92,9 @@ func (m *Machine) admitWrite(state *stateView, body *wire.RequestBody, now time.
 func (m *Machine) CheckBinding(binding *membership.Binding) error {
 	_, err := readLatest(m, func(state *stateView) (struct{}, error) {
 		key, keys := binding.Signing.PublicKey, state.latest.head.Epoch.GetMemberKeys(binding.Member)
+		if binding.Signing.Interim != nil {
+			return struct{}{}, fmt.Errorf("%w: member=%d: an interim key binds only clients", ErrKeyRetired, binding.Member)
+		}
 		if !bytes.Equal(key, keys.ActiveKey) && !bytes.Equal(key, keys.StandbyKey) && state.loadSigningKey(key) != nil {
 			return struct{}{}, fmt.Errorf("%w: member=%d epoch=%d", ErrKeyRetired, binding.Member, state.latest.head.Epoch.Number)
 		}
@@ -156,6 +159,9 @@ func (r *recordReader) admitChain(chains membership.ChainVerifier, body *wire.Re
 	if identity.Role == pki.RoleReplicaSigning {
 		if r.members.IsRemoved(identity.Member) {
 			return admittedSigner{}, fmt.Errorf("%s belongs to a removed company", identity.ID)
+		}
+		if identity.Interim != nil && r.rules.Has(rules.ImmediateKeyRevocation) {
+			return admittedSigner{}, fmt.Errorf("%s is an interim key, which only votes", identity.ID)
 		}
 		var command wire.MembershipCommand
 		if r.rules.Decode(body.MembershipCommand, &command) != nil || command.GetInstallKeys() == nil {

@@ -201,6 +201,9 @@ func (e *executor) auditCommand(encoded []byte, result *wire.Result) {
 	case *wire.MembershipCommand_RevokeKey:
 		entry.Target = e.getCompanyName(int(kind.RevokeKey.Member))
 		entry.Detail += fmt.Sprintf(" key=%x", kind.RevokeKey.PublicKey)
+		if len(kind.RevokeKey.PublicKey) == 0 && e.rules.Has(rules.ImmediateKeyRevocation) {
+			entry.Detail += fmt.Sprintf("interim barrier=%x", kind.RevokeKey.BarrierDigest)
+		}
 	case *wire.MembershipCommand_Suspend:
 		if entry.Target = e.getCompanyName(int(kind.Suspend.Member)); kind.Suspend.IsLift {
 			entry.Action = "lift_suspension"

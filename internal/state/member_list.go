@@ -112,7 +112,7 @@ func (e *executor) buildNextKeys(next *membership.MemberList) []*wire.MemberKeys
 
 func countKeylessVoters(members *membership.MemberList, keys []*wire.MemberKeys) (keylessCount int) {
 	for member, memberKeys := range keys {
-		if members.IsVoter(member) && len(memberKeys.ActiveKey) == 0 {
+		if members.IsVoter(member) && !membership.CanVote(memberKeys) {
 			keylessCount++
 		}
 	}

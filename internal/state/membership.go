@@ -146,6 +146,10 @@ func (e *executor) executeInstallKeys(record *wire.MembershipRecord, install *wi
 		!signature.Verify(standby.PublicKey, operation.BuildStandbyProofBytes(e.epoch.ClusterID, activeKey), install.StandbyProof) {
 		return wire.Code_CODE_INVALID
 	}
+	// The log has no record of an interim key, so a revoked one would pass for new.
+	if e.rules.Has(rules.ImmediateKeyRevocation) && standby.Interim != nil {
+		return wire.Code_CODE_INVALID
+	}
 	// The company that removed a key has paid for its replacement.
 	answersRevocation := len(keys.StandbyKey) == 0
 	if !answersRevocation && !e.takeEpochToken(record) {
@@ -165,7 +169,14 @@ func (e *executor) executeInstallKeys(record *wire.MembershipRecord, install *wi
 
 // executeRevokeKey serves M6 and M7.
 func (e *executor) executeRevokeKey(record *wire.MembershipRecord, revoke *wire.RevokeKey) wire.Code {
-	if uint64(revoke.Member) >= uint64(len(e.keys)) || len(revoke.PublicKey) != signature.Ed25519KeySize {
+	if uint64(revoke.Member) >= uint64(len(e.keys)) {
+		return wire.Code_CODE_INVALID
+	}
+	isImmediate := e.rules.Has(rules.ImmediateKeyRevocation)
+	if isImmediate && len(revoke.PublicKey) == 0 {
+		return e.revokeInterimKeys(record, int(revoke.Member), revoke.BarrierDigest)
+	}
+	if len(revoke.PublicKey) != signature.Ed25519KeySize {
 		return wire.Code_CODE_INVALID
 	}
 	keys := e.keys[revoke.Member]
@@ -181,6 +192,9 @@ func (e *executor) executeRevokeKey(record *wire.MembershipRecord, revoke *wire.
 		return wire.Code_CODE_NOT_FOUND
 	}
 	if len(remainingKey) == 0 {
+		if isImmediate {
+			return e.revokeLastKey(record, int(revoke.Member))
+		}
 		record.Members[revoke.Member].HasDeferredRevocation = true
 		return wire.Code_CODE_DEFERRED
 	}
@@ -226,7 +240,7 @@ func (e *executor) applySuspension(record *wire.MembershipRecord, member int) wi
 		return wire.Code_CODE_OK
 	}
 	// A member whose suspension was lifted cannot vote either, until it installs keys.
-	if isSuspended && len(keys.ActiveKey) > 0 && countKeylessVoters(e.members, e.keys) >= e.members.GetFaultCount() {
+	if isSuspended && membership.CanVote(keys) && countKeylessVoters(e.members, e.keys) >= e.members.GetFaultCount() {
 		return wire.Code_CODE_CONFLICT
 	}
 	if !e.takeEpochToken(record) {

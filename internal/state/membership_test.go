@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -101,8 +102,9 @@ func TestInstallKeysRefusesInvalidKeys(t *testing.T) {
 	require.Zero(t, f.machine.GetHead().Epoch.Number)
 }
 
-func TestRevokeKeyPromotesStandbyAndDefersLastKey(t *testing.T) {
+func TestRevokeKeyPromotesStandbyAndRevision2DefersLastKey(t *testing.T) {
 	f := newFixture(t)
+	f.rules = rules.Revision2
 	victim, channel := f.Companies[1], f.issueKey(1, pki.RoleReplicaChannel, "")
 	checkBinding := func(signing pkitest.Key) error {
 		return f.machine.CheckBinding(&membership.Binding{Member: 1, Channel: channel.Identity, Signing: signing.Identity})

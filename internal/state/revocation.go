@@ -32,12 +32,12 @@ func (e *executor) executeRevoke(revoke *wire.Revoke) wire.Code {
 		return e.revokeIssuedBefore(role, beforeS)
 	}
 	if fingerprint := revoke.GetFingerprint(); len(fingerprint) == len(wire.Digest{}) {
-		return e.revokeFingerprint(wire.Digest(fingerprint), revoke.Certificate)
+		return e.revokeFingerprint(wire.Digest(fingerprint), revoke)
 	}
 	return e.revokeID(revoke.GetId())
 }
 
-func (e *executor) revokeFingerprint(fingerprint wire.Digest, certificate []byte) wire.Code {
+func (e *executor) revokeFingerprint(fingerprint wire.Digest, revoke *wire.Revoke) wire.Code {
 	if fingerprint == e.members.GetRootFingerprint(e.signer.Member) {
 		return wire.Code_CODE_DENIED // A stolen operator key must not disable the root that revokes it.
 	}
@@ -47,10 +47,11 @@ func (e *executor) revokeFingerprint(fingerprint wire.Digest, certificate []byte
 	if e.getBytes(key) != nil {
 		return wire.Code_CODE_OK
 	}
-	if !e.reserveRevocationBytes(company, key) && !e.takeReservedRevocation(fingerprint, certificate) {
+	if !e.reserveRevocationBytes(company, key) && !e.takeReservedRevocation(fingerprint, revoke.Certificate) {
 		return wire.Code_CODE_TOO_MANY_REVOCATIONS
 	}
-	e.saveAccessRecord(key, &wire.RevocationRecord{Sequence: e.head.Sequence})
+	isLeaf := revoke.IsLeaf && e.rules.Has(rules.ImmediateKeyRevocation)
+	e.saveAccessRecord(key, &wire.RevocationRecord{Sequence: e.head.Sequence, IsLeaf: isLeaf})
 	e.markCompanyDataKeysStale(company)
 	e.recordAdmissionChange()
 	return wire.Code_CODE_OK

@@ -382,6 +382,7 @@ type CertificateRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey       []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	PossessionProof []byte                 `protobuf:"bytes,2,opt,name=possession_proof,json=possessionProof,proto3" json:"possession_proof,omitempty"` // The key's signature on the TLS exporter value.
+	BarrierDigest   []byte                 `protobuf:"bytes,9,opt,name=barrier_digest,json=barrierDigest,proto3" json:"barrier_digest,omitempty"`       // Of an interim signing key (M7).
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -426,6 +427,13 @@ func (x *CertificateRequest) GetPublicKey() []byte {
 func (x *CertificateRequest) GetPossessionProof() []byte {
 	if x != nil {
 		return x.PossessionProof
+	}
+	return nil
+}
+
+func (x *CertificateRequest) GetBarrierDigest() []byte {
+	if x != nil {
+		return x.BarrierDigest
 	}
 	return nil
 }
@@ -1057,11 +1065,12 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\x05login\x18\b \x01(\v2\x14.heptad.v1.LoginCallH\x00R\x05login\x122\n" +
 	"\x14confirm_wrapping_key\x18\t \x01(\fH\x00R\x12confirmWrappingKey\x12J\n" +
 	"\x13journal_withdrawals\x18Q \x01(\v2\x17.heptad.v1.JournalEntryH\x00R\x12journalWithdrawalsB\x06\n" +
-	"\x04kind\"^\n" +
+	"\x04kind\"\x85\x01\n" +
 	"\x12CertificateRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12)\n" +
-	"\x10possession_proof\x18\x02 \x01(\fR\x0fpossessionProof\"Z\n" +
+	"\x10possession_proof\x18\x02 \x01(\fR\x0fpossessionProof\x12%\n" +
+	"\x0ebarrier_digest\x18\t \x01(\fR\rbarrierDigest\"Z\n" +
 	"\x10CreateTokensCall\x12%\n" +
 	"\x0eworkload_names\x18\x01 \x03(\tR\rworkloadNames\x12\x1f\n" +
 	"\vlifetime_ns\x18\x02 \x01(\x03R\n" +

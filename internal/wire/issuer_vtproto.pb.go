@@ -181,6 +181,11 @@ func (m *CertificateRequest) CloneVT() *CertificateRequest {
 		copy(tmpBytes, rhs)
 		r.PossessionProof = tmpBytes
 	}
+	if rhs := m.BarrierDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.BarrierDigest = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -761,6 +766,9 @@ func (this *CertificateRequest) EqualVT(that *CertificateRequest) bool {
 		return false
 	}
 	if string(this.PossessionProof) != string(that.PossessionProof) {
+		return false
+	}
+	if string(this.BarrierDigest) != string(that.BarrierDigest) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1483,6 +1491,13 @@ func (m *CertificateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BarrierDigest) > 0 {
+		i -= len(m.BarrierDigest)
+		copy(dAtA[i:], m.BarrierDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BarrierDigest)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if len(m.PossessionProof) > 0 {
 		i -= len(m.PossessionProof)
@@ -2241,6 +2256,10 @@ func (m *CertificateRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.PossessionProof)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.BarrierDigest)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3237,6 +3256,40 @@ func (m *CertificateRequest) UnmarshalVT(dAtA []byte) error {
 			m.PossessionProof = append(m.PossessionProof[:0], dAtA[iNdEx:postIndex]...)
 			if m.PossessionProof == nil {
 				m.PossessionProof = []byte{}
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BarrierDigest = append(m.BarrierDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.BarrierDigest == nil {
+				m.BarrierDigest = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -5221,6 +5274,37 @@ func (m *CertificateRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.PossessionProof = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BarrierDigest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -32,6 +32,8 @@ const (
 
 	MaxChainLength      = 4
 	MaxCertificateBytes = 4 << 10
+	// MaxMemberSignatureBytes bounds a replica's signature together with the chain of an interim key (M7).
+	MaxMemberSignatureBytes = 4 << 10
 
 	// These bound the blocks of any stored log. operation.FullBlockCost is lower, and bounds new ones.
 	FullBlockBytes       = 1 << 20

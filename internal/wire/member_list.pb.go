@@ -586,10 +586,11 @@ func (x *Genesis) GetRestoreApprovals() [][]byte {
 // MemberKeys is one member's voting state within an epoch.
 type MemberKeys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ActiveKey     []byte                 `protobuf:"bytes,1,opt,name=active_key,json=activeKey,proto3" json:"active_key,omitempty"`    // Empty if the member cannot vote.
+	ActiveKey     []byte                 `protobuf:"bytes,1,opt,name=active_key,json=activeKey,proto3" json:"active_key,omitempty"`    // Empty if the member has no key in the log.
 	StandbyKey    []byte                 `protobuf:"bytes,2,opt,name=standby_key,json=standbyKey,proto3" json:"standby_key,omitempty"` // Empty once it was promoted or revoked.
 	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`                  // Incremented by INSTALL-KEYS and SUSPEND.
 	IsSuspended   bool                   `protobuf:"varint,4,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	AwaitedKey    *AwaitedKey            `protobuf:"bytes,5,opt,name=awaited_key,json=awaitedKey,proto3" json:"awaited_key,omitempty"` // Set from the revocation of the last key until the next INSTALL-KEYS (M7).
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -652,6 +653,74 @@ func (x *MemberKeys) GetIsSuspended() bool {
 	return false
 }
 
+func (x *MemberKeys) GetAwaitedKey() *AwaitedKey {
+	if x != nil {
+		return x.AwaitedKey
+	}
+	return nil
+}
+
+// AwaitedKey says which interim keys vote for a member that has no key in the log.
+type AwaitedKey struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	BarrierDigest       []byte                 `protobuf:"bytes,1,opt,name=barrier_digest,json=barrierDigest,proto3" json:"barrier_digest,omitempty"`                   // The key's certificate must name this block.
+	BarrierTimeNs       int64                  `protobuf:"varint,2,opt,name=barrier_time_ns,json=barrierTimeNs,proto3" json:"barrier_time_ns,omitempty"`                // Its CA must not have expired by this log time.
+	RevokedFingerprints [][]byte               `protobuf:"bytes,3,rep,name=revoked_fingerprints,json=revokedFingerprints,proto3" json:"revoked_fingerprints,omitempty"` // It must not descend from these CAs and enrollment keys.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *AwaitedKey) Reset() {
+	*x = AwaitedKey{}
+	mi := &file_heptad_v1_member_list_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitedKey) ProtoMessage() {}
+
+func (x *AwaitedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_member_list_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitedKey.ProtoReflect.Descriptor instead.
+func (*AwaitedKey) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AwaitedKey) GetBarrierDigest() []byte {
+	if x != nil {
+		return x.BarrierDigest
+	}
+	return nil
+}
+
+func (x *AwaitedKey) GetBarrierTimeNs() int64 {
+	if x != nil {
+		return x.BarrierTimeNs
+	}
+	return 0
+}
+
+func (x *AwaitedKey) GetRevokedFingerprints() [][]byte {
+	if x != nil {
+		return x.RevokedFingerprints
+	}
+	return nil
+}
+
 // Epoch is identified by the digest of its encoding.
 type Epoch struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -670,7 +739,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_heptad_v1_member_list_proto_msgTypes[8]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +751,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_member_list_proto_msgTypes[8]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +764,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Epoch) GetFormatVersion() uint32 {
@@ -765,7 +834,7 @@ type MemberSignature struct {
 
 func (x *MemberSignature) Reset() {
 	*x = MemberSignature{}
-	mi := &file_heptad_v1_member_list_proto_msgTypes[9]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +846,7 @@ func (x *MemberSignature) String() string {
 func (*MemberSignature) ProtoMessage() {}
 
 func (x *MemberSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_member_list_proto_msgTypes[9]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +859,7 @@ func (x *MemberSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberSignature.ProtoReflect.Descriptor instead.
 func (*MemberSignature) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MemberSignature) GetMember() uint32 {
@@ -820,7 +889,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_heptad_v1_member_list_proto_msgTypes[10]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +901,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_member_list_proto_msgTypes[10]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +914,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Binding) GetChannelChain() *CertificateChain {
@@ -926,7 +995,7 @@ const file_heptad_v1_member_list_proto_rawDesc = "" +
 	"parameters\x12\x17\n" +
 	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\x12!\n" +
 	"\frestore_plan\x18\x06 \x01(\fR\vrestorePlan\x12+\n" +
-	"\x11restore_approvals\x18\a \x03(\fR\x10restoreApprovals\"\x8f\x01\n" +
+	"\x11restore_approvals\x18\a \x03(\fR\x10restoreApprovals\"\xc7\x01\n" +
 	"\n" +
 	"MemberKeys\x12\x1d\n" +
 	"\n" +
@@ -936,7 +1005,14 @@ const file_heptad_v1_member_list_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12!\n" +
-	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\"\xc0\x02\n" +
+	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\x126\n" +
+	"\vawaited_key\x18\x05 \x01(\v2\x15.heptad.v1.AwaitedKeyR\n" +
+	"awaitedKey\"\x8e\x01\n" +
+	"\n" +
+	"AwaitedKey\x12%\n" +
+	"\x0ebarrier_digest\x18\x01 \x01(\fR\rbarrierDigest\x12&\n" +
+	"\x0fbarrier_time_ns\x18\x02 \x01(\x03R\rbarrierTimeNs\x121\n" +
+	"\x14revoked_fingerprints\x18\x03 \x03(\fR\x13revokedFingerprints\"\xc0\x02\n" +
 	"\x05Epoch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -973,7 +1049,7 @@ func file_heptad_v1_member_list_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_member_list_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_member_list_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_heptad_v1_member_list_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_heptad_v1_member_list_proto_goTypes = []any{
 	(Standing)(0),            // 0: heptad.v1.Standing
 	(*Member)(nil),           // 1: heptad.v1.Member
@@ -984,9 +1060,10 @@ var file_heptad_v1_member_list_proto_goTypes = []any{
 	(*Parameters)(nil),       // 6: heptad.v1.Parameters
 	(*Genesis)(nil),          // 7: heptad.v1.Genesis
 	(*MemberKeys)(nil),       // 8: heptad.v1.MemberKeys
-	(*Epoch)(nil),            // 9: heptad.v1.Epoch
-	(*MemberSignature)(nil),  // 10: heptad.v1.MemberSignature
-	(*Binding)(nil),          // 11: heptad.v1.Binding
+	(*AwaitedKey)(nil),       // 9: heptad.v1.AwaitedKey
+	(*Epoch)(nil),            // 10: heptad.v1.Epoch
+	(*MemberSignature)(nil),  // 11: heptad.v1.MemberSignature
+	(*Binding)(nil),          // 12: heptad.v1.Binding
 }
 var file_heptad_v1_member_list_proto_depIdxs = []int32{
 	0,  // 0: heptad.v1.Member.standing:type_name -> heptad.v1.Standing
@@ -998,14 +1075,15 @@ var file_heptad_v1_member_list_proto_depIdxs = []int32{
 	4,  // 6: heptad.v1.GenesisMember.recovery_wrapping_key:type_name -> heptad.v1.WrappingKey
 	5,  // 7: heptad.v1.Genesis.members:type_name -> heptad.v1.GenesisMember
 	6,  // 8: heptad.v1.Genesis.parameters:type_name -> heptad.v1.Parameters
-	8,  // 9: heptad.v1.Epoch.keys:type_name -> heptad.v1.MemberKeys
-	3,  // 10: heptad.v1.Binding.channel_chain:type_name -> heptad.v1.CertificateChain
-	3,  // 11: heptad.v1.Binding.signing_chain:type_name -> heptad.v1.CertificateChain
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 9: heptad.v1.MemberKeys.awaited_key:type_name -> heptad.v1.AwaitedKey
+	8,  // 10: heptad.v1.Epoch.keys:type_name -> heptad.v1.MemberKeys
+	3,  // 11: heptad.v1.Binding.channel_chain:type_name -> heptad.v1.CertificateChain
+	3,  // 12: heptad.v1.Binding.signing_chain:type_name -> heptad.v1.CertificateChain
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_member_list_proto_init() }
@@ -1019,7 +1097,7 @@ func file_heptad_v1_member_list_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_member_list_proto_rawDesc), len(file_heptad_v1_member_list_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1587,6 +1587,7 @@ type Revoke struct {
 	OperatorsBeforeS int64 `protobuf:"varint,4,opt,name=operators_before_s,json=operatorsBeforeS,proto3" json:"operators_before_s,omitempty"`
 	// The certificate of fingerprint, in DER. If the company's root has signed it, the revocation needs no quota.
 	Certificate   []byte `protobuf:"bytes,5,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	IsLeaf        bool   `protobuf:"varint,15,opt,name=is_leaf,json=isLeaf,proto3" json:"is_leaf,omitempty"` // The fingerprint is that of a workload or an operator, so no AwaitedKey lists it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1665,6 +1666,13 @@ func (x *Revoke) GetCertificate() []byte {
 		return x.Certificate
 	}
 	return nil
+}
+
+func (x *Revoke) GetIsLeaf() bool {
+	if x != nil {
+		return x.IsLeaf
+	}
+	return false
 }
 
 type isRevoke_Target interface {
@@ -2128,11 +2136,12 @@ func (x *InstallKeys) GetStandbyProof() []byte {
 }
 
 // RevokeKey revokes one signing key of any member (M6). CODE_OK also if the key is already retired,
-// CODE_NOT_FOUND if it never was that member's, and CODE_DEFERRED for its last key (M7).
+// CODE_NOT_FOUND if it never was that member's. Before rules revision 3, CODE_DEFERRED for its last key.
 type RevokeKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
 	PublicKey     []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	BarrierDigest []byte                 `protobuf:"bytes,3,opt,name=barrier_digest,json=barrierDigest,proto3" json:"barrier_digest,omitempty"` // In place of public_key: all interim keys that name this barrier (M7).
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2177,6 +2186,13 @@ func (x *RevokeKey) GetMember() uint32 {
 func (x *RevokeKey) GetPublicKey() []byte {
 	if x != nil {
 		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *RevokeKey) GetBarrierDigest() []byte {
+	if x != nil {
+		return x.BarrierDigest
 	}
 	return nil
 }
@@ -2401,13 +2417,14 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12(\n" +
 	"\x05wraps\x18\x02 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\x12%\n" +
 	"\x0eaccess_version\x18\x03 \x01(\x04R\raccessVersion\x12/\n" +
-	"\x13completed_companies\x18\x04 \x03(\tR\x12completedCompanies\"\xc6\x01\n" +
+	"\x13completed_companies\x18\x04 \x03(\tR\x12completedCompanies\"\xdf\x01\n" +
 	"\x06Revoke\x12\"\n" +
 	"\vfingerprint\x18\x01 \x01(\fH\x00R\vfingerprint\x12\x10\n" +
 	"\x02id\x18\x02 \x01(\tH\x00R\x02id\x12,\n" +
 	"\x12workloads_before_s\x18\x03 \x01(\x03R\x10workloadsBeforeS\x12,\n" +
 	"\x12operators_before_s\x18\x04 \x01(\x03R\x10operatorsBeforeS\x12 \n" +
-	"\vcertificate\x18\x05 \x01(\fR\vcertificateB\b\n" +
+	"\vcertificate\x18\x05 \x01(\fR\vcertificate\x12\x17\n" +
+	"\ais_leaf\x18\x0f \x01(\bR\x06isLeafB\b\n" +
 	"\x06target\"\x87\x01\n" +
 	"\x13PublishWrappingKeys\x125\n" +
 	"\n" +
@@ -2440,11 +2457,12 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12@\n" +
 	"\rstandby_chain\x18\x02 \x01(\v2\x1b.heptad.v1.CertificateChainR\fstandbyChain\x12#\n" +
-	"\rstandby_proof\x18\x03 \x01(\fR\fstandbyProof\"B\n" +
+	"\rstandby_proof\x18\x03 \x01(\fR\fstandbyProof\"i\n" +
 	"\tRevokeKey\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"e\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12%\n" +
+	"\x0ebarrier_digest\x18\x03 \x01(\fR\rbarrierDigest\"e\n" +
 	"\aSuspend\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x17\n" +
 	"\ais_lift\x18\x02 \x01(\bR\x06isLift\x12)\n" +

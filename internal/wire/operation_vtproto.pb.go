@@ -604,6 +604,7 @@ func (m *Revoke) CloneVT() *Revoke {
 	r := new(Revoke)
 	r.WorkloadsBeforeS = m.WorkloadsBeforeS
 	r.OperatorsBeforeS = m.OperatorsBeforeS
+	r.IsLeaf = m.IsLeaf
 	if m.Target != nil {
 		r.Target = m.Target.(interface{ CloneVT() isRevoke_Target }).CloneVT()
 	}
@@ -842,6 +843,11 @@ func (m *RevokeKey) CloneVT() *RevokeKey {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.PublicKey = tmpBytes
+	}
+	if rhs := m.BarrierDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.BarrierDigest = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1925,6 +1931,9 @@ func (this *Revoke) EqualVT(that *Revoke) bool {
 	if string(this.Certificate) != string(that.Certificate) {
 		return false
 	}
+	if this.IsLeaf != that.IsLeaf {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2287,6 +2296,9 @@ func (this *RevokeKey) EqualVT(that *RevokeKey) bool {
 		return false
 	}
 	if string(this.PublicKey) != string(that.PublicKey) {
+		return false
+	}
+	if string(this.BarrierDigest) != string(that.BarrierDigest) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3759,6 +3771,16 @@ func (m *Revoke) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.IsLeaf {
+		i--
+		if m.IsLeaf {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.Certificate) > 0 {
 		i -= len(m.Certificate)
 		copy(dAtA[i:], m.Certificate)
@@ -4259,6 +4281,13 @@ func (m *RevokeKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BarrierDigest) > 0 {
+		i -= len(m.BarrierDigest)
+		copy(dAtA[i:], m.BarrierDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BarrierDigest)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if len(m.PublicKey) > 0 {
 		i -= len(m.PublicKey)
@@ -4997,6 +5026,9 @@ func (m *Revoke) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsLeaf {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5215,6 +5247,10 @@ func (m *RevokeKey) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Member))
 	}
 	l = len(m.PublicKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.BarrierDigest)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -8646,6 +8682,26 @@ func (m *Revoke) UnmarshalVT(dAtA []byte) error {
 				m.Certificate = []byte{}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaf", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaf = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9640,6 +9696,40 @@ func (m *RevokeKey) UnmarshalVT(dAtA []byte) error {
 			m.PublicKey = append(m.PublicKey[:0], dAtA[iNdEx:postIndex]...)
 			if m.PublicKey == nil {
 				m.PublicKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BarrierDigest = append(m.BarrierDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.BarrierDigest == nil {
+				m.BarrierDigest = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -13290,6 +13380,26 @@ func (m *Revoke) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Certificate = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaf", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaf = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14277,6 +14387,37 @@ func (m *RevokeKey) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.PublicKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BarrierDigest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

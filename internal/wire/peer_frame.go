@@ -10,9 +10,10 @@ import (
 const (
 	// MaxLogResponseBlockCount bounds the blocks of one LogResponse.
 	MaxLogResponseBlockCount = 2048
-	// maxControlMessageBytes bounds messages without blocks, requests or chunks. The largest is a
-	// NewView of MaxMemberCount members.
+	// maxControlMessageBytes bounds messages without blocks, requests or chunks, apart from their certificates.
 	maxControlMessageBytes = 40 << 10
+	// maxQuorumSignatureBytes bounds the signatures of one certificate, if every member has an interim key.
+	maxQuorumSignatureBytes = MaxMemberCount * MaxMemberSignatureBytes
 	// maxEnvelopeBytes bounds what a Proposal or Forward holds besides its block or requests.
 	maxEnvelopeBytes = 512
 )
@@ -20,6 +21,8 @@ const (
 // Field numbers of the messages that may exceed maxControlMessageBytes.
 const (
 	proposalField         = 4
+	viewChangeField       = 7
+	newViewField          = 8
 	forwardField          = 10
 	blockResponseField    = 13
 	logResponseField      = 15
@@ -56,6 +59,8 @@ func checkFrameSize(frame []byte) error {
 	switch field {
 	case proposalField, forwardField, blockResponseField:
 		limit += MaxBlockBytes
+	case viewChangeField, newViewField:
+		limit += 2 * maxQuorumSignatureBytes
 	case nextMemberListField:
 		limit += MaxMemberCount * MaxChainLength * MaxCertificateBytes
 	case logResponseField, snapshotResponseField:
@@ -75,12 +80,14 @@ func checkRetainedFrame(message *PeerMessage, frameBytes int) error {
 	switch body := message.Body.(type) {
 	case *PeerMessage_Proposal:
 		payloads = [][]byte{body.Proposal.GetBlock()}
+		limit += min(len(body.Proposal.GetVote().GetSignature()), MaxMemberSignatureBytes)
 	case *PeerMessage_Forward:
 		payloads = body.Forward.GetRequests()
 	case *PeerMessage_LogResponse:
 		if payloads, limit = body.LogResponse.GetBlocks(), maxControlMessageBytes; len(payloads) > MaxLogResponseBlockCount {
 			return fmt.Errorf("%d blocks, limit %d", len(payloads), MaxLogResponseBlockCount)
 		}
+		limit += min(body.LogResponse.GetCommit().SizeVT(), maxQuorumSignatureBytes)
 	default:
 		return nil
 	}

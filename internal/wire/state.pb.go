@@ -1279,6 +1279,7 @@ type RevocationRecord struct {
 	// Orders the revocation of a workload's ID among the installs of data keys. 0 if it made all data keys stale.
 	Number        uint64 `protobuf:"varint,10,opt,name=number,proto3" json:"number,omitempty"`
 	BeforeS       int64  `protobuf:"varint,11,opt,name=before_s,json=beforeS,proto3" json:"before_s,omitempty"` // Of a cutoff.
+	IsLeaf        bool   `protobuf:"varint,15,opt,name=is_leaf,json=isLeaf,proto3" json:"is_leaf,omitempty"`    // Revoke.is_leaf.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1332,6 +1333,13 @@ func (x *RevocationRecord) GetBeforeS() int64 {
 		return x.BeforeS
 	}
 	return 0
+}
+
+func (x *RevocationRecord) GetIsLeaf() bool {
+	if x != nil {
+		return x.IsLeaf
+	}
+	return false
 }
 
 // SignerRecord is what a verified chain asserted.
@@ -1863,12 +1871,13 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"is_removed\x18\x1e \x01(\bR\tisRemoved\x12+\n" +
 	"\x11revocation_number\x18\x1f \x01(\x04R\x10revocationNumber\x12?\n" +
-	"\x0erestored_trust\x18Q \x01(\v2\x18.heptad.v1.RestoredTrustR\rrestoredTrust\"a\n" +
+	"\x0erestored_trust\x18Q \x01(\v2\x18.heptad.v1.RestoredTrustR\rrestoredTrust\"z\n" +
 	"\x10RevocationRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06number\x18\n" +
 	" \x01(\x04R\x06number\x12\x19\n" +
-	"\bbefore_s\x18\v \x01(\x03R\abeforeS\"\x90\x02\n" +
+	"\bbefore_s\x18\v \x01(\x03R\abeforeS\x12\x17\n" +
+	"\ais_leaf\x18\x0f \x01(\bR\x06isLeaf\"\x90\x02\n" +
 	"\fSignerRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +

@@ -422,6 +422,7 @@ func (m *RevocationRecord) CloneVT() *RevocationRecord {
 	r.Sequence = m.Sequence
 	r.Number = m.Number
 	r.BeforeS = m.BeforeS
+	r.IsLeaf = m.IsLeaf
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1196,6 +1197,9 @@ func (this *RevocationRecord) EqualVT(that *RevocationRecord) bool {
 		return false
 	}
 	if this.BeforeS != that.BeforeS {
+		return false
+	}
+	if this.IsLeaf != that.IsLeaf {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2563,6 +2567,16 @@ func (m *RevocationRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLeaf {
+		i--
+		if m.IsLeaf {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.BeforeS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeforeS))
 		i--
@@ -3448,6 +3462,9 @@ func (m *RevocationRecord) SizeVT() (n int) {
 	}
 	if m.BeforeS != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeforeS))
+	}
+	if m.IsLeaf {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6598,6 +6615,26 @@ func (m *RevocationRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaf", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaf = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10608,6 +10645,26 @@ func (m *RevocationRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaf", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaf = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

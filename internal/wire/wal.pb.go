@@ -101,13 +101,15 @@ func (x *VotingState) GetHighestSequence() uint64 {
 
 // ReplicaState is the durable state of a replica outside consensus.
 type ReplicaState struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	IsRecovering   bool                   `protobuf:"varint,1,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
-	KeyGeneration  uint64                 `protobuf:"varint,2,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
-	DistrustedKeys [][]byte               `protobuf:"bytes,3,rep,name=distrusted_keys,json=distrustedKeys,proto3" json:"distrusted_keys,omitempty"` // Own keys under which a peer has shown a forgotten vote (C3).
-	Checkpoints    []*Checkpoint          `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`                             // The digests that the replica states (C2).
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsRecovering  bool                   `protobuf:"varint,1,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	KeyGeneration uint64                 `protobuf:"varint,2,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
+	// Own keys, or the barriers of own interim keys, under which a peer has shown a forgotten vote (C3).
+	DistrustedKeys [][]byte      `protobuf:"bytes,3,rep,name=distrusted_keys,json=distrustedKeys,proto3" json:"distrusted_keys,omitempty"`
+	Checkpoints    []*Checkpoint `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"` // The digests that the replica states (C2).
 	// The first record of a recovery whose only cause is an issuer that has not answered, or 0 (C3).
-	FirstUnconfirmedIndex uint64 `protobuf:"varint,5,opt,name=first_unconfirmed_index,json=firstUnconfirmedIndex,proto3" json:"first_unconfirmed_index,omitempty"`
+	FirstUnconfirmedIndex uint64  `protobuf:"varint,5,opt,name=first_unconfirmed_index,json=firstUnconfirmedIndex,proto3" json:"first_unconfirmed_index,omitempty"`
+	HighestPeerVotes      []*Vote `protobuf:"bytes,6,rep,name=highest_peer_votes,json=highestPeerVotes,proto3" json:"highest_peer_votes,omitempty"` // The latest vote of each other member, for its own rollback check (C3).
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -175,6 +177,13 @@ func (x *ReplicaState) GetFirstUnconfirmedIndex() uint64 {
 		return x.FirstUnconfirmedIndex
 	}
 	return 0
+}
+
+func (x *ReplicaState) GetHighestPeerVotes() []*Vote {
+	if x != nil {
+		return x.HighestPeerVotes
+	}
+	return nil
 }
 
 // Record is one WAL entry. The WAL segment header carries the format version.
@@ -334,13 +343,14 @@ const file_heptad_v1_wal_proto_rawDesc = "" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x121\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x19.heptad.v1.BlockReferenceR\x06anchor\x12.\n" +
 	"\x13has_prepared_anchor\x18\x04 \x01(\bR\x11hasPreparedAnchor\x12)\n" +
-	"\x10highest_sequence\x18\x05 \x01(\x04R\x0fhighestSequence\"\xf4\x01\n" +
+	"\x10highest_sequence\x18\x05 \x01(\x04R\x0fhighestSequence\"\xb3\x02\n" +
 	"\fReplicaState\x12#\n" +
 	"\ris_recovering\x18\x01 \x01(\bR\fisRecovering\x12%\n" +
 	"\x0ekey_generation\x18\x02 \x01(\x04R\rkeyGeneration\x12'\n" +
 	"\x0fdistrusted_keys\x18\x03 \x03(\fR\x0edistrustedKeys\x127\n" +
 	"\vcheckpoints\x18\x04 \x03(\v2\x15.heptad.v1.CheckpointR\vcheckpoints\x126\n" +
-	"\x17first_unconfirmed_index\x18\x05 \x01(\x04R\x15firstUnconfirmedIndex\"\xc2\x02\n" +
+	"\x17first_unconfirmed_index\x18\x05 \x01(\x04R\x15firstUnconfirmedIndex\x12=\n" +
+	"\x12highest_peer_votes\x18\x06 \x03(\v2\x0f.heptad.v1.VoteR\x10highestPeerVotes\"\xc2\x02\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
 	"\x0estarts_segment\x18\x02 \x01(\bR\rstartsSegment\x12\x16\n" +
@@ -370,20 +380,22 @@ var file_heptad_v1_wal_proto_goTypes = []any{
 	(*Record)(nil),         // 2: heptad.v1.Record
 	(*BlockReference)(nil), // 3: heptad.v1.BlockReference
 	(*Checkpoint)(nil),     // 4: heptad.v1.Checkpoint
-	(*Certificate)(nil),    // 5: heptad.v1.Certificate
+	(*Vote)(nil),           // 5: heptad.v1.Vote
+	(*Certificate)(nil),    // 6: heptad.v1.Certificate
 }
 var file_heptad_v1_wal_proto_depIdxs = []int32{
 	3, // 0: heptad.v1.VotingState.anchor:type_name -> heptad.v1.BlockReference
 	4, // 1: heptad.v1.ReplicaState.checkpoints:type_name -> heptad.v1.Checkpoint
-	0, // 2: heptad.v1.Record.voting_state:type_name -> heptad.v1.VotingState
-	5, // 3: heptad.v1.Record.lock:type_name -> heptad.v1.Certificate
-	5, // 4: heptad.v1.Record.commit:type_name -> heptad.v1.Certificate
-	1, // 5: heptad.v1.Record.replica_state:type_name -> heptad.v1.ReplicaState
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 2: heptad.v1.ReplicaState.highest_peer_votes:type_name -> heptad.v1.Vote
+	0, // 3: heptad.v1.Record.voting_state:type_name -> heptad.v1.VotingState
+	6, // 4: heptad.v1.Record.lock:type_name -> heptad.v1.Certificate
+	6, // 5: heptad.v1.Record.commit:type_name -> heptad.v1.Certificate
+	1, // 6: heptad.v1.Record.replica_state:type_name -> heptad.v1.ReplicaState
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_wal_proto_init() }

@@ -64,6 +64,13 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 		}
 		r.Checkpoints = tmpContainer
 	}
+	if rhs := m.HighestPeerVotes; rhs != nil {
+		tmpContainer := make([]*Vote, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.HighestPeerVotes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -216,6 +223,23 @@ func (this *ReplicaState) EqualVT(that *ReplicaState) bool {
 	}
 	if this.FirstUnconfirmedIndex != that.FirstUnconfirmedIndex {
 		return false
+	}
+	if len(this.HighestPeerVotes) != len(that.HighestPeerVotes) {
+		return false
+	}
+	for i, vx := range this.HighestPeerVotes {
+		vy := that.HighestPeerVotes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Vote{}
+			}
+			if q == nil {
+				q = &Vote{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -474,6 +498,18 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HighestPeerVotes) > 0 {
+		for iNdEx := len(m.HighestPeerVotes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HighestPeerVotes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.FirstUnconfirmedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUnconfirmedIndex))
 		i--
@@ -717,6 +753,12 @@ func (m *ReplicaState) SizeVT() (n int) {
 	}
 	if m.FirstUnconfirmedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstUnconfirmedIndex))
+	}
+	if len(m.HighestPeerVotes) > 0 {
+		for _, e := range m.HighestPeerVotes {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1116,6 +1158,40 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestPeerVotes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HighestPeerVotes = append(m.HighestPeerVotes, &Vote{})
+			if err := m.HighestPeerVotes[len(m.HighestPeerVotes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1741,6 +1817,40 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestPeerVotes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HighestPeerVotes = append(m.HighestPeerVotes, &Vote{})
+			if err := m.HighestPeerVotes[len(m.HighestPeerVotes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

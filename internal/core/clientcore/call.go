@@ -67,7 +67,7 @@ func (c *Call) handleReply(h *Host, l *link, message *wire.ReplicaMessage, err e
 	if c.Reply = message; message.GetIssuerAdmission() != nil {
 		answer := &wire.FrameAnswer{Member: uint32(l.member), EpochDigest: message.GetIssuerAdmission()}
 		epoch := l.conn.findEpoch(answer.EpochDigest)
-		if err = quorum.CheckAnswer(h.members, epoch, answer, func(key []byte) bool { return l.conn.boundKeys.hasKey(key, h.now) }); err == nil {
+		if err = quorum.CheckAnswer(h.members, epoch, answer, func() bool { return l.conn.boundKeys.hasKey(epoch, int(answer.Member), h.now) }); err == nil {
 			c.Epoch = epoch
 		}
 	}

@@ -174,7 +174,7 @@ func (h *Host) checkAnswer(frame *readFrame, carrier *link, answer *wire.FrameAn
 	if !keys.hasAnyKey(h.now) {
 		return errUnbound
 	}
-	err := quorum.CheckAnswer(h.members, epoch, answer, func(key []byte) bool { return keys.hasKey(key, h.now) })
+	err := quorum.CheckAnswer(h.members, epoch, answer, func() bool { return keys.hasKey(epoch, int(answer.Member), h.now) })
 	if err == nil && !slices.Contains(frame.epochs, epoch) {
 		frame.epochs = append(frame.epochs, epoch)
 	}

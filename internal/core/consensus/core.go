@@ -58,6 +58,8 @@ type Config struct {
 // Core is one replica's part in consensus. The caller passes it input, then calls Advance.
 type Core struct {
 	Config
+	// PeerVotes outlasts bindings, and the caller restores it after a restart.
+	PeerVotes PeerVotes
 
 	epoch *membership.Epoch
 	// members is the later of the epoch's member list and TrustedMembers.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -60,16 +59,16 @@ func VerifyEquivocationProof(clusterID wire.Digest, members *membership.MemberLi
 	default:
 		return Equivocation{}, fmt.Errorf("%w: it does not hold two conflicting messages", ErrInvalidProof)
 	}
-	signer, err := members.VerifySigningChainAtIssuance(proof.SignerChain)
-	if err != nil {
-		return Equivocation{}, fmt.Errorf("%w: %w", ErrInvalidProof, err)
-	}
-	for _, entry := range signed {
-		if !signature.Verify(signer.PublicKey, entry.Message, entry.Signature) {
-			return Equivocation{}, fmt.Errorf("%w: a signature is not valid under the key of %s", ErrInvalidProof, signer.ID)
+	for index, entry := range signed {
+		signer, err := members.IdentifySigner(entry.Message, entry.Signature, proof.SignerChain)
+		if err != nil {
+			return Equivocation{}, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 		}
+		if index > 0 && signer.Member != result.Member {
+			return Equivocation{}, fmt.Errorf("%w: two members signed the messages", ErrInvalidProof)
+		}
+		result.Member, result.PublicKey = signer.Member, signer.PublicKey
 	}
-	result.Member, result.PublicKey = signer.Member, signer.PublicKey
 	return result, nil
 }
 

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -25,8 +24,6 @@ type peer struct {
 	roundTrips []time.Duration
 	// minRoundTrip is the least sample of this binding, which no queue has lengthened.
 	minRoundTrip time.Duration
-	// highestVote is unverified. Only its signer ever receives it (C3).
-	highestVote *wire.Vote
 	// resendTime is when the member last made progress or was sent votes again.
 	resendTime time.Time
 	// resendEnd is when a slow link has carried the messages that were last sent again.
@@ -49,7 +46,7 @@ type sentVote struct {
 // ForgetMember discards every statement of a member whose binding has ended, so that the statements
 // of members that were faulty at different times never add up (K6).
 func (c *Core) ForgetMember(member int, isDisconnected bool) {
-	c.peers[member] = peer{isDisconnected: isDisconnected, messageTime: c.Clock.getRunningTime(), highestVote: c.peers[member].highestVote, budget: c.peers[member].budget}
+	c.peers[member] = peer{isDisconnected: isDisconnected, messageTime: c.Clock.getRunningTime(), budget: c.peers[member].budget}
 	c.round.prepares.removeMember(member)
 	c.round.viewChanges[member] = nil
 	c.commits.removeMember(member)
@@ -112,14 +109,6 @@ func (c *Core) GetCountedStatuses() []*wire.Status { return c.statuses }
 // GetPeerStatus returns a member's latest direct status, or nil, and its round trip time.
 func (c *Core) GetPeerStatus(member int) (*wire.Status, time.Duration) {
 	return c.peers[member].status, c.peers[member].getRoundTrip()
-}
-
-// GetHighestVote returns the latest vote that a member has sent, or nil (C3).
-func (c *Core) GetHighestVote(member int) *wire.Vote {
-	if vote := c.peers[member].highestVote; vote != nil && len(vote.Signature) == ed25519.SignatureSize {
-		return copyVote(vote)
-	}
-	return nil
 }
 
 // FindKthHighest returns the highest number that k members directly state or exceed, counting

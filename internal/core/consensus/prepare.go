@@ -32,9 +32,7 @@ func (c *Core) checkDirectVote(member int, vote *wire.Vote, phase wire.Phase) bo
 		return false
 	}
 	c.peers[member].messageTime = c.Clock.getRunningTime()
-	if highest := &c.peers[member].highestVote; *highest == nil || compareSigningOrder(vote.Ballot, (*highest).Ballot) > 0 {
-		*highest = vote
-	}
+	c.PeerVotes.AddVote(vote)
 	return true
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -143,7 +144,7 @@ func (c *Core) monitorPrimary() {
 	switch {
 	case primary.isDisconnected:
 		c.suspectPrimary("V4", "its connection closed")
-	case c.epoch.GetActiveKey(c.getPrimary()) == nil:
+	case !membership.CanVote(c.epoch.GetMemberKeys(c.getPrimary())):
 		c.suspectPrimary("V4", "it has no signing key")
 	case primary.status.GetIsRecovering():
 		c.suspectPrimary("V4", "it is recovering")

@@ -102,6 +102,8 @@ type SigningKey struct {
 	NotAfter time.Time
 	// Generation is the member's key generation once the key is installed; 0 for genesis keys.
 	Generation uint64
+	// IsInterim marks a key that votes without being in the log (M7).
+	IsInterim bool
 }
 
 // KeyRequest asks the caller to generate two signing keys, have the issuer certify them, sync
@@ -185,7 +187,8 @@ type Effects struct {
 	// ChangedKeys lists what the newly executed blocks changed, for hints to watchers (R6).
 	ChangedKeys []state.ChangedKey
 
-	KeyRequest *KeyRequest
+	KeyRequest        *KeyRequest
+	InterimKeyRequest *InterimKeyRequest
 	// ErasedKeys lists public keys whose private keys the caller erases from its disk (M2).
 	ErasedKeys [][]byte
 	// MustRebind reports that a peer no longer accepts this replica's binding.
@@ -215,6 +218,7 @@ const (
 	NoticeSynchronized      NoticeKind = "synchronized"
 	NoticeRecoveryStarted   NoticeKind = "recovery_started"
 	NoticeKeyDistrusted     NoticeKind = "key_distrusted"
+	NoticeInterimKeyRefused NoticeKind = "interim_key_refused"
 	NoticeRecoveryFinished  NoticeKind = "recovery_finished"
 	NoticeSnapshotInstalled NoticeKind = "snapshot_installed"
 	NoticeCheckpointSaved   NoticeKind = "checkpoint_saved"

@@ -119,6 +119,6 @@ func (n *Node) signResults(results *operation.BlockResults) {
 	n.effects.SignedBlocks = append(n.effects.SignedBlocks, &SignedBlock{
 		Epoch:     n.getEpoch(),
 		Results:   results,
-		Signature: key.Signer.Sign(operation.BuildExecutedBytes(n.genesis.ClusterID, results.Executed)),
+		Signature: key.GetMemberSigner().Sign(operation.BuildExecutedBytes(n.genesis.ClusterID, results.Executed)),
 	})
 }

@@ -81,6 +81,7 @@ type Node struct {
 	prepared    PreparedWrites
 	freshness   LogFreshness
 	keys        keyring
+	interim     interimKeyring
 	recovery    recoveryState
 	peers       []*peer
 	reporter    statusReporter
@@ -132,6 +133,7 @@ func (n *Node) advance() {
 	}
 	n.confirmMemberList()
 	n.checkSynchronized()
+	n.requestInterimKey()
 	n.rotateKeys()
 	n.advanceCatchUp()
 	n.advanceTransfer()

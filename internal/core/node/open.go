@@ -61,6 +61,7 @@ func (n *Node) restore(config Config) error {
 		return err
 	}
 	n.core.CoreCount, n.core.IsSaturated = config.CoreCount, config.IsSaturated
+	n.core.PeerVotes = replay.peerVotes
 
 	n.recovery.isRecovering = replay.replicaState.GetIsRecovering()
 	n.recovery.keyGeneration = replay.replicaState.GetKeyGeneration()
@@ -138,6 +139,7 @@ type walReplay struct {
 	voting         *wire.VotingState
 	lock           *wire.Certificate
 	replicaState   *wire.ReplicaState
+	peerVotes      consensus.PeerVotes
 }
 
 func (r *walReplay) applyRecord(record *wire.Record) error {
@@ -159,12 +161,17 @@ func (r *walReplay) applyRecord(record *wire.Record) error {
 			return err
 		}
 		sequence = body.Commit.Ballot.Sequence
+		r.peerVotes.AddCertificate(body.Commit)
 	case *wire.Record_VotingState:
 		r.voting = body.VotingState
 	case *wire.Record_Lock:
 		r.lock = body.Lock
+		r.peerVotes.AddCertificate(body.Lock)
 	case *wire.Record_ReplicaState:
 		r.replicaState = body.ReplicaState
+		for _, vote := range body.ReplicaState.GetHighestPeerVotes() {
+			r.peerVotes.AddVote(vote)
+		}
 	default:
 		return fmt.Errorf("%w: the record has no body", ErrCorruptLog)
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -39,6 +40,7 @@ func (n *Node) buildReplicaState() *wire.Record_ReplicaState {
 		DistrustedKeys:        n.recovery.distrustedKeys,
 		Checkpoints:           n.checkpoints.digests,
 		FirstUnconfirmedIndex: n.recovery.firstUnconfirmedIndex,
+		HighestPeerVotes:      n.core.PeerVotes.ListVotes(),
 	}}
 }
 
@@ -101,7 +103,13 @@ func (n *Node) adoptEpoch() {
 			n.startRecovery("C3", "a signing key that is in force is not on the disk")
 		}
 	}
-	recovery.distrustedKeys = slices.DeleteFunc(slices.Clone(recovery.distrustedKeys), func(publicKey []byte) bool { return findKey(n.keys.keys, publicKey) == nil })
+	if own.AwaitedKey != nil && !n.hasSeenGeneration(own.Generation) {
+		n.startRecovery("C3", "the disk is older than the member's revoked keys")
+	}
+	// Every forgotten vote precedes the installation of keys that this process has generated.
+	if pending := n.keys.pending; pending != nil && bytes.Equal(pending.Active.Signer.GetPublicKey(), own.ActiveKey) {
+		recovery.distrustedKeys = nil
+	}
 	if !recovery.isRecovering {
 		recovery.keyGeneration = own.Generation
 		n.saveReplicaState()
@@ -116,6 +124,12 @@ func (n *Node) adoptEpoch() {
 	}
 	n.loadRotationRequest()
 	n.updateVoting()
+}
+
+// hasSeenGeneration reports whether this disk has held the member's keys of generation.
+func (n *Node) hasSeenGeneration(generation uint64) bool {
+	hasKey := slices.ContainsFunc(n.keys.keys, func(key SigningKey) bool { return key.Generation >= generation })
+	return hasKey || n.recovery.keyGeneration >= generation
 }
 
 // reportPosition leaves the issuer's position alone during a recovery, so that putting the right
@@ -159,8 +173,8 @@ func (n *Node) updateVoting() {
 	serving := &ServingState{Epoch: n.getEpoch(), Members: n.core.GetMembers(), MemberListSteps: n.getConfirmedSteps(), RequestedCheckpoints: &n.backups, PreparedWrites: &n.prepared}
 	serving.IsMemberListConfirmed, serving.LogFreshness = n.confirmedListVersion >= serving.Members.Version, &n.freshness
 	var signer signature.Signer
-	if key := findKey(n.keys.keys, serving.Epoch.GetActiveKey(n.self)); key != nil && n.isUpToDate() && !n.isAwaitingReplacement() {
-		if signer = key.Signer; !n.core.IsBehindRestoredLock() {
+	if key := n.findVotingKey(); key != nil && n.isUpToDate() && !n.isAwaitingReplacement() {
+		if signer = key.GetMemberSigner(); !n.core.IsBehindRestoredLock() {
 			serving.ActiveKey = cmp.Or(findKey(n.keys.recertified, key.Signer.GetPublicKey()), key)
 		}
 	}
@@ -173,18 +187,35 @@ func (n *Node) updateVoting() {
 // remember (C3). It does not start a recovery: the key may be a retired one that a Byzantine member
 // has stolen, and a lagging replica must then vote again as soon as it has caught up.
 func (n *Node) checkForgottenVote(member int, vote *wire.Vote) {
-	if vote.GetBallot() == nil || n.recovery.isIrreversible() || !n.core.IsAboveOwnVotes(vote.Ballot) || !n.core.ChargeSignatureChecks(member, len(n.keys.keys)) {
+	if vote.GetBallot() == nil || n.recovery.isIrreversible() || !n.core.IsAboveOwnVotes(vote.Ballot) || !n.core.ChargeSignatureChecks(member, 1+len(n.keys.keys)) {
 		return
 	}
+	keyID := n.identifyOwnKey(vote)
+	if keyID == nil || n.isDistrusted(keyID) {
+		return
+	}
+	n.recovery.distrustedKeys = append(slices.Clip(n.recovery.distrustedKeys), keyID)
+	n.saveReplicaState()
+	n.outbox.Notify(NoticeKeyDistrusted, n.self, "C3", fmt.Sprintf(
+		"a peer holds a vote of this replica for epoch=%d view=%d sequence=%d that the disk lacks",
+		vote.Ballot.Epoch, vote.Ballot.View, vote.Ballot.Sequence))
+	n.updateVoting()
+}
+
+// identifyOwnKey returns the public key with which this member signed vote, or nil. For an interim key it returns
+// the barrier's digest, which stands for all interim keys that name it.
+func (n *Node) identifyOwnKey(vote *wire.Vote) []byte {
 	message := membership.BuildBallotBytes(n.genesis.ClusterID, vote.Ballot)
 	for _, key := range n.keys.keys {
-		if publicKey := key.Signer.GetPublicKey(); !n.isDistrusted(publicKey) && n.verifier.Verify(publicKey, message, vote.Signature) {
-			n.recovery.distrustedKeys = append(slices.Clip(n.recovery.distrustedKeys), publicKey)
-			n.saveReplicaState()
-			n.outbox.Notify(NoticeKeyDistrusted, n.self, "C3", fmt.Sprintf("a peer holds a vote of this replica for epoch=%d view=%d sequence=%d that the disk lacks", vote.Ballot.Epoch, vote.Ballot.View, vote.Ballot.Sequence))
-			n.updateVoting()
+		if publicKey := key.Signer.GetPublicKey(); n.verifier.Verify(publicKey, message, vote.Signature) {
+			return publicKey
 		}
 	}
+	identity, err := n.members.IdentifySigner(message, vote.Signature, nil)
+	if err != nil || identity.Member != n.self || identity.Interim == nil {
+		return nil
+	}
+	return identity.Interim.BarrierDigest[:]
 }
 
 func (n *Node) isDistrusted(publicKey []byte) bool {
@@ -194,5 +225,7 @@ func (n *Node) isDistrusted(publicKey []byte) bool {
 // isAwaitingReplacement reports that the replica cannot vote until the others have ordered new keys for it,
 // and it has synced that.
 func (n *Node) isAwaitingReplacement() bool {
-	return n.recovery.isRecovering || n.recovery.isEndUnsynced || n.isDistrusted(n.getEpoch().GetActiveKey(n.self))
+	own := n.getEpoch().GetMemberKeys(n.self)
+	isDistrusted := n.isDistrusted(own.ActiveKey) || n.isDistrusted(own.AwaitedKey.GetBarrierDigest())
+	return n.recovery.isRecovering || n.recovery.isEndUnsynced || isDistrusted
 }

@@ -196,7 +196,12 @@ func (n *Node) submitInstallKeys(generation uint64) {
 // eraseUnusableKeys erases the keys that are retired or can no longer be installed (M2). An expiry does not
 // suffice, because log time can go backward (O8), and any member may hold the command.
 func (n *Node) eraseUnusableKeys() {
-	generation := n.execution.head.Epoch.GetMemberKeys(n.self).Generation
+	own := n.execution.head.Epoch.GetMemberKeys(n.self)
+	generation := own.Generation
+	// One block can install and revoke a pair, which must still show that this disk has generated it (C3).
+	if own.AwaitedKey != nil && n.recovery.keyGeneration < generation {
+		generation--
+	}
 	n.eraseKeys(func(key SigningKey) bool { return key.Generation <= generation })
 }
 

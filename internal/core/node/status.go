@@ -121,7 +121,7 @@ func (n *Node) sendStatuses() {
 			status.EchoTimeNs = received.SendTimeNs + int64(n.clock.Now.Sub(n.peers[member].statusArrivalTime))
 		}
 		if !received.GetIsSynchronized() {
-			status.HighestVoteOfReceiver = n.core.GetHighestVote(member)
+			status.HighestVoteOfReceiver = n.core.PeerVotes.GetVote(member)
 		}
 		n.outbox.Send(member, &wire.PeerMessage{Body: &wire.PeerMessage_Status{Status: status}})
 	}
@@ -149,7 +149,7 @@ func (n *Node) handleStatus(member int, status *wire.Status) {
 // completeProofs adds the signer's certificates, so that a proof of equivocation verifies by itself.
 func (n *Node) completeProofs() {
 	for _, notice := range n.outbox.Notices {
-		if notice.Proof != nil {
+		if notice.Proof != nil && notice.SignerKey != "" { // The signature of an interim key has its own.
 			var err error
 			if notice.Proof.SignerChain, err = n.machine.GetSigningKeyChain([]byte(notice.SignerKey)); err != nil {
 				n.fail(err)

@@ -39,6 +39,8 @@ type Identity struct {
 	// Fingerprints identifies each certificate of the chain, leaf first, and then what the leaf was renewed
 	// from, for revocation (M10).
 	Fingerprints []wire.Digest
+	// Interim is nil unless the leaf certifies an interim signing key.
+	Interim *InterimClaim
 }
 
 // ComputeFingerprint identifies a certificate by its public key. The digest of the certificate
@@ -111,6 +113,7 @@ func (c *Chain) parseLeaf() error {
 	}
 	c.identity.Fingerprints = append(c.identity.Fingerprints, c.listInheritedFingerprints()...)
 	c.identity.FirstIssuedUnix = c.parseFirstIssuance()
+	c.identity.Interim = c.parseInterimClaim()
 	return nil
 }
 

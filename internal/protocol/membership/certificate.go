@@ -26,7 +26,7 @@ type SignedMessage struct {
 	Signature []byte
 }
 
-// VerifySignature checks one signature under the member's active key in this epoch.
+// VerifySignature checks one signature under the member's active or interim key in this epoch.
 func (e *Epoch) VerifySignature(verifier *signature.Verifier, signed SignedMessage) error {
 	return e.verifyUnderActiveKey(verifier.VerifyMemberSignature, signed)
 }
@@ -37,8 +37,11 @@ func (e *Epoch) VerifyReceiptSignature(verifier *signature.Verifier, signed Sign
 }
 
 func (e *Epoch) verifyUnderActiveKey(verify func(publicKey, message, signature []byte) bool, signed SignedMessage) error {
-	key := e.GetActiveKey(int(signed.Member))
-	if key == nil || !verify(key, signed.Message, signed.Signature) {
+	key, plainSignature, err := e.ResolveSigningKey(int(signed.Member), signed.Signature)
+	if err != nil {
+		return fmt.Errorf("%w: member=%d epoch=%d: %v", ErrInvalidSignature, signed.Member, e.Number, err)
+	}
+	if !verify(key, signed.Message, plainSignature) {
 		return fmt.Errorf("%w: member=%d epoch=%d", ErrInvalidSignature, signed.Member, e.Number)
 	}
 	return nil

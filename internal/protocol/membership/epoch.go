@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -27,6 +28,9 @@ type Epoch struct {
 	Keys           []*wire.MemberKeys
 	Encoded        []byte
 	Digest         wire.Digest
+
+	// interimKeys is laid out by member, and is nil unless one awaits a key.
+	interimKeys []atomic.Pointer[verifiedInterimKey]
 }
 
 // ComputeEpochDigest returns the digest of an encoded epoch record.
@@ -44,7 +48,15 @@ func DecodeEpoch(encoded []byte, clusterID wire.Digest, members *MemberList) (*E
 	if len(message.Keys) != members.GetMemberCount() {
 		return nil, fmt.Errorf("%w: keys for %d members, expected %d", ErrInvalidEpoch, len(message.Keys), members.GetMemberCount())
 	}
+	var interimKeys []atomic.Pointer[verifiedInterimKey]
 	for member, keys := range message.Keys {
+		if awaited := keys.AwaitedKey; awaited != nil {
+			mayAwait := len(keys.ActiveKey)+len(keys.StandbyKey) == 0 && !keys.IsSuspended && members.IsVoter(member)
+			if !mayAwait || len(awaited.BarrierDigest) != len(wire.Digest{}) {
+				return nil, fmt.Errorf("%w: member=%d has an invalid awaited_key", ErrInvalidEpoch, member)
+			}
+			interimKeys = make([]atomic.Pointer[verifiedInterimKey], len(message.Keys))
+		}
 		for _, key := range [][]byte{keys.ActiveKey, keys.StandbyKey} {
 			if len(key) != 0 && (len(key) != signature.Ed25519KeySize || keys.IsSuspended || !members.IsVoter(member)) {
 				return nil, fmt.Errorf("%w: member=%d key_length=%d is_suspended=%t", ErrInvalidEpoch, member, len(key), keys.IsSuspended)
@@ -66,6 +78,7 @@ func DecodeEpoch(encoded []byte, clusterID wire.Digest, members *MemberList) (*E
 		Keys:           message.Keys,
 		Encoded:        encoded,
 		Digest:         ComputeEpochDigest(encoded),
+		interimKeys:    interimKeys,
 	}, nil
 }
 

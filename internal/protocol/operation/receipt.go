@@ -58,6 +58,9 @@ func verifySigners(signatures []*wire.MemberSignature, epoch *membership.Epoch, 
 	originalChainBudget := len(chains) - epoch.GetFaultCount() - 1
 	for index, encodedChain := range chains {
 		member := int(signatures[index].Member)
+		if epoch.GetAwaitedKey(member) != nil {
+			continue // The signature was verified with the chain that it carries (M7).
+		}
 		identity, err := epoch.VerifySigningChainAtIssuance(encodedChain)
 		if err != nil && originalChainBudget > 0 && !pki.HasWorkloadAuthority(encodedChain) {
 			originalChainBudget--

@@ -9,12 +9,13 @@ import (
 )
 
 // CheckAnswer returns why a client must not count a direct answer (R3). epoch is the record that the answer
-// names, or nil, and isBound reports whether the member's own connection has an unexpired binding to a key.
-func CheckAnswer(members *membership.MemberList, epoch *membership.Epoch, answer *wire.FrameAnswer, isBound func(key []byte) bool) error {
+// names, or nil, and isBound reports whether the member's own connection has an unexpired binding to its
+// voting key in that epoch.
+func CheckAnswer(members *membership.MemberList, epoch *membership.Epoch, answer *wire.FrameAnswer, isBound func() bool) error {
 	if err := checkEpoch(members, epoch, answer.GetEpochDigest()); err != nil {
 		return err
 	}
-	if activeKey := epoch.GetActiveKey(int(answer.Member)); activeKey == nil || !isBound(activeKey) {
+	if !membership.CanVote(epoch.GetMemberKeys(int(answer.Member))) || !isBound() {
 		return fmt.Errorf("%w: epoch=%d", ErrInactiveKey, epoch.Number)
 	}
 	var buffer [16][]byte

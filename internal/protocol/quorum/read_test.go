@@ -50,7 +50,7 @@ func startTally(t *testing.T, epoch *membership.Epoch, members ...int) *quorum.R
 
 // addCheckedAnswer does what a client does with an answer on a connection that is bound to boundKey.
 func addCheckedAnswer(tally *quorum.ReadTally, members *membership.MemberList, epoch *membership.Epoch, boundKey []byte, answer *wire.FrameAnswer) error {
-	if err := quorum.CheckAnswer(members, epoch, answer, func(key []byte) bool { return bytes.Equal(key, boundKey) }); err != nil {
+	if err := quorum.CheckAnswer(members, epoch, answer, func() bool { return bytes.Equal(epoch.GetActiveKey(int(answer.Member)), boundKey) }); err != nil {
 		return err
 	}
 	return tally.AddAnswer(answer)
@@ -125,7 +125,7 @@ func TestR3SuspendedMemberDoesNotCount(t *testing.T) {
 	keys[0] = &wire.MemberKeys{IsSuspended: true}
 	epoch, err := f.oldEpoch.BuildNext(5, wire.Digest{5}, f.oldEpoch.MemberList, keys)
 	require.NoError(t, err)
-	require.ErrorIs(t, quorum.CheckAnswer(epoch.MemberList, epoch, buildFullAnswer(0, epoch, 9, 9), func([]byte) bool { return true }), quorum.ErrInactiveKey)
+	require.ErrorIs(t, quorum.CheckAnswer(epoch.MemberList, epoch, buildFullAnswer(0, epoch, 9, 9), func() bool { return true }), quorum.ErrInactiveKey)
 }
 
 func TestR3AppliesToEachReadOfFrame(t *testing.T) {

@@ -177,11 +177,23 @@ func (c *call) certifyReplicaKey(role pki.Role, request *wire.CertificateRequest
 	if c.isRevoked.Load() { // The replica must ask another issuer.
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrUnavailable, errRevokedIssuer)
 	}
-	chain, err := c.authority.IssueReplicaKey(role, c.caller.Fingerprints[0], request.PublicKey, pki.NewValidity(c.now, 2*c.rotationInterval, c.clockSkew))
+	chain, err := c.issueReplicaKey(role, request)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)
 	}
 	return []*wire.IssuerResult{{Kind: &wire.IssuerResult_Chain{Chain: chain}}}, nil
+}
+
+func (c *call) issueReplicaKey(role pki.Role, request *wire.CertificateRequest) (*wire.CertificateChain, error) {
+	validity := pki.NewValidity(c.now, 2*c.rotationInterval, c.clockSkew)
+	if role != pki.RoleReplicaSigning || len(request.BarrierDigest) == 0 {
+		return c.authority.IssueReplicaKey(role, c.caller.Fingerprints[0], request.PublicKey, validity)
+	}
+	barrierDigest, err := wire.ParseDigest(request.BarrierDigest)
+	if err != nil {
+		return nil, err
+	}
+	return c.authority.IssueInterimKey(c.caller.Fingerprints[0], barrierDigest, request.PublicKey, validity)
 }
 
 func (c *call) reportPosition(reported *wire.WalPosition) ([]*wire.IssuerResult, error) {

@@ -42,7 +42,7 @@ func (c *clientConn) handleBackupFetch(requestID uint64, request *wire.BackupFet
 	}
 	c.sendBackupPart(requestID, &wire.BackupPart{
 		Epoch: serving.Epoch.Encoded, StateDigest: digest[:], Chain: serving.ActiveKey.Chain,
-		Signature: serving.ActiveKey.Signer.Sign(operation.BuildCheckpointBytes(serving.Epoch, request.Sequence, digest)),
+		Signature: serving.ActiveKey.GetMemberSigner().Sign(operation.BuildCheckpointBytes(serving.Epoch, request.Sequence, digest)),
 	}, nil)
 	return nil
 }

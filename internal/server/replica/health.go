@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -73,7 +74,7 @@ func (r *replica) checkLogTime(status node.Status, now time.Time) error {
 // countVotingPeers counts the connected peers that state that they can vote and are not stopping.
 func countVotingPeers(status node.Status) (count int) {
 	for member, peer := range status.Peers {
-		if status.Epoch.GetActiveKey(member) != nil && peer.Status.GetIsSynchronized() && !peer.Status.IsRecovering && !peer.Status.IsLeaving {
+		if membership.CanVote(status.Epoch.GetMemberKeys(member)) && peer.Status.GetIsSynchronized() && !peer.Status.IsRecovering && !peer.Status.IsLeaving {
 			count++
 		}
 	}
@@ -109,6 +110,9 @@ func (r *replica) addHealth(report *wire.StatusReport, status node.Status, now t
 	}
 	if status.IsAwaitingIssuers {
 		report.Alarms = append(report.Alarms, "one of its issuers has not confirmed its disk (C3)")
+	}
+	if r.isPositionUnacknowledged() {
+		report.Alarms = append(report.Alarms, "no issuer has acknowledged its WAL position (C3)")
 	}
 	if report.IsDiskFull {
 		report.Alarms = append(report.Alarms, "its disk is full (C6)")

@@ -64,6 +64,9 @@ func (r *replica) applyEffects(effects *node.Effects) {
 	if effects.Position != nil {
 		r.position.Store(effects.Position)
 	}
+	if effects.InterimKeyRequest != nil {
+		r.interimKeyRequests.push(*effects.InterimKeyRequest)
+	}
 	if effects.KeyRequest != nil {
 		r.keyRequests.push(*effects.KeyRequest)
 	}

@@ -110,7 +110,9 @@ func (c statusCollector) collectMember(sink metricSink, member int, entry *wire.
 	addGauge("connected", "1 if the member has a bound channel to this replica.", convertFlag(entry.IsConnected))
 	addGauge("key_generation", "The member's key generation.", float64(entry.Keys.GetGeneration()))
 	addGauge("key_overdue", "1 if the member's keys are older than two rotation intervals.", convertFlag(entry.IsKeyOverdue))
-	addGauge("revocation_deferred", "1 if the revocation of the member's last key is deferred (M7).", convertFlag(entry.HasDeferredRevocation))
+	addGauge("awaits_key", "1 from the revocation of the member's last key until it installs new ones (M7).",
+		convertFlag(entry.Keys.GetAwaitedKey() != nil))
+	addGauge("revocation_deferred", "1 if an earlier release deferred the revocation of the member's key.", convertFlag(entry.HasDeferredRevocation))
 	addGauge("equivocated", "1 if this replica holds a proof of equivocation against the member.", convertFlag(c.proofs.hasProof(member)))
 	if peer.Status != nil {
 		offset := time.Unix(0, peer.Status.WallTimeNs).Sub(peer.StatusTime.Add(-peer.RoundTrip / 2))

@@ -14,6 +14,8 @@ const (
 	positionReportInterval = 100 * time.Millisecond
 	// issuerProbeInterval keeps the issuer's health known while the position does not change.
 	issuerProbeInterval = time.Second
+	// After positionAlarmDelay without an acknowledgment, only the peers could reveal a rollback (C3).
+	positionAlarmDelay = 5 * time.Second
 )
 
 // fetchPosition waits for the position that at least one issuer holds (C3). It fails only when ctx ends.
@@ -53,6 +55,7 @@ func (r *replica) reportPositions(ctx context.Context) {
 		if position := r.position.Load(); (position == nil || *position == reported) && time.Since(reportTime) < issuerProbeInterval {
 			continue
 		}
+		r.unacknowledgedSince.Store(new(time.Now()))
 		r.retryUntilSuccess(ctx, "cannot report the WAL position to the issuer", func(ctx context.Context) error {
 			if position := r.position.Load(); position != nil {
 				reported = *position
@@ -60,6 +63,13 @@ func (r *replica) reportPositions(ctx context.Context) {
 			_, err := r.issuer.ReportPosition(ctx, r.enrollment, &wire.WalPosition{KeyGeneration: reported.KeyGeneration, RecordIndex: reported.RecordIndex})
 			return err
 		})
+		r.unacknowledgedSince.Store(nil)
 		reportTime = time.Now()
 	}
+}
+
+// isPositionUnacknowledged reports whether no issuer has stored the latest report within positionAlarmDelay.
+func (r *replica) isPositionUnacknowledged() bool {
+	since := r.unacknowledgedSince.Load()
+	return since != nil && time.Since(*since) > positionAlarmDelay
 }

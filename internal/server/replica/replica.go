@@ -55,11 +55,14 @@ type replica struct {
 	isRunning, isLeaving, isIssuerReachable atomic.Bool
 	store                                   atomic.Pointer[kvstore.Store]
 
-	walWriter   *walWriter
-	lanes       [node.LaneCount]*workQueue[node.Job]
-	keyRequests *workQueue[node.KeyRequest]
-	keyErasures *workQueue[[]byte]
-	position    atomic.Pointer[node.Position]
+	walWriter          *walWriter
+	lanes              [node.LaneCount]*workQueue[node.Job]
+	keyRequests        *workQueue[node.KeyRequest]
+	interimKeyRequests *workQueue[node.InterimKeyRequest]
+	keyErasures        *workQueue[[]byte]
+	position           atomic.Pointer[node.Position]
+	// unacknowledgedSince is nil unless a report of the position is in progress.
+	unacknowledgedSince atomic.Pointer[time.Time]
 
 	credentials atomic.Pointer[channelCredentials]
 	mustRenew   wakeup
@@ -82,17 +85,18 @@ type replica struct {
 func newReplica(genesis *membership.Genesis, members *membership.MemberList, self int, dialAddresses map[string]string, logger *slog.Logger) *replica {
 	tracker := newMemberTracker(members)
 	r := &replica{
-		members:        tracker,
-		genesis:        genesis,
-		self:           self,
-		verifier:       signature.NewVerifier(verifierCapacity),
-		monitor:        newMonitor(logger, tracker),
-		inbox:          newInbox(members.GetMemberCount()),
-		statusRequests: make(chan chan node.Status),
-		keyRequests:    newWorkQueue[node.KeyRequest](),
-		keyErasures:    newWorkQueue[[]byte](),
-		mustRenew:      newWakeup(),
-		fileLimit:      transport.GetFileLimit(),
+		members:            tracker,
+		genesis:            genesis,
+		self:               self,
+		verifier:           signature.NewVerifier(verifierCapacity),
+		monitor:            newMonitor(logger, tracker),
+		inbox:              newInbox(members.GetMemberCount()),
+		statusRequests:     make(chan chan node.Status),
+		keyRequests:        newWorkQueue[node.KeyRequest](),
+		interimKeyRequests: newWorkQueue[node.InterimKeyRequest](),
+		keyErasures:        newWorkQueue[[]byte](),
+		mustRenew:          newWakeup(),
+		fileLimit:          transport.GetFileLimit(),
 	}
 	for lane := range r.lanes {
 		r.lanes[lane] = newWorkQueue[node.Job]()
@@ -209,6 +213,7 @@ func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, 
 	workers.Go(func() { r.persistMembers(ctx, settings.TrustFile) })
 	workers.Go(func() { r.renewCredentials(ctx) })
 	workers.Go(func() { r.recertifyActiveKey(ctx) })
+	workers.Go(func() { r.createInterimKeys(ctx) })
 	workers.Go(func() { r.proofs.run(ctx) })
 	workers.Go(func() {
 		defer stop()

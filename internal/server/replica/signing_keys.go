@@ -86,7 +86,7 @@ func (r *replica) recertifyActiveKey(ctx context.Context) {
 	margin := time.Duration(r.genesis.Message.Parameters.RotationIntervalNs) / 2
 	for sleepFor(ctx, min(margin/4, maxRenewalCheckInterval)) {
 		key := r.node.GetServingState().ActiveKey
-		if key == nil || time.Until(key.NotAfter) > margin {
+		if key == nil || key.IsInterim || time.Until(key.NotAfter) > margin {
 			continue
 		}
 		callCtx, cancel := context.WithTimeout(ctx, issuerCallTimeout)

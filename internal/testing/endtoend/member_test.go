@@ -17,7 +17,7 @@ func TestMemberRotateReplacesKeys(t *testing.T) {
 	})
 }
 
-func TestRevokingLastKeyIsDeferredAndSuspensionIsImmediate(t *testing.T) {
+func TestRevocationOfLastKeyAndSuspensionAreImmediate(t *testing.T) {
 	const target = 6
 	cluster := StartCluster(t, Options{})
 	session := cluster.OpenSession(0)
@@ -25,11 +25,12 @@ func TestRevokingLastKeyIsDeferredAndSuspensionIsImmediate(t *testing.T) {
 
 	// A replica that is down cannot replace its keys, so the second revocation names its last one.
 	cluster.KillReplicas(target)
-	require.Contains(t, cluster.RequireCommand(0, "member", "revoke", "org7"), "Revoked")
-	deferred := cluster.RunCommand(0, "member", "revoke", "org7")
-	require.Equal(t, 1, deferred.ExitStatus)
-	require.Empty(t, deferred.Stdout)
-	require.Regexp(t, `(?s)not done.*SUSPEND.*heptad member suspend org7`, deferred.Stderr)
+	for range 3 { // The active key, the standby key and the interim keys.
+		require.Contains(t, cluster.RequireCommand(0, "member", "revoke", "org7"), "Revoked")
+	}
+	cluster.WaitForMembers("a member without keys", []int{target}, func(_ int, status client.MemberStatus) bool {
+		return status.AwaitsKey && status.ActiveKey == ""
+	})
 
 	// The decision needs f+1 = 3 distinct companies.
 	for _, member := range []int{0, 0, 1} {

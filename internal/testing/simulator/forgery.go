@@ -26,7 +26,12 @@ func (s *Simulation) isRetired(member int, publicKey []byte) bool {
 func (a *adversary) findSigner(epochNumber uint64, member int) signature.Signer {
 	s := a.simulation
 	for number := int(min(epochNumber, s.ledger.getLatestEpoch().Number)); number >= 0; number-- {
-		if key := s.ledger.epochs[number].GetActiveKey(member); key != nil && (a.isLiar(member) || s.isRetired(member, key)) {
+		epoch := s.ledger.epochs[number]
+		interimKeys := s.listInterimKeys(epoch, member)
+		if len(interimKeys) > 0 && (a.isLiar(member) || s.isInterimKeyRetired(epoch, member)) {
+			return drawElement(s.random, interimKeys...)
+		}
+		if key := epoch.GetActiveKey(member); key != nil && (a.isLiar(member) || s.isRetired(member, key)) {
 			return s.signers[string(key)].Signer
 		}
 	}
@@ -40,7 +45,7 @@ func (a *adversary) signBallot(ballot *wire.Ballot, member uint32, target *[]byt
 	if ballot == nil {
 		return
 	}
-	if signer := a.findSigner(ballot.Epoch, int(member)); signer != nil && (a.isLiar(int(member)) || !s.ledger.isSignedByActiveKey(ballot, member, *target)) {
+	if signer := a.findSigner(ballot.Epoch, int(member)); signer != nil && (a.isLiar(int(member)) || !s.isSignedByVotingKey(ballot, member, *target)) {
 		*target = signer.Sign(membership.BuildBallotBytes(s.genesis.ClusterID, ballot))
 	}
 }

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -10,25 +9,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
-
-// The issuer has missed the last reports, and the peers have restarted since they saw the votes.
-func TestRollbackThatNobodyWitnessedIsDetected(t *testing.T) {
-	s := startCluster(t, 4)
-	rollBack, issuerPosition := s.SaveDisk(3), s.companies[3].issuerPosition
-	s.BlockClients(2)
-	requireSavedPut(t, s, 0)
-	rollBack()
-	s.companies[3].issuerPosition = issuerPosition
-	for member := range 3 {
-		s.Kill(member)
-		s.Start(member)
-	}
-	s.Start(3)
-	require.NoError(t, s.RunFor(time.Second))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
-		require.NotEmpty(t, slices.Concat(s.GetNotices(node.NoticeRecoveryStarted), s.GetNotices(node.NoticeKeyDistrusted)))
-	})
-}
 
 func TestHandOverFinishesWithoutTheReplacedMember(t *testing.T) {
 	const down, replaced, added = 2, 3, 4

@@ -94,12 +94,6 @@ func (l *ledger) addBlock(encoded []byte) *operation.Block {
 	return block
 }
 
-func (l *ledger) isSignedByActiveKey(ballot *wire.Ballot, member uint32, voteSignature []byte) bool {
-	epoch := l.findEpoch(ballot.Epoch)
-	return epoch != nil && int(member) < len(epoch.Keys) &&
-		l.verifier.Verify(epoch.Keys[member].ActiveKey, membership.BuildBallotBytes(l.genesis.ClusterID, ballot), voteSignature)
-}
-
 // areOnOneChain reports whether the block of one ballot equals or descends from that of the other.
 func (l *ledger) areOnOneChain(first, second *wire.Ballot) bool {
 	if first.Sequence > second.Sequence {
@@ -157,7 +151,7 @@ func (s *Simulation) checkCertificate(writer *process, certificate *wire.Certifi
 		return false
 	}
 	for _, entry := range certificate.Signatures {
-		if s.ledger.isSignedByActiveKey(ballot, entry.Member, entry.Signature) {
+		if s.isSignedByVotingKey(ballot, entry.Member, entry.Signature) {
 			signers[entry.Member] = true
 		}
 	}

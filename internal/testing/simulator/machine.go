@@ -193,7 +193,7 @@ func (s *Simulation) isFaulty(owner *company) bool {
 	}
 	// New keys are of no use until a quorum has executed their barrier and started the epoch.
 	isKeyless := slices.ContainsFunc(s.ledger.epochs[s.startedEpoch:], func(epoch *membership.Epoch) bool {
-		return epoch.IsVoter(owner.Index) && epoch.GetActiveKey(owner.Index) == nil
+		return epoch.IsVoter(owner.Index) && !membership.CanVote(epoch.GetMemberKeys(owner.Index))
 	})
 	return owner.machine.isByzantine || owner.isDamaged || owner.isUnconfirmed || owner.isStopped || owner.isSuspensionPending || isKeyless
 }

@@ -24,6 +24,13 @@ func (s *Simulation) RevokeKey(company, member int, publicKey []byte) *Write {
 	return s.SendCommand(company, &wire.MembershipCommand{Kind: &wire.MembershipCommand_RevokeKey{RevokeKey: &wire.RevokeKey{Member: uint32(member), PublicKey: publicKey}}})
 }
 
+// RevokeInterimKeys has company revoke the interim keys with which member votes in the latest epoch.
+func (s *Simulation) RevokeInterimKeys(company, member int) *Write {
+	barrier := s.ledger.getLatestEpoch().GetAwaitedKey(member).GetBarrierDigest()
+	revoke := &wire.RevokeKey{Member: uint32(member), BarrierDigest: barrier}
+	return s.SendCommand(company, &wire.MembershipCommand{Kind: &wire.MembershipCommand_RevokeKey{RevokeKey: revoke}})
+}
+
 // injectRotation rotates the keys of one member or of all.
 func (s *Simulation) injectRotation(target *machine) func() {
 	isForAll := s.random.drawBool(0.4)
@@ -35,9 +42,13 @@ func (s *Simulation) injectRotation(target *machine) func() {
 	return nil
 }
 
-// injectRevocation revokes a member's active key, its standby key or both.
+// injectRevocation revokes a member's active key, its standby key or both, or else its interim keys.
 func (s *Simulation) injectRevocation(target *machine) func() {
 	keys := s.ledger.getLatestEpoch().GetMemberKeys(target.member)
+	if keys.AwaitedKey != nil {
+		s.RevokeInterimKeys(s.random.IntN(len(s.companies)), target.member)
+		return nil
+	}
 	for _, key := range drawElement(s.random, [][]byte{keys.ActiveKey}, [][]byte{keys.StandbyKey}, [][]byte{keys.ActiveKey, keys.StandbyKey}) {
 		s.RevokeKey(s.random.IntN(len(s.companies)), target.member, key)
 	}

@@ -206,6 +206,9 @@ func (p *process) flushEffects() {
 		p.followMembers()
 		p.frontend.HandleReadStateChange(p.readClock())
 	}
+	if effects.InterimKeyRequest != nil {
+		p.scheduleInterimKeyCreation(effects.InterimKeyRequest.BarrierDigest)
+	}
 	if effects.KeyRequest != nil {
 		p.scheduleKeyCreation(effects.KeyRequest.Generation)
 	}

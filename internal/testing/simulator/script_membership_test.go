@@ -119,27 +119,6 @@ func TestM4RotationNeitherDeposesNorRestoresPrimary(t *testing.T) {
 	}
 }
 
-func TestM7RevokingEveryKeyDoesNotHaltCluster(t *testing.T) {
-	s := startCluster(t, 4)
-	genesisKeys := s.GetEpochs()[0].Keys
-	for member, keys := range genesisKeys {
-		s.SetIssuerDown(member, true) // No member can replace a key.
-		waitForCode(t, s, s.RevokeKey(3, member, keys.ActiveKey), wire.Code_CODE_OK)
-		waitForCode(t, s, s.RevokeKey(3, member, keys.StandbyKey), wire.Code_CODE_DEFERRED)
-		require.Equal(t, keys.StandbyKey, s.ledger.getLatestEpoch().GetActiveKey(member))
-	}
-	requireSavedPut(t, s, 0)
-
-	for member := range genesisKeys {
-		s.SetIssuerDown(member, false)
-	}
-	waitForNewKeys(t, s, 0, 1, 2, 3)
-	for member, keys := range genesisKeys {
-		require.True(t, s.isRetired(member, keys.StandbyKey))
-	}
-	requireSavedPut(t, s, 0)
-}
-
 // TestEclipsedReplicaRejectsCertificateOfRetiredKeys gives a replica that missed three rotations a
 // forged block with a certificate that is valid in its epoch: two liars and three retired keys.
 func TestEclipsedReplicaRejectsCertificateOfRetiredKeys(t *testing.T) {

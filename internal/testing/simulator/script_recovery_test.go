@@ -188,3 +188,21 @@ func TestAlteredSnapshotPartIsRejectedAndFetchedElsewhere(t *testing.T) {
 		})
 	}
 }
+
+// The issuer has missed the last reports, and the peers have restarted since they saw the votes.
+func TestRollbackThatNoRunningProcessWitnessedIsDetected(t *testing.T) {
+	s := startCluster(t, 4)
+	rollBack, issuerPosition := s.SaveDisk(3), s.companies[3].issuerPosition
+	s.BlockClients(2)
+	requireSavedPut(t, s, 0)
+	rollBack()
+	s.companies[3].issuerPosition = issuerPosition
+	for member := range 3 {
+		s.Kill(member)
+		s.Start(member)
+	}
+	s.Start(3)
+	require.NoError(t, s.RunFor(time.Second))
+	require.True(t, hasNotice(s, 3, node.NoticeKeyDistrusted, "C3"))
+	require.NoError(t, s.Converge())
+}

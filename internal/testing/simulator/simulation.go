@@ -49,8 +49,9 @@ type Simulation struct {
 	network   network
 	adversary *adversary
 	// signers holds every signing key that was issued, by public key.
-	signers    map[string]membership.Credential
-	valueCount uint64
+	signers     map[string]membership.Credential
+	interimKeys map[interimKeyOwner][]membership.InterimSigner
+	valueCount  uint64
 	// hosts holds the clients and the operators.
 	hosts            []*client
 	writesByDeadline map[int64]*Write
@@ -96,6 +97,7 @@ func New(options Options) *Simulation {
 		verifier:     signature.NewVerifier(verifierCapacity),
 		network:      network{blockedLinks: map[link]bool{}},
 		signers:      map[string]membership.Credential{},
+		interimKeys:  map[interimKeyOwner][]membership.InterimSigner{},
 		model:        model{states: []modelState{{}}, writes: map[wire.Digest]*Write{}, forbiddenWrites: map[wire.Digest]forbiddenWrite{}},
 		commitCounts: map[string]int{},
 		enteredViews: map[uint64]bool{},

@@ -108,7 +108,7 @@ func (s *Simulation) checkNewView(sender *process, newView *wire.NewView) {
 	var highest votePosition
 	signers := map[uint32]bool{}
 	for _, vote := range newView.ViewChanges {
-		if ballot := vote.Ballot; ballot.Epoch == newView.Epoch && ballot.View == newView.View && s.ledger.isSignedByActiveKey(ballot, vote.Member, vote.Signature) {
+		if ballot := vote.Ballot; ballot.Epoch == newView.Epoch && ballot.View == newView.View && s.isSignedByVotingKey(ballot, vote.Member, vote.Signature) {
 			signers[vote.Member] = true
 			if lock := (votePosition{0, ballot.LockView, ballot.Sequence}); highest.isBefore(lock) {
 				highest = lock
@@ -167,7 +167,7 @@ func (s *Simulation) checkVote(sender *process, vote *wire.Vote) {
 		return
 	}
 	history.ballots[slot] = ballot
-	if !s.ledger.isSignedByActiveKey(ballot, vote.Member, vote.Signature) {
+	if !s.isSignedByVotingKey(ballot, vote.Member, vote.Signature) {
 		s.failf(RuleRetiredKey, "%s signed %s with a key that is not its active key in that epoch", sender.name, formatBallot(ballot))
 	}
 	s.checkVoteIsDurable(sender, ballot)

@@ -19,12 +19,12 @@ var requestPathMutations = []mutation{
 	},
 	{
 		name:      "direct_answer_under_any_key",
-		edits:     []edit{{"internal/core/clientcore/read_frame.go", "return keys.hasKey(key, h.now)", "return frame.relay == noRelay || keys.hasKey(key, h.now)"}},
+		edits:     []edit{{"internal/core/clientcore/read_frame.go", "return keys.hasKey(epoch, int(answer.Member), h.now)", "return frame.relay == noRelay || keys.hasKey(epoch, int(answer.Member), h.now)"}},
 		detectors: []detector{{simulatorPackage, "TestR3DirectAnswerNeedsBindingWithActiveKey", "linearizability at .*R3 violated"}},
 	},
 	{
 		name:      "relayed_answer_under_any_key",
-		edits:     []edit{{"internal/core/clientcore/read_frame.go", "return keys.hasKey(key, h.now)", "return frame.relay != noRelay || keys.hasKey(key, h.now)"}},
+		edits:     []edit{{"internal/core/clientcore/read_frame.go", "return keys.hasKey(epoch, int(answer.Member), h.now)", "return frame.relay != noRelay || keys.hasKey(epoch, int(answer.Member), h.now)"}},
 		detectors: []detector{{simulatorPackage, "TestR3RelayedAnswerNeedsBindingWithActiveKey", "linearizability at .*R3 violated"}},
 	},
 	{

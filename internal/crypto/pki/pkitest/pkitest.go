@@ -169,9 +169,20 @@ func (c *Company) IssueFor(role pki.Role, name string, now time.Time, lifetime t
 
 // Certify is IssueFor for an existing private key.
 func (c *Company) Certify(role pki.Role, name string, privateKey ed25519.PrivateKey, now time.Time, lifetime time.Duration) Key {
-	signer := signature.NewEd25519Signer(privateKey)
 	validity := pki.NewValidity(now, lifetime, time.Duration(c.parameters.MaxClockSkewNs))
-	chain := requireValue(c.Issuer.Issue(role, name, signer.GetPublicKey(), validity))
+	return c.buildKey(privateKey, requireValue(c.Issuer.Issue(role, name, privateKey[ed25519.SeedSize:], validity)))
+}
+
+// IssueInterimKey returns a signing key that votes after this barrier (M7).
+func (c *Company) IssueInterimKey(barrierDigest wire.Digest, now time.Time) Key {
+	privateKey, lifetime := c.GenerateKey(), 2*time.Duration(c.parameters.RotationIntervalNs)
+	validity := pki.NewValidity(now, lifetime, time.Duration(c.parameters.MaxClockSkewNs))
+	chain := requireValue(c.Issuer.IssueInterimKey(wire.Digest{}, barrierDigest, privateKey[ed25519.SeedSize:], validity))
+	return c.buildKey(privateKey, chain)
+}
+
+func (c *Company) buildKey(privateKey ed25519.PrivateKey, chain *wire.CertificateChain) Key {
+	signer := signature.NewEd25519Signer(privateKey)
 	identity := requireValue(pki.ParseChain(chain)).GetUnverifiedIdentity()
 	identity.Fingerprints = append(identity.Fingerprints, pki.ComputeFingerprint(c.Root.Certificate))
 	return Key{

@@ -1,7 +1,6 @@
 package governance_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -73,23 +72,25 @@ func (c *cluster) createOperator(member int, name string) *client.Session {
 	return c.openCredentialSession(member, credential, c.loadTrust(member), client.Options{})
 }
 
-// testMinorityRevocations stops the issuers, so that no revoked key can be replaced.
+// testMinorityRevocations stops the issuers, so that no key is replaced before the revokers fall silent.
+// The remaining quorum then needs two interim keys (M7).
 func testMinorityRevocations(c *cluster) {
-	victims, session := []int{1, 2, 3, 4}, c.OpenSession(0)
+	victims, session := []int{1, 2}, c.OpenSession(0)
 	c.KillIssuers(victims...)
 	for _, member := range []int{5, 6} {
 		revoker := c.OpenSession(member)
 		for _, victim := range victims {
 			_, err := revoker.RevokeMemberKey(endtoend.NewContext(c.t), c.Companies[victim].Name)
-			require.Equal(c.t, member == 6, errors.Is(err, client.ErrDeferred), "%v", err)
+			require.NoError(c.t, err)
 			approved, err := revoker.SuspendMember(endtoend.NewContext(c.t), c.Companies[victim].Name)
 			require.NoError(c.t, err)
 			require.False(c.t, approved.IsDecided)
 		}
 	}
 	c.KillReplicas(5, 6)
-	endtoend.PutValue(c.t, session, "org1/default/key", []byte("value"))
 	c.StartIssuers(victims...)
+	saved := endtoend.PutValue(c.t, session, "org1/default/key", []byte("value"))
+	endtoend.RequireValue(c.t, session, saved.Key, saved.Value)
 	c.StartReplicas(5, 6)
 	c.WaitUntilServing(endtoend.AllMembers...)
 }

@@ -102,21 +102,28 @@ func checkStatusWithFaults(t *testing.T, book *runbook) {
 	observer, faulty := book.companies[0], book.companies[member]
 	for _, status := range book.waitUntilHealthy().Members {
 		require.Greater(t, status.CertificateTimeLeft, 15*time.Minute)
-		require.False(t, status.HasDeferredRevocation || status.IsKeyOverdue || status.Equivocation != nil, status.Company)
+		require.False(t, status.HasDeferredRevocation || status.AwaitsKey || status.IsKeyOverdue || status.Equivocation != nil, status.Company)
 	}
 
-	// Without its issuer the member cannot replace its keys, so the second revocation is deferred (M7).
+	// Without its issuer the member cannot replace its keys, nor obtain an interim key (M7).
 	faulty.processes["issuer"].Stop()
 	observer.requireCommand("heptad member revoke org7")
 	exitStatus, output := observer.runCommand("heptad member revoke org7")
-	require.Equal(t, exitFailure, exitStatus, output)
+	require.Zero(t, exitStatus, output)
 	book.waitForStatus(func(status client.ClusterStatus) error {
-		if !status.Members[member].HasDeferredRevocation || status.Members[member].IsIssuerReachable {
-			return errors.New("the status lacks the deferred revocation or the issuer's outage")
+		if !status.Members[member].AwaitsKey || status.Members[member].IsIssuerReachable {
+			return errors.New("the status lacks the revocation or the issuer's outage")
 		}
 		return nil
 	})
-	observer.waitForPage("replica", "/metrics", http.StatusOK, `heptad_replica_member_revocation_deferred{member="org7"} 1`)
+	observer.waitForPage("replica", "/metrics", http.StatusOK, `heptad_replica_member_awaits_key{member="org7"} 1`)
+
+	book.waitForStatus(func(status client.ClusterStatus) error {
+		if alarms := status.Members[member].Alarms; !strings.Contains(strings.Join(alarms, "\n"), "acknowledged its WAL position") {
+			return errors.New("the status lacks the alarm about the position")
+		}
+		return nil
+	})
 
 	// A replica that waits for its issuer is alive, and not ready.
 	faulty.runBlock("systemctl restart heptad-replica")
@@ -142,5 +149,5 @@ func checkStatusWithFaults(t *testing.T, book *runbook) {
 		c.runBlock("systemctl start heptad-replica")
 	}
 	book.waitUntilHealthy()
-	observer.waitForPage("replica", "/metrics", http.StatusOK, `heptad_replica_member_revocation_deferred{member="org7"} 0`)
+	observer.waitForPage("replica", "/metrics", http.StatusOK, `heptad_replica_member_awaits_key{member="org7"} 0`)
 }

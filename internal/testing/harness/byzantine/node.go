@@ -134,5 +134,5 @@ func (n *wrappedNode) signBallot(ballot *wire.Ballot) *wire.Vote {
 	if serving.ActiveKey == nil || serving.Epoch.Number != ballot.Epoch {
 		return nil
 	}
-	return membership.SignBallot(n.clusterID, n.self, serving.ActiveKey.Signer, ballot)
+	return membership.SignBallot(n.clusterID, n.self, serving.ActiveKey.GetMemberSigner(), ballot)
 }

@@ -1,0 +1,62 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// maxListedRevocationCount bounds the fingerprints in one AwaitedKey. It is part of the replicated rules.
+const maxListedRevocationCount = 256
+
+// revokeInterimKeys ends every interim key that names barrierDigest. Those of an earlier barrier have ended already.
+func (e *executor) revokeInterimKeys(record *wire.MembershipRecord, member int, barrierDigest []byte) wire.Code {
+	if len(barrierDigest) != len(wire.Digest{}) {
+		return wire.Code_CODE_INVALID
+	}
+	if !bytes.Equal(barrierDigest, e.keys[member].AwaitedKey.GetBarrierDigest()) {
+		return wire.Code_CODE_OK
+	}
+	return e.revokeLastKey(record, member)
+}
+
+// revokeLastKey leaves a member only the interim keys that its issuer certifies after this block (M7).
+func (e *executor) revokeLastKey(record *wire.MembershipRecord, member int) wire.Code {
+	if !e.takeEpochToken(record) {
+		return wire.Code_CODE_RATE_LIMITED
+	}
+	record.Members[member].HasDeferredRevocation = false
+	e.keys[member] = &wire.MemberKeys{Generation: e.keys[member].Generation, AwaitedKey: &wire.AwaitedKey{
+		BarrierDigest:       e.head.BlockDigest,
+		BarrierTimeNs:       e.head.TimeNs,
+		RevokedFingerprints: e.listRevokedAuthorities(e.getCompanyName(member)),
+	}}
+	return wire.Code_CODE_OK
+}
+
+// listRevokedAuthorities returns the company's latest revoked fingerprints that may be those of a CA or an
+// enrollment key. Clients and offline verifiers have no state, so the epoch must tell them.
+func (e *executor) listRevokedAuthorities(company string) (fingerprints [][]byte) {
+	type revocation struct {
+		fingerprint []byte
+		sequence    uint64
+	}
+	var revocations []revocation
+	start, end := buildRevocationKey(company, revokedFingerprint, ""), buildRevocationKey(company, revokedFingerprint+1, "")
+	e.scanRange(start, end, func(key, value []byte) bool {
+		var record wire.RevocationRecord
+		if e.decodeRecord(key, value, &record) && !record.IsLeaf {
+			revocations = append(revocations, revocation{bytes.Clone(key[len(start):]), record.Sequence})
+		}
+		return true
+	})
+	slices.SortStableFunc(revocations, func(first, second revocation) int {
+		return cmp.Compare(second.sequence, first.sequence)
+	})
+	for _, entry := range revocations[:min(len(revocations), maxListedRevocationCount)] {
+		fingerprints = append(fingerprints, entry.fingerprint)
+	}
+	return fingerprints
+}

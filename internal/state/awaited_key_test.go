@@ -1,0 +1,94 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// revokeBothKeys returns the digest of the last barrier.
+func (f *fixture) revokeBothKeys(member int) wire.Digest {
+	for range 2 {
+		f.requireResult(wire.Code_CODE_OK, f.signRevokeKey(f.owner, uint32(member), f.getKeys(member).ActiveKey))
+	}
+	return f.machine.GetHead().Digest
+}
+
+func (f *fixture) canVote(member int, key pkitest.Key) bool {
+	signed := membership.SignedMessage{Member: uint32(member), Signature: membership.InterimSigner(key.Credential).Sign(nil)}
+	return f.machine.GetHead().Epoch.VerifySignature(nil, signed) == nil
+}
+
+func TestRevokedLastKeyStopsVotingAtOnce(t *testing.T) {
+	f := newFixture(t)
+	company, barrier := f.Companies[1], f.revokeBothKeys(1)
+	epoch := f.machine.GetHead().Epoch
+	require.Error(t, epoch.VerifySignature(nil, membership.SignedMessage{Member: 1, Signature: company.StandbyKey.Signer.Sign(nil)}))
+	require.False(t, epoch.IsVotingKey(1, company.StandbyKey.Identity))
+	require.False(t, f.canVote(1, company.StandbyKey))
+	require.False(t, f.canVote(1, f.issueSigningKey(1)))
+	require.False(t, f.canVote(1, company.IssueInterimKey(wire.Digest{1}, f.now)))
+	require.False(t, f.canVote(1, f.Companies[2].IssueInterimKey(barrier, f.now)))
+	require.False(t, f.canVote(2, f.Companies[2].IssueInterimKey(barrier, f.now)))
+
+	interim := company.IssueInterimKey(barrier, f.now)
+	f.requireResult(wire.Code_CODE_OK, f.signRotation(2))
+	require.True(t, f.canVote(1, interim), "another member's barrier does not end the key")
+	f.requireResult(wire.Code_CODE_OK, f.signRotation(1))
+	require.False(t, f.canVote(1, interim))
+}
+
+func TestRevokedInterimKeyNeitherVotesNorEntersTheLog(t *testing.T) {
+	f := newFixture(t)
+	barrier := f.revokeBothKeys(1)
+	interim := f.Companies[1].IssueInterimKey(barrier, f.now)
+	command := &wire.MembershipCommand{Kind: &wire.MembershipCommand_RevokeKey{RevokeKey: &wire.RevokeKey{Member: 1, BarrierDigest: barrier[:]}}}
+	for range 2 {
+		f.requireResult(wire.Code_CODE_OK, f.signCommand(f.owner, command))
+		require.EqualValues(t, 3, f.machine.GetHead().Epoch.Number)
+		require.False(t, f.canVote(1, interim))
+	}
+	fresh := f.issueSigningKey(1)
+	f.executeBlock(f.signCommand(interim, f.buildInstallKeys(interim, fresh)))
+	f.executeBlock(f.signCommand(fresh, f.buildInstallKeys(fresh, interim)))
+	require.Empty(t, f.getKeys(1).ActiveKey)
+	binding := &membership.Binding{Member: 1, Channel: f.issueKey(1, pki.RoleReplicaChannel, "").Identity, Signing: interim.Identity}
+	require.ErrorIs(t, f.machine.CheckBinding(binding), ErrKeyRetired)
+}
+
+func TestRevokedOrExpiredAuthorityCertifiesNoInterimKey(t *testing.T) {
+	f := newFixture(t)
+	company, startTime := f.Companies[1], f.now
+	issueAuthority := func(lifetime time.Duration) *pki.Authority {
+		authority, err := company.Root.IssueAuthority(company.GenerateKey(), pki.NewValidity(f.now, lifetime, time.Minute))
+		require.NoError(t, err)
+		return authority
+	}
+	revoked, expired, current := company.Issuer, issueAuthority(time.Minute), issueAuthority(time.Hour)
+	f.requireWrite(wire.Code_CODE_OK, company.Operator, buildRevokeFingerprint(pki.ComputeFingerprint(revoked.Certificate)))
+	for index := range maxListedRevocationCount {
+		revocation := buildRevokeFingerprint(wire.Digest{1, byte(index)})
+		revocation.GetRevoke().IsLeaf = true
+		f.requireWrite(wire.Code_CODE_OK, company.Operator, revocation)
+	}
+	f.now = f.now.Add(2 * time.Minute)
+	barrier := f.revokeBothKeys(1)
+	for _, company.Issuer = range []*pki.Authority{revoked, expired, current} {
+		require.Equal(t, company.Issuer == current, f.canVote(1, company.IssueInterimKey(barrier, startTime)))
+	}
+}
+
+func TestMembersThatAwaitKeysCountAsVotersInSuspensions(t *testing.T) {
+	f := newFixture(t)
+	interim := f.Companies[1].IssueInterimKey(f.revokeBothKeys(1), f.now)
+	f.revokeBothKeys(2)
+	f.requireSuspend(wire.Code_CODE_OK, 1, &wire.Suspend{Member: 1})
+	require.False(t, f.canVote(1, interim))
+	f.requireSuspend(wire.Code_CODE_CONFLICT, 2, &wire.Suspend{Member: 2})
+}
