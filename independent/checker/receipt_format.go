@@ -165,7 +165,11 @@ func (v *receiptVerifier) verifyReceipt(r receipt, isCertified map[signer]bool) 
 	signingMembers := map[uint64]bool{}
 	for _, signature := range r.signatures {
 		author := r.getSigner(signature)
-		if !isCertified[author] || !v.verifySignature(author.publicKey, signedBytes, signature.getMessage(2)) {
+		if barrierDigest := r.getBarrierDigest(author.member); len(barrierDigest) > 0 {
+			if err := v.verifyInterimSignature(author.member, barrierDigest, signedBytes, signature.getMessage(2)); err != nil {
+				return err
+			}
+		} else if !isCertified[author] || !v.verifySignature(author.publicKey, signedBytes, signature.getMessage(2)) {
 			return fmt.Errorf("member=%d has an uncertified key or an invalid signature", author.member)
 		}
 		signingMembers[author.member] = true

@@ -71,6 +71,9 @@ func (c *Checker) verifyReceiptFile(event *history.Event, isCertified map[signer
 		return errors.New("it has another member list")
 	}
 	for index, signature := range decoded.signatures {
+		if len(decoded.getBarrierDigest(signature.getNumber(1))) > 0 {
+			continue // The signature carries its chain.
+		}
 		if err := c.verifier.verifyChain(decoded.getSigner(signature), file.SignerChains[index]); err != nil {
 			return err
 		}

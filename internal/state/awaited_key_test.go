@@ -70,7 +70,7 @@ func TestRevokedOrExpiredAuthorityCertifiesNoInterimKey(t *testing.T) {
 		require.NoError(t, err)
 		return authority
 	}
-	revoked, expired, current := company.Issuer, issueAuthority(time.Minute), issueAuthority(time.Hour)
+	revoked, expired, current := issueAuthority(time.Hour), issueAuthority(time.Minute), issueAuthority(time.Hour)
 	f.requireWrite(wire.Code_CODE_OK, company.Operator, buildRevokeFingerprint(pki.ComputeFingerprint(revoked.Certificate)))
 	for index := range maxListedRevocationCount {
 		revocation := buildRevokeFingerprint(wire.Digest{1, byte(index)})

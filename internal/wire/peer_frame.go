@@ -87,7 +87,10 @@ func checkRetainedFrame(message *PeerMessage, frameBytes int) error {
 		if payloads, limit = body.LogResponse.GetBlocks(), maxControlMessageBytes; len(payloads) > MaxLogResponseBlockCount {
 			return fmt.Errorf("%d blocks, limit %d", len(payloads), MaxLogResponseBlockCount)
 		}
-		limit += min(body.LogResponse.GetCommit().SizeVT(), maxQuorumSignatureBytes)
+		signatures := body.LogResponse.GetCommit().GetSignatures()
+		for _, entry := range signatures[:min(len(signatures), MaxMemberCount)] {
+			limit += min(len(entry.Signature), MaxMemberSignatureBytes)
+		}
 	default:
 		return nil
 	}
