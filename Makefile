@@ -7,7 +7,7 @@ MODULE_DIRECTORIES := $(dir $(wildcard go.mod */go.mod))
 SOURCE_MODULE_DIRECTORIES := $(filter-out tools/,$(MODULE_DIRECTORIES))
 GENERATORS := $(addprefix $(TOOL_DIRECTORY)/,buf protoc-gen-go protoc-gen-go-vtproto)
 
-.PHONY: build release check-install test fixtures fuzz mutation-test independent-check install-peers test-peers build-peers bench bench-capacity bench-vault bench-overload bench-isolation bench-fleet bench-rewrite bench-saturation lint generate check-generated check-modules
+.PHONY: build release check-install test fixtures fuzz mutation-test independent-check install-peers test-peers build-peers bench bench-consortium bench-consortium-quick bench-capacity bench-vault bench-overload bench-isolation bench-fleet bench-rewrite bench-saturation lint generate check-generated check-modules
 
 build:
 	go build -o bin/ ./cmd/...
@@ -84,6 +84,14 @@ bench-saturation: BENCH_CASES ?= ^(mixed|writes)$$
 bench-saturation: BENCH_TARGETS ?= heptad,etcd
 bench-saturation: build-peers
 	bin/heptad-harness-peers $(BENCH_SUITE) --targets $(BENCH_TARGETS) $(BENCH_SUITE_RUN)
+
+# These need root, for network namespaces. The quick one runs every phase and fault in a tenth of the time.
+bench-consortium-quick: BENCH_VARIANT = --fleet-scale 0.1 --time-scale 0.1
+bench-consortium bench-consortium-quick: BENCH_WORKLOAD ?= workloads/consortium-local.json
+bench-consortium bench-consortium-quick: build
+	mkdir -p bin/bench
+	bin/heptad-harness run $(BENCH_WORKLOAD) --heptad-binary bin/heptad --omit-gateways \
+		--report bin/bench/$(@:bench-%=%).json --chart bin/bench/$(@:bench-%=%).svg $(BENCH_VARIANT) $(BENCH_FLAGS)
 
 build-peers: build
 	go -C comparisons build -o ../bin/ ./cmd/...

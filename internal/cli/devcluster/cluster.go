@@ -44,6 +44,8 @@ type Options struct {
 	RotationInterval time.Duration
 	// IssuerCount is the number of issuers per company, by default the stored one or 1. It can be raised.
 	IssuerCount int
+	// SecondHosts, which only Provision reads, optionally holds the host of each company's second issuer.
+	SecondHosts []string
 	// EditParameters, if set, may change the genesis parameters of a new cluster.
 	EditParameters func(*wire.Parameters)
 
@@ -130,7 +132,7 @@ func (c *Cluster) load(options Options) error {
 func (c *Cluster) addCompanies(settings manifest, options Options) {
 	c.BasePort, c.RotationInterval, c.IsResumed = settings.BasePort, settings.RotationInterval.Duration, settings.IsProvisioned
 	for index := range settings.ReplicaCount {
-		c.Companies = append(c.Companies, newCompany(c.Directory, settings.getHost(index), c.BasePort, index, settings.getIssuerCount(), options))
+		c.Companies = append(c.Companies, newCompany(c.Directory, settings.getHosts(index), c.BasePort, index, settings.getIssuerCount(), options))
 	}
 }
 

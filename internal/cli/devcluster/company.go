@@ -30,7 +30,9 @@ type Company struct {
 	Replica, Issuer *Process
 }
 
-func newCompany(clusterDirectory, host string, basePort, index, issuerCount int, options Options) *Company {
+// newCompany places the replica on the first of hosts, and the issuers on each in turn.
+func newCompany(clusterDirectory string, hosts []string, basePort, index, issuerCount int, options Options) *Company {
+	host := hosts[0]
 	name := formatCompanyName(index)
 	directory := filepath.Join(clusterDirectory, name)
 	company := &Company{
@@ -64,6 +66,7 @@ func newCompany(clusterDirectory, host string, basePort, index, issuerCount int,
 	company.Replica = newProcess("replica", "replica", company.ClientAddress)
 	for issuerIndex := range issuerCount {
 		listenOffset, metricsOffset := getIssuerPortOffsets(issuerIndex)
+		host := hosts[issuerIndex%len(hosts)]
 		issuer := newProcess("issuer", formatIssuerName(issuerIndex), formatAddress(host, basePort, index, listenOffset))
 		issuer.metricsAddress = formatAddress(host, basePort, index, metricsOffset)
 		company.Issuers, company.IssuerAddresses = append(company.Issuers, issuer), append(company.IssuerAddresses, issuer.listenAddress)

@@ -32,6 +32,8 @@ type manifest struct {
 	IssuerCount int `toml:"issuer_count,omitempty"`
 	// Hosts holds each company's host, or is empty if all are on loopback.
 	Hosts []string `toml:"hosts,omitempty"`
+	// SecondHosts, if not empty, holds the host of each company's second issuer.
+	SecondHosts []string `toml:"second_hosts,omitempty"`
 	// AddedBasePorts holds the first port of each company from AddCompany.
 	AddedBasePorts []int `toml:"added_base_ports,omitempty"`
 	// IsProvisioned is false while the company directories are being created. No process has used
@@ -120,8 +122,10 @@ func (m manifest) validate() error {
 	if m.IssuerCount < 0 || m.IssuerCount > MaxIssuerCount {
 		return fmt.Errorf("%w: issuer count is %d, expected 1 to %d", ErrInvalidOptions, m.IssuerCount, MaxIssuerCount)
 	}
-	if len(m.Hosts) != 0 && len(m.Hosts) != m.ReplicaCount {
-		return fmt.Errorf("%w: %d hosts, expected %d, one per replica", ErrInvalidOptions, len(m.Hosts), m.ReplicaCount)
+	for _, hosts := range [][]string{m.Hosts, m.SecondHosts} {
+		if len(hosts) != 0 && len(hosts) != m.ReplicaCount {
+			return fmt.Errorf("%w: %d hosts, expected %d, one per replica", ErrInvalidOptions, len(hosts), m.ReplicaCount)
+		}
 	}
 	if limit := maxPort + 1 - m.ReplicaCount*PortsPerCompany; m.BasePort < 0 || m.BasePort > limit {
 		return fmt.Errorf("%w: base port is %d, expected 1 to %d", ErrInvalidOptions, m.BasePort, limit)

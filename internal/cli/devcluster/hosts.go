@@ -25,7 +25,7 @@ func Provision(options Options, hosts []string, listenHost string) error {
 	case settings.BasePort == 0 || len(hosts) == 0:
 		return fmt.Errorf("%w: the base port and the hosts are required", ErrInvalidOptions)
 	}
-	settings.Hosts = hosts
+	settings.Hosts, settings.SecondHosts = hosts, options.SecondHosts
 	if err := settings.validate(); err != nil {
 		return err
 	}
@@ -81,9 +81,12 @@ func Attach(options Options, member int) (*Cluster, error) {
 	return cluster, err
 }
 
-func (m manifest) getHost(index int) string {
+func (m manifest) getHosts(index int) []string {
 	if len(m.Hosts) == 0 {
-		return loopbackHost
+		return []string{loopbackHost}
 	}
-	return m.Hosts[index]
+	if len(m.SecondHosts) == 0 {
+		return []string{m.Hosts[index]}
+	}
+	return []string{m.Hosts[index], m.SecondHosts[index]}
 }

@@ -44,6 +44,8 @@ type Process struct {
 	Environment []string
 	// CPUs, if not empty, are the only CPUs on which the process runs.
 	CPUs []int
+	// PrepareThread, if set, runs on the thread that starts the process, which inherits that thread's namespaces.
+	PrepareThread func() error
 
 	ConfigPath, DataDirectory, LogPath, PIDPath string
 
@@ -104,28 +106,41 @@ func (p *Process) Start() error {
 	run := &processRun{command: exec.Command(p.Command[0], p.Command[1:]...), exited: make(chan struct{})}
 	run.command.Env = append(os.Environ(), p.Environment...)
 	run.command.Stdout, run.command.Stderr = log, log
-	started := make(chan error)
-	go p.supervise(run, started)
-	if err := <-started; err != nil {
+	exited, err := StartChild(run.command, p.CPUs, p.PrepareThread)
+	if err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
+	go p.supervise(run, exited)
 	p.run = run
 	return config.WriteFile(p.PIDPath, fmt.Appendf(nil, "%d\n", run.command.Process.Pid), config.PublicFileMode)
 }
 
-func (p *Process) supervise(run *processRun, started chan<- error) {
-	// The thread must outlive the child. It is never unlocked, so its CPU affinity ends with it.
-	runtime.LockOSThread()
-	attributes, err := prepareChild(p.CPUs)
-	if err == nil {
-		run.command.SysProcAttr = attributes
-		err = run.command.Start()
-	}
-	started <- err
-	if err != nil {
-		return
-	}
-	_ = run.command.Wait() // ProcessState holds the outcome.
+// StartChild starts command so that it does not outlive this process; cpus and prepareThread are as in Process.
+// The channel receives the result of command.Wait, and is then closed.
+func StartChild(command *exec.Cmd, cpus []int, prepareThread func() error) (<-chan error, error) {
+	started, exited := make(chan error), make(chan error, 1)
+	go func() {
+		defer close(exited)
+		// The thread must outlive the child. It is never unlocked, so its CPU affinity and namespaces end with it.
+		runtime.LockOSThread()
+		attributes, err := prepareChild(cpus)
+		if err == nil && prepareThread != nil {
+			err = prepareThread()
+		}
+		if err == nil {
+			command.SysProcAttr = attributes
+			err = command.Start()
+		}
+		started <- err
+		if err == nil {
+			exited <- command.Wait()
+		}
+	}()
+	return exited, <-started
+}
+
+func (p *Process) supervise(run *processRun, exited <-chan error) {
+	_ = <-exited // ProcessState holds the outcome.
 	close(run.exited)
 	if p.onExit != nil && !run.isExitExpected.Load() {
 		go p.onExit(p, p.describeExit(run))

@@ -41,32 +41,60 @@ func RunReplica(ctx context.Context, settings *config.Replica, logger *slog.Logg
 		logger.Info("Byzantine mode switched", "mode", mode, "previous_effect_count", outcome.EffectCount)
 		_ = json.NewEncoder(response).Encode(outcome) // The caller reports a truncated response.
 	})
+	disk := &slowDisk{}
+	mux.HandleFunc("PUT /disk", func(response http.ResponseWriter, request *http.Request) {
+		outcome := disk.setSlow(request.URL.Query().Get("is_slow") == "true")
+		_ = json.NewEncoder(response).Encode(outcome) // The caller reports a truncated response.
+	})
+	dependencies := controller.WrapDependencies(replica.NewDependencies())
+	dependencies.FileSystem = disk.wrapFileSystem(dependencies.FileSystem)
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: controlTimeout}
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }() // It ends with server.Close.
-	return replica.RunWith(ctx, settings, logger, controller.WrapDependencies(replica.NewDependencies()))
+	return replica.RunWith(ctx, settings, logger, dependencies)
 }
 
 // SetRemoteMode is Controller.SetMode for the process that RunReplica runs with controlPath.
-func SetRemoteMode(ctx context.Context, controlPath, mode string) (outcome Outcome, err error) {
-	address, err := os.ReadFile(controlPath)
+func SetRemoteMode(ctx context.Context, controlPath, mode string) (Outcome, error) {
+	return Remote{ControlPath: controlPath}.SetMode(ctx, mode)
+}
+
+// Remote is the process that RunReplica runs with ControlPath.
+type Remote struct {
+	ControlPath string
+	// DialContext, if set, reaches the loopback device of that process's network namespace.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// SetMode is Controller.SetMode.
+func (r Remote) SetMode(ctx context.Context, mode string) (Outcome, error) {
+	return r.sendRequest(ctx, "/mode?name="+url.QueryEscape(mode))
+}
+
+// SetSlowDisk switches a delay of 100 ms in each sync. It returns the syncs that were delayed since its previous call.
+func (r Remote) SetSlowDisk(ctx context.Context, isSlow bool) (Outcome, error) {
+	return r.sendRequest(ctx, fmt.Sprintf("/disk?is_slow=%t", isSlow))
+}
+
+func (r Remote) sendRequest(ctx context.Context, path string) (outcome Outcome, err error) {
+	address, err := os.ReadFile(r.ControlPath)
 	if err != nil {
 		return Outcome{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+string(address)+"/mode?name="+url.QueryEscape(mode), nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+string(address)+path, nil)
 	if err != nil {
 		return Outcome{}, err
 	}
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Transport{DisableKeepAlives: true, DialContext: r.DialContext}).RoundTrip(request)
 	if err != nil {
-		return Outcome{}, fmt.Errorf("set mode %q: %w", mode, err)
+		return Outcome{}, fmt.Errorf("PUT %s: %w", path, err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		reason, _ := io.ReadAll(response.Body) // The status alone is an error.
-		return Outcome{}, fmt.Errorf("set mode %q: %s: %s", mode, response.Status, reason)
+		return Outcome{}, fmt.Errorf("PUT %s: %s: %s", path, response.Status, reason)
 	}
 	err = json.NewDecoder(response.Body).Decode(&outcome)
 	return outcome, err

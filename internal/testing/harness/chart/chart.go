@@ -54,6 +54,9 @@ func Save(result *report.Report, path string) error {
 		return errors.New("the report has no timeline to draw")
 	}
 	panels := [][]*plot.Plot{{buildLatencyPanel(result)}, {buildThroughputPanel(result)}}
+	if result.Fleet != nil {
+		panels = buildFleetPanels(result)
+	}
 	if result.Flatness != nil {
 		panels = append(panels, []*plot.Plot{buildResourcePanel(result)})
 	}
@@ -135,10 +138,15 @@ func buildLatencyPanel(result *report.Report) *plot.Plot {
 	}
 	addClass("write", orange, lightOrange, func(classes report.Classes) report.Latency { return classes.Write })
 	addClass("read", blue, lightBlue, func(classes report.Classes) report.Latency { return classes.Read })
-	// Whole decades give each grid line a label.
-	panel.Y.Min, panel.Y.Max = math.Pow(10, math.Floor(math.Log10(min(panel.Y.Min, 1)))), math.Pow(10, math.Ceil(math.Log10(max(panel.Y.Max, 10))))
-	panel.Y.Scale, panel.Y.Tick.Marker = plot.LogScale{}, plot.LogTicks{Prec: -1}
+	setLogarithmicAxis(panel, 1)
 	return panel
+}
+
+// setLogarithmicAxis extends the axis to whole decades, from maxStart or below, which gives each grid line a label.
+func setLogarithmicAxis(panel *plot.Plot, maxStart float64) {
+	panel.Y.Min = math.Pow(10, math.Floor(math.Log10(min(panel.Y.Min, maxStart))))
+	panel.Y.Max = math.Pow(10, math.Ceil(math.Log10(max(panel.Y.Max, 10*maxStart))))
+	panel.Y.Scale, panel.Y.Tick.Marker = plot.LogScale{}, plot.LogTicks{Prec: -1}
 }
 
 func buildThroughputPanel(result *report.Report) *plot.Plot {

@@ -142,6 +142,8 @@ type entry struct {
 	floor history.Position
 	// isInferred marks a write of unknown outcome that a read has shown to be successful.
 	isInferred bool
+	// isAlone marks, in a Stream, a write of unknown outcome whose position no read of another key can reveal.
+	isAlone bool
 }
 
 // getOrder returns the earliest position at which an answered operation can be linearized.

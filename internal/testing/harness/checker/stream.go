@@ -46,7 +46,7 @@ func (b keyBases) findLastPut(read *entry) *entry {
 // Each part comes with a horizon, before which no later operation was invoked. So no later operation
 // can be ordered at or below the horizon's floor, and the operations up to that position are replayed
 // and replaced by each key's state. A key with a write of unknown outcome keeps its operations, because
-// a read may reveal that write's position at any time.
+// a read may reveal that write's position at any time. If those writes are single puts, it keeps only them.
 type Stream struct {
 	options Options
 	floors  floorTracker
@@ -70,6 +70,7 @@ func (s *Stream) AddOperations(operations []history.Operation, horizonNs int64) 
 	if len(timedObservations)+len(untimedObservations) > 0 {
 		s.result.Violations.Add(IncompleteCheck, "the streaming check does not support lists and watchers")
 	}
+	markSingleWrites(entries)
 	s.floors.addCompletions(entries)
 	entries, s.early = splitEntries(append(entries, s.early...), func(next *entry) bool { return next.InvokeNs >= horizonNs })
 	s.floors.setFloors(entries)
@@ -84,6 +85,21 @@ func (s *Stream) AddOperations(operations []history.Operation, horizonNs int64) 
 	if len(s.retained) > maxRetainedCount {
 		s.result.Violations.Add(IncompleteCheck, "more than %d operations wait for writes with an unknown outcome", maxRetainedCount)
 		s.retained = nil
+	}
+}
+
+// markSingleWrites sets isAlone. The operations of a transaction arrive in one part.
+func markSingleWrites(entries []entry) {
+	countByRequest := map[uint64]int{}
+	for index := range entries {
+		if entries[index].Outcome == history.Unknown {
+			countByRequest[entries[index].RequestID]++
+		}
+	}
+	for index := range entries {
+		if write := &entries[index]; write.Outcome == history.Unknown {
+			write.isAlone = countByRequest[write.RequestID] == 1
+		}
 	}
 }
 
@@ -129,14 +145,31 @@ func (s *Stream) checkEntries(entries []entry) {
 	resolveReads(entries, s.bases, &violations)
 	checkWritePositions(entries, &violations)
 	visitKeys(entries, func(key uint32, answered, unknown []*entry) {
-		state := replayKey(s.bases.getBase(key).state, answered, unknown, &violations)
-		if len(unknown) == 0 {
-			s.updateBase(key, state, answered)
-		} else {
-			s.retainKey(answered, unknown)
+		initial := s.bases.getBase(key).state
+		if usedCount := initial.usedCounts[putClass]; usedCount > len(unknown) {
+			violations.Add(DuplicateWrite, "key %d has %d versions without a known write, but only %d unknown outcomes",
+				key, usedCount, len(unknown))
 		}
+		state := replayKey(initial, answered, unknown, &violations)
+		if isStateDetermined(answered, unknown) {
+			s.updateBase(key, state, answered)
+			answered = nil
+		}
+		s.retainKey(answered, unknown)
 	})
 	s.result.Violations.Merge(violations)
+}
+
+// isStateDetermined reports whether only one state can follow answered. That also holds with unknown puts if each
+// answer has its version, because the gaps between versions then count those that took effect.
+func isStateDetermined(answered, unknown []*entry) bool {
+	hasOnlyPuts := !slices.ContainsFunc(unknown, func(write *entry) bool {
+		return write.Kind != history.Put || !write.isAlone
+	})
+	hasVersions := !slices.ContainsFunc(answered, func(next *entry) bool { return next.Version == 0 })
+	// After a conflict, a read may still reveal which put created the last version.
+	isLastPutKnown := len(answered) == 0 || answered[len(answered)-1].Outcome != history.Conflict
+	return len(unknown) == 0 || (hasOnlyPuts && hasVersions && isLastPutKnown)
 }
 
 func (s *Stream) updateBase(key uint32, state keyState, answered []*entry) {

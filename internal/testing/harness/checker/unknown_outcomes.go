@@ -98,7 +98,7 @@ func (p *unknownPool) visitSuccessors(state keyState, position history.Position,
 	isApplicable := [unknownClassCount]bool{putClass: canPut, deleteClass: state.isPresent}
 	for class, floors := range p.floorsByClass {
 		usedCount := state.usedCounts[class]
-		if !isApplicable[class] || usedCount == len(floors) || floors[usedCount].Compare(position) >= 0 {
+		if !isApplicable[class] || usedCount >= len(floors) || floors[usedCount].Compare(position) >= 0 {
 			continue
 		}
 		if next, isOrdered := state.applyChange(class != deleteClass, position); isOrdered {

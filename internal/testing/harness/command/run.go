@@ -16,33 +16,25 @@ import (
 	"github.com/rivenmoor/heptad/internal/testing/harness/progress"
 	"github.com/rivenmoor/heptad/internal/testing/harness/report"
 	"github.com/rivenmoor/heptad/internal/testing/harness/runner"
-	"github.com/rivenmoor/heptad/internal/testing/harness/workload"
 )
 
-const defaultReadBackSampleSize = 200_000
+// DefaultReadBackSampleSize is the default of --read-back-sample.
+const DefaultReadBackSampleSize = 200_000
 
 // ErrViolation reports a run or a history with at least one violation.
 var ErrViolation = errors.New("the check failed")
 
 type runFlags struct {
 	runner.Options
-	reportPath string
-	chartPath  string
-	rateScale  float64
-	seed       uint64
-}
-
-// NewRunCommand returns the subcommand "run". The caller adds the flags of startSystem.
-func NewRunCommand(startSystem runner.StartSystem) *cobra.Command {
-	return NewCustomRunCommand(func(ctx context.Context, options runner.Options) (*report.Report, error) {
-		return runner.Run(ctx, options, startSystem)
-	})
+	reportPath  string
+	chartPath   string
+	loadVariant LoadWorkload
 }
 
 // PerformRun has the contract of runner.Run.
 type PerformRun func(ctx context.Context, options runner.Options) (*report.Report, error)
 
-// NewCustomRunCommand is NewRunCommand with a replacement for runner.Run.
+// NewCustomRunCommand returns the subcommand "run". The caller adds the flags of performRun.
 func NewCustomRunCommand(performRun PerformRun) *cobra.Command {
 	var values runFlags
 	command := &cobra.Command{
@@ -50,7 +42,7 @@ func NewCustomRunCommand(performRun PerformRun) *cobra.Command {
 		Short: "Start a cluster, run a workload with its faults, and check every answer",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := values.loadWorkload(arguments[0], command.Flags().Changed("seed")); err != nil {
+			if err := values.loadWorkload(arguments[0]); err != nil {
 				return err
 			}
 			return values.runWorkload(command, performRun)
@@ -59,10 +51,9 @@ func NewCustomRunCommand(performRun PerformRun) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&values.reportPath, "report", "", "write the report to this `file` (required)")
 	flags.StringVar(&values.chartPath, "chart", "", "draw latency and throughput over time, with the faults, in this .svg or .png `file`")
-	flags.Float64Var(&values.rateScale, "rate-scale", 1, "multiply every phase's rate by this `factor`")
-	flags.Uint64Var(&values.seed, "seed", 0, "replace the workload's seed")
+	values.loadVariant = AddVariantFlags(command)
 	flags.IntVar(&values.ReplicaCores, "replica-cores", 0, "pin each replica to this many cores, and everything else to the other cores")
-	flags.IntVar(&values.ReadBackSampleSize, "read-back-sample", defaultReadBackSampleSize, "read back this many loaded keys in addition to every written key")
+	flags.IntVar(&values.ReadBackSampleSize, "read-back-sample", DefaultReadBackSampleSize, "read back this many loaded keys in addition to every written key")
 	flags.StringVar(&values.HistoryPath, "history", "", "write the history to this `file`")
 	flags.StringVar(&values.ProfilePath, "cpu-profile", "", "write a CPU profile of the generator and its clients during the phases to this `file`")
 	flags.StringVar(&values.Directory, "directory", "", "create this `directory` for data and logs, and keep it (default: a temporary one, kept after a failure)")
@@ -72,21 +63,15 @@ func NewCustomRunCommand(performRun PerformRun) *cobra.Command {
 	return runtimeconfig.Generator.AttachTo(command)
 }
 
-func (f *runFlags) loadWorkload(path string, hasSeed bool) (err error) {
+func (f *runFlags) loadWorkload(path string) (err error) {
 	if f.reportPath == "" {
 		return errors.New("--report is required")
 	}
 	if f.ReplicaCores < 0 || f.ReadBackSampleSize < 0 {
 		return fmt.Errorf("--replica-cores is %d and --read-back-sample is %d, expected no negative number", f.ReplicaCores, f.ReadBackSampleSize)
 	}
-	if f.Workload, err = workload.Load(path); err != nil {
+	if f.Source, f.Workload, err = f.loadVariant(path); err != nil {
 		return err
-	}
-	if hasSeed {
-		f.Workload.SetSeed(f.seed)
-	}
-	if err := f.Workload.ScaleRates(f.rateScale); err != nil {
-		return fmt.Errorf("--rate-scale: %w", err)
 	}
 	if err := fault.CheckSupport(f.Workload); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -131,7 +116,7 @@ func (f *runFlags) runWorkload(command *cobra.Command, performRun PerformRun) (e
 	if err != nil {
 		return err
 	}
-	result.RateScale = f.rateScale
+	result.RateScale = f.Source.Variant.RateScale
 	result.WriteSummary(command.OutOrStdout())
 	if share := f.Share; share.IsSet() {
 		err = result.SaveTimings(f.reportPath, share.Machine, share.MachineCount, share.StartTime)
@@ -142,10 +127,16 @@ func (f *runFlags) runWorkload(command *cobra.Command, performRun PerformRun) (e
 	return err
 }
 
-// SaveReport writes result to path, and returns ErrViolation if it has a violation.
+// SaveReport writes result to path, and returns ErrViolation if it has a violation, and ErrUnmetExpectation if it
+// has a failed verdict.
 func SaveReport(result *report.Report, path string) (err error) {
 	if len(result.Violations) > 0 {
 		err = ErrViolation
+	}
+	for _, verdict := range result.Verdicts {
+		if !verdict.IsMet {
+			err = errors.Join(err, fmt.Errorf("%w: %v", ErrUnmetExpectation, verdict))
+		}
 	}
 	return errors.Join(err, result.Save(path))
 }

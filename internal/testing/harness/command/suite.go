@@ -18,7 +18,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/testing/harness/workload"
 )
 
-// ErrUnmetExpectation reports a suite with a failed verdict or a run without a report.
+// ErrUnmetExpectation reports a failed verdict, or a run of a suite without a report.
 var ErrUnmetExpectation = errors.New("an expectation is not met")
 
 type suiteFlags struct {

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"errors"
 
 	"github.com/rivenmoor/heptad/internal/testing/harness/workload"
 )
@@ -32,6 +33,7 @@ const (
 	byzantineClient
 	issuerStopped
 	intercepted
+	slowDisk
 	conditionCount
 )
 
@@ -74,9 +76,16 @@ var actions = map[workload.Action]action{
 	workload.Throttle:        newChildAction(startThrottle),
 	workload.RollingRestart:  {apply: restartGracefully},
 	workload.KillIssuer:      {apply: killIssuer, undo: startIssuer, condition: issuerStopped},
+
+	workload.SiteLoss: newSiteLossAction(),
+	workload.Link:     newChildAction(SiteCluster.ImpairLink),
+	workload.SlowDisk: {apply: slowDownDisk, undo: restoreDisk, condition: slowDisk},
 }
 
 func countEffect(err error) (int, error) {
+	if errors.Is(err, ErrOtherMachine) {
+		return 0, nil
+	}
 	if err != nil {
 		return 0, err
 	}

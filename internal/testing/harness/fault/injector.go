@@ -27,6 +27,8 @@ type Record struct {
 	Mode        string          `json:"mode,omitempty"`
 	Targets     []int           `json:"targets"`
 	EffectCount int             `json:"effect_count"`
+	// IsExternal marks a fault that the operator of a run on separate machines applies, so its effects are not counted.
+	IsExternal bool `json:"is_external,omitempty"`
 	// ApplyMs is the time until the action had completed on every target.
 	ApplyMs float64  `json:"apply_ms"`
 	Errors  []string `json:"errors,omitempty"`
@@ -54,7 +56,7 @@ type Injector struct {
 	current *Record
 	// networkFaults is indexed by the ID under which the proxy knows a fault. An ended fault is nil.
 	networkFaults []*Record
-	// children holds the processes of each active flood or throttle.
+	// children holds what ends each active flood, throttle, site_loss or link.
 	children map[*Record][]child.Stop
 
 	// localReplica, if not nil, is the only replica that the injector acts on.
@@ -207,7 +209,7 @@ func (i *Injector) runStep(ctx context.Context, run step, record *Record, replic
 	i.recordMutex.Lock()
 	defer i.recordMutex.Unlock()
 	record.EffectCount += effectCount
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrOtherMachine) {
 		record.Errors = append(record.Errors, fmt.Sprintf("replica %d: %v", replica, err))
 	}
 }
@@ -236,12 +238,21 @@ func (i *Injector) resolveTargets(ctx context.Context, target *workload.Target) 
 		return []int{(primary + 1) % len(replicas)}, nil
 	}
 	backups := slices.DeleteFunc(replicas, func(replica int) bool {
-		return replica == primary || i.causes[replica] != [conditionCount]*Record{}
+		return replica == primary || i.hasActiveFault(replica)
 	})
 	if len(backups) == 0 {
 		return nil, errors.New("every backup has an active fault")
 	}
 	return []int{backups[i.random.IntN(len(backups))]}, nil
+}
+
+func (i *Injector) hasActiveFault(replica int) bool {
+	for record := range i.children {
+		if record.Action != workload.ClientFlood && slices.Contains(record.Targets, replica) {
+			return true
+		}
+	}
+	return i.causes[replica] != [conditionCount]*Record{}
 }
 
 func (i *Injector) addEffects(record *Record, effectCount int, details map[string]int) {

@@ -33,9 +33,14 @@ type Dataset struct {
 
 // NewDataset spreads the workload's namespaces over companies.
 func NewDataset(definition *workload.Workload, companies []string) (*Dataset, error) {
+	return NewDatasetWithOwners(definition, func(namespace int) string { return companies[namespace%len(companies)] })
+}
+
+// NewDatasetWithOwners takes the company of each namespace from getOwner.
+func NewDatasetWithOwners(definition *workload.Workload, getOwner func(namespace int) string) (*Dataset, error) {
 	dataset := &Dataset{seed: definition.Seed, keyLength: definition.KeyLength, valueSizes: definition.ValueSizes}
 	for index := range *definition.NamespaceCount {
-		namespace := fmt.Sprintf("%s/ns%d", companies[index%len(companies)], index)
+		namespace := fmt.Sprintf("%s/ns%d", getOwner(index), index)
 		if minLength := len(namespace) + 1 + keyIDLength; definition.KeyLength.Min < minLength {
 			return nil, fmt.Errorf("key_length.min is %d, but a key in namespace %s has at least %d bytes", definition.KeyLength.Min, namespace, minLength)
 		}

@@ -3,6 +3,7 @@ package heptadtarget
 import (
 	"cmp"
 	"context"
+	"net"
 	"os"
 	"path/filepath"
 
@@ -24,7 +25,7 @@ func (s *system) configureReplica(replica int) error {
 		return err
 	}
 	company := s.cluster.Companies[replica]
-	if s.Workload.HasByzantineReplicas() {
+	if s.Workload.HasWrappedReplicas() {
 		company.Replica.Command = []string{harnessBinary, "replica", "--config", company.Replica.ConfigPath, "--control-file", s.getControlPath(replica)}
 	}
 	return company.EditReplicaConfig(func(settings *config.Replica) { settings.RetainedLogBytes = int64(s.Workload.RetainedLogBytes) })
@@ -35,8 +36,23 @@ func (s *system) getControlPath(replica int) string {
 }
 
 func (s *system) SetReplicaMode(ctx context.Context, replica int, mode string) (int, map[string]int, error) {
-	outcome, err := byzantine.SetRemoteMode(ctx, s.getControlPath(replica), mode)
+	outcome, err := s.getRemote(replica).SetMode(ctx, mode)
 	return outcome.EffectCount, outcome.Details, err
+}
+
+func (s *system) SetSlowDisk(ctx context.Context, replica int, isSlow bool) (int, error) {
+	outcome, err := s.getRemote(replica).SetSlowDisk(ctx, isSlow)
+	return outcome.EffectCount, err
+}
+
+func (s *system) getRemote(replica int) byzantine.Remote {
+	remote := byzantine.Remote{ControlPath: s.getControlPath(replica)}
+	if s.dialFromReplica != nil {
+		remote.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+			return s.dialFromReplica(ctx, replica, address)
+		}
+	}
+	return remote
 }
 
 // SetClientMode is called by one goroutine. A client also stops sending when ctx ends.

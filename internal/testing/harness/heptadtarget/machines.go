@@ -26,9 +26,14 @@ func (s *system) buildClusterOptions(directory, binary string) devcluster.Option
 
 // Provision creates the cluster of a run on separate machines; see devcluster.Provision.
 func Provision(definition *workload.Workload, directory string, hosts []string, listenHost string, basePort int) error {
+	return devcluster.Provision(BuildClusterOptions(definition, directory, basePort), hosts, listenHost)
+}
+
+// BuildClusterOptions returns the options with which to provision the cluster of a workload.
+func BuildClusterOptions(definition *workload.Workload, directory string, basePort int) devcluster.Options {
 	options := (&system{Environment: runner.Environment{Workload: definition}}).buildClusterOptions(directory, "")
 	options.BasePort = basePort
-	return devcluster.Provision(options, hosts, listenHost)
+	return options
 }
 
 // attachCluster connects a generator to replicas and issuers that other machines run.
@@ -66,6 +71,9 @@ type ServeOptions struct {
 // Serve runs one company's issuer and replica until ctx ends, and applies that replica's faults. It
 // omits faults that were due before the call, so that it can be repeated after the machine restarts.
 func Serve(ctx context.Context, options ServeOptions) (*report.Report, error) {
+	if options.Workload.IsFleet() {
+		return nil, errors.New("run a fleet with `heptad-harness fleet serve`")
+	}
 	start := runner.ConvertToMonotonic(options.Share.StartTime)
 	local := &system{Environment: options.Environment, handshakeCounts: map[incarnation]uint64{}}
 	var err error

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -38,6 +39,9 @@ type Launcher struct {
 	HasDirectReads bool
 }
 
+// DialFromReplica opens a TCP connection in the network namespace of a replica.
+type DialFromReplica func(ctx context.Context, replica int, address string) (net.Conn, error)
+
 type system struct {
 	runner.Environment
 	hasDirectReads     bool
@@ -55,6 +59,8 @@ type system struct {
 	auditedEpochs []*membership.Epoch
 	// stopStatusLog is set only on separate machines.
 	stopStatusLog func()
+	// dialFromReplica is set if the replicas have network namespaces of their own.
+	dialFromReplica DialFromReplica
 	// byzantineClients is indexed by company.
 	byzantineClients map[int]*byzantine.Client
 
@@ -71,18 +77,11 @@ func (l *Launcher) Start(ctx context.Context, environment runner.Environment) (r
 	if l.ClusterDirectory != "" || environment.Share.IsSet() {
 		return l.attachCluster(ctx, environment)
 	}
-	binary := l.Binary
-	if binary == "" {
-		binary = filepath.Join(environment.Directory, "heptad")
-		environment.Log.Printf("build %s", productPackage)
-		if output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, productPackage).CombinedOutput(); err != nil {
-			return nil, fmt.Errorf("build heptad (run inside the repository, or pass --heptad-binary): %w: %s", err, output)
-		}
-	} else if _, err := exec.LookPath(binary); err != nil {
-		return nil, fmt.Errorf("--heptad-binary: %w", err)
+	binary, err := l.FindBinary(ctx, environment)
+	if err != nil {
+		return nil, err
 	}
 	started := &system{Environment: environment, hasDirectReads: l.HasDirectReads, handshakeCounts: map[incarnation]uint64{}}
-	var err error
 	started.cluster, err = devcluster.Open(started.buildClusterOptions(filepath.Join(environment.Directory, "cluster"), binary))
 	if err != nil {
 		return nil, err
@@ -91,6 +90,21 @@ func (l *Launcher) Start(ctx context.Context, environment runner.Environment) (r
 		return nil, errors.Join(err, errors.Join(started.Close()...))
 	}
 	return started, nil
+}
+
+// FindBinary returns Binary, or else builds the product in the directory of environment.
+func (l *Launcher) FindBinary(ctx context.Context, environment runner.Environment) (string, error) {
+	binary := l.Binary
+	if binary == "" {
+		binary = filepath.Join(environment.Directory, "heptad")
+		environment.Log.Printf("build %s", productPackage)
+		if output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, productPackage).CombinedOutput(); err != nil {
+			return "", fmt.Errorf("build heptad (run inside the repository, or pass --heptad-binary): %w: %s", err, output)
+		}
+	} else if _, err := exec.LookPath(binary); err != nil {
+		return "", fmt.Errorf("--heptad-binary: %w", err)
+	}
+	return binary, nil
 }
 
 func (s *system) startCluster(ctx context.Context) error {
@@ -118,6 +132,13 @@ func (s *system) startCluster(ctx context.Context) error {
 }
 
 func (s *system) connectOperators(ctx context.Context) error {
+	if err := s.openOperators(); err != nil {
+		return err
+	}
+	return s.WaitUntilReady(ctx)
+}
+
+func (s *system) openOperators() error {
 	for _, company := range s.cluster.Companies {
 		operator, err := client.Open(company.ClientConfigPath)
 		if err != nil {
@@ -131,7 +152,7 @@ func (s *system) connectOperators(ctx context.Context) error {
 	}
 	s.auditPool = connpool.NewPool(connpool.Config{ClusterID: s.cluster.Genesis.ClusterID, Members: s.cluster.Genesis.Epoch.MemberList})
 	s.auditor = s.auditPool.NewSession(credential)
-	return s.WaitUntilReady(ctx)
+	return nil
 }
 
 func (s *system) recordExit(_ *devcluster.Process, err error) {

@@ -16,6 +16,7 @@ import (
 type Phase struct {
 	Name string `json:"name"`
 	Classes
+	CompanyFigures
 	// Rate counts all requests per second, Goodput the answered ones, and OnTimeRate those that were not late.
 	Rate       float64 `json:"rate"`
 	Goodput    float64 `json:"goodput"`

@@ -23,16 +23,20 @@ type latenessBucket struct {
 type latenessIndex []latenessBucket
 
 func (l *latenessIndex) addRequest(request *generator.Request) {
-	index := int(request.IntendedTime / latenessBucketDuration)
+	l.addOutcome(getClassIndex(request), request.IntendedTime, request.EndTime, isLate(request), request.IsAnswered)
+}
+
+func (l *latenessIndex) addOutcome(class int, intendedTime, endTime time.Duration, isLate, isAnswered bool) {
+	index := int(intendedTime / latenessBucketDuration)
 	for len(*l) <= index {
 		*l = append(*l, latenessBucket{})
 	}
-	bucket, class := &(*l)[index], getClassIndex(request)
+	bucket := &(*l)[index]
 	bucket.counts[class]++
-	if isLate(request) {
+	if isLate {
 		bucket.lateCounts[class]++
-		if request.IsAnswered {
-			bucket.lastLateAnswer = max(bucket.lastLateAnswer, request.EndTime)
+		if isAnswered {
+			bucket.lastLateAnswer = max(bucket.lastLateAnswer, endTime)
 		}
 	}
 }

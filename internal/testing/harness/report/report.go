@@ -23,6 +23,8 @@ import (
 const (
 	formatVersion        = 1
 	maxSummaryErrorCount = 5
+	// minAnsweredFraction of the measured requests must be answered, or the check covers too little.
+	minAnsweredFraction = 0.5
 )
 
 // Report is the report file. docs/harness.md defines its fields.
@@ -41,6 +43,8 @@ type Report struct {
 	ReplicaCPUCoresMax float64 `json:"replica_cpu_cores_max"`
 	ReplicaRSSBytesMax int     `json:"replica_rss_bytes_max"`
 	Counters
+	CompanyFigures
+	Fleet  *Fleet         `json:"fleet,omitempty"`
 	Phases []Phase        `json:"phases"`
 	Faults []fault.Record `json:"faults"`
 
@@ -94,6 +98,7 @@ type Second struct {
 	Second int `json:"second"`
 	Classes
 	monitor.Interval
+	CompanyFigures
 }
 
 // Coverage states what the checks covered, including set-up and read-back.
@@ -133,7 +138,7 @@ func (r *Report) AddMeasurements(phases []workload.Phase, requests []generator.R
 	}
 	for second, interval := range usage.Seconds {
 		start := time.Duration(second) * time.Second
-		r.Timeline = append(r.Timeline, Second{second, summarizeClasses(start, start+time.Second), interval})
+		r.Timeline = append(r.Timeline, Second{Second: second, Classes: summarizeClasses(start, start+time.Second), Interval: interval})
 	}
 
 	lags := make([]time.Duration, len(requests))
@@ -175,9 +180,26 @@ func (r *Report) AddFaults(records []fault.Record) {
 		if record.EndMs != nil {
 			records[index].RecoveryFromEndMs = r.lateness.findRecoveryMs(*record.EndMs)
 		}
-		if record.EffectCount == 0 || len(record.Errors) > 0 {
+		if (record.EffectCount == 0 && !record.IsExternal) || len(record.Errors) > 0 {
 			r.Violations.Add(checker.FailedFault, "faults[%d] (%s) had %d effects and these errors: [%s]", index, record.Action, record.EffectCount, strings.Join(record.Errors, "; "))
 		}
+	}
+}
+
+// CheckAnsweredCount sets CheckedOperationCount, and adds a violation if too few requests were answered.
+func (r *Report) CheckAnsweredCount(definition *workload.Workload) {
+	// The minimum applies to the measured phases, since set-up alone would satisfy one on the history.
+	answeredCount, requestCount := r.GetAnsweredCount(), r.Read.Count+r.Write.Count
+	r.CheckedOperationCount = answeredCount
+	for index, phase := range definition.Phases {
+		if phase.IsOverload {
+			requestCount -= r.Phases[index].RefusalCount
+		}
+	}
+	// The last step of a search may be an overload, while its best step had no error.
+	hasCapacity := r.Capacity != nil && r.Capacity.Best != nil
+	if !hasCapacity && (answeredCount == 0 || float64(answeredCount) < minAnsweredFraction*float64(requestCount)) {
+		r.Violations.Add(checker.IncompleteCheck, "%d of %d measured requests were answered, expected at least %g%%", answeredCount, requestCount, 100*minAnsweredFraction)
 	}
 }
 
@@ -209,15 +231,11 @@ func (r *Report) WriteSummary(output io.Writer) {
 	fmt.Fprintf(output, "%-6s %9s %7s %7s %9s %9s %9s %9s\n", "", "count", "errors", "late", "p50 ms", "p99 ms", "p99.9 ms", "stall ms")
 	r.Read.writeRow(output, "read")
 	r.Write.writeRow(output, "write")
-	if count := r.Read.Count + r.Write.Count; count > 0 {
-		fmt.Fprintf(output, "on time: %.4f%%\n", 100*float64(count-r.Read.LateCount-r.Write.LateCount)/float64(count))
+	if r.Fleet != nil {
+		r.writeFleetSummary(output)
+	} else {
+		r.writePhases(output)
 	}
-	for _, phase := range r.Phases {
-		if len(r.Phases) > 1 || phase.Reconnect != nil || phase.Goodput < phase.Rate {
-			phase.writeSummary(output)
-		}
-	}
-	r.Watches.WriteSummary(output)
 	r.Capacity.writeSummary(output)
 	fmt.Fprintf(output, "replica maximum: %.2f cores, %d MiB; generator: %.2f cores, lag p99 %.2f ms, %d collections\n",
 		r.ReplicaCPUCoresMax, r.ReplicaRSSBytesMax>>20, r.Usage.Generator.CPUCores, r.GeneratorLagP99Ms, r.Usage.GeneratorCollectionCount)
@@ -244,6 +262,18 @@ func (r *Report) WriteSummary(output io.Writer) {
 		fmt.Fprintln(output, verdict)
 	}
 	WriteViolations(output, r.Violations)
+}
+
+func (r *Report) writePhases(output io.Writer) {
+	if count := r.Read.Count + r.Write.Count; count > 0 {
+		fmt.Fprintf(output, "on time: %.4f%%\n", 100*float64(count-r.Read.LateCount-r.Write.LateCount)/float64(count))
+	}
+	for _, phase := range r.Phases {
+		if len(r.Phases) > 1 || phase.Reconnect != nil || phase.Goodput < phase.Rate {
+			phase.writeSummary(output)
+		}
+	}
+	r.Watches.WriteSummary(output)
 }
 
 // WriteFaults writes what each fault did.

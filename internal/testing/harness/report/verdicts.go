@@ -67,8 +67,11 @@ func (r *Report) AddVerdict(measure string, value *float64, relation string, bou
 func (r *Report) AddVerdicts(definition *workload.Workload, hasCounters bool) {
 	for index := range definition.Phases {
 		r.addPhaseVerdicts(&r.Phases[index], definition.Phases[index].Expect, definition.Phases[0].Mix.GetReadShare())
+		phase := &r.Phases[index]
+		r.addFleetVerdicts(phase.Name+" ", phase.CompanyFigures, definition.Phases[index].Expect.FleetExpectations)
 	}
 	expect := definition.Expect
+	r.addFleetVerdicts("", r.CompanyFigures, expect.FleetExpectations)
 	var viewChangeCount *float64
 	if hasCounters {
 		viewChangeCount = new(float64(r.ViewChangeCount))

@@ -26,8 +26,6 @@ const (
 	startDelay = 50 * time.Millisecond
 	// recoveryTimeout bounds the catch-up of restarted and wiped replicas after the last phase.
 	recoveryTimeout = 3 * time.Minute
-	// minAnsweredFraction of the measured requests must be answered, or the check covers too little.
-	minAnsweredFraction = 0.5
 	// heapBytesPerRequest exceeds what a client allocates for a request, on average.
 	heapBytesPerRequest = 8 << 10
 	maxHeapReserveBytes = 8 << 30
@@ -36,6 +34,8 @@ const (
 // Options configures Run.
 type Options struct {
 	Workload *workload.Workload
+	// Source is what Workload was built from.
+	Source workload.Source
 	// Directory must be empty.
 	Directory string
 	// ReplicaCores is the number of cores per replica; 0 pins nothing.
@@ -76,6 +76,9 @@ func Run(ctx context.Context, options Options, startSystem StartSystem) (*report
 	defer cancel()
 	if err := fault.CheckSupport(options.Workload); err != nil {
 		return nil, err
+	}
+	if options.Workload.IsFleet() {
+		return nil, errors.New("this target does not support a workload with a fleet")
 	}
 	runID, err := options.Share.computeRunID(options.Workload)
 	if err != nil {
@@ -304,19 +307,7 @@ func (r *run) checkHistory() {
 	} else {
 		r.checkOperations(operations)
 	}
-	// The minimum applies to the measured phases, since set-up alone would satisfy one on the history.
-	answeredCount, requestCount := r.report.GetAnsweredCount(), r.report.Read.Count+r.report.Write.Count
-	r.report.CheckedOperationCount = answeredCount
-	for index, phase := range r.Workload.Phases {
-		if phase.IsOverload {
-			requestCount -= r.report.Phases[index].RefusalCount
-		}
-	}
-	// The last step of a search may be an overload, while its best step had no error.
-	hasCapacity := r.report.Capacity != nil && r.report.Capacity.Best != nil
-	if !hasCapacity && (answeredCount == 0 || float64(answeredCount) < minAnsweredFraction*float64(requestCount)) {
-		r.report.Violations.Add(checker.IncompleteCheck, "%d of %d measured requests were answered, expected at least %g%%", answeredCount, requestCount, 100*minAnsweredFraction)
-	}
+	r.report.CheckAnsweredCount(r.Workload)
 	if r.HistoryPath != "" {
 		if err := (&history.History{RunID: r.runID, Operations: operations}).Save(r.HistoryPath); err != nil {
 			r.report.Violations.Add(checker.IncompleteCheck, "save the history: %v", err)

@@ -34,5 +34,5 @@ var (
 	ByzantineClientModes = []string{RevocationSpam, Flood, ReadFlood, SkipPrimary, ConflictingRequests}
 )
 
-// HasByzantineReplicas reports whether replicas must run as `heptad-harness replica`.
-func (w *Workload) HasByzantineReplicas() bool { return w.hasAction(Byzantine) }
+// HasWrappedReplicas reports whether replicas must run as `heptad-harness replica`.
+func (w *Workload) HasWrappedReplicas() bool { return w.HasAction(Byzantine) || w.HasAction(SlowDisk) }

@@ -20,6 +20,7 @@ type Saturation struct {
 
 // Expectations holds the bounds on a whole run. The report has a verdict for each one that is set.
 type Expectations struct {
+	FleetExpectations
 	MinViewChangeCount *float64 `json:"min_view_change_count"`
 	MaxViewChangeCount *float64 `json:"max_view_change_count"`
 	// MaxRevocationMs applies to the revocation that ends each flood.
@@ -31,6 +32,7 @@ type Expectations struct {
 
 // PhaseExpectations holds the bounds on one phase. A share applies to its reads and to its writes.
 type PhaseExpectations struct {
+	FleetExpectations
 	// MinSaturationShare bounds the rate of answers within 500 ms, relative to that class's saturation rate.
 	MinSaturationShare *float64 `json:"min_saturation_share"`
 	MinOnTimeShare     *float64 `json:"min_on_time_share"`
@@ -66,7 +68,7 @@ func (w *Workload) validateExpectations() error {
 		return errors.New("is_soak excludes saturation and rewrite_worker_count")
 	case w.Saturation != nil && w.RewriteWorkerCount > 0:
 		return errors.New("saturation excludes rewrite_worker_count")
-	case w.Expect.MaxRevocationMs != nil && !w.hasAction(ClientFlood):
+	case w.Expect.MaxRevocationMs != nil && !w.HasAction(ClientFlood):
 		return fmt.Errorf("expect.max_revocation_ms requires a fault with the action %q", ClientFlood)
 	case (w.Expect.MaxRewriteSeconds != nil || w.Expect.MinRewriteOnTimeShare != nil) && w.RewriteWorkerCount == 0:
 		return errors.New("expect.max_rewrite_seconds and expect.min_rewrite_on_time_share require rewrite_worker_count")

@@ -44,6 +44,8 @@ type Fault struct {
 	Target   *Target   `json:"target"`
 	Mode     string    `json:"mode"`
 	Duration *Duration `json:"duration"`
+	// MoveDuration is the time over which the hosts of a lost site restart elsewhere.
+	MoveDuration *Duration `json:"move_duration"`
 	// HostCount extends a partition or proxy fault to the first HostCount client hosts.
 	HostCount int `json:"host_count"`
 	// A flood has ClientCount clients, which share WorkloadCount identities.
@@ -98,6 +100,12 @@ var actionSyntaxes = map[Action]actionSyntax{
 	Throttle:        {requiresTarget: true, allowsDuration: true},
 	RollingRestart:  {requiresTarget: true},
 	KillIssuer:      {requiresTarget: true, allowsDuration: true},
+
+	SiteLoss:         {requiresTarget: true, allowsDuration: true},
+	Link:             {requiresTarget: true, allowsDuration: true, modes: []string{ModeLoss, ModeBandwidth}},
+	SlowDisk:         {requiresTarget: true, allowsDuration: true},
+	KillGateway:      {requiresTarget: true, allowsDuration: true},
+	ByzantineGateway: {requiresTarget: true, allowsDuration: true},
 }
 
 func (f *Fault) validate(replicaCount int, runDuration time.Duration) error {
@@ -118,6 +126,10 @@ func (f *Fault) validate(replicaCount int, runDuration time.Duration) error {
 		return fmt.Errorf("action %q takes no duration", f.Action)
 	case f.Duration != nil && f.Duration.Duration <= 0:
 		return errors.New("duration must be positive")
+	case (f.MoveDuration != nil) != (f.Action == SiteLoss):
+		return fmt.Errorf("move_duration must be set for %q, and only for that action", SiteLoss)
+	case f.MoveDuration != nil && f.MoveDuration.Duration < 0:
+		return errors.New("move_duration must not be negative")
 	case syntax.modes == nil && f.Mode != "":
 		return fmt.Errorf("action %q takes no mode", f.Action)
 	case syntax.modes != nil && !slices.Contains(syntax.modes, f.Mode):

@@ -58,6 +58,7 @@ func (f *Fault) GetFloodCounts() (clientCount, workloadCount int) {
 	return cmp.Or(f.ClientCount, 1), cmp.Or(f.WorkloadCount, 1)
 }
 
-func (w *Workload) hasAction(action Action) bool {
+// HasAction reports whether a fault has this action.
+func (w *Workload) HasAction(action Action) bool {
 	return slices.ContainsFunc(w.Faults, func(fault Fault) bool { return fault.Action == action })
 }

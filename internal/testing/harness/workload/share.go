@@ -13,6 +13,9 @@ func (f *Fault) isClientAction() bool {
 
 // CheckSeparateMachines returns an error if a fault needs one harness process that controls all replicas.
 func (w *Workload) CheckSeparateMachines() error {
+	if w.IsFleet() {
+		return w.checkExternalFaults()
+	}
 	if w.IsSoak || w.Saturation != nil || w.RewriteWorkerCount > 0 {
 		return errors.New("saturation, rewrite_worker_count or is_soak is not supported on separate machines")
 	}

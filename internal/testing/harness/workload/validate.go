@@ -76,7 +76,8 @@ func (w *Workload) validate() error {
 	if w.Saturation != nil {
 		minOperationCount = math.SmallestNonzeroFloat64 // The rates are multiples of one that is not yet known.
 	}
-	return getFirstError(w.validateSoakFields(), w.validateExpectations(), checkRange("the expected operation count", w.GetExpectedRequestCount(), minOperationCount, maxOperationCount))
+	return getFirstError(w.validateSoakFields(), w.validateExpectations(), w.validateFleet(),
+		checkRange("the expected operation count", w.GetExpectedRequestCount(), minOperationCount, maxOperationCount))
 }
 
 func (w *Workload) validateValueSizes() error {

@@ -46,6 +46,16 @@ type Workload struct {
 	// NewProcessPeriod, unless it is zero, makes one get in this many come from a new client that logs in first.
 	NewProcessPeriod int `json:"new_process_period"`
 
+	// Any of these fields makes the workload a fleet's; see IsFleet.
+	Sites                    []Site          `json:"sites"`
+	Network                  *Network        `json:"network"`
+	CompanyWeights           []float64       `json:"company_weights"`
+	GatewayCount             int             `json:"gateway_count"`
+	HostNamespaces           *HostNamespaces `json:"host_namespaces"`
+	DeadlinesMs              *DeadlinesMs    `json:"deadlines_ms"`
+	BroadcastPeriod          Duration        `json:"broadcast_period"`
+	WorkloadRevocationPeriod Duration        `json:"workload_revocation_period"`
+
 	Saturation *Saturation `json:"saturation"`
 	// RewriteWorkerCount workers, beside the phases, give every key a new version by compare-and-swap.
 	RewriteWorkerCount int          `json:"rewrite_worker_count"`
@@ -91,6 +101,9 @@ type Phase struct {
 	ListLimit         *int          `json:"list_limit"`
 	TxnKeyCount       *int          `json:"txn_key_count"`
 	ReconnectFraction float64       `json:"reconnect_fraction"`
+	// LoginRate counts new workloads per second, of which NewClientFraction start a new client.
+	LoginRate         float64 `json:"login_rate"`
+	NewClientFraction float64 `json:"new_client_fraction"`
 	// IsOverload declares a rate beyond capacity, at which refusals do not make the check incomplete.
 	IsOverload bool              `json:"is_overload"`
 	Expect     PhaseExpectations `json:"expect"`
@@ -209,7 +222,10 @@ func checkFieldNames(decoder *json.Decoder, valueType reflect.Type, path string)
 }
 
 func findFieldType(structType reflect.Type, name string) reflect.Type {
-	for field := range structType.Fields() {
+	if structType.Kind() == reflect.Map {
+		return structType.Elem()
+	}
+	for _, field := range reflect.VisibleFields(structType) {
 		if name != "" && field.Tag.Get("json") == name {
 			return field.Type
 		}

@@ -1,0 +1,76 @@
+package fleet
+
+import (
+	"fmt"
+
+	"github.com/rivenmoor/heptad/internal/testing/harness/workload"
+)
+
+// Role is the kind of a process.
+type Role string
+
+// The values of Role. Every role but GeneratorRole counts toward its company's cores.
+const (
+	ReplicaRole   Role = "replica"
+	IssuerRole    Role = "issuer"
+	GeneratorRole Role = "generator"
+)
+
+// Zone is one of a company's parts of the network.
+type Zone int
+
+// The values of Zone. The first two are in the company's home site.
+const (
+	ReplicaZone Zone = iota
+	HomeZone
+	SecondZone
+	ZoneCount
+)
+
+// Location is one zone of one company.
+type Location struct {
+	Company int
+	Zone    Zone
+}
+
+// FindSite returns the index of the location's site.
+func (l Location) FindSite(definition *workload.Workload) int {
+	if l.Zone == SecondZone {
+		return definition.FindSecondSite(l.Company)
+	}
+	return definition.FindHomeSite(l.Company)
+}
+
+// Placement is one process of a run.
+type Placement struct {
+	// Name has the form SITE/COMPANY/ROLE-INDEX.
+	Name string
+	Location
+	Role Role
+	// Index counts a company's servers of one role. For a generator it is the index of the share.
+	Index int
+}
+
+// ListPlacements returns all processes of a run, in the order in which they start.
+func ListPlacements(definition *workload.Workload) (placements []Placement) {
+	addPlacement := func(role Role, index int, location Location) {
+		site := definition.GetSiteName(location.FindSite(definition))
+		name := fmt.Sprintf("%s/%s/%s-%d", site, FormatCompanyName(location.Company), role, index)
+		placements = append(placements, Placement{name, location, role, index})
+	}
+	for company := range definition.ReplicaCount {
+		for index := range max(1, definition.IssuerCount) {
+			addPlacement(IssuerRole, index, Location{company, [...]Zone{ReplicaZone, SecondZone}[index%2]})
+		}
+	}
+	for company := range definition.ReplicaCount {
+		addPlacement(ReplicaRole, 0, Location{company, ReplicaZone})
+	}
+	for index, share := range ListShares(definition) {
+		addPlacement(GeneratorRole, index, Location{share.Company, HomeZone})
+		if HasStandbys(definition) {
+			addPlacement(GeneratorRole, index, Location{share.Company, SecondZone})
+		}
+	}
+	return placements
+}
