@@ -110,6 +110,8 @@ func explainVaultError(err error) error {
 		return addHint(err, "Check the Vault token. It needs read on MOUNT/config and MOUNT/data/*, and read and list on MOUNT/metadata/*.")
 	case errors.Is(err, importexport.ErrVaultNotFound):
 		return addHint(err, "Check that --mount is a KV version 2 engine and has keys under --path.")
+	case errors.Is(err, importexport.ErrVaultRateLimited):
+		return addHint(err, "Raise Vault's rate limit quota, or set --timeout above its interval and block_interval.")
 	case errors.Is(err, importexport.ErrVault):
 		return addHint(err, "Check that --address is Vault's active node and that it is unsealed, and --ca-cert.")
 	}

@@ -45,9 +45,29 @@ func ReadBoundedFile(path string, maxBytes int) ([]byte, error) {
 }
 
 // DecodeText returns UTF-8 without a byte order mark, which Windows tools put before UTF-8 or UTF-16.
+// It refuses invalid UTF-16, for which the decoder substitutes U+FFFD.
 func DecodeText(content []byte) ([]byte, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	return text, err
+	if err != nil {
+		return nil, err
+	}
+	before, _, hasReplacement := bytes.Cut(text, []byte("\uFFFD"))
+	if hasReplacement && !isEncodingOf(content, text) {
+		return nil, fmt.Errorf("line %d: invalid UTF-16 (an odd byte count or an unpaired surrogate); "+
+			"check the line, and save the file as UTF-8", bytes.Count(before, []byte("\n"))+1)
+	}
+	return text, nil
+}
+
+// isEncodingOf reports whether content is exactly text in UTF-8 or UTF-16.
+func isEncodingOf(content, text []byte) bool {
+	for _, byteOrder := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		encoded, err := unicode.UTF16(byteOrder, unicode.UseBOM).NewEncoder().Bytes(text)
+		if err == nil && bytes.Equal(encoded, content) {
+			return true
+		}
+	}
+	return bytes.Equal(bytes.TrimPrefix(content, []byte("\uFEFF")), text)
 }
 
 // LoadFile reads a file and decodes it. A decoding error names the path and matches ErrInvalid.

@@ -6,12 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
@@ -23,7 +23,6 @@ const (
 	VaultConcurrency      = 32
 	maxVaultResponseBytes = 256 << 20
 	maxVaultKeyCount      = 10_000_000
-	maxVaultAttemptCount  = 5
 )
 
 // Errors of a VaultSource.
@@ -32,6 +31,8 @@ var (
 	ErrVault         = errors.New("request to Vault")
 	ErrVaultDenied   = errors.New("permission denied")
 	ErrVaultNotFound = errors.New("not found")
+	// ErrVaultRateLimited reports status 429 throughout maxRateLimitWait.
+	ErrVaultRateLimited = errors.New("status 429 Too Many Requests")
 	// errVaultPathEmpty is the engine's own 404. A proxy or a missing mount also answers with that status.
 	errVaultPathEmpty = fmt.Errorf("%w: the path is empty", ErrVaultNotFound)
 )
@@ -48,6 +49,9 @@ type VaultSource struct {
 	// Path is empty or ends with a slash.
 	Path    string
 	Timeout time.Duration
+
+	// rateLimitMutex is held by the one request that repeats after status 429.
+	rateLimitMutex sync.Mutex
 }
 
 // vaultSettings is the configuration of a mount or of a key.
@@ -102,8 +106,8 @@ func (v *VaultSource) ListNames(ctx context.Context) ([]string, error) {
 	for prefixes := []string{""}; len(prefixes) > 0; {
 		children := make([][]string, len(prefixes))
 		err := runConcurrently(ctx, VaultConcurrency, len(prefixes), func(ctx context.Context, index int) error {
-			list, err := fetchData[struct{ Keys []string }](ctx, v, "metadata/"+v.Path+prefixes[index], "list=true")
-			for _, child := range list.Keys {
+			childNames, err := v.listChildren(ctx, prefixes[index])
+			for _, child := range childNames {
 				children[index] = append(children[index], prefixes[index]+child)
 			}
 			if errors.Is(err, errVaultPathEmpty) && prefixes[index] != "" { // Its keys were removed meanwhile.
@@ -131,6 +135,34 @@ func (v *VaultSource) ListNames(ctx context.Context) ([]string, error) {
 	return names, nil
 }
 
+// listChildren returns the names directly under prefix. A server may truncate a list without a marker, as OpenBao
+// does, so it requests the names after the last one until none is new. Vault ignores that parameter.
+func (v *VaultSource) listChildren(ctx context.Context, prefix string) ([]string, error) {
+	var names []string
+	isListed, query := map[string]bool{}, url.Values{"list": {"true"}}
+	for len(names) <= maxVaultKeyCount { // ListNames refuses more.
+		page, err := fetchData[struct{ Keys []string }](ctx, v, "metadata/"+v.Path+prefix, query.Encode())
+		if errors.Is(err, errVaultPathEmpty) && len(names) > 0 {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		previousCount := len(names)
+		for _, name := range page.Keys {
+			if !isListed[name] {
+				isListed[name] = true
+				names = append(names, name)
+			}
+		}
+		if len(names) == previousCount {
+			break
+		}
+		query.Set("after", page.Keys[len(page.Keys)-1])
+	}
+	return names, nil
+}
+
 // fetchObject returns nil for a version that is deleted or destroyed. A 404 alone does not show that:
 // either its body or state, which is from the key's metadata, must agree.
 func (v *VaultSource) fetchObject(ctx context.Context, name string, version uint64, state vaultVersion) ([]byte, error) {
@@ -153,16 +185,8 @@ func (v *VaultSource) fetchObject(ctx context.Context, name string, version uint
 func fetchData[Data any](ctx context.Context, source *VaultSource, path, query string) (data Data, err error) {
 	target := *source.Address
 	target.Path, target.RawQuery = strings.TrimSuffix(target.Path, "/")+"/v1/"+source.Mount+"/"+path, query
-	var status int
-	var body []byte
-	for attemptCount := 1; ; attemptCount++ {
-		status, body, err = source.sendGet(ctx, target.String())
-		isTransient := err != nil || status == http.StatusTooManyRequests || status == http.StatusPreconditionFailed || status >= 500
-		if !isTransient || attemptCount == maxVaultAttemptCount || ctx.Err() != nil {
-			break
-		}
-		time.Sleep(50 * time.Millisecond << attemptCount)
-	}
+	answer, err := source.sendWithRetries(ctx, target.String())
+	status, body := answer.status, answer.body
 	var response struct {
 		Data   *Data
 		Errors []string
@@ -179,6 +203,8 @@ func fetchData[Data any](ctx context.Context, source *VaultSource, path, query s
 		err = errVaultPathEmpty
 	case status == http.StatusNotFound:
 		err = ErrVaultNotFound
+	case status == http.StatusTooManyRequests:
+		err = ErrVaultRateLimited
 	case status != http.StatusOK:
 		err = fmt.Errorf("status %d %s", status, http.StatusText(status))
 	case !isDecoded || response.Data == nil:
@@ -187,25 +213,4 @@ func fetchData[Data any](ctx context.Context, source *VaultSource, path, query s
 		return data, nil
 	}
 	return data, fmt.Errorf("%w: GET %s: %w", ErrVault, target.Redacted(), err)
-}
-
-// sendGet follows no redirect, which would disclose the token to another address.
-func (v *VaultSource) sendGet(ctx context.Context, target string) (status int, body []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, v.Timeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
-	if err != nil {
-		return 0, nil, err
-	}
-	request.Header.Set("X-Vault-Token", v.Token)
-	if v.Namespace != "" {
-		request.Header.Set("X-Vault-Namespace", v.Namespace)
-	}
-	response, err := v.Transport.RoundTrip(request)
-	if err != nil {
-		return 0, nil, err
-	}
-	defer response.Body.Close()
-	body, err = io.ReadAll(io.LimitReader(response.Body, maxVaultResponseBytes))
-	return response.StatusCode, body, err
 }

@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/rivenmoor/heptad/internal/base/redact"
+	"github.com/rivenmoor/heptad/internal/config"
 )
 
 // Format is the syntax of a file.
@@ -54,9 +52,9 @@ func Parse(content []byte, format Format) ([]Entry, error) {
 
 // DecodeText returns UTF-8 with LF line endings and no byte order mark.
 func DecodeText(content []byte) ([]byte, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	text, err := config.DecodeText(content)
 	if err != nil {
-		return nil, fmt.Errorf("decode the text: %w", err)
+		return nil, err
 	}
 	lineEnding := []byte("\r\n")
 	if !bytes.Contains(text, []byte("\n")) {
