@@ -37,7 +37,7 @@ type KeyMetadata struct {
 	CurrentVersion uint64 `json:"current_version"`
 	OldestVersion  uint64 `json:"oldest_version"`
 	// BaseVersion is the last version number that predates a purge. Subtract it for numbers that
-	// restart at 1.
+	// restart at 1. It is 0 for a key that is created after a restore, except by an import.
 	BaseVersion uint64    `json:"base_version"`
 	CreatedAt   time.Time `json:"created_at"`
 	UpdatedAt   time.Time `json:"updated_at"`

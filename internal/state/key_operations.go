@@ -41,10 +41,10 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 		e.postponePurge(key, put.ExpiresAtNs)
 	}
 	e.createKeyIfAbsent(key)
-	if record.Current == nil && e.rules.Has(rules.BaseVersions) {
-		record.BaseVersion = max(record.BaseVersion, e.versionFloor)
-	}
 	number := max(result.Version, record.BaseVersion, e.versionFloor) + 1
+	if record.Current == nil && e.rules.Has(rules.BaseVersions) {
+		record.BaseVersion = e.selectBaseVersion(put, number)
+	}
 	version := e.scratch.allocateVersion()
 	version.Ciphertext = put.Ciphertext
 	*version.Metadata = wire.VersionMetadata{
@@ -83,6 +83,15 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 		result.BaseVersion = record.BaseVersion
 	}
 	return wire.Code_CODE_OK
+}
+
+// selectBaseVersion returns the base version of a key whose first version is number. The agent subtracts it. After
+// a restore it is 0, because a client may hold any low number from the lost history. An import keeps its source's.
+func (e *executor) selectBaseVersion(put *wire.Put, number uint64) uint64 {
+	if e.versionFloor > 0 && put.ImportId == 0 && e.rules.Has(rules.UniqueVersions) {
+		return 0
+	}
+	return number - 1
 }
 
 func (e *executor) setImportID(version *wire.VersionRecord, importID uint64) {

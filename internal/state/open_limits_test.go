@@ -16,7 +16,6 @@ func TestVersionAfterRestoreFits32Bits(t *testing.T) {
 	f := newFixture(t)
 	f.machine.genesis.Restore = &membership.Restore{Plan: &membership.RestorePlan{RestorePlan: &wire.RestorePlan{TimeNs: f.now.UnixNano()}}}
 	version := f.applyOperations(buildPut(testKey, "x")).Operations[0].Version
-	require.Equal(t, version-1, f.readAsOwner(buildGet(testKey, 0)).Value.BaseVersion)
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, version, uint64(math.MaxInt32)) })
 }
 

@@ -14,9 +14,6 @@ import (
 // agent subtracts the key's base version from every number that it sends, and adds it to every one
 // that it receives.
 
-// maxPatchConflictCount is how many writes of other hosts a patch outlasts before its timeout applies.
-const maxPatchConflictCount = 1000
-
 // versionState is one entry of a key's version list.
 type versionState struct {
 	CreatedTime  string `json:"created_time"`
@@ -144,16 +141,9 @@ func writeData(c *call) error {
 		return err
 	}
 	if expectedVersion != nil {
-		nativeVersion := uint64(*expectedVersion)
-		if nativeVersion > 0 {
-			metadata, err := c.session.GetMetadata(c.ctx, c.key)
-			if errors.Is(err, client.ErrNotFound) {
-				return errCASMismatch
-			}
-			if err != nil {
-				return err
-			}
-			nativeVersion += metadata.BaseVersion
+		nativeVersion, err := c.resolveExpectedVersion(uint64(*expectedVersion))
+		if err != nil {
+			return err
 		}
 		put = put.WithExpectedVersion(nativeVersion)
 	}
@@ -184,13 +174,8 @@ func patchData(c *call) error {
 	if err != nil {
 		return err
 	}
-	switch metadata, err := c.session.GetMetadata(c.ctx, c.key); {
-	case err != nil:
-		return convertNotFound(err)
-	case metadata.CASRequired && expectedVersion == nil:
-		return errCASRequired
-	case metadata.CurrentVersion == 0 && getOrZero(expectedVersion) != 0:
-		return errCASMismatch
+	if err := c.checkPatchAllowed(expectedVersion); err != nil {
+		return err
 	}
 	// Of n concurrent patches of one key only one would succeed per round, at a cost of n² writes, so they
 	// take turns. Only a caller that has just read the key can wait for its lock. The response is sent outside
@@ -198,9 +183,11 @@ func patchData(c *call) error {
 	var secret client.Secret
 	var writtenVersion uint64
 	commit := func() error {
-		return c.runInKeyedQueue(c.agent.keyLocks, c.key, func() (err error) {
-			secret, writtenVersion, err = c.commitPatch(patch, expectedVersion)
-			return err
+		return c.runInKeyedQueue(c.agent.keyLocks, c.key, func() error {
+			return c.repeatAfterConflict(func() (err error) {
+				secret, writtenVersion, err = c.commitPatch(patch, expectedVersion)
+				return err
+			})
 		})
 	}
 	if err = commit(); errors.Is(err, errReservationTooSmall) {
@@ -221,40 +208,52 @@ func patchData(c *call) error {
 // computePatchBytes is the reservation for a patch and the value that it changes.
 func computePatchBytes(patchBytes int64, valueBytes int) int64 { return patchBytes + int64(valueBytes) }
 
-// commitPatch is a compare-and-swap loop, since replicas cannot merge ciphertext. It returns the version that
+// commitPatch reads, merges and writes, since replicas cannot merge ciphertext. It returns the version that
 // it has read, and a writtenVersion of 0 if that has no value.
 func (c *call) commitPatch(patch []byte, expectedVersion *int64) (previous client.Secret, writtenVersion uint64, err error) {
-	for conflictCount := 0; ; conflictCount++ {
-		secret, hasValue, err := c.readSecret(0)
-		switch {
-		case err != nil:
-			return client.Secret{}, 0, err
-		case expectedVersion != nil && uint64(*expectedVersion) != secret.Version-secret.BaseVersion:
-			return client.Secret{}, 0, errCASMismatch
-		case !hasValue:
-			return secret, 0, nil
-		case !c.tryReserveBytes(int(computePatchBytes(int64(len(patch)), len(secret.Value)))):
-			return client.Secret{}, 0, errReservationTooSmall
-		}
-		merged, err := applyMergePatch(vaultdata.AppendObject(nil, secret.Value), patch, 0)
-		if err != nil {
-			return client.Secret{}, 0, err
-		}
-		put, err := c.buildPut(merged)
-		if err != nil {
-			return client.Secret{}, 0, err
-		}
-		// A soft delete keeps the version number, so it needs a condition of its own.
-		result, err := c.session.Commit(c.ctx, client.NewValueCondition(c.key, true), put.WithExpectedVersion(secret.Version).WithExpiry(secret.ExplicitExpiry))
-		switch {
-		case err == nil:
-			return secret, result.Versions[1], nil
-		case !errors.Is(err, client.ErrConflict):
-			return client.Secret{}, 0, err
-		case conflictCount < maxPatchConflictCount:
-			c.restartTimeout() // Another host's write was saved, so the cluster makes progress.
-		}
+	secret, hasValue, err := c.readSecret(0)
+	if err == nil && expectedVersion == nil {
+		// The put below has an expected version, so the replicas do not apply cas_required to it.
+		err = c.checkPatchAllowed(nil)
 	}
+	switch {
+	case err != nil:
+		return client.Secret{}, 0, err
+	case expectedVersion != nil && uint64(*expectedVersion) != secret.Version-secret.BaseVersion:
+		return client.Secret{}, 0, errCASMismatch
+	case !hasValue:
+		return secret, 0, nil
+	case !c.tryReserveBytes(int(computePatchBytes(int64(len(patch)), len(secret.Value)))):
+		return client.Secret{}, 0, errReservationTooSmall
+	}
+	merged, err := applyMergePatch(vaultdata.AppendObject(nil, secret.Value), patch, 0)
+	if err != nil {
+		return client.Secret{}, 0, err
+	}
+	put, err := c.buildPut(merged)
+	if err != nil {
+		return client.Secret{}, 0, err
+	}
+	put = put.WithExpectedVersion(secret.Version).WithExpiry(secret.ExplicitExpiry)
+	// A version can expire before the cluster records that as a change.
+	result, err := c.session.Commit(c.ctx, c.buildChangeCondition(secret), client.NewValueCondition(c.key, true), put)
+	if err != nil {
+		return client.Secret{}, 0, err
+	}
+	return secret, result.Versions[2], nil
+}
+
+// checkPatchAllowed reads the key's metadata, and returns the error that it implies for a patch.
+func (c *call) checkPatchAllowed(expectedVersion *int64) error {
+	switch metadata, err := c.session.GetMetadata(c.ctx, c.key); {
+	case err != nil:
+		return convertNotFound(err)
+	case metadata.CASRequired && expectedVersion == nil:
+		return errCASRequired
+	case metadata.CurrentVersion == 0 && getOrZero(expectedVersion) != 0:
+		return errCASMismatch
+	}
+	return nil
 }
 
 // newDeleteHandler returns the handler of a DELETE. It refuses a version number, since
@@ -296,22 +295,14 @@ func newVersionsHandler(newOperation func(key string, versions ...uint64) client
 		if len(versions) == 0 {
 			return newBadRequestError("no version number provided")
 		}
-		metadata, err := c.session.GetMetadata(c.ctx, c.key)
-		if err != nil && !errors.Is(err, client.ErrNotFound) {
-			return err
-		}
-		var nativeVersions []uint64
-		for _, info := range metadata.Versions {
-			if slices.Contains(versions, int64(info.Version-metadata.BaseVersion)) {
-				nativeVersions = append(nativeVersions, info.Version)
+		err := c.repeatAfterConflict(func() error {
+			nativeVersions, conditions, err := c.resolveVersions(versions)
+			if err == nil {
+				_, err = c.session.Commit(c.ctx, append(conditions, newOperation(c.key, nativeVersions...))...)
 			}
-		}
-		if nativeVersions == nil {
-			// An empty selection means the current version. This one changes nothing, and still has
-			// the replicas check write access.
-			nativeVersions = []uint64{^uint64(0)}
-		}
-		if _, err := c.session.Commit(c.ctx, newOperation(c.key, nativeVersions...)); err != nil {
+			return err
+		})
+		if err != nil {
 			return err
 		}
 		return c.sendNoContent()

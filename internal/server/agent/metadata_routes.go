@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"errors"
 	"reflect"
 	"strconv"
 
@@ -89,20 +88,18 @@ func patchMetadata(c *call) error {
 	if c.parameters.err != nil {
 		return c.parameters.err
 	}
-	for {
-		metadata, err := c.session.GetMetadata(c.ctx, c.key)
-		if err != nil {
-			return convertNotFound(err)
-		}
+	err := c.repeatAfterConflict(func() error {
 		// The condition keeps the update from creating a key that was purged after the read.
-		_, err = c.session.Commit(c.ctx, client.NewUpdateMetadata(c.key, update).WithExpectedVersion(metadata.CurrentVersion))
+		condition, err := c.readExistenceCondition()
 		if err == nil {
-			return c.sendNoContent()
+			_, err = c.session.Commit(c.ctx, condition, client.NewUpdateMetadata(c.key, update))
 		}
-		if !errors.Is(err, client.ErrConflict) {
-			return err
-		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
+	return c.sendNoContent()
 }
 
 func readConfig(c *call) error {

@@ -128,8 +128,8 @@ func (c *call) dispatchRequest() error {
 	if handler == nil {
 		return newStatusError(http.StatusMethodNotAllowed, "unsupported operation: method %.20s, expected one of %v", method, slices.Sorted(maps.Keys(route)))
 	}
-	if request.Header["X-Vault-Wrap-Ttl"] != nil {
-		return newBadRequestError("response wrapping is not supported")
+	if err := checkVaultHeaders(request.Header); err != nil {
+		return err
 	}
 	if method == http.MethodPatch {
 		if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != mergePatchType {
