@@ -112,9 +112,7 @@ func (c ClusterChange) String() string {
 	case *wire.ClusterChange_ProtocolVersion:
 		return fmt.Sprintf("switch to protocol version %d", kind.ProtocolVersion)
 	case *wire.ClusterChange_SetQuota:
-		quota := kind.SetQuota.GetQuota()
-		return fmt.Sprintf("set the quota of %s: max_bytes=%d max_keys=%d max_requests_per_second=%d max_work_per_second=%d",
-			kind.SetQuota.GetCompany(), quota.GetMaxBytes(), quota.GetMaxKeys(), quota.GetMaxRequestsPerSecond(), quota.GetMaxWorkPerSecond())
+		return describeQuotaChange(kind.SetQuota)
 	default:
 		return "a change that this build does not know"
 	}

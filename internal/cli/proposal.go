@@ -140,7 +140,7 @@ func newSetQuotaCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "quota COMPANY",
 		Short:   "Approve a new quota for a company",
-		Long:    "Approve a new quota for a company. Each limit that is omitted returns to its default.",
+		Long:    "Approve a new quota for a company. An omitted limit is unchanged, and 0 selects its default.",
 		Example: "  heptad proposal quota org3 --max-keys 2000000",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -150,6 +150,21 @@ func newSetQuotaCommand() *cobra.Command {
 	command.Flags().Uint64Var(&quota.MaxRequestsPerSecond, "max-requests-per-second", 0, "requests at each replica")
 	command.Flags().Uint64Var(&quota.MaxWorkPerSecond, "max-work-per-second", 0, "execution work")
 	return newChangeCommand(command, func(call *invocation) (client.ClusterChange, error) {
-		return client.NewQuotaChange(call.arguments[0], quota), nil
+		getIfSet := func(name string, limit *uint64) *uint64 {
+			if command.Flags().Changed(name) {
+				return limit
+			}
+			return nil
+		}
+		update := client.QuotaUpdate{
+			MaxBytes:             getIfSet("max-bytes", &quota.MaxBytes),
+			MaxKeys:              getIfSet("max-keys", &quota.MaxKeys),
+			MaxRequestsPerSecond: getIfSet("max-requests-per-second", &quota.MaxRequestsPerSecond),
+			MaxWorkPerSecond:     getIfSet("max-work-per-second", &quota.MaxWorkPerSecond),
+		}
+		if update == (client.QuotaUpdate{}) {
+			return client.ClusterChange{}, newUsageError("no limit is given; pass --max-keys 0, for example, for that default")
+		}
+		return client.NewQuotaUpdate(call.arguments[0], update), nil
 	})
 }

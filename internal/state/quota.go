@@ -339,11 +339,19 @@ func (e *executor) checkSetQuota(set *wire.SetQuota) wire.Code {
 
 // executeSetQuota requires that q companies have approved set (M9). A quota may be below the usage.
 func (e *executor) executeSetQuota(set *wire.SetQuota) {
-	record, quota := e.openAccount(set.Company).record, set.Quota
+	record := e.openAccount(set.Company).record
+	selectLimit := func(isKept bool, getLimit func(*wire.Quota) uint64) uint64 {
+		if isKept && e.rules.Has(rules.KeyStateConditions) {
+			return getLimit(record.Quota)
+		}
+		return getLimit(set.Quota)
+	}
 	record.ChangeSequence = e.head.Sequence
 	record.Quota = &wire.Quota{
-		MaxBytes: quota.GetMaxBytes(), MaxKeys: quota.GetMaxKeys(),
-		MaxRequestsPerSecond: quota.GetMaxRequestsPerSecond(), MaxWorkPerSecond: quota.GetMaxWorkPerSecond(),
+		MaxBytes:             selectLimit(set.KeepsMaxBytes, (*wire.Quota).GetMaxBytes),
+		MaxKeys:              selectLimit(set.KeepsMaxKeys, (*wire.Quota).GetMaxKeys),
+		MaxRequestsPerSecond: selectLimit(set.KeepsMaxRequestsPerSecond, (*wire.Quota).GetMaxRequestsPerSecond),
+		MaxWorkPerSecond:     selectLimit(set.KeepsMaxWorkPerSecond, (*wire.Quota).GetMaxWorkPerSecond),
 	}
 	e.auditQuotaChange(set.Company, record.Quota)
 }

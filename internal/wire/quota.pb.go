@@ -93,11 +93,16 @@ func (x *Quota) GetMaxWorkPerSecond() uint64 {
 
 // SetQuota replaces a company's quota. It takes the approvals of q companies (M9).
 type SetQuota struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Company       string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
-	Quota         *Quota                 `protobuf:"bytes,2,opt,name=quota,proto3" json:"quota,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Company string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
+	Quota   *Quota                 `protobuf:"bytes,2,opt,name=quota,proto3" json:"quota,omitempty"`
+	// From rules revision 3, each of these keeps that limit as it is.
+	KeepsMaxBytes             bool `protobuf:"varint,3,opt,name=keeps_max_bytes,json=keepsMaxBytes,proto3" json:"keeps_max_bytes,omitempty"`
+	KeepsMaxKeys              bool `protobuf:"varint,4,opt,name=keeps_max_keys,json=keepsMaxKeys,proto3" json:"keeps_max_keys,omitempty"`
+	KeepsMaxRequestsPerSecond bool `protobuf:"varint,5,opt,name=keeps_max_requests_per_second,json=keepsMaxRequestsPerSecond,proto3" json:"keeps_max_requests_per_second,omitempty"`
+	KeepsMaxWorkPerSecond     bool `protobuf:"varint,6,opt,name=keeps_max_work_per_second,json=keepsMaxWorkPerSecond,proto3" json:"keeps_max_work_per_second,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *SetQuota) Reset() {
@@ -142,6 +147,34 @@ func (x *SetQuota) GetQuota() *Quota {
 		return x.Quota
 	}
 	return nil
+}
+
+func (x *SetQuota) GetKeepsMaxBytes() bool {
+	if x != nil {
+		return x.KeepsMaxBytes
+	}
+	return false
+}
+
+func (x *SetQuota) GetKeepsMaxKeys() bool {
+	if x != nil {
+		return x.KeepsMaxKeys
+	}
+	return false
+}
+
+func (x *SetQuota) GetKeepsMaxRequestsPerSecond() bool {
+	if x != nil {
+		return x.KeepsMaxRequestsPerSecond
+	}
+	return false
+}
+
+func (x *SetQuota) GetKeepsMaxWorkPerSecond() bool {
+	if x != nil {
+		return x.KeepsMaxWorkPerSecond
+	}
+	return false
 }
 
 // QuotaQuery reads the quota and the usage of the reader's own company.
@@ -462,10 +495,14 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x01 \x01(\x04R\bmaxBytes\x12\x19\n" +
 	"\bmax_keys\x18\x02 \x01(\x04R\amaxKeys\x125\n" +
 	"\x17max_requests_per_second\x18\x03 \x01(\x04R\x14maxRequestsPerSecond\x12-\n" +
-	"\x13max_work_per_second\x18\x04 \x01(\x04R\x10maxWorkPerSecond\"L\n" +
+	"\x13max_work_per_second\x18\x04 \x01(\x04R\x10maxWorkPerSecond\"\x96\x02\n" +
 	"\bSetQuota\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12&\n" +
-	"\x05quota\x18\x02 \x01(\v2\x10.heptad.v1.QuotaR\x05quota\"\f\n" +
+	"\x05quota\x18\x02 \x01(\v2\x10.heptad.v1.QuotaR\x05quota\x12&\n" +
+	"\x0fkeeps_max_bytes\x18\x03 \x01(\bR\rkeepsMaxBytes\x12$\n" +
+	"\x0ekeeps_max_keys\x18\x04 \x01(\bR\fkeepsMaxKeys\x12@\n" +
+	"\x1dkeeps_max_requests_per_second\x18\x05 \x01(\bR\x19keepsMaxRequestsPerSecond\x128\n" +
+	"\x19keeps_max_work_per_second\x18\x06 \x01(\bR\x15keepsMaxWorkPerSecond\"\f\n" +
 	"\n" +
 	"QuotaQuery\"\xd7\x01\n" +
 	"\vQuotaStatus\x12&\n" +
