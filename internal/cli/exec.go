@@ -51,10 +51,12 @@ func newExecCommand() *cobra.Command {
 converted: db/user-name becomes DB_USER_NAME. One that a shell or loader interprets, such as LD_PRELOAD,
 is refused. The command receives heptad's signals, and its exit status is heptad's.
 
+Writers choose the keys' names, so one of --variable, --env-prefix and --trust-writers is required.
+
 With --restart, a changed value stops the command's process group with SIGTERM, after a random delay,
 and starts the command again. During an outage, or if the new values are invalid, the command keeps
 running. --timeout applies to each request.`,
-		Example: `  heptad exec org1/default/billing -- ./server --port 8080
+		Example: `  heptad exec org1/default/billing --variable DB_USER,DB_PASSWORD -- ./server --port 8080
   heptad exec org1/default/billing --restart --env-prefix APP_ -- ./server`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			if command.ArgsLenAtDash() != 1 || len(arguments) < 2 {
@@ -67,11 +69,14 @@ running. --timeout applies to each request.`,
 	shouldRestart := command.Flags().Bool("restart", false, "restart the command when a value changes")
 	command.Flags().DurationVar(&supervisor.StopTimeout, "stop-timeout", 10*time.Second, "how long a restart waits between SIGTERM and SIGKILL")
 	command.Flags().DurationVar(&supervisor.MaxRestartDelay, "restart-jitter", 5*time.Second, "delay each restart by a random time of up to `DURATION`")
-	addVariableFlags(command, &environment.VariableOptions)
+	checkVariableFlags := addVariableFlags(command, &environment.VariableOptions)
 	command.Flags().BoolVar(&environment.AllowsOverride, "override", false, "let a key replace any inherited variable, even PATH")
 	newClientCommand(command, func(call *invocation) error {
 		store, err := call.parseStore()
 		if err != nil {
+			return err
+		}
+		if err := checkVariableFlags(); err != nil {
 			return err
 		}
 		if supervisor.StopTimeout < 0 || supervisor.MaxRestartDelay < 0 {

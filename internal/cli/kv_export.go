@@ -19,21 +19,26 @@ env is quoted for sh, so sourcing it expands and runs nothing. A name that sh do
 converted: db/user-name becomes DB_USER_NAME. One that a shell or loader interprets, such as PATH, is
 refused. json is one flat object, and keeps every name and byte.
 
+Writers choose the keys' names, so one of --variable, --env-prefix and --trust-writers is required for env.
+
 After an error, nothing is printed. --timeout applies to each request.`,
-		Example: `  heptad kv export org1/default/billing --format env
+		Example: `  heptad kv export org1/default/billing --format env --variable DB_USER,DB_PASSWORD
   (umask 077; heptad kv export org1/default/billing --format json > secrets.json)`,
 		Args: cobra.ExactArgs(1),
 	}
 	format := addFormatFlag(command, "the output's format (default env, or json with --json)")
 	var options secretfile.VariableOptions
-	addVariableFlags(command, &options)
+	checkVariableFlags := addVariableFlags(command, &options)
 	return newSessionCommand(command, func(_ context.Context, session *client.Session, call *invocation) error {
 		if call.isJSON && format.Format == secretfile.FormatEnv {
 			return newUsageError("--json and --format env exclude each other")
 		}
 		isJSON := call.isJSON || format.Format == secretfile.FormatJSON
-		if isJSON && (options.NamePrefix != "" || options.SplitsFields) {
-			return newUsageError("--env-prefix and --fields need --format env")
+		if isJSON && (options.NamePrefix != "" || options.SplitsFields || len(options.SelectedNames) > 0) {
+			return newUsageError("--variable, --env-prefix and --fields need --format env")
+		}
+		if err := checkVariableFlags(); err != nil && !isJSON {
+			return err
 		}
 		store, err := call.parseStore()
 		if err != nil {

@@ -5,11 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/cli/delivery"
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 )
 
 func newSyncCommand() *cobra.Command {
@@ -20,7 +23,8 @@ func newSyncCommand() *cobra.Command {
 atomically when the key changes, until SIGINT or SIGTERM. Prints one line per changed file.
 
 A file is removed when its key is deleted. Files that this command did not write are never replaced or
-removed. During an outage, and after the command exits, the files stay. --timeout applies to each request.`,
+removed. During an outage, and after the command exits, the files stay. If a quorum denies access, they are
+removed. --timeout applies to each request.`,
 		Example: `  heptad sync org1/default/billing /run/secrets/billing
   heptad sync org1/default/billing secrets --once`,
 		Args: cobra.ExactArgs(2),
@@ -46,7 +50,7 @@ removed. During an outage, and after the command exits, the files stay. --timeou
 			printer := &fileEventPrinter{call: call}
 			applyUpdate := func(update delivery.Update) { printer.printEvents(directory.Apply(update)) }
 			if !*isOnce {
-				return delivery.FollowPrefix(ctx, store, applyUpdate, func(err error) error {
+				err := delivery.FollowPrefix(ctx, store, applyUpdate, func(err error) error {
 					if errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) {
 						return err
 					}
@@ -57,9 +61,10 @@ removed. During an outage, and after the command exits, the files stay. --timeou
 					}
 					return nil
 				})
+				return removeFilesIfDenied(err, session, applyUpdate)
 			}
 			if _, err := delivery.ApplySnapshot(command.Context(), store, 0, applyUpdate); err != nil {
-				return err
+				return removeFilesIfDenied(err, session, applyUpdate)
 			}
 			if len(printer.failedNames) > 0 {
 				return addHint(fmt.Errorf("files not updated: %d", len(printer.failedNames)), "Correct the causes above, then run the command again. The other files are current.")
@@ -67,6 +72,17 @@ removed. During an outage, and after the command exits, the files stay. --timeou
 			return nil
 		})
 	})
+}
+
+// removeFilesIfDenied removes the files of all keys if err shows that a quorum has ended the session's access. It
+// returns err. An issuer's denial is only one server's, and an expired certificate can result from an outage.
+func removeFilesIfDenied(err error, session *client.Session, applyUpdate func(delivery.Update)) error {
+	isFromIssuer := errors.Is(err, issuerapi.ErrDenied) || errors.Is(err, client.ErrDataKey)
+	isExpired := errors.Is(err, clientcore.ErrNotAdmitted) && !time.Now().Before(session.GetExpiryTime())
+	if errors.Is(err, client.ErrDenied) && !isFromIssuer && !isExpired {
+		applyUpdate(delivery.Update{IsComplete: true})
+	}
+	return err
 }
 
 // fileEventPrinter prints a failure once, although every update repeats it.

@@ -2,6 +2,7 @@ package secretfile
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,10 +28,15 @@ func ConvertToVariableName(name string) string {
 	return strings.ToUpper(variable)
 }
 
+// ErrMissingVariable reports a name in VariableOptions.SelectedNames without an entry.
+var ErrMissingVariable = errors.New("no key with a value maps to the variable")
+
 // VariableOptions say how entries become variables.
 type VariableOptions struct {
 	// NamePrefix precedes every name.
 	NamePrefix string
+	// SelectedNames, unless it is empty, lists the only variables to set, with NamePrefix. Each must have an entry.
+	SelectedNames []string
 	// AllowedNames are exempt from ErrInterpretedName.
 	AllowedNames []string
 	// SplitsFields turns an entry that holds a JSON object into one named NAME/FIELD per field.
@@ -48,9 +54,12 @@ func ConvertToVariables(entries []Entry, options VariableOptions) ([]Variable, e
 	if options.SplitsFields {
 		entries = splitFields(entries)
 	}
-	variables, sources := make([]Variable, len(entries)), make(map[string]string, len(entries))
-	for index, entry := range entries {
+	variables, sources := make([]Variable, 0, len(entries)), make(map[string]string, len(entries))
+	for _, entry := range entries {
 		name := options.NamePrefix + ConvertToVariableName(entry.Name)
+		if len(options.SelectedNames) > 0 && !slices.Contains(options.SelectedNames, name) {
+			continue
+		}
 		if other, isTaken := sources[name]; isTaken {
 			return nil, fmt.Errorf("the keys %q and %q both map to the variable %s", other, entry.Name, name)
 		}
@@ -60,7 +69,13 @@ func ConvertToVariables(entries []Entry, options VariableOptions) ([]Variable, e
 		if bytes.IndexByte(entry.Value, 0) >= 0 {
 			return nil, fmt.Errorf("the value of %q contains a NUL byte, which no variable can hold", entry.Name)
 		}
-		sources[name], variables[index] = entry.Name, Variable{Name: name, Source: entry.Name, Value: entry.Value}
+		sources[name] = entry.Name
+		variables = append(variables, Variable{Name: name, Source: entry.Name, Value: entry.Value})
+	}
+	for _, name := range options.SelectedNames {
+		if _, isSet := sources[name]; !isSet {
+			return nil, fmt.Errorf("%w %q", ErrMissingVariable, name)
+		}
 	}
 	return variables, nil
 }

@@ -194,12 +194,12 @@ func BenchmarkBulk(b *testing.B) {
 			prefix = fmt.Sprint("org1/default/bulk-", runCount)
 			return []string{"kv", "import", prefix, path}
 		})
-		measure("export", func() []string { return []string{"kv", "export", prefix} })
+		measure("export", func() []string { return []string{"kv", "export", "--trust-writers", prefix} })
 		if size.keyCount <= 10_000 {
 			measure("sync", func() []string { return []string{"sync", prefix, b.TempDir(), "--once"} })
 		}
 		if len(content) < 1<<20 { // The kernel limits the size of an environment.
-			measure("exec", func() []string { return []string{"exec", prefix, "--", "true"} })
+			measure("exec", func() []string { return []string{"exec", "--trust-writers", prefix, "--", "true"} })
 		}
 	}
 }

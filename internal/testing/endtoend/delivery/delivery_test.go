@@ -28,34 +28,34 @@ const serverScript = `trap 'echo stopped; exit 42' TERM; trap 'echo reloaded' US
 
 func (f *fixture) testExec(t *testing.T) {
 	const prefix = "org1/default/exec"
-	f.requireStatus(t, 3, "exec", prefix, "--", "true")
+	f.requireStatus(t, 3, "exec", "--trust-writers", prefix, "--", "true")
 	f.putValue(t, prefix+"/db/user-name", "it's $(id)\n")
 	f.putValue(t, prefix+"/TOKEN", "one")
 	f.putValue(t, prefix+"2/TOKEN", "another prefix")
 	for _, mode := range []string{"--restart=false", "--restart"} {
-		require.Equal(t, "it's $(id)\n", f.requireStatus(t, 7, "exec", prefix, mode, "--", "sh", "-c", `printf %s "$DB_USER_NAME"; exit 7`))
-		server := f.startProcess(t, "exec", prefix, mode, "--", "sh", "-c", serverScript)
+		require.Equal(t, "it's $(id)\n", f.requireStatus(t, 7, "exec", "--trust-writers", prefix, mode, "--", "sh", "-c", `printf %s "$DB_USER_NAME"; exit 7`))
+		server := f.startProcess(t, "exec", "--trust-writers", prefix, mode, "--", "sh", "-c", serverScript)
 		server.waitForOutput(t, "started one.", 1)
 		require.NoError(t, server.command.Process.Signal(syscall.SIGUSR2))
 		server.waitForOutput(t, "reloaded", 1)
 		server.requireExitAfterSignal(t, syscall.SIGTERM, 42)
-		f.requireStatus(t, 127, "exec", prefix, mode, "--", "./missing")
+		f.requireStatus(t, 127, "exec", "--trust-writers", prefix, mode, "--", "./missing")
 	}
-	f.requireStatus(t, 128+9, "exec", prefix, "--restart", "--", "sh", "-c", "kill -9 $$")
-	f.requireStatus(t, 2, "exec", prefix, "true")
+	f.requireStatus(t, 128+9, "exec", "--trust-writers", prefix, "--restart", "--", "sh", "-c", "kill -9 $$")
+	f.requireStatus(t, 2, "exec", "--trust-writers", prefix, "true")
 
 	for name, expected := range map[string]string{
 		"DB_USER_NAME": "both map to the variable DB_USER_NAME", "nul": "NUL byte", "large": "limit 131071",
 		"HEPTAD_CONFIG": "interprets it", "GORACE": "inherited variable GORACE", "ld-preload": "variable LD_PRELOAD: a shell, loader or runtime interprets it",
 	} {
 		f.putValue(t, prefix+"/"+name, "hunter2"+map[string]string{"nul": "\x00", "large": strings.Repeat("x", 128<<10)}[name])
-		output := f.requireStatus(t, 2, "exec", prefix, "--", "true")
+		output := f.requireStatus(t, 2, "exec", "--trust-writers", prefix, "--", "true")
 		require.Contains(t, output, expected)
 		require.NotContains(t, output, "hunter2")
 		f.requireStatus(t, 0, "kv", "delete", prefix+"/"+name)
 	}
 	f.putValue(t, prefix+"/PATH", "/replaced")
-	require.Equal(t, "/replaced\n", f.requireStatus(t, 0, "exec", prefix, "--override", "--", "printenv", "PATH"))
+	require.Equal(t, "/replaced\n", f.requireStatus(t, 0, "exec", "--trust-writers", prefix, "--override", "--", "printenv", "PATH"))
 	require.Equal(t, "/replaced\n", f.requireStatus(t, 0, "exec", prefix, "--env-prefix", "APP_", "--", "printenv", "APP_PATH"))
 }
 
@@ -66,15 +66,15 @@ func (f *fixture) testFields(t *testing.T) {
 	require.Equal(t, `a"b`, f.requireStatus(t, 0, "kv", "get", prefix+"/db", "--field", "password"))
 	require.Equal(t, "production", f.requireStatus(t, 0, "kv", "get", prefix+"/ENV", "--field", "value"))
 	f.requireStatus(t, 3, "kv", "get", prefix+"/db", "--field", "user")
-	require.NotContains(t, f.requireStatus(t, 2, "kv", "export", prefix), "production")
-	require.Equal(t, "a\"b\n5432\nproduction\n", f.requireStatus(t, 0, "exec", prefix, "--fields", "--allow-variable", "ENV", "--", "printenv", "DB_PASSWORD", "DB_PORT", "ENV"))
+	require.NotContains(t, f.requireStatus(t, 2, "kv", "export", "--trust-writers", prefix), "production")
+	require.Equal(t, "a\"b\n5432\nproduction\n", f.requireStatus(t, 0, "exec", "--trust-writers", prefix, "--fields", "--allow-variable", "ENV", "--", "printenv", "DB_PASSWORD", "DB_PORT", "ENV"))
 }
 
 func (f *fixture) testTerminalOutput(t *testing.T) {
 	const prefix, sequence = "org1/default/terminal", "\x1b[2J\u009b2J"
 	f.putValue(t, prefix+"/A", sequence)
 	require.Equal(t, sequence, f.requireStatus(t, 0, "kv", "get", prefix+"/A"))
-	for _, arguments := range [][]string{{"kv", "get", prefix + "/A"}, {"kv", "get", prefix + "/A", "--json"}, {"kv", "export", prefix}, {"kv", "import", prefix, sequence}} {
+	for _, arguments := range [][]string{{"kv", "get", prefix + "/A"}, {"kv", "get", prefix + "/A", "--json"}, {"kv", "export", "--trust-writers", prefix}, {"kv", "import", prefix, sequence}} {
 		command := exec.Command("heptad", append(addTimeout(arguments), "--config", f.Companies[0].ClientConfigPath)...)
 		terminal, err := pty.Start(command)
 		require.NoError(t, err)
@@ -87,8 +87,8 @@ func (f *fixture) testTerminalOutput(t *testing.T) {
 func (f *fixture) testExecRestart(t *testing.T) {
 	const prefix = "org1/default/restart"
 	f.putValue(t, prefix+"/TOKEN", "one")
-	server := f.startProcess(t, "exec", prefix, "--restart", "--restart-jitter", "10ms", "--", "sh", "-c", serverScript)
-	ignoringServer := f.startProcess(t, "exec", prefix, "--restart", "--restart-jitter", "0", "--stop-timeout", "100ms", "--", "sh", "-c", `trap '' TERM; echo "started $TOKEN."; exec sleep 600`)
+	server := f.startProcess(t, "exec", "--trust-writers", prefix, "--restart", "--restart-jitter", "10ms", "--", "sh", "-c", serverScript)
+	ignoringServer := f.startProcess(t, "exec", "--trust-writers", prefix, "--restart", "--restart-jitter", "0", "--stop-timeout", "100ms", "--", "sh", "-c", `trap '' TERM; echo "started $TOKEN."; exec sleep 600`)
 	server.waitForOutput(t, "started one.", 1)
 	ignoringServer.waitForOutput(t, "started one.", 1)
 	require.NoError(t, ignoringServer.command.Process.Signal(syscall.SIGTERM)) // The watch must survive it too.
@@ -157,7 +157,7 @@ func (f *fixture) testOutage(t *testing.T) {
 	f.putValue(t, prefix+"/old/file", "old")
 	directory := t.TempDir()
 	sync := f.startProcess(t, "sync", prefix, directory, "--timeout", "2s")
-	server := f.startProcess(t, "exec", prefix, "--restart", "--restart-jitter", "0", "--", "sh", "-c", serverScript)
+	server := f.startProcess(t, "exec", "--trust-writers", prefix, "--restart", "--restart-jitter", "0", "--", "sh", "-c", serverScript)
 	sync.waitForOutput(t, "written", 2)
 	server.waitForOutput(t, "started one.", 1)
 

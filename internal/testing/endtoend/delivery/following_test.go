@@ -12,13 +12,12 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/server/agent/agenttest"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 func (f *fixture) testRestartNeedsAUsableEnvironment(t *testing.T) {
 	const prefix = "org1/default/unusable/"
 	f.putValue(t, prefix+"TOKEN", "one")
-	server := f.startProcess(t, "exec", prefix, "--restart", "--restart-jitter", "0", "--fields", "--", "sh", "-c", serverScript)
+	server := f.startProcess(t, "exec", "--trust-writers", prefix, "--restart", "--restart-jitter", "0", "--fields", "--", "sh", "-c", serverScript)
 	server.waitForOutput(t, "started one.", 1)
 	f.requireStatus(t, 0, "kv", "delete", prefix+"TOKEN")
 	server.waitForOutput(t, "no key under the prefix has a value", 1)
@@ -37,12 +36,22 @@ func (f *fixture) testRestartNeedsAUsableEnvironment(t *testing.T) {
 	require.Equal(t, 1, strings.Count(server.getOutput(), "stopped"))
 }
 
-// testWriterChoosesVariableNames shows an open limit: the command, and not heptad, decides which names it interprets.
-func (f *fixture) testWriterChoosesVariableNames(t *testing.T) {
-	const prefix = "org1/default/hook/"
-	f.putValue(t, prefix+"DEPLOY_HOOK", "echo chosen by the writer")
-	result := f.RunCommand(0, addTimeout([]string{"exec", prefix, "--", "sh", "-c", "${DEPLOY_HOOK:-true}"})...)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, result.Stdout, "chosen by the writer") })
+func (f *fixture) testReaderChoosesVariableNames(t *testing.T) {
+	const prefix, script = "org1/default/hook/", `echo "$TOKEN,$APP_TOKEN,$DEPLOY_HOOK"`
+	f.putValue(t, prefix+"TOKEN", "token")
+	f.putValue(t, prefix+"DEPLOY_HOOK", "hook")
+	for flag, expected := range map[string]string{
+		"--variable=TOKEN": "token,,\n", "--env-prefix=APP_": ",token,\n", "--trust-writers": "token,,hook\n",
+	} {
+		require.Equal(t, expected, f.requireStatus(t, 0, "exec", prefix, flag, "--", "sh", "-c", script))
+	}
+	for _, flag := range []string{"--fields", "--variable=", "--env-prefix=", "--allow-variable=TOKEN"} {
+		require.Contains(t, f.requireStatus(t, 2, "exec", prefix, flag, "--", "sh", "-c", script), "--trust-writers")
+		require.Contains(t, f.requireStatus(t, 2, "kv", "export", prefix, flag), "--trust-writers")
+	}
+	f.putValue(t, prefix+"PATH", "\x00") // A key that is not selected causes no error.
+	require.Equal(t, "export TOKEN='token'\n", f.requireStatus(t, 0, "kv", "export", prefix, "--variable=TOKEN"))
+	require.Contains(t, f.requireStatus(t, 3, "exec", prefix, "--variable=TOKEN,ABSENT", "--", "true"), "ABSENT")
 }
 
 func (f *fixture) testUnavailableDataKey(t *testing.T) {
@@ -53,7 +62,7 @@ func (f *fixture) testUnavailableDataKey(t *testing.T) {
 	directory, onceDirectory := t.TempDir(), t.TempDir()
 	f.requireStatus(t, 0, "sync", "--once", prefix, onceDirectory)
 	sync := f.startProcess(t, "sync", prefix, directory, "--timeout", "2s")
-	server := f.startProcess(t, "exec", prefix, "--restart", "--restart-jitter", "0", "--", "sh", "-c", `echo "started $changed $purged."; exec sleep 600`)
+	server := f.startProcess(t, "exec", "--trust-writers", prefix, "--restart", "--restart-jitter", "0", "--", "sh", "-c", `echo "started $changed $purged."; exec sleep 600`)
 	sync.waitForOutput(t, "written", 3)
 	server.waitForOutput(t, "started one one.", 1)
 

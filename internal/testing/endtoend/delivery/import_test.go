@@ -30,7 +30,7 @@ func (f *fixture) testImportAndExport(t *testing.T) {
 
 	require.Contains(t, f.requireStatus(t, 0, "kv", "import", prefix, path, "--progress"), "(2/2")
 	f.putValue(t, prefix+"2/A", "another prefix")
-	require.Equal(t, "export A='pa$$word'\nexport B='it'\\''s # é\n$(id)'\n", f.requireStatus(t, 0, "kv", "export", prefix, "--format", "env"))
+	require.Equal(t, "export A='pa$$word'\nexport B='it'\\''s # é\n$(id)'\n", f.requireStatus(t, 0, "kv", "export", "--trust-writers", prefix, "--format", "env"))
 	require.JSONEq(t, `{"A": "pa$$word", "B": "it's # é\n$(id)"}`, f.requireStatus(t, 0, "kv", "export", prefix+"/", "--format", "json"))
 
 	f.requireStatus(t, 0, "kv", "delete", prefix+"/A")
@@ -46,7 +46,7 @@ func (f *fixture) testJSONNumbers(t *testing.T) {
 	caller.WithHeader("Content-Type", "application/merge-patch+json").Require(t, 200, "PATCH", "org1/data/default/numbers/object", `{"data": {"other": 2}}`)
 	for _, format := range []string{"env", "json"} {
 		copyPrefix := "org1/default/numbers-" + format
-		f.requireStatus(t, 0, "kv", "import", copyPrefix, writeFile(t, f.requireStatus(t, 0, "kv", "export", "org1/default/numbers", "--format", format)))
+		f.requireStatus(t, 0, "kv", "import", copyPrefix, writeFile(t, f.requireStatus(t, 0, "kv", "export", "--trust-writers", "org1/default/numbers", "--format", format)))
 		endtoend.RequireValue(t, f.session, copyPrefix+"/bare", []byte("1.10"))
 		endtoend.RequireValue(t, f.session, copyPrefix+"/object", []byte(`{"decimal":1.10,"large":9007199254740993,"other":2}`))
 	}
@@ -72,7 +72,7 @@ func (f *fixture) testInterruptedImport(t *testing.T) {
 	_ = interrupted.command.Process.Signal(os.Kill) // On a fast machine, the import may have finished.
 
 	f.requireStatus(t, 0, "kv", "import", prefix, path)
-	require.Equal(t, content.String(), f.requireStatus(t, 0, "kv", "export", prefix))
+	require.Equal(t, content.String(), f.requireStatus(t, 0, "kv", "export", "--trust-writers", prefix))
 	for batch := range slices.Chunk(keys, client.MaxGetManyKeys) {
 		results, err := f.session.GetMany(endtoend.NewContext(t), batch...)
 		require.NoError(t, err)
@@ -89,5 +89,5 @@ func (f *fixture) testLargeValues(t *testing.T) {
 		fmt.Fprintf(&content, "export K%d='%s'\n", index, strings.Repeat(fmt.Sprint(index), client.MaxValueBytes))
 	}
 	f.requireStatus(t, 0, "kv", "import", "org1/default/large", writeFile(t, content.String()))
-	require.True(t, content.String() == f.requireStatus(t, 0, "kv", "export", "org1/default/large"))
+	require.True(t, content.String() == f.requireStatus(t, 0, "kv", "export", "--trust-writers", "org1/default/large"))
 }

@@ -36,7 +36,9 @@ func TestCommands(t *testing.T) {
 			"OnePoint": f.testOnePoint, "Fields": f.testFields, "TerminalOutput": f.testTerminalOutput,
 			"Completion": f.testCompletion, "CertificateReplacement": f.testCertificateReplacement,
 			"ReimportKeepsOtherVersions": f.testReimportKeepsOtherVersions, "ImportedExpiry": f.testImportedExpiry, "VaultImportAtLimits": f.testVaultImportAtLimits,
-			"RestartNeedsAUsableEnvironment": f.testRestartNeedsAUsableEnvironment, "WriterChoosesVariableNames": f.testWriterChoosesVariableNames,
+			"RestartNeedsAUsableEnvironment": f.testRestartNeedsAUsableEnvironment, "ReaderChoosesVariableNames": f.testReaderChoosesVariableNames,
+			"QuotaKeepsOmittedLimits":       f.testQuotaKeepsOmittedLimits,
+			"SyncRemovesFilesAfterDenial":   f.testSyncRemovesFilesAfterDenial,
 			"ImportReplacesAnExpiringValue": f.testImportReplacesAnExpiringValue, "ImportOverLargeMetadata": f.testImportOverLargeMetadata,
 			"ReimportKeepsAConcurrentDelete": f.testReimportKeepsAConcurrentDelete, "IdleSyncRestoresFile": f.testIdleSyncRestoresFile,
 		} {

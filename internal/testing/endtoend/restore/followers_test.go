@@ -30,7 +30,7 @@ func (d *drill) startFollowers(configPath, value string) *followers {
 	for name, arguments := range map[string][]string{
 		"sync":  {"sync", "org1/default", d.getPath("files")},
 		"watch": {"kv", "watch", versionedKey},
-		"exec":  {"exec", "org1/default", "--restart", "--restart-jitter", "0", "--", "sh", "-c", `echo "started $versioned"; exec sleep 600`},
+		"exec":  {"exec", "--trust-writers", "org1/default", "--restart", "--restart-jitter", "0", "--", "sh", "-c", `echo "started $versioned"; exec sleep 600`},
 		"agent": {"agent", "--listen", "127.0.0.1:0", "--token-file", d.getPath("agent.token")},
 	} {
 		output, err := os.Create(d.getPath("%s.log", name))
