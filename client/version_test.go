@@ -10,7 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/network/transport"
 )
 
-var releasedClientProtocols = []transport.Protocol{"heptad-client/1", "heptad-client/2"}
+var releasedClientProtocols = []transport.Protocol{"heptad-client/1", "heptad-client/2", "heptad-client/3"}
 
 func TestClientsOfReleasedProtocolVersionsGetVersionError(t *testing.T) {
 	members := startCluster(t).Genesis.Epoch.MemberList

@@ -25,9 +25,9 @@ type Protocol string
 
 // Protocols.
 const (
-	ClientProtocol Protocol = "heptad-client/3"
-	PeerProtocol   Protocol = "heptad-peer/3"
-	IssuerProtocol Protocol = "heptad-issuer/2"
+	ClientProtocol Protocol = "heptad-client/4"
+	PeerProtocol   Protocol = "heptad-peer/4"
+	IssuerProtocol Protocol = "heptad-issuer/3"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 )
 
 func TestPeerOfReleasedProtocolVersionGetsVersionError(t *testing.T) {
-	const released Protocol = "heptad-peer/2"
+	const released Protocol = "heptad-peer/3"
 	for dialer, listener := range map[Protocol]Protocol{released: PeerProtocol, PeerProtocol: released} {
 		clientTCP, serverTCP := connectTCP(t)
 		go func() {
