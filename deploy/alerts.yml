@@ -111,6 +111,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "WAL syncs take over 100 ms."
+      - alert: HeptadAuditReadsDeleted
+        expr: increase(heptad_replica_audit_unexported_bytes_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The read audit log deleted records before their export."
       - alert: HeptadReplicaAlarm
         expr: heptad_replica_alarms > 0
         for: 5m

@@ -23,26 +23,43 @@ const (
 // Fetch returns frames of a company's log, which includes all that was recorded before the call. It
 // reads the disk on the caller's goroutine.
 func (r *Recorder) Fetch(ctx context.Context, company string, request *wire.AuditFetch) (*wire.AuditPage, error) {
-	log, encode, fetch := r.changeLog, r.encodeChanges, fetchChanges
+	log, encode := r.changeLog, r.encodeChanges
 	if request.IsReadLog {
-		log, encode, fetch = r.readLog, func() { r.encodeReadsAndMarker(company) }, fetchReads
+		log, encode = r.readLog, func() { r.encodeReadsAndMarker(company) }
 	}
 	encode()
 	if err := log.waitForQueue(ctx, false); err != nil {
 		return nil, err
 	}
 	files := log.segments.Load()
-	page, err := fetch(files.ListSegments(company), request, func(segment Segment) ([]Frame, error) {
-		frames, err := files.ReadFrames(company, segment)
-		if errors.Is(err, fs.ErrNotExist) { // The budget has displaced it since it was listed.
-			return nil, nil
-		}
-		return frames, err
-	})
-	if err == nil && request.IsReadLog {
+	if !request.IsReadLog {
+		return fetchChanges(files.ListSegments(company), request, func(segment Segment) ([]Frame, error) {
+			return readListedFrames(files, company, segment)
+		})
+	}
+	page, err := fetchReads(files, company, request)
+	if err == nil {
 		markDeletedReads(page, files, company, request)
+		files.markExported(company, request.AfterSegment, page.Segment)
 	}
 	return page, err
+}
+
+// readListedFrames returns no frame if the budget has displaced the segment since it was listed.
+func readListedFrames(files *Segments, streamName string, segment Segment) ([]Frame, error) {
+	frames, err := files.ReadFrames(streamName, segment)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return frames, err
+}
+
+// buildGapFrame returns the marker for deleted records that preceded a stream's oldest segment.
+func buildGapFrame(oldest Segment, class recordClass) []byte {
+	var encoder audit.ReadEncoder
+	timeMs := time.Unix(0, int64(oldest.FirstKey)).UnixMilli()
+	encoder.Append(&audit.Read{Kind: audit.KindGap, TimeMs: timeMs, IsRejected: class == deniedRecords})
+	return audit.CompressFrame(encoder.Output)
 }
 
 // markDeletedReads prepends a gap if the budget has deleted segments that follow the previous page.
@@ -51,10 +68,13 @@ func markDeletedReads(page *wire.AuditPage, files *Segments, company string, req
 	if segments := files.ListSegments(company); len(segments) > 0 {
 		oldest = segments[0]
 	}
-	if request.AfterSegment < oldest.Serial && int64(oldest.FirstKey) >= request.SinceNs && files.hasDeletedBetween(request.AfterSegment, oldest.Serial) {
-		var encoder audit.ReadEncoder
-		encoder.Append(&audit.Read{Kind: audit.KindGap, TimeMs: time.Unix(0, int64(oldest.FirstKey)).UnixMilli()})
-		page.Frames = slices.Insert(page.Frames, 0, audit.CompressFrame(encoder.Output))
+	// The gap precedes the oldest regular segment, or is on the last page if there is none.
+	isLastPage := page.Segment == page.NewestSegment
+	if page.Segment < oldest.Serial && !isLastPage {
+		return
+	}
+	if request.AfterSegment < oldest.Serial && int64(oldest.FirstKey) >= request.SinceNs && files.hasDeletedBefore(oldest.Serial) {
+		page.Frames = slices.Insert(page.Frames, 0, buildGapFrame(oldest, regularRecords))
 	}
 }
 
@@ -86,14 +106,19 @@ func fetchChanges(segments []Segment, request *wire.AuditFetch, readFrames frame
 	return page, nil
 }
 
-func fetchReads(segments []Segment, request *wire.AuditFetch, readFrames frameReader) (*wire.AuditPage, error) {
-	sinceNs := uint64(max(request.SinceNs, 0))
-	for index, segment := range segments {
-		if segment.Serial <= request.AfterSegment || index+1 < len(segments) && segments[index+1].FirstKey+uint64(maxReadDisorder) < sinceNs {
+func fetchReads(files *Segments, company string, request *wire.AuditFetch) (*wire.AuditPage, error) {
+	segments, sinceNs := files.listCompanySegments(company), uint64(max(request.SinceNs, 0))
+	for _, segment := range segments {
+		isTooOld := segment.nextFirstKey != 0 && segment.nextFirstKey+uint64(maxReadDisorder) < sinceNs
+		if segment.Serial <= request.AfterSegment || isTooOld {
 			continue
 		}
-		frames, err := readFrames(segment)
+		frames, err := readListedFrames(files, segment.streamName, segment.Segment)
 		page := &wire.AuditPage{Segment: segment.Serial, NewestSegment: segments[len(segments)-1].Serial}
+		_, class := parseStreamName(segment.streamName)
+		if class != regularRecords && segment.isFirst && files.hasDeletedBefore(segment.Serial) {
+			page.Frames = append(page.Frames, buildGapFrame(segment.Segment, class))
+		}
 		for _, frame := range frames {
 			if frame.LastKey >= sinceNs {
 				page.Frames = append(page.Frames, frame.Content)

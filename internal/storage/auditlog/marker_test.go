@@ -34,7 +34,7 @@ func TestReadsThatTheBudgetDeletedAreMarked(t *testing.T) {
 		}
 		require.NotContains(t, text, "gap ")
 		for range 100 {
-			recorder.RecordRead(time.Now(), testReader, buildGet("org1/default/"+rand.Text()), &wire.ReadAnswer{})
+			recorder.RecordRead(time.Now(), buildReader(rand.Text()), buildGet("org1/default/"+rand.Text()), &wire.ReadAnswer{})
 		}
 	}
 	stop()

@@ -129,12 +129,28 @@ type readStream struct {
 	task    writeTask
 	// restartMarker is nil once a frame that holds it was queued.
 	restartMarker *audit.Read
+	// partitions holds the streams of the company's denied and excess records.
+	partitions map[partition]*readStream
+}
+
+func (s *readStream) getPartition(selected partition) *readStream {
+	if selected.class == regularRecords {
+		return s
+	}
+	if s.partitions == nil {
+		s.partitions = map[partition]*readStream{}
+	}
+	if s.partitions[selected] == nil {
+		s.partitions[selected] = &readStream{company: selected.buildStreamName(s.company)}
+	}
+	return s.partitions[selected]
 }
 
 func (r *Recorder) encodeReads() {
 	r.encoderMutex.Lock()
 	defer r.encoderMutex.Unlock()
 	r.addReadStreams()
+	r.allowances.renewIfDue(time.Now())
 	// The companies of these records are unknown, so each gets the marker.
 	if droppedCount := r.reads.droppedCount.Swap(0); droppedCount > 0 {
 		r.readLog.lostCount.Add(droppedCount)
@@ -147,6 +163,7 @@ func (r *Recorder) encodeReads() {
 		if gapCount := gaps[stream.company]; gapCount > 0 {
 			stream.appendRead(&audit.Read{Kind: audit.KindGap, TimeMs: time.Now().UnixMilli(), Number: gapCount})
 			stream.task.gapCount = gapCount
+			r.queueReadFrame(stream)
 		}
 	}
 	for index := range r.reads.shards {
@@ -159,6 +176,9 @@ func (r *Recorder) encodeReads() {
 	}
 	for _, stream := range r.readStreams {
 		r.queueReadFrame(stream)
+		for _, partitionStream := range stream.partitions {
+			r.queueReadFrame(partitionStream)
+		}
 	}
 }
 
@@ -201,13 +221,13 @@ func (r *Recorder) encodeBuffer(buffer *readBuffer) {
 		if int(record.member) >= len(r.readStreams) {
 			r.addReadStreams()
 		}
-		own := r.readStreams[record.member]
-		r.appendToStream(own, &read)
+		own, selected := r.readStreams[record.member], r.allowances.chargeRead(&read)
+		r.appendToStream(own.getPartition(selected), &read)
 		if read.IsRejected || own.ownsTarget(read.Target) {
 			continue
 		}
 		if owner := slices.IndexFunc(r.readStreams, func(stream *readStream) bool { return stream.ownsTarget(read.Target) }); owner >= 0 {
-			r.appendToStream(r.readStreams[owner], &read)
+			r.appendToStream(r.readStreams[owner].getPartition(selected), &read)
 		}
 	}
 }

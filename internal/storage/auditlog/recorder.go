@@ -58,6 +58,7 @@ type Recorder struct {
 	// encoderMutex keeps frames in order, and guards the fields below and the spare read buffer.
 	encoderMutex sync.Mutex
 	readStreams  []*readStream
+	allowances   readerAllowances
 	runs         map[string]*openRun
 	encodedRun   []byte
 }
@@ -70,6 +71,7 @@ func NewRecorder(options Options) *Recorder {
 		changeLog:            newWriter(options, changeLogName, cmp.Or(options.ChangeLogBytes, defaultLogBytes)),
 		readLog:              newWriter(options, readLogName, cmp.Or(options.ReadLogBytes, defaultLogBytes)),
 		hasHalfFullReadShard: make(chan struct{}, 1),
+		allowances:           newReaderAllowances(cmp.Or(options.ReadLogBytes, defaultLogBytes)),
 		runs:                 map[string]*openRun{},
 	}
 	recorder.backlog = newChangeBacklog(options)
@@ -121,7 +123,21 @@ func (r *Recorder) runEncoder(ctx context.Context) {
 
 // ListAlarms describes a stuck or failing disk, and any loss of records since the process started.
 func (r *Recorder) ListAlarms() []string {
-	return r.readLog.appendAlarms(r.changeLog.appendAlarms(nil))
+	alarms := r.readLog.appendAlarms(r.changeLog.appendAlarms(nil))
+	if files := r.readLog.segments.Load(); files != nil {
+		if lossTime := files.lossTime.Load(); lossTime != nil && time.Since(*lossTime) < time.Hour {
+			alarms = append(alarms, `the audit log "reads" has deleted records before their export within the last hour`)
+		}
+	}
+	return alarms
+}
+
+// GetUnexportedLossBytes returns how much the read log's budget has deleted before its company fetched it.
+func (r *Recorder) GetUnexportedLossBytes() uint64 {
+	if files := r.readLog.segments.Load(); files != nil {
+		return files.unexportedBytes.Load()
+	}
+	return 0
 }
 
 // GetLostReadCount returns the number of records that the read log has dropped.

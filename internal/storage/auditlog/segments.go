@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -30,8 +32,8 @@ type Frame struct {
 
 // Segment describes one file of frames.
 type Segment struct {
-	Serial, FirstKey uint64
-	byteCount        int64
+	Serial, FirstKey         uint64
+	byteCount, exportedBytes int64
 }
 
 type segmentStream struct {
@@ -60,6 +62,9 @@ type Segments struct {
 	// pendingError is a failed writeback or close since the last Sync.
 	pendingError error
 	encoded      []byte
+	// unexportedBytes counts what the budget has deleted before markExported, last at lossTime.
+	unexportedBytes atomic.Uint64
+	lossTime        atomic.Pointer[time.Time]
 
 	// mutex guards changes to streams and their segments, and is never held during I/O.
 	mutex   sync.Mutex
@@ -156,16 +161,22 @@ func (s *Segments) openStream(company string, firstKey uint64) (*segmentStream, 
 	return stream, nil
 }
 
-// deleteOldestSegment takes from the company with the most bytes, so that no company can displace the
+// deleteOldestSegment takes from the largest stream of a class, so that no company can displace the
 // history of one that uses less.
 func (s *Segments) deleteOldestSegment() error {
-	largest := &segmentStream{}
-	for _, stream := range s.streams {
-		if stream.byteCount > largest.byteCount {
+	largest, evictedClass := &segmentStream{}, s.selectEvictedClass()
+	for name, stream := range s.streams {
+		if _, class := parseStreamName(name); class == evictedClass && stream.byteCount > largest.byteCount {
 			largest = stream
 		}
 	}
-	return s.deleteFirstSegment(largest)
+	oldest := s.ListSegments(largest.company)[0]
+	err := s.deleteFirstSegment(largest)
+	if err == nil && oldest.exportedBytes < oldest.byteCount {
+		s.unexportedBytes.Add(uint64(oldest.byteCount - oldest.exportedBytes))
+		s.lossTime.Store(new(time.Now()))
+	}
+	return err
 }
 
 func (s *Segments) deleteFirstSegment(stream *segmentStream) error {
@@ -254,14 +265,14 @@ func (s *Segments) ListSegments(company string) []Segment {
 	return nil
 }
 
-// hasDeletedBetween reports whether a segment of any company with a serial number between the two is gone.
-func (s *Segments) hasDeletedBetween(lowSerial, highSerial uint64) bool {
+// hasDeletedBefore reports whether a segment of any stream with a serial number below highSerial is gone.
+func (s *Segments) hasDeletedBefore(highSerial uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	nextSerial := lowSerial + 1
+	nextSerial := uint64(1)
 	for _, stream := range s.streams {
 		for _, segment := range stream.segments {
-			if lowSerial < segment.Serial && segment.Serial < highSerial {
+			if segment.Serial < highSerial {
 				nextSerial++
 			}
 		}

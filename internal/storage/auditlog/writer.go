@@ -186,7 +186,8 @@ func (w *writer) finishTask(task *writeTask, err error) {
 // dropFrame keeps the count of a gap marker in the frame, so that a later marker includes it.
 func (w *writer) dropFrame(task *writeTask) {
 	w.lostCount.Add(task.recordCount)
-	w.addGap(task.company, task.recordCount+task.gapCount)
+	company, _ := parseStreamName(task.company)
+	w.addGap(company, task.recordCount+task.gapCount)
 }
 
 func (w *writer) appendAlarms(alarms []string) []string {
