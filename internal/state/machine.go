@@ -83,6 +83,7 @@ func Open(store mvcc.Store, genesis *membership.Genesis) (*Machine, error) {
 		}
 	}
 	if err := machine.loadLatestState(); err != nil {
+		database.Close()
 		return nil, err
 	}
 	return machine, nil

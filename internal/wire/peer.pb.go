@@ -1403,6 +1403,119 @@ func (x *SnapshotResponse) GetData() []byte {
 	return nil
 }
 
+// RepairRequest asks for the values that are damaged in one chunk of the sender's checkpoint (C7).
+type RepairRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Keys          []byte                 `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"` // Each after its varint length.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairRequest) Reset() {
+	*x = RepairRequest{}
+	mi := &file_heptad_v1_peer_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairRequest) ProtoMessage() {}
+
+func (x *RepairRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_peer_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
+func (*RepairRequest) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RepairRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RepairRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RepairRequest) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type RepairResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Values        []byte                 `protobuf:"bytes,2,opt,name=values,proto3" json:"values,omitempty"` // In the order of the keys, each after its varint length. Empty if the sender lacks it.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairResponse) Reset() {
+	*x = RepairResponse{}
+	mi := &file_heptad_v1_peer_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairResponse) ProtoMessage() {}
+
+func (x *RepairResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_peer_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairResponse.ProtoReflect.Descriptor instead.
+func (*RepairResponse) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RepairResponse) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RepairResponse) GetValues() []byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 // PeerMessage is one frame between replicas. The ALPN protocol name carries the format version.
 type PeerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1428,6 +1541,8 @@ type PeerMessage struct {
 	//	*PeerMessage_SnapshotRequest
 	//	*PeerMessage_SnapshotResponse
 	//	*PeerMessage_NextMemberList
+	//	*PeerMessage_RepairRequest
+	//	*PeerMessage_RepairResponse
 	//	*PeerMessage_RelayBinding
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -1436,7 +1551,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[19]
+	mi := &file_heptad_v1_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1563,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[19]
+	mi := &file_heptad_v1_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1576,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{19}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PeerMessage) GetBody() isPeerMessage_Body {
@@ -1651,6 +1766,24 @@ func (x *PeerMessage) GetNextMemberList() *NextMemberList {
 	return nil
 }
 
+func (x *PeerMessage) GetRepairRequest() *RepairRequest {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_RepairRequest); ok {
+			return x.RepairRequest
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetRepairResponse() *RepairResponse {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_RepairResponse); ok {
+			return x.RepairResponse
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetRelayBinding() *Binding {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_RelayBinding); ok {
@@ -1744,6 +1877,14 @@ type PeerMessage_NextMemberList struct {
 	NextMemberList *NextMemberList `protobuf:"bytes,30,opt,name=next_member_list,json=nextMemberList,proto3,oneof"`
 }
 
+type PeerMessage_RepairRequest struct {
+	RepairRequest *RepairRequest `protobuf:"bytes,40,opt,name=repair_request,json=repairRequest,proto3,oneof"`
+}
+
+type PeerMessage_RepairResponse struct {
+	RepairResponse *RepairResponse `protobuf:"bytes,41,opt,name=repair_response,json=repairResponse,proto3,oneof"`
+}
+
 type PeerMessage_RelayBinding struct {
 	// The first and only PeerMessage of a connection that then carries relayed reads (R8).
 	RelayBinding *Binding `protobuf:"bytes,20,opt,name=relay_binding,json=relayBinding,proto3,oneof"`
@@ -1788,6 +1929,10 @@ func (*PeerMessage_SnapshotRequest) isPeerMessage_Body() {}
 func (*PeerMessage_SnapshotResponse) isPeerMessage_Body() {}
 
 func (*PeerMessage_NextMemberList) isPeerMessage_Body() {}
+
+func (*PeerMessage_RepairRequest) isPeerMessage_Body() {}
+
+func (*PeerMessage_RepairResponse) isPeerMessage_Body() {}
 
 func (*PeerMessage_RelayBinding) isPeerMessage_Body() {}
 
@@ -1903,7 +2048,15 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\x10SnapshotResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x8c\t\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"O\n" +
+	"\rRepairRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04keys\x18\x03 \x01(\fR\x04keys\"8\n" +
+	"\x0eRepairResponse\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06values\x18\x02 \x01(\fR\x06values\"\x95\n" +
+	"\n" +
 	"\vPeerMessage\x12.\n" +
 	"\abinding\x18\x01 \x01(\v2\x12.heptad.v1.BindingH\x00R\abinding\x12'\n" +
 	"\x0ebinding_lapsed\x18\x02 \x01(\bH\x00R\rbindingLapsed\x12+\n" +
@@ -1928,7 +2081,9 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\x0fexecuted_answer\x18\x11 \x01(\v2\x19.heptad.v1.BlockReferenceH\x00R\x0eexecutedAnswer\x12G\n" +
 	"\x10snapshot_request\x18\x12 \x01(\v2\x1a.heptad.v1.SnapshotRequestH\x00R\x0fsnapshotRequest\x12J\n" +
 	"\x11snapshot_response\x18\x13 \x01(\v2\x1b.heptad.v1.SnapshotResponseH\x00R\x10snapshotResponse\x12E\n" +
-	"\x10next_member_list\x18\x1e \x01(\v2\x19.heptad.v1.NextMemberListH\x00R\x0enextMemberList\x129\n" +
+	"\x10next_member_list\x18\x1e \x01(\v2\x19.heptad.v1.NextMemberListH\x00R\x0enextMemberList\x12A\n" +
+	"\x0erepair_request\x18( \x01(\v2\x18.heptad.v1.RepairRequestH\x00R\rrepairRequest\x12D\n" +
+	"\x0frepair_response\x18) \x01(\v2\x19.heptad.v1.RepairResponseH\x00R\x0erepairResponse\x129\n" +
 	"\rrelay_binding\x18\x14 \x01(\v2\x12.heptad.v1.BindingH\x00R\frelayBindingB\x06\n" +
 	"\x04body*Z\n" +
 	"\x05Phase\x12\x15\n" +
@@ -1950,7 +2105,7 @@ func file_heptad_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_heptad_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_heptad_v1_peer_proto_goTypes = []any{
 	(Phase)(0),                // 0: heptad.v1.Phase
 	(*Block)(nil),             // 1: heptad.v1.Block
@@ -1972,17 +2127,19 @@ var file_heptad_v1_peer_proto_goTypes = []any{
 	(*LogResponse)(nil),       // 17: heptad.v1.LogResponse
 	(*SnapshotRequest)(nil),   // 18: heptad.v1.SnapshotRequest
 	(*SnapshotResponse)(nil),  // 19: heptad.v1.SnapshotResponse
-	(*PeerMessage)(nil),       // 20: heptad.v1.PeerMessage
-	(*MemberSignature)(nil),   // 21: heptad.v1.MemberSignature
-	(*CertificateChain)(nil),  // 22: heptad.v1.CertificateChain
-	(*Binding)(nil),           // 23: heptad.v1.Binding
-	(*NextMemberList)(nil),    // 24: heptad.v1.NextMemberList
+	(*RepairRequest)(nil),     // 20: heptad.v1.RepairRequest
+	(*RepairResponse)(nil),    // 21: heptad.v1.RepairResponse
+	(*PeerMessage)(nil),       // 22: heptad.v1.PeerMessage
+	(*MemberSignature)(nil),   // 23: heptad.v1.MemberSignature
+	(*CertificateChain)(nil),  // 24: heptad.v1.CertificateChain
+	(*Binding)(nil),           // 25: heptad.v1.Binding
+	(*NextMemberList)(nil),    // 26: heptad.v1.NextMemberList
 }
 var file_heptad_v1_peer_proto_depIdxs = []int32{
 	0,  // 0: heptad.v1.Ballot.phase:type_name -> heptad.v1.Phase
 	2,  // 1: heptad.v1.Vote.ballot:type_name -> heptad.v1.Ballot
 	2,  // 2: heptad.v1.Certificate.ballot:type_name -> heptad.v1.Ballot
-	21, // 3: heptad.v1.Certificate.signatures:type_name -> heptad.v1.MemberSignature
+	23, // 3: heptad.v1.Certificate.signatures:type_name -> heptad.v1.MemberSignature
 	3,  // 4: heptad.v1.Proposal.vote:type_name -> heptad.v1.Vote
 	3,  // 5: heptad.v1.Prepare.vote:type_name -> heptad.v1.Vote
 	3,  // 6: heptad.v1.ViewChange.vote:type_name -> heptad.v1.Vote
@@ -1991,13 +2148,13 @@ var file_heptad_v1_peer_proto_depIdxs = []int32{
 	4,  // 9: heptad.v1.NewView.tip:type_name -> heptad.v1.Certificate
 	3,  // 10: heptad.v1.Equivocation.first:type_name -> heptad.v1.Vote
 	3,  // 11: heptad.v1.Equivocation.second:type_name -> heptad.v1.Vote
-	22, // 12: heptad.v1.EquivocationProof.signer_chain:type_name -> heptad.v1.CertificateChain
+	24, // 12: heptad.v1.EquivocationProof.signer_chain:type_name -> heptad.v1.CertificateChain
 	3,  // 13: heptad.v1.EquivocationProof.prepares:type_name -> heptad.v1.Vote
 	8,  // 14: heptad.v1.EquivocationProof.new_views:type_name -> heptad.v1.NewView
 	14, // 15: heptad.v1.Status.checkpoints:type_name -> heptad.v1.Checkpoint
 	3,  // 16: heptad.v1.Status.highest_vote_of_receiver:type_name -> heptad.v1.Vote
 	4,  // 17: heptad.v1.LogResponse.commit:type_name -> heptad.v1.Certificate
-	23, // 18: heptad.v1.PeerMessage.binding:type_name -> heptad.v1.Binding
+	25, // 18: heptad.v1.PeerMessage.binding:type_name -> heptad.v1.Binding
 	15, // 19: heptad.v1.PeerMessage.status:type_name -> heptad.v1.Status
 	5,  // 20: heptad.v1.PeerMessage.proposal:type_name -> heptad.v1.Proposal
 	6,  // 21: heptad.v1.PeerMessage.prepare:type_name -> heptad.v1.Prepare
@@ -2012,13 +2169,15 @@ var file_heptad_v1_peer_proto_depIdxs = []int32{
 	12, // 30: heptad.v1.PeerMessage.executed_answer:type_name -> heptad.v1.BlockReference
 	18, // 31: heptad.v1.PeerMessage.snapshot_request:type_name -> heptad.v1.SnapshotRequest
 	19, // 32: heptad.v1.PeerMessage.snapshot_response:type_name -> heptad.v1.SnapshotResponse
-	24, // 33: heptad.v1.PeerMessage.next_member_list:type_name -> heptad.v1.NextMemberList
-	23, // 34: heptad.v1.PeerMessage.relay_binding:type_name -> heptad.v1.Binding
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	26, // 33: heptad.v1.PeerMessage.next_member_list:type_name -> heptad.v1.NextMemberList
+	20, // 34: heptad.v1.PeerMessage.repair_request:type_name -> heptad.v1.RepairRequest
+	21, // 35: heptad.v1.PeerMessage.repair_response:type_name -> heptad.v1.RepairResponse
+	25, // 36: heptad.v1.PeerMessage.relay_binding:type_name -> heptad.v1.Binding
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_peer_proto_init() }
@@ -2028,7 +2187,7 @@ func file_heptad_v1_peer_proto_init() {
 	}
 	file_heptad_v1_governance_proto_init()
 	file_heptad_v1_member_list_proto_init()
-	file_heptad_v1_peer_proto_msgTypes[19].OneofWrappers = []any{
+	file_heptad_v1_peer_proto_msgTypes[21].OneofWrappers = []any{
 		(*PeerMessage_Binding)(nil),
 		(*PeerMessage_BindingLapsed)(nil),
 		(*PeerMessage_Status)(nil),
@@ -2049,6 +2208,8 @@ func file_heptad_v1_peer_proto_init() {
 		(*PeerMessage_SnapshotRequest)(nil),
 		(*PeerMessage_SnapshotResponse)(nil),
 		(*PeerMessage_NextMemberList)(nil),
+		(*PeerMessage_RepairRequest)(nil),
+		(*PeerMessage_RepairResponse)(nil),
 		(*PeerMessage_RelayBinding)(nil),
 	}
 	type x struct{}
@@ -2057,7 +2218,7 @@ func file_heptad_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_peer_proto_rawDesc), len(file_heptad_v1_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

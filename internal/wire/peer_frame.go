@@ -28,6 +28,8 @@ const (
 	logResponseField      = 15
 	snapshotResponseField = 19
 	nextMemberListField   = 30
+	repairRequestField    = 40
+	repairResponseField   = 41
 )
 
 // ErrMalformedPeerMessage reports a frame that is not one PeerMessage within its size limit.
@@ -63,7 +65,7 @@ func checkFrameSize(frame []byte) error {
 		limit += 2 * maxQuorumSignatureBytes
 	case nextMemberListField:
 		limit += MaxMemberCount * MaxChainLength * MaxCertificateBytes
-	case logResponseField, snapshotResponseField:
+	case logResponseField, snapshotResponseField, repairRequestField, repairResponseField:
 		limit = MaxPeerMessageBytes
 	}
 	if len(frame) > limit {

@@ -36,6 +36,8 @@ var ErrStateDiverged = errors.New("f+1 members state another digest for this rep
 type checkpointState struct {
 	// pinned holds the durable checkpoints that peers can fetch, oldest first.
 	pinned []*mvcc.Snapshot
+	// retainedSequence is the last checkpoint that q members have stated. It outlasts their connections.
+	retainedSequence uint64
 	// digests is durable. It outlasts the pins, which a restart loses: a member that is ahead of the
 	// others must still vouch for the checkpoint that they can serve.
 	digests []*wire.Checkpoint
@@ -50,6 +52,14 @@ func (c *checkpointState) find(sequence uint64) *mvcc.Snapshot {
 		return c.pinned[index]
 	}
 	return nil
+}
+
+// getLatest returns nil before the first checkpoint.
+func (c *checkpointState) getLatest() *mvcc.Snapshot {
+	if len(c.pinned) == 0 {
+		return nil
+	}
+	return c.pinned[len(c.pinned)-1]
 }
 
 func (c *checkpointState) getLatestSequence() uint64 {
@@ -104,6 +114,9 @@ func (n *Node) hasRoomForCheckpoint() bool {
 // persistNextCheckpoint overwrites the durable checkpoint only after that one's digest is in the WAL.
 func (n *Node) persistNextCheckpoint() {
 	checkpoints := &n.checkpoints
+	if n.repair.isCheckpointSuspended || n.isReplacingState() {
+		return
+	}
 	if checkpoints.isPersisting || len(checkpoints.pending) == 0 {
 		return
 	}
@@ -113,7 +126,9 @@ func (n *Node) persistNextCheckpoint() {
 	n.outbox.RunAfterSync(func() {
 		n.startJob(CheckpointLane, func() (func(), error) {
 			snapshot, err := checkpoint.Persist()
-			if err != nil {
+			if errors.Is(err, mvcc.ErrCorrupt) {
+				return func() { checkpoints.isPersisting, n.repair.isCheckpointSuspended = false, true }, nil
+			} else if err != nil {
 				return nil, fmt.Errorf("persist checkpoint %d: %w", checkpoint.Sequence, err)
 			}
 			return func() {
@@ -136,7 +151,7 @@ func (n *Node) maintainCheckpoints() {
 	// Once q members hold a checkpoint, f+1 correct ones can state it or a later one, so nobody needs
 	// the blocks before it (C2).
 	latest := n.checkpoints.getLatestSequence()
-	certified := min(latest, n.core.FindQuorumValue(latest, getLatestStatedCheckpoint))
+	certified := n.getCertifiedSequence()
 	for len(n.checkpoints.digests) > 0 && n.checkpoints.digests[0].Sequence < certified {
 		n.checkpoints.digests = n.checkpoints.digests[1:]
 	}
@@ -145,6 +160,12 @@ func (n *Node) maintainCheckpoints() {
 	n.log.truncate(certified, n.limits.RetainedLogBytes+leasedBytes)
 	n.log.truncate(latest, logOverrunFactor*max(n.limits.RetainedLogBytes, DefaultLimits().RetainedLogBytes)+leasedBytes)
 	n.truncateWAL(max(certified, min(latest, n.log.base.Sequence)))
+}
+
+// getCertifiedSequence returns the last checkpoint that q members state, this replica included.
+func (n *Node) getCertifiedSequence() uint64 {
+	latest := n.checkpoints.getLatestSequence()
+	return min(latest, n.core.FindQuorumValue(latest, getLatestStatedCheckpoint))
 }
 
 // getLogLease returns the block after which member needs the log, or 0.
@@ -201,12 +222,15 @@ func (n *Node) checkStateDigests() {
 	}
 }
 
-// releaseCheckpoints unpins all but the newest keptCount checkpoints, unless a peer is fetching them.
+// releaseCheckpoints unpins all but the newest keptCount checkpoints, unless a peer is fetching them. The last one
+// that q members state stays too: if more than f are suspended there, the cluster waits for their repair (C7).
 func (n *Node) releaseCheckpoints(keptCount int) {
+	n.checkpoints.retainedSequence = max(n.checkpoints.retainedSequence, n.getCertifiedSequence())
 	pinned := n.checkpoints.pinned
 	var kept []*mvcc.Snapshot
 	for index, snapshot := range pinned {
-		if len(pinned)-index <= keptCount || n.isLeased(snapshot.Sequence) {
+		isCertified := snapshot.Sequence == n.checkpoints.retainedSequence
+		if len(pinned)-index <= keptCount || isCertified || n.isLeased(snapshot.Sequence) {
 			kept = append(kept, snapshot)
 			continue
 		}

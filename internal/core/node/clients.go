@@ -16,7 +16,7 @@ var (
 	// ErrNotServing reports a replica that is starting, recovering or without a signing key.
 	ErrNotServing = errors.New("the replica does not answer now")
 	// ErrReadHeld reports a read to retry after Effects.HasReadStateChanged: the replica is between
-	// epochs (M2), or has not executed the requested sequence number (R5).
+	// epochs (M2), has not executed the requested sequence number (R5), or is repairing a record (C7).
 	ErrReadHeld = errors.New("the read must wait")
 )
 
@@ -36,10 +36,12 @@ func (n *Node) Read(reader *membership.Identity, query *wire.Query, sequence uin
 	}
 	answer, err := read(reader, query, sequence)
 	switch {
-	case errors.Is(err, mvcc.ErrNotExecuted):
+	case errors.Is(err, mvcc.ErrNotExecuted), errors.Is(err, mvcc.ErrCorrupt):
 		return nil, ErrReadHeld
 	case err != nil:
 		return nil, err
+	case sequence == mvcc.Latest && answer.ExecutedSequence < n.minReadSequence.Load():
+		return nil, ErrReadHeld
 	case answer.Epoch.Number != serving.Epoch.Number || !serving.IsMemberListConfirmed:
 		return nil, ErrReadHeld
 	}

@@ -197,7 +197,7 @@ type Effects struct {
 	Notices []Notice
 	// Deadline is the latest time at which the caller must call TakeEffects again.
 	Deadline time.Time
-	// Failure, if not nil, stops the replica (O6, C6).
+	// Failure, if not nil, stops the replica (O6, C6). If MustReopen holds for it, the caller opens another node.
 	Failure error
 }
 
@@ -221,6 +221,8 @@ const (
 	NoticeInterimKeyRefused NoticeKind = "interim_key_refused"
 	NoticeRecoveryFinished  NoticeKind = "recovery_finished"
 	NoticeSnapshotInstalled NoticeKind = "snapshot_installed"
+	NoticeStateDamaged      NoticeKind = "state_damaged"
+	NoticeStateRepaired     NoticeKind = "state_repaired"
 	NoticeCheckpointSaved   NoticeKind = "checkpoint_saved"
 )
 

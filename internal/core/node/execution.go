@@ -1,12 +1,14 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/consensus"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/state"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 
 // executionBatchBytes bounds one execution job, so that a backlog does not delay the first replies.
@@ -43,6 +45,9 @@ func (n *Node) releaseDecisions(sequence uint64) {
 
 func (n *Node) executeNextBatch() {
 	ready := n.execution.committed[:n.log.releasedSequence-n.execution.head.Sequence]
+	if n.repair.isExecutionSuspended || n.isReplacingState() {
+		return
+	}
 	if len(ready) == 0 || !n.execution.jobStartTime.IsZero() || !n.hasRoomForCheckpoint() {
 		return
 	}
@@ -54,7 +59,12 @@ func (n *Node) executeNextBatch() {
 		for _, block := range ready {
 			// Execute fails on a block after a barrier, so every block here is of the started epoch.
 			execution, err := machine.Execute(block)
-			if err != nil {
+			if errors.Is(err, mvcc.ErrCorrupt) { // The block has had no effect, and runs again after the repair (C7).
+				return func() {
+					n.repair.isExecutionSuspended = true
+					n.finishBatch(batch)
+				}, nil
+			} else if err != nil {
 				return nil, fmt.Errorf("execute block %d: %w", block.Sequence, err)
 			}
 			executed := executedBlock{Execution: execution, block: block}
@@ -73,7 +83,7 @@ func (n *Node) executeNextBatch() {
 func (n *Node) finishBatch(batch []executedBlock) {
 	n.reporter.observeDiskLatency(n.clock.Now.Sub(n.execution.jobStartTime))
 	n.execution.jobStartTime = time.Time{}
-	if !n.areCheckpointsStuck() && n.isHeardByQuorum() {
+	if len(batch) > 0 && !n.areCheckpointsStuck() && n.isHeardByQuorum() {
 		n.execution.progressTime = n.clock.Now
 	}
 	clear(n.execution.committed[:len(batch)])

@@ -110,7 +110,7 @@ func (e MessageReceived) applyTo(n *Node) {
 		n.handleLapseReport(member)
 		return
 	}
-	if !n.checkBound(member) {
+	if !n.checkBound(member) || (n.rebuild != nil && !isRebuildMessage(message.PeerMessage)) {
 		return
 	}
 	switch body := message.Body.(type) {
@@ -136,6 +136,10 @@ func (e MessageReceived) applyTo(n *Node) {
 		n.serveSnapshot(member, body.SnapshotRequest)
 	case *wire.PeerMessage_SnapshotResponse:
 		n.handleSnapshotResponse(member, body.SnapshotResponse)
+	case *wire.PeerMessage_RepairRequest:
+		n.serveRepair(member, body.RepairRequest)
+	case *wire.PeerMessage_RepairResponse:
+		n.handleRepairResponse(member, body.RepairResponse)
 	default:
 		n.core.HandleMessage(member, message)
 	}
@@ -146,6 +150,8 @@ func IsBulkMessage(message *wire.PeerMessage) bool {
 	const minBulkForwardBytes = 64 << 10
 	switch body := message.Body.(type) {
 	case *wire.PeerMessage_LogResponse, *wire.PeerMessage_SnapshotResponse, *wire.PeerMessage_BlockResponse:
+		return true
+	case *wire.PeerMessage_RepairRequest, *wire.PeerMessage_RepairResponse:
 		return true
 	case *wire.PeerMessage_Forward:
 		return body.Forward.SizeVT() >= minBulkForwardBytes

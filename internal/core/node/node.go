@@ -36,6 +36,10 @@ type Config struct {
 	IsIssuerPositionIncomplete bool
 	// IsDiskDamaged reports that the caller replaced a corrupt disk with an empty one.
 	IsDiskDamaged bool
+	// MustVerifyState reports that the previous node failed with mvcc.ErrCorrupt.
+	MustVerifyState bool
+	// Scrub paces the search for damage. With the zero value, only reads find it.
+	Scrub ScrubPace
 	// PauseCheckpoint is mvcc.PendingCheckpoint.Pause. It may be nil.
 	PauseCheckpoint func(isBehind bool)
 	// CoreCount and IsSaturated are those of consensus.Config.
@@ -61,11 +65,13 @@ func DefaultLimits() Limits {
 
 // Node is one replica. HandleEvent, TakeEffects, GetStatus and Close belong to one goroutine.
 type Node struct {
-	self      int
-	genesis   *membership.Genesis
-	limits    Limits
-	verifier  *signature.Verifier
-	machine   *state.Machine
+	self     int
+	genesis  *membership.Genesis
+	limits   Limits
+	verifier *signature.Verifier
+	machine  *state.Machine
+	// database is that of machine, except during a rebuild.
+	database  *mvcc.Database
 	startTime time.Time
 
 	clock   consensus.Clock
@@ -87,6 +93,10 @@ type Node struct {
 	reporter    statusReporter
 	catchUp     catchUpState
 	transfer    *snapshotTransfer
+	scrub       scrubState
+	repair      repairState
+	// rebuild is nil unless damage keeps the replica from replaying its WAL.
+	rebuild *rebuildState
 
 	// members is the list that peers is laid out for.
 	members *membership.MemberList
@@ -97,6 +107,8 @@ type Node struct {
 
 	serving               atomic.Pointer[ServingState]
 	authenticatedRequests operation.RequestCache
+	// minReadSequence is what the replica had executed when it last replaced a damaged state (C7).
+	minReadSequence atomic.Uint64
 }
 
 // HandleEvent takes one input. The caller calls TakeEffects after one or more events.
@@ -126,6 +138,10 @@ func (n *Node) TakeEffects(now time.Time) Effects {
 }
 
 func (n *Node) advance() {
+	if n.rebuild != nil {
+		n.advanceRebuild()
+		return
+	}
 	n.expireBindings()
 	if n.core.CanStartNextEpoch(n.recovery.isRecovering) {
 		n.core.StartEpoch(n.execution.head.Epoch)
@@ -136,6 +152,8 @@ func (n *Node) advance() {
 	n.requestInterimKey()
 	n.rotateKeys()
 	n.advanceCatchUp()
+	n.advanceScrub()
+	n.advanceRepair()
 	n.advanceTransfer()
 	n.core.SetLogFetchSequence(n.getLogFetchSequence())
 	n.applyCheckpointLag()
@@ -154,7 +172,7 @@ func (n *Node) Close() {
 		snapshot.Release()
 	}
 	n.backups.releaseSnapshot()
-	n.machine.GetDatabase().Close()
+	n.database.Close()
 }
 
 func (n *Node) fail(err error) {

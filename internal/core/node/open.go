@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/state"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -18,8 +19,19 @@ import (
 var ErrCorruptLog = errors.New("the WAL is corrupt")
 
 // Open restores a replica from its disk (C4), and enters recovery if that disk is empty, damaged or
-// old (C5).
+// old (C5). If only the state is damaged, the node rebuilds it and then asks to be reopened (C7).
 func Open(config Config, now time.Time) (*Node, error) {
+	if config.MustVerifyState {
+		return openForRebuild(config, now, mvcc.ErrCorrupt)
+	}
+	n, err := openWithReplay(config, now)
+	if errors.Is(err, mvcc.ErrCorrupt) {
+		return openForRebuild(config, now, err)
+	}
+	return n, err
+}
+
+func openWithReplay(config Config, now time.Time) (*Node, error) {
 	machine, err := state.Open(config.Store, config.Genesis)
 	if err != nil {
 		return nil, err
@@ -30,6 +42,9 @@ func Open(config Config, now time.Time) (*Node, error) {
 		limits:    config.Limits,
 		verifier:  config.Verifier,
 		machine:   machine,
+		database:  machine.GetDatabase(),
+		scrub:     scrubState{pace: config.Scrub, dueTime: now},
+		repair:    repairState{retryTimes: map[*mvcc.DamagedChunk]time.Time{}},
 		startTime: now,
 		clock:     consensus.Clock{Now: now},
 		keys:      keyring{keys: slices.Clone(config.Keys)},
@@ -47,6 +62,9 @@ func Open(config Config, now time.Time) (*Node, error) {
 
 func (n *Node) restore(config Config) error {
 	replay := walReplay{node: n, blocksByDigest: map[wire.Digest]*operation.Block{}}
+	if err := checkStateReachesLog(config, n.database.GetSequence()); err != nil {
+		return err
+	}
 	for _, record := range config.Records {
 		if err := replay.applyRecord(record); err != nil {
 			return fmt.Errorf("replay WAL record %d: %w", record.Index, err)
@@ -161,22 +179,28 @@ func (r *walReplay) applyRecord(record *wire.Record) error {
 			return err
 		}
 		sequence = body.Commit.Ballot.Sequence
-		r.peerVotes.AddCertificate(body.Commit)
 	case *wire.Record_VotingState:
 		r.voting = body.VotingState
 	case *wire.Record_Lock:
 		r.lock = body.Lock
-		r.peerVotes.AddCertificate(body.Lock)
 	case *wire.Record_ReplicaState:
 		r.replicaState = body.ReplicaState
-		for _, vote := range body.ReplicaState.GetHighestPeerVotes() {
-			r.peerVotes.AddVote(vote)
-		}
 	default:
 		return fmt.Errorf("%w: the record has no body", ErrCorruptLog)
 	}
+	addPeerVotes(&r.peerVotes, record)
 	r.node.wal.trackRecord(consensus.Record{Record: record, Sequence: sequence})
 	return nil
+}
+
+// addPeerVotes adds the votes in record, with which a peer can find that its disk is old (C3).
+func addPeerVotes(votes *consensus.PeerVotes, record *wire.Record) {
+	if certificate := cmp.Or(record.GetCommit(), record.GetLock()); certificate != nil {
+		votes.AddCertificate(certificate)
+	}
+	for _, vote := range record.GetReplicaState().GetHighestPeerVotes() {
+		votes.AddVote(vote)
+	}
 }
 
 func (r *walReplay) applyCommit(commit *wire.Certificate) error {

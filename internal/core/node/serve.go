@@ -1,11 +1,13 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/consensus"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -121,7 +123,9 @@ func (n *Node) serveSnapshot(member int, request *wire.SnapshotRequest) {
 		var err error
 		if response.Part == manifestPart {
 			response.Data = snapshot.ReadManifest()
-		} else if response.Data, err = snapshot.ReadChunk(int(response.Part) - 1); err != nil {
+		} else if response.Data, err = snapshot.ReadChunk(int(response.Part) - 1); errors.Is(err, mvcc.ErrCorrupt) {
+			return func() { requester.servingJobCount-- }, nil // The member asks again, after the repair or elsewhere.
+		} else if err != nil {
 			return nil, fmt.Errorf("read part %d of checkpoint %d: %w", response.Part, response.Sequence, err)
 		}
 		return func() {

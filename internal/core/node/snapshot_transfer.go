@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/consensus"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -49,6 +51,8 @@ type snapshotTransfer struct {
 	isInstalling bool
 	// isOptional reports that the log could replace this transfer.
 	isOptional bool
+	// isReplacement reports that the checkpoint is complete, and replaces a damaged state (C7).
+	isReplacement bool
 }
 
 type partRequest struct {
@@ -81,14 +85,14 @@ func (n *Node) startTransfer() {
 // chooseCheckpoint returns a transfer of the best checkpoint below sequenceLimit, or nil.
 func (n *Node) chooseCheckpoint(sequenceLimit uint64) *snapshotTransfer {
 	var best *snapshotTransfer
-	sequence := n.core.GetHead().Sequence
+	sequence := n.getMinTransferSequence() - 1
 	for _, status := range n.core.GetCountedStatuses() {
 		for _, checkpoint := range status.GetCheckpoints() {
 			if checkpoint.Sequence <= sequence || checkpoint.Sequence >= sequenceLimit || checkpoint.IsReleased {
 				continue
 			}
 			candidate := &snapshotTransfer{sequence: checkpoint.Sequence, digest: wire.Digest(checkpoint.StateDigest)}
-			if n.countMembers(candidate.isStatedBy) >= n.getWeakQuorumSize() {
+			if n.countMembers(candidate.isStatedBy) >= n.getWeakQuorumSize() || n.hasOwnDigest(candidate) {
 				candidate.missingParts, candidate.startTime, candidate.progressTime = []uint32{manifestPart}, n.clock.Now, n.clock.Now
 				best, sequence = candidate, checkpoint.Sequence
 			}
@@ -120,10 +124,13 @@ func (n *Node) advanceTransfer() {
 	if !isStalled {
 		transfer.activeTime = n.clock.Now
 	}
+	isComplete := len(transfer.missingParts) == 0 && len(transfer.requests) == 0
 	switch {
-	case transfer.sequence <= n.core.GetHead().Sequence:
+	case transfer.sequence < n.getMinTransferSequence():
 		n.abortTransfer()
-	case len(transfer.missingParts) == 0 && len(transfer.requests) == 0:
+	case isComplete && n.mustReplaceState():
+		n.replaceDamagedState()
+	case isComplete:
 		n.installSnapshot()
 	case !isServed && transfer.hasManifest && !n.clock.IsDue(transfer.servedTime.Add(sourceAbsenceTimeout)):
 		transfer.absenceAllowance = sourceAbsenceTimeout
@@ -216,7 +223,7 @@ func (n *Node) handleSnapshotResponse(member int, response *wire.SnapshotRespons
 	if transfer == nil || response.GetSequence() != transfer.sequence {
 		return
 	}
-	request, database := transfer.findRequest(member, response.Part), n.machine.GetDatabase()
+	request, database := transfer.findRequest(member, response.Part), n.database
 	if request == nil {
 		return
 	}
@@ -268,12 +275,22 @@ func (n *Node) installSnapshot() {
 	if n.execution.head.Sequence != n.core.GetHead().Sequence || len(n.checkpoints.pending) > 0 {
 		return
 	}
+	n.startInstallation()
+}
+
+// startInstallation requires that no block is executing and no checkpoint is being persisted.
+func (n *Node) startInstallation() {
 	n.transfer.isInstalling = true
 	machine, restore := n.machine, n.transfer.restore
+	repeatedBlocks := n.listExecutedBlocksAfter(restore.Sequence)
 	n.startJob(ExecutionLane, func() (func(), error) {
 		snapshot, err := machine.FinishRestore(restore)
 		if err != nil {
 			return nil, fmt.Errorf("install checkpoint %d: %w", restore.Sequence, err)
+		}
+		pending, err := repeatExecution(machine, n.genesis.ClusterID, repeatedBlocks)
+		if err != nil {
+			return nil, err
 		}
 		head := machine.GetHead()
 		blockEpoch, err := machine.GetEpoch(head.BlockEpoch)
@@ -281,17 +298,34 @@ func (n *Node) installSnapshot() {
 			return nil, err
 		}
 		return func() {
-			n.catchUp = catchUpState{transferDuration: n.clock.Now.Sub(n.transfer.startTime), previousLag: max(n.getConfirmedSequence(), head.Sequence) - head.Sequence}
-			n.transfer, n.execution.head = nil, head
-			n.checkpoints.addSnapshot(snapshot)
-			n.releaseCheckpoints(1) // An earlier checkpoint may share no file with this one.
-			n.log.reset(getReference(head))
-			n.log.releasedSequence = head.Sequence
-			n.core.InstallSnapshot(consensus.Head{Reference: getReference(head), Time: head.Time}, blockEpoch, head.Epoch.Number != head.BlockEpoch)
-			n.outbox.Notify(NoticeSnapshotInstalled, n.self, "C2", fmt.Sprintf("sequence=%d digest=%s", snapshot.Sequence, snapshot.Digest))
-			n.recheckBindings()
-			n.adoptEpoch()
-			n.saveReplicaState()
+			n.checkpoints.pending = pending
+			n.finishInstallation(snapshot, head, blockEpoch)
 		}, nil
 	})
+}
+
+func (n *Node) finishInstallation(snapshot *mvcc.Snapshot, head state.Head, blockEpoch *membership.Epoch) {
+	n.catchUp = catchUpState{
+		transferDuration: n.clock.Now.Sub(n.transfer.startTime),
+		previousLag:      max(n.getConfirmedSequence(), head.Sequence) - head.Sequence,
+	}
+	detail := fmt.Sprintf("sequence=%d digest=%s", snapshot.Sequence, snapshot.Digest)
+	if n.transfer.isReplacement {
+		n.outbox.Notify(NoticeStateRepaired, n.self, "C7", detail)
+	}
+	isBarrier := head.Epoch.Number != head.BlockEpoch
+	n.skipExecution(head.Sequence, isBarrier)
+	n.transfer, n.execution.head = nil, head
+	n.checkpoints.addSnapshot(snapshot)
+	n.backups.recordSnapshot(n.self, snapshot, n.clock.Now)
+	n.releaseCheckpoints(1) // An earlier checkpoint may share no file with this one.
+	if head.Sequence > n.core.GetHead().Sequence {
+		n.log.reset(getReference(head))
+		n.log.releasedSequence = head.Sequence
+		n.core.InstallSnapshot(consensus.Head{Reference: getReference(head), Time: head.Time}, blockEpoch, isBarrier)
+	}
+	n.outbox.Notify(NoticeSnapshotInstalled, n.self, "C2", detail)
+	n.recheckBindings()
+	n.adoptEpoch()
+	n.saveReplicaState()
 }

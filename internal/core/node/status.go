@@ -181,6 +181,7 @@ type Status struct {
 	IsStalled bool
 	// IsFetchingSnapshot reports a state transfer in progress.
 	IsFetchingSnapshot bool
+	Damage             DamageStatus
 
 	// MemberStates is indexed by member, and can be shorter than Peers.
 	MemberStates []*wire.MemberState
@@ -218,6 +219,7 @@ func (n *Node) GetStatus(now time.Time) Status {
 		IsVoting:           n.serving.Load().ActiveKey != nil,
 		IsStalled:          now.Sub(n.execution.progressTime) > stallTimeout,
 		IsFetchingSnapshot: n.transfer != nil,
+		Damage:             n.getDamageStatus(),
 		MemberStates:       n.keys.memberStates,
 		QueuedRequestCount: n.core.GetQueuedRequestCount(),
 		Timeout:            n.core.GetTimeout(),

@@ -61,13 +61,24 @@ func (c *clientConn) startBackupRead(requestID uint64, snapshot *mvcc.Snapshot, 
 	go func() {
 		data, err := snapshot.ReadManifest(), error(nil)
 		if part > 0 {
-			data, err = snapshot.ReadChunk(part - 1)
+			data, err = readRepairedChunk(snapshot, part-1)
 		}
 		snapshot.Release()
 		c.replica.backupReadCount.Add(-1)
 		c.sendBackupPart(requestID, &wire.BackupPart{Data: data}, err)
 	}()
 	return nil
+}
+
+// readRepairedChunk waits for the repair that a failed read starts (C7).
+func readRepairedChunk(snapshot *mvcc.Snapshot, index int) ([]byte, error) {
+	const repairTimeout, pollInterval = 5 * time.Second, 100 * time.Millisecond
+	for deadline := time.Now().Add(repairTimeout); ; time.Sleep(pollInterval) {
+		data, err := snapshot.ReadChunk(index)
+		if !errors.Is(err, mvcc.ErrCorrupt) || time.Now().After(deadline) {
+			return data, err
+		}
+	}
 }
 
 func (c *clientConn) sendBackupPart(requestID uint64, part *wire.BackupPart, cause error) {

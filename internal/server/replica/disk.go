@@ -57,12 +57,14 @@ func (r *replica) openNode(settings *config.Replica, dependencies Dependencies, 
 	limits.SegmentBytes = cmp.Or(int(settings.SegmentBytes), limits.SegmentBytes)
 	nodeConfig := node.Config{Genesis: r.genesis, Self: r.self, TrustedMembers: r.members.Load(), Verifier: r.verifier, IssuerPosition: issuerPosition, Limits: limits}
 	nodeConfig.PauseCheckpoint, nodeConfig.CoreCount, nodeConfig.IsIssuerPositionIncomplete = pauseCheckpoint, getCoreCount(), isPositionIncomplete
+	nodeConfig.Scrub = node.DefaultScrubPace()
 	nodeConfig.IsSaturated = func() bool { return r.driver != nil && r.driver.isSaturated(time.Now()) }
 	d, err := r.openOrMoveAside(settings, dependencies, nodeConfig)
 	if err != nil {
 		return nil, err
 	}
-	if status := r.node.GetStatus(time.Now()); !status.IsRecovering || status.IsAwaitingIssuers {
+	status := r.node.GetStatus(time.Now())
+	if !status.IsRecovering || status.IsAwaitingIssuers || status.Damage.IsRebuilding {
 		return d, nil
 	}
 	// More than f recoveries halt the cluster, so a disk whose read errors have ended takes over again (C5).
@@ -104,7 +106,7 @@ func (r *replica) openOrMoveAside(settings *config.Replica, dependencies Depende
 func (r *replica) watchMovedData(ctx context.Context, fileSystem vfs.FS, path string) error {
 	for sleepFor(ctx, movedDataInterval) {
 		status, err := r.getNodeStatus(ctx)
-		if err != nil {
+		if err != nil || status.Damage.IsRebuilding {
 			break
 		}
 		if !status.IsRecovering || status.IsAwaitingIssuers {

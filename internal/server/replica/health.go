@@ -114,6 +114,9 @@ func (r *replica) addHealth(report *wire.StatusReport, status node.Status, now t
 	if r.isPositionUnacknowledged() {
 		report.Alarms = append(report.Alarms, "no issuer has acknowledged its WAL position (C3)")
 	}
+	if status.Damage.IsDamaged() {
+		report.Alarms = append(report.Alarms, "its state is damaged and not repaired yet (C7)")
+	}
 	if report.IsDiskFull {
 		report.Alarms = append(report.Alarms, "its disk is full (C6)")
 	}

@@ -2,11 +2,14 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
 )
+
+var errNodeFailed = errors.New("the replica cannot continue safely")
 
 // runNodeLoop is the only goroutine that changes the node. It never waits for a disk or a socket.
 func (r *replica) runNodeLoop(ctx context.Context) error {
@@ -27,7 +30,7 @@ func (r *replica) runNodeLoop(ctx context.Context) error {
 		effects := r.node.TakeEffects(clock.getTime())
 		if effects.Failure != nil {
 			r.monitor.recordNotices(effects.Notices)
-			return fmt.Errorf("the replica cannot continue safely: %w", effects.Failure)
+			return fmt.Errorf("%w: %w", errNodeFailed, effects.Failure)
 		}
 		r.applyEffects(&effects)
 		if !effects.Deadline.Equal(deadline) {

@@ -83,6 +83,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addGauge("primary", "1 if the replica is the primary of its view.", convertFlag(status.Primary == c.self))
 	sink.addGauge("recovering", "1 during a recovery (C5).", convertFlag(report.IsRecovering))
 	sink.addGauge("disk_full", "1 while a write waits for disk space (C6).", convertFlag(report.IsDiskFull))
+	c.collectDamage(sink, status.Damage)
 	sink.addGauge("committed_sequence", "The last committed block.", float64(report.CommittedSequence))
 	sink.addGauge("executed_sequence", "The last executed block.", float64(report.ExecutedSequence))
 	sink.addGauge("checkpoint_sequence", "The last durable checkpoint.", float64(report.CheckpointSequence))
@@ -102,6 +103,18 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		if !status.Epoch.IsRemoved(member) {
 			c.collectMember(sink, member, entry, status.Peers[member])
 		}
+	}
+}
+
+func (c statusCollector) collectDamage(sink metricSink, damage node.DamageStatus) {
+	addCounter := func(name, help string, value uint64) {
+		sink.addMetric(prometheus.CounterValue, name, help, float64(value), nil)
+	}
+	sink.addGauge("state_damaged", "1 while damage to the state waits for its repair (C7).", convertFlag(damage.IsDamaged()))
+	addCounter("scrubbed_chunks_total", "Chunks that the scrub has verified.", damage.ScrubbedChunkCount)
+	addCounter("scrub_passes_total", "Times that the scrub has reached the last chunk.", damage.ScrubPassCount)
+	if store := c.store.Load(); store != nil {
+		addCounter("index_repairs_total", "Times that an index file of the state was damaged.", store.GetIndexRepairCount())
 	}
 }
 

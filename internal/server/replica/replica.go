@@ -35,6 +35,9 @@ import (
 // verifierCapacity covers the requests between their arrival from a client and their proposal.
 const verifierCapacity = 128 << 10
 
+// reopenDelay keeps a disk whose errors come and go from causing a busy loop.
+const reopenDelay = 100 * time.Millisecond
+
 type replica struct {
 	genesis       *membership.Genesis
 	self          int
@@ -116,7 +119,27 @@ func Run(ctx context.Context, settings *config.Replica, logger *slog.Logger) err
 }
 
 // RunWith is Run with the caller's dependencies.
-func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger, dependencies Dependencies) (err error) {
+func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger, dependencies Dependencies) error {
+	var mustReopen, mustVerifyState bool
+	openNode := dependencies.OpenNode
+	dependencies.OpenNode = func(nodeConfig node.Config, now time.Time) (Node, error) {
+		nodeConfig.MustVerifyState = mustVerifyState
+		return openNode(nodeConfig, now)
+	}
+	for {
+		err := runOneNode(ctx, settings, logger, dependencies)
+		mustReopen, mustVerifyState = node.MustReopen(err)
+		if !mustReopen || !errors.Is(err, errNodeFailed) {
+			return err
+		}
+		logger.Warn("the replica opens its disk again", "rule", "C7", "is_state_damaged", mustVerifyState)
+		if !sleepFor(ctx, reopenDelay) {
+			return nil
+		}
+	}
+}
+
+func runOneNode(ctx context.Context, settings *config.Replica, logger *slog.Logger, dependencies Dependencies) (err error) {
 	genesis, err := config.LoadSignedGenesis(settings.GenesisFile)
 	if err != nil {
 		return config.NewFieldError("genesis_file", err)
@@ -206,6 +229,7 @@ func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, 
 		workers.Go(func() { r.runLane(ctx, lane) })
 	}
 	workers.Go(func() { disk.store.RunErasure(ctx) })
+	workers.Go(func() { disk.store.RunFileScrub(ctx) })
 	workers.Go(func() { r.reportPositions(ctx) })
 	if isAwaitingIssuers {
 		workers.Go(func() { r.waitForAllIssuers(ctx) })

@@ -77,7 +77,7 @@ func (p *PendingCheckpoint) Persist() (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	durable := newBase(storeSnapshot, builder.table)
+	durable := d.newBase(storeSnapshot, builder.table)
 	durable.lastChanges.Store(p.changes)
 	snapshot := newSnapshot(durable)
 	d.mutex.Lock()

@@ -34,6 +34,8 @@ func newChunkTable(sequence uint64, chunks []*chunk) *chunkTable {
 	return &chunkTable{sequence: sequence, chunks: chunks, manifest: manifest, digest: wire.ComputeDigest(domainManifest, manifest)}
 }
 
+func newEmptyChunkTable() *chunkTable { return &chunkTable{chunks: []*chunk{{sum: new(latticeSum)}}} }
+
 // parseManifest returns a table without lattice sums.
 func parseManifest(manifest []byte) (*chunkTable, error) {
 	var message wire.SnapshotManifest
@@ -67,7 +69,7 @@ func loadChunkTable(snapshot StoreSnapshot) (*chunkTable, error) {
 		return nil, err
 	}
 	if manifest == nil {
-		return &chunkTable{chunks: []*chunk{{sum: new(latticeSum)}}}, nil
+		return newEmptyChunkTable(), nil
 	}
 	table, err := parseManifest(manifest)
 	if errors.Is(err, wire.ErrFormatVersion) {

@@ -37,6 +37,7 @@ type Database struct {
 	// persistMutex serializes the writes to the store's key space. Readers never take it.
 	persistMutex sync.Mutex
 	staging      stagingArea
+	damage       damageList
 
 	// mutex guards the fields below and is never held during I/O.
 	mutex sync.RWMutex
@@ -57,18 +58,25 @@ type historyEntry struct {
 }
 
 // Open returns the state of the store's last checkpoint. An empty store has sequence number 0 and no keys.
-func Open(store Store) (*Database, error) {
+func Open(store Store) (*Database, error) { return openWithTable(store, loadChunkTable) }
+
+// OpenForReplacement ignores the content of store, whose manifest is damaged. The result is only for BeginRestore.
+func OpenForReplacement(store Store) (*Database, error) {
+	return openWithTable(store, func(StoreSnapshot) (*chunkTable, error) { return newEmptyChunkTable(), nil })
+}
+
+func openWithTable(store Store, loadTable func(StoreSnapshot) (*chunkTable, error)) (*Database, error) {
 	snapshot, err := store.OpenSnapshot()
 	if err != nil {
 		return nil, err
 	}
-	table, err := loadChunkTable(snapshot)
+	table, err := loadTable(snapshot)
 	if err != nil {
 		snapshot.Release()
 		return nil, err
 	}
 	database := &Database{store: store, targetChunkBytes: defaultTargetChunkBytes}
-	database.resetToBase(newBase(snapshot, table))
+	database.resetToBase(database.newBase(snapshot, table))
 	return database, nil
 }
 
@@ -80,6 +88,7 @@ func (d *Database) Close() {
 	d.history = nil
 	d.removeAllPins()
 	d.mutex.Unlock()
+	d.damage.removeAll()
 	if history != nil {
 		releaseEntries(history)
 		durable.release()
@@ -94,6 +103,7 @@ func (d *Database) resetToBase(durable *base) {
 	d.history, d.historyBytes = []historyEntry{{version: d.current, sequence: durable.retain().table.sequence}}, 0
 	d.removeAllPins()
 	d.mutex.Unlock()
+	d.damage.removeAll()
 	releaseEntries(history)
 	if previous != nil {
 		previous.lastChanges.Store(nil)

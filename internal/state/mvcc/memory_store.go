@@ -11,7 +11,7 @@ import (
 )
 
 // tree is a copy-on-write B-tree.
-type tree = btree.Map[string, []byte]
+type tree = btree.Map[string, *memoryValue]
 
 // treeDegree is low because every checkpoint copies one node per level and written key.
 const treeDegree = 4
@@ -22,20 +22,24 @@ type MemoryStore struct {
 	records    *tree
 	staged     map[wire.Digest]Range
 	writeError error
+	// damagedValues is immutable, and nil until a value is damaged.
+	damagedValues atomic.Pointer[map[*memoryValue]bool]
 	// OpenSnapshotCount counts the snapshots that are not released, for which a store on disk keeps files.
 	OpenSnapshotCount atomic.Int64
 }
 
 // NewMemoryStore returns an empty MemoryStore.
 func NewMemoryStore() *MemoryStore {
-	return &MemoryStore{records: btree.NewMap[string, []byte](treeDegree), staged: map[wire.Digest]Range{}}
+	return &MemoryStore{records: btree.NewMap[string, *memoryValue](treeDegree), staged: map[wire.Digest]Range{}}
 }
 
 // Clone returns, in constant time, an independent store with what would survive a crash now.
 func (s *MemoryStore) Clone() *MemoryStore {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return &MemoryStore{records: s.records.Copy(), staged: map[wire.Digest]Range{}}
+	clone := &MemoryStore{records: s.records.Copy(), staged: map[wire.Digest]Range{}}
+	clone.damagedValues.Store(s.damagedValues.Load())
+	return clone
 }
 
 // SetWriteError makes every later write fail with err and change nothing, until err is nil again.
@@ -76,7 +80,7 @@ func (s *MemoryStore) applyWrites(writes []Write) {
 		if write.Value == nil {
 			s.records.Delete(string(write.Key))
 		} else {
-			s.records.Set(string(write.Key), write.Value)
+			s.records.Set(string(write.Key), &memoryValue{write.Value})
 		}
 	}
 }
@@ -115,7 +119,7 @@ func (s *MemoryStore) InstallRanges(ids []wire.Digest) error {
 	previous := s.records.Copy()
 	for _, id := range ids {
 		content := s.staged[id]
-		ascendRange(previous, content.Start, content.End, func(key string, _ []byte) bool {
+		ascendRange(previous, content.Start, content.End, func(key string, _ *memoryValue) bool {
 			s.records.Delete(key)
 			return true
 		})
@@ -132,20 +136,25 @@ type memorySnapshot struct {
 
 func (s memorySnapshot) Get(key []byte) ([]byte, error) {
 	value, _ := s.records.Get(string(key))
-	return value, nil
+	return s.store.readValue(key, value)
 }
 
 func (s memorySnapshot) AppendValue(_, key []byte) ([]byte, error) { return s.Get(key) }
 
-func (s memorySnapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {
-	ascendRange(s.records, start, end, func(key string, value []byte) bool { return visit([]byte(key), value) })
-	return nil
+func (s memorySnapshot) Scan(start, end []byte, visit func(key, value []byte) bool) (err error) {
+	ascendRange(s.records, start, end, func(name string, stored *memoryValue) bool {
+		var value []byte
+		key := []byte(name)
+		value, err = s.store.readValue(key, stored)
+		return err == nil && visit(key, value)
+	})
+	return err
 }
 
 func (s memorySnapshot) Release() { s.store.OpenSnapshotCount.Add(-1) }
 
-func ascendRange(records *tree, start, end []byte, visit func(key string, value []byte) bool) {
-	records.Ascend(string(start), func(key string, value []byte) bool {
+func ascendRange(records *tree, start, end []byte, visit func(key string, value *memoryValue) bool) {
+	records.Ascend(string(start), func(key string, value *memoryValue) bool {
 		return isBelowEnd(key, end) && visit(key, value)
 	})
 }

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -54,6 +55,11 @@ func (d *Database) BeginRestore(digest wire.Digest, manifest []byte) (*Restore, 
 	local := newSnapshot(d.current.base)
 	d.mutex.RUnlock()
 	restore := &Restore{Sequence: table.sequence, database: d, table: table, local: local, localIndexes: local.base.table.indexChunksByID()}
+	for _, damaged := range d.ListDamagedChunks() {
+		maps.DeleteFunc(restore.localIndexes, func(_ wire.Digest, index int) bool {
+			return damaged.overlapsChunk(local.base.table, index)
+		})
+	}
 	for index, entry := range table.chunks {
 		id := table.computeChunkID(index)
 		restore.ids = append(restore.ids, id)
@@ -200,7 +206,7 @@ func (r *Restore) Finish() (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	durable := newBase(storeSnapshot, r.table)
+	durable := d.newBase(storeSnapshot, r.table)
 	snapshot := newSnapshot(durable)
 	d.resetToBase(durable)
 	return snapshot, nil

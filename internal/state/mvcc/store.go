@@ -15,6 +15,15 @@ import (
 // ErrCorrupt reports stored data that fails a checksum or contradicts its own digest.
 var ErrCorrupt = errors.New("stored data is corrupt")
 
+// DamageError reports that a Store cannot return the value of Key. Cause is an ErrCorrupt.
+type DamageError struct {
+	Key   []byte
+	Cause error
+}
+
+func (e *DamageError) Error() string { return e.Cause.Error() }
+func (e *DamageError) Unwrap() error { return e.Cause }
+
 // Reader reads one version of an ordered key-value space.
 type Reader interface {
 	// Get returns nil for an absent key and a non-nil value, possibly empty, otherwise. The value
@@ -66,10 +75,18 @@ type Range struct {
 }
 
 // StoreSnapshot is an immutable version of a Store. It is safe for concurrent use.
+// A read of a damaged value returns a *DamageError, and affects no other value.
 type StoreSnapshot interface {
 	Reader
 	// Prefetch makes reads of keys that follow at once faster. It does no I/O and retains nothing.
 	Prefetch(keys [][]byte)
+	// ScanKeys visits the keys in [start, end) in ascending order, and reads no value. visit may retain them.
+	ScanKeys(start, end []byte, visit func(key []byte))
+	// MatchesChecksum reports whether value has the checksum that was stored for key. A forged value can.
+	MatchesChecksum(key, value []byte) bool
+	// RepairValues takes the original values of damaged keys, in key order. It makes them readable in every
+	// version that has them, and durable if the newest one does.
+	RepairValues(records []Write) error
 	Release()
 }
 

@@ -14,14 +14,15 @@ func isBelowEnd[Key string | []byte](key Key, end []byte) bool {
 type base struct {
 	snapshot       StoreSnapshot
 	table          *chunkTable
+	damage         *damageList
 	referenceCount atomic.Int64
 	// lastChanges is the overlay from which the checkpoint was built, until the next checkpoint is durable.
 	// Busy keys are read from it, because a read of the store costs a search and a system call.
 	lastChanges atomic.Pointer[overlay]
 }
 
-func newBase(snapshot StoreSnapshot, table *chunkTable) *base {
-	return (&base{snapshot: snapshot, table: table}).retain()
+func (d *Database) newBase(snapshot StoreSnapshot, table *chunkTable) *base {
+	return (&base{snapshot: snapshot, table: table, damage: &d.damage}).retain()
 }
 
 func (b *base) findLastChange(keyHash uint64, key []byte) (value []byte, isChanged bool) {
@@ -37,7 +38,11 @@ func (b *base) appendValue(buffer []byte, keyHash uint64, key []byte) ([]byte, e
 		return value, nil
 	}
 	extended := append(append(slices.Grow(buffer, 1+len(key)), dataPrefix), key...)
-	return b.snapshot.AppendValue(extended, extended[len(buffer):])
+	value, err := b.snapshot.AppendValue(extended, extended[len(buffer):])
+	if err != nil {
+		b.recordDamage(err)
+	}
+	return value, err
 }
 
 func (b *base) retain() *base {
@@ -127,8 +132,10 @@ func (b *base) scanWithChanges(changes changeIterator, start, end []byte, visit 
 		}
 		return shouldContinue
 	})
-	if err == nil {
-		visitChanges(end)
+	if err != nil {
+		b.recordDamage(err)
+		return err
 	}
-	return err
+	visitChanges(end)
+	return nil
 }

@@ -176,12 +176,12 @@ func (d *Directory) OpenWAL() (*wal.WAL, []*wire.Record, error) {
 
 // OpenStore is kvstore.Open on this directory's state store. logger may be nil.
 func (d *Directory) OpenStore(logger *slog.Logger) (*kvstore.Store, error) {
-	return kvstore.Open(d.fileSystem, d.joinPath(stateDirectoryName), kvstore.Options{Logger: logger, CorruptionMarkerPath: d.joinPath(corruptionFileName)})
+	return kvstore.Open(d.fileSystem, d.joinPath(stateDirectoryName), kvstore.Options{Logger: logger})
 }
 
 // OpenTemporaryStore is OpenStore for an offline command's copy, whose writes fail on a full disk.
 func (d *Directory) OpenTemporaryStore() (*kvstore.Store, error) {
-	return kvstore.Open(d.fileSystem, d.joinPath(stateDirectoryName), kvstore.Options{IsTemporary: true, CorruptionMarkerPath: d.joinPath(corruptionFileName)})
+	return kvstore.Open(d.fileSystem, d.joinPath(stateDirectoryName), kvstore.Options{IsTemporary: true})
 }
 
 // GetAuditSpoolPath returns the value for auditlog.Options.SpoolDirectory.

@@ -43,6 +43,8 @@ type erasurePass struct {
 
 func (p *erasurePass) runStep(s *Store) error {
 	switch {
+	case s.unloaded != nil: // A commit would replace files that the next start may be able to read.
+		return nil
 	case p.lastOldHeader == nil && time.Since(p.startTime) >= erasurePassInterval:
 		p.startTime, p.lastOldHeader = time.Now(), new(s.getLastHeader())
 		return s.values.expireFilesWithDeadBytes()

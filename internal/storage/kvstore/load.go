@@ -30,12 +30,15 @@ func (s *Store) loadFiles() error {
 	}
 	if len(indexNumbers) == 0 {
 		if len(valueNumbers) > 0 {
-			return fmt.Errorf("%w: there are %d value files and no index file", diskfile.ErrCorrupt, len(valueNumbers))
+			cause := fmt.Errorf("%w: there are %d value files and no index file", diskfile.ErrCorrupt, len(valueNumbers))
+			return s.openWithoutIndex(cause, indexNumbers, valueNumbers)
 		}
 		return s.commitIndex(keyindex.Tree{}, indexFile{indexHeader: indexHeader{number: 1, cycle: 1}})
 	}
 	ranges, err := s.rebuildRanges(indexNumbers[len(indexNumbers)-1])
-	if err != nil {
+	if errors.Is(err, diskfile.ErrCorrupt) {
+		return s.openWithoutIndex(err, indexNumbers, valueNumbers)
+	} else if err != nil {
 		return err
 	}
 	index, usages := joinRanges(ranges)

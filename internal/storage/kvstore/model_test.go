@@ -215,8 +215,7 @@ func TestStoreDetectsLossOfAnyFileButTheNewestIndexFile(t *testing.T) {
 	for _, path := range paths {
 		image := disk.CrashClone(vfs.CrashCloneCfg{})
 		require.NoError(t, image.Remove(path))
-		_, err := openDirectory(t, image).openStore()
-		require.ErrorIs(t, err, diskfile.ErrCorrupt, path)
+		require.ErrorIs(t, readAllValues(openDirectory(t, image)), diskfile.ErrCorrupt, path)
 	}
 }
 
@@ -234,9 +233,10 @@ func TestStoreDetectsDamageAtEveryByteAndRefusesNewerFormat(t *testing.T) {
 		for offset := range data {
 			image := disk.CrashClone(vfs.CrashCloneCfg{})
 			disktest.FlipBit(t, image, path, offset)
-			store, err := openDirectory(t, image).openStore()
-			if err == nil {
-				err = store.current.Scan(nil, nil, func(_, _ []byte) bool { return true })
+			err := readAllValues(openDirectory(t, image))
+			if magic == valueFileMagic && offset < valueFileHeaderBytes {
+				require.NoError(t, err, "a damaged header loses no value")
+				continue
 			}
 			require.ErrorIs(t, err, diskfile.ErrCorrupt, "path=%s offset=%d", path, offset)
 		}
@@ -254,8 +254,7 @@ func TestSweepMovesNoDamagedValue(t *testing.T) {
 	require.NoError(t, model.store.Close())
 	disktest.FlipBit(t, model.directory.fileSystem, model.store.files.getPath(1, valueFileSuffix), 50)
 	model.openStore()
-	require.ErrorIs(t, applyWrites(model.store, nil), diskfile.ErrCorrupt)
+	require.NoError(t, applyWrites(model.store, nil))
 	require.NoError(t, model.store.Close())
-	_, err := model.directory.openStore()
-	require.ErrorIs(t, err, diskfile.ErrCorrupt)
+	require.ErrorIs(t, readAllValues(model.directory), diskfile.ErrCorrupt)
 }

@@ -28,6 +28,9 @@ func (s *Store) PreloadValues(maxBytes uint64) {
 	var readers errgroup.Group
 	readers.SetLimit(preloadReaderCount)
 	for _, number := range slices.Backward(slices.Sorted(maps.Keys(files))) {
+		if files[number].file == nil {
+			continue
+		}
 		readers.Go(func() (err error) {
 			buffer := make([]byte, preloadReadBytes)
 			for offset := int64(0); err == nil && readBytes.Load() < maxBytes; offset += preloadReadBytes {

@@ -86,16 +86,20 @@ func (b *scanBatch) readValues() error {
 		for ; count < len(reads) && reads[count].fileNumber == span.fileNumber && reads[count].offset <= span.offset+span.length+maxReadGapBytes; count++ {
 			span.length = reads[count].offset + reads[count].length - span.offset
 		}
-		data, err := b.version.files[span.fileNumber].readSpan(nil, span)
-		if err != nil {
-			return err
-		}
+		file := b.version.files[span.fileNumber]
+		data, spanError := file.readSpan(nil, span)
 		for _, read := range reads[:count] {
-			value := slices.Clip(data[read.offset-span.offset:][:read.length])
-			if err := read.verifyValue(value); err != nil {
-				return err
+			record, err := &b.records[read.recordIndex], spanError
+			if err == nil {
+				record.value = slices.Clip(data[read.offset-span.offset:][:read.length])
+				err = read.verifyValue(record.value)
 			}
-			b.records[read.recordIndex].value = value
+			if err != nil { // The value may be repaired, or lie beside the damage.
+				record.value, err = file.readValue(nil, read.valueLocation)
+			}
+			if err != nil {
+				return attributeDamage(record.key, err)
+			}
 		}
 		reads = reads[count:]
 	}

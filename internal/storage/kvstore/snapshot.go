@@ -38,7 +38,7 @@ func (s *Store) runRead(read func() error) error {
 	if s.isClosed.Load() {
 		return diskfile.ErrClosed
 	}
-	return s.recordIfCorrupt(read())
+	return read()
 }
 
 func (v *storeVersion) Get(key []byte) ([]byte, error) { return v.AppendValue(nil, key) }
@@ -59,7 +59,7 @@ func (v *storeVersion) AppendValue(buffer, key []byte) (value []byte, err error)
 		value, err = v.files[location.fileNumber].readValue(buffer, location)
 		return err
 	})
-	return value, err
+	return value, attributeDamage(key, err)
 }
 
 func (v *storeVersion) Prefetch(keys [][]byte) { v.index.Prefetch(keys) }

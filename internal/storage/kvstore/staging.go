@@ -123,7 +123,13 @@ func (s *Store) InstallRanges(ids []wire.Digest) error {
 			keptStart = content.end
 		}
 		leaves = append(leaves, copyRange(s.current.index, keptStart, nil)...)
-		last := s.getLastHeader()
-		return s.commitIndex(keyindex.NewTree(leaves), indexFile{indexHeader: indexHeader{number: last.number + 1, cycle: last.cycle + 1}, rangeContent: leaves})
+		return s.commitWholeIndex(leaves)
 	})
+}
+
+// commitWholeIndex writes one index file that replaces all others.
+func (s *Store) commitWholeIndex(leaves []keyindex.Leaf) error {
+	last := s.getLastHeader()
+	header := indexHeader{number: last.number + 1, cycle: last.cycle + 1}
+	return s.commitIndex(keyindex.NewTree(leaves), indexFile{indexHeader: header, rangeContent: leaves})
 }

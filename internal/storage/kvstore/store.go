@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -29,9 +28,6 @@ const maxBackgroundWriteCount = 4
 type Options struct {
 	// Logger receives a warning when a write starts to wait. If it is nil, that is discarded.
 	Logger *slog.Logger
-	// CorruptionMarkerPath names the file that marks damage found after Open. Without that file a restart
-	// would succeed and then stop at the same value again.
-	CorruptionMarkerPath string
 	// IsTemporary makes a write fail instead of waiting for disk space or a file descriptor.
 	IsTemporary bool
 }
@@ -39,9 +35,8 @@ type Options struct {
 // Store implements mvcc.Store with an index of all keys in memory and the values in append-only
 // files. On a full disk its writes wait until there is space.
 type Store struct {
-	corruptionMarkerPath string
-	guard                writeGuard
-	files                storeFiles
+	guard writeGuard
+	files storeFiles
 
 	// A background write holds one of writeSlots, and any other holds all.
 	writeSlots *semaphore.Weighted
@@ -51,6 +46,8 @@ type Store struct {
 	// indexHeaders describes the index files that are needed, oldest first. It is not empty.
 	indexHeaders []indexHeader
 	staged       map[wire.Digest]stagedRange
+	// unloaded is not nil from a start with a damaged index until the next commit.
+	unloaded *unloadedFiles
 	// olderVersions holds the predecessors of current that may still have snapshots.
 	olderVersions []*storeVersion
 
@@ -59,26 +56,22 @@ type Store struct {
 	current      *storeVersion
 
 	// readMutex is held for reading while a snapshot reads a file, so that Close can wait for that.
-	readMutex      sync.RWMutex
-	isClosed       atomic.Bool
-	corruptionOnce sync.Once
+	readMutex sync.RWMutex
+	isClosed  atomic.Bool
+
+	indexRepairCount atomic.Uint64
 }
 
 var _ mvcc.Store = (*Store)(nil)
 
-// Open opens the store in the existing directory at path. It returns ErrCorrupt if the index is damaged, a value file is
-// missing or truncated, or an earlier process found a damaged value.
+// Open opens the store in the existing directory at path. If the index is damaged, the store is empty, and its first
+// commit replaces the files. A temporary store returns ErrCorrupt instead.
 func Open(fileSystem vfs.FS, path string, options Options) (*Store, error) {
-	if _, err := fileSystem.Stat(options.CorruptionMarkerPath); err == nil {
-		return nil, fmt.Errorf("%w: an earlier run found damage, see %s", diskfile.ErrCorrupt, options.CorruptionMarkerPath)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
 	directory, err := fileSystem.OpenDir(path)
 	if err != nil {
 		return nil, fmt.Errorf("open state store: %w", err)
 	}
-	s := &Store{corruptionMarkerPath: options.CorruptionMarkerPath, staged: map[wire.Digest]stagedRange{}}
+	s := &Store{staged: map[wire.Digest]stagedRange{}}
 	s.writeSlots = semaphore.NewWeighted(maxBackgroundWriteCount)
 	s.guard.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s.guard.isTemporary = options.IsTemporary
@@ -88,16 +81,6 @@ func Open(fileSystem vfs.FS, path string, options Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open state store: %w", err), s.Close())
 	}
 	return s, nil
-}
-
-// recordIfCorrupt returns err. If it is an ErrCorrupt, the store fails, now and at the next start.
-func (s *Store) recordIfCorrupt(err error) error {
-	if errors.Is(err, diskfile.ErrCorrupt) {
-		s.corruptionOnce.Do(func() {
-			_ = s.guard.recordFailure(errors.Join(err, diskfile.WriteCorruptionMarker(s.files.fileSystem, s.corruptionMarkerPath, err)))
-		})
-	}
-	return err
 }
 
 // runWrite makes any error of write final, because write may leave the bookkeeping half updated.
@@ -129,7 +112,7 @@ func (s *Store) lockAndWrite(write func() error) error {
 	if err := s.guard.getFailure(); err != nil {
 		return err
 	}
-	if err := s.recordIfCorrupt(write()); err != nil {
+	if err := write(); err != nil {
 		return s.guard.recordFailure(err)
 	}
 	return nil
@@ -152,7 +135,7 @@ func (s *Store) commitIndex(index keyindex.Tree, file indexFile) error {
 			return err
 		}
 	}
-	return s.removeUnusedValueFiles()
+	return errors.Join(s.removeUnloadedFiles(), s.removeUnusedValueFiles())
 }
 
 func (s *Store) removeUnusedValueFiles() error {

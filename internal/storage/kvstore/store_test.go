@@ -2,9 +2,7 @@ package kvstore
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -43,7 +41,7 @@ func openDirectory(t testing.TB, fileSystem vfs.FS) testDirectory {
 func (d testDirectory) joinPath(name string) string { return d.fileSystem.PathJoin(d.path, name) }
 
 func (d testDirectory) openStore() (*Store, error) {
-	return Open(d.fileSystem, d.path, Options{CorruptionMarkerPath: d.path + ".corrupt"})
+	return Open(d.fileSystem, d.path, Options{})
 }
 
 // applyWrites commits writes, which may be in any order, in several batches of which the lowest comes last.
@@ -70,6 +68,10 @@ func openStore(t testing.TB, directory testDirectory) (*Store, *mvcc.Database) {
 
 // writeCheckpoint writes inline, empty and separated values, and deletes some of the previous checkpoint's.
 func writeCheckpoint(database *mvcc.Database, valueBytes int) (*mvcc.Snapshot, error) {
+	return freezeCheckpoint(database, valueBytes).Persist()
+}
+
+func freezeCheckpoint(database *mvcc.Database, valueBytes int) *mvcc.PendingCheckpoint {
 	sequence := int(database.GetSequence()) + 1
 	batch := database.Begin()
 	for index := range 12 {
@@ -77,7 +79,7 @@ func writeCheckpoint(database *mvcc.Database, valueBytes int) (*mvcc.Snapshot, e
 	}
 	batch.Delete(fmt.Appendf(nil, "key-%02d", 3*sequence-1))
 	batch.Commit(uint64(sequence), 0)
-	return database.Freeze().Persist()
+	return database.Freeze()
 }
 
 // buildReferenceSnapshots returns the expected checkpoints, indexed by sequence number.
@@ -285,60 +287,4 @@ func TestStoreRejectsUnstagedRange(t *testing.T) {
 	require.NoError(t, store.DiscardRange(wire.Digest{1}))
 	require.Error(t, store.InstallRanges([]wire.Digest{{1}}))
 	require.NoError(t, store.Close())
-}
-
-// readFirstChunk opens the store and reads every record of a small state.
-func readFirstChunk(directory testDirectory) error {
-	store, err := directory.openStore()
-	if err != nil {
-		return err
-	}
-	defer store.Close()
-	database, err := mvcc.Open(store)
-	if err != nil {
-		return err
-	}
-	snapshot := database.OpenDurableSnapshot()
-	if snapshot == nil {
-		return errors.New("checkpoint is missing")
-	}
-	if _, err := snapshot.Get([]byte("key-05")); err != nil {
-		return err
-	}
-	_, err = snapshot.ReadChunk(0)
-	return err
-}
-
-func TestStoreReportsDamagedFiles(t *testing.T) {
-	for damageName, damage := range map[string]func(t *testing.T, disk vfs.FS, path string){
-		"first block": func(t *testing.T, disk vfs.FS, path string) { disktest.FlipBit(t, disk, path, 20) },
-		"middle block": func(t *testing.T, disk vfs.FS, path string) {
-			disktest.FlipBit(t, disk, path, len(disktest.MustReadFile(t, disk, path))/3)
-		},
-		"removed": func(t *testing.T, disk vfs.FS, path string) { require.NoError(t, disk.Remove(path)) },
-		"truncated": func(t *testing.T, disk vfs.FS, path string) {
-			require.NoError(t, diskfile.WriteFileAtomically(disk, path, disktest.MustReadFile(t, disk, path)[:10]))
-		},
-	} {
-		for _, pattern := range []string{"*" + valueFileSuffix, "*" + indexFileSuffix} {
-			t.Run(pattern+" "+damageName, func(t *testing.T) {
-				disk := vfs.NewMem()
-				directory := openDirectory(t, disk)
-				store, database := openStore(t, directory)
-				_, err := writeCheckpoint(database, 700)
-				require.NoError(t, err)
-				require.NoError(t, store.Close())
-				names, err := disk.List(directory.path)
-				require.NoError(t, err)
-				for _, name := range names {
-					if isMatch, _ := filepath.Match(pattern, name); isMatch {
-						damage(t, disk, directory.joinPath(name))
-					}
-				}
-				require.ErrorIs(t, readFirstChunk(directory), diskfile.ErrCorrupt)
-				_, err = directory.openStore()
-				require.ErrorIs(t, err, diskfile.ErrCorrupt, "a restart must find the damage at once")
-			})
-		}
-	}
 }

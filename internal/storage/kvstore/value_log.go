@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -61,8 +63,12 @@ func decodeLocation(reference []byte) (location valueLocation, isInFile bool) {
 
 // valueFile is an envelope followed by values. Only the process that created it appends to it.
 type valueFile struct {
+	// file is nil if it was missing at the start.
 	file   vfs.File
 	number uint64
+	// repairedValues maps a damaged valueLocation to its value, for the versions that still refer to it.
+	repairedValues sync.Map
+	repairedBytes  atomic.Int64
 	// The fields below belong to the store's writer. appender is nil once the file is complete.
 	appender *fileAppender
 	length   int64
@@ -74,6 +80,9 @@ type valueFile struct {
 
 // readSpan reads into buffer's spare capacity if the span fits. It ignores the checksum.
 func (f *valueFile) readSpan(buffer []byte, span valueLocation) ([]byte, error) {
+	if f.file == nil {
+		return nil, fmt.Errorf("%w: value file %d is missing", diskfile.ErrCorrupt, f.number)
+	}
 	data := buffer[len(buffer):cap(buffer)]
 	if uint64(len(data)) < span.length {
 		data = make([]byte, span.length)
@@ -89,6 +98,11 @@ func (f *valueFile) readSpan(buffer []byte, span valueLocation) ([]byte, error) 
 
 // readValue is readSpan for one value, which it verifies.
 func (f *valueFile) readValue(buffer []byte, location valueLocation) ([]byte, error) {
+	if f.repairedBytes.Load() > 0 {
+		if value, isRepaired := f.repairedValues.Load(location); isRepaired {
+			return append(buffer[len(buffer):], value.([]byte)...), nil
+		}
+	}
 	value, err := f.readSpan(buffer, location)
 	if err == nil {
 		err = location.verifyValue(value)
@@ -127,6 +141,13 @@ func (f *valueFile) completeFile() error {
 	return err
 }
 
+func (f *valueFile) closeFile() error {
+	if f.file == nil {
+		return nil
+	}
+	return f.file.Close()
+}
+
 // valueLog is the set of value files. It belongs to the store's writer.
 type valueLog struct {
 	directory       *storeFiles
@@ -139,29 +160,33 @@ type valueLog struct {
 	idleStagingFiles []*valueFile
 }
 
-// openFile opens an existing file in which the index has liveBytes, up to endOffset.
+// openFile opens a file in which the index has liveBytes, up to endOffset. One that is missing, truncated or has a
+// damaged header is expired, and only the reads of its lost values fail.
 func (l *valueLog) openFile(number uint64, liveBytes, endOffset int64) error {
+	opened := &valueFile{number: number, liveBytes: liveBytes}
 	file, err := l.directory.fileSystem.Open(l.directory.getPath(number, valueFileSuffix), vfs.RandomReadsOption)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", diskfile.ErrCorrupt, err)
+		l.files[number] = opened
+		return nil
 	} else if err != nil {
 		return err
 	}
 	disableAccessTime(file)
-	l.files[number] = &valueFile{file: file, number: number, liveBytes: liveBytes}
+	opened.file, l.files[number] = file, opened
 	info, err := file.Stat()
 	if err != nil {
 		return err
 	}
-	if l.files[number].length = info.Size(); info.Size() < endOffset {
-		return fmt.Errorf("%w: the file has %d bytes, expected at least %d", diskfile.ErrCorrupt, info.Size(), endOffset)
+	opened.length = info.Size()
+	header, err := opened.readSpan(nil, valueLocation{fileNumber: number, length: valueFileHeaderBytes})
+	if err == nil {
+		_, _, err = diskfile.DecodeEnvelope(valueFileMagic, header)
 	}
-	header := make([]byte, valueFileHeaderBytes)
-	if err := diskfile.ReadAt(file, header, 0); err != nil {
+	if err != nil && !errors.Is(err, diskfile.ErrCorrupt) {
 		return err
 	}
-	_, _, err = diskfile.DecodeEnvelope(valueFileMagic, header)
-	return err
+	opened.isExpired = err != nil || opened.length < endOffset
+	return nil
 }
 
 // appendValue appends a reference to a commit's value to output. The value is readable and durable after
@@ -256,7 +281,7 @@ func (l *valueLog) expireFilesWithDeadBytes() error {
 		return err
 	}
 	for _, file := range l.files {
-		file.isExpired = file.liveBytes+file.stagedBytes < file.length-valueFileHeaderBytes
+		file.isExpired = file.isExpired || file.liveBytes+file.stagedBytes < file.length-valueFileHeaderBytes
 		if file.isExpired && file == l.committing {
 			file.appender, l.committing = nil, nil
 		}
@@ -269,7 +294,7 @@ func (l *valueLog) removeUnusedFiles(isReadable func(number uint64) bool) error 
 	for number, file := range l.files {
 		if file.stagedBytes == 0 && file.appender == nil && !isReadable(number) {
 			delete(l.files, number)
-			if err := errors.Join(file.file.Close(), l.directory.removeFile(number, valueFileSuffix)); err != nil {
+			if err := errors.Join(file.closeFile(), l.directory.removeFile(number, valueFileSuffix)); err != nil {
 				return err
 			}
 		}
@@ -279,7 +304,7 @@ func (l *valueLog) removeUnusedFiles(isReadable func(number uint64) bool) error 
 
 func (l *valueLog) closeFiles() (err error) {
 	for _, file := range l.files {
-		err = errors.Join(err, file.file.Close())
+		err = errors.Join(err, file.closeFile())
 	}
 	return err
 }

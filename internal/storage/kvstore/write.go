@@ -2,6 +2,8 @@ package kvstore
 
 import (
 	"bytes"
+	"errors"
+	"math"
 
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage/kvstore/keyindex"
@@ -18,7 +20,18 @@ const (
 
 // ApplyCommit implements mvcc.Store.
 func (s *Store) ApplyCommit(commit mvcc.Commit) error {
-	return s.runWrite(func() error { return s.runCommit(commit) })
+	// Damage that the caller meets while it computes a batch abandons this commit, but not the store.
+	var damage error
+	err := s.runWrite(func() error {
+		err := s.runCommit(commit)
+		if errors.Is(err, mvcc.ErrCorrupt) {
+			damage = err
+			s.recountLiveBytes()
+			return nil
+		}
+		return err
+	})
+	return errors.Join(err, damage)
 }
 
 // runCommit advances the sweep even if there is no write.
@@ -59,7 +72,11 @@ func (s *Store) runCommit(commit mvcc.Commit) error {
 	// the freed values outgrow the live ones, which bounds the disk use.
 	sweepBytes := max(minSweepBytes, index.GetByteCount()/maxSweepStepCount, changeBytes,
 		int(float64(index.GetByteCount())*float64(freedBytes)/float64(max(1, peakLiveBytes-freedBytes))))
-	index, err := s.sweepRange(index, &file, sweepBytes, max(minRelocationBytes, addedBytes+freedBytes))
+	relocationBytes := max(minRelocationBytes, addedBytes+freedBytes)
+	if s.unloaded != nil { // No earlier index file is readable.
+		sweepBytes, relocationBytes = math.MaxInt, math.MaxInt64
+	}
+	index, err := s.sweepRange(index, &file, sweepBytes, relocationBytes)
 	if err != nil {
 		return err
 	}
@@ -83,6 +100,8 @@ func (s *Store) sweepRange(index keyindex.Tree, file *indexFile, sweepBytes int,
 		if location, isInFile := decodeLocation(reference); isInFile && s.values.isSparse(location.fileNumber) {
 			if value, err = s.values.files[location.fileNumber].readValue(value[:0], location); err == nil {
 				reference, err = relocations.addWrite(mvcc.Write{Key: bytes.Clone(key), Value: value})
+			} else if errors.Is(err, mvcc.ErrCorrupt) {
+				err = nil // The value stays where it is, until the scrub has it repaired.
 			}
 			relocationBytes -= int64(location.length)
 		}

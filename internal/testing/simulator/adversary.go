@@ -237,7 +237,8 @@ func (a *adversary) applyLies(liar, to int, original *wire.PeerMessage) []*wire.
 		if a.lies.LiesInViewChange && a.isVictim[to] {
 			return []*wire.PeerMessage{a.alterNewView(body.NewView)}
 		}
-	case *wire.PeerMessage_LogResponse, *wire.PeerMessage_ExecutedAnswer, *wire.PeerMessage_SnapshotResponse, *wire.PeerMessage_BlockResponse:
+	case *wire.PeerMessage_RepairResponse,
+		*wire.PeerMessage_LogResponse, *wire.PeerMessage_ExecutedAnswer, *wire.PeerMessage_SnapshotResponse, *wire.PeerMessage_BlockResponse:
 		if a.lies.LiesInCatchUp && a.random.drawBool(0.8) {
 			return []*wire.PeerMessage{a.alterCatchUpResponse(original)}
 		}

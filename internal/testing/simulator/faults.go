@@ -54,6 +54,7 @@ func init() {
 		{"hung_disks", (*Simulation).injectHungDisks},
 		{"clock_step", (*Simulation).injectClockStep},
 		{"silent_issuer", (*Simulation).injectSilentIssuer},
+		{stateDamageFault, (*Simulation).injectStateDamage},
 	}
 }
 

@@ -134,7 +134,7 @@ func (a *adversary) forgeSnapshot(liar int) *mvcc.Snapshot {
 	if a.forgedSnapshot != nil && a.forgedSnapshot.Sequence > s.ledger.getSequence() {
 		return a.forgedSnapshot
 	}
-	machine, err := state.Open(s.companies[liar].machine.disk.store.Clone(), s.genesis)
+	machine, err := state.Open(s.companies[liar].machine.disk.store.CloneWithoutDamage(), s.genesis)
 	for err == nil && s.ledger.getSequence() < machine.GetHead().Sequence+maxBlockCount {
 		var execution *state.Execution
 		head := machine.GetHead()

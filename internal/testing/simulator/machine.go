@@ -72,6 +72,8 @@ type machine struct {
 	process     *process
 	// isStarting is set while a start waits for the issuer (C3).
 	isStarting bool
+	// mustVerifyState is that of the next node.Config.
+	mustVerifyState bool
 	// downlinkBytesPerSecond, if not zero, replaces Options.LinkBytesPerSecond for what this machine receives.
 	downlinkBytesPerSecond int
 }

@@ -23,6 +23,7 @@ type Options struct {
 	MaxClockSkew             time.Duration
 	CheckpointIntervalBlocks uint64
 	Limits                   node.Limits
+	Scrub                    node.ScrubPace
 
 	// Mean latencies. NetworkLatency is one way.
 	NetworkLatency, DiskLatency time.Duration
@@ -115,7 +116,7 @@ func DrawOptions(seed uint64) Options {
 	}
 	options.Lies = drawLies(r)
 	for _, kind := range faultKinds {
-		if !slices.Contains(lateFaults, kind.name) && r.drawBool(0.4) {
+		if !slices.Contains(lateFaults, kind.name) && kind.name != stateDamageFault && r.drawBool(0.4) {
 			options.Faults = append(options.Faults, kind.name)
 		}
 	}
@@ -141,6 +142,9 @@ func DrawOptions(seed uint64) Options {
 	// The link must carry the load, and each block within the allowed skew, which a short rotation interval lowers (O8).
 	if options.MaxClockSkew == 30*time.Second && options.RotationInterval > time.Minute && options.ValuePaddingBytes == 0 && r.drawBool(0.6) {
 		options.LinkBytesPerSecond = drawElement(r, 10, 100) * bytesPerMegabit
+	}
+	if r.drawBool(0.25) {
+		options.enableStateDamage()
 	}
 	return options
 }

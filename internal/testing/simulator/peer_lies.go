@@ -189,6 +189,8 @@ func (a *adversary) alterCatchUpResponse(original *wire.PeerMessage) *wire.PeerM
 	case *wire.PeerMessage_ExecutedAnswer:
 		digest := a.forgedDigests[body.ExecutedAnswer.Sequence]
 		body.ExecutedAnswer.Digest = digest[:]
+	case *wire.PeerMessage_RepairResponse:
+		body.RepairResponse.Values = a.mutateBytes(body.RepairResponse.Values)
 	case *wire.PeerMessage_SnapshotResponse:
 		if response := body.SnapshotResponse; a.random.drawBool(0.5) {
 			response.Data = a.mutateBytes(response.Data)

@@ -70,7 +70,9 @@ func (s *Simulation) openProcess(target *machine) {
 		IssuerPosition: target.company.issuerPosition,
 		IsDiskDamaged:  target.disk.isCorrupt,
 		Limits:         s.options.Limits,
+		Scrub:          s.options.Scrub,
 	}
+	config.MustVerifyState, target.mustVerifyState = target.mustVerifyState, false
 	if target.company.hasSilentIssuer {
 		config.IssuerPosition, config.IsIssuerPositionIncomplete = node.Position{}, true
 	}
@@ -167,6 +169,10 @@ func (p *process) flushEffects() {
 	effects := p.node.TakeEffects(now)
 	for _, notice := range effects.Notices {
 		s.recordNotice(p, notice)
+	}
+	if mustReopen, mustVerifyState := node.MustReopen(effects.Failure); mustReopen {
+		s.reopenMachine(p.machine, mustVerifyState)
+		return
 	}
 	if effects.Failure != nil {
 		p.handleFailure(effects.Failure)
@@ -279,7 +285,7 @@ func (p *process) scheduleSync() {
 // isDecisionDurable reports whether a synced commit record or the stored state covers sequence.
 func (p *process) isDecisionDurable(sequence uint64) bool {
 	if sequence > p.durable.committedSequence {
-		if database, err := mvcc.Open(p.disk.store.Clone()); err == nil {
+		if database, err := mvcc.Open(p.disk.store.CloneWithoutDamage()); err == nil {
 			p.durable.committedSequence = max(p.durable.committedSequence, database.GetSequence())
 		}
 	}

@@ -52,6 +52,7 @@ func TestRegressionSeeds(t *testing.T) {
 			// These were not drawn when the seeds failed.
 			options.Faults = slices.DeleteFunc(options.Faults, func(name FaultKind) bool { return slices.Contains(lateFaults[1:], name) })
 			options.LinkBytesPerSecond = 0
+			options.disableStateDamage()
 			require.Nil(t, RunSeed(options).Failure)
 		})
 	}

@@ -1,0 +1,157 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// rebuildRetryInterval is how long a rebuild without a source lasts before the disk is read again, because a read
+// error may have ended.
+const rebuildRetryInterval = 15 * time.Second
+
+var errRebuildEnded = errors.New("the rebuild of the state has ended")
+
+// MustReopen reports whether the caller continues after Effects.Failure with another node on the same disk, and the
+// value of Config.MustVerifyState for that one.
+func MustReopen(failure error) (mustReopen, mustVerifyState bool) {
+	mustVerifyState = errors.Is(failure, mvcc.ErrCorrupt)
+	return mustVerifyState || errors.Is(failure, errRebuildEnded), mustVerifyState
+}
+
+// rebuildState belongs to a node whose state is too damaged to replay the WAL (C7). It has no key and writes no record,
+// so its votes, lock and position outlast the damage. Its machine stays at genesis, and only its database is the disk's.
+type rebuildState struct {
+	// minSequence is the lowest checkpoint from which the WAL reaches all that the replica has executed.
+	minSequence uint64
+	// progressTime is when the node was opened, or last had a transfer.
+	progressTime time.Time
+}
+
+// findMinStateSequence returns the lowest checkpoint that the WAL continues without a gap.
+func findMinStateSequence(config Config) (minSequence uint64) {
+	var lastSequence uint64
+	isLogged := map[uint64]bool{}
+	for _, record := range config.Records {
+		if record.GetBlock() != nil {
+			if block, err := operation.DecodeCommittedBlock(record.GetBlock(), config.Genesis.ClusterID); err == nil {
+				isLogged[block.Sequence] = true
+			}
+		}
+		committedSequence := record.GetCommit().GetBallot().GetSequence()
+		for sequence := committedSequence; sequence > lastSequence; sequence-- {
+			if !isLogged[sequence] {
+				minSequence = sequence
+				break
+			}
+		}
+		lastSequence = max(lastSequence, committedSequence)
+		// A checkpoint beyond the decisions was installed, or its blocks are truncated.
+		for _, checkpoint := range record.GetReplicaState().GetCheckpoints() {
+			if checkpoint.Sequence > lastSequence {
+				minSequence, lastSequence = checkpoint.Sequence, checkpoint.Sequence
+			}
+		}
+	}
+	return minSequence
+}
+
+// checkStateReachesLog returns mvcc.ErrCorrupt for an empty store beside a WAL that does not start at genesis.
+func checkStateReachesLog(config Config, stateSequence uint64) error {
+	if stateSequence != 0 {
+		return nil
+	}
+	if minSequence := findMinStateSequence(config); minSequence != 0 {
+		return fmt.Errorf("%w: the state is empty, and the WAL starts after block %d", mvcc.ErrCorrupt, minSequence)
+	}
+	return nil
+}
+
+func openForRebuild(config Config, now time.Time, cause error) (*Node, error) {
+	database, err := mvcc.Open(config.Store)
+	if errors.Is(err, mvcc.ErrCorrupt) {
+		database, err = mvcc.OpenForReplacement(config.Store)
+	}
+	if err != nil {
+		return nil, err
+	}
+	n, err := openWithReplay(Config{
+		Genesis: config.Genesis, Self: config.Self, TrustedMembers: config.TrustedMembers,
+		Store: mvcc.NewMemoryStore(), Verifier: config.Verifier, Limits: config.Limits,
+		CoreCount: config.CoreCount, IsSaturated: config.IsSaturated,
+		IsDiskDamaged: true, // The peers must not count on its votes or statements.
+	}, now)
+	if err != nil {
+		database.Close()
+		return nil, err
+	}
+	n.database = database
+	n.rebuild = &rebuildState{progressTime: now, minSequence: max(1, findMinStateSequence(config))}
+	for _, record := range config.Records {
+		if saved := record.GetReplicaState(); saved != nil {
+			n.checkpoints.digests = saved.Checkpoints
+		}
+		addPeerVotes(&n.core.PeerVotes, record)
+	}
+	if snapshot := database.OpenDurableSnapshot(); snapshot != nil {
+		n.checkpoints.addSnapshot(snapshot)
+	}
+	n.outbox.Notices = nil // No recovery has started.
+	n.outbox.Notify(NoticeStateDamaged, n.self, "C7", fmt.Sprintf("the state is rebuilt before the start: %v", cause))
+	return n, nil
+}
+
+func isRebuildMessage(message *wire.PeerMessage) bool {
+	switch message.Body.(type) {
+	case *wire.PeerMessage_Status, *wire.PeerMessage_NextMemberList,
+		*wire.PeerMessage_SnapshotRequest, *wire.PeerMessage_SnapshotResponse,
+		*wire.PeerMessage_RepairRequest, *wire.PeerMessage_RepairResponse:
+		return true
+	default:
+		return false
+	}
+}
+
+// advanceRebuild verifies the whole state without pauses, so that the replay meets no further damage.
+func (n *Node) advanceRebuild() {
+	n.expireBindings()
+	snapshot := n.checkpoints.getLatest()
+	isVerified := snapshot == nil || n.scrub.passCount > 0
+	if !isVerified && !n.scrub.isRunning {
+		n.scrubNextChunk(snapshot)
+	}
+	n.advanceRepair()
+	if n.mustReplaceState() {
+		n.startTransfer()
+	}
+	isIntact := !n.mustReplaceState() && len(n.database.ListDamagedChunks()) == 0
+	hasNoSource := n.transfer == nil && n.clock.IsDue(n.rebuild.progressTime.Add(rebuildRetryInterval))
+	if isVerified && (isIntact || (snapshot == nil && hasNoSource)) {
+		n.fail(errRebuildEnded)
+	}
+	if n.transfer != nil && n.mustReplaceState() {
+		n.rebuild.progressTime = n.clock.Now
+		n.advanceTransfer()
+	}
+	n.core.Advance()
+	n.sendStatuses()
+	n.outbox.Records = nil
+	n.wal.requestedIndex = n.outbox.GetRequiredIndex()
+}
+
+func (n *Node) installRebuiltState() {
+	n.transfer.isInstalling = true
+	restore := n.transfer.restore
+	n.startJob(TransferLane, func() (func(), error) {
+		snapshot, err := restore.Finish()
+		if err != nil {
+			return nil, fmt.Errorf("install checkpoint %d: %w", restore.Sequence, err)
+		}
+		snapshot.Release()
+		return nil, errRebuildEnded
+	})
+}

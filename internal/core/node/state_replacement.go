@@ -1,0 +1,92 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/state"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// mustReplaceState reports damage that the peers' values have not repaired, as when they have overwritten them. One of
+// their checkpoints then replaces the state, even if it is not ahead of the committed log (C7).
+func (n *Node) mustReplaceState() bool {
+	isLost := n.rebuild != nil && n.checkpoints.getLatestSequence() < n.rebuild.minSequence
+	return isLost || len(n.repair.retryTimes) > 0 || n.isReplacingState()
+}
+
+func (n *Node) isReplacingState() bool { return n.transfer != nil && n.transfer.isReplacement }
+
+// getMinTransferSequence returns the lowest checkpoint that is worth installing. The log holds all later blocks.
+func (n *Node) getMinTransferSequence() uint64 {
+	switch {
+	case n.rebuild != nil:
+		return max(n.rebuild.minSequence, n.checkpoints.getLatestSequence())
+	case n.mustReplaceState():
+		return max(1, n.checkpoints.getLatestSequence())
+	default:
+		return n.core.GetHead().Sequence + 1
+	}
+}
+
+// hasOwnDigest reports that this replica has computed the checkpoint's digest itself, and needs no statements.
+func (n *Node) hasOwnDigest(transfer *snapshotTransfer) bool {
+	return transfer.isStatedBy(&wire.Status{Checkpoints: n.checkpoints.digests})
+}
+
+// replaceDamagedState installs the complete transfer without waiting for the execution and the checkpoints that the
+// damage suspends.
+func (n *Node) replaceDamagedState() {
+	n.transfer.isReplacement = true
+	if n.rebuild != nil {
+		n.installRebuiltState()
+		return
+	}
+	committedSequence := n.core.GetHead().Sequence
+	if n.transfer.sequence > committedSequence {
+		n.core.PauseCommits()
+	}
+	isIdle := n.execution.jobStartTime.IsZero() && !n.checkpoints.isPersisting
+	if isIdle && n.log.releasedSequence >= min(committedSequence, n.transfer.sequence) {
+		// A client may hold this replica's confirmation of any executed block, so no answer may come from before it.
+		n.minReadSequence.Store(n.execution.head.Sequence)
+		n.startInstallation()
+	}
+}
+
+func (n *Node) listExecutedBlocksAfter(sequence uint64) (blocks [][]byte) {
+	for next := sequence + 1; next <= n.execution.head.Sequence; next++ {
+		blocks = append(blocks, n.log.getEntry(next).encoded)
+	}
+	return blocks
+}
+
+// repeatExecution executes blocks whose results the replica has already exposed, and returns their checkpoints.
+func repeatExecution(machine *state.Machine, clusterID wire.Digest, blocks [][]byte) ([]*mvcc.PendingCheckpoint, error) {
+	var pending []*mvcc.PendingCheckpoint
+	for _, encoded := range blocks {
+		block, err := operation.DecodeCommittedBlock(encoded, clusterID)
+		if err != nil {
+			return nil, err
+		}
+		execution, err := machine.Execute(block)
+		if err != nil {
+			return nil, fmt.Errorf("repeat block %d: %w", block.Sequence, err)
+		}
+		if execution.Checkpoint != nil {
+			pending = append(pending, execution.Checkpoint)
+		}
+	}
+	return pending, nil
+}
+
+// skipExecution takes the committed blocks up to an installed checkpoint as executed.
+func (n *Node) skipExecution(sequence uint64, isBarrier bool) {
+	for len(n.execution.committed) > 0 && n.execution.committed[0].Sequence <= sequence {
+		block := n.execution.committed[0]
+		n.execution.committed[0] = nil
+		n.execution.committed = n.execution.committed[1:]
+		n.core.HandleExecution(block, isBarrier && block.Sequence == sequence)
+	}
+}
