@@ -341,7 +341,7 @@ func (e *executor) checkSetQuota(set *wire.SetQuota) wire.Code {
 func (e *executor) executeSetQuota(set *wire.SetQuota) {
 	record := e.openAccount(set.Company).record
 	selectLimit := func(isKept bool, getLimit func(*wire.Quota) uint64) uint64 {
-		if isKept && e.rules.Has(rules.KeyStateConditions) {
+		if isKept && e.rules.Has(rules.PartialQuotas) {
 			return getLimit(record.Quota)
 		}
 		return getLimit(set.Quota)

@@ -1,0 +1,11 @@
+# Variable names, denials and partial quotas
+
+**Variable names.** No list of refused names covers `http_proxy` and every program's own variables. `exec` and
+`kv export` now need `--variable`, `--env-prefix` or `--trust-writers`. `--variable` ignores other keys, because refusing
+them would let any writer stop the command. Inferring trust from the grants fails, since a former grantee's keys stay.
+
+**`sync`** removes its files when a quorum denies access. An issuer's denial is one server's statement, and a certificate
+can expire in an issuer's outage, so neither removes them.
+
+**`proposal quota`.** The CLI cannot fill in the omitted limits, because a company reads only its own quota. Making 0
+mean "unchanged" would alter `NewQuotaChange` and pending proposals. So `SetQuota` has one flag per kept limit.
