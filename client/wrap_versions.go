@@ -16,6 +16,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -42,7 +43,8 @@ type versionWrapper struct {
 	// retries lets the reads wait for the company's request rate, which maxRequestsPerSecond holds once it is read.
 	retries              connpool.RetryGate
 	maxRequestsPerSecond uint64
-	// versionCount is set by the first batch, and remainingCount is the highest version that no batch has covered.
+	// The first batch lists the stored versions. No batch has covered the first remainingCount of them.
+	versions                     []uint64
 	versionCount, remainingCount uint64
 	// incompleteCompanies lack wraps after a first grant, and every batch has included them.
 	incompleteCompanies []string
@@ -75,7 +77,12 @@ func (w *versionWrapper) saveBatch(ctx context.Context) error {
 		return err
 	}
 	recipients := w.selectRecipients(record)
-	if len(recipients) == 0 || w.remainingCount == 0 {
+	if isFirstBatch := w.remainingCount == w.versionCount; isFirstBatch && len(recipients) > 0 {
+		if err := w.listVersions(ctx); err != nil {
+			return err
+		}
+	}
+	if len(recipients) == 0 || w.versionCount == 0 {
 		w.remainingCount = 0
 		return nil
 	}
@@ -83,7 +90,11 @@ func (w *versionWrapper) saveBatch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ids, keys, skipErr, err := w.getValidKeys(ctx, record.OriginClusterId, w.remainingCount-batchSize+1, w.remainingCount)
+	batch := w.versions[w.remainingCount-batchSize : w.remainingCount]
+	ids, keys, skipErr, err := w.getValidKeys(ctx, record.OriginClusterId, batch)
+	if skipErr != nil || errors.Is(err, ErrDenied) { // Either is also the result for a version that was removed meanwhile.
+		err = cmp.Or(w.checkVersionsStored(ctx, batch), err)
+	}
 	if err != nil {
 		return err
 	}
@@ -116,6 +127,35 @@ func (w *versionWrapper) saveBatch(ctx context.Context) error {
 	w.remainingCount -= batchSize
 	w.skippedCount, w.firstSkipErr = w.skippedCount+batchSize-uint64(len(ids)), cmp.Or(w.firstSkipErr, skipErr)
 	return nil
+}
+
+func (w *versionWrapper) readVersions(ctx context.Context) ([]uint64, error) {
+	return operation.ListDataKeyVersions(w.namespace, func(query *wire.Query) (*wire.QueryResult, error) {
+		answer, err := w.readWithinRate(ctx, query)
+		return answer.Result, err
+	})
+}
+
+func (w *versionWrapper) listVersions(ctx context.Context) (err error) {
+	w.versions, err = w.readVersions(ctx)
+	w.versionCount, w.remainingCount = uint64(len(w.versions)), uint64(len(w.versions))
+	return err
+}
+
+// checkVersionsStored returns errStaleDataKey, after it has dropped the removed versions, if batch has one of those.
+func (w *versionWrapper) checkVersionsStored(ctx context.Context, batch []uint64) error {
+	stored, err := w.readVersions(ctx)
+	isRemoved := func(version uint64) bool {
+		_, isStored := slices.BinarySearch(stored, version)
+		return !isStored
+	}
+	if err != nil || !slices.ContainsFunc(batch, isRemoved) {
+		return err
+	}
+	w.versions = slices.DeleteFunc(w.versions[:w.remainingCount], isRemoved)
+	w.versionCount -= w.remainingCount - uint64(len(w.versions))
+	w.remainingCount = uint64(len(w.versions))
+	return errStaleDataKey
 }
 
 // computeBatchSize fits a batch's reads into one second of the company's request rate, so that no quota makes it time out.
@@ -185,13 +225,9 @@ func (w *versionWrapper) confirmOwnKey(ctx context.Context, recipient *wire.Reci
 	return nil
 }
 
-// selectRecipients starts from the current version of record until a batch has been saved.
+// selectRecipients returns the recipients of the next batch, and updates incompleteCompanies.
 func (w *versionWrapper) selectRecipients(record *wire.Namespace) (recipients []*wire.Recipient) {
 	isFirstBatch := w.remainingCount == w.versionCount
-	if isFirstBatch {
-		w.versionCount = record.GetDataKeyStatus().GetVersion()
-		w.remainingCount = w.versionCount
-	}
 	var incompleteCompanies []string
 	for _, recipient := range record.Recipients {
 		if !w.isSelected(recipient) {
@@ -206,12 +242,12 @@ func (w *versionWrapper) selectRecipients(record *wire.Namespace) (recipients []
 	return recipients
 }
 
-// getValidKeys returns the versions from first to last that can be unwrapped, and the error of one that cannot.
-func (w *versionWrapper) getValidKeys(ctx context.Context, originID []byte, first, last uint64) (validIDs []envelope.DataKeyID, validKeys []envelope.DataKey, skipErr, err error) {
-	names := make([]issuerapi.DataKeyName, last-first+1)
+// getValidKeys returns the versions that can be unwrapped, and the error of one that cannot.
+func (w *versionWrapper) getValidKeys(ctx context.Context, originID []byte, versions []uint64) (validIDs []envelope.DataKeyID, validKeys []envelope.DataKey, skipErr, err error) {
+	names := make([]issuerapi.DataKeyName, len(versions))
 	ids, keys, errs := make([]envelope.DataKeyID, len(names)), make([]envelope.DataKey, len(names)), make([]error, len(names))
 	for index := range names {
-		names[index] = issuerapi.DataKeyName{Namespace: w.namespace, Version: first + uint64(index)}
+		names[index] = issuerapi.DataKeyName{Namespace: w.namespace, Version: versions[index]}
 		if ids[index], err = buildDataKeyID(originID, names[index]); err != nil {
 			return nil, nil, nil, err
 		}

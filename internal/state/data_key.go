@@ -37,6 +37,9 @@ func (e *executor) executeInstallDataKey(install *wire.InstallDataKey, result *w
 	record.DataKeyStatus = &wire.DataKeyStatus{Version: version, Commitment: install.Commitment}
 	record.RevocationNumber = e.head.RevocationNumber
 	e.saveNamespace(name.Namespace, record)
+	if status.Version > 0 && e.head.HasDataKeyCounts {
+		e.updateDataKeyUse(name.Namespace, status.Version, 0)
+	}
 	result.Version = version
 	return wire.Code_CODE_OK
 }
@@ -44,9 +47,10 @@ func (e *executor) executeInstallDataKey(install *wire.InstallDataKey, result *w
 // isDataKeyUsable accepts a key that was installed after the write began, although it is stale by now.
 // Whoever lost access before the write began never had that key. A rejection would hide the ciphertext
 // from no replica, and would let a grantee that keeps revoking starve every writer (S4).
-func (e *executor) isDataKeyUsable(put *wire.Put, status *wire.DataKeyStatus) bool {
+func (e *executor) isDataKeyUsable(put *wire.Put, namespace string, status *wire.DataKeyStatus) bool {
 	if put.IsDataKeyFresh && e.rules.Has(rules.FreshDataKeys) {
-		return put.DataKeyVersion != 0 && put.DataKeyVersion <= status.Version
+		isInstalled := put.DataKeyVersion != 0 && put.DataKeyVersion <= status.Version
+		return isInstalled && (put.DataKeyVersion == status.Version || e.hasDataKey(namespace, put.DataKeyVersion))
 	}
 	return !status.IsStale && put.DataKeyVersion == status.Version
 }
@@ -130,7 +134,9 @@ func (e *executor) saveRecipientWraps(namespace string, wraps []*wire.KeyWrap, c
 		return wire.Code_CODE_STALE_DATA_KEY
 	}
 	for _, wrap := range wraps {
-		e.saveOriginalWrap(namespace, wrap)
+		if e.hasDataKey(namespace, wrap.DataKeyVersion) {
+			e.saveOriginalWrap(namespace, wrap)
+		}
 	}
 	return wire.Code_CODE_OK
 }
@@ -185,7 +191,9 @@ func (e *executor) executeRepairWraps(repair *wire.RepairWraps) wire.Code {
 			if !canBeMissing || wrap.DataKeyVersion == 0 || wrap.DataKeyVersion > namespace.DataKeyStatus.Version {
 				return wire.Code_CODE_NOT_FOUND
 			}
-			e.saveOriginalWrap(repair.Namespace, wrap)
+			if e.hasDataKey(repair.Namespace, wrap.DataKeyVersion) {
+				e.saveOriginalWrap(repair.Namespace, wrap)
+			}
 			continue
 		}
 		// An equal repair of another company does not count: that company could replace it.

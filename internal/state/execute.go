@@ -91,6 +91,7 @@ type executionMemory struct {
 	prefetchedSigners [mvcc.MaxPrefetchCount]*membership.Identity
 	prefetchedIDs     [mvcc.MaxPrefetchCount]outcomeID
 	changeLogMemory
+	dataKeyUses []dataKeyUse
 	// outcomeRecord holds the outcomes that are not saved yet.
 	outcomeRecord                   []byte
 	outcomeKeys, removedOutcomeKeys [][]byte
@@ -103,7 +104,7 @@ type executionMemory struct {
 
 func (m *executionMemory) reset() {
 	m.ownScratch.reset()
-	m.singlePut = singlePut{}
+	m.singlePut, m.dataKeyUses = singlePut{}, resetSlice(m.dataKeyUses)
 	m.openedKey, m.changes, m.outcomeRecord = mutableKey{}, resetSlice(m.changes), m.outcomeRecord[:0]
 	m.changedNamespaces = resetSlice(m.changedNamespaces)
 	m.outcomeKeys, m.removedOutcomeKeys = resetSlice(m.outcomeKeys), resetSlice(m.removedOutcomeKeys)
@@ -158,7 +159,9 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	e.reverseExpiries()
 	e.fireTimers()
 	e.removeDiscardedVersions(time.Duration(record.TimeNs - parent.record.TimeNs))
+	e.countEarlierValues(time.Duration(record.TimeNs - parent.record.TimeNs))
 	results := e.executeWrites(block)
+	e.saveDataKeyUses()
 	e.saveChanges()
 	e.saveAccounts()
 	auditBatches := e.saveAuditChains()

@@ -27,7 +27,7 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 		return wire.Code_CODE_INVALID
 	case len(put.Ciphertext) > wire.MaxCiphertextBytes:
 		return wire.Code_CODE_LIMIT_EXCEEDED
-	case !e.isDataKeyUsable(put, status):
+	case !e.isDataKeyUsable(put, key.parsed.Namespace, status):
 		return wire.Code_CODE_STALE_DATA_KEY
 	case put.ExpectedVersion == nil && record.CasRequired:
 		return wire.Code_CODE_CAS_REQUIRED
@@ -67,6 +67,7 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 	}
 	previous := record.Current
 	record.Current = version
+	e.countPut(key, previous)
 	if previous == nil {
 		record.OldestVersion = number
 	} else {
@@ -116,6 +117,7 @@ func (e *executor) pruneVersions(key *mutableKey, permissions permission) wire.C
 
 func (e *executor) eraseCiphertext(key *mutableKey, version *wire.VersionRecord) {
 	e.cancelExpiry(key, version)
+	e.countErasure(key, version)
 	if version.HasBlob {
 		e.writes.deleteKey(e.scratch.buildNumberedKey(tableBlob, key.name, version.Metadata.Version))
 	}

@@ -116,6 +116,8 @@ type mutableKey struct {
 	initialPresence presence
 	// versionLengths is the memory of record.VersionLengths, which otherwise aliases the stored record.
 	versionLengths [maxVersionLengthCount * versionLengthBytes]byte
+	// versionDataKeys is the same for record.VersionDataKeys, unless that is longer.
+	versionDataKeys [maxVersionLengthCount * typicalDataKeyVersionBytes]byte
 }
 
 // openKey resets the scratch memory, and thus invalidates the key that was opened before.
@@ -171,7 +173,7 @@ func (e *executor) saveKey(key *mutableKey) {
 // saveVersion stores a version that is not current; saveKey stores the current one.
 func (e *executor) saveVersion(key *mutableKey, version *wire.VersionRecord) {
 	if version != key.record.Current {
-		key.record.VersionLengths = nil
+		key.record.VersionLengths, key.record.VersionDataKeys = nil, nil
 		e.saveRecord(e.scratch.buildNumberedKey(tableVersion, key.name, version.Metadata.Version), version)
 	}
 }

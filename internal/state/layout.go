@@ -31,6 +31,7 @@ const (
 	tableRevocation    = 'r' // company, kind, fingerprint or ID: RevocationRecord
 	tableSigner        = 's' // public key: SignerRecord
 	tableTimer         = 't' // time, kind, subject: TimerRecord
+	tableDataKeyUse    = 'u' // namespace, version: DataKeyUseRecord
 	tableVersion       = 'v' // key, version: VersionRecord of a version that is not current
 	tableWraps         = 'w' // namespace, version, is_recovery, company: WrapsRecord
 	tableDiscard       = 'x' // key, last version: DiscardRecord
@@ -59,6 +60,12 @@ func buildKey[T string | []byte](table byte, name T) []byte {
 
 func buildNumberedKey(table byte, name string, number uint64) []byte {
 	return appendKeyNumber(buildKey(table, name), number)
+}
+
+// parseNumberedKey is the inverse of buildNumberedKey.
+func parseNumberedKey(key []byte) (name string, number uint64) {
+	numberOffset := len(key) - numberSize
+	return string(key[1 : numberOffset-1]), binary.BigEndian.Uint64(key[numberOffset:])
 }
 
 func appendKeyNumber(key []byte, number uint64) []byte {

@@ -189,6 +189,8 @@ func (q *queryEvaluator) evaluateQuery(query *wire.Query) *wire.QueryResult {
 		return q.listNamespaces(kind.NamespaceList)
 	case *wire.Query_Commitments:
 		return q.readCommitments(kind.Commitments)
+	case *wire.Query_DataKeyList:
+		return q.listDataKeys(kind.DataKeyList)
 	case *wire.Query_WrapDigests:
 		return q.readWrapDigests(kind.WrapDigests)
 	case *wire.Query_Wraps:

@@ -64,7 +64,8 @@ func (r *recordReader) loadDataKey(namespace string, version uint64) *wire.DataK
 	return dataKey
 }
 
-// readCommitments observes no change of a namespace: a version is never removed, and its commitment never changes.
+// readCommitments observes the change of a namespace only for a removed version, whose result is the one from before
+// its install. A commitment never changes.
 func (q *queryEvaluator) readCommitments(query *wire.CommitmentsQuery) *wire.QueryResult {
 	keyCount := len(query.GetNamespaces())
 	if keyCount == 0 || keyCount > wire.MaxPageCount || keyCount != len(query.Versions) {
@@ -77,7 +78,11 @@ func (q *queryEvaluator) readCommitments(query *wire.CommitmentsQuery) *wire.Que
 			return &wire.QueryResult{Code: wire.Code_CODE_LIMIT_EXCEEDED}
 		}
 		if version != 0 && version <= access.namespace.GetDataKeyStatus().GetVersion() {
-			result.Commitments[index] = q.loadDataKey(name.Namespace, version).Commitment
+			dataKey := &wire.DataKey{}
+			if !q.loadRecord(buildNumberedKey(tableDataKey, name.Namespace, version), dataKey) {
+				q.observeChange(access.namespace.ChangeSequence)
+			}
+			result.Commitments[index] = dataKey.Commitment
 		}
 	}
 	return result

@@ -37,6 +37,7 @@ const (
 // Kinds of timer, each with its subject.
 const (
 	timerChangeLog = 'c' // sequence number
+	timerDataKey   = 'd' // key of a DataKeyUseRecord
 	timerExpiry    = 'e' // version, key
 	timerToken     = 'n' // key of a spent token's record
 	timerOutcomes  = 'o' // sequence number
@@ -170,6 +171,8 @@ func (e *executor) fireTimer(timerKey []byte, timer *wire.TimerRecord) {
 		if !e.rules.Has(rules.RunningTime) || key.record.PurgeTimeNs == getTimerTime(timerKey) && key.record.PurgeSkippedNs == timer.SkippedNs {
 			e.purgeKey(key)
 		}
+	case timerDataKey:
+		e.endDataKeyRetention(subject, getTimerTime(timerKey), timer.SkippedNs)
 	case timerToken:
 		e.addTokenUsage(subject, -1)
 	case timerSigner:

@@ -11,6 +11,8 @@ import (
 // transactionState is the part of an executor that each transaction starts empty.
 type transactionState struct {
 	selectedVersionCount, removedVersionCount int
+	// initialUseCount is the length of dataKeyUses before the transaction.
+	initialUseCount int
 	// changedNamespace has changes of grants and blocks that are not saved yet.
 	changedNamespace *namespaceChange
 	// savedNamespaces lists the names whose entries in the namespaceMemo a rollback invalidates.
@@ -46,7 +48,7 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 		return &wire.Result{Code: wire.Code_CODE_RATE_LIMITED}
 	}
 	cache, changeCount, hasAdmissionChanged := e.cache, len(e.changes), e.hasAdmissionChanged
-	e.transactionState = transactionState{}
+	e.transactionState = transactionState{initialUseCount: len(e.dataKeyUses)}
 	savepoint := e.writes.batch.GetSavepoint()
 	for len(e.operationResults) < len(operations) {
 		e.operationResults = append(e.operationResults, &wire.OperationResult{})
@@ -66,6 +68,7 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 		}
 		if code != wire.Code_CODE_OK {
 			meter.restoreUsage()
+			e.dataKeyUses = e.dataKeyUses[:e.initialUseCount]
 			e.writes.batch.RollBack(savepoint)
 			if e.memoBeforeRevocation != nil {
 				e.namespaces.entries = e.memoBeforeRevocation

@@ -29,7 +29,9 @@ func (e *executor) removeOldestVersions(key *mutableKey, versionCount uint64) {
 	}
 	for range versionCount {
 		number := key.record.OldestVersion
-		if length := takeOldestVersionLength(key.record); length > 0 {
+		length, dataKeyVersion := takeOldestVersionLength(key.record)
+		if length > 0 && (dataKeyVersion != 0 || !e.head.HasDataKeyCounts) {
+			e.countValue(key, number, dataKeyVersion, -1)
 			e.addUsage(key.parsed.Company, -computeRecordBytes(key.name)-length, 0)
 			e.writes.deleteKey(e.scratch.buildNumberedKey(tableVersion, key.name, number))
 		} else {
@@ -54,7 +56,7 @@ func (e *executor) removeVersion(key *mutableKey, version *wire.VersionRecord) {
 // discardOldestVersions leaves the versions' records in place, and in the company's usage. No read reaches
 // them any more, and no put can, because a version number is never reused.
 func (e *executor) discardOldestVersions(key *mutableKey, versionCount uint64) {
-	key.record.VersionLengths = nil
+	key.record.VersionLengths, key.record.VersionDataKeys = nil, nil
 	for record := key.record; versionCount > 0; {
 		discard := &wire.DiscardRecord{FirstVersion: record.OldestVersion, LastVersion: record.OldestVersion + versionCount - 1}
 		if len(record.Gaps) > 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -113,10 +114,18 @@ func (w *recoveryWrapper) wrapNamespaces(ctx context.Context) error {
 // wrapVersions skips a version that the issuer cannot open. Only `heptad company rewrap` can repair that.
 func (w *recoveryWrapper) wrapVersions(ctx context.Context, namespace string, publicKey []byte) error {
 	company, repair := w.settings.Company, &wire.RepairWraps{Namespace: namespace}
-	for version := w.savedVersions[namespace] + 1; ; version++ {
+	versions, err := operation.ListDataKeyVersions(namespace, func(query *wire.Query) (*wire.QueryResult, error) {
+		return w.readRecord(ctx, query)
+	})
+	if err != nil {
+		return err
+	}
+	for index, version := range versions {
+		if version <= w.savedVersions[namespace] {
+			continue
+		}
 		result, err := w.readRecord(ctx, &wire.Query{Kind: &wire.Query_Wraps{Wraps: &wire.WrapsQuery{Namespace: namespace, DataKeyVersion: version}}})
-		isPastLastVersion := errors.Is(err, issuerapi.ErrNotFound)
-		if err != nil && !isPastLastVersion {
+		if err != nil && !errors.Is(err, issuerapi.ErrNotFound) {
 			return err
 		}
 		id := envelope.DataKeyID{ClusterID: w.originID, Namespace: namespace, Version: version}
@@ -127,14 +136,12 @@ func (w *recoveryWrapper) wrapVersions(ctx context.Context, namespace string, pu
 			}
 			repair.Wraps = append(repair.Wraps, &wire.KeyWrap{DataKeyVersion: version, Company: company, IsRecovery: true, Ciphertext: ciphertext})
 		}
-		if len(repair.Wraps) == issuerapi.MaxBatchSize || isPastLastVersion && len(repair.Wraps) > 0 {
+		if len(repair.Wraps) == issuerapi.MaxBatchSize || (index == len(versions)-1 && len(repair.Wraps) > 0) {
 			if _, err := w.writeCluster(ctx, []*wire.Operation{{Kind: &wire.Operation_RepairWraps{RepairWraps: repair}}}); err != nil {
 				return err
 			}
 			w.savedVersions[namespace], repair.Wraps = version, nil
 		}
-		if isPastLastVersion {
-			return nil
-		}
 	}
+	return nil
 }
