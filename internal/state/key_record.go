@@ -102,11 +102,6 @@ func (r *recordReader) loadPurgeRecord(namespace string, key []byte) *wire.Purge
 	return record
 }
 
-// loadPurgeBucket is loadPurgeRecord for the hash bucket of key.
-func (r *recordReader) loadPurgeBucket(key operation.Key) *wire.PurgeRecord {
-	return r.loadPurgeRecord(key.Namespace, buildPurgeBucketKey(key))
-}
-
 // mutableKey is a private copy of a key's record. A key that never existed has a tombstone.
 type mutableKey struct {
 	name            string

@@ -295,6 +295,11 @@ func (e *executor) isLimitedByQuota(entry *wire.Operation) bool {
 	if repair := entry.GetRepairWraps(); repair != nil && e.rules.Has(rules.RepairableWraps) {
 		return slices.ContainsFunc(repair.Wraps, func(wrap *wire.KeyWrap) bool { return len(wrap.Ciphertext) > maxExemptWrapBytes })
 	}
+	// A namespace's blocks can take thousands of times its own bytes. Removing a grant withdraws access without any.
+	if entry.GetSetBlock().GetIsBlocked() && e.rules.Has(rules.BoundedRevocations) {
+		usage := e.openAccount(e.getCompanyName(e.signer.Member)).record
+		return usage.ByteCount > int64(getMaxBytes(usage.Quota))+getMaxRevocationBytes(usage.Quota)
+	}
 	return entry.GetRevoke() == nil && entry.GetSetBlock() == nil && entry.GetRemoveGrant() == nil
 }
 

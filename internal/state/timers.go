@@ -243,13 +243,13 @@ func (e *executor) removeTombstone(name string, timerTimeNs int64) {
 	if e.rules.Has(rules.ErasureCheckpoints) {
 		e.head.BytesSinceCheckpoint += checkpointBytesPerRemovedKey
 	}
-	namespace, bucketKey := key.parsed.Namespace, buildPurgeBucketKey(key.parsed)
+	namespace, bucketKey := key.parsed.Namespace, e.reservePurgeBucket(key.parsed)
 	if record := e.loadNamespace(namespace); record != nil && !record.HasPurgeRecords {
 		record = record.CloneVT()
 		record.HasPurgeRecords = true
 		e.saveNamespace(namespace, record)
 	}
-	highestVersion := max(e.loadPurgeRecord(namespace, bucketKey).GetHighestVersion(), key.record.BaseVersion)
+	highestVersion := max(e.loadPurgeBucket(key.parsed).GetHighestVersion(), key.record.BaseVersion)
 	e.saveRecord(bucketKey, &wire.PurgeRecord{Sequence: e.head.Sequence, HighestVersion: highestVersion})
 	e.saveRecord(buildKey(tablePurge, namespace), &wire.PurgeRecord{Sequence: e.head.Sequence})
 }
