@@ -215,7 +215,8 @@ func (t *Trust) buildInstall(record *wire.Namespace, name issuerapi.DataKeyName,
 	owner, _ := operation.ParseNamespace(name.Namespace)
 	for _, recipient := range record.Recipients {
 		wraps, err := t.wrapDataKeys(recipient, []envelope.DataKeyID{id}, []envelope.DataKey{key})
-		if errors.Is(err, errUnusableWrappingKey) && recipient.Company != owner.Company {
+		isUnusable := recipient.IsUnconfirmed || errors.Is(err, errUnusableWrappingKey)
+		if isUnusable && recipient.Company != owner.Company {
 			// A grantee without a usable key must not stop the owner's writes, and an install needs an entry for it.
 			wraps = []*wire.KeyWrap{{DataKeyVersion: name.Version, Company: recipient.Company, Ciphertext: []byte{0}}}
 		} else if err != nil {

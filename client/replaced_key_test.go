@@ -14,7 +14,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -119,12 +118,23 @@ func TestRewrapSkipsOwnKeyThatEarlierReleaseMayHaveReinstated(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// Known issue: a writer that skipped the key would lock out every grantee that has merely not confirmed it yet.
 func TestWriterSkipsKeyThatEarlierReleaseReinstated(t *testing.T) {
-	c, _ := startUpgradedCluster(t)
+	c, publish := startUpgradedCluster(t)
 	owner := c.openOperator(0)
-	c.requireWritten(owner.Grant(c.ctx, "org1/default", client.Grant{Grantee: "spiffe://org2.example/", Permission: client.PermissionRead}))
+	c.requireWritten(owner.Grant(c.ctx, "org1/default", client.Grant{Grantee: "spiffe://org2.example/", Permission: client.PermissionReadWrite}))
 	c.requirePut(owner, "value")
 	_, err := c.openWorkload(1).Get(c.ctx, testKey) // Its issuer has only the unconfirmed key.
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+	require.ErrorIs(t, err, client.ErrDataKey)
+
+	unconfirmed := c.openOperator(1)
+	grant := client.Grant{Grantee: owner.GetID(), Permission: client.PermissionWrite}
+	c.requireWritten(unconfirmed.Grant(c.ctx, "org2/default", grant))
+	for key, writer := range map[string]*client.Session{testKey: unconfirmed, "org2/default/key": owner} {
+		_, err = writer.Put(c.ctx, key, []byte("other"))
+		require.ErrorContains(t, err, "org2 has not run `heptad company publish-keys`")
+	}
+	c.executeOperation(c.Companies[1].Operator, publish)
+	_, err = owner.RewrapDataKeys(c.ctx, "org1/default", nil)
+	require.NoError(t, err)
+	c.requireValue(c.openWorkload(1), "value")
 }

@@ -106,7 +106,7 @@ func (w *versionWrapper) saveBatch(ctx context.Context) error {
 			w.incompleteCompanies = slices.DeleteFunc(w.incompleteCompanies, func(company string) bool { return company == recipient.Company })
 		} else if err != nil {
 			return err
-		} else if err := w.confirmOwnKey(ctx, recipient); err != nil {
+		} else if err := w.session.confirmOwnKey(ctx, w.namespace, recipient); err != nil {
 			return err
 		}
 		if recipient.IsIncomplete && len(wraps) > 0 && w.session.isOwnerOperator(w.namespace) {
@@ -201,28 +201,13 @@ func (w *versionWrapper) removeSavedWraps(ctx context.Context, company string, w
 	return missing, nil
 }
 
-// wrapKeys refuses a key that an earlier release may have reinstated, also the own one: the order of that
-// release's key file may mislead confirmOwnKey.
+// wrapKeys refuses a key that an earlier release may have reinstated, also the own one: an issuer with an outdated
+// key file would confirm it.
 func (w *versionWrapper) wrapKeys(recipient *wire.Recipient, ids []envelope.DataKeyID, keys []envelope.DataKey) ([]*wire.KeyWrap, error) {
 	if recipient.IsUnconfirmed {
-		return nil, fmt.Errorf("%w: %s has not run `heptad company publish-keys` since the upgrade", errUnusableWrappingKey, recipient.Company)
+		return nil, newUnconfirmedKeyError(recipient.Company)
 	}
 	return w.session.client.trust.wrapDataKeys(recipient, ids, keys)
-}
-
-// confirmOwnKey fails if recipient is the session's own issuer with a key that the issuer lacks or has replaced.
-// Wraps to such a key would overwrite those that the issuer opens, or give a thief of that key later versions.
-func (w *versionWrapper) confirmOwnKey(ctx context.Context, recipient *wire.Recipient) error {
-	if recipient.Company != w.session.company || recipient.IsRecovery {
-		return nil
-	}
-	_, err := callIssuer(ctx, w.session.issuer, func() (struct{}, error) {
-		return struct{}{}, w.session.issuer.ConfirmWrappingKey(ctx, w.session.replicas.GetCredential(), recipient.Key.PublicKey)
-	})
-	if err != nil {
-		return fmt.Errorf("%s: confirm the wrapping key of %s: %w", w.namespace, recipient.Company, err)
-	}
-	return nil
 }
 
 // selectRecipients returns the recipients of the next batch, and updates incompleteCompanies.

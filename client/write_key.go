@@ -106,6 +106,9 @@ func (s *Session) prepareWriteKey(ctx context.Context, namespace string, status 
 	if err != nil {
 		return writeKey{}, err
 	}
+	if err := s.checkUnconfirmedKeys(ctx, namespace, record); err != nil {
+		return writeKey{}, err
+	}
 	status = record.GetDataKeyStatus()
 	isFresh := initial.observeStatus(namespace, status)
 	if status.GetIsStale() && !isFresh {

@@ -13,7 +13,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -86,7 +85,7 @@ func TestRevocationCoversWhatFirstReleaseMayHaveRenewed(t *testing.T) {
 	}
 }
 
-// Nothing distinguishes such a renewal from an enrollment, so covering it would end every earlier enrollment of the company.
+// Nothing distinguishes such a renewal from an enrollment, so the revocation covers every untraced series.
 func TestRevokedExternalAuthorityCoversRenewalByFirstRelease(t *testing.T) {
 	f, root := newFirstReleaseFixture(t)
 	external := f.Companies[0].GetExternalRoot().CreateAuthority("external", f.Companies[0].GenerateKey()).Certificate
@@ -96,5 +95,19 @@ func TestRevokedExternalAuthorityCoversRenewalByFirstRelease(t *testing.T) {
 	}
 	f.applyOperations(operations...)
 	code := f.executeBlock(f.signTransaction(f.issueKey(0, pki.RoleWorkload, "renewed"), buildDelete(testKey)))[0].Code
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, wire.Code_CODE_NOT_ADMITTED, code) })
+	require.Equal(t, wire.Code_CODE_NOT_ADMITTED, code)
+}
+
+func TestUpgradeEndsUntracedSeriesOnlyAfterEarlierRevocation(t *testing.T) {
+	for expected, revocation := range map[wire.Code]*wire.Operation{
+		wire.Code_CODE_NOT_ADMITTED: buildRevokeFingerprint(wire.Digest{1}),
+		wire.Code_CODE_DENIED:       buildRevokeID("spiffe://org1.example/other"), // It is admitted, and has no grant.
+	} {
+		f, _ := newFirstReleaseFixture(t)
+		f.rules = rules.Revision2
+		f.applyOperations(revocation)
+		f.rules = rules.Current
+		f.requireWrite(expected, f.issueKey(0, pki.RoleWorkload, "renewed"), buildDelete(testKey))
+		f.requireWrite(wire.Code_CODE_DENIED, f.certifySeriesKey(nil), buildDelete(testKey))
+	}
 }

@@ -28,6 +28,7 @@ func (e *executor) upgradeRecords() {
 	if previous < rules.Revision3 && e.rules >= rules.Revision3 {
 		e.excludeRemovedOwners()
 		e.startDataKeyCount()
+		e.distrustUnknownOrigins()
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 // The first release renewed certificates without a lineage, and no release before this one marked an enrollment. So under a
 // root of the first release, an unmarked series is untraced: it may descend from any earlier certificate of its ID, and
-// from any earlier CA of its issuer. Its certificates have one further fingerprint for each of those two groups.
+// from any earlier CA. Its certificates have one further fingerprint for each of those two groups.
 const (
 	tracedUnitName             = "traced"
 	untracedDomain wire.Domain = "untraced-series"
@@ -23,6 +23,9 @@ func IsFirstReleaseRoot(root *x509.Certificate) bool { return root.MaxPathLen ==
 func computeUntracedFingerprint(id string) wire.Digest {
 	return wire.ComputeDigest(untracedDomain, []byte(id))
 }
+
+// ComputeAllUntracedFingerprint returns the fingerprint that every untraced series of a company has.
+func ComputeAllUntracedFingerprint() wire.Digest { return computeUntracedFingerprint("") }
 
 // Enroll is Issue for the first certificate of a series.
 func (a *Authority) Enroll(role Role, name string, publicKey []byte, validity Validity) (*wire.CertificateChain, error) {
@@ -46,13 +49,17 @@ func (c *Chain) listUntracedFingerprints(root *x509.Certificate) []wire.Digest {
 
 // FindUntracedDescendants returns the fingerprint of the untraced series that may descend from certificate, if there can be any.
 func FindUntracedDescendants(certificate, root *x509.Certificate) (fingerprint wire.Digest, isFound bool) {
-	if !IsFirstReleaseRoot(root) || len(certificate.URIs) != 1 {
+	switch {
+	case !IsFirstReleaseRoot(root):
+		return wire.Digest{}, false
+	case certificate.IsCA: // The first release renewed the certificates of any CA, and had no SignWorkloadAuthority.
+		chain := &wire.CertificateChain{Certificates: [][]byte{certificate.Raw}}
+		isLater := HasWorkloadAuthority(chain) && !isIssuerSubject(certificate.Subject, certificate.URIs[0].Host)
+		return ComputeAllUntracedFingerprint(), !isLater
+	case len(certificate.URIs) != 1:
 		return wire.Digest{}, false
 	}
 	id := certificate.URIs[0]
-	if certificate.IsCA {
-		return computeUntracedFingerprint(""), isIssuerSubject(certificate.Subject, id.Host) && certificate.CheckSignatureFrom(root) == nil
-	}
 	role, _ := ParseRole(id.Path)
 	return computeUntracedFingerprint(id.String()), (role == RoleWorkload || role == RoleOperator) && !hasKnownOrigin(certificate)
 }

@@ -11,7 +11,8 @@ import (
 )
 
 // ErrAmbiguousKeyOrder reports a concatenation of key files whose order may be wrong.
-var ErrAmbiguousKeyOrder = errors.New("the first wrapping key is older than another one, or occurs again after it, so either may be the replaced one")
+var ErrAmbiguousKeyOrder = errors.New("the first wrapping key has no later creation time than another one, " +
+	"so either may be the replaced one")
 
 // PrivateWrappingKeys is a recipient's current key, then the earlier ones that old wraps still need.
 type PrivateWrappingKeys []*PrivateWrappingKey
@@ -48,8 +49,8 @@ func DecodeIntactWrappingKeys(encoded []byte) (keys PrivateWrappingKeys) {
 // IsCurrent reports whether keys has publicKey and no replacement of it. One copy with replacedHeader excludes a key, and
 // so does another key's replacesHeader, which also excludes all keys that have neither it nor newRootHeader. Of the other keys,
 // the first is current, and so is one whose first copy has newRootHeader.
-// It returns ErrAmbiguousKeyOrder if the first key also follows another, as earlier releases stored a replaced one,
-// or precedes one with a later createdHeader. That time selects no key, because a clock may have been wrong.
+// It returns ErrAmbiguousKeyOrder unless the first key has a later createdHeader than the others, which v0.2.0 and
+// earlier did not write. That time alone selects no key, because a clock may have been wrong.
 func (keys PrivateWrappingKeys) IsCurrent(publicKey []byte) (bool, error) {
 	isReplaced, hasReplacement := map[string]bool{}, false
 	for _, key := range keys {
@@ -68,9 +69,10 @@ func (keys PrivateWrappingKeys) IsCurrent(publicKey []byte) (bool, error) {
 		return index >= 0, nil
 	}
 	ordered := slices.DeleteFunc(candidates, func(key *PrivateWrappingKey) bool { return key.isOfNewRoot })
-	ordered = slices.CompactFunc(ordered, func(first, second *PrivateWrappingKey) bool { return bytes.Equal(first.seed, second.seed) })
-	isLater := func(key *PrivateWrappingKey) bool { return key.creationTime.After(ordered[0].creationTime) }
-	if ordered[1:].findIndex(ordered[0].GetPublicKey()) >= 0 || slices.ContainsFunc(ordered, isLater) {
+	mayBeLater := func(key *PrivateWrappingKey) bool {
+		return !bytes.Equal(key.seed, ordered[0].seed) && !key.creationTime.Before(ordered[0].creationTime)
+	}
+	if slices.ContainsFunc(ordered, mayBeLater) {
 		return false, ErrAmbiguousKeyOrder
 	}
 	return index == 0, nil

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 func generateWrappingKey(t *testing.T) *PrivateWrappingKey {
@@ -29,9 +27,8 @@ func TestContradictoryOrderOfUnmarkedKeysMakesNoKeyCurrent(t *testing.T) {
 	for _, key := range []*PrivateWrappingKey{earlier, later} {
 		_, err := checkCurrent(t, key, earlierFile, laterFile)
 		require.ErrorIs(t, err, ErrAmbiguousKeyOrder)
-		isCurrent, err := checkCurrent(t, key, laterFile, earlierFile)
-		require.NoError(t, err)
-		require.Equal(t, key == later, isCurrent)
+		_, err = checkCurrent(t, key, laterFile, earlierFile)
+		require.ErrorIs(t, err, ErrAmbiguousKeyOrder)
 	}
 	for key, blocks := range map[*PrivateWrappingKey][][]byte{
 		earlier:   {earlierFile, ofNewRoot.EncodeForNewRoot(), earlierFile},
@@ -43,9 +40,10 @@ func TestContradictoryOrderOfUnmarkedKeysMakesNoKeyCurrent(t *testing.T) {
 	}
 }
 
-// Known issue: an earlier release wrote the same bytes if the first key had replaced the second.
+// An earlier release wrote the same bytes if the first key had replaced the second.
 func TestFoundKeyBeforeReplacementByEarlierReleaseIsNotCurrent(t *testing.T) {
 	found, replacement := generateWrappingKey(t), generateWrappingKey(t)
-	isCurrent, _ := checkCurrent(t, found, found.Encode(), replacement.Encode()) // ErrAmbiguousKeyOrder would be a correct result too.
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.False(t, isCurrent) })
+	isCurrent, err := checkCurrent(t, found, found.Encode(), replacement.Encode())
+	require.ErrorIs(t, err, ErrAmbiguousKeyOrder)
+	require.False(t, isCurrent)
 }
