@@ -156,3 +156,21 @@ func TestC3ForgottenVoteUnderInterimKeyIsDetected(t *testing.T) {
 	allowInstallation()
 	require.NoError(t, s.Converge())
 }
+
+// Neither the issuer nor a peer shows the rollback, and the snapshot skips every epoch with a key in force.
+func TestC3DiskOlderThanRevokedKeysIsDetected(t *testing.T) {
+	const member = 3
+	s := startCluster(t, 4)
+	rollBack, issuerPosition := s.SaveDisk(member), s.companies[member].issuerPosition
+	rotateKeys(t, s, member)
+	requireSavedPut(t, s, 0)
+	rollBack()
+	s.companies[member].issuerPosition = issuerPosition
+	revokeBothKeys(t, s, member)
+	require.NoError(t, s.RunFor(20*time.Second))
+	s.Start(member)
+	require.NoError(t, s.Converge())
+	require.True(t, hasNotice(s, member, node.NoticeSnapshotInstalled, "C2"))
+	require.True(t, hasNotice(s, member, node.NoticeRecoveryStarted, "C3"))
+	require.Empty(t, s.interimKeys)
+}
