@@ -105,6 +105,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The replica does not vote until there is space."
+      - alert: HeptadStateDamageFound
+        expr: increase(heptad_replica_state_damage_total[1h]) > 0 or increase(heptad_replica_index_repairs_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk has damaged the replica's state. The replica repairs it; check the disk."
+      - alert: HeptadStateNotRepaired
+        expr: heptad_replica_state_damaged == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The replica cannot repair its state. Check its peers and its disk space."
       - alert: HeptadSlowDisk
         expr: histogram_quantile(0.99, rate(heptad_replica_wal_sync_duration_seconds_bucket[5m])) > 0.1
         for: 10m

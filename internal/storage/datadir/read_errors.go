@@ -74,6 +74,5 @@ func PutBack(fileSystem vfs.FS, path, movedPath string) error {
 	if err := diskfile.RenameDurably(fileSystem, movedPath, current); err != nil {
 		return err
 	}
-	// After a crash here, the marker moves the data aside again, and the next start repeats this.
 	return removeMarker(fileSystem, current)
 }

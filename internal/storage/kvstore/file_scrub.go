@@ -10,16 +10,22 @@ import (
 	"github.com/rivenmoor/heptad/internal/storage/diskfile"
 )
 
-// fileScrubPeriod is the time in which RunFileScrub verifies every index file.
-const fileScrubPeriod = time.Minute
+// RunFileScrub verifies every index file within fileScrubPeriod, plus that time again for each
+// fileScrubPeriodBytes of the index.
+const (
+	fileScrubPeriod      = time.Minute
+	fileScrubPeriodBytes = 64 << 20
+)
 
 // RunFileScrub verifies what only the next start would read, until ctx ends or the store fails: the index files and the
 // names of the value files. The open store has both contents, so their repair needs no peer.
 func (s *Store) RunFileScrub(ctx context.Context) {
 	for {
 		var headers []indexHeader
+		var period time.Duration
 		err := s.runWrite(func() error {
 			headers = slices.Clone(s.indexHeaders)
+			period = fileScrubPeriod * time.Duration(1+s.current.index.GetByteCount()/fileScrubPeriodBytes)
 			return s.expireUnlinkedFiles()
 		})
 		if err != nil {
@@ -27,7 +33,7 @@ func (s *Store) RunFileScrub(ctx context.Context) {
 		}
 		for _, header := range headers {
 			select {
-			case <-time.After(fileScrubPeriod / time.Duration(len(headers))):
+			case <-time.After(period / time.Duration(len(headers))):
 			case <-ctx.Done():
 				return
 			}
@@ -50,6 +56,11 @@ func (s *Store) expireUnlinkedFiles() error {
 }
 
 func (s *Store) scrubIndexFile(number uint64) error {
+	// The next start may follow a reboot, so the copy in the page cache proves nothing.
+	if file, err := s.files.fileSystem.Open(s.files.getPath(number, indexFileSuffix)); err == nil {
+		diskfile.DropCachedPages(file)
+		_ = file.Close()
+	}
 	_, damage := s.files.readIndexFile(number)
 	if !errors.Is(damage, diskfile.ErrCorrupt) {
 		return nil

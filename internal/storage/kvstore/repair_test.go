@@ -2,6 +2,7 @@ package kvstore
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"syscall"
@@ -183,5 +184,35 @@ func TestFileScrubRewritesDamagedIndexFile(t *testing.T) {
 			require.EqualValues(t, 1, store.GetIndexRepairCount())
 			requireIntactAfterRestart(t, store, directory, buildReferenceSnapshots(t, 1, 700)[1])
 		})
+	}
+}
+
+// BenchmarkScrub compares a chunk's read, which verifies each checksum, with its scrub, which also computes the digest.
+func BenchmarkScrub(b *testing.B) {
+	for _, valueBytes := range []int{100, 650} {
+		store, err := createDirectory(b, vfs.Default, b.TempDir()).openStore()
+		require.NoError(b, err)
+		database, err := mvcc.Open(store)
+		require.NoError(b, err)
+		batch := database.Begin()
+		for index := range 1 << 20 / (valueBytes + 40) {
+			batch.Set(fmt.Appendf(nil, "%040d", index), make([]byte, valueBytes))
+		}
+		batch.Commit(1, 0)
+		snapshot, err := database.Freeze().Persist()
+		require.NoError(b, err)
+		b.Run(fmt.Sprintf("read/%dB", valueBytes), func(b *testing.B) {
+			for b.Loop() {
+				_, err := snapshot.ReadChunk(0)
+				require.NoError(b, err)
+			}
+		})
+		b.Run(fmt.Sprintf("scrub/%dB", valueBytes), func(b *testing.B) {
+			for b.Loop() {
+				_, _, err := snapshot.ScrubChunk(nil)
+				require.NoError(b, err)
+			}
+		})
+		require.NoError(b, store.Close())
 	}
 }
