@@ -32,6 +32,8 @@ func (i *invocation) runLongSession(ctx context.Context, action sessionAction) e
 				hasStarted, isOpened = true, true
 				if file.JWTFile == "" { // The session itself reads that file at each login.
 					go i.followCredentialFile(ctx, session, file.CredentialFile, content)
+				} else {
+					i.loginSession = session
 				}
 				return action(ctx, session, call)
 			})

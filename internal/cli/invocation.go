@@ -32,6 +32,8 @@ type invocation struct {
 	isJSON     bool
 	// retriesFirstLogin lets runLongSession outlast an outage at its start.
 	retriesFirstLogin bool
+	// loginSession is the session of runLongSession if it has a jwt_file, or nil.
+	loginSession *client.Session
 }
 
 // sessionAction is the part of a command that talks to the cluster. ctx ends at --timeout.

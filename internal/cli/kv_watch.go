@@ -100,7 +100,7 @@ func (p *changePrinter) printChanges(ctx context.Context, watcher changeSource) 
 		case err != nil && ctx.Err() != nil:
 			fmt.Fprintf(diagnostics, "Resume with --from %s\n", watcher.GetCursor())
 			return nil
-		case isFinalWatchError(err):
+		case isFinalWatchError(err) && !call.awaitsFreshJWT(err):
 			return err
 		case err != nil:
 			fmt.Fprintf(diagnostics, "Changes are delayed; still trying: %v\n", err)

@@ -5,14 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/cli/delivery"
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
-	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 )
 
 func newSyncCommand() *cobra.Command {
@@ -51,7 +48,8 @@ removed. --timeout applies to each request.`,
 			applyUpdate := func(update delivery.Update) { printer.printEvents(directory.Apply(update)) }
 			if !*isOnce {
 				err := delivery.FollowPrefix(ctx, store, applyUpdate, func(err error) error {
-					if errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) {
+					isDenied := errors.Is(err, client.ErrDenied) && !call.awaitsFreshJWT(err)
+					if isDenied || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) {
 						return err
 					}
 					if errors.Is(err, client.ErrDataKey) {
@@ -74,12 +72,9 @@ removed. --timeout applies to each request.`,
 	})
 }
 
-// removeFilesIfDenied removes the files of all keys if err shows that a quorum has ended the session's access. It
-// returns err. An issuer's denial is only one server's, and an expired certificate can result from an outage.
+// removeFilesIfDenied removes the files of all keys if a quorum has ended the session's access. It returns err.
 func removeFilesIfDenied(err error, session *client.Session, applyUpdate func(delivery.Update)) error {
-	isFromIssuer := errors.Is(err, issuerapi.ErrDenied) || errors.Is(err, client.ErrDataKey)
-	isExpired := errors.Is(err, clientcore.ErrNotAdmitted) && !time.Now().Before(session.GetExpiryTime())
-	if errors.Is(err, client.ErrDenied) && !isFromIssuer && !isExpired {
+	if isAccessWithdrawn(err, session.GetExpiryTime()) {
 		applyUpdate(delivery.Update{IsComplete: true})
 	}
 	return err
