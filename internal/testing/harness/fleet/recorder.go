@@ -21,8 +21,8 @@ const (
 	maxErrorMessageCount = 100
 )
 
-// variablePattern matches the names and numbers in which equal errors differ.
-var variablePattern = regexp.MustCompile(`org\d+/\S+|\d+`)
+// variablePattern matches the names, numbers and details in which equal errors differ.
+var variablePattern = regexp.MustCompile(`org\d+/\S+|[\d.]*\d|\(.*\)|\n.*`)
 
 // recorder collects the observations of one process and writes them as segments. It is safe for concurrent use.
 type recorder struct {

@@ -8,7 +8,7 @@ import (
 )
 
 func FuzzParseWorkload(fuzz *testing.F) {
-	for _, path := range []string{smokePath, "../../../../workloads/rivenmoor-faults.json"} {
+	for _, path := range []string{smokePath, consortiumPath, "../../../../workloads/rivenmoor-faults.json"} {
 		content, err := os.ReadFile(path)
 		require.NoError(fuzz, err)
 		fuzz.Add(content)
