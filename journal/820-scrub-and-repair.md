@@ -36,6 +36,8 @@ Throughput under load was not measured.
   That was my first guess for the next failure, and did not fix it.
 - The repair used the fetch timeout, and a lost request was not repeated within 10 s. That timeout grows while checkpoints wait, which is what the damage causes. It is capped at 2 s.
 - Responses above 40 KiB were refused as control messages. `triage-2` passed regardless, with its 2 KB values; the simulator and the end-to-end test found it.
+- Of seeds 2000 to 2999, with `state_damage` forced on at four times its weight, three failed. In 2054 and 2228 the checker compared the node's status, which lags the
+  machine that answers reads; it now uses the machine. In 2703 a replica distrusts its key (C3) after a power loss. That one is not diagnosed.
 
 ## Open
 

@@ -260,8 +260,10 @@ func (s *Simulation) checkExecutionIsDurable(sender *process, sequence uint64) {
 
 // checkServingState requires a restarted replica to answer from no earlier state than it has exposed (O5).
 func (s *Simulation) checkServingState(p *process) {
-	if status := p.getStatus(); p.node.GetServingState().ActiveKey != nil && status.ExecutedSequence < p.disk.exposedSequence {
-		s.failf(RuleUnsyncedVote, "%s answers at sequence=%d, but has exposed sequence=%d", p.name, status.ExecutedSequence, p.disk.exposedSequence)
+	// Reads use the machine, which is ahead of the status between a job and its event.
+	sequence := p.node.GetExecutedSequence()
+	if p.node.GetServingState().ActiveKey != nil && sequence < p.disk.exposedSequence {
+		s.failf(RuleUnsyncedVote, "%s answers at sequence=%d, but has exposed sequence=%d", p.name, sequence, p.disk.exposedSequence)
 	}
 }
 
