@@ -140,7 +140,7 @@ func StartChild(command *exec.Cmd, cpus []int, prepareThread func() error) (<-ch
 }
 
 func (p *Process) supervise(run *processRun, exited <-chan error) {
-	_ = <-exited // ProcessState holds the outcome.
+	<-exited //nolint:errcheck // ProcessState holds the outcome.
 	close(run.exited)
 	if p.onExit != nil && !run.isExitExpected.Load() {
 		go p.onExit(p, p.describeExit(run))

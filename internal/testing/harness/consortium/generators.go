@@ -103,6 +103,6 @@ func (m *machine) sendCommand(command fleet.Command) ([]fleet.Reply, error) {
 func (m *machine) killGenerators() {
 	for _, next := range m.generators {
 		_ = next.command.Process.Kill() // It fails only if the process has exited.
-		_ = <-next.exited               // A failure has shown as a missing reply.
+		<-next.exited                   //nolint:errcheck // A failure has shown as a missing reply.
 	}
 }
