@@ -3,6 +3,7 @@ package simulator
 import (
 	"bytes"
 	"crypto/ed25519"
+	"slices"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -39,6 +40,15 @@ func (s *Simulation) listInterimKeys(epoch *membership.Epoch, member int) []memb
 func (s *Simulation) isInterimKeyRetired(epoch *membership.Epoch, member int) bool {
 	current := s.ledger.epochs[s.startedEpoch].GetAwaitedKey(member).GetBarrierDigest()
 	return epoch.Number < s.startedEpoch && !bytes.Equal(epoch.GetAwaitedKey(member).GetBarrierDigest(), current)
+}
+
+// recognizesStolenKey reports whether a process takes a retired key for its own: one on its disk, or any interim key.
+func (s *Simulation) recognizesStolenKey(p *process) bool {
+	isRetired := func(key node.SigningKey) bool { return s.isRetired(p.member, key.Signer.GetPublicKey()) }
+	hasRetiredInterimKey := func(epoch *membership.Epoch) bool {
+		return len(s.listInterimKeys(epoch, p.member)) > 0 && s.isInterimKeyRetired(epoch, p.member)
+	}
+	return slices.ContainsFunc(p.disk.keys, isRetired) || slices.ContainsFunc(s.ledger.epochs, hasRetiredInterimKey)
 }
 
 // isSignedByVotingKey consults the issuers' own records, so that it shares no defect with the product's verifier.

@@ -202,7 +202,7 @@ func (s *Simulation) recordNotice(reporter *process, notice node.Notice) {
 		}
 		s.triggerFault(reporter.machine)
 	case node.NoticeKeyDistrusted:
-		if !s.isFaulty(reporter.company) && !slices.ContainsFunc(reporter.disk.keys, func(key node.SigningKey) bool { return s.isRetired(reporter.member, key.Signer.GetPublicKey()) }) {
+		if !s.isFaulty(reporter.company) && !s.recognizesStolenKey(reporter) {
 			s.failf(RuleReplicaFailure, "%s distrusts a key that was neither stolen nor rolled back: %s", reporter.name, notice.Detail)
 		}
 	case node.NoticeRecoveryFinished:
