@@ -135,7 +135,8 @@ func (n *Node) isLogRequestOverdue() bool {
 // failure both fetch, because liars may withhold the confirmations that only this one needs.
 func (n *Node) getLogFetchSequence() uint64 {
 	switch catchUp, target := &n.catchUp, n.getConfirmedSequence(); {
-	case target == 0: // The catch-up resumes once enough members are connected.
+	case n.countMembers(func(*wire.Status) bool { return true }) < n.getWeakQuorumSize():
+		// The catch-up resumes once enough members are connected.
 		return catchUp.lagSequence
 	case catchUp.isFetching && catchUp.failureCount == 0 || n.transfer != nil && n.transfer.hasManifest && catchUp.stalledSequence == 0:
 		return target
