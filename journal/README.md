@@ -463,3 +463,24 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [745-split-script-depends-on-timing](745-split-script-depends-on-timing.md) | The script of known-1 depends on where the split falls |
 | [746-sync-on-a-long-round-trip](746-sync-on-a-long-round-trip.md) | `sync` on a round trip of 1.5 s |
 | [747-import-spent-its-own-quota](747-import-spent-its-own-quota.md) | `kv import` spent a low request quota itself |
+| [800-integer-rules-revision](800-integer-rules-revision.md) | The rules revision is an integer with named features |
+| [801-layered-directories](801-layered-directories.md) | One directory per layer |
+| [802-interim-keys](802-interim-keys.md) | A revoked last key ends at once |
+| [803-peer-votes-from-the-wal](803-peer-votes-from-the-wal.md) | Peers recover each member's highest vote |
+| [804-first-block-was-never-fetched](804-first-block-was-never-fetched.md) | A replica never fetched the first block |
+| [820-scrub-and-repair](820-scrub-and-repair.md) | Scrub and repair (C7) |
+| [830-admission-at-issuer-and-replicas](830-admission-at-issuer-and-replicas.md) | Admission at the issuer and at the replicas' accept path |
+| [831-safe-identity-defaults](831-safe-identity-defaults.md) | Safe defaults for logins and certificates |
+| [840-lagging-watches](840-lagging-watches.md) | Lagging watches |
+| [841-classes-of-read-records](841-classes-of-read-records.md) | Classes of read records |
+| [850-exact-imports](850-exact-imports.md) | An import is exact and complete, or fails |
+| [851-agent-versions-and-conditions](851-agent-versions-and-conditions.md) | The agent's version numbers and conditions |
+| [852-safe-delivery-defaults](852-safe-delivery-defaults.md) | Variable names, denials and partial quotas |
+| [860-a-removed-owner-is-no-recipient](860-a-removed-owner-is-no-recipient.md) | New values were still encrypted to a removed company |
+| [861-a-bound-on-revocations](861-a-bound-on-revocations.md) | Revocations grew the state without a bound |
+| [862-scoped-staleness-and-pruned-data-keys](862-scoped-staleness-and-pruned-data-keys.md) | Data key versions filled the owner's quota |
+| [863-unknown-origins-fail-closed](863-unknown-origins-fail-closed.md) | Unknown origins fail closed |
+| [870-fixtures-of-v0.3.0](870-fixtures-of-v0.3.0.md) | Fixtures of v0.3.0 |
+| [871-epoch-chains-and-pruning](871-epoch-chains-and-pruning.md) | Epoch chains in files, and pruning of epochs |
+| [872-epoch-claims-second-attempt](872-epoch-claims-second-attempt.md) | Epoch claims: the second attempt |
+| [880-four-site-harness](880-four-site-harness.md) | The four-site harness |

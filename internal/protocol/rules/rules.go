@@ -105,14 +105,10 @@ const (
 	RemovedOwners = Feature(Revision3)
 	// KnownOrigins: a certificate or wrapping key whose origin is not recorded fails closed.
 	KnownOrigins = Feature(Revision3)
-	// PrunedEpochs: the records of old epochs and of retired signing keys are deleted.
-	PrunedEpochs = Feature(Revision3)
 	// PartialQuotas: a quota proposal can keep some limits as they are.
 	PartialQuotas = Feature(Revision3)
 	// UniqueVersions: no interface reuses a key's version number after a purge or a restore.
 	UniqueVersions = Feature(Revision3)
-	// IndexedChanges: the change log is stored so that a reader's cost does not grow with its lag.
-	IndexedChanges = Feature(Revision3)
 )
 
 // Has reports whether the revision includes feature.
