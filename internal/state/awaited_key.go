@@ -30,6 +30,8 @@ func (e *executor) revokeLastKey(record *wire.MembershipRecord, member int) wire
 	record.Members[member].HasDeferredRevocation = false
 	e.keys[member] = &wire.MemberKeys{Generation: e.keys[member].Generation, AwaitedKey: &wire.AwaitedKey{
 		BarrierDigest:       e.head.BlockDigest,
+		BarrierEpochNumber:  e.epoch.Number,
+		BarrierEpochDigest:  e.epoch.Digest[:],
 		BarrierTimeNs:       e.head.TimeNs,
 		RevokedFingerprints: e.listRevokedAuthorities(e.getCompanyName(member)),
 	}}

@@ -150,6 +150,9 @@ func (e *executor) executeInstallKeys(record *wire.MembershipRecord, install *wi
 	if e.rules.Has(rules.ImmediateKeyRevocation) && standby.Interim != nil {
 		return wire.Code_CODE_INVALID
 	}
+	if e.rules.Has(rules.EpochClaims) && !e.hasInstallableClaims(member, activeChain, install.StandbyChain) {
+		return wire.Code_CODE_INVALID
+	}
 	// The company that removed a key has paid for its replacement.
 	answersRevocation := len(keys.StandbyKey) == 0
 	if !answersRevocation && !e.takeEpochToken(record) {

@@ -205,6 +205,7 @@ func (q *queryEvaluator) readEpoch(query *wire.EpochQuery) *wire.QueryResult {
 	}
 	q.observeChange(epoch.ParentSequence)
 	record.MemberList = q.getBytes(buildKey(tableMemberList, epoch.MemberListDigest))
+	record.Predecessors = q.listPredecessors(number, query.GetPredecessorCount())
 	if query.GetIncludeCertificates() {
 		for _, keys := range epoch.Keys {
 			record.Certificates = append(record.Certificates, &wire.MemberCertificates{ActiveChain: q.loadSigningKey(keys.ActiveKey).GetChain()})

@@ -383,8 +383,12 @@ type CertificateRequest struct {
 	PublicKey       []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	PossessionProof []byte                 `protobuf:"bytes,2,opt,name=possession_proof,json=possessionProof,proto3" json:"possession_proof,omitempty"` // The key's signature on the TLS exporter value.
 	BarrierDigest   []byte                 `protobuf:"bytes,9,opt,name=barrier_digest,json=barrierDigest,proto3" json:"barrier_digest,omitempty"`       // Of an interim signing key (M7).
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The epoch claim of a signing key (W3). A key without epoch_digest can only bind channels.
+	EpochNumber   uint64 `protobuf:"varint,10,opt,name=epoch_number,json=epochNumber,proto3" json:"epoch_number,omitempty"`
+	EpochDigest   []byte `protobuf:"bytes,11,opt,name=epoch_digest,json=epochDigest,proto3" json:"epoch_digest,omitempty"`
+	KeyGeneration uint64 `protobuf:"varint,12,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CertificateRequest) Reset() {
@@ -436,6 +440,27 @@ func (x *CertificateRequest) GetBarrierDigest() []byte {
 		return x.BarrierDigest
 	}
 	return nil
+}
+
+func (x *CertificateRequest) GetEpochNumber() uint64 {
+	if x != nil {
+		return x.EpochNumber
+	}
+	return 0
+}
+
+func (x *CertificateRequest) GetEpochDigest() []byte {
+	if x != nil {
+		return x.EpochDigest
+	}
+	return nil
+}
+
+func (x *CertificateRequest) GetKeyGeneration() uint64 {
+	if x != nil {
+		return x.KeyGeneration
+	}
+	return 0
 }
 
 type CreateTokensCall struct {
@@ -1065,12 +1090,16 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\x05login\x18\b \x01(\v2\x14.heptad.v1.LoginCallH\x00R\x05login\x122\n" +
 	"\x14confirm_wrapping_key\x18\t \x01(\fH\x00R\x12confirmWrappingKey\x12J\n" +
 	"\x13journal_withdrawals\x18Q \x01(\v2\x17.heptad.v1.JournalEntryH\x00R\x12journalWithdrawalsB\x06\n" +
-	"\x04kind\"\x85\x01\n" +
+	"\x04kind\"\xf2\x01\n" +
 	"\x12CertificateRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12)\n" +
 	"\x10possession_proof\x18\x02 \x01(\fR\x0fpossessionProof\x12%\n" +
-	"\x0ebarrier_digest\x18\t \x01(\fR\rbarrierDigest\"Z\n" +
+	"\x0ebarrier_digest\x18\t \x01(\fR\rbarrierDigest\x12!\n" +
+	"\fepoch_number\x18\n" +
+	" \x01(\x04R\vepochNumber\x12!\n" +
+	"\fepoch_digest\x18\v \x01(\fR\vepochDigest\x12%\n" +
+	"\x0ekey_generation\x18\f \x01(\x04R\rkeyGeneration\"Z\n" +
 	"\x10CreateTokensCall\x12%\n" +
 	"\x0eworkload_names\x18\x01 \x03(\tR\rworkloadNames\x12\x1f\n" +
 	"\vlifetime_ns\x18\x02 \x01(\x03R\n" +

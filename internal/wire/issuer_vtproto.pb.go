@@ -171,6 +171,8 @@ func (m *CertificateRequest) CloneVT() *CertificateRequest {
 		return (*CertificateRequest)(nil)
 	}
 	r := new(CertificateRequest)
+	r.EpochNumber = m.EpochNumber
+	r.KeyGeneration = m.KeyGeneration
 	if rhs := m.PublicKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -185,6 +187,11 @@ func (m *CertificateRequest) CloneVT() *CertificateRequest {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.BarrierDigest = tmpBytes
+	}
+	if rhs := m.EpochDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EpochDigest = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -769,6 +776,15 @@ func (this *CertificateRequest) EqualVT(that *CertificateRequest) bool {
 		return false
 	}
 	if string(this.BarrierDigest) != string(that.BarrierDigest) {
+		return false
+	}
+	if this.EpochNumber != that.EpochNumber {
+		return false
+	}
+	if string(this.EpochDigest) != string(that.EpochDigest) {
+		return false
+	}
+	if this.KeyGeneration != that.KeyGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1491,6 +1507,23 @@ func (m *CertificateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeyGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyGeneration))
+		i--
+		dAtA[i] = 0x60
+	}
+	if len(m.EpochDigest) > 0 {
+		i -= len(m.EpochDigest)
+		copy(dAtA[i:], m.EpochDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EpochDigest)))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if m.EpochNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochNumber))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.BarrierDigest) > 0 {
 		i -= len(m.BarrierDigest)
@@ -2262,6 +2295,16 @@ func (m *CertificateRequest) SizeVT() (n int) {
 	l = len(m.BarrierDigest)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EpochNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochNumber))
+	}
+	l = len(m.EpochDigest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeyGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3292,6 +3335,78 @@ func (m *CertificateRequest) UnmarshalVT(dAtA []byte) error {
 				m.BarrierDigest = []byte{}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochNumber", wireType)
+			}
+			m.EpochNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EpochDigest = append(m.EpochDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.EpochDigest == nil {
+				m.EpochDigest = []byte{}
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyGeneration", wireType)
+			}
+			m.KeyGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5306,6 +5421,75 @@ func (m *CertificateRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.BarrierDigest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochNumber", wireType)
+			}
+			m.EpochNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EpochDigest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyGeneration", wireType)
+			}
+			m.KeyGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

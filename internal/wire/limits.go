@@ -30,6 +30,9 @@ const (
 	// MaxWriteFrameBytes bounds an encoded Request with several writes.
 	MaxWriteFrameBytes = 256 << 10
 
+	// MaxEpochChainBytes bounds the earlier epochs in a receipt file or a backup.
+	MaxEpochChainBytes = 32 << 20
+
 	MaxChainLength      = 4
 	MaxCertificateBytes = 4 << 10
 	// MaxMemberSignatureBytes bounds a replica's signature together with the chain of an interim key (M7).

@@ -666,8 +666,11 @@ type AwaitedKey struct {
 	BarrierDigest       []byte                 `protobuf:"bytes,1,opt,name=barrier_digest,json=barrierDigest,proto3" json:"barrier_digest,omitempty"`                   // The key's certificate must name this block.
 	BarrierTimeNs       int64                  `protobuf:"varint,2,opt,name=barrier_time_ns,json=barrierTimeNs,proto3" json:"barrier_time_ns,omitempty"`                // Its CA must not have expired by this log time.
 	RevokedFingerprints [][]byte               `protobuf:"bytes,3,rep,name=revoked_fingerprints,json=revokedFingerprints,proto3" json:"revoked_fingerprints,omitempty"` // It must not descend from these CAs and enrollment keys.
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The epoch that the barrier ended, which the certificate's epoch claim must name (W3).
+	BarrierEpochNumber uint64 `protobuf:"varint,4,opt,name=barrier_epoch_number,json=barrierEpochNumber,proto3" json:"barrier_epoch_number,omitempty"`
+	BarrierEpochDigest []byte `protobuf:"bytes,5,opt,name=barrier_epoch_digest,json=barrierEpochDigest,proto3" json:"barrier_epoch_digest,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AwaitedKey) Reset() {
@@ -717,6 +720,20 @@ func (x *AwaitedKey) GetBarrierTimeNs() int64 {
 func (x *AwaitedKey) GetRevokedFingerprints() [][]byte {
 	if x != nil {
 		return x.RevokedFingerprints
+	}
+	return nil
+}
+
+func (x *AwaitedKey) GetBarrierEpochNumber() uint64 {
+	if x != nil {
+		return x.BarrierEpochNumber
+	}
+	return 0
+}
+
+func (x *AwaitedKey) GetBarrierEpochDigest() []byte {
+	if x != nil {
+		return x.BarrierEpochDigest
 	}
 	return nil
 }
@@ -1007,12 +1024,14 @@ const file_heptad_v1_member_list_proto_rawDesc = "" +
 	"generation\x12!\n" +
 	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\x126\n" +
 	"\vawaited_key\x18\x05 \x01(\v2\x15.heptad.v1.AwaitedKeyR\n" +
-	"awaitedKey\"\x8e\x01\n" +
+	"awaitedKey\"\xf2\x01\n" +
 	"\n" +
 	"AwaitedKey\x12%\n" +
 	"\x0ebarrier_digest\x18\x01 \x01(\fR\rbarrierDigest\x12&\n" +
 	"\x0fbarrier_time_ns\x18\x02 \x01(\x03R\rbarrierTimeNs\x121\n" +
-	"\x14revoked_fingerprints\x18\x03 \x03(\fR\x13revokedFingerprints\"\xc0\x02\n" +
+	"\x14revoked_fingerprints\x18\x03 \x03(\fR\x13revokedFingerprints\x120\n" +
+	"\x14barrier_epoch_number\x18\x04 \x01(\x04R\x12barrierEpochNumber\x120\n" +
+	"\x14barrier_epoch_digest\x18\x05 \x01(\fR\x12barrierEpochDigest\"\xc0\x02\n" +
 	"\x05Epoch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +

@@ -254,6 +254,7 @@ func (m *AwaitedKey) CloneVT() *AwaitedKey {
 	}
 	r := new(AwaitedKey)
 	r.BarrierTimeNs = m.BarrierTimeNs
+	r.BarrierEpochNumber = m.BarrierEpochNumber
 	if rhs := m.BarrierDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -267,6 +268,11 @@ func (m *AwaitedKey) CloneVT() *AwaitedKey {
 			tmpContainer[k] = tmpBytes
 		}
 		r.RevokedFingerprints = tmpContainer
+	}
+	if rhs := m.BarrierEpochDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.BarrierEpochDigest = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -677,6 +683,12 @@ func (this *AwaitedKey) EqualVT(that *AwaitedKey) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.BarrierEpochNumber != that.BarrierEpochNumber {
+		return false
+	}
+	if string(this.BarrierEpochDigest) != string(that.BarrierEpochDigest) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1356,6 +1368,18 @@ func (m *AwaitedKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.BarrierEpochDigest) > 0 {
+		i -= len(m.BarrierEpochDigest)
+		copy(dAtA[i:], m.BarrierEpochDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BarrierEpochDigest)))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.BarrierEpochNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierEpochNumber))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.RevokedFingerprints) > 0 {
 		for iNdEx := len(m.RevokedFingerprints) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RevokedFingerprints[iNdEx])
@@ -1820,6 +1844,13 @@ func (m *AwaitedKey) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BarrierEpochNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierEpochNumber))
+	}
+	l = len(m.BarrierEpochDigest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3473,6 +3504,59 @@ func (m *AwaitedKey) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RevokedFingerprints = append(m.RevokedFingerprints, make([]byte, postIndex-iNdEx))
 			copy(m.RevokedFingerprints[len(m.RevokedFingerprints)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierEpochNumber", wireType)
+			}
+			m.BarrierEpochNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BarrierEpochNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierEpochDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BarrierEpochDigest = append(m.BarrierEpochDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.BarrierEpochDigest == nil {
+				m.BarrierEpochDigest = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -5625,6 +5709,56 @@ func (m *AwaitedKey) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RevokedFingerprints = append(m.RevokedFingerprints, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierEpochNumber", wireType)
+			}
+			m.BarrierEpochNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BarrierEpochNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierEpochDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BarrierEpochDigest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -2678,6 +2678,7 @@ type EpochQuery struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Number              *uint64                `protobuf:"varint,1,opt,name=number,proto3,oneof" json:"number,omitempty"` // Absent selects the current epoch.
 	IncludeCertificates bool                   `protobuf:"varint,2,opt,name=include_certificates,json=includeCertificates,proto3" json:"include_certificates,omitempty"`
+	PredecessorCount    uint64                 `protobuf:"varint,3,opt,name=predecessor_count,json=predecessorCount,proto3" json:"predecessor_count,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2726,11 +2727,19 @@ func (x *EpochQuery) GetIncludeCertificates() bool {
 	return false
 }
 
+func (x *EpochQuery) GetPredecessorCount() uint64 {
+	if x != nil {
+		return x.PredecessorCount
+	}
+	return 0
+}
+
 type EpochRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         []byte                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`                              // Encoded Epoch.
 	Certificates  []*MemberCertificates  `protobuf:"bytes,2,rep,name=certificates,proto3" json:"certificates,omitempty"`                // In member list order.
 	MemberList    []byte                 `protobuf:"bytes,10,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"` // The epoch's encoded MemberList.
+	Predecessors  [][]byte               `protobuf:"bytes,11,rep,name=predecessors,proto3" json:"predecessors,omitempty"`               // One page of the requested encoded Epochs, latest first.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2782,6 +2791,13 @@ func (x *EpochRecord) GetCertificates() []*MemberCertificates {
 func (x *EpochRecord) GetMemberList() []byte {
 	if x != nil {
 		return x.MemberList
+	}
+	return nil
+}
+
+func (x *EpochRecord) GetPredecessors() [][]byte {
+	if x != nil {
+		return x.Predecessors
 	}
 	return nil
 }
@@ -3441,18 +3457,20 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x05wraps\x18\x02 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\"~\n" +
 	"\x0eAdmissionQuery\x12,\n" +
 	"\asubject\x18\x01 \x01(\v2\x12.heptad.v1.SubjectR\asubject\x12>\n" +
-	"\x1binclude_revocation_sequence\x18\x02 \x01(\bR\x19includeRevocationSequence\"g\n" +
+	"\x1binclude_revocation_sequence\x18\x02 \x01(\bR\x19includeRevocationSequence\"\x94\x01\n" +
 	"\n" +
 	"EpochQuery\x12\x1b\n" +
 	"\x06number\x18\x01 \x01(\x04H\x00R\x06number\x88\x01\x01\x121\n" +
-	"\x14include_certificates\x18\x02 \x01(\bR\x13includeCertificatesB\t\n" +
-	"\a_number\"\x87\x01\n" +
+	"\x14include_certificates\x18\x02 \x01(\bR\x13includeCertificates\x12+\n" +
+	"\x11predecessor_count\x18\x03 \x01(\x04R\x10predecessorCountB\t\n" +
+	"\a_number\"\xab\x01\n" +
 	"\vEpochRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\fR\x05epoch\x12A\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1d.heptad.v1.MemberCertificatesR\fcertificates\x12\x1f\n" +
 	"\vmember_list\x18\n" +
 	" \x01(\fR\n" +
-	"memberList\"T\n" +
+	"memberList\x12\"\n" +
+	"\fpredecessors\x18\v \x03(\fR\fpredecessors\"T\n" +
 	"\x12MemberCertificates\x12>\n" +
 	"\factive_chain\x18\x01 \x01(\v2\x1b.heptad.v1.CertificateChainR\vactiveChain\"\v\n" +
 	"\tHeadQuery\"\x11\n" +

@@ -1003,6 +1003,7 @@ func (m *EpochQuery) CloneVT() *EpochQuery {
 	}
 	r := new(EpochQuery)
 	r.IncludeCertificates = m.IncludeCertificates
+	r.PredecessorCount = m.PredecessorCount
 	if rhs := m.Number; rhs != nil {
 		tmpVal := *rhs
 		r.Number = &tmpVal
@@ -1039,6 +1040,15 @@ func (m *EpochRecord) CloneVT() *EpochRecord {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.MemberList = tmpBytes
+	}
+	if rhs := m.Predecessors; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Predecessors = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2855,6 +2865,9 @@ func (this *EpochQuery) EqualVT(that *EpochQuery) bool {
 	if this.IncludeCertificates != that.IncludeCertificates {
 		return false
 	}
+	if this.PredecessorCount != that.PredecessorCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2893,6 +2906,15 @@ func (this *EpochRecord) EqualVT(that *EpochRecord) bool {
 	}
 	if string(this.MemberList) != string(that.MemberList) {
 		return false
+	}
+	if len(this.Predecessors) != len(that.Predecessors) {
+		return false
+	}
+	for i, vx := range this.Predecessors {
+		vy := that.Predecessors[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5675,6 +5697,11 @@ func (m *EpochQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PredecessorCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PredecessorCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IncludeCertificates {
 		i--
 		if m.IncludeCertificates {
@@ -5722,6 +5749,15 @@ func (m *EpochRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Predecessors) > 0 {
+		for iNdEx := len(m.Predecessors) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Predecessors[iNdEx])
+			copy(dAtA[i:], m.Predecessors[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Predecessors[iNdEx])))
+			i--
+			dAtA[i] = 0x5a
+		}
 	}
 	if len(m.MemberList) > 0 {
 		i -= len(m.MemberList)
@@ -7255,6 +7291,9 @@ func (m *EpochQuery) SizeVT() (n int) {
 	if m.IncludeCertificates {
 		n += 2
 	}
+	if m.PredecessorCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PredecessorCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7278,6 +7317,12 @@ func (m *EpochRecord) SizeVT() (n int) {
 	l = len(m.MemberList)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Predecessors) > 0 {
+		for _, b := range m.Predecessors {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13752,6 +13797,25 @@ func (m *EpochQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludeCertificates = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorCount", wireType)
+			}
+			m.PredecessorCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PredecessorCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13904,6 +13968,38 @@ func (m *EpochRecord) UnmarshalVT(dAtA []byte) error {
 			if m.MemberList == nil {
 				m.MemberList = []byte{}
 			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Predecessors", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Predecessors = append(m.Predecessors, make([]byte, postIndex-iNdEx))
+			copy(m.Predecessors[len(m.Predecessors)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -21144,6 +21240,25 @@ func (m *EpochQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IncludeCertificates = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorCount", wireType)
+			}
+			m.PredecessorCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PredecessorCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21290,6 +21405,37 @@ func (m *EpochRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MemberList = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Predecessors", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Predecessors = append(m.Predecessors, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

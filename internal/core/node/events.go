@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/consensus"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -110,7 +111,7 @@ type SigningKey struct {
 // them and deliver KeysCreated. The caller retries until it succeeds; the node has at most one
 // KeyRequest outstanding.
 type KeyRequest struct {
-	Generation uint64
+	pki.EpochClaim
 }
 
 // Position is a replica's progress as its issuer stores it (C3). Positions are ordered by

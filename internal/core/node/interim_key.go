@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -14,6 +15,7 @@ import (
 // deliver InterimKeyCreated (M7). The caller retries until it succeeds; at most one request is outstanding.
 type InterimKeyRequest struct {
 	BarrierDigest wire.Digest
+	EpochClaim    pki.EpochClaim
 }
 
 // InterimKeyCreated answers Effects.InterimKeyRequest. The key stays in memory: the WAL, and not the key,
@@ -69,7 +71,7 @@ func (n *Node) requestInterimKey() {
 	}
 	interim.isRequested, interim.requestTime = true, n.clock.Now
 	interim.requestedBarrier = wire.Digest(awaited.BarrierDigest)
-	n.effects.InterimKeyRequest = &InterimKeyRequest{BarrierDigest: interim.requestedBarrier}
+	n.effects.InterimKeyRequest = &InterimKeyRequest{interim.requestedBarrier, n.getEpoch().BuildInterimClaim(n.self)}
 }
 
 func (e InterimKeyCreated) applyTo(n *Node) {

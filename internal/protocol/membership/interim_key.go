@@ -62,6 +62,10 @@ func (e *Epoch) IsVotingKey(member int, identity *Identity) bool {
 	if claim == nil || identity.Member != member || !bytes.Equal(claim.BarrierDigest[:], awaited.BarrierDigest) {
 		return false
 	}
+	// With another claim, a Byzantine member's signature would invalidate a receipt file or a backup (W3).
+	if identity.EpochClaim == nil || *identity.EpochClaim != e.BuildInterimClaim(member) {
+		return false
+	}
 	isRevoked := func(revoked []byte) bool {
 		return len(revoked) == len(wire.Digest{}) && slices.Contains(identity.Fingerprints, wire.Digest(revoked))
 	}

@@ -105,6 +105,8 @@ const (
 	RemovedOwners = Feature(Revision3)
 	// KnownOrigins: a certificate or wrapping key whose origin is not recorded fails closed.
 	KnownOrigins = Feature(Revision3)
+	// EpochClaims: the certificate of a new signing key names no other epoch or generation than its own.
+	EpochClaims = Feature(Revision3)
 	// PrunedEpochs: the records of old epochs and of retired signing keys are deleted.
 	PrunedEpochs = Feature(Revision3)
 	// PartialQuotas: a quota proposal can keep some limits as they are.

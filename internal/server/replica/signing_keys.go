@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -48,7 +49,7 @@ func (r *replica) createKeys(ctx context.Context, directory *datadir.Directory) 
 			var keys [2]node.SigningKey
 			for index := range keys {
 				var err error
-				if keys[index], err = r.createKey(ctx, directory, request.Generation); err != nil || ctx.Err() != nil {
+				if keys[index], err = r.createKey(ctx, directory, request.EpochClaim); err != nil || ctx.Err() != nil {
 					return err
 				}
 			}
@@ -65,10 +66,13 @@ func (r *replica) createKeys(ctx context.Context, directory *datadir.Directory) 
 }
 
 // createKey returns a certified, durable key, unless ctx ends first.
-func (r *replica) createKey(ctx context.Context, directory *datadir.Directory, generation uint64) (node.SigningKey, error) {
-	stored := datadir.SigningKey{Generation: generation}
+func (r *replica) createKey(
+	ctx context.Context, directory *datadir.Directory, claim pki.EpochClaim,
+) (node.SigningKey, error) {
+	stored := datadir.SigningKey{Generation: claim.Generation}
 	isCertified := r.retryUntilSuccess(ctx, "cannot obtain signing certificates from the issuer", func(ctx context.Context) error {
-		privateKey, certified, err := r.createCertifiedKey(ctx, pki.RoleReplicaSigning)
+		privateKey := signature.GenerateKey(rand.Reader)
+		certified, err := r.issuer.CertifySigningKey(ctx, r.enrollment, claim, signature.NewEd25519Signer(privateKey))
 		stored.PrivateKey, stored.Chain = privateKey, certified.Chain
 		return err
 	})
