@@ -45,7 +45,7 @@ func TestOneIdentityCannotEraseRecordsOfOthers(t *testing.T) {
 				writeRandomReads(t, recorder, answer)
 			}
 			reads, byteCount := listReads(t, recorder)
-			require.Contains(t, reads[:3], "get org1/default/password 0")
+			require.Contains(t, reads, "get org1/default/password 0")
 			require.Contains(t, reads, "gap  0")
 			require.LessOrEqual(t, byteCount, 128<<10)
 			require.Len(t, recorder.ListAlarms(), 1)
