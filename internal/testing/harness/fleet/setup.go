@@ -67,6 +67,21 @@ func (p *process) passBarrier(ctx context.Context, name string, processCount int
 	})
 }
 
+// waitForControlNamespace returns once the first process has created controlNamespace with its grants.
+func (p *process) waitForControlNamespace(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	for {
+		_, err := p.loader.Get(ctx, controlNamespace+"/absent")
+		if err == nil || errors.Is(err, client.ErrNotFound) {
+			return nil
+		}
+		if !SleepUntil(ctx, time.Now().Add(retryInterval)) {
+			return fmt.Errorf("wait for the creation of %s: %w", controlNamespace, err)
+		}
+	}
+}
+
 func (p *process) setUpShare(ctx context.Context) error {
 	loaderClient, err := p.newClient()
 	if err != nil {
@@ -79,6 +94,9 @@ func (p *process) setUpShare(ctx context.Context) error {
 		return err
 	}
 	if err := p.loadNamespaces(ctx); err != nil {
+		return err
+	}
+	if err := p.waitForControlNamespace(ctx); err != nil {
 		return err
 	}
 	if err := p.passBarrier(ctx, "loaded", len(p.plan.Shares)); err != nil {
