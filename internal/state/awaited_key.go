@@ -44,8 +44,8 @@ func (e *executor) listRevokedAuthorities(company string) (fingerprints [][]byte
 		sequence    uint64
 	}
 	var revocations []revocation
-	start, end := buildRevocationKey(company, revokedFingerprint, ""), buildRevocationKey(company, revokedFingerprint+1, "")
-	e.scanRange(start, end, func(key, value []byte) bool {
+	start := buildRevocationKey(company, revokedFingerprint, "")
+	e.scanRange(start, buildPrefixEnd(start), func(key, value []byte) bool {
 		var record wire.RevocationRecord
 		if e.decodeRecord(key, value, &record) && !record.IsLeaf {
 			revocations = append(revocations, revocation{bytes.Clone(key[len(start):]), record.Sequence})
