@@ -4,5 +4,5 @@ These commits had not passed the full tests. They are in the history through mer
 
 | Last commit | Subject |
 |---|---|
-| bd58cb6 | Make a restore fail closed |
+| 5484db7, which is later than bd58cb6 | Make a restore fail closed |
 | 7b322d0 | Draft epoch claims in signing certificates |
