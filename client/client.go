@@ -30,6 +30,9 @@ import (
 type Options struct {
 	// ReplicaAddresses overrides the addresses of the member list, by company name.
 	ReplicaAddresses map[string]string
+	// GatewayAddresses lists up to 8 gateways of the company as HOST:PORT, the preferred one first.
+	// Without any, the client uses the gateways that are embedded in the replicas.
+	GatewayAddresses []string
 	// OnTrustChange, if set, stores the trust after each change of the member list, as Trust.Save does.
 	// It runs on a background goroutine, and its error is logged.
 	OnTrustChange func(*Trust) error
@@ -100,12 +103,18 @@ func New(trust *Trust, options Options) (*Client, error) {
 			return nil, fmt.Errorf("%w: replica address of %s: %w", ErrInvalid, company, err)
 		}
 	}
+	if len(options.GatewayAddresses) > 0 {
+		if err := config.AddressList(options.GatewayAddresses).CheckAddresses(); err != nil {
+			return nil, fmt.Errorf("%w: GatewayAddresses: %w", ErrInvalid, err)
+		}
+	}
 	logger := options.Logger
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
 	ownTrust := &Trust{clusterID: trust.clusterID, company: trust.company}
 	poolConfig := connpool.Config{ClusterID: trust.clusterID, Members: trust.getMembers(), Addresses: options.ReplicaAddresses, HasDirectReads: options.HasDirectReads, Logger: logger}
+	poolConfig.GatewayAddresses = slices.Clone(options.GatewayAddresses)
 	callbackContext, abandonCallbacks := context.WithCancel(context.Background())
 	if options.OnTrustChange != nil {
 		poolConfig.OnMembersChange = func(*membership.MemberList) error {

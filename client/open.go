@@ -33,7 +33,7 @@ func OpenContext(ctx context.Context, configPath string) (*Session, error) {
 		return nil, err
 	}
 	client, err := New(trust, Options{
-		ReplicaAddresses: file.DialAddresses, Logger: slog.Default(),
+		ReplicaAddresses: file.DialAddresses, GatewayAddresses: file.GatewayAddress, Logger: slog.Default(),
 		OnTrustChange: func(changed *Trust) error { return changed.Save(file.TrustFile) },
 	})
 	if err != nil {

@@ -7,16 +7,16 @@ import (
 	"strings"
 )
 
-// MaxIssuerCount bounds the addresses in issuer_address.
+// MaxIssuerCount bounds the addresses in issuer_address, and also those in gateway_address.
 const MaxIssuerCount = 8
 
-// AddressList holds the addresses of a company's issuers. In TOML it is a string or an array of strings.
+// AddressList holds the addresses of a company's issuers or gateways. In TOML it is a string or an array of strings.
 type AddressList []string
 
 // ParseAddressList decodes and checks HOST:PORT, or several of them separated by commas.
 func ParseAddressList(text string) (AddressList, error) {
 	list := SplitAddressList(text)
-	return list, list.checkAddresses()
+	return list, list.CheckAddresses()
 }
 
 // SplitAddressList is ParseAddressList without the checks.
@@ -37,7 +37,8 @@ func (l *AddressList) UnmarshalText(text []byte) error {
 	return nil
 }
 
-func (l AddressList) checkAddresses() error {
+// CheckAddresses requires 1 to MaxIssuerCount distinct addresses of the form HOST:PORT.
+func (l AddressList) CheckAddresses() error {
 	if l.String() == "" {
 		return errors.New("is required")
 	}

@@ -35,6 +35,8 @@ type Client struct {
 	// Company is the one whose issuer may see that JWT, by default the company of TrustFile.
 	Company       string      `toml:"company,omitempty"`
 	IssuerAddress AddressList `toml:"issuer_address"`
+	// GatewayAddress lists the company's gateways, the preferred one first. The default is the one in its replica.
+	GatewayAddress AddressList `toml:"gateway_address,omitempty"`
 	// DialAddresses overrides the client addresses of the member list, by company name.
 	DialAddresses map[string]string `toml:"dial_addresses,omitempty"`
 }
@@ -51,6 +53,7 @@ func (c *Client) validate(fields *validator) {
 		fields.requireCondition("jwt_file", c.CredentialFile == "", "cannot be set together with credential_file")
 	}
 	fields.requireAddressList("issuer_address", c.IssuerAddress)
+	fields.checkGatewayAddress(c.GatewayAddress)
 	fields.requireDialAddresses(c.DialAddresses)
 }
 
@@ -129,6 +132,8 @@ type Issuer struct {
 	WorkloadCertificateLifetime Duration `toml:"workload_certificate_lifetime"`
 	OperatorCertificateLifetime Duration `toml:"operator_certificate_lifetime"`
 	Monitoring
+	// GatewayAddress lists the company's gateways, the preferred one first. The default is the one in its replica.
+	GatewayAddress AddressList `toml:"gateway_address,omitempty"`
 	// DialAddresses overrides the client addresses of the member list, by company name.
 	DialAddresses map[string]string `toml:"dial_addresses,omitempty"`
 	JWTLogins     []JWTLogin        `toml:"jwt_login,omitempty"`
@@ -162,6 +167,7 @@ func (i *Issuer) validate(fields *validator) {
 		i.JWTLogins[index].validate(fields, fmt.Sprintf("jwt_login[%d].", index))
 	}
 	i.validateAddresses(fields)
+	fields.checkGatewayAddress(i.GatewayAddress)
 	fields.requireDialAddresses(i.DialAddresses)
 }
 

@@ -170,3 +170,23 @@ func TestIssuerAddressIsStringOrList(t *testing.T) {
 		require.ErrorContains(t, err, "issuer_address", value)
 	}
 }
+
+func TestGatewayAddressIsOptionalAndOneAddressOrAList(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "client.toml")
+	loadWithLine := func(line string) (*Client, error) {
+		text := "trust_file = 'trust.toml'\njwt_file = 'token'\nissuer_address = 'issuer:1'\n" + line
+		require.NoError(t, WriteFile(path, []byte(text), PublicFileMode))
+		return LoadClient(path)
+	}
+	for line, expected := range map[string]AddressList{
+		"": nil, "gateway_address = 'a:1'": {"a:1"}, "gateway_address = ['b:2', 'a:1']": {"b:2", "a:1"},
+	} {
+		loaded, err := loadWithLine(line)
+		require.NoError(t, err, line)
+		require.Equal(t, expected, loaded.GatewayAddress)
+	}
+	for _, value := range []string{"''", "'a'", "['a:1', 'a:1']"} {
+		_, err := loadWithLine("gateway_address = " + value)
+		require.ErrorContains(t, err, "gateway_address", value)
+	}
+}

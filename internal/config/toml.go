@@ -142,13 +142,19 @@ func (v *validator) requireAddress(field, address string) {
 }
 
 func (v *validator) requireAddressList(field string, addresses AddressList) {
-	if err := addresses.checkAddresses(); err != nil {
+	if err := addresses.CheckAddresses(); err != nil {
 		v.errs = append(v.errs, fmt.Errorf("%s: %w", field, err))
 	}
 }
 
 func (v *validator) requireCertificateLifetime(field string, lifetime Duration) {
 	v.requireCondition(field, lifetime.Duration >= minCertificateLifetime, `must be a duration like "24h", and at least `+minCertificateLifetime.String())
+}
+
+func (v *validator) checkGatewayAddress(addresses AddressList) {
+	if len(addresses) > 0 {
+		v.requireAddressList("gateway_address", addresses)
+	}
 }
 
 func (v *validator) requireDialAddresses(addresses map[string]string) {

@@ -19,13 +19,17 @@ const (
 	RoleIssuer Role = "issuer"
 	// RoleRecovery certifies the company's offline recovery wrapping key.
 	RoleRecovery Role = "recovery"
+	// RoleGateway opens a gateway's links to the replicas. It opens no session and signs no request.
+	RoleGateway  Role = "gateway"
 	RoleOperator Role = "operator"
 	RoleWorkload Role = "workload"
 )
 
 const reservedPath = "/heptad"
 
-var singletonRoles = []Role{RoleReplicaSigning, RoleReplicaChannel, RoleReplicaEnrollment, RoleIssuer, RoleRecovery}
+var singletonRoles = []Role{
+	RoleReplicaSigning, RoleReplicaChannel, RoleReplicaEnrollment, RoleIssuer, RoleRecovery, RoleGateway,
+}
 
 // BuildPath returns the SPIFFE path for a role. Only operators and workloads have a name.
 func BuildPath(role Role, name string) string {

@@ -100,6 +100,9 @@ func (c *Chain) parseLeaf() error {
 	if role == RoleReplicaSigning && len(publicKey) != signature.Ed25519KeySize {
 		return errors.New("a replica signing key must be Ed25519")
 	}
+	if role == RoleGateway && len(publicKey) != signature.Ed25519KeySize {
+		return errors.New("a gateway key must be Ed25519")
+	}
 	c.TrustDomain = id.TrustDomain().Name()
 	c.identity = Identity{ID: id.String(), Role: role, PublicKey: slices.Clone(publicKey), NotBefore: leaf.NotBefore, NotAfter: leaf.NotAfter}
 	for _, certificate := range c.certificates {

@@ -37,6 +37,8 @@ type Config struct {
 	OnMembersChange func(*membership.MemberList) error
 	// Addresses overrides the member list's client addresses, by company name.
 	Addresses map[string]string
+	// GatewayAddresses lists the gateways of the host's company, the preferred one first.
+	GatewayAddresses []string
 	// HasDirectReads is clientcore.Config.HasDirectReads.
 	HasDirectReads bool
 	// Logger may be nil.

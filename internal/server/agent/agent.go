@@ -123,7 +123,7 @@ func ListenAfter(ctx context.Context, previous *Agent, agentConfig Config, logge
 		return nil, fmt.Errorf("%w: %w", config.ErrInvalid, err)
 	}
 	if a.host, err = client.New(trust, client.Options{
-		ReplicaAddresses: clientConfig.DialAddresses, Logger: logger,
+		ReplicaAddresses: clientConfig.DialAddresses, GatewayAddresses: clientConfig.GatewayAddress, Logger: logger,
 		OnTrustChange: func(changed *client.Trust) error { return changed.Save(clientConfig.TrustFile) },
 	}); err != nil {
 		return nil, err

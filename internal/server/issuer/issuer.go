@@ -129,7 +129,10 @@ func Run(ctx context.Context, settings *config.Issuer, logger *slog.Logger) (err
 	}
 	defer stopMonitoring()
 
-	pool := connpool.NewPool(connpool.Config{ClusterID: s.clusterID, Members: s.members, Addresses: settings.DialAddresses, Logger: logger, OnMembersChange: s.saveMembers})
+	pool := connpool.NewPool(connpool.Config{
+		ClusterID: s.clusterID, Members: s.members, OnMembersChange: s.saveMembers, Logger: logger,
+		Addresses: settings.DialAddresses, GatewayAddresses: settings.GatewayAddress,
+	})
 	defer pool.Close()
 	session := pool.NewSession(credential)
 	s.getLatestMembers = pool.GetMembers

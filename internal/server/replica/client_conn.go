@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/network/acceptor"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -18,7 +19,7 @@ type clientConn struct {
 	ctx             context.Context // Ends with the connection.
 	replica         *replica
 	conn            *transport.Conn
-	accepted        *acceptedConn
+	accepted        *acceptor.Conn
 	mayResume       wakeup
 	isAuthenticated bool
 
@@ -35,7 +36,7 @@ func (c *clientConn) EndAuthentication(identity *membership.Identity) {
 	}
 	c.conn.SetReadGroup(&groups[identity.Member])
 	c.conn.SetMaxFrameBytes(wire.MaxClientMessageBytes)
-	c.accepted.endAuthentication()
+	c.accepted.EndAuthentication()
 }
 
 func (c *clientConn) HandleSessionClosed(session uint32) {

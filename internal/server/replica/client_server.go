@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/network/acceptor"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -49,16 +50,16 @@ func (r *replica) serveClients(ctx context.Context, listener net.Listener) {
 		limiter:   transport.NewHandshakeLimiter(getCoreCount() / 2),
 	}
 	authenticated, unauthenticated := computeConnectionLimits(r.fileLimit)
-	acceptor := &acceptor{
-		listener: listener, maxUnauthenticated: maxUnauthenticatedClients, maxOpen: authenticated + unauthenticated,
-		timeout: clientAuthenticationTimeout, monitor: r.monitor,
+	connections := &acceptor.Acceptor{
+		Listener: listener, MaxUnauthenticated: maxUnauthenticatedClients, MaxOpen: authenticated + unauthenticated,
+		Timeout: clientAuthenticationTimeout, LogWarning: r.monitor.logWarning,
 	}
-	acceptor.run(ctx, server.serveConnection)
+	connections.Run(ctx, server.serveConnection)
 }
 
-func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptedConn) {
+func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptor.Conn) {
 	var client *clientConn
-	conn, err := transport.Accept(accepted.handshakeContext, accepted.tcp, s.tlsConfig, s.limiter, transport.Options{
+	conn, err := transport.Accept(accepted.HandshakeContext, accepted.TCP, s.tlsConfig, s.limiter, transport.Options{
 		MaxFrameBytes:  maxUnauthenticatedFrameBytes,
 		MaxQueuedBytes: maxClientQueuedBytes,
 		OnProgress: func(int) {
@@ -97,7 +98,7 @@ func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptedCo
 			return
 		}
 		if !client.isAuthenticated {
-			accepted.markServed()
+			accepted.MarkServed()
 		}
 		if delay := client.GetReadDelay(time.Now()); delay > 0 {
 			conn.Flush()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/network/acceptor"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -45,13 +46,13 @@ func (r *replica) servePeers(ctx context.Context, listener net.Listener) {
 		tlsConfig: transport.NewServerConfig(transport.PeerProtocol, r.getCertificate),
 		limiter:   transport.NewHandshakeLimiter(getCoreCount() / 2),
 	}
-	acceptor := &acceptor{listener: listener, maxUnauthenticated: computeUnboundPeerLimit(r.fileLimit), timeout: peerBindingTimeout, monitor: r.monitor}
-	acceptor.run(ctx, server.serveConnection)
+	connections := &acceptor.Acceptor{Listener: listener, MaxUnauthenticated: computeUnboundPeerLimit(r.fileLimit), Timeout: peerBindingTimeout, LogWarning: r.monitor.logWarning}
+	connections.Run(ctx, server.serveConnection)
 }
 
-func (s *peerServer) serveConnection(ctx context.Context, accepted *acceptedConn) {
+func (s *peerServer) serveConnection(ctx context.Context, accepted *acceptor.Conn) {
 	progress := &progressReporter{inbox: s.inbox}
-	conn, err := transport.Accept(accepted.handshakeContext, accepted.tcp, s.tlsConfig, s.limiter, transport.Options{
+	conn, err := transport.Accept(accepted.HandshakeContext, accepted.TCP, s.tlsConfig, s.limiter, transport.Options{
 		OnProgress:        progress.recordBytes,
 		MaxFrameBytes:     maxUnauthenticatedFrameBytes,
 		MaxBulkBytes:      maxPeerBulkBytes,
@@ -73,7 +74,7 @@ func (s *peerServer) serveConnection(ctx context.Context, accepted *acceptedConn
 		s.monitor.recordRejection("K3", conn.GetRemoteAddress().String(), err)
 		return
 	}
-	accepted.endAuthentication()
+	accepted.EndAuthentication()
 	if isRelay {
 		defer context.AfterFunc(ctx, conn.Close)()
 		s.serveRelayChannel(conn, binding.Member)

@@ -1,4 +1,5 @@
-package replica
+// Package acceptor accepts TCP connections, and bounds those that have not authenticated.
+package acceptor
 
 import (
 	"cmp"
@@ -7,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/rivenmoor/heptad/internal/base/retry"
 )
 
 const (
@@ -18,49 +21,53 @@ const (
 	acceptRetryDelay      = 2 * time.Millisecond
 )
 
-// acceptor accepts connections and bounds those that have not authenticated, in number and in
+// Acceptor accepts connections and bounds those that have not authenticated, in number and in
 // time (R1). At the bound it evicts the oldest, so silent dialers cannot lock others out.
-type acceptor struct {
-	listener           net.Listener
-	maxUnauthenticated int
-	// maxOpen, if not zero, bounds the connections with and without authentication together.
-	maxOpen int
-	timeout time.Duration
-	monitor *monitor
+type Acceptor struct {
+	Listener           net.Listener
+	MaxUnauthenticated int
+	// MaxOpen, if not zero, bounds the connections with and without authentication together.
+	MaxOpen int
+	// Timeout closes a connection that has not authenticated.
+	Timeout time.Duration
+	// LogWarning receives each failed accept, possibly hundreds a second, so it should limit its rate.
+	LogWarning func(message string, attributes ...any)
 
 	mutex sync.Mutex
-	// All hold *acceptedConn, oldest first. Those in served have had an answer without authentication.
+	// All hold *Conn, oldest first. Those in served have had an answer without authentication.
 	unserved, served, authenticated list.List
 }
 
-type acceptedConn struct {
-	tcp        net.Conn
-	acceptor   *acceptor
+// Conn is an accepted connection.
+type Conn struct {
+	TCP        net.Conn
+	acceptor   *Acceptor
 	acceptTime time.Time
 	cancel     context.CancelFunc
 	owner      *list.List // Nil once the connection is removed.
 	element    *list.Element
 	timer      *time.Timer
-	// handshakeContext ends with close.
-	handshakeContext context.Context
+	// HandshakeContext ends when the connection is evicted or closed.
+	HandshakeContext context.Context
 }
 
-// run calls serve on a new goroutine for each connection. When ctx ends it closes the listener and
+// Run calls serve on a new goroutine for each connection. When ctx ends it closes the listener and
 // every connection, and waits for those goroutines.
-func (a *acceptor) run(ctx context.Context, serve func(context.Context, *acceptedConn)) {
+func (a *Acceptor) Run(ctx context.Context, serve func(context.Context, *Conn)) {
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	context.AfterFunc(ctx, func() { _ = a.listener.Close() })
+	context.AfterFunc(ctx, func() { _ = a.Listener.Close() })
+	backoff := retry.Backoff{MinDelay: acceptRetryDelay, MaxDelay: acceptRetryDelay}
 	for ctx.Err() == nil {
-		tcp, err := a.listener.Accept()
+		tcp, err := a.Listener.Accept()
 		if err != nil {
-			if sleepFor(ctx, acceptRetryDelay) {
-				a.monitor.logWarning("cannot accept a connection", "address", a.listener.Addr().String(), "error", err)
+			if backoff.Wait(ctx) == nil {
+				a.LogWarning("cannot accept a connection", "address", a.Listener.Addr().String(), "error", err)
 			}
 			continue
 		}
 		for !a.makeSpace() && ctx.Err() == nil {
-			sleepFor(ctx, acceptRetryDelay)
+			_ = backoff.Wait(ctx)
 		}
 		accepted := a.addConnection(ctx, tcp)
 		connections.Go(func() {
@@ -71,17 +78,17 @@ func (a *acceptor) run(ctx context.Context, serve func(context.Context, *accepte
 	}
 }
 
-func (a *acceptor) addConnection(ctx context.Context, tcp net.Conn) *acceptedConn {
-	accepted := &acceptedConn{tcp: tcp, acceptor: a, acceptTime: time.Now()}
-	accepted.handshakeContext, accepted.cancel = context.WithCancel(ctx)
-	accepted.timer = time.AfterFunc(a.timeout, accepted.close)
+func (a *Acceptor) addConnection(ctx context.Context, tcp net.Conn) *Conn {
+	accepted := &Conn{TCP: tcp, acceptor: a, acceptTime: time.Now()}
+	accepted.HandshakeContext, accepted.cancel = context.WithCancel(ctx)
+	accepted.timer = time.AfterFunc(a.Timeout, accepted.close)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	accepted.moveTo(&a.unserved)
 	return accepted
 }
 
-func (a *acceptor) removeConnection(accepted *acceptedConn) {
+func (a *Acceptor) removeConnection(accepted *Conn) {
 	accepted.timer.Stop()
 	accepted.close()
 	a.mutex.Lock()
@@ -90,17 +97,17 @@ func (a *acceptor) removeConnection(accepted *acceptedConn) {
 }
 
 // makeSpace reports whether a connection can be added. It evicts a served connection first, which discards no work.
-func (a *acceptor) makeSpace() bool {
+func (a *Acceptor) makeSpace() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	limit := a.maxUnauthenticated
-	if a.maxOpen > 0 {
-		limit = max(1, min(limit, a.maxOpen-a.authenticated.Len()))
+	limit := a.MaxUnauthenticated
+	if a.MaxOpen > 0 {
+		limit = max(1, min(limit, a.MaxOpen-a.authenticated.Len()))
 	}
 	if a.unserved.Len()+a.served.Len() < limit {
 		return true
 	}
-	oldest := cmp.Or(a.served.Front(), a.unserved.Front()).Value.(*acceptedConn)
+	oldest := cmp.Or(a.served.Front(), a.unserved.Front()).Value.(*Conn)
 	protectionTime := max(minAuthenticationTime, time.Duration(limit)*time.Second/minAcceptsPerSecond)
 	if oldest.owner == &a.unserved && time.Since(oldest.acceptTime) < protectionTime {
 		return false
@@ -111,7 +118,7 @@ func (a *acceptor) makeSpace() bool {
 }
 
 // moveTo needs the acceptor's mutex.
-func (c *acceptedConn) moveTo(owner *list.List) {
+func (c *Conn) moveTo(owner *list.List) {
 	if c.owner != nil {
 		c.owner.Remove(c.element)
 	}
@@ -122,13 +129,13 @@ func (c *acceptedConn) moveTo(owner *list.List) {
 }
 
 // close also takes a waiting handshake out of its queue.
-func (c *acceptedConn) close() {
-	_ = c.tcp.Close()
+func (c *Conn) close() {
+	_ = c.TCP.Close()
 	c.cancel()
 }
 
-// markServed records that an unauthenticated connection has had an answer, as to the issuer check of a login.
-func (c *acceptedConn) markServed() {
+// MarkServed records that an unauthenticated connection has had an answer, as to the issuer check of a login.
+func (c *Conn) MarkServed() {
 	c.acceptor.mutex.Lock()
 	defer c.acceptor.mutex.Unlock()
 	if c.owner == &c.acceptor.unserved {
@@ -136,8 +143,8 @@ func (c *acceptedConn) markServed() {
 	}
 }
 
-// endAuthentication exempts the connection from eviction and the timeout. It may be repeated.
-func (c *acceptedConn) endAuthentication() {
+// EndAuthentication exempts the connection from eviction and the timeout. It may be repeated.
+func (c *Conn) EndAuthentication() {
 	c.timer.Stop()
 	c.acceptor.mutex.Lock()
 	defer c.acceptor.mutex.Unlock()

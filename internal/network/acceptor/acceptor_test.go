@@ -1,4 +1,4 @@
-package replica
+package acceptor
 
 import (
 	"net"
@@ -11,30 +11,30 @@ import (
 
 func TestFullAcceptorEvictsServedConnectionsBeforeHandshakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := &acceptor{maxUnauthenticated: maxUnauthenticatedClients, timeout: clientAuthenticationTimeout}
-		a.maxOpen = maxUnauthenticatedClients
-		var connections []*acceptedConn
+		const connectionLimit = 4096
+		a := &Acceptor{MaxUnauthenticated: connectionLimit, MaxOpen: connectionLimit, Timeout: 10 * time.Second}
+		var connections []*Conn
 		addConnection := func() {
 			require.True(t, a.makeSpace())
 			tcp, _ := net.Pipe()
 			connections = append(connections, a.addConnection(t.Context(), tcp))
 		}
-		for range maxUnauthenticatedClients {
+		for range connectionLimit {
 			addConnection()
 		}
 		time.Sleep(3 * time.Second)
 		require.False(t, a.makeSpace(), "a handshake in progress is protected")
-		connections[0].endAuthentication()
+		connections[0].EndAuthentication()
 		require.False(t, a.makeSpace(), "an authenticated connection still counts against maxOpen")
 
-		connections[7].markServed()
+		connections[7].MarkServed()
 		addConnection()
-		require.Error(t, connections[7].handshakeContext.Err())
-		require.NoError(t, connections[1].handshakeContext.Err())
+		require.Error(t, connections[7].HandshakeContext.Err())
+		require.NoError(t, connections[1].HandshakeContext.Err())
 
 		time.Sleep(time.Second)
 		addConnection()
-		require.Error(t, connections[1].handshakeContext.Err())
-		require.NoError(t, connections[0].handshakeContext.Err())
+		require.Error(t, connections[1].HandshakeContext.Err())
+		require.NoError(t, connections[0].HandshakeContext.Err())
 	})
 }
