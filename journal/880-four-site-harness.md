@@ -39,10 +39,31 @@ the thread switches under it. The largest company's process fell behind first, s
 
 ## The baseline
 
-Commit 681f2a5 has this harness and the request path of c46f172, apart from correctness fixes. It is the baseline of the gateway and ordering work.
-**Its figures have not been measured.** On 32 cores that other tests were also using, `--fleet-scale 0.4` finished its set-up in 71 s and ran 12 s of `steady`. My own timeout of 100 s
-ended it during the read-back, so it has no report. Scaling the second row to 32 cores suggests that the generator keeps up to about `--fleet-scale 0.2`. To measure:
+Commit a2430c3 has this harness and the request path of c46f172, apart from correctness fixes. It is the baseline of the gateway and ordering work.
+One run of `make bench-consortium BENCH_FLAGS='--fleet-scale 0.2 --omit-gateways'` on 32 cores had 800 hosts, 6,600 op/s and no violation in 4,104,504 operations.
+The shares are the worst company's percentage within the deadline. Cores and egress are those of the company with the most.
 
-```sh
-make bench-consortium BENCH_FLAGS='--fleet-scale 0.2'
-```
+| Phase | Reads | Writes | First secrets | Watches | Cores | Egress, Mbit/s | Stolen cores |
+|---|---|---|---|---|---|---|---|
+| `steady` | 87.4 | 77.8 | 91.8 | 96.0 | 1.6 | 120 | 7.6 |
+| `read_burst` | 67.7 | 55.4 | 94.1 | 99.0 | 1.7 | 138 | 6.6 |
+| `login_burst` | 89.4 | 73.4 | 97.0 | 99.4 | 1.5 | 115 | 8.7 |
+| `site_loss` | 96.6 | 88.5 | 98.8 | 99.5 | 1.8 | 89 | 2.7 |
+| `gray_failures` | 96.0 | 77.7 | 99.1 | 99.5 | 1.8 | 95 | 1.2 |
+| `byzantine` | 95.9 | 65.2 | 99.7 | 99.8 | 1.8 | 78 | 1.0 |
+| `mass_rotation` | 81.4 | 73.8 | 91.1 | 94.5 | 1.7 | 110 | 0.7 |
+| All | 90.5 | 76.3 | 96.9 | 96.9 | 1.7 | 84 | 2.3 |
+
+**The machine was a limit for half of the run.** The hypervisor took 7 to 9 cores in the first three phases, and other compilers and tests ran in the last 4 minutes.
+The generators' lag had a p99 of 196 ms, and the emulator was over 2 ms late for 7.5% of the packets. That is why `steady` is worse than `site_loss`.
+Compare shares in `site_loss`, `gray_failures` and `byzantine` only; the costs depend less on this.
+
+| Cost | Baseline |
+|---|---|
+| CPU per operation | 206 µs at each replica, 1,061 µs at the hosts; the emulator used 4.1 cores |
+| Network per operation | 30.6 packets, and 6,926 bytes between companies |
+| Read, write p50 / p99 | 46 / 485 ms, 180 / 887 ms |
+| Errors | 996 reads, 237 writes, 103 watches and 1 first secret; all but 7 were refusals for overload |
+
+The chart shows two misses that are the product's. Almost no write of org7, the farthest company, is on time while the primary has a slow disk or holds its proposals.
+And the primary's company sends about 50 to 70 Mbit/s more than it does otherwise, at 600 to 1,200 writes a second.
