@@ -43,6 +43,9 @@ type ReceiptInfo struct {
 	Keys     []string        `json:"keys"`
 	Versions []uint64        `json:"versions"`
 	Signers  []ReceiptSigner `json:"signers"`
+	// UndatedSigners is set by VerifyReceiptFile to the companies whose certificates name no epoch, like those of
+	// v0.3.0 and earlier. Their keys can be from any time, unless Session.CheckReceiptEpoch succeeds.
+	UndatedSigners []string `json:"undated_signers,omitempty"`
 }
 
 // ReceiptSigner is a member that signed a receipt.
@@ -145,8 +148,8 @@ func (s *Session) MarshalReceipt(ctx context.Context, receipt *Receipt) ([]byte,
 }
 
 // VerifyReceiptFile checks offline that certified signing keys of a quorum of members signed the
-// recorded outcome of the file's request. It cannot know whether those keys were in force at the
-// time; Session.CheckReceiptEpoch does.
+// recorded outcome of the file's request, and that none of those keys was retired before another was
+// requested. It cannot know whether they were still in force at the time; Session.CheckReceiptEpoch does.
 func VerifyReceiptFile(trust *Trust, content []byte) (ReceiptInfo, error) {
 	file, message, err := decodeReceiptFile(content)
 	if err != nil {
@@ -172,7 +175,9 @@ func VerifyReceiptFile(trust *Trust, content []byte) (ReceiptInfo, error) {
 	case !result.IsRecorded:
 		return ReceiptInfo{}, fmt.Errorf("%w: code=%s is not a recorded outcome", ErrInvalidReceipt, result.Code)
 	}
-	return describeReceipt(message, epoch, result, write.Body), nil
+	info := describeReceipt(message, epoch, result, write.Body)
+	info.UndatedSigners = operation.ListUndatedSigners(message.Signatures, epoch, chains)
+	return info, nil
 }
 
 // verifyWrite checks the signatures by which the write's signer authorized it.

@@ -55,6 +55,9 @@ func TestReceiptFileVerifiesOfflineAndAgainstEpochChain(t *testing.T) {
 	content, expected := c.writeReceiptFile(session)
 	info, err := client.VerifyReceiptFile(c.trust, content)
 	require.NoError(t, err)
+	for _, signer := range expected.Signers { // The fixture's certificates have no epoch claim.
+		expected.UndatedSigners = append(expected.UndatedSigners, signer.Company)
+	}
 	require.Equal(t, expected, info)
 	require.Equal(t, []string{testKey}, info.Keys)
 	require.Equal(t, []uint64{1}, info.Versions)

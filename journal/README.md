@@ -485,4 +485,5 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [870-fixtures-of-v0.3.0](870-fixtures-of-v0.3.0.md) | Fixtures of v0.3.0 |
 | [871-epoch-chains-and-pruning](871-epoch-chains-and-pruning.md) | Epoch chains in files, and pruning of epochs |
 | [872-epoch-claims-second-attempt](872-epoch-claims-second-attempt.md) | Epoch claims: the second attempt |
+| [873-epoch-claims-as-vector-clocks](873-epoch-claims-as-vector-clocks.md) | Epoch claims as vector clocks |
 | [880-four-site-harness](880-four-site-harness.md) | The four-site harness |

@@ -36,6 +36,8 @@ func newByteProgress(description string) backup.Progress {
 	}
 }
 
+const undatedBackupAdvice = "Compare its state digest with the one that `heptad backup create` printed."
+
 func (i *invocation) printBackup(info backup.Info, verb string) error {
 	signers := "not certified"
 	if len(info.Signers) > 0 {
@@ -109,6 +111,7 @@ func newVerifyBackupCommand() *cobra.Command {
 		if err := file.VerifyChunks(command.Context(), newByteProgress("verifying")); err != nil {
 			return err
 		}
+		warnOfUndatedSigners(command, file.UndatedSigners, undatedBackupAdvice)
 		return call.printBackup(file.Info, "Verified")
 	}
 	return command

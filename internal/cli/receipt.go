@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -45,9 +46,21 @@ This needs no running cluster, and is then only as good as the signing keys of t
 		if err != nil {
 			return err
 		}
+		if !*isOnline {
+			warnOfUndatedSigners(command, info.UndatedSigners, "Verify it with --online.")
+		}
 		return call.printResult(info, "Valid receipt: outcome %s for %q at sequence %d in epoch %d, signed by %s",
 			info.Outcome, info.Keys, info.RecordedSequence, info.Epoch, strings.Join(listSigners(info), ", "))
 	})
+}
+
+// warnOfUndatedSigners states what a file proves if the certificates of these companies have no epoch claim (W3).
+func warnOfUndatedSigners(command *cobra.Command, companies []string, advice string) {
+	if len(companies) > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: the signing certificates of %s name no epoch, like those of v0.3.0 "+
+			"and earlier. Retired keys from unrelated times could have signed this file. %s\n",
+			strings.Join(companies, ", "), advice)
+	}
 }
 
 func loadConfiguredTrust(configPath string) (*client.Trust, error) {

@@ -127,6 +127,7 @@ that the source lacks and that is on the stopped replica's disk, in a --known fi
 		if err != nil {
 			return err
 		}
+		warnOfUndatedSigners(command, approval.Source.UndatedSigners, undatedBackupAdvice)
 		if !approval.HasReadDisk && !options.SkipsOwnDisk {
 			fmt.Fprintln(command.ErrOrStderr(), "Warning: data_directory is empty. If the replica's disk has survived, move its data there and approve again.")
 		}

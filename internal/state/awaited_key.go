@@ -30,6 +30,7 @@ func (e *executor) revokeLastKey(record *wire.MembershipRecord, member int) wire
 	record.Members[member].HasDeferredRevocation = false
 	e.keys[member] = &wire.MemberKeys{Generation: e.keys[member].Generation, AwaitedKey: &wire.AwaitedKey{
 		BarrierDigest:       e.head.BlockDigest,
+		FirstEpoch:          e.epoch.Number + 1,
 		BarrierTimeNs:       e.head.TimeNs,
 		RevokedFingerprints: e.listRevokedAuthorities(e.getCompanyName(member)),
 	}}

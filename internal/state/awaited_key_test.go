@@ -33,11 +33,11 @@ func TestRevokedLastKeyStopsVotingAtOnce(t *testing.T) {
 	require.False(t, epoch.IsVotingKey(1, company.StandbyKey.Identity))
 	require.False(t, f.canVote(1, company.StandbyKey))
 	require.False(t, f.canVote(1, f.issueSigningKey(1)))
-	require.False(t, f.canVote(1, company.IssueInterimKey(wire.Digest{1}, f.now)))
-	require.False(t, f.canVote(1, f.Companies[2].IssueInterimKey(barrier, f.now)))
-	require.False(t, f.canVote(2, f.Companies[2].IssueInterimKey(barrier, f.now)))
+	require.False(t, f.canVote(1, company.IssueInterimKey(wire.Digest{1}, f.buildEpochClaim(), f.now)))
+	require.False(t, f.canVote(1, f.Companies[2].IssueInterimKey(barrier, f.buildEpochClaim(), f.now)))
+	require.False(t, f.canVote(2, f.Companies[2].IssueInterimKey(barrier, f.buildEpochClaim(), f.now)))
 
-	interim := company.IssueInterimKey(barrier, f.now)
+	interim := company.IssueInterimKey(barrier, f.buildEpochClaim(), f.now)
 	f.requireResult(wire.Code_CODE_OK, f.signRotation(2))
 	require.True(t, f.canVote(1, interim), "another member's barrier does not end the key")
 	f.requireResult(wire.Code_CODE_OK, f.signRotation(1))
@@ -47,7 +47,7 @@ func TestRevokedLastKeyStopsVotingAtOnce(t *testing.T) {
 func TestRevokedInterimKeyNeitherVotesNorEntersTheLog(t *testing.T) {
 	f := newFixture(t)
 	barrier := f.revokeBothKeys(1)
-	interim := f.Companies[1].IssueInterimKey(barrier, f.now)
+	interim := f.Companies[1].IssueInterimKey(barrier, f.buildEpochClaim(), f.now)
 	command := &wire.MembershipCommand{Kind: &wire.MembershipCommand_RevokeKey{RevokeKey: &wire.RevokeKey{Member: 1, BarrierDigest: barrier[:]}}}
 	for range 2 {
 		f.requireResult(wire.Code_CODE_OK, f.signCommand(f.owner, command))
@@ -80,13 +80,13 @@ func TestRevokedOrExpiredAuthorityCertifiesNoInterimKey(t *testing.T) {
 	f.now = f.now.Add(2 * time.Minute)
 	barrier := f.revokeBothKeys(1)
 	for _, company.Issuer = range []*pki.Authority{revoked, expired, current} {
-		require.Equal(t, company.Issuer == current, f.canVote(1, company.IssueInterimKey(barrier, startTime)))
+		require.Equal(t, company.Issuer == current, f.canVote(1, company.IssueInterimKey(barrier, f.buildEpochClaim(), startTime)))
 	}
 }
 
 func TestMembersThatAwaitKeysCountAsVotersInSuspensions(t *testing.T) {
 	f := newFixture(t)
-	interim := f.Companies[1].IssueInterimKey(f.revokeBothKeys(1), f.now)
+	interim := f.Companies[1].IssueInterimKey(f.revokeBothKeys(1), f.buildEpochClaim(), f.now)
 	f.revokeBothKeys(2)
 	f.requireSuspend(wire.Code_CODE_OK, 1, &wire.Suspend{Member: 1})
 	require.False(t, f.canVote(1, interim))

@@ -150,6 +150,10 @@ func (e *executor) executeInstallKeys(record *wire.MembershipRecord, install *wi
 	if e.rules.Has(rules.ImmediateKeyRevocation) && standby.Interim != nil {
 		return wire.Code_CODE_INVALID
 	}
+	installed := &wire.MemberKeys{ActiveKey: activeKey, StandbyKey: standby.PublicKey, Generation: keys.Generation + 1}
+	if e.rules.Has(rules.EpochClaims) && !e.satisfiesEpochClaims(installed, standby) {
+		return wire.Code_CODE_INVALID
+	}
 	// The company that removed a key has paid for its replacement.
 	answersRevocation := len(keys.StandbyKey) == 0
 	if !answersRevocation && !e.takeEpochToken(record) {
@@ -162,9 +166,18 @@ func (e *executor) executeInstallKeys(record *wire.MembershipRecord, install *wi
 	}
 	e.saveSigningKey(member, activeKey, activeChain)
 	e.saveSigningKey(member, standby.PublicKey, install.StandbyChain)
-	e.keys[member] = &wire.MemberKeys{ActiveKey: activeKey, StandbyKey: standby.PublicKey, Generation: keys.Generation + 1}
+	e.keys[member] = installed
 	status.KeysInstalledAtNs, status.IsRotationRequested, status.HasDeferredRevocation = e.head.TimeNs, false, false
 	return wire.Code_CODE_OK
+}
+
+// satisfiesEpochClaims reports whether the claims of the signer and of standby hold once their member has the keys
+// installed. With another claim, a Byzantine member would invalidate each receipt file and backup that it signs (W3).
+func (e *executor) satisfiesEpochClaims(installed *wire.MemberKeys, standby *membership.Identity) bool {
+	keys := slices.Clone(e.keys)
+	keys[standby.Member] = installed
+	return membership.CheckEpochClaim(e.signer, e.epoch.ClusterID, keys) == nil &&
+		membership.CheckEpochClaim(standby, e.epoch.ClusterID, keys) == nil
 }
 
 // executeRevokeKey serves M6 and M7.

@@ -383,6 +383,7 @@ type CertificateRequest struct {
 	PublicKey       []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	PossessionProof []byte                 `protobuf:"bytes,2,opt,name=possession_proof,json=possessionProof,proto3" json:"possession_proof,omitempty"` // The key's signature on the TLS exporter value.
 	BarrierDigest   []byte                 `protobuf:"bytes,9,opt,name=barrier_digest,json=barrierDigest,proto3" json:"barrier_digest,omitempty"`       // Of an interim signing key (M7).
+	EpochClaim      *EpochClaim            `protobuf:"bytes,10,opt,name=epoch_claim,json=epochClaim,proto3" json:"epoch_claim,omitempty"`               // Of a signing key (W3).
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -434,6 +435,13 @@ func (x *CertificateRequest) GetPossessionProof() []byte {
 func (x *CertificateRequest) GetBarrierDigest() []byte {
 	if x != nil {
 		return x.BarrierDigest
+	}
+	return nil
+}
+
+func (x *CertificateRequest) GetEpochClaim() *EpochClaim {
+	if x != nil {
+		return x.EpochClaim
 	}
 	return nil
 }
@@ -1065,12 +1073,15 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\x05login\x18\b \x01(\v2\x14.heptad.v1.LoginCallH\x00R\x05login\x122\n" +
 	"\x14confirm_wrapping_key\x18\t \x01(\fH\x00R\x12confirmWrappingKey\x12J\n" +
 	"\x13journal_withdrawals\x18Q \x01(\v2\x17.heptad.v1.JournalEntryH\x00R\x12journalWithdrawalsB\x06\n" +
-	"\x04kind\"\x85\x01\n" +
+	"\x04kind\"\xbd\x01\n" +
 	"\x12CertificateRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12)\n" +
 	"\x10possession_proof\x18\x02 \x01(\fR\x0fpossessionProof\x12%\n" +
-	"\x0ebarrier_digest\x18\t \x01(\fR\rbarrierDigest\"Z\n" +
+	"\x0ebarrier_digest\x18\t \x01(\fR\rbarrierDigest\x126\n" +
+	"\vepoch_claim\x18\n" +
+	" \x01(\v2\x15.heptad.v1.EpochClaimR\n" +
+	"epochClaim\"Z\n" +
 	"\x10CreateTokensCall\x12%\n" +
 	"\x0eworkload_names\x18\x01 \x03(\tR\rworkloadNames\x12\x1f\n" +
 	"\vlifetime_ns\x18\x02 \x01(\x03R\n" +
@@ -1150,6 +1161,7 @@ var file_heptad_v1_issuer_proto_goTypes = []any{
 	(*UnwrapCall_Entry)(nil),   // 13: heptad.v1.UnwrapCall.Entry
 	(*CertificateChain)(nil),   // 14: heptad.v1.CertificateChain
 	(*JournalEntry)(nil),       // 15: heptad.v1.JournalEntry
+	(*EpochClaim)(nil),         // 16: heptad.v1.EpochClaim
 }
 var file_heptad_v1_issuer_proto_depIdxs = []int32{
 	14, // 0: heptad.v1.IssuerRequest.caller_chain:type_name -> heptad.v1.CertificateChain
@@ -1162,21 +1174,22 @@ var file_heptad_v1_issuer_proto_depIdxs = []int32{
 	8,  // 7: heptad.v1.IssuerCall.unwrap:type_name -> heptad.v1.UnwrapCall
 	6,  // 8: heptad.v1.IssuerCall.login:type_name -> heptad.v1.LoginCall
 	15, // 9: heptad.v1.IssuerCall.journal_withdrawals:type_name -> heptad.v1.JournalEntry
-	12, // 10: heptad.v1.EnrollCall.entries:type_name -> heptad.v1.EnrollCall.Entry
-	3,  // 11: heptad.v1.LoginCall.request:type_name -> heptad.v1.CertificateRequest
-	13, // 12: heptad.v1.UnwrapCall.entries:type_name -> heptad.v1.UnwrapCall.Entry
-	0,  // 13: heptad.v1.IssuerFailure.reason:type_name -> heptad.v1.IssuerFailure.Reason
-	9,  // 14: heptad.v1.IssuerResult.failure:type_name -> heptad.v1.IssuerFailure
-	14, // 15: heptad.v1.IssuerResult.chain:type_name -> heptad.v1.CertificateChain
-	7,  // 16: heptad.v1.IssuerResult.position:type_name -> heptad.v1.WalPosition
-	9,  // 17: heptad.v1.IssuerResponse.failure:type_name -> heptad.v1.IssuerFailure
-	10, // 18: heptad.v1.IssuerResponse.results:type_name -> heptad.v1.IssuerResult
-	3,  // 19: heptad.v1.EnrollCall.Entry.request:type_name -> heptad.v1.CertificateRequest
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	16, // 10: heptad.v1.CertificateRequest.epoch_claim:type_name -> heptad.v1.EpochClaim
+	12, // 11: heptad.v1.EnrollCall.entries:type_name -> heptad.v1.EnrollCall.Entry
+	3,  // 12: heptad.v1.LoginCall.request:type_name -> heptad.v1.CertificateRequest
+	13, // 13: heptad.v1.UnwrapCall.entries:type_name -> heptad.v1.UnwrapCall.Entry
+	0,  // 14: heptad.v1.IssuerFailure.reason:type_name -> heptad.v1.IssuerFailure.Reason
+	9,  // 15: heptad.v1.IssuerResult.failure:type_name -> heptad.v1.IssuerFailure
+	14, // 16: heptad.v1.IssuerResult.chain:type_name -> heptad.v1.CertificateChain
+	7,  // 17: heptad.v1.IssuerResult.position:type_name -> heptad.v1.WalPosition
+	9,  // 18: heptad.v1.IssuerResponse.failure:type_name -> heptad.v1.IssuerFailure
+	10, // 19: heptad.v1.IssuerResponse.results:type_name -> heptad.v1.IssuerResult
+	3,  // 20: heptad.v1.EnrollCall.Entry.request:type_name -> heptad.v1.CertificateRequest
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_issuer_proto_init() }

@@ -171,6 +171,7 @@ func (m *CertificateRequest) CloneVT() *CertificateRequest {
 		return (*CertificateRequest)(nil)
 	}
 	r := new(CertificateRequest)
+	r.EpochClaim = m.EpochClaim.CloneVT()
 	if rhs := m.PublicKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -769,6 +770,9 @@ func (this *CertificateRequest) EqualVT(that *CertificateRequest) bool {
 		return false
 	}
 	if string(this.BarrierDigest) != string(that.BarrierDigest) {
+		return false
+	}
+	if !this.EpochClaim.EqualVT(that.EpochClaim) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1491,6 +1495,16 @@ func (m *CertificateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EpochClaim != nil {
+		size, err := m.EpochClaim.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	if len(m.BarrierDigest) > 0 {
 		i -= len(m.BarrierDigest)
@@ -2261,6 +2275,10 @@ func (m *CertificateRequest) SizeVT() (n int) {
 	}
 	l = len(m.BarrierDigest)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EpochClaim != nil {
+		l = m.EpochClaim.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3290,6 +3308,42 @@ func (m *CertificateRequest) UnmarshalVT(dAtA []byte) error {
 			m.BarrierDigest = append(m.BarrierDigest[:0], dAtA[iNdEx:postIndex]...)
 			if m.BarrierDigest == nil {
 				m.BarrierDigest = []byte{}
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochClaim", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EpochClaim == nil {
+				m.EpochClaim = &EpochClaim{}
+			}
+			if err := m.EpochClaim.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -5305,6 +5359,42 @@ func (m *CertificateRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.BarrierDigest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochClaim", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EpochClaim == nil {
+				m.EpochClaim = &EpochClaim{}
+			}
+			if err := m.EpochClaim.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -666,6 +666,7 @@ type AwaitedKey struct {
 	BarrierDigest       []byte                 `protobuf:"bytes,1,opt,name=barrier_digest,json=barrierDigest,proto3" json:"barrier_digest,omitempty"`                   // The key's certificate must name this block.
 	BarrierTimeNs       int64                  `protobuf:"varint,2,opt,name=barrier_time_ns,json=barrierTimeNs,proto3" json:"barrier_time_ns,omitempty"`                // Its CA must not have expired by this log time.
 	RevokedFingerprints [][]byte               `protobuf:"bytes,3,rep,name=revoked_fingerprints,json=revokedFingerprints,proto3" json:"revoked_fingerprints,omitempty"` // It must not descend from these CAs and enrollment keys.
+	FirstEpoch          uint64                 `protobuf:"varint,4,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`                           // The number of the epoch that follows the barrier.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -721,6 +722,146 @@ func (x *AwaitedKey) GetRevokedFingerprints() [][]byte {
 	return nil
 }
 
+func (x *AwaitedKey) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+// EpochClaim is what a signing certificate states about the epoch in which its key was requested (W3).
+// A claim with neither cluster_id nor origin_digest is that of a key that only binds channels.
+type EpochClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	ClusterId     []byte                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Members       []*KeyState            `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"` // In member list order.
+	// Replaces fields 2 and 3 for a key of a genesis record: the restore plan's digest, or 32 zero bytes.
+	OriginDigest  []byte `protobuf:"bytes,4,opt,name=origin_digest,json=originDigest,proto3" json:"origin_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochClaim) Reset() {
+	*x = EpochClaim{}
+	mi := &file_heptad_v1_member_list_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochClaim) ProtoMessage() {}
+
+func (x *EpochClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_member_list_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochClaim.ProtoReflect.Descriptor instead.
+func (*EpochClaim) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *EpochClaim) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *EpochClaim) GetClusterId() []byte {
+	if x != nil {
+		return x.ClusterId
+	}
+	return nil
+}
+
+func (x *EpochClaim) GetMembers() []*KeyState {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *EpochClaim) GetOriginDigest() []byte {
+	if x != nil {
+		return x.OriginDigest
+	}
+	return nil
+}
+
+// KeyState summarizes a MemberKeys.
+type KeyState struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Generation        uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	AwaitedSinceEpoch uint64                 `protobuf:"varint,2,opt,name=awaited_since_epoch,json=awaitedSinceEpoch,proto3" json:"awaited_since_epoch,omitempty"` // AwaitedKey.first_epoch, or 0.
+	// The first 4 bytes of each key, big-endian. They only distinguish the random keys of a correct member.
+	KeyPrefixes   []uint32 `protobuf:"varint,3,rep,packed,name=key_prefixes,json=keyPrefixes,proto3" json:"key_prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyState) Reset() {
+	*x = KeyState{}
+	mi := &file_heptad_v1_member_list_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyState) ProtoMessage() {}
+
+func (x *KeyState) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_member_list_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyState.ProtoReflect.Descriptor instead.
+func (*KeyState) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *KeyState) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *KeyState) GetAwaitedSinceEpoch() uint64 {
+	if x != nil {
+		return x.AwaitedSinceEpoch
+	}
+	return 0
+}
+
+func (x *KeyState) GetKeyPrefixes() []uint32 {
+	if x != nil {
+		return x.KeyPrefixes
+	}
+	return nil
+}
+
 // Epoch is identified by the digest of its encoding.
 type Epoch struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -739,7 +880,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_heptad_v1_member_list_proto_msgTypes[9]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +892,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_member_list_proto_msgTypes[9]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +905,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Epoch) GetFormatVersion() uint32 {
@@ -834,7 +975,7 @@ type MemberSignature struct {
 
 func (x *MemberSignature) Reset() {
 	*x = MemberSignature{}
-	mi := &file_heptad_v1_member_list_proto_msgTypes[10]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +987,7 @@ func (x *MemberSignature) String() string {
 func (*MemberSignature) ProtoMessage() {}
 
 func (x *MemberSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_member_list_proto_msgTypes[10]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +1000,7 @@ func (x *MemberSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberSignature.ProtoReflect.Descriptor instead.
 func (*MemberSignature) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MemberSignature) GetMember() uint32 {
@@ -889,7 +1030,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_heptad_v1_member_list_proto_msgTypes[11]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1042,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_member_list_proto_msgTypes[11]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1055,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Binding) GetChannelChain() *CertificateChain {
@@ -1007,12 +1148,27 @@ const file_heptad_v1_member_list_proto_rawDesc = "" +
 	"generation\x12!\n" +
 	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\x126\n" +
 	"\vawaited_key\x18\x05 \x01(\v2\x15.heptad.v1.AwaitedKeyR\n" +
-	"awaitedKey\"\x8e\x01\n" +
+	"awaitedKey\"\xaf\x01\n" +
 	"\n" +
 	"AwaitedKey\x12%\n" +
 	"\x0ebarrier_digest\x18\x01 \x01(\fR\rbarrierDigest\x12&\n" +
 	"\x0fbarrier_time_ns\x18\x02 \x01(\x03R\rbarrierTimeNs\x121\n" +
-	"\x14revoked_fingerprints\x18\x03 \x03(\fR\x13revokedFingerprints\"\xc0\x02\n" +
+	"\x14revoked_fingerprints\x18\x03 \x03(\fR\x13revokedFingerprints\x12\x1f\n" +
+	"\vfirst_epoch\x18\x04 \x01(\x04R\n" +
+	"firstEpoch\"\xa6\x01\n" +
+	"\n" +
+	"EpochClaim\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\fR\tclusterId\x12-\n" +
+	"\amembers\x18\x03 \x03(\v2\x13.heptad.v1.KeyStateR\amembers\x12#\n" +
+	"\rorigin_digest\x18\x04 \x01(\fR\foriginDigest\"}\n" +
+	"\bKeyState\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12.\n" +
+	"\x13awaited_since_epoch\x18\x02 \x01(\x04R\x11awaitedSinceEpoch\x12!\n" +
+	"\fkey_prefixes\x18\x03 \x03(\rR\vkeyPrefixes\"\xc0\x02\n" +
 	"\x05Epoch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1049,7 +1205,7 @@ func file_heptad_v1_member_list_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_member_list_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_member_list_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_heptad_v1_member_list_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_heptad_v1_member_list_proto_goTypes = []any{
 	(Standing)(0),            // 0: heptad.v1.Standing
 	(*Member)(nil),           // 1: heptad.v1.Member
@@ -1061,9 +1217,11 @@ var file_heptad_v1_member_list_proto_goTypes = []any{
 	(*Genesis)(nil),          // 7: heptad.v1.Genesis
 	(*MemberKeys)(nil),       // 8: heptad.v1.MemberKeys
 	(*AwaitedKey)(nil),       // 9: heptad.v1.AwaitedKey
-	(*Epoch)(nil),            // 10: heptad.v1.Epoch
-	(*MemberSignature)(nil),  // 11: heptad.v1.MemberSignature
-	(*Binding)(nil),          // 12: heptad.v1.Binding
+	(*EpochClaim)(nil),       // 10: heptad.v1.EpochClaim
+	(*KeyState)(nil),         // 11: heptad.v1.KeyState
+	(*Epoch)(nil),            // 12: heptad.v1.Epoch
+	(*MemberSignature)(nil),  // 13: heptad.v1.MemberSignature
+	(*Binding)(nil),          // 14: heptad.v1.Binding
 }
 var file_heptad_v1_member_list_proto_depIdxs = []int32{
 	0,  // 0: heptad.v1.Member.standing:type_name -> heptad.v1.Standing
@@ -1076,14 +1234,15 @@ var file_heptad_v1_member_list_proto_depIdxs = []int32{
 	5,  // 7: heptad.v1.Genesis.members:type_name -> heptad.v1.GenesisMember
 	6,  // 8: heptad.v1.Genesis.parameters:type_name -> heptad.v1.Parameters
 	9,  // 9: heptad.v1.MemberKeys.awaited_key:type_name -> heptad.v1.AwaitedKey
-	8,  // 10: heptad.v1.Epoch.keys:type_name -> heptad.v1.MemberKeys
-	3,  // 11: heptad.v1.Binding.channel_chain:type_name -> heptad.v1.CertificateChain
-	3,  // 12: heptad.v1.Binding.signing_chain:type_name -> heptad.v1.CertificateChain
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 10: heptad.v1.EpochClaim.members:type_name -> heptad.v1.KeyState
+	8,  // 11: heptad.v1.Epoch.keys:type_name -> heptad.v1.MemberKeys
+	3,  // 12: heptad.v1.Binding.channel_chain:type_name -> heptad.v1.CertificateChain
+	3,  // 13: heptad.v1.Binding.signing_chain:type_name -> heptad.v1.CertificateChain
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_member_list_proto_init() }
@@ -1097,7 +1256,7 @@ func file_heptad_v1_member_list_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_member_list_proto_rawDesc), len(file_heptad_v1_member_list_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

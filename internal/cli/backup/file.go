@@ -50,6 +50,8 @@ type Info struct {
 	ByteCount   int64     `json:"byte_count"`
 	// Signers is empty for the export of one replica's disk.
 	Signers []string `json:"signers"`
+	// UndatedSigners are the Signers whose certificates name no epoch, so that their keys can be from any time.
+	UndatedSigners []string `json:"undated_signers,omitempty"`
 	// LockedSequence is the last of the locked blocks that an export holds after its state, or 0.
 	LockedSequence uint64 `json:"locked_sequence,omitempty"`
 	// LockView is the view of those blocks' lock.
@@ -147,6 +149,7 @@ func (f *File) acceptHeader(header *wire.BackupHeader, headerBytes int, trust *c
 		for _, signed := range header.Certificate.Signatures {
 			f.Signers = append(f.Signers, epoch.Members[signed.Member].Name)
 		}
+		f.UndatedSigners = operation.ListUndatedSigners(header.Certificate.Signatures, epoch, header.Certificate.Chains)
 	}
 	f.offsets = []int64{int64(headerBytes)}
 	for index := range f.manifest.GetChunkCount() {

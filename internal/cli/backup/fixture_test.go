@@ -57,7 +57,9 @@ func TestEveryFormatsFixtureOpens(t *testing.T) {
 		file, err := f.OpenSource(f.backupPath)
 		require.NoError(t, err)
 		require.NoError(t, file.VerifyChunks(t.Context(), nil))
-		require.Equal(t, f.expected["backup"], file.Info)
+		expected := f.expected["backup"]
+		expected.UndatedSigners = expected.Signers
+		require.Equal(t, expected, file.Info)
 		revocations, err := state.ListRevocations(file.getReader())
 		require.NoError(t, err)
 		require.Len(t, revocations, 1)

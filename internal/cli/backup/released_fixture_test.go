@@ -129,7 +129,9 @@ func TestReleasedBackupAndReceiptVerify(t *testing.T) {
 		file, err := f.OpenSource(f.buildPath("certified.backup"))
 		require.NoError(t, err)
 		require.NoError(t, file.VerifyChunks(t.Context(), nil))
-		require.Equal(t, f.expected.Backup, file.Info)
+		expected := f.expected.Backup
+		expected.UndatedSigners = expected.Signers
+		require.Equal(t, expected, file.Info)
 		require.NoError(t, file.Close())
 
 		trust, err := client.LoadTrust(f.getTrustPath())
@@ -137,6 +139,7 @@ func TestReleasedBackupAndReceiptVerify(t *testing.T) {
 		receipt, err := client.VerifyReceiptFile(trust, readFile(t, f.buildPath("receipt.json")))
 		require.NoError(t, err)
 		require.Equal(t, []string{"org1/default/in-wal"}, receipt.Keys)
+		require.Len(t, receipt.UndatedSigners, len(receipt.Signers))
 	})
 }
 

@@ -124,7 +124,7 @@ func (b *companyBuilder) writeFiles() (err error) {
 		return err
 	}
 	keys := &wire.GenesisMember{}
-	if keys.ActiveKey, keys.StandbyKey, err = b.createSigningKeys(issuer, stagedSigningKeyFiles); err != nil {
+	if keys.ActiveKey, keys.StandbyKey, err = b.createSigningKeys(issuer, wire.Digest{}, stagedSigningKeyFiles); err != nil {
 		return err
 	}
 	if keys.IssuerWrappingKey, err = b.createWrappingKey(pki.RoleIssuer, IssuerWrappingKeyFile); err != nil {
@@ -189,11 +189,13 @@ func (b *companyBuilder) createCredentials() (*pki.Authority, error) {
 	)
 }
 
-func (b *companyBuilder) createSigningKeys(issuer *pki.Authority, fileNames [2]string) (active, standby *wire.CertificateChain, err error) {
+func (b *companyBuilder) createSigningKeys(
+	issuer *pki.Authority, planDigest wire.Digest, fileNames [2]string,
+) (active, standby *wire.CertificateChain, err error) {
 	var pairs [2]pki.KeyPair
 	for index := range pairs {
 		validity := b.getValidity(2 * time.Duration(b.options.Parameters.RotationIntervalNs))
-		if pairs[index], err = issuer.IssueKeyPair(pki.RoleReplicaSigning, "", signature.GenerateKey(rand.Reader), validity); err != nil {
+		if pairs[index], err = issuer.IssueOriginKey(planDigest, signature.GenerateKey(rand.Reader), validity); err != nil {
 			return nil, nil, err
 		}
 		if err := config.SaveKeyPair(b.getPath(fileNames[index]), pairs[index]); err != nil {

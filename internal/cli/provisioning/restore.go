@@ -54,7 +54,7 @@ func SignRestoreApproval(directory, rootPath string, plan *membership.RestorePla
 	standby, standbyErr := config.LoadKeyPair(builder.getPath(fileNames[1]))
 	body.Keys.ActiveKey, body.Keys.StandbyKey = active.Chain, standby.Chain
 	if err = errors.Join(activeErr, standbyErr); errors.Is(err, fs.ErrNotExist) {
-		body.Keys.ActiveKey, body.Keys.StandbyKey, err = builder.createSigningKeys(builder.root, fileNames)
+		body.Keys.ActiveKey, body.Keys.StandbyKey, err = builder.createSigningKeys(builder.root, plan.Digest, fileNames)
 	}
 	if err != nil {
 		return nil, err

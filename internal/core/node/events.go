@@ -111,6 +111,7 @@ type SigningKey struct {
 // KeyRequest outstanding.
 type KeyRequest struct {
 	Generation uint64
+	EpochClaim *wire.EpochClaim
 }
 
 // Position is a replica's progress as its issuer stores it (C3). Positions are ordered by

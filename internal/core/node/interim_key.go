@@ -14,6 +14,7 @@ import (
 // deliver InterimKeyCreated (M7). The caller retries until it succeeds; at most one request is outstanding.
 type InterimKeyRequest struct {
 	BarrierDigest wire.Digest
+	EpochClaim    *wire.EpochClaim
 }
 
 // InterimKeyCreated answers Effects.InterimKeyRequest. The key stays in memory: the WAL, and not the key,
@@ -69,7 +70,9 @@ func (n *Node) requestInterimKey() {
 	}
 	interim.isRequested, interim.requestTime = true, n.clock.Now
 	interim.requestedBarrier = wire.Digest(awaited.BarrierDigest)
-	n.effects.InterimKeyRequest = &InterimKeyRequest{BarrierDigest: interim.requestedBarrier}
+	n.effects.InterimKeyRequest = &InterimKeyRequest{
+		BarrierDigest: interim.requestedBarrier, EpochClaim: n.getEpoch().BuildClaim(),
+	}
 }
 
 func (e InterimKeyCreated) applyTo(n *Node) {

@@ -163,7 +163,7 @@ func (n *Node) rotateKeys() {
 		if keys.isAwaitingKeys, keys.requestTime = true, n.clock.Now; !isInstallable {
 			keys.pending = nil
 		}
-		n.effects.KeyRequest = &KeyRequest{Generation: generation + 1}
+		n.effects.KeyRequest = &KeyRequest{Generation: generation + 1, EpochClaim: n.getEpoch().BuildClaim()}
 	}
 }
 

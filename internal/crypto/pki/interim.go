@@ -18,11 +18,11 @@ type InterimClaim struct {
 	AuthorityNotAfter time.Time
 }
 
-// IssueInterimKey is IssueReplicaKey for a signing key that votes after this barrier without being in the log.
+// IssueInterimKey is IssueSigningKey for a key that votes after this barrier without being in the log.
 func (a *Authority) IssueInterimKey(
-	enrollmentFingerprint, barrierDigest wire.Digest, publicKey []byte, validity Validity,
+	enrollmentFingerprint, barrierDigest wire.Digest, claim *wire.EpochClaim, publicKey []byte, validity Validity,
 ) (*wire.CertificateChain, error) {
-	subject := buildLineage(enrollmentFingerprint, nil)
+	subject := addEpochClaim(buildLineage(enrollmentFingerprint, nil), claim)
 	unit := barrierPrefix + base64.RawURLEncoding.EncodeToString(barrierDigest[:])
 	subject.OrganizationalUnit = append(subject.OrganizationalUnit, unit)
 	return a.issueLeaf(RoleReplicaSigning, "", publicKey, validity, subject)

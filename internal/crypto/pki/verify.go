@@ -41,6 +41,8 @@ type Identity struct {
 	Fingerprints []wire.Digest
 	// Interim is nil unless the leaf certifies an interim signing key.
 	Interim *InterimClaim
+	// EpochClaim is nil unless the leaf certifies a signing key and is from a release after v0.3.0.
+	EpochClaim *wire.EpochClaim
 }
 
 // ComputeFingerprint identifies a certificate by its public key. The digest of the certificate
@@ -117,6 +119,7 @@ func (c *Chain) parseLeaf() error {
 	c.identity.Fingerprints = append(c.identity.Fingerprints, c.listInheritedFingerprints()...)
 	c.identity.FirstIssuedUnix = c.parseFirstIssuance()
 	c.identity.Interim = c.parseInterimClaim()
+	c.identity.EpochClaim = c.parseEpochClaim()
 	return nil
 }
 

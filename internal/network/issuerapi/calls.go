@@ -116,7 +116,8 @@ func (c *Caller) Renew(ctx context.Context, credential membership.Credential, si
 }
 
 // CertifyReplicaKey certifies signer's Ed25519 key for two rotation intervals (K2). The role is
-// pki.RoleReplicaChannel or pki.RoleReplicaSigning. It works while the cluster is down.
+// pki.RoleReplicaChannel or pki.RoleReplicaSigning, whose key then only binds channels (K4). It works while the
+// cluster is down.
 func (c *Caller) CertifyReplicaKey(ctx context.Context, enrollment membership.Credential, role pki.Role, signer signature.Signer) (Certified, error) {
 	if role != pki.RoleReplicaChannel && role != pki.RoleReplicaSigning {
 		return Certified{}, fmt.Errorf("%w: role %s is not that of a replica key", ErrInvalid, role)
@@ -125,6 +126,7 @@ func (c *Caller) CertifyReplicaKey(ctx context.Context, enrollment membership.Cr
 		if role == pki.RoleReplicaChannel {
 			return &wire.IssuerCall{Kind: &wire.IssuerCall_CertifyChannelKey{CertifyChannelKey: request}}
 		}
+		request.EpochClaim = &wire.EpochClaim{} // Without a claim, the key would pass for one of an earlier release (W3).
 		return &wire.IssuerCall{Kind: &wire.IssuerCall_CertifySigningKey{CertifySigningKey: request}}
 	})
 }

@@ -73,7 +73,7 @@ func (g *Genesis) decode() error {
 	var keys []*wire.MemberKeys
 	seenKeys := map[string]bool{}
 	for member, entry := range g.Message.Members {
-		memberKeys, err := members.verifySigningKeys(member, entry, g.Message.TimeNs, seenKeys)
+		memberKeys, err := members.verifySigningKeys(member, entry, wire.Digest{}, g.Message.TimeNs, seenKeys)
 		if err != nil {
 			return err
 		}
@@ -83,8 +83,11 @@ func (g *Genesis) decode() error {
 	return err
 }
 
-// verifySigningKeys returns a member's first keys, and adds them to seenKeys.
-func (l *MemberList) verifySigningKeys(member int, entry *wire.GenesisMember, timeNs int64, seenKeys map[string]bool) (*wire.MemberKeys, error) {
+// verifySigningKeys returns a member's first keys, and adds them to seenKeys. planDigest is zero unless the cluster
+// is restored.
+func (l *MemberList) verifySigningKeys(
+	member int, entry *wire.GenesisMember, planDigest wire.Digest, timeNs int64, seenKeys map[string]bool,
+) (*wire.MemberKeys, error) {
 	var pair [2][]byte
 	for index, chain := range []*wire.CertificateChain{entry.GetActiveKey(), entry.GetStandbyKey()} {
 		identity, err := l.WithAnyKeyUsage().VerifyChain(chain, time.Unix(0, timeNs), pki.RoleReplicaSigning)
@@ -93,6 +96,9 @@ func (l *MemberList) verifySigningKeys(member int, entry *wire.GenesisMember, ti
 		}
 		if identity.Member != member || seenKeys[string(identity.PublicKey)] {
 			return nil, fmt.Errorf("a signing key of %s belongs to another member or occurs twice", l.Members[member].Name)
+		}
+		if !hasOriginClaim(identity, planDigest) {
+			return nil, fmt.Errorf("%w: %s is not for this genesis record", ErrEpochClaim, identity.ID)
 		}
 		seenKeys[string(identity.PublicKey)] = true
 		pair[index] = identity.PublicKey

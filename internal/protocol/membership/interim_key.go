@@ -94,6 +94,9 @@ func (e *Epoch) ResolveSigningKey(member int, signed []byte) (publicKey, plainSi
 	if !e.IsVotingKey(member, identity) {
 		return nil, nil, errors.New("the certificate names another member or barrier, or a revoked or expired CA")
 	}
+	if err := CheckEpochClaim(identity, e.ClusterID, e.Keys); err != nil {
+		return nil, nil, err
+	}
 	e.interimKeys[member].Store(&verifiedInterimKey{bytes.Clone(encodedChain), identity.PublicKey})
 	return identity.PublicKey, plainSignature, nil
 }

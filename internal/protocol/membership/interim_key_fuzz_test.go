@@ -18,7 +18,7 @@ func FuzzInterimSignature(f *testing.F) {
 	epoch, err := first.BuildNext(1, barrier, first.MemberList, keys)
 	require.NoError(f, err)
 	sign := func(member int, barrier wire.Digest) []byte {
-		return membership.InterimSigner(cluster.Companies[member].IssueInterimKey(barrier, cluster.Time).Credential).Sign(nil)
+		return membership.InterimSigner(cluster.Companies[member].IssueInterimKey(barrier, epoch.BuildClaim(), cluster.Time).Credential).Sign(nil)
 	}
 	valid := sign(0, barrier)
 	f.Add(valid)

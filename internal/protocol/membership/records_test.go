@@ -88,6 +88,10 @@ func TestInvalidGenesisRecordsAreRefused(t *testing.T) {
 		},
 		"operator key": func(genesis *wire.Genesis) { genesis.Members[1].ActiveKey = cluster.Companies[1].Operator.Chain },
 		"expired keys": func(genesis *wire.Genesis) { genesis.TimeNs += int64(time.Hour) },
+		"key of a rotation": func(genesis *wire.Genesis) {
+			claim := cluster.Genesis.Epoch.BuildClaim()
+			genesis.Members[1].ActiveKey = cluster.Companies[1].IssueSigningKey(claim, cluster.Time, time.Hour).Chain
+		},
 	} {
 		genesis := cluster.Genesis.Message.CloneVT()
 		edit(genesis)

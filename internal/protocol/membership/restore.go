@@ -193,7 +193,7 @@ func (p *RestorePlan) assembleGenesis(approvals [][]byte) ([]byte, *Restore, err
 		if ordered[member] != nil {
 			return nil, nil, fmt.Errorf("%w: %w: company=%s", ErrInvalidRestore, ErrDuplicateMember, body.Company)
 		}
-		if restore.Keys[member], err = p.Members.verifySigningKeys(member, body.Keys, p.TimeNs, seenKeys); err != nil {
+		if restore.Keys[member], err = p.Members.verifySigningKeys(member, body.Keys, p.Digest, p.TimeNs, seenKeys); err != nil {
 			return nil, nil, fmt.Errorf("%w: %w", ErrInvalidRestore, err)
 		}
 		ordered[member], restore.Approvals[member] = encoded, body

@@ -56,6 +56,7 @@ func verifySigners(signatures []*wire.MemberSignature, epoch *membership.Epoch, 
 	// The first release let any CA certify a signing key. Such a chain counts if f+1 others meet the current rules: one of
 	// those members is correct, and has signed the digest of the epoch, which lists every key.
 	originalChainBudget := len(chains) - epoch.GetFaultCount() - 1
+	originDigests := map[string]bool{}
 	for index, encodedChain := range chains {
 		member := int(signatures[index].Member)
 		if epoch.GetAwaitedKey(member) != nil {
@@ -72,6 +73,32 @@ func verifySigners(signatures []*wire.MemberSignature, epoch *membership.Epoch, 
 		if identity.Member != member || !bytes.Equal(identity.PublicKey, epoch.GetActiveKey(member)) {
 			return fmt.Errorf("the certificate of %s is not for the active key of member=%d", identity.ID, member)
 		}
+		if err := membership.CheckEpochClaim(identity, epoch.ClusterID, epoch.Keys); err != nil {
+			return err
+		}
+		if digest := identity.EpochClaim.GetOriginDigest(); len(digest) > 0 {
+			originDigests[string(digest)] = true
+		}
+	}
+	if len(originDigests) > 1 {
+		return fmt.Errorf("%w: the keys are from %d genesis records", membership.ErrEpochClaim, len(originDigests))
 	}
 	return nil
+}
+
+// ListUndatedSigners returns the companies whose certificate in a verified file has no epoch claim, like those of
+// v0.3.0 and earlier. Such a key may have been retired long before the other signers' keys existed.
+func ListUndatedSigners(
+	signatures []*wire.MemberSignature, epoch *membership.Epoch, chains []*wire.CertificateChain,
+) (companies []string) {
+	for index, signed := range signatures {
+		encodedChain := chains[index]
+		if _, interimChain, err := membership.SplitInterimSignature(signed.Signature); err == nil {
+			encodedChain = interimChain
+		}
+		if chain, err := pki.ParseChain(encodedChain); err != nil || chain.GetUnverifiedIdentity().EpochClaim == nil {
+			companies = append(companies, epoch.Members[signed.Member].Name)
+		}
+	}
+	return companies
 }

@@ -105,6 +105,8 @@ const (
 	RemovedOwners = Feature(Revision3)
 	// KnownOrigins: a certificate or wrapping key whose origin is not recorded fails closed.
 	KnownOrigins = Feature(Revision3)
+	// EpochClaims: INSTALL-KEYS refuses a key whose certificate's epoch claim the next epoch would not satisfy.
+	EpochClaims = Feature(Revision3)
 	// PartialQuotas: a quota proposal can keep some limits as they are.
 	PartialQuotas = Feature(Revision3)
 	// UniqueVersions: no interface reuses a key's version number after a purge or a restore.

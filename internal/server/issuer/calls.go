@@ -186,14 +186,17 @@ func (c *call) certifyReplicaKey(role pki.Role, request *wire.CertificateRequest
 
 func (c *call) issueReplicaKey(role pki.Role, request *wire.CertificateRequest) (*wire.CertificateChain, error) {
 	validity := pki.NewValidity(c.now, 2*c.rotationInterval, c.clockSkew)
-	if role != pki.RoleReplicaSigning || len(request.BarrierDigest) == 0 {
+	if role != pki.RoleReplicaSigning {
 		return c.authority.IssueReplicaKey(role, c.caller.Fingerprints[0], request.PublicKey, validity)
+	}
+	if len(request.BarrierDigest) == 0 {
+		return c.authority.IssueSigningKey(c.caller.Fingerprints[0], request.EpochClaim, request.PublicKey, validity)
 	}
 	barrierDigest, err := wire.ParseDigest(request.BarrierDigest)
 	if err != nil {
 		return nil, err
 	}
-	return c.authority.IssueInterimKey(c.caller.Fingerprints[0], barrierDigest, request.PublicKey, validity)
+	return c.authority.IssueInterimKey(c.caller.Fingerprints[0], barrierDigest, request.EpochClaim, request.PublicKey, validity)
 }
 
 func (c *call) reportPosition(reported *wire.WalPosition) ([]*wire.IssuerResult, error) {

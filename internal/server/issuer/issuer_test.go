@@ -203,6 +203,7 @@ func TestRenewalsAndTokensNeedTheClustersAdmission(t *testing.T) {
 	certified, err = f.caller.CertifyReplicaKey(t.Context(), f.enrollment, pki.RoleReplicaSigning, f.generateSigner())
 	require.NoError(t, err, "the replica's certificates must not depend on the cluster")
 	f.requireIdentity(certified, pki.RoleReplicaSigning, "spiffe://org1.example/heptad/replica-signing", 30*time.Minute)
+	require.NotNil(t, certified.Identity.EpochClaim, "a binding key must not pass for one of an earlier release")
 }
 
 func TestHighestPositionSurvivesACrash(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/server/replica"
 	"github.com/rivenmoor/heptad/internal/storage/datadir"
@@ -141,8 +142,21 @@ func TestReadsOutlastCertificatesOfKeysThatFullDisksCannotReplace(t *testing.T) 
 	isFull.Store(true)
 	time.Sleep(3 * rotationInterval)
 	c.requireValue("saved")
+	c.requireVerifiableCheckpoint() // It has the renewed certificates.
 	isFull.Store(false)
 	c.waitForMember(0, func(status client.MemberStatus) bool { return !status.IsKeyOverdue })
+}
+
+func (c *testCluster) requireVerifiableCheckpoint() {
+	checkpoint, err := c.session.RequestCheckpoint(c.ctx)
+	require.NoError(c.t, err)
+	var certificate wire.CheckpointCertificate
+	require.NoError(c.t, certificate.UnmarshalVT(checkpoint.Certificate))
+	for _, encoded := range certificate.Chains { // RequestCheckpoint has verified each claim that is present.
+		chain, err := pki.ParseChain(encoded)
+		require.NoError(c.t, err)
+		require.NotNil(c.t, chain.GetUnverifiedIdentity().EpochClaim)
+	}
 }
 
 func isWALRead(operation errorfs.Op) bool {

@@ -25,7 +25,7 @@ func (r *replica) createInterimKey(ctx context.Context, request node.InterimKeyR
 		return err
 	}
 	signer := signature.NewEd25519Signer(privateKey)
-	certified, err := r.issuer.CertifyInterimKey(ctx, r.enrollment, request.BarrierDigest, signer)
+	certified, err := r.issuer.CertifyInterimKey(ctx, r.enrollment, request.BarrierDigest, request.EpochClaim, signer)
 	if err != nil {
 		return err
 	}

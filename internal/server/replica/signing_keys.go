@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/storage/datadir"
 	"github.com/rivenmoor/heptad/internal/storage/diskfile"
 )
@@ -48,7 +50,7 @@ func (r *replica) createKeys(ctx context.Context, directory *datadir.Directory) 
 			var keys [2]node.SigningKey
 			for index := range keys {
 				var err error
-				if keys[index], err = r.createKey(ctx, directory, request.Generation); err != nil || ctx.Err() != nil {
+				if keys[index], err = r.createKey(ctx, directory, request); err != nil || ctx.Err() != nil {
 					return err
 				}
 			}
@@ -65,10 +67,14 @@ func (r *replica) createKeys(ctx context.Context, directory *datadir.Directory) 
 }
 
 // createKey returns a certified, durable key, unless ctx ends first.
-func (r *replica) createKey(ctx context.Context, directory *datadir.Directory, generation uint64) (node.SigningKey, error) {
-	stored := datadir.SigningKey{Generation: generation}
+func (r *replica) createKey(
+	ctx context.Context, directory *datadir.Directory, request node.KeyRequest,
+) (node.SigningKey, error) {
+	stored := datadir.SigningKey{Generation: request.Generation}
 	isCertified := r.retryUntilSuccess(ctx, "cannot obtain signing certificates from the issuer", func(ctx context.Context) error {
-		privateKey, certified, err := r.createCertifiedKey(ctx, pki.RoleReplicaSigning)
+		privateKey := signature.GenerateKey(rand.Reader)
+		signer := signature.NewEd25519Signer(privateKey)
+		certified, err := r.issuer.CertifySigningKey(ctx, r.enrollment, request.EpochClaim, signer)
 		stored.PrivateKey, stored.Chain = privateKey, certified.Chain
 		return err
 	})
@@ -89,15 +95,24 @@ func (r *replica) recertifyActiveKey(ctx context.Context) {
 		if key == nil || key.IsInterim || time.Until(key.NotAfter) > margin {
 			continue
 		}
-		callCtx, cancel := context.WithTimeout(ctx, issuerCallTimeout)
-		certified, err := r.issuer.CertifyReplicaKey(callCtx, r.enrollment, pki.RoleReplicaSigning, key.Signer)
-		cancel()
+		certified, err := r.recertifyKey(ctx, key)
 		if err != nil {
 			r.monitor.logWarning("cannot renew the certificate of the overdue signing key", "error", err)
 		} else if notAfter := certified.Identity.NotAfter; notAfter.After(key.NotAfter) {
 			r.inbox.pushLocal(node.KeyRecertified{Key: node.SigningKey{Signer: key.Signer, Chain: certified.Chain, NotAfter: notAfter, Generation: key.Generation}})
 		}
 	}
+}
+
+// recertifyKey repeats the key's epoch claim, because a backup can contain either certificate (W3).
+func (r *replica) recertifyKey(ctx context.Context, key *node.SigningKey) (issuerapi.Certified, error) {
+	chain, err := pki.ParseChain(key.Chain)
+	if err != nil {
+		return issuerapi.Certified{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, issuerCallTimeout)
+	defer cancel()
+	return r.issuer.CertifySigningKey(ctx, r.enrollment, chain.GetUnverifiedIdentity().EpochClaim, key.Signer)
 }
 
 // eraseKeys has its own goroutine, so that retired keys are erased while the issuer is down (M2).

@@ -96,6 +96,7 @@ func TestReceiptOfFramedWriteProvesOnlyThatWrite(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []string{key}, info.Keys)
 		require.Equal(t, []uint64{1}, info.Versions)
+		require.Empty(t, info.UndatedSigners)
 		require.NoError(t, session.CheckReceiptEpoch(NewContext(t), info))
 
 		file := decodeReceiptFile(t, content)

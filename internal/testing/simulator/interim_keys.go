@@ -16,14 +16,14 @@ type interimKeyOwner struct {
 	barrier string
 }
 
-func (p *process) scheduleInterimKeyCreation(barrier wire.Digest) {
-	s, owner := p.simulation, p.company
+func (p *process) scheduleInterimKeyCreation(request node.InterimKeyRequest) {
+	s, owner, barrier := p.simulation, p.company, request.BarrierDigest
 	p.scheduleAfter(s.random.drawLatency(s.options.NetworkLatency), func() {
 		if owner.isIssuerDown {
-			p.scheduleAfter(issuerRetryInterval, func() { p.scheduleInterimKeyCreation(barrier) })
+			p.scheduleAfter(issuerRetryInterval, func() { p.scheduleInterimKeyCreation(request) })
 			return
 		}
-		key := owner.IssueInterimKey(barrier, s.readCompanyClock(owner).Add(owner.issuerClockLead))
+		key := owner.IssueInterimKey(barrier, request.EpochClaim, s.readCompanyClock(owner).Add(owner.issuerClockLead))
 		name := interimKeyOwner{owner.Index, string(barrier[:])}
 		s.interimKeys[name] = append(s.interimKeys[name], membership.InterimSigner(key.Credential))
 		s.tracef("%s created an interim key for barrier=%s", p.name, barrier)

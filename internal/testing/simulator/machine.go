@@ -89,12 +89,13 @@ func (s *Simulation) readCompanyClock(owner *company) time.Time {
 }
 
 // issueSigningKey certifies a key and makes it available to the adversary once it is retired.
-func (s *Simulation) issueSigningKey(owner *company, generation uint64) node.SigningKey {
+func (s *Simulation) issueSigningKey(owner *company, request node.KeyRequest) node.SigningKey {
 	now := s.readCompanyClock(owner).Add(owner.issuerClockLead)
+	lifetime := 2 * time.Duration(s.genesis.Message.Parameters.RotationIntervalNs)
 	if !owner.authorityNotAfter.IsZero() {
-		return s.registerSigningKey(owner.IssueFor(pki.RoleReplicaSigning, "", now, owner.authorityNotAfter.Sub(now)), generation)
+		lifetime = owner.authorityNotAfter.Sub(now)
 	}
-	return s.registerSigningKey(owner.Issue(pki.RoleReplicaSigning, "", now), generation)
+	return s.registerSigningKey(owner.IssueSigningKey(request.EpochClaim, now, lifetime), request.Generation)
 }
 
 func (s *Simulation) registerSigningKey(key pkitest.Key, generation uint64) node.SigningKey {

@@ -213,10 +213,10 @@ func (p *process) flushEffects() {
 		p.frontend.HandleReadStateChange(p.readClock())
 	}
 	if effects.InterimKeyRequest != nil {
-		p.scheduleInterimKeyCreation(effects.InterimKeyRequest.BarrierDigest)
+		p.scheduleInterimKeyCreation(*effects.InterimKeyRequest)
 	}
 	if effects.KeyRequest != nil {
-		p.scheduleKeyCreation(effects.KeyRequest.Generation)
+		p.scheduleKeyCreation(*effects.KeyRequest)
 	}
 	for _, publicKey := range effects.ErasedKeys {
 		p.disk.eraseKey(publicKey)
@@ -325,17 +325,17 @@ func (p *process) scheduleJob(lane node.Lane) {
 	})
 }
 
-func (p *process) scheduleKeyCreation(generation uint64) {
-	s, owner := p.simulation, p.company
+func (p *process) scheduleKeyCreation(request node.KeyRequest) {
+	s, owner, generation := p.simulation, p.company, request.Generation
 	p.scheduleAfter(s.random.drawLatency(s.options.NetworkLatency), func() {
 		if owner.isIssuerDown {
-			p.scheduleAfter(issuerRetryInterval, func() { p.scheduleKeyCreation(generation) })
+			p.scheduleAfter(issuerRetryInterval, func() { p.scheduleKeyCreation(request) })
 			return
 		}
 		keys, isShared := owner.twinKeys[generation]
 		if isShared {
 			delete(owner.twinKeys, generation)
-		} else if keys = (node.KeysCreated{Active: s.issueSigningKey(owner, generation), Standby: s.issueSigningKey(owner, generation)}); p.twin != nil {
+		} else if keys = (node.KeysCreated{Active: s.issueSigningKey(owner, request), Standby: s.issueSigningKey(owner, request)}); p.twin != nil {
 			owner.twinKeys[generation] = keys
 		}
 		p.disk.keys = append(p.disk.keys, keys.Active, keys.Standby)

@@ -173,11 +173,18 @@ func (c *Company) Certify(role pki.Role, name string, privateKey ed25519.Private
 	return c.buildKey(privateKey, requireValue(c.Issuer.Issue(role, name, privateKey[ed25519.SeedSize:], validity)))
 }
 
+// IssueSigningKey is IssueFor for a signing key with an epoch claim (W3).
+func (c *Company) IssueSigningKey(claim *wire.EpochClaim, now time.Time, lifetime time.Duration) Key {
+	privateKey, validity := c.GenerateKey(), pki.NewValidity(now, lifetime, time.Duration(c.parameters.MaxClockSkewNs))
+	chain := requireValue(c.Issuer.IssueSigningKey(wire.Digest{}, claim, privateKey[ed25519.SeedSize:], validity))
+	return c.buildKey(privateKey, chain)
+}
+
 // IssueInterimKey returns a signing key that votes after this barrier (M7).
-func (c *Company) IssueInterimKey(barrierDigest wire.Digest, now time.Time) Key {
+func (c *Company) IssueInterimKey(barrierDigest wire.Digest, claim *wire.EpochClaim, now time.Time) Key {
 	privateKey, lifetime := c.GenerateKey(), 2*time.Duration(c.parameters.RotationIntervalNs)
 	validity := pki.NewValidity(now, lifetime, time.Duration(c.parameters.MaxClockSkewNs))
-	chain := requireValue(c.Issuer.IssueInterimKey(wire.Digest{}, barrierDigest, privateKey[ed25519.SeedSize:], validity))
+	chain := requireValue(c.Issuer.IssueInterimKey(wire.Digest{}, barrierDigest, claim, privateKey[ed25519.SeedSize:], validity))
 	return c.buildKey(privateKey, chain)
 }
 
