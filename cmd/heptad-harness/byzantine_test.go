@@ -16,7 +16,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/testing/harness/report"
 )
 
-// guardCase is a short run on a new cluster, in which replica 0 is the first primary.
+// guardCase is a short run on a new cluster. The view can change during the set-up, so a case with
+// changesView must name the primary by its role, not as replica 0.
 type guardCase struct {
 	// The defaults are 4 replicas, 7 hosts, values of 64 bytes, a duration of 2 s and a rotation interval of 15 min.
 	replicaCount, hostCount, valueBytes int
@@ -182,14 +183,17 @@ func TestByzantineClientsAffectNoOtherCompany(t *testing.T) {
 	}
 }
 
-// The certificates last 4 s. The run fails unless both members serve again at its end.
+// The certificates last 4 to 5 s. The run fails unless both members serve again at its end.
 func TestTwoIssuersAreDownLongerThanACertificateLasts(t *testing.T) {
 	result := runGuardCase(t, buildProduct(t), guardCase{
 		replicaCount: 7, duration: "8s", rotationInterval: "2s",
-		faults:        `{"at": "100ms", "action": "kill_issuer", "target": [0, 4], "duration": "6s"}`,
+		faults: `{"at": "100ms", "action": "kill_issuer", "target": "primary", "duration": "6s"},
+			{"at": "100ms", "action": "kill_issuer", "target": "backup", "duration": "6s"}`,
 		expectedRules: []string{"rejected.K3"}, changesView: true,
 	})
-	requireNoClientError(t, result, "org1", "org5")
+	primary, backup := result.Faults[0].Targets[0], result.Faults[1].Targets[0]
+	require.NotEqual(t, primary, backup)
+	requireNoClientError(t, result, fmt.Sprintf("org%d", primary+1), fmt.Sprintf("org%d", backup+1))
 }
 
 // The same outage in every company has no effect if each has a second issuer.
