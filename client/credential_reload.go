@@ -100,9 +100,33 @@ func (s *Session) ReadRevocationSequence(ctx context.Context) (uint64, error) {
 // HasRevokedCertificate reports whether the session's company has revoked the session's certificate or, whether
 // expired or not, one whose key has one of fingerprints, which must not be empty.
 func (s *Session) HasRevokedCertificate(ctx context.Context, fingerprints [][]byte) (bool, error) {
+	return s.hasRevokedCertificate(ctx, fingerprints, 0)
+}
+
+// GetFirstIssuanceTime returns the time by which a cutoff covers the session's current credential: that of its
+// enrollment or login, or the Unix epoch if its certificate lacks it.
+func (s *Session) GetFirstIssuanceTime() time.Time {
+	chain, err := pki.ParseChain(s.replicas.GetCredential().Chain)
+	if err != nil {
+		return time.Unix(0, 0)
+	}
+	return time.Unix(chain.GetUnverifiedIdentity().FirstIssuedUnix, 0)
+}
+
+// HasRevokedCertificateSince is HasRevokedCertificate that also reports a cutoff later than firstIssuanceTime, the
+// earliest GetFirstIssuanceTime of those certificates.
+func (s *Session) HasRevokedCertificateSince(
+	ctx context.Context, fingerprints [][]byte, firstIssuanceTime time.Time,
+) (bool, error) {
+	return s.hasRevokedCertificate(ctx, fingerprints, max(1, firstIssuanceTime.Unix()))
+}
+
+// hasRevokedCertificate uses the first issuance of the session's own certificate if firstIssuedS is 0.
+func (s *Session) hasRevokedCertificate(ctx context.Context, fingerprints [][]byte, firstIssuedS int64) (bool, error) {
 	var queries []*wire.Query
 	for chunk := range slices.Chunk(fingerprints, pki.MaxFingerprintCount) {
-		queries = append(queries, &wire.Query{Kind: &wire.Query_Admission{Admission: &wire.AdmissionQuery{Subject: &wire.Subject{Id: s.id, Fingerprints: chunk}}}})
+		query := &wire.AdmissionQuery{Subject: &wire.Subject{Id: s.id, Fingerprints: chunk, FirstIssuedS: firstIssuedS}}
+		queries = append(queries, &wire.Query{Kind: &wire.Query_Admission{Admission: query}})
 	}
 	err := s.renewer.runAdmitted(ctx, func() error {
 		answers, err := s.replicas.ReadAll(ctx, queries)

@@ -60,7 +60,7 @@ func (s *workloadSet) adoptNewestCertificate(w *workload) error {
 	default:
 		roots := s.agent.tokens.listRootTokens(w, w.session)
 		for _, root := range roots { // Before any request can use newest.
-			root.addToLineage(fingerprints)
+			root.addToLineage(fingerprints, current.certificate.getFirstIssuanceTime())
 		}
 		if current.replacementErr = w.session.SetCredential(newest.credential); current.replacementErr != nil {
 			return current.replacementErr

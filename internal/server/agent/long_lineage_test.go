@@ -14,7 +14,7 @@ func buildLongLineage(t *testing.T, cluster *fakeRevocations) (fileToken *token,
 	fileToken = &token{}
 	workloads := &workloadSet{byName: map[string]*workload{"billing": {fileToken: fileToken}}}
 	for index := range longLineagePollCount * maxPolledFingerprintCount {
-		fileToken.addToLineage([][]byte{buildFingerprint(index)})
+		fileToken.addToLineage([][]byte{buildFingerprint(index)}, time.Time{})
 	}
 	return fileToken, func() {
 		previousCount := cluster.askedCount

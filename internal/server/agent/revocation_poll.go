@@ -109,8 +109,10 @@ type countingReader struct {
 	queryCount int
 }
 
-func (r *countingReader) HasRevokedCertificate(ctx context.Context, fingerprints [][]byte) (bool, error) {
-	isRevoked, err := r.revocationReader.HasRevokedCertificate(ctx, fingerprints)
+func (r *countingReader) HasRevokedCertificateSince(
+	ctx context.Context, fingerprints [][]byte, firstIssuanceTime time.Time,
+) (bool, error) {
+	isRevoked, err := r.revocationReader.HasRevokedCertificateSince(ctx, fingerprints, firstIssuanceTime)
 	if err == nil {
 		r.queryCount += (len(fingerprints) + pki.MaxFingerprintCount - 1) / pki.MaxFingerprintCount
 	}

@@ -45,13 +45,15 @@ func (l *limitedRevocations) ReadRevocationSequence(ctx context.Context) (uint64
 	return l.revocations.ReadRevocationSequence(ctx)
 }
 
-func (l *limitedRevocations) HasRevokedCertificate(ctx context.Context, fingerprints [][]byte) (bool, error) {
+func (l *limitedRevocations) HasRevokedCertificateSince(
+	ctx context.Context, fingerprints [][]byte, firstIssuanceTime time.Time,
+) (bool, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !l.admitRead() {
 		return false, client.ErrRateLimited
 	}
-	return l.revocations.HasRevokedCertificate(ctx, fingerprints)
+	return l.revocations.HasRevokedCertificateSince(ctx, fingerprints, firstIssuanceTime)
 }
 
 type deniedRevocations struct{}
@@ -64,7 +66,7 @@ func (deniedRevocations) ReadRevocationSequence(context.Context) (uint64, error)
 	return 0, client.ErrDenied
 }
 
-func (deniedRevocations) HasRevokedCertificate(context.Context, [][]byte) (bool, error) {
+func (deniedRevocations) HasRevokedCertificateSince(context.Context, [][]byte, time.Time) (bool, error) {
 	return false, client.ErrDenied
 }
 
@@ -72,7 +74,7 @@ func (deniedRevocations) HasRevokedCertificate(context.Context, [][]byte) (bool,
 func buildIdleTokens(count int) (roots []*token) {
 	for index := range count {
 		roots = append(roots, &token{})
-		roots[index].addToLineage([][]byte{buildFingerprint(index)})
+		roots[index].addToLineage([][]byte{buildFingerprint(index)}, time.Time{})
 	}
 	return roots
 }
@@ -125,11 +127,13 @@ func (d *distantRevocations) addActiveChecks(count int) {
 	d.peakCount = max(d.peakCount, d.activeCount)
 }
 
-func (d *distantRevocations) HasRevokedCertificate(ctx context.Context, fingerprints [][]byte) (bool, error) {
+func (d *distantRevocations) HasRevokedCertificateSince(
+	ctx context.Context, fingerprints [][]byte, firstIssuanceTime time.Time,
+) (bool, error) {
 	d.addActiveChecks(1)
 	defer d.addActiveChecks(-1)
 	time.Sleep(d.roundTrip)
-	return d.limitedRevocations.HasRevokedCertificate(ctx, fingerprints)
+	return d.limitedRevocations.HasRevokedCertificateSince(ctx, fingerprints, firstIssuanceTime)
 }
 
 func TestPollRaisesItsConcurrencyOnlyAtHighQuota(t *testing.T) {

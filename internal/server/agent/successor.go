@@ -63,10 +63,10 @@ func (s *workloadSet) inheritTokens(previous *Agent, name string) {
 		}
 		t.expiryTime.Store(original.expiryTime.Load())
 		if earlier := original.lineage.Load(); earlier != nil { // Its verdicts are those of the previous cluster.
-			t.lineage.Store(newLineage(earlier.fingerprints))
+			t.lineage.Store(newLineage(earlier.fingerprints, earlier.firstIssuanceTime))
 		}
 		if original.parent == nil && fingerprints != nil {
-			t.addToLineage(fingerprints)
+			t.addToLineage(fingerprints, previousWorkload.getAdoptedCertificate().getFirstIssuanceTime())
 		}
 		copies[original], tokens.byDigest[t.digest], tokens.byWorkload[w] = t, t, append(tokens.byWorkload[w], t)
 	}

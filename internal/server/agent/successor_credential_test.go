@@ -83,7 +83,7 @@ func TestSuccessorKeepsCredentialOfInvalidFile(t *testing.T) {
 		}
 		unexpired := last.workloads.byName["app"].fileToken
 		for _, root := range []*token{w.fileToken, unexpired} {
-			root.addToLineage([][]byte{buildFingerprint(0)})
+			root.addToLineage([][]byte{buildFingerprint(0)}, time.Time{})
 		}
 		polled := last.workloads.listPolledTokens()
 		require.Equal(t, 1, len(polled), "expected no poll with an expired certificate")

@@ -23,9 +23,12 @@ const (
 // lineage identifies the earlier certificates under which a token was valid. Whoever stole one of them
 // may have the token too, so its revocation ends the token.
 type lineage struct {
-	// fingerprints is immutable, and a prefix of those in the token's next lineage, which shares scan.
+	// fingerprints is immutable, and a prefix of those in the token's next lineage.
 	fingerprints [][]byte
-	scan         *lineageScan
+	// firstIssuanceTime is the earliest of those certificates, which decides whether a cutoff covers one.
+	firstIssuanceTime time.Time
+	// scan is shared by a token's lineages that have the same firstIssuanceTime.
+	scan *lineageScan
 	// verdictTime is the start of the last call of hasEnded that found no revocation, or nil.
 	verdictTime atomic.Pointer[time.Time]
 }
@@ -41,19 +44,24 @@ type lineageScan struct {
 // revocationReader is the part of client.Session that a check needs.
 type revocationReader interface {
 	ReadRevocationSequence(ctx context.Context) (uint64, error)
-	HasRevokedCertificate(ctx context.Context, fingerprints [][]byte) (bool, error)
+	HasRevokedCertificateSince(ctx context.Context, fingerprints [][]byte, firstIssuanceTime time.Time) (bool, error)
 	GetQuota(ctx context.Context) (client.QuotaStatus, error)
 }
 
-func newLineage(fingerprints [][]byte) *lineage {
-	return &lineage{fingerprints: fingerprints, scan: &lineageScan{lock: newFairQueue(1)}}
+func newLineage(fingerprints [][]byte, firstIssuanceTime time.Time) *lineage {
+	scan := &lineageScan{lock: newFairQueue(1)}
+	return &lineage{fingerprints: fingerprints, firstIssuanceTime: firstIssuanceTime, scan: scan}
 }
 
 // addToLineage needs the mutex of workloadSet.
-func (t *token) addToLineage(fingerprints [][]byte) {
-	next := newLineage(nil)
+func (t *token) addToLineage(fingerprints [][]byte, firstIssuanceTime time.Time) {
+	next, isEarlier := newLineage(nil, firstIssuanceTime), false
 	if previous := t.lineage.Load(); previous != nil {
-		next.fingerprints, next.scan = slices.Clip(previous.fingerprints), previous.scan
+		next.fingerprints = slices.Clip(previous.fingerprints)
+		isEarlier = firstIssuanceTime.Before(previous.firstIssuanceTime)
+		if !isEarlier {
+			next.firstIssuanceTime, next.scan = previous.firstIssuanceTime, previous.scan
+		}
 	}
 	previousCount := len(next.fingerprints)
 	for _, added := range fingerprints {
@@ -61,7 +69,7 @@ func (t *token) addToLineage(fingerprints [][]byte) {
 			next.fingerprints = append(next.fingerprints, added)
 		}
 	}
-	if len(next.fingerprints) > previousCount {
+	if isEarlier || len(next.fingerprints) > previousCount {
 		t.lineage.Store(next)
 	}
 }
@@ -73,8 +81,9 @@ func (w *workload) recordLoginAuthorities(roots ...*token) {
 		return
 	}
 	if fingerprints, err := w.session.ListFingerprints(); err == nil { // An earlier reload has recorded a root that is now replaced.
+		firstIssuanceTime := w.session.GetFirstIssuanceTime()
 		for _, root := range roots {
-			root.addToLineage(fingerprints[1:])
+			root.addToLineage(fingerprints[1:], firstIssuanceTime)
 		}
 	}
 }
@@ -84,6 +93,10 @@ func (w *workload) recordLoginAuthorities(roots ...*token) {
 func (a *Agent) listInheritedFingerprints(previous, next *heldCertificate) (fingerprints [][]byte, canInherit bool) {
 	fingerprints, err := a.host.ListFingerprints(previous.credential)
 	return fingerprints, err == nil || next != nil && bytes.Equal(previous.credential.Chain[0], next.credential.Chain[0])
+}
+
+func (c *heldCertificate) getFirstIssuanceTime() time.Time {
+	return time.Unix(c.identity.FirstIssuedUnix, 0)
 }
 
 // checkLineage revokes the root of t, and so t, if an earlier certificate of that root is revoked.
@@ -139,7 +152,7 @@ func (l *lineage) continueScan(ctx context.Context, reader revocationReader, seq
 	}
 	unchecked := l.fingerprints[min(scan.checkedCount, len(l.fingerprints)):]
 	for batch := range slices.Chunk(unchecked[:min(maxCount, len(unchecked))], lineageBatchSize) {
-		if isRevoked, err := reader.HasRevokedCertificate(ctx, batch); isRevoked || err != nil {
+		if isRevoked, err := reader.HasRevokedCertificateSince(ctx, batch, l.firstIssuanceTime); isRevoked || err != nil {
 			return isRevoked, err
 		}
 		scan.checkedCount += len(batch)

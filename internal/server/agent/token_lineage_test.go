@@ -24,7 +24,9 @@ func (f *fakeRevocations) ReadRevocationSequence(context.Context) (uint64, error
 	return uint64(len(f.revoked)), nil
 }
 
-func (f *fakeRevocations) HasRevokedCertificate(_ context.Context, fingerprints [][]byte) (bool, error) {
+func (f *fakeRevocations) HasRevokedCertificateSince(
+	_ context.Context, fingerprints [][]byte, _ time.Time,
+) (bool, error) {
 	if f.maxAskedCount > 0 && f.askedCount+len(fingerprints) > f.maxAskedCount {
 		return false, client.ErrRateLimited
 	}
@@ -51,7 +53,7 @@ func TestFileTokenKeepsEveryEarlierCertificate(t *testing.T) {
 			require.Equal(t, expectsEnd, hasEnded)
 		}
 		for index := range leafCount {
-			fileToken.addToLineage([][]byte{buildFingerprint(index), authority})
+			fileToken.addToLineage([][]byte{buildFingerprint(index), authority}, time.Now())
 			requireVerdict(false, nil)
 		}
 		require.Equal(t, leafCount+1, cluster.askedCount, "expected one question per fingerprint while nothing is revoked")
@@ -67,13 +69,23 @@ func TestFileTokenKeepsEveryEarlierCertificate(t *testing.T) {
 	})
 }
 
+func TestLineageKeepsEarliestFirstIssuanceTime(t *testing.T) {
+	fileToken, fingerprints := &token{}, [][]byte{buildFingerprint(0)}
+	fileToken.addToLineage(fingerprints, time.Unix(2, 0))
+	firstScan := fileToken.lineage.Load().scan
+	fileToken.addToLineage(fingerprints, time.Unix(1, 0))
+	fileToken.addToLineage([][]byte{buildFingerprint(1)}, time.Unix(3, 0))
+	require.Equal(t, time.Unix(1, 0), fileToken.lineage.Load().firstIssuanceTime)
+	require.NotSame(t, firstScan, fileToken.lineage.Load().scan, "expected an earlier time to restart the scan")
+}
+
 func TestFileTokenEndsBeyondLineageLimit(t *testing.T) {
 	var fingerprints [][]byte
 	for index := range maxLineageFingerprintCount + 1 {
 		fingerprints = append(fingerprints, buildFingerprint(index))
 	}
 	for _, count := range []int{maxLineageFingerprintCount, maxLineageFingerprintCount + 1} {
-		hasEnded, err := newLineage(fingerprints[:count]).hasEnded(t.Context(), &fakeRevocations{}, time.Second)
+		hasEnded, err := newLineage(fingerprints[:count], time.Time{}).hasEnded(t.Context(), &fakeRevocations{}, time.Second)
 		require.NoError(t, err)
 		require.Equal(t, count > maxLineageFingerprintCount, hasEnded)
 	}
