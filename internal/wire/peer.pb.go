@@ -988,9 +988,10 @@ type Status struct {
 	IsDiskInDoubt         bool                   `protobuf:"varint,21,opt,name=is_disk_in_doubt,json=isDiskInDoubt,proto3" json:"is_disk_in_doubt,omitempty"`                        // is_recovering holds because of the disk (C5), and not only for a distrusted key (C3).
 	MemberListVersion     uint64                 `protobuf:"varint,30,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"`              // Of the list whose members the sender asks (R7).
 	// The sender is fetching the checkpoint at this block, or replaying the log after one, and needs the later blocks. 0 if not.
-	LeasedLogSequence uint64 `protobuf:"varint,31,opt,name=leased_log_sequence,json=leasedLogSequence,proto3" json:"leased_log_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	LeasedLogSequence  uint64 `protobuf:"varint,31,opt,name=leased_log_sequence,json=leasedLogSequence,proto3" json:"leased_log_sequence,omitempty"`
+	UnreachableMembers uint64 `protobuf:"varint,40,opt,name=unreachable_members,json=unreachableMembers,proto3" json:"unreachable_members,omitempty"` // Bit i is set if the sender does not hear member i (V1).
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -1180,6 +1181,13 @@ func (x *Status) GetMemberListVersion() uint64 {
 func (x *Status) GetLeasedLogSequence() uint64 {
 	if x != nil {
 		return x.LeasedLogSequence
+	}
+	return 0
+}
+
+func (x *Status) GetUnreachableMembers() uint64 {
+	if x != nil {
+		return x.UnreachableMembers
 	}
 	return 0
 }
@@ -2005,7 +2013,7 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fstate_digest\x18\x02 \x01(\fR\vstateDigest\x12\x1f\n" +
 	"\vis_released\x18\x03 \x01(\bR\n" +
-	"isReleased\"\xae\a\n" +
+	"isReleased\"\xdf\a\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x12%\n" +
@@ -2034,7 +2042,8 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\x0fis_disk_stalled\x18\x14 \x01(\bR\risDiskStalled\x12'\n" +
 	"\x10is_disk_in_doubt\x18\x15 \x01(\bR\risDiskInDoubt\x12.\n" +
 	"\x13member_list_version\x18\x1e \x01(\x04R\x11memberListVersion\x12.\n" +
-	"\x13leased_log_sequence\x18\x1f \x01(\x04R\x11leasedLogSequence\"X\n" +
+	"\x13leased_log_sequence\x18\x1f \x01(\x04R\x11leasedLogSequence\x12/\n" +
+	"\x13unreachable_members\x18( \x01(\x04R\x12unreachableMembers\"X\n" +
 	"\n" +
 	"LogRequest\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12#\n" +

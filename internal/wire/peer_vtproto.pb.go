@@ -392,6 +392,7 @@ func (m *Status) CloneVT() *Status {
 	r.IsDiskInDoubt = m.IsDiskInDoubt
 	r.MemberListVersion = m.MemberListVersion
 	r.LeasedLogSequence = m.LeasedLogSequence
+	r.UnreachableMembers = m.UnreachableMembers
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]*Checkpoint, len(rhs))
 		for k, v := range rhs {
@@ -1291,6 +1292,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.LeasedLogSequence != that.LeasedLogSequence {
+		return false
+	}
+	if this.UnreachableMembers != that.UnreachableMembers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2852,6 +2856,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreachableMembers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachableMembers))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.LeasedLogSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeasedLogSequence))
 		i--
@@ -4190,6 +4201,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.LeasedLogSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeasedLogSequence))
+	}
+	if m.UnreachableMembers != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachableMembers))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7066,6 +7080,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeasedLogSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableMembers", wireType)
+			}
+			m.UnreachableMembers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachableMembers |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11130,6 +11163,25 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeasedLogSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableMembers", wireType)
+			}
+			m.UnreachableMembers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachableMembers |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

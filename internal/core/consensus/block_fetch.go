@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/pacemaker"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -38,7 +39,7 @@ func (c *Core) isWithinHold(sequence uint64) bool {
 func (c *Core) startFetch(block Reference, source int) *fetch {
 	entry := c.findFetch(block)
 	if entry == nil && c.isWithinHold(block.Sequence) {
-		entry = &fetch{block: block, source: source, startTime: c.Clock.Now.Add(max(minFetchDelay, c.timeout.diskLatency))}
+		entry = &fetch{block: block, source: source, startTime: c.Clock.Now.Add(max(minFetchDelay, c.pacemaker.Disk))}
 		c.fetches = append(c.fetches, entry)
 	}
 	return entry
@@ -108,7 +109,7 @@ func (c *Core) isBlockInTransit(entry *fetch) bool {
 		return true
 	}
 	if entry.sendTime.IsZero() {
-		return !c.monitor.transfers.isExhausted && c.IsAwaitingResponse(c.getPrimary(), entry.startTime, 0)
+		return c.pacemaker.IsTransferAllowed(pacemaker.MaxTransferTime) && c.IsAwaitingResponse(c.getPrimary(), entry.startTime, 0)
 	}
 	return c.IsAwaitingResponse(entry.awaitedSource, entry.sendTime, c.getFetchInterval())
 }

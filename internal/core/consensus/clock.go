@@ -2,6 +2,9 @@ package consensus
 
 import "time"
 
+// maxTimerOvershoot is how late a replica can run without counting as stopped.
+const maxTimerOvershoot = 20 * time.Millisecond
+
 // Clock holds the time of the current event and collects the next time at which there is work.
 type Clock struct {
 	// Now never steps, so every timeout uses it.
@@ -54,7 +57,7 @@ func (c *Clock) TakeDeadline() time.Time {
 // time are still unread, and whatever stopped it may have stopped its peers too.
 func (c *Clock) getRunningTime() time.Duration {
 	end := c.Now
-	if limit := c.takenDeadline.Add(forwardDelay); !c.takenDeadline.IsZero() && end.After(limit) {
+	if limit := c.takenDeadline.Add(maxTimerOvershoot); !c.takenDeadline.IsZero() && end.After(limit) {
 		end = limit
 	}
 	if !c.runningEnd.IsZero() {

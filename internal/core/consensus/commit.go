@@ -161,9 +161,8 @@ func (c *Core) setHead(head Head) {
 	c.blocks.removeWhere(func(block storedBlock) bool { return block.Sequence <= head.Sequence })
 	maps.DeleteFunc(c.round.proposals, func(sequence uint64, _ *proposal) bool { return sequence < head.Sequence })
 	c.round.prepares.dropQuorumsBelow(head.Sequence)
-	c.monitor.progressStart, c.monitor.hasProgress = c.measureElapsed(), true
-	c.monitor.heartbeatWait, c.monitor.heartbeatElapsed = 0, 0
-	c.finishCommitSample()
+	c.advancePacemaker()
+	c.pacemaker.HandleCommit(c.Clock.Now, head.Sequence)
 }
 
 // HandleExecution takes the next executed block. isBarrier reports that it ended the epoch.

@@ -6,6 +6,7 @@ package consensus
 import (
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/pacemaker"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
@@ -96,8 +97,10 @@ type Core struct {
 	round   round
 	peers   []peer
 	// statuses holds the direct statements that count toward thresholds, by member.
-	statuses []*wire.Status
-	timeout  timeoutState
+	statuses  []*wire.Status
+	pacemaker pacemaker.Pacemaker
+	// diskLatency is how long this replica currently takes to sync or execute a block.
+	diskLatency time.Duration
 	// verificationTime is the longest among the proposals prepared since TakeVerificationTime.
 	verificationTime    time.Duration
 	isCheckpointLagging bool
@@ -169,7 +172,7 @@ func (c *Core) HandleMessage(member int, message Message) {
 
 // Advance takes every step that the input so far allows.
 func (c *Core) Advance() {
-	c.measureElapsed()
+	c.advancePacemaker()
 	c.commitBlocks()
 	c.monitorPrimary()
 	c.synchronizeView()
@@ -187,13 +190,13 @@ func (c *Core) Advance() {
 	}
 	c.forwardRequests()
 	c.sendFetches()
-	c.monitor.isBusy = c.isClusterBusy()
+	c.monitor.bottleneck = c.findBottleneck()
 }
 
 // SetSigner starts voting with the member's active key of the current epoch, or stops it if
 // signer is nil.
 func (c *Core) SetSigner(signer signature.Signer) {
-	c.measureElapsed()
+	c.advancePacemaker()
 	// A member that has sent nothing yet is silent from now on, since this replica has heard a quorum (C4).
 	for member := range c.peers {
 		if c.signer == nil && c.peers[member].status == nil {

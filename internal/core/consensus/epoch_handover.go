@@ -27,7 +27,7 @@ func (c *Core) StartEpoch(epoch *membership.Epoch) {
 	c.adoptMembers()
 	c.commits = c.newTally()
 	c.queue.requeueAll(false)
-	c.timeout.sampledSequence = 0
+	c.pacemaker.CancelCommitSample()
 	// The proof may have been forged with a key that this barrier retired, so its effect must end.
 	if c.monitor.hasEquivocated {
 		c.monitor.hasEquivocated, c.monitor.causeTime = false, c.Clock.Now
@@ -53,6 +53,7 @@ func (c *Core) adoptMembers() {
 		c.peers, c.statuses = append(c.peers, peer{}), append(c.statuses, nil)
 	}
 	c.queue.addSources(len(c.peers))
+	c.pacemaker.VoterCount, c.pacemaker.FaultCount = c.members.GetVoterCount(), c.members.GetFaultCount()
 	c.Outbox.recipients = nil
 	c.countStatuses()
 	for member := range c.peers {
@@ -69,7 +70,7 @@ func (c *Core) PauseCommits() { c.isPaused = true }
 // block's epoch, and isBarrier reports that the block ended it.
 func (c *Core) InstallSnapshot(head Head, blockEpoch *membership.Epoch, isBarrier bool) {
 	// The snapshot may hold any of the queued requests.
-	c.queue, c.monitor.forwarded = newRequestQueue(), nil
+	c.queue, c.monitor.forwarder.entries = newRequestQueue(), nil
 	c.queue.addSources(len(c.peers))
 	c.setHead(head)
 	if blockEpoch.Number > c.epoch.Number {

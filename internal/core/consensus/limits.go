@@ -36,9 +36,6 @@ const (
 
 // Timing. Every delay that depends on the network is a share of the base timeout (V4).
 const (
-	minTimeout       = 100 * time.Millisecond
-	maxTimeout       = 10 * time.Second
-	timeoutLatencies = 8
 	// IdleStatusInterval is the longest time between two statuses of a correct member.
 	IdleStatusInterval = 250 * time.Millisecond
 
@@ -50,6 +47,8 @@ const (
 	// every replica two syncs and about 2q signature checks, so an idle window is not filled with
 	// blocks of one request each.
 	minPipelineInterval = 3 * time.Millisecond
+	// maxDiskPipelineInterval bounds how far slow disks space blocks, so that backups need not forward requests.
+	maxDiskPipelineInterval = 20 * time.Millisecond
 	// With fewer than pipelineCoreCount cores the interval is longer, so that blocks take the same share of them.
 	pipelineCoreCount = 3
 	// minFetchDelay lets a proposal that another member's PREPARE overtook arrive by itself.

@@ -64,7 +64,7 @@ func (c *Core) HandleStatus(member int, status *wire.Status, roundTrip time.Dura
 		sender.resendTime = c.Clock.Now
 	}
 	if c.isAbsent(sender.status) && !c.isAbsent(status) {
-		c.timeout.handleReturn(member)
+		c.pacemaker.HandleReturn(member)
 	}
 	sender.status, sender.messageTime = status, c.Clock.getRunningTime()
 	if roundTrip > 0 {
@@ -99,7 +99,7 @@ func (c *Core) countStatuses() {
 			c.statuses[member] = nil
 		}
 	}
-	c.updateLatency()
+	c.updateLatencies()
 }
 
 // GetCountedStatuses returns the latest direct status of each member whose statements count, and

@@ -64,11 +64,10 @@ func (c *Core) updatePipelineShares() {
 	shares.isBulkPaused = c.isCheckpointLagging && c.queue.cost >= operation.FullBlockCost && !c.Clock.IsDue(shares.bulkResumeTime) && !c.isForwardNearlyLate()
 }
 
-// isForwardNearlyLate reports that a forwarded write has waited for three quarters of a busy backup's lateDelay. A large
+// isForwardNearlyLate reports that a forwarded write has waited for three quarters of what a backup allows under load. A large
 // write waits for as much cost of every other company, which at the throttled rate would raise a suspicion (V5).
 func (c *Core) isForwardNearlyLate() bool {
-	busyTimeout := c.GetBaseTimeout() * time.Duration(c.members.GetVoterCount()+1)
-	return c.queue.hasForwardBefore(c.Clock.Now.Add(-time.Duration(0.75 * float64(lateDelay) / float64(minTimeout) * float64(busyTimeout))))
+	return c.queue.hasForwardBefore(c.Clock.Now.Add(-c.pacemaker.GetLateDelayUnderLoad(c.Clock.Now) * 3 / 4))
 }
 
 // getRoom returns how much more the share of entry may take. One entry of any cost fits into any room.

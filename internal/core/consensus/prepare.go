@@ -58,7 +58,7 @@ func (c *Core) handleProposal(member int, vote *wire.Vote, block *operation.Bloc
 		return
 	}
 	if member == c.getPrimary() {
-		c.measureElapsed()
+		c.advancePacemaker()
 		c.monitor.transfers.startTime = time.Time{}
 	}
 	c.handlePrepare(member, vote, nil)
@@ -247,7 +247,7 @@ func (c *Core) prepareAnchor(blocks []*operation.Block) *wire.Vote {
 	vote := c.signBallot(c.buildBallot(wire.Phase_PHASE_PREPARE, c.voting.view, c.voting.anchor))
 	c.round.prepares.add(vote)
 	if len(blocks) > 0 {
-		c.startCommitSample(c.voting.anchor.Sequence)
+		c.pacemaker.StartCommitSample(c.Clock.Now, c.voting.anchor.Sequence)
 	}
 	return vote
 }

@@ -99,7 +99,7 @@ func (c *Core) isPipelineFull(window []*operation.Block) bool {
 }
 
 func (c *Core) getPipelineCost() int {
-	return min(pipelineCost+int(c.timeout.minRoundTrip.Milliseconds())*pipelineCostPerMillisecond, windowCost)
+	return min(pipelineCost+int(c.pacemaker.MinRoundTrip.Milliseconds())*pipelineCostPerMillisecond, windowCost)
 }
 
 // findAnsweredSequence returns the last committed block that delays no receipt, because this replica or a
@@ -114,8 +114,8 @@ func (c *Core) findAnsweredSequence() uint64 {
 func (c *Core) getPipelineInterval() time.Duration {
 	coreCount := min(cmp.Or(c.CoreCount, pipelineCoreCount), pipelineCoreCount)
 	extraInterval := minPipelineInterval*pipelineCoreCount/time.Duration(coreCount) - minPipelineInterval
-	if extraInterval > 0 && c.IsSaturated != nil && c.IsSaturated() {
+	if extraInterval > 0 && c.isSaturated() {
 		extraInterval *= 2
 	}
-	return max(minPipelineInterval+extraInterval, min(c.timeout.diskLatency/2, forwardDelay), 4*c.timeout.statedLatency/windowBlockCount)
+	return max(minPipelineInterval+extraInterval, min(c.pacemaker.Disk/2, maxDiskPipelineInterval), 4*c.pacemaker.Total/windowBlockCount)
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/rivenmoor/heptad/internal/core/pacemaker"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -52,8 +53,8 @@ const (
 type requestQueue struct {
 	entries map[wire.Digest]*queueEntry
 	sources []*queueSource
-	// cost covers every entry, proposed or not.
-	cost int
+	// cost covers every entry, proposed or not. largeRequestBytes covers those above smallMessageBytes.
+	cost, largeRequestBytes int
 	// writes and commands are served in separate blocks (M1).
 	writes, commands sourceGroup
 	wasCommandBatch  bool
@@ -76,13 +77,22 @@ type queueEntry struct {
 
 	arrivalIndex uint64
 	arrivalTime  time.Time
-	// waitStart and forwardStart are readings of primaryMonitor.elapsed.
-	waitStart, forwardStart time.Duration
+	// arrivalQueueCost is the cost of the queue after the entry was added.
+	arrivalQueueCost        int
+	waitStart, forwardStart pacemaker.Ticks
 	// sendTime is zero unless the entry was forwarded in this view.
 	sendTime time.Time
 }
 
 func (e *queueEntry) isWaiting() bool { return len(e.slots) > 0 }
+
+// getLargeBytes returns the size of a request whose transfer can take longer than a round trip, or 0.
+func (e *queueEntry) getLargeBytes() int {
+	if byteCount := len(e.request.Encoded); byteCount > smallMessageBytes {
+		return byteCount
+	}
+	return 0
+}
 
 func newRequestQueue() *requestQueue {
 	return &requestQueue{entries: map[wire.Digest]*queueEntry{}, committed: map[wire.Digest]uint64{}}
@@ -113,11 +123,11 @@ func (q *requestQueue) getCommittedSequence(digest wire.Digest) uint64 {
 }
 
 // admit reports whether the queue holds the request now, or has recently seen its commit.
-func (q *requestQueue) admit(source *queueSource, identity string, request *operation.Request, now time.Time, elapsed time.Duration) bool {
+func (q *requestQueue) admit(source *queueSource, identity string, request *operation.Request, now time.Time, ticks pacemaker.Ticks) bool {
 	if q.entries[request.Digest] != nil || q.getCommittedSequence(request.Digest) != 0 {
 		return true
 	}
-	entry := &queueEntry{request: request, cost: request.ComputeCost(), owner: source, identity: identity, arrivalTime: now, waitStart: elapsed}
+	entry := &queueEntry{request: request, cost: request.ComputeCost(), owner: source, identity: identity, arrivalTime: now, waitStart: ticks}
 	if !source.reserveRoom(entry, now) {
 		return false
 	}
@@ -161,6 +171,8 @@ func (q *requestQueue) add(entry *queueEntry) {
 	q.arrivalCount++
 	entry.arrivalIndex, q.entries[entry.request.Digest] = q.arrivalCount, entry
 	q.cost += entry.cost
+	q.largeRequestBytes += entry.getLargeBytes()
+	entry.arrivalQueueCost = q.cost
 }
 
 func (q *requestQueue) remove(entry *queueEntry) {
@@ -169,6 +181,7 @@ func (q *requestQueue) remove(entry *queueEntry) {
 		entry.owner.releaseRoom(entry)
 	}
 	q.cost -= entry.cost
+	q.largeRequestBytes -= entry.getLargeBytes()
 	delete(q.entries, entry.request.Digest)
 }
 

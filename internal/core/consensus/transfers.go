@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/pacemaker"
+)
 
 // A large message can take longer on a slow link than every timeout that derives from round trips (O9).
 const (
@@ -10,10 +14,6 @@ const (
 	maxTransferGap = time.Second
 	// smallMessageBytes take no longer than a round trip.
 	smallMessageBytes = 32 << 10
-	// A primary can imitate a slow link. So transfers excuse it for maxTransferDebt, of which other time repays one
-	// part in transferDebtDecay.
-	maxTransferDebt   = 20 * time.Second
-	transferDebtDecay = 5
 )
 
 // primaryTransfers tracks the large messages between this replica and the primary of its view.
@@ -22,9 +22,6 @@ type primaryTransfers struct {
 	startTime, progressTime time.Time
 	// forwardEnd is when the requests that this replica has forwarded must have arrived.
 	forwardEnd time.Time
-	debt       time.Duration
-	// isExhausted holds from maxTransferDebt until the debt is repaid.
-	isExhausted bool
 }
 
 func computeTransferTime(byteCount int) time.Duration {
@@ -33,11 +30,11 @@ func computeTransferTime(byteCount int) time.Duration {
 
 // HandleArrivingBytes takes byteCount further bytes of a member's incomplete message.
 func (c *Core) HandleArrivingBytes(member, byteCount int) {
-	c.measureElapsed()
+	c.advancePacemaker()
 	sender, now := &c.peers[member], c.Clock.Now
 	wasIdle := now.Sub(sender.transferEnd) > maxTransferGap
 	sender.transferEnd = now.Add(min(max(0, sender.transferEnd.Sub(now))+computeTransferTime(byteCount), maxTransferGap))
-	if transfers := &c.monitor.transfers; member == c.getPrimary() && !transfers.isExhausted {
+	if transfers := &c.monitor.transfers; member == c.getPrimary() {
 		if transfers.startTime.IsZero() || wasIdle {
 			transfers.startTime = now
 		}
@@ -46,18 +43,21 @@ func (c *Core) HandleArrivingBytes(member, byteCount int) {
 }
 
 // IsAwaitingResponse reports whether the response to a request of sendTime may still be on its way: timeout has
-// not passed, or the source's bytes are arriving. A source that trickles them gains at most maxTimeout.
+// not passed, or the source's bytes are arriving. A source that trickles them gains at most pacemaker.MaxTimeout.
 func (c *Core) IsAwaitingResponse(source int, sendTime time.Time, timeout time.Duration) bool {
-	return !c.Clock.IsDue(sendTime.Add(timeout)) || c.IsTransferring(source) && !c.Clock.IsDue(sendTime.Add(timeout+maxTimeout))
+	return !c.Clock.IsDue(sendTime.Add(timeout)) || c.IsTransferring(source) && !c.Clock.IsDue(sendTime.Add(timeout+pacemaker.MaxTimeout))
 }
 
 // IsTransferring reports that a large message of member is arriving.
 func (c *Core) IsTransferring(member int) bool { return !c.Clock.IsDue(c.peers[member].transferEnd) }
 
-// IsReceivingProposal reports that a large message of the primary is arriving.
+// IsReceivingProposal reports that a large message of the primary is arriving, within its allowance.
 func (c *Core) IsReceivingProposal() bool {
-	transfers := &c.monitor.transfers
-	return !transfers.startTime.IsZero() && !transfers.isExhausted && c.IsTransferring(c.getPrimary())
+	return c.isPrimarySending() && c.pacemaker.IsTransferAllowed(c.getTransferAllowance())
+}
+
+func (c *Core) isPrimarySending() bool {
+	return !c.monitor.transfers.startTime.IsZero() && c.IsTransferring(c.getPrimary())
 }
 
 // GetProposalTransferTime returns how long that message has taken so far. A replica states it as it does a slow
@@ -77,16 +77,18 @@ func (c *Core) recordForwardedBytes(byteCount int) {
 
 // isForwardInTransit reports that the primary states that it is receiving the forwarded requests, and may well be.
 func (c *Core) isForwardInTransit() bool {
-	transfers := &c.monitor.transfers
-	return c.peers[c.getPrimary()].status.GetIsReceiving() && !transfers.isExhausted && c.Clock.Now.Before(transfers.forwardEnd)
+	return c.peers[c.getPrimary()].status.GetIsReceiving() && c.Clock.Now.Before(c.monitor.transfers.forwardEnd)
 }
 
-func (c *Core) chargeTransferTime(duration time.Duration) {
-	transfers := &c.monitor.transfers
-	if c.IsReceivingProposal() || c.isForwardInTransit() {
-		transfers.debt += duration
-	} else {
-		transfers.debt = max(0, transfers.debt-duration/transferDebtDecay)
+// getTransferAllowance returns for how long a transfer from or to the primary stops the pacemaker, or 0 if there
+// is none. A Byzantine primary can imitate a slow link, so only the bytes of requests that this replica holds count.
+func (c *Core) getTransferAllowance() time.Duration {
+	switch {
+	case !c.isPrimarySending() && !c.isForwardInTransit():
+		return 0
+	case len(c.queue.entries) == 0:
+		return pacemaker.MaxTransferTime // No write waits.
+	default:
+		return computeTransferTime(smallMessageBytes + 2*c.queue.largeRequestBytes) // To the primary and back.
 	}
-	transfers.isExhausted = transfers.debt >= maxTransferDebt || transfers.isExhausted && transfers.debt > 0
 }

@@ -17,7 +17,7 @@ const newViewDomain wire.Domain = "new-view"
 func (c *Core) GetRequestedView() uint64 {
 	requestedView := c.voting.view
 	if c.isSuspecting() {
-		requestedView++
+		requestedView = c.findNextView()
 	}
 	return max(requestedView, c.FindKthHighest(c.members.GetFaultCount()+1, requestedView, (*wire.Status).GetRequestedView))
 }

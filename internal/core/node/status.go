@@ -87,7 +87,7 @@ func (n *Node) sendStatuses() {
 	}
 	reporter.isDue, reporter.dueMembers, reporter.sentRequestedView, reporter.lastSendTime = false, 0, requestedView, n.clock.Now
 
-	checkpoints := n.checkpoints.buildStatements()
+	checkpoints, unreachableMembers := n.checkpoints.buildStatements(), n.core.GetUnreachableMembers()
 	for member := range n.peers {
 		// A removed member that is still running may need these statements to finish its last epoch.
 		if member == n.self || !isForAll && !dueMembers.Has(member) || n.members.IsRemoved(member) && n.peers[member].binding == nil {
@@ -109,6 +109,7 @@ func (n *Node) sendStatuses() {
 			IsLeaving:          reporter.isLeaving,
 			IsRestartedPrimary: n.core.IsRestartedPrimary(),
 			IsReceiving:        n.core.IsTransferring(member),
+			UnreachableMembers: unreachableMembers,
 			IsDiskStalled:      n.isDiskStalled(),
 			LogFetchSequence:   n.getLogFetchSequence(),
 			LeasedLogSequence:  n.getLeasedLogSequence(),

@@ -50,7 +50,7 @@ func (s *Simulation) moveBytes() {
 		if !open.sender.isRunning() || !open.receiver.isRunning() || open.receiver.inbound[open.sender.member] != open {
 			open.queue = nil
 		}
-		uplinkBytes := computeStepBytes(s.options.LinkBytesPerSecond)
+		uplinkBytes := computeStepBytes(s.getUplinkBytesPerSecond(open.sender))
 		downlinkBytes := computeStepBytes(cmp.Or(open.receiver.downlinkBytesPerSecond, s.options.LinkBytesPerSecond))
 		s.moveConnectionBytes(open, min(uplinkBytes/sendingCounts[open.sender.machine], downlinkBytes/receivingCounts[open.receiver.machine]))
 	}
@@ -66,11 +66,11 @@ func (s *Simulation) moveConnectionBytes(open *connection, byteCount int) {
 		open.receiver.receivedBytes += movedBytes
 		if byteCount, message.remainingBytes = byteCount-movedBytes, message.remainingBytes-movedBytes; message.remainingBytes == 0 {
 			open.queue = open.queue[1:]
-			s.transmit(&open.lastArrivalTime, func() { s.deliverMessage(open, message.encoded) })
+			s.transmit(open, func() { s.deliverMessage(open, message.encoded) })
 		} else if open.arrivingBytes += movedBytes; len(message.encoded) > movedBytes && s.now-open.progressTime >= 10*time.Millisecond {
 			event := node.BytesArriving{Member: open.sender.member, ByteCount: open.arrivingBytes}
 			open.arrivingBytes, open.progressTime = 0, s.now
-			s.transmit(&open.lastArrivalTime, func() { open.receiver.handleEvent(event) })
+			s.transmit(open, func() { open.receiver.handleEvent(event) })
 		}
 	}
 }

@@ -51,17 +51,6 @@ func TestReturningReplicaFollowsListsThatItsVotersHaveLeft(t *testing.T) {
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, s.ledger.getLatestEpoch().IsVoter(returning)) })
 }
 
-// Two members state fast disks and do not vote, so the quorum needs two slow ones.
-func TestDisksThatBecomeSlowDeposeNoPrimary(t *testing.T) {
-	s := startClusterWithOptions(t, buildLocalOptions(5, 6))
-	dropMessages(s, func(packet Packet) bool { return packet.From >= 5 && !isMessageKind(packet, "status") })
-	s.SetDiskLatency(3, 1500*time.Millisecond)
-	s.SetDiskLatency(4, 1500*time.Millisecond)
-	write := s.Put(0)
-	require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, s.GetNotices(node.NoticeViewEntered)) })
-}
-
 // Two members have prepared the put, and the disks of the others take no record.
 func TestKeyWithOverdueWriteIsReadableOnFullDisks(t *testing.T) {
 	s := startCluster(t, 4)

@@ -177,22 +177,21 @@ func (s *Simulation) transmitMessage(sender *process, to int, encoded []byte) (i
 			message, err := wire.DecodePeerMessage(encoded)
 			s.queueMessage(open, encoded, err == nil && node.IsBulkMessage(message))
 			isInTransit = true
-		case s.transmit(&open.lastArrivalTime, func() { s.deliverMessage(open, encoded) }):
+		case s.transmit(open, func() { s.deliverMessage(open, encoded) }):
 			isInTransit = true
 		}
 	}
 	return isInTransit
 }
 
-// transmit schedules zero, one or two deliveries on an ordered stream whose latest arrival is at
-// *lastArrivalTime.
-func (s *Simulation) transmit(lastArrivalTime *time.Duration, deliver func()) (isInTransit bool) {
+// transmit schedules zero, one or two deliveries on a connection.
+func (s *Simulation) transmit(open *connection, deliver func()) (isInTransit bool) {
 	faults := s.network.faults
 	if s.random.drawBool(faults.LossProbability) {
 		return false
 	}
-	*lastArrivalTime = max(*lastArrivalTime, s.now+s.random.drawLatency(s.options.NetworkLatency))
-	delay := *lastArrivalTime - s.now
+	open.lastArrivalTime = max(open.lastArrivalTime, s.now+s.drawLinkLatency(open.sender, open.receiver))
+	delay := open.lastArrivalTime - s.now
 	if s.random.drawBool(faults.DuplicationProbability) {
 		s.scheduleAfter(delay+s.random.drawDuration(0, faults.MaxDelay), deliver)
 	}

@@ -27,6 +27,7 @@ type Options struct {
 
 	// Mean latencies. NetworkLatency is one way.
 	NetworkLatency, DiskLatency time.Duration
+	Sites                       Sites
 	// LinkBytesPerSecond, if not zero, limits what each replica sends to its peers, and what it receives from them.
 	LinkBytesPerSecond int
 	LaneLatencies      [node.LaneCount]time.Duration

@@ -22,6 +22,7 @@ const (
 
 // process does for one run of a node what internal/server/replica does with sockets, disks and timers.
 type process struct {
+	linkFaults
 	*machine
 	server
 	simulation    *Simulation

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -58,4 +59,15 @@ func TestV4HeartbeatIntervalDoesNotGrowWithTimeout(t *testing.T) {
 	require.Zero(t, s.GetPrimary())
 	dropMessages(s, func(packet Packet) bool { return packet.From == 0 && !isMessageKind(packet, "status") })
 	require.NoError(t, s.RunUntil(8*time.Second, func() bool { return s.GetPrimary() != 0 }))
+}
+
+// Two members state fast disks and do not vote, so the quorum needs two slow ones.
+func TestDisksThatBecomeSlowDeposeNoPrimary(t *testing.T) {
+	s := startClusterWithOptions(t, buildLocalOptions(5, 6))
+	dropMessages(s, func(packet Packet) bool { return packet.From >= 5 && !isMessageKind(packet, "status") })
+	s.SetDiskLatency(3, 1500*time.Millisecond)
+	s.SetDiskLatency(4, 1500*time.Millisecond)
+	write := s.Put(0)
+	require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
+	require.Empty(t, s.GetNotices(node.NoticeViewEntered))
 }

@@ -78,7 +78,7 @@ func (k *socket) Flush() {
 		return
 	}
 	s, faults, messages := k.simulation, k.simulation.network.faults, k.unflushed
-	delay := s.random.drawLatency(s.options.NetworkLatency)
+	delay := s.drawLinkLatency(k.owner, k.peer.owner)
 	if s.random.drawBool(faults.LossProbability) {
 		delay += s.random.drawDuration(0, 10*retransmissionInterval)
 	}

@@ -1,0 +1,66 @@
+package simulator
+
+import (
+	"cmp"
+	"time"
+)
+
+// Sites places the replicas and hosts in data centers. With the zero value, every link has Options.NetworkLatency.
+type Sites struct {
+	// RoundTrips is indexed by two sites. Links within one site have Options.NetworkLatency.
+	RoundTrips  [][]time.Duration
+	MemberSites []int
+	HostSite    int
+}
+
+// BuildConsortiumSites returns the sites of workloads/consortium.json, with all hosts at hostSite.
+func BuildConsortiumSites(hostSite int) Sites {
+	const ms = time.Millisecond
+	return Sites{
+		RoundTrips: [][]time.Duration{
+			{0, 31 * ms, 39 * ms, 78 * ms},
+			{31 * ms, 0, 26 * ms, 43 * ms},
+			{39 * ms, 26 * ms, 0, 57 * ms},
+			{78 * ms, 43 * ms, 57 * ms, 0},
+		},
+		MemberSites: []int{0, 0, 1, 1, 2, 2, 3},
+		HostSite:    hostSite,
+	}
+}
+
+// getSite returns the site of a process, or that of the hosts if owner is nil.
+func (s Sites) getSite(owner *process) int {
+	if owner == nil || len(s.MemberSites) == 0 {
+		return s.HostSite
+	}
+	return s.MemberSites[owner.member%len(s.MemberSites)]
+}
+
+// linkFaults degrade all links of one process.
+type linkFaults struct {
+	// retransmissionProbability is the share of the messages between sites that arrive a round trip late, and delay those behind them.
+	retransmissionProbability float64
+	// uplinkBytesPerSecond, if not zero, replaces Options.LinkBytesPerSecond for what the process sends.
+	uplinkBytesPerSecond int
+}
+
+// drawLinkLatency returns the one-way latency of a message. A nil process stands for a host.
+func (s *Simulation) drawLinkLatency(sender, receiver *process) time.Duration {
+	sites := s.options.Sites
+	senderSite, receiverSite := sites.getSite(sender), sites.getSite(receiver)
+	latency := s.random.drawLatency(s.options.NetworkLatency)
+	if senderSite == receiverSite {
+		return latency
+	}
+	roundTrip := sites.RoundTrips[senderSite][receiverSite]
+	for _, end := range []*process{sender, receiver} {
+		for end != nil && end.retransmissionProbability > 0 && s.random.drawBool(end.retransmissionProbability) {
+			latency += roundTrip * 5 / 4 // TCP's loss detection waits a quarter of a round trip for reordering.
+		}
+	}
+	return latency + roundTrip/2
+}
+
+func (s *Simulation) getUplinkBytesPerSecond(sender *process) int {
+	return cmp.Or(sender.uplinkBytesPerSecond, s.options.LinkBytesPerSecond)
+}
