@@ -143,8 +143,8 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 		},
 		"forged snapshot": {
 			duration: "3s", valueBytes: 64 << 10, settings: `"checkpoint_interval_blocks": 16, "retained_log_bytes": 1,`,
-			// A transfer begins once any two peers state a checkpoint, and may end before the third does. These liars vote correctly.
-			faults:        formatModeFault("byzantine", "[0, 1]", "forge_catch_up") + `, {"at": "200ms", "action": "wipe", "target": 3, "duration": "500ms"}`,
+			// A transfer begins once any two peers state a checkpoint, and may end before the third does. The primary is asked last. These liars vote correctly.
+			faults:        formatModeFault("byzantine", "[1, 2]", "forge_catch_up") + `, {"at": "200ms", "action": "wipe", "target": 3, "duration": "500ms"}`,
 			expectedRules: []string{"notice.snapshot_installed"}, randomDetail: "forged_snapshot_parts", dependentRule: "rejected.C2",
 		},
 		"deny_writes": {

@@ -906,7 +906,8 @@ type Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	StateDigest   []byte                 `protobuf:"bytes,2,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
-	IsReleased    bool                   `protobuf:"varint,3,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"` // The sender vouches for the digest but can no longer serve the state.
+	IsReleased    bool                   `protobuf:"varint,3,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`            // The sender vouches for the digest but can no longer serve the state.
+	LaterLogBytes uint64                 `protobuf:"varint,4,opt,name=later_log_bytes,json=laterLogBytes,proto3" json:"later_log_bytes,omitempty"` // In a Status: the size of the blocks after it that the sender retains (C2).
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -962,6 +963,13 @@ func (x *Checkpoint) GetIsReleased() bool {
 	return false
 }
 
+func (x *Checkpoint) GetLaterLogBytes() uint64 {
+	if x != nil {
+		return x.LaterLogBytes
+	}
+	return 0
+}
+
 // Status is a member's periodic direct statement (O7). The latest replaces all earlier ones.
 type Status struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
@@ -990,6 +998,8 @@ type Status struct {
 	// The sender is fetching the checkpoint at this block, or replaying the log after one, and needs the later blocks. 0 if not.
 	LeasedLogSequence  uint64 `protobuf:"varint,31,opt,name=leased_log_sequence,json=leasedLogSequence,proto3" json:"leased_log_sequence,omitempty"`
 	UnreachableMembers uint64 `protobuf:"varint,40,opt,name=unreachable_members,json=unreachableMembers,proto3" json:"unreachable_members,omitempty"` // Bit i is set if the sender does not hear member i (V1).
+	MissingLogBytes    uint64 `protobuf:"varint,32,opt,name=missing_log_bytes,json=missingLogBytes,proto3" json:"missing_log_bytes,omitempty"`        // The size of the retained blocks after the receiver's committed_sequence (C2).
+	HasLogBacklog      bool   `protobuf:"varint,33,opt,name=has_log_backlog,json=hasLogBacklog,proto3" json:"has_log_backlog,omitempty"`              // The sender has yet to request much of the log, and needs no proposals (O9).
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1192,11 +1202,26 @@ func (x *Status) GetUnreachableMembers() uint64 {
 	return 0
 }
 
+func (x *Status) GetMissingLogBytes() uint64 {
+	if x != nil {
+		return x.MissingLogBytes
+	}
+	return 0
+}
+
+func (x *Status) GetHasLogBacklog() bool {
+	if x != nil {
+		return x.HasLogBacklog
+	}
+	return false
+}
+
 // LogRequest asks for committed blocks (C1).
 type LogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstSequence uint64                 `protobuf:"varint,1,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	LastSequence  uint64                 `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	MaxBytes      uint32                 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"` // The response ends at the next certificate after this size. 0 leaves it to the sender.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1241,6 +1266,13 @@ func (x *LogRequest) GetFirstSequence() uint64 {
 func (x *LogRequest) GetLastSequence() uint64 {
 	if x != nil {
 		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *LogRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
 	}
 	return 0
 }
@@ -2007,13 +2039,14 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\fBlockRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12%\n" +
-	"\x0eancestor_count\x18\x03 \x01(\rR\rancestorCount\"l\n" +
+	"\x0eancestor_count\x18\x03 \x01(\rR\rancestorCount\"\x94\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fstate_digest\x18\x02 \x01(\fR\vstateDigest\x12\x1f\n" +
 	"\vis_released\x18\x03 \x01(\bR\n" +
-	"isReleased\"\xdf\a\n" +
+	"isReleased\x12&\n" +
+	"\x0flater_log_bytes\x18\x04 \x01(\x04R\rlaterLogBytes\"\xb3\b\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x12%\n" +
@@ -2043,11 +2076,14 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\x10is_disk_in_doubt\x18\x15 \x01(\bR\risDiskInDoubt\x12.\n" +
 	"\x13member_list_version\x18\x1e \x01(\x04R\x11memberListVersion\x12.\n" +
 	"\x13leased_log_sequence\x18\x1f \x01(\x04R\x11leasedLogSequence\x12/\n" +
-	"\x13unreachable_members\x18( \x01(\x04R\x12unreachableMembers\"X\n" +
+	"\x13unreachable_members\x18( \x01(\x04R\x12unreachableMembers\x12*\n" +
+	"\x11missing_log_bytes\x18  \x01(\x04R\x0fmissingLogBytes\x12&\n" +
+	"\x0fhas_log_backlog\x18! \x01(\bR\rhasLogBacklog\"u\n" +
 	"\n" +
 	"LogRequest\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12#\n" +
-	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\"U\n" +
+	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\"U\n" +
 	"\vLogResponse\x12\x16\n" +
 	"\x06blocks\x18\x01 \x03(\fR\x06blocks\x12.\n" +
 	"\x06commit\x18\x02 \x01(\v2\x16.heptad.v1.CertificateR\x06commit\"A\n" +

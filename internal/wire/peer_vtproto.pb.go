@@ -349,6 +349,7 @@ func (m *Checkpoint) CloneVT() *Checkpoint {
 	r := new(Checkpoint)
 	r.Sequence = m.Sequence
 	r.IsReleased = m.IsReleased
+	r.LaterLogBytes = m.LaterLogBytes
 	if rhs := m.StateDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -393,6 +394,8 @@ func (m *Status) CloneVT() *Status {
 	r.MemberListVersion = m.MemberListVersion
 	r.LeasedLogSequence = m.LeasedLogSequence
 	r.UnreachableMembers = m.UnreachableMembers
+	r.MissingLogBytes = m.MissingLogBytes
+	r.HasLogBacklog = m.HasLogBacklog
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]*Checkpoint, len(rhs))
 		for k, v := range rhs {
@@ -418,6 +421,7 @@ func (m *LogRequest) CloneVT() *LogRequest {
 	r := new(LogRequest)
 	r.FirstSequence = m.FirstSequence
 	r.LastSequence = m.LastSequence
+	r.MaxBytes = m.MaxBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1195,6 +1199,9 @@ func (this *Checkpoint) EqualVT(that *Checkpoint) bool {
 	if this.IsReleased != that.IsReleased {
 		return false
 	}
+	if this.LaterLogBytes != that.LaterLogBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1294,6 +1301,12 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.LeasedLogSequence != that.LeasedLogSequence {
 		return false
 	}
+	if this.MissingLogBytes != that.MissingLogBytes {
+		return false
+	}
+	if this.HasLogBacklog != that.HasLogBacklog {
+		return false
+	}
 	if this.UnreachableMembers != that.UnreachableMembers {
 		return false
 	}
@@ -1317,6 +1330,9 @@ func (this *LogRequest) EqualVT(that *LogRequest) bool {
 		return false
 	}
 	if this.LastSequence != that.LastSequence {
+		return false
+	}
+	if this.MaxBytes != that.MaxBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2801,6 +2817,11 @@ func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LaterLogBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LaterLogBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsReleased {
 		i--
 		if m.IsReleased {
@@ -2862,6 +2883,25 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.HasLogBacklog {
+		i--
+		if m.HasLogBacklog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.MissingLogBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingLogBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.LeasedLogSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeasedLogSequence))
@@ -3078,6 +3118,11 @@ func (m *LogRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBytes))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.LastSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSequence))
@@ -4119,6 +4164,9 @@ func (m *Checkpoint) SizeVT() (n int) {
 	if m.IsReleased {
 		n += 2
 	}
+	if m.LaterLogBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LaterLogBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4202,6 +4250,12 @@ func (m *Status) SizeVT() (n int) {
 	if m.LeasedLogSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeasedLogSequence))
 	}
+	if m.MissingLogBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissingLogBytes))
+	}
+	if m.HasLogBacklog {
+		n += 3
+	}
 	if m.UnreachableMembers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachableMembers))
 	}
@@ -4220,6 +4274,9 @@ func (m *LogRequest) SizeVT() (n int) {
 	}
 	if m.LastSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSequence))
+	}
+	if m.MaxBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6556,6 +6613,25 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReleased = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaterLogBytes", wireType)
+			}
+			m.LaterLogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LaterLogBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7084,6 +7160,45 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingLogBytes", wireType)
+			}
+			m.MissingLogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingLogBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLogBacklog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLogBacklog = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableMembers", wireType)
@@ -7188,6 +7303,25 @@ func (m *LogRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBytes", wireType)
+			}
+			m.MaxBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10639,6 +10773,25 @@ func (m *Checkpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsReleased = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaterLogBytes", wireType)
+			}
+			m.LaterLogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LaterLogBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11167,6 +11320,45 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingLogBytes", wireType)
+			}
+			m.MissingLogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingLogBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLogBacklog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLogBacklog = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableMembers", wireType)
@@ -11271,6 +11463,25 @@ func (m *LogRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBytes", wireType)
+			}
+			m.MaxBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -46,7 +46,9 @@ func (c *Core) proposeBlock() {
 // and fetch it again, so their links would need more than twice the rate of the writes (O9).
 func (c *Core) sendProposal(message *wire.PeerMessage, sequence uint64) {
 	for _, member := range c.Outbox.recipients {
-		if status := c.peers[member].status; status.GetLogFetchSequence() == 0 || sequence-min(sequence, status.CommittedSequence) <= holdBlockCount {
+		status := c.peers[member].status
+		canHold := status.GetLogFetchSequence() == 0 || sequence-min(sequence, status.CommittedSequence) <= holdBlockCount
+		if canHold && !status.GetHasLogBacklog() {
 			c.Outbox.Send(member, message)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/catchup"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -25,9 +26,6 @@ const (
 	// though they persist at different times.
 	recentCheckpointCount = 3
 	maxStatedDigestCount  = 32
-	// logOverrunFactor bounds the log when Byzantine members state no checkpoints while correct
-	// ones are cut off. Those then catch up by snapshot.
-	logOverrunFactor = 4
 )
 
 // ErrStateDiverged reports that a correct member has another state than this replica (O6).
@@ -148,47 +146,19 @@ func (n *Node) maintainCheckpoints() {
 	n.releaseCheckpoints(recentCheckpointCount)
 	n.backups.expireLease(n.clock.Now)
 
-	// Once q members hold a checkpoint, f+1 correct ones can state it or a later one, so nobody needs
-	// the blocks before it (C2).
 	latest := n.checkpoints.getLatestSequence()
 	certified := n.getCertifiedSequence()
 	for len(n.checkpoints.digests) > 0 && n.checkpoints.digests[0].Sequence < certified {
 		n.checkpoints.digests = n.checkpoints.digests[1:]
 	}
-	leasedSequence, leasedBytes := n.findLeasedLog(certified)
-	n.log.truncate(leasedSequence, n.limits.RetainedLogBytes)
-	n.log.truncate(certified, n.limits.RetainedLogBytes+leasedBytes)
-	n.log.truncate(latest, logOverrunFactor*max(n.limits.RetainedLogBytes, DefaultLimits().RetainedLogBytes)+leasedBytes)
-	n.truncateWAL(max(certified, min(latest, n.log.base.Sequence)))
+	n.compactLog(certified)
+	n.truncateWAL(max(certified, min(latest, n.log.GetBaseSequence())))
 }
 
 // getCertifiedSequence returns the last checkpoint that q members state, this replica included.
 func (n *Node) getCertifiedSequence() uint64 {
 	latest := n.checkpoints.getLatestSequence()
 	return min(latest, n.core.FindQuorumValue(latest, getLatestStatedCheckpoint))
-}
-
-// getLogLease returns the block after which member needs the log, or 0.
-func (n *Node) getLogLease(member int) uint64 {
-	if holder := n.peers[member]; n.clock.Now.Before(holder.logLeaseEnd) && !n.members.IsRemoved(member) {
-		return holder.leasedLogSequence
-	}
-	return 0
-}
-
-// findLeasedLog returns the block after which a member needs the log beside a checkpoint, and how many more bytes the log
-// may then have: twice the state. Otherwise a member whose transfer outlasts the log would fetch checkpoints forever (C2).
-func (n *Node) findLeasedLog(certifiedSequence uint64) (sequence uint64, byteCount int) {
-	sequence = certifiedSequence
-	for member := range n.peers {
-		if leased := n.getLogLease(member); leased != 0 && leased >= n.log.base.Sequence {
-			sequence = min(sequence, leased)
-		}
-	}
-	if pinned := n.checkpoints.pinned; sequence < certifiedSequence && len(pinned) > 0 {
-		byteCount = int(min(2*pinned[len(pinned)-1].GetByteCount(), uint64(n.limits.MaxLeasedLogBytes)))
-	}
-	return sequence, byteCount
 }
 
 func getLatestStatedCheckpoint(status *wire.Status) uint64 {
@@ -198,21 +168,11 @@ func getLatestStatedCheckpoint(status *wire.Status) uint64 {
 	return status.Checkpoints[len(status.Checkpoints)-1].GetSequence()
 }
 
-// findStatement returns what a status says about the checkpoint at sequence, or nil.
-func findStatement(status *wire.Status, sequence uint64) *wire.Checkpoint {
-	for _, checkpoint := range status.GetCheckpoints() {
-		if checkpoint.Sequence == sequence {
-			return checkpoint
-		}
-	}
-	return nil
-}
-
 func (n *Node) checkStateDigests() {
 	for _, snapshot := range n.checkpoints.pinned {
 		contradictionCount := 0
 		for _, status := range n.core.GetCountedStatuses() {
-			if digest := findStatement(status, snapshot.Sequence).GetStateDigest(); digest != nil && !bytes.Equal(digest, snapshot.Digest[:]) {
+			if digest := catchup.FindStatement(status, snapshot.Sequence).GetStateDigest(); digest != nil && !bytes.Equal(digest, snapshot.Digest[:]) {
 				contradictionCount++
 			}
 		}

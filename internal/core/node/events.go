@@ -138,7 +138,7 @@ const (
 	ExecutionLane Lane = iota
 	// CheckpointLane digests and persists checkpoints.
 	CheckpointLane
-	// TransferLane reads and writes snapshot chunks.
+	// TransferLane reads and writes snapshot chunks and the spilled log.
 	TransferLane
 	// LaneCount is the number of lanes.
 	LaneCount
@@ -225,6 +225,7 @@ const (
 	NoticeStateDamaged      NoticeKind = "state_damaged"
 	NoticeStateRepaired     NoticeKind = "state_repaired"
 	NoticeCheckpointSaved   NoticeKind = "checkpoint_saved"
+	NoticeLogSpillFailed    NoticeKind = "log_spill_failed"
 )
 
 // ServingState is what the client-facing side of a replica needs to know.

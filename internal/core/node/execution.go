@@ -18,8 +18,10 @@ const executionBatchBytes = 256 << 10
 type executionState struct {
 	// head is the last block whose execution this goroutine has seen.
 	head state.Head
-	// committed holds the blocks that are not executed yet. Those up to committedLog.releasedSequence can be.
+	// committed holds the blocks that are not executed yet. Those up to releasedSequence can be.
 	committed []*operation.Block
+	// releasedSequence is the last block that the core has released. No later one is exposed (O5).
+	releasedSequence uint64
 	// jobStartTime is zero while the execution lane is idle.
 	jobStartTime time.Time
 	// waitStartTime is zero unless maxPendingCheckpointCount checkpoints are pending.
@@ -35,16 +37,16 @@ type executedBlock struct {
 }
 
 func (n *Node) handleDecision(decision consensus.Decision) {
-	n.log.appendDecision(decision)
+	n.log.AppendDecision(decision)
 	n.execution.committed = append(n.execution.committed, decision.Blocks...)
 }
 
 func (n *Node) releaseDecisions(sequence uint64) {
-	n.log.releasedSequence = max(n.log.releasedSequence, sequence)
+	n.execution.releasedSequence = max(n.execution.releasedSequence, sequence)
 }
 
 func (n *Node) executeNextBatch() {
-	ready := n.execution.committed[:n.log.releasedSequence-n.execution.head.Sequence]
+	ready := n.execution.committed[:n.execution.releasedSequence-n.execution.head.Sequence]
 	if n.repair.isExecutionSuspended || n.isReplacingState() {
 		return
 	}

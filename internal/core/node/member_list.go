@@ -19,7 +19,7 @@ type listStatement struct {
 // Before that, a replica that starts on it may need the voters of the previous list to catch up.
 func (n *Node) confirmMemberList() {
 	steps, version := n.memberListSteps, n.confirmedListVersion
-	for version < uint64(len(steps)) && steps[version].Sequence < max(n.execution.head.Sequence, n.getConfirmedSequence()) {
+	for version < uint64(len(steps)) && steps[version].Sequence < max(n.execution.head.Sequence, n.fetcher.GetConfirmedSequence()) {
 		version++
 	}
 	if version > n.confirmedListVersion {
@@ -71,7 +71,6 @@ func (n *Node) handleListStatement(member int, statement listStatement) {
 	if chosen := quorum.ChooseMemberList(n.members, statements, n.clock.GetWallTime()); chosen != n.members {
 		n.core.SetTrustedMembers(chosen)
 		n.confirmedListVersion = chosen.Version
-		clear(n.catchUp.confirmations) // They were counted under the previous list.
 		n.adoptMembers()
 		n.updateVoting()
 	}

@@ -127,15 +127,15 @@ func (e MessageReceived) applyTo(n *Node) {
 	case *wire.PeerMessage_LogRequest:
 		n.serveLog(member, body.LogRequest)
 	case *wire.PeerMessage_LogResponse:
-		n.handleLogResponse(member, consensus.Decision{Blocks: message.Blocks, Commit: body.LogResponse.GetCommit()})
+		n.fetcher.HandleLogResponse(member, consensus.Decision{Blocks: message.Blocks, Commit: body.LogResponse.GetCommit()})
 	case *wire.PeerMessage_ExecutedQuery:
 		n.serveExecutedQuery(member, body.ExecutedQuery)
 	case *wire.PeerMessage_ExecutedAnswer:
-		n.handleExecutedAnswer(member, body.ExecutedAnswer)
+		n.fetcher.HandleExecutedAnswer(member, body.ExecutedAnswer)
 	case *wire.PeerMessage_SnapshotRequest:
 		n.serveSnapshot(member, body.SnapshotRequest)
 	case *wire.PeerMessage_SnapshotResponse:
-		n.handleSnapshotResponse(member, body.SnapshotResponse)
+		n.fetcher.HandleSnapshotResponse(member, body.SnapshotResponse)
 	case *wire.PeerMessage_RepairRequest:
 		n.serveRepair(member, body.RepairRequest)
 	case *wire.PeerMessage_RepairResponse:

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/catchup"
 	"github.com/rivenmoor/heptad/internal/core/consensus"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -26,6 +27,8 @@ type Config struct {
 	TrustedMembers *membership.MemberList
 	Store          mvcc.Store
 	Verifier       *signature.Verifier
+	// LogSpill holds the blocks that a lagging member needs beyond Limits.RetainedLogBytes. It may be nil.
+	LogSpill catchup.SpillStore
 	// Keys are the signing keys on the replica's disk.
 	Keys []SigningKey
 	// Records is the whole WAL, oldest first. All of it is durable.
@@ -52,15 +55,13 @@ type Config struct {
 type Limits struct {
 	// RetainedLogBytes is how much of the committed log stays in memory for lagging peers (O7).
 	RetainedLogBytes int
-	// MaxLeasedLogBytes bounds how much more stays for a peer that has fetched a checkpoint and needs the blocks after it (C2).
-	MaxLeasedLogBytes int
 	// SegmentBytes is the size at which a new WAL segment starts.
 	SegmentBytes int
 }
 
 // DefaultLimits returns the limits of a production replica.
 func DefaultLimits() Limits {
-	return Limits{RetainedLogBytes: 96 << 20, MaxLeasedLogBytes: 256 << 20, SegmentBytes: 32 << 20}
+	return Limits{RetainedLogBytes: 96 << 20, SegmentBytes: 32 << 20}
 }
 
 // Node is one replica. HandleEvent, TakeEffects, GetStatus and Close belong to one goroutine.
@@ -80,7 +81,7 @@ type Node struct {
 	effects Effects
 
 	wal         walTracker
-	log         committedLog
+	log         catchup.Log
 	execution   executionState
 	checkpoints checkpointState
 	backups     RequestedCheckpoints
@@ -91,8 +92,7 @@ type Node struct {
 	recovery    recoveryState
 	peers       []*peer
 	reporter    statusReporter
-	catchUp     catchUpState
-	transfer    *snapshotTransfer
+	fetcher     *catchup.Fetcher
 	scrub       scrubState
 	repair      repairState
 	// rebuild is nil unless damage keeps the replica from replaying its WAL.
@@ -151,11 +151,11 @@ func (n *Node) advance() {
 	n.checkSynchronized()
 	n.requestInterimKey()
 	n.rotateKeys()
-	n.advanceCatchUp()
+	n.fetcher.AdvanceLog()
 	n.advanceScrub()
 	n.advanceRepair()
 	n.advanceTransfer()
-	n.core.SetLogFetchSequence(n.getLogFetchSequence())
+	n.core.SetLogFetchSequence(n.fetcher.GetLogFetchSequence())
 	n.applyCheckpointLag()
 	n.core.Advance()
 	n.freshness.observeExecution(n.execution.head.Sequence, n.prepared.getPrepareTime(n.execution.head.Digest), n.clock.GetWallTime(), n.core.GetBaseTimeout())
@@ -193,12 +193,9 @@ func (n *Node) startJob(lane Lane, work func() (next func(), err error)) {
 	}})
 }
 
+func (n *Node) startTransferJob(work func() (next func(), err error)) { n.startJob(TransferLane, work) }
+
 func (n *Node) getEpoch() *membership.Epoch { return n.core.GetEpoch() }
 
 // getWeakQuorumSize returns f+1: any set of that many members has a correct one.
 func (n *Node) getWeakQuorumSize() int { return n.core.GetMembers().GetFaultCount() + 1 }
-
-// getConfirmedSequence returns a sequence number that some correct other member has executed.
-func (n *Node) getConfirmedSequence() uint64 {
-	return n.core.FindKthHighest(n.getWeakQuorumSize(), 0, (*wire.Status).GetExecutedSequence)
-}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/catchup"
 	"github.com/rivenmoor/heptad/internal/core/consensus"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
@@ -49,6 +50,9 @@ func openWithReplay(config Config, now time.Time) (*Node, error) {
 		clock:     consensus.Clock{Now: now},
 		keys:      keyring{keys: slices.Clone(config.Keys)},
 	}
+	n.log = catchup.Log{Store: config.LogSpill, StartJob: n.startTransferJob, HandleStoreError: func(err error) {
+		n.outbox.Notify(NoticeLogSpillFailed, n.self, "O7", err.Error())
+	}}
 	n.checkpoints.pause = config.PauseCheckpoint
 	if config.TrustedMembers != nil {
 		n.confirmedListVersion = config.TrustedMembers.Version
@@ -100,9 +104,9 @@ func (n *Node) restore(config Config) error {
 func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.MemberList) error {
 	head := n.machine.GetHead()
 	n.execution.head, n.execution.progressTime = head, n.clock.Now
-	n.log.releasedSequence = head.Sequence
-	if n.log.getLast() != getReference(head) {
-		n.log.reset(getReference(head))
+	n.execution.releasedSequence = head.Sequence
+	if n.log.GetLast() != getReference(head) {
+		n.log.Reset(getReference(head))
 	}
 	if replay.voting.GetEpoch() > head.Epoch.Number {
 		return fmt.Errorf("%w: it has started epoch %d, but the state is in epoch %d", ErrCorruptLog, replay.voting.GetEpoch(), head.Epoch.Number)
@@ -115,7 +119,7 @@ func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.Mem
 	durable := consensus.DurableState{
 		Epoch:    epoch,
 		HasEnded: epoch.Number < head.Epoch.Number,
-		Head:     consensus.Head{Reference: getReference(head), Time: head.Time, Commit: n.log.getLastCommit()},
+		Head:     consensus.Head{Reference: getReference(head), Time: head.Time, Commit: n.log.GetLastCommit()},
 		Voting:   replay.voting,
 		Lock:     replay.lock,
 	}
@@ -144,6 +148,15 @@ func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.Mem
 	if memberCount := n.core.GetMembers().GetMemberCount(); n.self < 0 || n.self >= memberCount {
 		return fmt.Errorf("member index %d is outside the member list of %d entries", n.self, memberCount)
 	}
+	n.fetcher = catchup.NewFetcher(catchup.Config{
+		Core:                   n.core,
+		Clock:                  &n.clock,
+		Outbox:                 n.outbox,
+		Database:               n.database,
+		StartJob:               n.startTransferJob,
+		GetMinSnapshotSequence: n.getMinTransferSequence,
+		GetOwnCheckpoints:      func() []*wire.Checkpoint { return n.checkpoints.digests },
+	})
 	return nil
 }
 
@@ -219,7 +232,7 @@ func (r *walReplay) applyCommit(commit *wire.Certificate) error {
 	})
 	// Below the checkpoint, a chain may start in a segment that was deleted.
 	if len(chain) > 0 {
-		n.log.appendDecision(consensus.Decision{Blocks: chain, Commit: commit})
+		n.log.AppendDecision(consensus.Decision{Blocks: chain, Commit: commit})
 	}
 	for _, block := range chain {
 		if err := r.executeBlock(block); err != nil {

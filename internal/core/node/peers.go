@@ -43,17 +43,13 @@ type peer struct {
 
 	servedBytes     *rate.Limiter
 	servingJobCount int
+	// damagedPartRequests wait for the next repair (C7).
+	damagedPartRequests []*wire.SnapshotRequest
 	// The member is fetching the checkpoint at leasedSequence.
 	leasedSequence uint64
 	leaseEnd       time.Time
-	// leasedLogSequence is from its latest status, and outlasts a reconnection.
-	leasedLogSequence uint64
-	logLeaseEnd       time.Time
-
-	// penaltyEnd is when the member may serve this replica again after it failed to.
-	penaltyEnd time.Time
-	// requestedSequences holds the first block of each of this replica's latest unanswered LogRequests.
-	requestedSequences []uint64
+	// snapshotLease covers the log after a snapshot that the member fetches, and lagLease that after its committed block.
+	snapshotLease, lagLease logLease
 }
 
 // adoptMembers adds the peers of a new member list, and ends the bindings under a replaced root.
@@ -118,7 +114,7 @@ func (n *Node) unbindPeer(member int, cause error, isDisconnected bool) {
 	n.peers[member].binding, n.peers[member].lapseCause = nil, cause
 	n.peers[member].listStatement = listStatement{}
 	n.core.ForgetMember(member, isDisconnected)
-	delete(n.catchUp.confirmations, member)
+	n.fetcher.ForgetMember(member)
 }
 
 // checkBinding ends a binding whose signing key is retired or whose certificates are revoked (K3).

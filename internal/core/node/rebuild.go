@@ -89,7 +89,7 @@ func openForRebuild(config Config, now time.Time, cause error) (*Node, error) {
 		database.Close()
 		return nil, err
 	}
-	n.database = database
+	n.database, n.fetcher.Database = database, database
 	n.rebuild = &rebuildState{progressTime: now, minSequence: max(1, findMinStateSequence(config))}
 	for _, record := range config.Records {
 		if saved := record.GetReplicaState(); saved != nil {
@@ -126,14 +126,14 @@ func (n *Node) advanceRebuild() {
 	}
 	n.advanceRepair()
 	if n.mustReplaceState() {
-		n.startTransfer()
+		n.fetcher.StartTransfer()
 	}
 	isIntact := !n.mustReplaceState() && len(n.database.ListDamagedChunks()) == 0
-	hasNoSource := n.transfer == nil && n.clock.IsDue(n.rebuild.progressTime.Add(rebuildRetryInterval))
+	hasNoSource := n.fetcher.GetTransfer() == nil && n.clock.IsDue(n.rebuild.progressTime.Add(rebuildRetryInterval))
 	if isVerified && (isIntact || (snapshot == nil && hasNoSource)) {
 		n.fail(errRebuildEnded)
 	}
-	if n.transfer != nil && n.mustReplaceState() {
+	if n.fetcher.GetTransfer() != nil && n.mustReplaceState() {
 		n.rebuild.progressTime = n.clock.Now
 		n.advanceTransfer()
 	}
@@ -144,8 +144,9 @@ func (n *Node) advanceRebuild() {
 }
 
 func (n *Node) installRebuiltState() {
-	n.transfer.isInstalling = true
-	restore := n.transfer.restore
+	transfer := n.fetcher.GetTransfer()
+	transfer.IsInstalling = true
+	restore := transfer.Restore
 	n.startJob(TransferLane, func() (func(), error) {
 		snapshot, err := restore.Finish()
 		if err != nil {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -15,9 +14,6 @@ import (
 const (
 	// repairRetryInterval separates the attempts to repair one chunk.
 	repairRetryInterval = 500 * time.Millisecond
-	// maxRepairTimeout bounds the wait for a silent peer. The fetch timeout grows with the very suspension that
-	// the repair ends.
-	maxRepairTimeout = 2 * time.Second
 	// repairKeyBytes is charged for the lookup of one requested key.
 	repairKeyBytes = 512
 )
@@ -31,14 +27,12 @@ type repairState struct {
 	isExecutionSuspended, isCheckpointSuspended bool
 }
 
-// repairAttempt asks all peers at once: damage is mostly a single value, and execution may be waiting.
+// repairAttempt is one RepairRequest and the jobs that belong to it.
 type repairAttempt struct {
 	id    uint64
 	chunk *mvcc.DamagedChunk
 	// repair is nil until the request is sent. Only jobs use it.
 	repair          *mvcc.ChunkRepair
-	sendTime        time.Time
-	awaitedMembers  quorum.MemberSet
 	runningJobCount int
 }
 
@@ -74,7 +68,7 @@ func (n *Node) advanceRepair() {
 		repair.resumeWork()
 		return
 	}
-	if attempt := repair.attempt; attempt != nil && attempt.runningJobCount == 0 && !n.isAwaitingValues(attempt) {
+	if attempt := repair.attempt; attempt != nil && attempt.runningJobCount == 0 && !n.fetcher.IsAwaitingValues() {
 		n.failRepairAttempt(attempt)
 	}
 	for _, chunk := range n.database.ListDamagedChunks() {
@@ -83,18 +77,8 @@ func (n *Node) advanceRepair() {
 		}
 	}
 	if n.mustReplaceState() {
-		n.startTransfer()
+		n.fetcher.StartTransfer()
 	}
-}
-
-func (n *Node) isAwaitingValues(attempt *repairAttempt) bool {
-	timeout := min(n.getFetchTimeout(1), maxRepairTimeout)
-	for member := range n.peers {
-		if attempt.awaitedMembers.Has(member) && n.core.IsAwaitingResponse(member, attempt.sendTime, timeout) {
-			return true
-		}
-	}
-	return false
 }
 
 func describeChunk(chunk *mvcc.DamagedChunk) string {
@@ -124,23 +108,17 @@ func (n *Node) startRepairAttempt(chunk *mvcc.DamagedChunk) {
 
 func (n *Node) requestValues(attempt *repairAttempt, repair *mvcc.ChunkRepair, keys []byte) {
 	attempt.runningJobCount--
-	attempt.repair, attempt.sendTime = repair, n.clock.Now
-	request := &wire.RepairRequest{Id: attempt.id, Sequence: attempt.chunk.Sequence, Keys: keys}
-	message := &wire.PeerMessage{Body: &wire.PeerMessage_RepairRequest{RepairRequest: request}}
-	for member, status := range n.core.GetCountedStatuses() {
-		if status != nil {
-			attempt.awaitedMembers.Add(member)
-			n.outbox.Send(member, message)
-		}
+	attempt.repair = repair
+	if attempt == n.repair.attempt {
+		n.fetcher.RequestValues(&wire.RepairRequest{Id: attempt.id, Sequence: attempt.chunk.Sequence, Keys: keys})
 	}
 }
 
 func (n *Node) handleRepairResponse(member int, response *wire.RepairResponse) {
 	attempt := n.repair.attempt
-	if attempt == nil || attempt.id != response.GetId() || !attempt.awaitedMembers.Has(member) {
+	if attempt == nil || attempt.id != response.GetId() || !n.fetcher.AcceptValues(member, response) {
 		return
 	}
-	attempt.awaitedMembers.Remove(member)
 	attempt.runningJobCount++
 	n.startJob(TransferLane, func() (func(), error) {
 		isRepaired, err := attempt.repair.AddValues(response.Values)
@@ -163,6 +141,7 @@ func (n *Node) finishRepair(attempt *repairAttempt) {
 	n.removeDamagedChunk(attempt.chunk)
 	n.repair.attempt = nil
 	n.repair.resumeWork()
+	n.serveRepairedParts()
 	n.effects.HasReadStateChanged = true
 	n.outbox.Notify(NoticeStateRepaired, n.self, "C7", describeChunk(attempt.chunk))
 }

@@ -129,7 +129,7 @@ func (n *Node) needsNewKeys() (isNeeded bool, futureKey *SigningKey) {
 	if !isDue && !n.hasBegun(activeKey, n.clock.GetWallTime().UnixNano()) {
 		isDue, futureKey = true, activeKey
 	}
-	return isDue && n.getConfirmedSequence() <= n.execution.head.Sequence+maxRotationLag, futureKey
+	return isDue && n.fetcher.GetConfirmedSequence() <= n.execution.head.Sequence+maxRotationLag, futureKey
 }
 
 // rotateKeys replaces both signing keys when they are old, revoked or not to be trusted.
@@ -170,7 +170,7 @@ func (n *Node) rotateKeys() {
 // hasVotingQuorum reports whether the others can order a recovering replica's keys without it. If not, its
 // command could wait until the right disk is back, which lacks those keys. So at most f such commands wait (C5).
 func (n *Node) hasVotingQuorum() bool {
-	return n.countMembers(func(status *wire.Status) bool { return status.IsSynchronized && !status.IsRecovering }) >= n.members.GetQuorumSize()
+	return n.core.CountMembers(func(status *wire.Status) bool { return status.IsSynchronized && !status.IsRecovering }) >= n.members.GetQuorumSize()
 }
 
 func (n *Node) submitInstallKeys(generation uint64) {

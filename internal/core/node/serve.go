@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/catchup"
 	"github.com/rivenmoor/heptad/internal/core/consensus"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -15,15 +16,10 @@ import (
 const (
 	servedBytesPerSecond = 256 << 20
 	// minServedBytes is charged for a small message, which costs more than its bytes.
-	minServedBytes = 16 << 10
-	// logResponseBytes is the size after which a LogResponse ends at the next commit certificate.
-	logResponseBytes      = 2 << 20
-	logResponseBlockCount = wire.MaxLogResponseBlockCount / 4
-	maxServingJobCount    = 2 * partsPerSource
+	minServedBytes     = 16 << 10
+	maxServingJobCount = 2 * catchup.MaxRequestsPerSource
 	// A checkpoint stays pinned for leaseDuration after a peer's last request for it (C2).
 	leaseDuration = 15 * time.Second
-	// It and the later log also stay for logLeaseDuration after the last status that names them, to outlast an outage of the link.
-	logLeaseDuration = time.Minute
 )
 
 // canServe reports whether a member is within its rate. If not, its request is dropped.
@@ -53,7 +49,7 @@ func (n *Node) serveBlocks(member int, request *wire.BlockRequest) {
 		return
 	}
 	next := consensus.Reference{Sequence: request.Sequence, Digest: digest}
-	for count, byteCount := uint32(0), 0; count <= request.AncestorCount && count < logResponseBlockCount && byteCount < logResponseBytes; count++ {
+	for count, byteCount := uint32(0), 0; count <= request.AncestorCount && count < catchup.MaxResponseBlockCount && byteCount < catchup.MaxResponseBytes; count++ {
 		encoded, parent := n.findBlock(next)
 		if encoded == nil || !n.canServe(member) || next.Sequence > n.getServableSequence(member) {
 			return
@@ -68,42 +64,31 @@ func (n *Node) findBlock(reference consensus.Reference) (encoded []byte, parent 
 	if block := n.core.GetUncommittedBlock(reference); block != nil {
 		return block.Encoded, block.Parent
 	}
-	if entry := n.log.getEntry(reference.Sequence); entry != nil && entry.digest == reference.Digest {
-		parent, _ = n.log.getDigest(reference.Sequence - 1)
-		return entry.encoded, parent
+	if digest, isKnown := n.log.GetDigest(reference.Sequence); isKnown && digest == reference.Digest {
+		parent, _ = n.log.GetDigest(reference.Sequence - 1)
+		return n.log.GetBlock(reference.Sequence), parent
 	}
 	return nil, parent
 }
 
-// serveLog sends blocks of one epoch that end at a commit certificate: the last one within the
-// request, or else the first one after it.
 func (n *Node) serveLog(member int, request *wire.LogRequest) {
-	first := n.log.getEntry(request.GetFirstSequence())
-	if first == nil || !n.canServe(member) {
+	requester := n.peers[member]
+	if requester.servingJobCount >= maxServingJobCount || !n.canServe(member) {
 		return
 	}
-	response := &wire.LogResponse{}
-	var blocks [][]byte
-	byteCount := 0
-	for sequence := request.FirstSequence; sequence <= min(n.log.releasedSequence, n.getServableSequence(member)); sequence++ {
-		entry := n.log.getEntry(sequence)
-		isEnough := sequence > request.LastSequence || byteCount >= logResponseBytes || len(blocks) >= logResponseBlockCount
-		if entry.epoch != first.epoch || isEnough && response.Commit != nil {
-			break
+	requester.servingJobCount++
+	maxSequence := min(n.execution.releasedSequence, n.getServableSequence(member))
+	n.log.ReadRange(request, maxSequence, func(response *wire.LogResponse) {
+		requester.servingJobCount--
+		if response != nil {
+			n.sendServed(member, &wire.PeerMessage{Body: &wire.PeerMessage_LogResponse{LogResponse: response}})
 		}
-		blocks, byteCount = append(blocks, entry.encoded), byteCount+len(entry.encoded)
-		if entry.commit != nil {
-			response.Blocks, response.Commit = blocks, entry.commit
-		}
-	}
-	if response.Commit != nil {
-		n.sendServed(member, &wire.PeerMessage{Body: &wire.PeerMessage_LogResponse{LogResponse: response}})
-	}
+	})
 }
 
 // serveExecutedQuery states directly which block this replica executed at sequence (C1).
 func (n *Node) serveExecutedQuery(member int, sequence uint64) {
-	digest, isKnown := n.log.getDigest(sequence)
+	digest, isKnown := n.log.GetDigest(sequence)
 	if !isKnown || !n.canServe(member) || sequence > n.execution.head.Sequence {
 		return
 	}
@@ -121,10 +106,15 @@ func (n *Node) serveSnapshot(member int, request *wire.SnapshotRequest) {
 	response := &wire.SnapshotResponse{Sequence: request.Sequence, Part: request.Part}
 	n.startJob(TransferLane, func() (func(), error) {
 		var err error
-		if response.Part == manifestPart {
+		if response.Part == catchup.ManifestPart {
 			response.Data = snapshot.ReadManifest()
 		} else if response.Data, err = snapshot.ReadChunk(int(response.Part) - 1); errors.Is(err, mvcc.ErrCorrupt) {
-			return func() { requester.servingJobCount-- }, nil // The member asks again, after the repair or elsewhere.
+			return func() {
+				requester.servingJobCount--
+				if len(requester.damagedPartRequests) < catchup.MaxRequestsPerSource {
+					requester.damagedPartRequests = append(requester.damagedPartRequests, request)
+				}
+			}, nil
 		} else if err != nil {
 			return nil, fmt.Errorf("read part %d of checkpoint %d: %w", response.Part, response.Sequence, err)
 		}
@@ -135,9 +125,21 @@ func (n *Node) serveSnapshot(member int, request *wire.SnapshotRequest) {
 	})
 }
 
+// serveRepairedParts repeats the requests that have met damage. Otherwise each damaged source would cost a timeout.
+func (n *Node) serveRepairedParts() {
+	for member, requester := range n.peers {
+		for _, request := range requester.damagedPartRequests {
+			n.serveSnapshot(member, request)
+		}
+		requester.damagedPartRequests = nil
+	}
+}
+
+// isLeased reports whether a member is fetching the checkpoint at sequence.
 func (n *Node) isLeased(sequence uint64) bool {
-	for member := range n.peers {
-		if requester := n.peers[member]; requester.leasedSequence == sequence && n.clock.Now.Before(requester.leaseEnd) || sequence != 0 && n.getLogLease(member) == sequence {
+	for member, holder := range n.peers {
+		isRequested := holder.leasedSequence == sequence && n.clock.Now.Before(holder.leaseEnd)
+		if isRequested || (holder.snapshotLease.sequence == sequence && n.isLeaseActive(member, holder.snapshotLease)) {
 			return true
 		}
 	}

@@ -16,7 +16,10 @@ func (n *Node) mustReplaceState() bool {
 	return isLost || len(n.repair.retryTimes) > 0 || n.isReplacingState()
 }
 
-func (n *Node) isReplacingState() bool { return n.transfer != nil && n.transfer.isReplacement }
+func (n *Node) isReplacingState() bool {
+	transfer := n.fetcher.GetTransfer()
+	return transfer != nil && transfer.IsReplacement
+}
 
 // getMinTransferSequence returns the lowest checkpoint that is worth installing. The log holds all later blocks.
 func (n *Node) getMinTransferSequence() uint64 {
@@ -30,25 +33,21 @@ func (n *Node) getMinTransferSequence() uint64 {
 	}
 }
 
-// hasOwnDigest reports that this replica has computed the checkpoint's digest itself, and needs no statements.
-func (n *Node) hasOwnDigest(transfer *snapshotTransfer) bool {
-	return transfer.isStatedBy(&wire.Status{Checkpoints: n.checkpoints.digests})
-}
-
 // replaceDamagedState installs the complete transfer without waiting for the execution and the checkpoints that the
 // damage suspends.
 func (n *Node) replaceDamagedState() {
-	n.transfer.isReplacement = true
+	transfer := n.fetcher.GetTransfer()
+	transfer.IsReplacement = true
 	if n.rebuild != nil {
 		n.installRebuiltState()
 		return
 	}
 	committedSequence := n.core.GetHead().Sequence
-	if n.transfer.sequence > committedSequence {
+	if transfer.Sequence > committedSequence {
 		n.core.PauseCommits()
 	}
 	isIdle := n.execution.jobStartTime.IsZero() && !n.checkpoints.isPersisting
-	if isIdle && n.log.releasedSequence >= min(committedSequence, n.transfer.sequence) {
+	if isIdle && n.execution.releasedSequence >= min(committedSequence, transfer.Sequence) {
 		// A client may hold this replica's confirmation of any executed block, so no answer may come from before it.
 		n.minReadSequence.Store(n.execution.head.Sequence)
 		n.startInstallation()
@@ -57,7 +56,7 @@ func (n *Node) replaceDamagedState() {
 
 func (n *Node) listExecutedBlocksAfter(sequence uint64) (blocks [][]byte) {
 	for next := sequence + 1; next <= n.execution.head.Sequence; next++ {
-		blocks = append(blocks, n.log.getEntry(next).encoded)
+		blocks = append(blocks, n.log.GetBlock(next))
 	}
 	return blocks
 }

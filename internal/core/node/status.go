@@ -52,7 +52,7 @@ func (n *Node) measureDiskLatency() {
 
 // isHeardByQuorum reports that q members, this replica included, accept its messages: each echoes its status.
 func (n *Node) isHeardByQuorum() bool {
-	return n.countMembers(func(status *wire.Status) bool { return status.EchoTimeNs > 0 })+1 >= n.members.GetQuorumSize()
+	return n.core.CountMembers(func(status *wire.Status) bool { return status.EchoTimeNs > 0 })+1 >= n.members.GetQuorumSize()
 }
 
 // getUptime is positive, because zero means "absent" in a status.
@@ -60,7 +60,7 @@ func (n *Node) getUptime() time.Duration { return n.clock.Now.Sub(n.startTime) +
 
 // chooseStatusInterval saves an idle cluster most of its messages.
 func (n *Node) chooseStatusInterval(requestedView uint64) time.Duration {
-	isSettled := n.core.HasTip() && requestedView == n.core.GetView() && n.serving.Load().ActiveKey != nil && !n.catchUp.isFetching
+	isSettled := n.core.HasTip() && requestedView == n.core.GetView() && n.serving.Load().ActiveKey != nil && !n.fetcher.IsFetchingLog()
 	if !isSettled || n.core.GetQueuedRequestCount() > 0 {
 		n.reporter.activityTime = n.clock.Now
 	}
@@ -88,6 +88,12 @@ func (n *Node) sendStatuses() {
 	reporter.isDue, reporter.dueMembers, reporter.sentRequestedView, reporter.lastSendTime = false, 0, requestedView, n.clock.Now
 
 	checkpoints, unreachableMembers := n.checkpoints.buildStatements(), n.core.GetUnreachableMembers()
+	hasLogBacklog := n.fetcher.HasLogBacklog()
+	for _, checkpoint := range checkpoints {
+		if !checkpoint.IsReleased {
+			checkpoint.LaterLogBytes = n.log.CountBytesAfter(checkpoint.Sequence)
+		}
+	}
 	for member := range n.peers {
 		// A removed member that is still running may need these statements to finish its last epoch.
 		if member == n.self || !isForAll && !dueMembers.Has(member) || n.members.IsRemoved(member) && n.peers[member].binding == nil {
@@ -98,9 +104,9 @@ func (n *Node) sendStatuses() {
 			View:               n.core.GetView(),
 			RequestedView:      requestedView,
 			HasTip:             n.core.HasTip(),
-			CommittedSequence:  n.log.releasedSequence,
+			CommittedSequence:  n.execution.releasedSequence,
 			ExecutedSequence:   n.execution.head.Sequence,
-			LogStartSequence:   n.log.base.Sequence + 1,
+			LogStartSequence:   n.log.GetBaseSequence() + 1,
 			Checkpoints:        checkpoints,
 			IsRecovering:       n.isAwaitingReplacement(),
 			IsDiskInDoubt:      n.recovery.isRecovering,
@@ -111,14 +117,16 @@ func (n *Node) sendStatuses() {
 			IsReceiving:        n.core.IsTransferring(member),
 			UnreachableMembers: unreachableMembers,
 			IsDiskStalled:      n.isDiskStalled(),
-			LogFetchSequence:   n.getLogFetchSequence(),
-			LeasedLogSequence:  n.getLeasedLogSequence(),
+			LogFetchSequence:   n.fetcher.GetLogFetchSequence(),
+			HasLogBacklog:      hasLogBacklog,
+			LeasedLogSequence:  n.fetcher.GetLeasedLogSequence(),
 			DiskLatencyNs:      int64(reporter.diskLatency),
 			SendTimeNs:         int64(n.getUptime()),
 			WallTimeNs:         n.clock.GetWallTime().UnixNano(),
 		}
 		received, _ := n.core.GetPeerStatus(member)
 		if received != nil {
+			status.MissingLogBytes = n.log.CountBytesAfter(received.CommittedSequence)
 			status.EchoTimeNs = received.SendTimeNs + int64(n.clock.Now.Sub(n.peers[member].statusArrivalTime))
 		}
 		if !received.GetIsSynchronized() {
@@ -133,7 +141,7 @@ func (ShutdownStarted) applyTo(n *Node) { n.reporter.isLeaving, n.reporter.isDue
 func (n *Node) handleStatus(member int, status *wire.Status) {
 	sender := n.peers[member]
 	sender.statusArrivalTime = n.clock.Now
-	sender.leasedLogSequence, sender.logLeaseEnd = status.LeasedLogSequence, n.clock.Now.Add(logLeaseDuration)
+	sender.renewLeases(status, n.clock.Now)
 	// A member that restarts may have lost its last decisions (O5), and need this replica's votes to repeat them.
 	if !sender.hasSentStatus || status.ExecutedSequence < sender.firstExecutedSequence {
 		sender.hasSentStatus, sender.firstExecutedSequence = true, status.ExecutedSequence
@@ -144,6 +152,7 @@ func (n *Node) handleStatus(member int, status *wire.Status) {
 	}
 	n.checkForgottenVote(member, status.HighestVoteOfReceiver)
 	n.core.HandleStatus(member, status, roundTrip)
+	n.fetcher.HandleStatus(member, roundTrip)
 	n.sendMemberListStep(member, status)
 }
 
@@ -219,7 +228,7 @@ func (n *Node) GetStatus(now time.Time) Status {
 		IsAwaitingIssuers:  n.recovery.firstUnconfirmedIndex != 0,
 		IsVoting:           n.serving.Load().ActiveKey != nil,
 		IsStalled:          now.Sub(n.execution.progressTime) > stallTimeout,
-		IsFetchingSnapshot: n.transfer != nil,
+		IsFetchingSnapshot: n.fetcher.GetTransfer() != nil,
 		Damage:             n.getDamageStatus(),
 		MemberStates:       n.keys.memberStates,
 		QueuedRequestCount: n.core.GetQueuedRequestCount(),

@@ -42,18 +42,15 @@ func (d *disk) close() error {
 	if d.wal != nil {
 		err = errors.Join(err, d.wal.Close())
 	}
+	_ = d.directory.GetLogSpill().RemoveAllSegments() // The next start repeats this, and reports a failure.
 	return errors.Join(err, d.directory.Close())
 }
-
-// leasedLogMemoryDivisor gives the part of the memory that the log may take for peers that fetch a checkpoint.
-const leasedLogMemoryDivisor = 8
 
 // openNode opens the disk and replays it into r.node. A corrupt disk is moved aside, never deleted,
 // and the node recovers on an empty one (C5).
 func (r *replica) openNode(settings *config.Replica, dependencies Dependencies, issuerPosition node.Position, isPositionIncomplete bool) (*disk, error) {
 	limits := node.DefaultLimits()
 	limits.RetainedLogBytes = cmp.Or(int(settings.RetainedLogBytes), limits.RetainedLogBytes)
-	limits.MaxLeasedLogBytes = cmp.Or(int(runtimeconfig.GetMemoryBytes()/leasedLogMemoryDivisor), limits.MaxLeasedLogBytes)
 	limits.SegmentBytes = cmp.Or(int(settings.SegmentBytes), limits.SegmentBytes)
 	nodeConfig := node.Config{Genesis: r.genesis, Self: r.self, TrustedMembers: r.members.Load(), Verifier: r.verifier, IssuerPosition: issuerPosition, Limits: limits}
 	nodeConfig.PauseCheckpoint, nodeConfig.CoreCount, nodeConfig.IsIssuerPositionIncomplete = pauseCheckpoint, getCoreCount(), isPositionIncomplete
@@ -139,6 +136,9 @@ func (r *replica) openNodeOnce(settings *config.Replica, dependencies Dependenci
 	if err := datadir.RemoveAbandonedDirectories(dependencies.FileSystem, settings.DataDirectory); err != nil {
 		r.monitor.logWarning("cannot delete the copy of the state that a killed command has left", "error", err)
 	}
+	if err := directory.GetLogSpill().RemoveAllSegments(); err != nil {
+		r.monitor.logWarning("cannot delete the spilled log of the previous process", "error", err)
+	}
 	if nodeConfig.Keys, err = loadSigningKeys(directory); err != nil {
 		return nil, err
 	}
@@ -150,7 +150,7 @@ func (r *replica) openNodeOnce(settings *config.Replica, dependencies Dependenci
 	}
 	d.closeStore = sync.OnceValue(d.store.Close)
 	d.preloader.Go(func() { d.store.PreloadValues(runtimeconfig.GetMemoryBytes() / 2) })
-	nodeConfig.Store = d.store
+	nodeConfig.Store, nodeConfig.LogSpill = d.store, directory.GetLogSpill()
 	if r.node, err = dependencies.OpenNode(nodeConfig, time.Now()); err != nil {
 		return nil, err
 	}

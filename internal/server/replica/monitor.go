@@ -112,7 +112,7 @@ func (m *monitor) recordNotices(notices []node.Notice) {
 			level = slog.LevelWarn
 		case node.NoticePrimarySuspected:
 			m.incrementCounter("suspected." + notice.Rule)
-		case node.NoticeEquivocation, node.NoticeRecoveryStarted, node.NoticeStateDamaged:
+		case node.NoticeEquivocation, node.NoticeRecoveryStarted, node.NoticeStateDamaged, node.NoticeLogSpillFailed:
 			level = slog.LevelWarn
 		case node.NoticeCheckpointSaved:
 			level = slog.LevelDebug

@@ -119,13 +119,8 @@ func (r *Restore) GetMissingChunks() []int {
 	return indexes
 }
 
-// SumChunkBytes returns the total size of the chunks at indexes.
-func (r *Restore) SumChunkBytes(indexes []int) (byteCount uint64) {
-	for _, index := range indexes {
-		byteCount += r.table.chunks[index].byteCount
-	}
-	return byteCount
-}
+// GetChunkBytes returns the size of the chunk at index.
+func (r *Restore) GetChunkBytes(index int) int { return int(r.table.chunks[index].byteCount) }
 
 // AddChunk verifies and stages one chunk, and retains data. ErrInvalidSnapshot means that index or
 // data is wrong and nothing has changed. Any other error but ErrRestoreEnded is a disk failure.

@@ -35,6 +35,9 @@ func runFuzzScript(t testing.TB, observe Filter, enterStep func(s *Simulation, s
 	saveWrites(1)
 
 	s.Crash(3)
+	for _, source := range s.machines[:3] { // Otherwise they spill the log for member 3, which then needs no transfer.
+		source.process.logSpill.isFull = true
+	}
 	saveWrites(8)
 	require.NoError(t, s.RunFor(100*time.Millisecond))
 	s.Start(3)

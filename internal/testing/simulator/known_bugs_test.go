@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
@@ -89,29 +88,6 @@ func TestOtherKeysAreReadableAfterRestartOnFullDisks(t *testing.T) {
 	read := s.Get(1)
 	require.NoError(t, s.RunFor(5*time.Second))
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, read.Result) })
-}
-
-// The writes take a sixth of the link. A higher maxSnapshotCount only lengthens the run.
-func TestReplicaCatchesUpIfWritesOfTransferExceedLeasedLog(t *testing.T) {
-	const lagging, megabits, maxSnapshotCount = 3, 10, 2
-	options := DefaultOptions(4)
-	options.NetworkLatency, options.MaxClockSkew, options.ValuePaddingBytes = 5*time.Millisecond, 30*time.Second, 400<<10
-	options.Limits.RetainedLogBytes, options.Limits.MaxLeasedLogBytes, options.CheckpointIntervalBlocks = 64<<10, 128<<10, 8
-	s := startClusterWithOptions(t, options)
-	s.Kill(lagging)
-	for index := range 10 {
-		requireSavedPut(t, s, 1+index%3)
-	}
-	s.options.ValuePaddingBytes, s.options.LinkBytesPerSecond = 4<<10, megabits*bytesPerMegabit
-	s.scheduleEvery(20*time.Millisecond, func() { s.Put(0) })
-	require.NoError(t, s.RunFor(time.Second))
-	s.Start(lagging)
-	hasCaughtUp := false
-	require.NoError(t, s.RunUntil(time.Minute, func() bool {
-		hasCaughtUp = s.GetStatus(lagging).ExecutedSequence+2 >= s.GetCommittedSequence()
-		return hasCaughtUp || len(s.GetNotices(node.NoticeSnapshotInstalled)) > maxSnapshotCount
-	}))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasCaughtUp) })
 }
 
 // Nothing that the two replicas can reach tells this from a rollback of both disks.

@@ -34,6 +34,7 @@ type process struct {
 	bindingTime time.Duration
 	mustRebind  bool
 
+	logSpill  logSpill
 	durable   durableState
 	isSyncing bool
 	// requiredIndex is the last record whose sync the node has asked for.
@@ -64,6 +65,7 @@ func (s *Simulation) openProcess(target *machine) {
 		Self:           target.member,
 		TrustedMembers: target.trustedMembers,
 		Store:          target.disk.store,
+		LogSpill:       &p.logSpill,
 		Verifier:       s.verifier,
 		CoreCount:      s.options.CoreCount,
 		IsSaturated:    func() bool { return s.options.IsSaturated },

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // startWithStoppedMember stops the last member before any checkpoint, so that a snapshot has stateBytes that it lacks.
@@ -47,12 +46,12 @@ func TestO9LogIsFetchedWithoutProposalsOrSnapshotOnSlowDownlink(t *testing.T) {
 	require.NoError(t, s.RunUntil(25*time.Second, hasCaughtUp))
 }
 
-// Within the blocks that it holds, the replica gets the proposals beside the log.
+// The link has no room for the proposals beside the log, or for any block to cross it twice.
 func TestReplicaCatchesUpIfDownlinkIsBelowTwiceTheWrites(t *testing.T) {
 	s, lagging, hasCaughtUp := startWithBacklogOnSlowDownlink(t, 7)
 	require.NoError(t, s.RunFor(40*time.Second))
 	require.Less(t, s.GetCommittedSequence()-s.GetStatus(lagging).ExecutedSequence, uint64(500))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasCaughtUp()) })
+	require.True(t, hasCaughtUp())
 }
 
 func TestC2LimitedLinkFetchesSmallerOfLogAndSnapshot(t *testing.T) {
@@ -93,20 +92,27 @@ func TestO9StartingReplicaRequestsNoBlockBeforeItKnowsItsLag(t *testing.T) {
 	waitUntil(t, s, func() bool { return s.GetStatus(lagging).ExecutedSequence >= target })
 }
 
-// The log is fetched in turns, so it leaves most of this link idle, and under load only a snapshot would close the lag.
-func TestC2DistantReplicaFetchesSnapshotThatIsLargerThanLog(t *testing.T) {
+// One range of 2 MiB per request and confirmation would be slower than these writes.
+func TestC1DistantReplicaCatchesUpUnderLoad(t *testing.T) {
+	const roundTrip, writeInterval = 400 * time.Millisecond, 20 * time.Millisecond
 	s, lagging := startWithStoppedMember(t, 18<<20, 400)
 	s.options.ValuePaddingBytes = 32 << 10
 	for range 380 {
 		requireSavedPut(t, s, 0)
 	}
-	s.options.NetworkLatency, s.companies[lagging].machine.downlinkBytesPerSecond = 200*time.Millisecond, 200*bytesPerMegabit
-	hasChunkRequest := false
-	observeMessages(s, func(packet Packet) {
-		hasChunkRequest = hasChunkRequest || packet.Message.GetSnapshotRequest().GetPart() > 0
+	s.options.ValuePaddingBytes, s.companies[lagging].machine.downlinkBytesPerSecond = 64<<10, 200*bytesPerMegabit
+	s.AddFilter(func(packet Packet) bool {
+		if packet.From != lagging && packet.To != lagging {
+			return true
+		}
+		s.scheduleAfter(roundTrip/2, func() { s.Inject(packet) })
+		return false
 	})
+	s.scheduleEvery(writeInterval, func() { s.Put(0) })
 	s.Start(lagging)
-	require.NoError(t, s.RunUntil(10*time.Second, func() bool { return hasChunkRequest }))
+	require.NoError(t, s.RunUntil(10*time.Second, func() bool {
+		return s.GetStatus(lagging).ExecutedSequence+uint64(roundTrip/writeInterval) >= s.GetCommittedSequence()
+	}))
 }
 
 // The first checkpoint skips less log than it has bytes, and a later one far more.
@@ -133,7 +139,7 @@ func TestLaterCheckpointIsComparedWithLogAgain(t *testing.T) {
 	require.Equal(t, []int{1, 0}, []int{manifestCount, chunkCount})
 	putValues(600)
 	require.NoError(t, s.RunFor(10*time.Second))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Positive(t, chunkCount) })
+	require.Positive(t, chunkCount)
 }
 
 // A response takes less than its round trips, so the link does not count as the limit, although a snapshot fills it.
@@ -148,5 +154,29 @@ func TestDistantReplicaFetchesNoSnapshotBesideSmallerLog(t *testing.T) {
 	observeMessages(s, func(packet Packet) { chunkCount += int(min(1, packet.Message.GetSnapshotRequest().GetPart())) })
 	s.Start(lagging)
 	waitUntil(t, s, func() bool { return s.GetStatus(lagging).ExecutedSequence >= sequence })
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, chunkCount) })
+	require.Zero(t, chunkCount)
+}
+
+// The writes take a sixth of the link. A higher maxSnapshotCount only lengthens the run.
+func TestReplicaCatchesUpIfWritesOfTransferExceedLeasedLog(t *testing.T) {
+	const lagging, megabits, maxSnapshotCount = 3, 10, 2
+	options := DefaultOptions(4)
+	options.NetworkLatency, options.MaxClockSkew, options.ValuePaddingBytes = 5*time.Millisecond, 30*time.Second, 400<<10
+	options.Limits.RetainedLogBytes, options.CheckpointIntervalBlocks = 64<<10, 8
+	s := startClusterWithOptions(t, options)
+	s.Kill(lagging)
+	for index := range 10 {
+		requireSavedPut(t, s, 1+index%3)
+	}
+	s.options.ValuePaddingBytes, s.options.LinkBytesPerSecond = 4<<10, megabits*bytesPerMegabit
+	s.scheduleEvery(20*time.Millisecond, func() { s.Put(0) })
+	require.NoError(t, s.RunFor(time.Second))
+	s.Start(lagging)
+	hasCaughtUp := false
+	require.NoError(t, s.RunUntil(time.Minute, func() bool {
+		hasCaughtUp = s.GetStatus(lagging).ExecutedSequence+2 >= s.GetCommittedSequence()
+		return hasCaughtUp || len(s.GetNotices(node.NoticeSnapshotInstalled)) > maxSnapshotCount
+	}))
+	require.True(t, hasCaughtUp)
+	require.Positive(t, countSpillReads(s))
 }

@@ -79,8 +79,8 @@ var protocolMutations = []mutation{
 	{
 		name: "relayed_certificate_sufficient",
 		edits: []edit{
-			{"internal/core/node/node.go", "FindKthHighest(n.getWeakQuorumSize(), 0, (*wire.Status).GetExecutedSequence)", "FindKthHighest(1, 0, (*wire.Status).GetExecutedSequence)"},
-			{"internal/core/node/catch_up.go", "len(catchUp.confirmations) < n.getWeakQuorumSize()", "false"},
+			{"internal/core/catchup/fetcher.go", "FindKthHighest(f.getWeakQuorumSize(), 0, (*wire.Status).GetExecutedSequence)", "FindKthHighest(1, 0, (*wire.Status).GetExecutedSequence)"},
+			{"internal/core/catchup/log_responses.go", "f.countConfirmations(fetched) < f.getWeakQuorumSize()", "false"},
 		},
 		detectors: []detector{
 			{simulatorPackage, "TestEclipsedReplicaRejectsCertificateOfRetiredKeys", "fork at .*P5 violated"},

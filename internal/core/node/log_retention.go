@@ -1,0 +1,74 @@
+package node
+
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// A checkpoint and the later log stay for snapshotLeaseDuration after the last status that names them, to
+	// outlast an outage of the link.
+	snapshotLeaseDuration = time.Minute
+	// The log after a member's committed block stays for lagLeaseDuration after that block last changed.
+	lagLeaseDuration = 15 * time.Minute
+	// That lease spills at most lagLeaseFactor times Limits.RetainedLogBytes.
+	lagLeaseFactor = 64
+	// logOverrunFactor bounds the log's memory when Byzantine members state no checkpoints while correct ones are
+	// cut off, or the disk is slower than the log. Those members then catch up by snapshot.
+	logOverrunFactor = 4
+	// A WAL sync that takes diskFullDelay may be waiting for the space of the spilled log.
+	diskFullDelay = 3 * time.Second
+)
+
+// logLease keeps the blocks after sequence for a member, also while it is disconnected (O7, C2).
+type logLease struct {
+	sequence uint64
+	endTime  time.Time
+}
+
+func (p *peer) renewLeases(status *wire.Status, now time.Time) {
+	p.snapshotLease = logLease{}
+	if status.LeasedLogSequence != 0 {
+		p.snapshotLease = logLease{sequence: status.LeasedLogSequence, endTime: now.Add(snapshotLeaseDuration)}
+	}
+	if p.lagLease.endTime.IsZero() || status.CommittedSequence != p.lagLease.sequence {
+		p.lagLease = logLease{sequence: status.CommittedSequence, endTime: now.Add(lagLeaseDuration)}
+	}
+}
+
+func (n *Node) isLeaseActive(member int, lease logLease) bool {
+	return n.clock.Now.Before(lease.endTime) && !n.members.IsRemoved(member)
+}
+
+// compactLog takes the last checkpoint that q members state. Then f+1 correct ones can state it or a later one, so
+// the blocks before it only save time (C2).
+func (n *Node) compactLog(certifiedSequence uint64) {
+	n.log.Compact(n.findUnneededSequence(certifiedSequence), certifiedSequence, n.limits.RetainedLogBytes)
+	memoryLimit := logOverrunFactor * max(n.limits.RetainedLogBytes, DefaultLimits().RetainedLogBytes)
+	n.log.Truncate(n.checkpoints.getLatestSequence(), memoryLimit)
+}
+
+// findUnneededSequence returns the last block up to maxSequence that no lease covers. A lagging member's lease is
+// void once its log exceeds the state, because a snapshot is then cheaper. That after a snapshot covers twice the
+// state, so one transfer suffices while the writes take less than half of the link.
+func (n *Node) findUnneededSequence(maxSequence uint64) uint64 {
+	snapshot := n.checkpoints.getLatest()
+	if snapshot == nil || n.wal.measureSyncDuration(n.clock.Now) >= diskFullDelay || n.areCheckpointsStuck() {
+		return maxSequence
+	}
+	sequence, stateBytes := maxSequence, int(snapshot.GetByteCount())
+	applyLease := func(member int, lease logLease, spilledBytes int) {
+		if lease.sequence >= sequence || lease.sequence < n.log.GetBaseSequence() || !n.isLeaseActive(member, lease) {
+			return
+		}
+		if n.log.EstimateStorageAfter(lease.sequence)-spilledBytes <= n.limits.RetainedLogBytes {
+			sequence = lease.sequence
+		}
+	}
+	for member, holder := range n.peers {
+		applyLease(member, holder.lagLease, lagLeaseFactor*min(stateBytes/lagLeaseFactor, n.limits.RetainedLogBytes))
+		applyLease(member, holder.snapshotLease, 2*stateBytes)
+	}
+	return sequence
+}
