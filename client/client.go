@@ -82,6 +82,8 @@ type Client struct {
 	dataKeys *dataKeyCache
 	// abandonCallbacks ends the pool's wait for OnTrustChange.
 	abandonCallbacks context.CancelFunc
+	// journalCalls counts the withdrawals of trust that are on their way to the issuers.
+	journalCalls sync.WaitGroup
 
 	mutex    sync.Mutex
 	sessions map[*Session]struct{} // Nil after Close.
@@ -158,6 +160,7 @@ func (c *Client) Close() error {
 	for _, session := range sessions {
 		session.renewer.waitForRenewal(deadline)
 	}
+	c.journalCalls.Wait()
 	for _, issuer := range issuers {
 		issuer.Close()
 	}

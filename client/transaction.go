@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -271,9 +272,12 @@ func (s *Session) submitRequest(ctx context.Context, payload connpool.Payload) (
 func (s *Session) writeOperations(ctx context.Context, subject string, operations ...*wire.Operation) (WriteResult, error) {
 	result, recorded, err := s.submitRequest(ctx, connpool.Payload{Transaction: wire.Encode(&wire.Transaction{Operations: operations})})
 	if err != nil {
-		return result, fmt.Errorf("%s: %w", subject, err)
+		err = fmt.Errorf("%s: %w", subject, err)
+	} else {
+		err = convertCode(recorded.Code, subject)
 	}
-	return result, convertCode(recorded.Code, subject)
+	s.journalWithdrawals(restore.ListWithdrawals(s.company, operations), result.Sequence, err)
+	return result, err
 }
 
 func getVersions(result *wire.Result) []uint64 {

@@ -59,7 +59,7 @@ func newCreateBackupCommand() *cobra.Command {
 your company's replica into FILE, which must not exist. It needs an operator. The cluster keeps serving.
 --timeout applies to the signatures and to the wait for each next chunk.`,
 		Example: "  heptad backup create monday.backup",
-		Args:    cobra.ExactArgs(1),
+		Args:    requireOutputArgument,
 	}, func(_ context.Context, session *client.Session, call *invocation) error {
 		settings, err := config.LoadClient(call.configPath)
 		if err != nil {
@@ -144,7 +144,7 @@ func newExportBackupCommand() *cobra.Command {
 certifies it. Replicas that export the same sequence number get the same state digest. FILE also holds the
 later blocks that the replica has locked, which may be saved writes. The data directory is not changed.`,
 		Example: "  heptad backup export survivor.backup --dir org1",
-		Args:    cobra.ExactArgs(1),
+		Args:    requireOutputArgument,
 	}
 	sequence := command.Flags().Uint64("sequence", 0, "stop at this decided sequence `NUMBER`, and leave out the locked blocks")
 	return newCompanyDirectoryCommand(command, func(call *invocation, company *backup.Company) error {

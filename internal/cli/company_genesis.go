@@ -19,7 +19,7 @@ This needs no key, and gives the same bytes for any order of the arguments.`,
 		Args:    cobra.MinimumNArgs(1),
 	}
 	var outputPath string
-	addRequiredFlag(command, &outputPath, "output", "genesis `FILE` to write")
+	addOutputFlag(command, &outputPath, "genesis `FILE` to write")
 	return setOfflineAction(command, func(descriptionPaths []string) (string, error) {
 		genesis, err := provisioning.AssembleGenesis(descriptionPaths)
 		if err != nil {
@@ -43,7 +43,7 @@ with every other company, over a channel that you trust. The output is public.`,
 	addRequiredFlag(command, &rootPath, "root", "`FILE` with the company's root key")
 	addRequiredFlag(command, &genesisPath, "genesis", "the assembled genesis `FILE`")
 	addRequiredFlag(command, &clusterID, "cluster-id", "the `ID` that all companies have confirmed")
-	addRequiredFlag(command, &outputPath, "output", "signature `FILE` to write")
+	addOutputFlag(command, &outputPath, "signature `FILE` to write")
 	return setOfflineAction(command, func([]string) (string, error) {
 		genesis, err := config.LoadGenesis(genesisPath)
 		if err != nil {

@@ -71,7 +71,7 @@ keys have names of their own. Keep the earlier ones, which open the existing dat
 	}
 	var directory, outputDirectory string
 	addRequiredFlag(command, &directory, "dir", "the `DIR` of your company")
-	addRequiredFlag(command, &outputDirectory, "output", "output `DIR`; must not exist")
+	addOutputFlag(command, &outputDirectory, "output `DIR`; must not exist")
 	return setOfflineAction(command, func([]string) (string, error) {
 		message := fmt.Sprintf("Created a root. Send %s to the other companies.", filepath.Join(outputDirectory, provisioning.DescriptionFile))
 		return message, provisioning.CreateRoot(directory, outputDirectory, time.Now())
@@ -88,7 +88,7 @@ func newCreateOperatorCommand() *cobra.Command {
 	}
 	var rootPath, outputPath string
 	addRequiredFlag(command, &rootPath, "root", "`FILE` with the company's root key")
-	addRequiredFlag(command, &outputPath, "output", "credential `FILE`; must not exist")
+	addOutputFlag(command, &outputPath, "credential `FILE`; must not exist")
 	return setOfflineAction(command, func(arguments []string) (string, error) {
 		return fmt.Sprintf("Created %s. Use it as the credential_file of a client.", outputPath), provisioning.CreateOperator(rootPath, arguments[0], outputPath, time.Now())
 	})
@@ -106,7 +106,7 @@ or RSA with 2048 to 4096 bits.`,
 	}
 	var rootPath, outputPath string
 	addRequiredFlag(command, &rootPath, "root", "`FILE` with the company's root key")
-	addRequiredFlag(command, &outputPath, "output", "certificate `FILE`; must not exist")
+	addOutputFlag(command, &outputPath, "certificate `FILE`; must not exist")
 	lifetime := command.Flags().Duration("lifetime", 365*24*time.Hour, "how long the CA is valid")
 	return setOfflineAction(command, func(arguments []string) (string, error) {
 		message := fmt.Sprintf("Created %s. Keep it: `heptad company revoke-certificate` takes it to revoke this CA.", outputPath)

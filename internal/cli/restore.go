@@ -10,13 +10,14 @@ import (
 	"github.com/rivenmoor/heptad/internal/cli/backup"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
-	sourceUsage      = "the backup or export `FILE` to restore"
-	skipOwnDiskUsage = "do not read the replica's data directory, if it is damaged"
-	planUsage        = "the plan's `FILE`"
+	sourceUsage = "the backup or export `FILE` to restore"
+	rootUsage   = "the company's root `FILE`"
+	planUsage   = "the plan's `FILE`"
 )
 
 // restoreRecord is the JSON form of a step of a restore.
@@ -29,9 +30,15 @@ type restoreRecord struct {
 	Revocations map[string][]string `json:"revocations,omitempty"`
 	// Withdrawals holds, by approver, the other withdrawals of trust that the source lacks.
 	Withdrawals map[string][]string `json:"withdrawals,omitempty"`
+	// Results says what the restore does with each change of trust.
+	Results []string `json:"results,omitempty"`
+	// Unconfirmed lists the companies that have no access until they run `restore confirm`.
+	Unconfirmed []string `json:"unconfirmed,omitempty"`
 	// Source is the file that `restore plan` has selected.
-	Source    string `json:"source,omitempty"`
-	ClusterID string `json:"cluster_id,omitempty"`
+	Source string `json:"source,omitempty"`
+	// StateDigest is that of Source.
+	StateDigest string `json:"state_digest,omitempty"`
+	ClusterID   string `json:"cluster_id,omitempty"`
 }
 
 func newRestoreRecord(plan *membership.RestorePlan) restoreRecord {
@@ -41,25 +48,77 @@ func newRestoreRecord(plan *membership.RestorePlan) restoreRecord {
 	}
 }
 
-// addWithdrawals returns the lines of text for an approval, which may be nil.
-func (r restoreRecord) addWithdrawals(approval *wire.RestoreApprovalBody) (text string) {
+// addStatement returns the lines of text for an approver's statement, which may be nil.
+func (r *restoreRecord) addStatement(approver string, statement *wire.TrustStatement) (text string) {
 	var lines strings.Builder
-	approver := approval.GetCompany()
-	for _, description := range backup.FormatWithdrawals(approval) {
-		r.Withdrawals[approver] = append(r.Withdrawals[approver], description)
-		fmt.Fprintf(&lines, "Withdrawn, as %s knows: %s\n", approver, description)
-	}
-	for _, revocation := range approval.GetRevocations() {
-		name := backup.FormatRevocation(revocation)
-		r.Revocations[approver] = append(r.Revocations[approver], name)
-		fmt.Fprintf(&lines, "Revoked, as %s knows: %q\n", approver, name)
+	for _, change := range statement.GetChanges() {
+		if name := backup.FormatRevocation(change); name != "" && change.Basis != wire.TrustBasis_TRUST_BASIS_CLEARED {
+			r.Revocations[approver] = append(r.Revocations[approver], name)
+			fmt.Fprintf(&lines, "Revoked, as %s knows: %q\n", approver, name)
+		} else if change.Kind == wire.TrustKind_TRUST_KIND_AUTHORITY || change.Basis == wire.TrustBasis_TRUST_BASIS_CLEARED {
+			fmt.Fprintf(&lines, "Stated by %s: %s\n", approver, describeChange(change))
+		} else {
+			r.Withdrawals[approver] = append(r.Withdrawals[approver], describeChange(change))
+			fmt.Fprintf(&lines, "Withdrawn, as %s knows: %s\n", approver, describeChange(change))
+		}
 	}
 	return lines.String()
 }
 
+// addOutcome returns the lines of text for the holds and the suspensions.
+func (r *restoreRecord) addOutcome(outcome restore.Outcome) (text string) {
+	addResult := func(format string, arguments ...any) {
+		r.Results = append(r.Results, fmt.Sprintf(format, arguments...))
+	}
+	for _, hold := range outcome.Holds {
+		addResult("Held until %s clears it: %s", hold.Change.Company, restore.FormatChange(hold.Change))
+	}
+	for _, change := range outcome.Applied {
+		if restore.IsSuspension(change) {
+			addResult("Stays %s", restore.FormatChange(change))
+		}
+	}
+	for _, change := range outcome.Cleared {
+		addResult("No longer %s", restore.FormatChange(change))
+	}
+	for _, claim := range outcome.Ignored {
+		addResult("Not %s, because it approves and too few disks attest the claim of %s",
+			restore.FormatChange(claim.Change), strings.Join(claim.Claimants, ", "))
+	}
+	return strings.Join(append(r.Results, ""), "\n")
+}
+
+func addDiskFlags(command *cobra.Command, options *backup.DiskOptions) {
+	command.Flags().BoolVar(&options.SkipsOwnDisk, "skip-own-disk", false,
+		"do not read the replica's data directory, and lose the writes and withdrawals of trust that only it holds")
+	command.Flags().BoolVar(&options.DiscardsLaterWrites, "discard-later-writes", false,
+		"lose the writes after the source that this company's disk or files hold")
+}
+
+// addStatementFlags returns the function that adds the parsed --revoke flags to options.
+func addStatementFlags(command *cobra.Command, options *backup.StatementOptions) func(*membership.MemberList) error {
+	flags := command.Flags()
+	flags.StringArrayVar(&options.AuthorityPaths, "ca", nil,
+		"the certificate `FILE` of an external or earlier CA that stays valid besides the issuer's; repeatable")
+	flags.StringArrayVar(&options.JournalDirectories, "journal", nil,
+		"an added issuer's data `DIR` to take withdrawals of trust from; repeatable")
+	revoked := flags.StringArray("revoke", nil, "a revoked `IDENTITY`: a SPIFFE ID or COMPANY:FINGERPRINT; repeatable")
+	return func(members *membership.MemberList) error {
+		for _, text := range *revoked {
+			revocation, err := backup.ParseRevocation(text, members)
+			if err != nil {
+				return err
+			}
+			options.Changes = append(options.Changes, revocation)
+		}
+		return nil
+	}
+}
+
 func newRestoreCommand() *cobra.Command {
 	return newGroupCommand("restore", "Start a new cluster from a backup or a surviving disk, with q companies' signatures",
-		newPlanRestoreCommand(), newApproveRestoreCommand(), newApplyRestoreCommand())
+		newPlanRestoreCommand(), newApproveRestoreCommand(), newApplyRestoreCommand(),
+		newListHoldsCommand(), newConfirmRestoreCommand())
 }
 
 func newPlanRestoreCommand() *cobra.Command {
@@ -73,20 +132,23 @@ under the latest member list in the company's trust files and on its stopped rep
 	}
 	var outputPath string
 	sourcePaths := command.Flags().StringArray("source", nil, "a backup or export `FILE`; required and repeatable")
-	addRequiredFlag(command, &outputPath, "output", planUsage)
-	skipsOwnDisk := command.Flags().Bool("skip-own-disk", false, skipOwnDiskUsage)
+	addOutputFlag(command, &outputPath, planUsage)
+	var options backup.DiskOptions
+	addDiskFlags(command, &options)
 	return newCompanyDirectoryCommand(command, func(call *invocation, company *backup.Company) error {
 		if len(*sourcePaths) == 0 {
 			return newUsageError("--source is required")
 		}
-		plan, source, err := company.WritePlan(outputPath, *sourcePaths, *skipsOwnDisk, time.Now())
+		plan, source, err := company.WritePlan(outputPath, *sourcePaths, options, time.Now())
 		if err != nil {
 			return err
 		}
 		record := newRestoreRecord(plan)
-		record.Source = source.GetPath()
-		return call.printResult(record, "Plan %s restores %s to sequence %d of %s, with member list version %d. Later writes are lost. It needs %d approvals.",
-			plan.Digest, record.Source, plan.Sequence, source.Time.Format(time.RFC3339), plan.Members.Version, plan.Members.GetQuorumSize())
+		record.Source, record.StateDigest = source.GetPath(), source.StateDigest
+		return call.printResult(record, "Plan %s restores %s to sequence %d of %s, with member list version %d. Later writes are lost. It needs %d approvals."+
+			"\nstate digest: %s",
+			plan.Digest, record.Source, plan.Sequence, source.Time.Format(time.RFC3339), plan.Members.Version, plan.Members.GetQuorumSize(),
+			record.StateDigest)
 	})
 }
 
@@ -96,32 +158,40 @@ func newApproveRestoreCommand() *cobra.Command {
 		Short: "Sign a plan with the company's root",
 		Long: `Verify the source, generate the replica's next signing keys, and sign the plan with the company's root.
 The approval is public. It carries every revocation, removed grant, block, suspension and replaced wrapping key
-that the source lacks and that is on the stopped replica's disk, in a --known file or given with --revoke.`,
+that the source lacks and that is on the stopped replica's disk, in the issuer's journal, in a --known file or given
+with --revoke. If that journal is complete, the approval also confirms the company's CAs and wrapping keys.`,
 		Example: "  heptad restore approve --dir org1 --root offline/root.pem --plan plan.bin --source monday.backup --output org1.approval",
 		Args:    cobra.NoArgs,
 	}
 	var planPath string
 	var options backup.ApprovalOptions
-	addRequiredFlag(command, &options.RootPath, "root", "the company's root `FILE`")
+	addRequiredFlag(command, &options.RootPath, "root", rootUsage)
 	addRequiredFlag(command, &planPath, "plan", planUsage)
 	addRequiredFlag(command, &options.SourcePath, "source", sourceUsage)
-	addRequiredFlag(command, &options.OutputPath, "output", "the approval's `FILE`")
+	addOutputFlag(command, &options.OutputPath, "the approval's `FILE`")
 	flags := command.Flags()
 	flags.StringVar(&options.AcceptedDigest, "accept-uncertified", "", "accept an export with this state `DIGEST`")
-	flags.BoolVar(&options.SkipsOwnDisk, "skip-own-disk", false, skipOwnDiskUsage)
+	addDiskFlags(command, &options.DiskOptions)
 	flags.StringArrayVar(&options.KnownPaths, "known", nil, "another backup or export `FILE` to take withdrawals of trust from; repeatable")
-	revoked := flags.StringArray("revoke", nil, "a revoked `IDENTITY`: a SPIFFE ID or COMPANY:FINGERPRINT; repeatable")
+	parseStatement := addStatementFlags(command, &options.StatementOptions)
+	flags.BoolVar(&options.ConfirmsWithoutJournal, "confirm", false,
+		"confirm the company's trust although its issuer's journal does not cover the time since the source")
+	liftedCompanies := flags.StringArray("lift", nil, "vote to lift the suspension of another `COMPANY`; repeatable")
 	return newCompanyDirectoryCommand(command, func(call *invocation, company *backup.Company) error {
 		plan, err := config.LoadFile(planPath, membership.DecodeRestorePlan)
 		if err != nil {
 			return err
 		}
-		for _, text := range *revoked {
-			revocation, err := backup.ParseRevocation(text, plan.Members)
-			if err != nil {
-				return err
+		if err := parseStatement(plan.Members); err != nil {
+			return err
+		}
+		for _, name := range *liftedCompanies {
+			if plan.Members.FindMember(name) < 0 {
+				return newUsageError("--lift: %q is no member", name)
 			}
-			options.Revocations = append(options.Revocations, revocation)
+			options.Changes = append(options.Changes, &wire.TrustChange{
+				Kind: wire.TrustKind_TRUST_KIND_SUSPENSION, Basis: wire.TrustBasis_TRUST_BASIS_CLEARED, Company: name,
+			})
 		}
 		approval, err := company.Approve(command.Context(), plan, options, time.Now(), newByteProgress("verifying"))
 		if err != nil {
@@ -131,12 +201,19 @@ that the source lacks and that is on the stopped replica's disk, in a --known fi
 		if !approval.HasReadDisk && !options.SkipsOwnDisk {
 			fmt.Fprintln(command.ErrOrStderr(), "Warning: data_directory is empty. If the replica's disk has survived, move its data there and approve again.")
 		}
-		if approval.LatestSequence > plan.Sequence {
-			fmt.Fprintf(command.ErrOrStderr(), "Warning: this company holds sequence %d, which is later than the plan's. `heptad backup export` writes a disk's state as a source.\n", approval.LatestSequence)
+		record, body := newRestoreRecord(plan), approval.Body
+		if !body.Statement.IsConfirmation {
+			record.Unconfirmed = []string{body.Company}
+			fmt.Fprintln(command.ErrOrStderr(), "Warning: the issuer's journal does not cover the time since the source, "+
+				"so withdrawals of trust may be missing. The company has no access until it approves with --confirm, "+
+				"or runs `heptad restore confirm` after the restore.")
 		}
-		record := newRestoreRecord(plan)
+		lines := record.addStatement(body.Company, body.Statement)
+		for _, suspension := range approval.Suspensions {
+			lines += "In the source, " + restore.FormatChange(suspension) + "\n"
+		}
 		return call.printResult(record, "%sApproved plan %s, which restores to sequence %d of %s.",
-			record.addWithdrawals(approval.Body), plan.Digest, plan.Sequence, approval.Source.Time.Format(time.RFC3339))
+			lines, plan.Digest, plan.Sequence, approval.Source.Time.Format(time.RFC3339))
 	})
 }
 
@@ -154,7 +231,7 @@ has not approved may omit --source, and its replica then fetches a snapshot. The
 	addRequiredFlag(command, &planPath, "plan", planUsage)
 	var options backup.ApplyOptions
 	command.Flags().StringVar(&options.SourcePath, "source", "", sourceUsage)
-	command.Flags().BoolVar(&options.SkipsOwnDisk, "skip-own-disk", false, "apply although the replica's data directory holds withdrawals of trust that the approvals lack")
+	addDiskFlags(command, &options.DiskOptions)
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "make every check and print the result, but replace nothing")
 	return newCompanyDirectoryCommand(command, func(call *invocation, company *backup.Company) error {
 		plan, err := config.LoadFile(planPath, membership.DecodeRestorePlan)
@@ -186,8 +263,16 @@ has not approved may omit --source, and its replica then fetches a snapshot. The
 		}
 		record, withdrawalLines := newRestoreRecord(plan), ""
 		record.ClusterID = genesis.ClusterID.String()
-		for _, approval := range genesis.Restore.Approvals {
-			withdrawalLines += record.addWithdrawals(approval)
+		for member, statement := range restore.ListStatements(genesis.Restore) {
+			name := plan.Members.Members[member].Name
+			withdrawalLines += record.addStatement(name, statement)
+			if plan.NeedsConfirmations() && !statement.GetIsConfirmation() && !plan.Members.IsRemoved(member) {
+				record.Unconfirmed = append(record.Unconfirmed, name)
+			}
+		}
+		withdrawalLines += record.addOutcome(company.MergeApprovals(genesis.Restore))
+		if len(record.Unconfirmed) > 0 {
+			withdrawalLines += "No access until `heptad restore confirm`: " + strings.Join(record.Unconfirmed, ", ") + "\n"
 		}
 		return call.printResult(record, "%s%s to sequence %d. New versions continue above %d.\n"+
 			"If this company has replaced a wrapping key or its root since then, repeat `heptad company publish-keys` and `rewrap` once the cluster serves,\n"+

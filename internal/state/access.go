@@ -6,8 +6,10 @@ import (
 	"strings"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -16,24 +18,13 @@ type permission uint8
 
 const (
 	permissionOwner permission = 0
-	permissionRead  permission = 1
-	permissionWrite permission = 2
-	permissionPut   permission = 4
+	permissionRead  permission = restore.PermissionRead
+	permissionWrite permission = restore.PermissionWrite
+	permissionPut   permission = restore.PermissionPut
 	permissionAny              = permissionRead | permissionWrite | permissionPut
 )
 
-func getPermissions(grant *wire.Grant) (permissions permission) {
-	if grant.GetCanRead() {
-		permissions |= permissionRead
-	}
-	if grant.GetCanWrite() {
-		permissions |= permissionWrite | permissionPut
-	}
-	if grant.GetCanPut() {
-		permissions |= permissionPut
-	}
-	return permissions
-}
+func getPermissions(grant *wire.Grant) permission { return permission(restore.GetPermissions(grant)) }
 
 // namespaceAccess is a namespace's record, with its recipients' invalidations, and an index of its principals.
 type namespaceAccess struct {
@@ -44,6 +35,9 @@ type namespaceAccess struct {
 	principals   map[string]principalAccess
 	// principalLengths has the bit of each principal's length modulo 64, which spares most lookups.
 	principalLengths uint64
+	owner            string
+	// ownerTrust is nil unless the cluster is a restored one.
+	ownerTrust *wire.RestoredTrust
 }
 
 type principalAccess struct {
@@ -72,12 +66,14 @@ func (r *recordReader) loadCachedNamespace(name string) *namespaceAccess {
 		header.Grants, header.BlockedPrincipals = nil, nil
 		access := namespaceAccess{
 			record: record, header: header, decodingWork: int64(computePrincipalBytes(record) / principalBytesPerWork),
+			owner:      audit.GetOwner(string(key[1:])),
 			principals: make(map[string]principalAccess, len(record.Grants)+len(record.BlockedPrincipals)),
 		}
 		for _, grant := range record.Grants {
-			access.addPrincipal(grant.Grant.GetPrincipal(), principalAccess{permissions: getPermissions(grant.Grant), grantSequence: grant.Sequence})
+			permissions := getUnheldPermissions(header, grant)
+			access.addPrincipal(grant.Grant.GetPrincipal(), principalAccess{permissions: permissions, grantSequence: grant.Sequence})
 		}
-		for _, principal := range record.BlockedPrincipals {
+		for _, principal := range slices.Concat(record.BlockedPrincipals, header.HeldPrincipals) {
 			access.addPrincipal(principal, principalAccess{isBlocked: true})
 		}
 		r.applyScopedRevocations(&access)
@@ -95,7 +91,7 @@ func (r *recordReader) applyInvalidations(access namespaceAccess) *namespaceAcce
 		record.DataKeyStatus.IsStale = true
 		record.ChangeSequence = max(record.ChangeSequence, sequence)
 	}
-	access.record = record
+	access.record, access.ownerTrust = record, r.loadCompany(access.owner).GetRestoredTrust()
 	return &access
 }
 
@@ -134,8 +130,12 @@ func (r *recordReader) authorizeAccess(identity *membership.Identity, name opera
 		}
 		return accessDecision{code: wire.Code_CODE_OK, namespace: namespace, permissions: permissionAny, lastChange: namespace.CreatedSequence}
 	}
+	if namespace != nil && isUnconfirmed(access.ownerTrust) { // The restore may have lost the removal of any grant (C5).
+		return accessDecision{code: wire.Code_CODE_DENIED, lastChange: access.ownerTrust.ChangeSequence}
+	}
 	if namespace != nil && canHoldGrant(identity.Role) {
 		if sequence, permissions := access.findSufficientGrant(identity.ID, required); permissions&required != 0 {
+			sequence = max(sequence, access.ownerTrust.GetChangeSequence())
 			return accessDecision{code: wire.Code_CODE_OK, namespace: namespace, permissions: permissions, lastChange: max(sequence, namespace.UnblockSequence)}
 		}
 	}

@@ -193,7 +193,7 @@ func (e *executor) convertToBlockRules(identity *membership.Identity) *membershi
 	if !e.rules.Has(rules.UntracedSigners) {
 		converted.Identity = identity.WithoutUntracedFingerprints()
 	}
-	converted.FirstIssuedUnix = 0
+	converted.FirstIssuedUnix, converted.RootSigned = 0, nil
 	return converted
 }
 
@@ -210,6 +210,9 @@ func (e *executor) saveSigner(identity *membership.Identity) {
 		return
 	}
 	record := e.members.EncodeIdentity(identity)
+	if e.versionFloor == 0 {
+		record.RootSigned = nil // Only a restored cluster reads it, and a restore deletes these records.
+	}
 	e.saveRecord(buildKey(tableSigner, identity.PublicKey), record)
 	e.signers.setIdentity(identity.PublicKey, e.members.DecodeIdentity(record, bytes.Clone(identity.PublicKey)))
 	e.scheduleTimer(buildTimerKey(computeSignerRemovalTime(record), timerSigner, identity.PublicKey), nil)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -47,7 +48,7 @@ func (r *recordReader) findRevocation(identity *membership.Identity) uint64 {
 		}
 		return 0
 	}
-	earliest := r.findCutoffSequence(identity)
+	earliest := cmp.Or(r.findCutoffSequence(identity), r.findRestoreExclusion(identity))
 	observeRevocation := func(key []byte) {
 		if value := r.getBytes(key); value != nil {
 			record := &wire.RevocationRecord{}

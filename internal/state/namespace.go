@@ -142,6 +142,8 @@ func (e *executor) executeSetBlock(set *wire.SetBlock, result *wire.OperationRes
 	}
 	index, isBlocked := slices.BinarySearch(record.BlockedPrincipals, set.Principal)
 	switch {
+	case !set.IsBlocked && slices.Contains(record.HeldPrincipals, set.Principal):
+		return wire.Code_CODE_DENIED // Only the root clears a hold.
 	case isBlocked == set.IsBlocked:
 		result.Version, result.IsUnchanged = record.AccessVersion, true
 		return wire.Code_CODE_OK

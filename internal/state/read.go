@@ -158,6 +158,10 @@ func (q *queryEvaluator) authorizeSubject(subject *membership.Identity, parse na
 func (q *queryEvaluator) isRevoked(identity *membership.Identity) bool {
 	sequence := q.findRevocation(identity)
 	q.observeChange(sequence)
+	if q.genesis != nil && q.genesis.Restore != nil && identity.Member < q.members.GetMemberCount() {
+		// A confirmation admits identities again.
+		q.observeChange(q.loadCompany(q.getCompanyName(identity.Member)).GetRestoredTrust().GetChangeSequence())
+	}
 	if sequence == 0 && q.later != nil && q.later.findRevocation(identity) != 0 {
 		q.setError(errAccessEnded)
 	}
@@ -207,6 +211,8 @@ func (q *queryEvaluator) evaluateQuery(query *wire.Query) *wire.QueryResult {
 		return q.readWrappingKeys(kind.WrappingKeys)
 	case *wire.Query_Quota:
 		return q.readQuota()
+	case *wire.Query_HoldList:
+		return q.listHolds(kind.HoldList)
 	case *wire.Query_WorkloadList:
 		return q.listWorkloads(kind.WorkloadList)
 	case *wire.Query_Audit:

@@ -26,10 +26,8 @@ func (q *queryEvaluator) readNamespace(query *wire.NamespaceQuery) *wire.QueryRe
 	}
 	record := access.namespace
 	q.observeChange(record.ChangeSequence)
-	namespace := &wire.Namespace{AccessVersion: record.AccessVersion, DataKeyStatus: record.DataKeyStatus, BlockedPrincipals: record.BlockedPrincipals}
-	for _, grant := range record.Grants {
-		namespace.Grants = append(namespace.Grants, grant.Grant)
-	}
+	namespace := &wire.Namespace{AccessVersion: record.AccessVersion, DataKeyStatus: record.DataKeyStatus}
+	namespace.Grants, namespace.BlockedPrincipals = listUnheldGrants(record), listDeniedPrincipals(record)
 	for _, company := range q.listRecipients(record) {
 		namespace.Recipients = append(namespace.Recipients, q.buildRecipient(company, false))
 	}
@@ -121,6 +119,7 @@ func (q *queryEvaluator) admitSubject(subject *wire.Subject, isOwnID bool) (*mem
 	if identity == nil || !areFingerprintsValid {
 		return nil, wire.Code_CODE_INVALID
 	}
+	identity.RootSigned = subject.GetRootSigned()
 	if !canActForCompany(q.reader.Role) && !isOwnID || identity.Member != q.reader.Member {
 		return nil, wire.Code_CODE_DENIED
 	}

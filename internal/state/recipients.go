@@ -19,7 +19,8 @@ func (r *recordReader) listRecipients(record *wire.NamespaceRecord) []string {
 // canReceiveWraps is false for a company that gets no wrap, not even as the owner or for its recovery key. Whatever
 // changes the result also calls invalidateDataKeys.
 func (r *recordReader) canReceiveWraps(company string) bool {
-	return !r.loadCompany(company).GetIsRemoved()
+	record := r.loadCompany(company)
+	return !record.GetIsRemoved() && !isUnconfirmed(record.GetRestoredTrust())
 }
 
 // excludeRemovedOwners is part of the upgrade. Earlier rules wrapped the data keys of a removed company's namespaces
@@ -37,7 +38,7 @@ func (e *executor) shouldReceiveKeys(name string, record *wire.NamespaceRecord, 
 	if e.getCompanyName(member) == audit.GetOwner(name) {
 		return true
 	}
-	blocked := record.BlockedPrincipals
+	blocked := listDeniedPrincipals(record)
 	if !e.rules.Has(rules.BlockedRecipients) {
 		blocked = nil
 	} else {
@@ -45,7 +46,8 @@ func (e *executor) shouldReceiveKeys(name string, record *wire.NamespaceRecord, 
 	}
 	grantees := func(yield func(string) bool) {
 		for _, grant := range record.Grants {
-			if !yield(grant.Grant.GetPrincipal()) {
+			isHeld := record.AreAllGrantsHeld || (grant.HeldPermissions != 0 && getUnheldPermissions(record, grant) == 0)
+			if !isHeld && !yield(grant.Grant.GetPrincipal()) {
 				return
 			}
 		}

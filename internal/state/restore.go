@@ -3,9 +3,6 @@ package state
 import (
 	"bytes"
 	"fmt"
-	"maps"
-	"slices"
-	"strings"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
@@ -60,15 +57,13 @@ func ApplyRestore(store mvcc.Store, genesis *membership.Genesis) error {
 			return true
 		})
 	}
-	if restore.Plan.KeepsWithdrawals() {
-		e.clearProposedKeyRevocations(restore, summary.Members)
+	if restore.Plan.NeedsConfirmations() {
+		e.restoreTrust(restore, summary.Epoch)
+	} else {
+		e.restoreReleasedTrust(restore, summary)
 	}
-	// A false revocation of another company's latest wrapping key must not bring back the one that it replaced.
-	e.restoreRevocations(restore, restore.Plan.KeepsWithdrawals())
-	e.restoreMembers(restore, summary.Epoch)
-	if restore.Plan.KeepsWithdrawals() {
-		e.restoreRevocations(restore, false)
-		e.restoreAccessWithdrawals(restore)
+	if e.err != nil {
+		return e.err
 	}
 	epoch, err := genesis.Epoch.BuildNext(floor, genesis.ClusterID, e.members, e.keys)
 	if err != nil {
@@ -105,26 +100,10 @@ func (e *executor) restoreAuditChains() {
 // buildRestoreAnchorKey names a copy of the last restore's anchor. No other anchor is stored at index 0.
 func buildRestoreAnchorKey(company string) []byte { return buildNumberedKey(tableAudit, company, 0) }
 
-func (e *executor) restoreRevocations(restore *membership.Restore, skipsOtherCompanies bool) {
-	for _, approval := range restore.Approvals {
-		for _, revocation := range approval.GetRevocations() {
-			if skipsOtherCompanies && revocation.Company != approval.Company {
-				continue
-			}
-			key := buildRevocationKey(revocation.Company, revokedID, revocation.Id)
-			if revocation.Id == "" {
-				key = buildRevocationKey(revocation.Company, revokedFingerprint, revocation.Fingerprint)
-			}
-			if e.getBytes(key) == nil {
-				e.saveAccessRecord(key, &wire.RevocationRecord{Sequence: e.head.Sequence})
-				e.addUsage(revocation.Company, computeRecordBytes(string(key)), 0)
-			}
-		}
-	}
-}
-
 // clearProposedKeyRevocations does what the decision on a new root did in the lost history (prepareEntry).
-func (e *executor) clearProposedKeyRevocations(restore *membership.Restore, previous *membership.MemberList) {
+func (e *executor) clearProposedKeyRevocations(
+	previous *membership.MemberList, listKeys func(member int, role pki.Role) []*wire.WrappingKey,
+) {
 	for member := range previous.Members {
 		root := e.members.GetRootFingerprint(member)
 		if root == previous.GetRootFingerprint(member) {
@@ -132,7 +111,7 @@ func (e *executor) clearProposedKeyRevocations(restore *membership.Restore, prev
 		}
 		fingerprints := []wire.Digest{root}
 		for _, role := range []pki.Role{pki.RoleIssuer, pki.RoleRecovery} {
-			for _, key := range listWrappingKeys(restore, member, role) {
+			for _, key := range listKeys(member, role) {
 				if verified, identity := e.verifyWrappingKey(e.members, member, key, role); verified != nil {
 					fingerprints = append(fingerprints, identity.Fingerprints[0])
 				}
@@ -146,133 +125,14 @@ func (e *executor) clearProposedKeyRevocations(restore *membership.Restore, prev
 	}
 }
 
-// restoreMembers gives each approver its new keys. Any other member has none until it installs keys,
-// and stays suspended if the source or an approver knows it to be.
-func (e *executor) restoreMembers(restore *membership.Restore, previous *membership.Epoch) {
-	record := e.loadMembership().CloneVT()
-	if record == nil {
-		return // A storage error.
+// listOwnKey returns the member's unverified wrapping key in its own approval, if any.
+func listOwnKey(restore *membership.Restore, member int, role pki.Role) []*wire.WrappingKey {
+	key := restore.Approvals[member].GetKeys().GetIssuerWrappingKey()
+	if role == pki.RoleRecovery {
+		key = restore.Approvals[member].GetKeys().GetRecoveryWrappingKey()
 	}
-	recordDecision(record)
-	for member, approval := range restore.Approvals {
-		e.updateCompany(record, previous.MemberList, member)
-		if approval != nil {
-			e.keys[member], record.Members[member] = restore.Keys[member], &wire.MemberState{KeysInstalledAtNs: e.head.TimeNs}
-			e.saveSigningKey(member, e.keys[member].ActiveKey, approval.Keys.ActiveKey)
-			e.saveSigningKey(member, e.keys[member].StandbyKey, approval.Keys.StandbyKey)
-		} else if e.members.IsVoter(member) {
-			isSuspended := restore.Plan.KeepsWithdrawals() && restoreSuspensions(restore, e.getCompanyName(member), record.Members[member])
-			e.keys[member] = &wire.MemberKeys{IsSuspended: isSuspended || previous.GetMemberKeys(member).IsSuspended}
-		}
-		company := e.loadCompany(e.getCompanyName(member))
-		issuerKey := e.selectWrappingKey(restore, member, company.GetIssuerKey(), pki.RoleIssuer)
-		recoveryKey := e.selectWrappingKey(restore, member, company.GetRecoveryKey(), pki.RoleRecovery)
-		// The lost history may have made any data key stale (S4).
-		e.invalidateDataKeys(e.getCompanyName(member), issuerKey, recoveryKey)
+	if key == nil {
+		return nil
 	}
-	e.saveMembership(record)
-}
-
-// restoreSuspensions reports whether an approval lists a suspension of company.
-func restoreSuspensions(restore *membership.Restore, company string, status *wire.MemberState) (isSuspended bool) {
-	for _, approval := range restore.Approvals {
-		for _, suspension := range approval.GetSuspensions() {
-			if suspension.Company == company {
-				status.IsSuspendedByOwner = status.IsSuspendedByOwner || suspension.IsByOwner
-				status.IsSuspendedByApproval = status.IsSuspendedByApproval || !suspension.IsByOwner
-				isSuspended = true
-			}
-		}
-	}
-	return isSuspended
-}
-
-// listWrappingKeys returns the member's unverified keys in the approvals, with its own approval's last.
-func listWrappingKeys(restore *membership.Restore, member int, role pki.Role) (keys []*wire.WrappingKey) {
-	isRecovery := role == pki.RoleRecovery
-	for _, approval := range restore.Approvals {
-		for _, known := range approval.GetWrappingKeys() {
-			if restore.Plan.KeepsWithdrawals() && known.Company == restore.Plan.Members.Members[member].Name && known.IsRecovery == isRecovery {
-				keys = append(keys, known.Key)
-			}
-		}
-	}
-	own := restore.Approvals[member].GetKeys().GetIssuerWrappingKey()
-	if isRecovery {
-		own = restore.Approvals[member].GetKeys().GetRecoveryWrappingKey()
-	}
-	return slices.DeleteFunc(append(keys, own), func(key *wire.WrappingKey) bool { return key == nil })
-}
-
-// selectWrappingKey returns the latest key that the member's root has certified and that is not revoked,
-// so no approver can make one up or bring back a replaced one. nil keeps current, the source's key.
-func (e *executor) selectWrappingKey(restore *membership.Restore, member int, current *wire.WrappingKey, role pki.Role) (selected *wire.WrappingKey) {
-	if current != nil {
-		current, _ = e.verifyWrappingKey(e.members, member, current, role) // The date of a key under another root proves nothing.
-	}
-	for _, key := range listWrappingKeys(restore, member, role) {
-		verified, identity := e.verifyWrappingKey(e.members, member, key, role)
-		if verified == nil {
-			continue
-		}
-		isAccepted := e.findRevocation(identity) == 0
-		if restore.Plan.KeepsWithdrawals() { // Data keys are wrapped to a removed owner too.
-			isAccepted = !e.hasRevokedFingerprint(e.getCompanyName(member), identity.Fingerprints) && canReplaceWrappingKey(verified, identity, current)
-		}
-		if isAccepted {
-			selected, current = verified, verified
-		}
-	}
-	return selected
-}
-
-// restoreAccessWithdrawals saves each namespace once, in the order of their names.
-func (e *executor) restoreAccessWithdrawals(restore *membership.Restore) {
-	withdrawals := map[string][]*wire.KnownAccessWithdrawal{}
-	for _, approval := range restore.Approvals {
-		for _, withdrawal := range approval.GetAccessWithdrawals() {
-			withdrawals[withdrawal.Namespace] = append(withdrawals[withdrawal.Namespace], withdrawal)
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(withdrawals)) {
-		record := e.loadNamespace(name).CloneVT()
-		if record == nil {
-			continue
-		}
-		for _, withdrawal := range withdrawals[name] {
-			if e.findPrincipalMember(withdrawal.Principal) >= 0 {
-				withdrawAccess(record, withdrawal)
-			}
-		}
-		record.RecipientCompanies = slices.DeleteFunc(record.RecipientCompanies, func(company string) bool {
-			return !e.shouldReceiveKeys(name, record, e.members.FindMember(company))
-		})
-		e.saveAccessChange(name, record, true, &wire.OperationResult{})
-	}
-}
-
-func withdrawAccess(record *wire.NamespaceRecord, withdrawal *wire.KnownAccessWithdrawal) {
-	principal := withdrawal.Principal
-	if !withdrawal.IsBlock {
-		if index, isFound := findGrant(record, principal); isFound {
-			limit := &wire.Grant{CanRead: withdrawal.CanRead, CanWrite: withdrawal.CanWrite, CanPut: withdrawal.CanPut}
-			remaining := getPermissions(record.Grants[index].Grant) & getPermissions(limit)
-			record.Grants[index].Grant = &wire.Grant{
-				Principal: principal, CanRead: remaining&permissionRead != 0, CanWrite: remaining&permissionWrite != 0, CanPut: remaining&^permissionRead == permissionPut,
-			}
-			if remaining == 0 {
-				record.Grants = slices.Delete(record.Grants, index, index+1)
-			}
-		}
-		return
-	}
-	switch index, isBlocked := slices.BinarySearch(record.BlockedPrincipals, principal); {
-	case isBlocked:
-	case len(record.BlockedPrincipals) < wire.MaxPrincipalCount:
-		record.BlockedPrincipals = slices.Insert(record.BlockedPrincipals, index, principal)
-	default: // The lost history made room. Without these grants the principal has no access either.
-		record.Grants = slices.DeleteFunc(record.Grants, func(grant *wire.GrantRecord) bool {
-			return strings.HasPrefix(grant.Grant.GetPrincipal(), principal) || strings.HasPrefix(principal, grant.Grant.GetPrincipal())
-		})
-	}
+	return []*wire.WrappingKey{key}
 }

@@ -21,6 +21,11 @@ func (f *fixture) restoreAfter(delay time.Duration) {
 	f.now = f.now.Add(delay)
 	plan := &wire.RestorePlan{RulesRevision: uint32(rules.Current), StateDigest: digest[:], TimeNs: f.now.UnixNano()}
 	genesis.Restore = &membership.Restore{Plan: &membership.RestorePlan{RestorePlan: plan, Members: genesis.Epoch.MemberList, OriginID: genesis.ClusterID}}
+	genesis.Restore.Keys = genesis.Epoch.Keys
+	for _, keys := range genesis.Message.Members {
+		approval := &wire.RestoreApprovalBody{Keys: keys, Statement: &wire.TrustStatement{IsConfirmation: true}}
+		genesis.Restore.Approvals = append(genesis.Restore.Approvals, approval)
+	}
 	require.NoError(f, ApplyRestore(f.store, &genesis))
 	var err error
 	f.machine, err = Open(f.store, &genesis)

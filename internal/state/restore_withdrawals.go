@@ -5,172 +5,252 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// openRecords returns a reader of a stored state, which holds the error if that has no member list.
+func openRecords(source mvcc.Reader) *recordReader {
+	summary, err := ReadSummary(source)
+	return &recordReader{rules: rules.Current, source: source, members: summary.Members, err: err}
+}
+
 // ListRevocations returns the revocations in source, in a canonical order.
-func ListRevocations(source mvcc.Reader) ([]*wire.KnownRevocation, error) {
-	return listRevocations(source, func(*wire.RevocationRecord) bool { return true })
-}
-
-// ListLaterRevocations returns the revocations that ListWithdrawals would return for known's own state at sequence.
-func ListLaterRevocations(known mvcc.Reader, sequence uint64, members *membership.MemberList) ([]*wire.KnownRevocation, error) {
-	summary, err := ReadSummary(known)
-	if err != nil {
-		return nil, err
-	}
-	revocations, err := listRevocations(known, func(record *wire.RevocationRecord) bool { return record.Sequence > sequence })
-	return removeVoidRevocations(revocations, summary.Members, members), err
-}
-
-// MayHaveLaterWithdrawals is false only if ListWithdrawals would return nothing but revocations for known's own state at sequence,
-// and wrapping keys for which isListed holds.
-func MayHaveLaterWithdrawals(known mvcc.Reader, sequence uint64, isListed func(*wire.WrappingKey) bool) (isPossible bool, err error) {
-	records, members := &recordReader{rules: rules.Current, source: known}, &wire.MembershipRecord{}
-	isPossible = records.loadRequiredRecord(buildMembershipKey(), members) && members.ChangeSequence > sequence &&
-		slices.ContainsFunc(members.Members, func(status *wire.MemberState) bool { return status.IsSuspendedByOwner || status.IsSuspendedByApproval })
-	records.scanRange([]byte{tableNamespace}, []byte{tableNamespace + 1}, func(key, value []byte) bool {
-		record := &wire.NamespaceRecord{}
-		isPossible = isPossible || records.decodeRecord(key, value, record) && record.WithdrawalSequence > sequence
-		return !isPossible
-	})
-	records.scanRange([]byte{tableCompany}, []byte{tableCompany + 1}, func(key, value []byte) bool {
-		record := &wire.CompanyRecord{}
-		isPossible = isPossible || records.decodeRecord(key, value, record) && record.InvalidationSequence > sequence && record.InvalidationCount > record.RevocationCount &&
-			(!isListed(record.IssuerKey) || !isListed(record.RecoveryKey))
-		return !isPossible
-	})
-	return isPossible, records.err
-}
-
-// RemoveReplacedRoots drops the revocations that a decision on a new root has written to known.
-func RemoveReplacedRoots(known mvcc.Reader, revocations []*wire.KnownRevocation) ([]*wire.KnownRevocation, error) {
-	records := &recordReader{rules: rules.Current, source: known}
-	revocations = slices.DeleteFunc(revocations, func(revocation *wire.KnownRevocation) bool {
-		return records.getBytes(buildRevocationKey(revocation.Company, replacedRoot, revocation.Fingerprint)) != nil
-	})
+func ListRevocations(source mvcc.Reader) ([]*wire.TrustChange, error) {
+	records := openRecords(source)
+	revocations := records.listRevocations(0, records.members)
 	return revocations, records.err
 }
 
-// removeVoidRevocations drops the fingerprints of a company whose root in known is not its latest.
-// A later root has voided the certificates of the known one, whose thief may have revoked that later root.
-func removeVoidRevocations(revocations []*wire.KnownRevocation, known, latest *membership.MemberList) []*wire.KnownRevocation {
-	return slices.DeleteFunc(revocations, func(revocation *wire.KnownRevocation) bool {
-		member := known.FindMember(revocation.Company)
-		return revocation.Id == "" && member >= 0 && latest.GetRootFingerprint(member) != known.GetRootFingerprint(member)
+// ListSuspensions returns the suspensions in source.
+func ListSuspensions(source mvcc.Reader) ([]*wire.TrustChange, error) {
+	records := openRecords(source)
+	suspensions := records.listSuspensions()
+	return suspensions, records.err
+}
+
+// ListWithdrawals returns, without a basis, the changes of trust that known holds and source lacks. known may be the
+// earlier state. members includes the member lists of both.
+func ListWithdrawals(source, known mvcc.Reader, members *membership.MemberList) ([]*wire.TrustChange, error) {
+	before, after := openRecords(source), openRecords(known)
+	changes := slices.Concat(
+		slices.DeleteFunc(after.listRevocations(0, members), before.hasWithdrawal),
+		listAccessWithdrawals(before, after), listPublishedKeys(before, after),
+	)
+	if after.loadMembership().GetChangeSequence() > before.loadMembership().GetChangeSequence() {
+		changes = append(changes, slices.DeleteFunc(after.listSuspensions(), before.hasWithdrawal)...)
+	}
+	return changes, errors.Join(before.err, after.err)
+}
+
+// ListLaterWithdrawals is ListWithdrawals for a source that is not available, and is known's own state at sequence.
+// It lists no block or grant: lastAccessWithdrawal is the last block that may have withdrawn one.
+func ListLaterWithdrawals(
+	known mvcc.Reader, sequence uint64, members *membership.MemberList,
+) (changes []*wire.TrustChange, lastAccessWithdrawal uint64, err error) {
+	records := openRecords(known)
+	changes = records.listRevocations(sequence, members)
+	if len(records.listSuspensions()) > 0 {
+		lastAccessWithdrawal = records.loadMembership().GetChangeSequence()
+	}
+	scanRecords(records, tableNamespace, func(_ string, record *wire.NamespaceRecord) {
+		lastAccessWithdrawal = max(lastAccessWithdrawal, record.WithdrawalSequence)
+	})
+	scanRecords(records, tableCompany, func(company string, record *wire.CompanyRecord) {
+		if record.InvalidationSequence > sequence && record.InvalidationCount > record.RevocationCount {
+			changes = append(changes, listReplacedKeys(company, nil, record)...)
+		}
+	})
+	return changes, lastAccessWithdrawal, records.err
+}
+
+// RemoveRedundantChanges drops the withdrawals that are in effect in source.
+func RemoveRedundantChanges(source mvcc.Reader, changes []*wire.TrustChange) ([]*wire.TrustChange, error) {
+	records := openRecords(source)
+	changes = slices.DeleteFunc(changes, func(change *wire.TrustChange) bool {
+		return change.Basis != wire.TrustBasis_TRUST_BASIS_CLEARED && records.hasWithdrawal(change)
+	})
+	return changes, records.err
+}
+
+// scanRecords visits each record of a table with its key, less the table's byte.
+func scanRecords[T any, P interface {
+	*T
+	decodable
+}](r *recordReader, table byte, visit func(name string, record P)) {
+	r.scanRange([]byte{table}, []byte{table + 1}, func(key, value []byte) bool {
+		if record := P(new(T)); r.decodeRecord(key, bytes.Clone(value), record) {
+			visit(string(key[1:]), record)
+		}
+		return r.err == nil
 	})
 }
 
-func listRevocations(source mvcc.Reader, isSelected func(*wire.RevocationRecord) bool) (revocations []*wire.KnownRevocation, err error) {
-	records := &recordReader{rules: rules.Current, source: source}
-	records.scanRange([]byte{tableRevocation}, []byte{tableRevocation + 1}, func(key, value []byte) bool {
-		if record := (&wire.RevocationRecord{}); !records.decodeRecord(key, value, record) || !isSelected(record) {
-			return records.err == nil
-		}
-		company, target, _ := bytes.Cut(key[1:], []byte{0})
-		if id, isID := bytes.CutPrefix(target, []byte{revokedID}); isID {
-			revocations = append(revocations, &wire.KnownRevocation{Company: string(company), Id: string(id)})
-		} else if fingerprint, isFingerprint := bytes.CutPrefix(target, []byte{revokedFingerprint}); isFingerprint {
-			revocations = append(revocations, &wire.KnownRevocation{Company: string(company), Fingerprint: bytes.Clone(fingerprint)})
-		}
+func (r *recordReader) hasWithdrawal(change *wire.TrustChange) bool {
+	if key := buildChangeRevocationKey(change); key != nil {
+		return r.getBytes(key) != nil
+	}
+	if change.BeforeS != 0 {
+		return change.BeforeS <= r.loadCutoff(change.Company, cutoffRoles[change.Kind]).GetBeforeS()
+	}
+	if !restore.IsAccessWithdrawal(change) {
+		return slices.ContainsFunc(r.listSuspensions(), func(suspension *wire.TrustChange) bool {
+			return suspension.Kind == change.Kind && suspension.Company == change.Company
+		})
+	}
+	record := &wire.NamespaceRecord{}
+	if !r.loadRecord(buildKey(tableNamespace, change.Namespace), record) {
 		return true
-	})
-	return revocations, records.err
+	}
+	if change.Kind == wire.TrustKind_TRUST_KIND_BLOCK {
+		return slices.Contains(record.BlockedPrincipals, change.Principal)
+	}
+	return findPermissions(record, change.Principal)&^permission(change.Permissions) == 0
 }
 
-// ListWithdrawals returns, as the fields of an approval, the withdrawals of trust that known holds and
-// source lacks. known may be the earlier state. members includes the member lists of both.
-func ListWithdrawals(source, known mvcc.Reader, members *membership.MemberList) (*wire.RestoreApprovalBody, error) {
-	summary, err := ReadSummary(known)
-	if err != nil {
-		return nil, err
+func findPermissions(record *wire.NamespaceRecord, principal string) permission {
+	if index, isFound := findGrant(record, principal); isFound {
+		return getPermissions(record.Grants[index].Grant)
 	}
-	sourceRevocations, sourceErr := ListRevocations(source)
-	knownRevocations, knownErr := ListRevocations(known)
-	if err := errors.Join(sourceErr, knownErr); err != nil {
-		return nil, err
-	}
-	body, isInSource := &wire.RestoreApprovalBody{}, map[string]bool{}
-	for _, revocation := range sourceRevocations {
-		isInSource[string(wire.Encode(revocation))] = true
-	}
-	for _, revocation := range removeVoidRevocations(knownRevocations, summary.Members, members) {
-		if !isInSource[string(wire.Encode(revocation))] {
-			body.Revocations = append(body.Revocations, revocation)
+	return 0
+}
+
+// listRevocations returns the revocations after sequence that the member list latest neither implies nor voids.
+func (r *recordReader) listRevocations(sequence uint64, latest *membership.MemberList) (changes []*wire.TrustChange) {
+	scanRecords(r, tableRevocation, func(name string, record *wire.RevocationRecord) {
+		company, target, _ := bytes.Cut([]byte(name), []byte{0})
+		change := &wire.TrustChange{Company: string(company)}
+		member := r.members.FindMember(change.Company)
+		if record.Sequence <= sequence || member < 0 || len(target) == 0 {
+			return
 		}
-	}
-	sourceRecords, knownRecords := &recordReader{rules: rules.Current, source: source}, &recordReader{rules: rules.Current, source: known, members: summary.Members}
-	body.AccessWithdrawals = listAccessWithdrawals(sourceRecords, knownRecords)
-	body.Suspensions = listSuspensions(sourceRecords, knownRecords)
-	body.WrappingKeys = listPublishedKeys(sourceRecords, knownRecords)
-	return body, errors.Join(sourceRecords.err, knownRecords.err)
+		switch target[0] {
+		case revokedID:
+			change.Kind, change.Principal = wire.TrustKind_TRUST_KIND_REVOKED_ID, string(target[1:])
+		case revokedFingerprint:
+			change.Kind, change.Fingerprint = wire.TrustKind_TRUST_KIND_REVOKED_CERTIFICATE, target[1:]
+		case workloadCutoff:
+			change.Kind, change.BeforeS = wire.TrustKind_TRUST_KIND_WORKLOAD_CUTOFF, record.BeforeS
+		case operatorCutoff:
+			change.Kind, change.BeforeS = wire.TrustKind_TRUST_KIND_OPERATOR_CUTOFF, record.BeforeS
+		default:
+			return
+		}
+		// A later root has voided the certificates of this one, whose thief may have revoked that later root.
+		if change.Principal != "" || latest.GetRootFingerprint(member) == r.members.GetRootFingerprint(member) {
+			changes = append(changes, change)
+		}
+	})
+	return slices.DeleteFunc(changes, func(change *wire.TrustChange) bool {
+		return r.getBytes(buildRevocationKey(change.Company, replacedRoot, change.Fingerprint)) != nil
+	})
 }
 
 // listAccessWithdrawals tells a withdrawal from a grant or an unblock that known has not seen by their sequence numbers.
-func listAccessWithdrawals(source, known *recordReader) (withdrawals []*wire.KnownAccessWithdrawal) {
-	source.scanRange([]byte{tableNamespace}, []byte{tableNamespace + 1}, func(key, value []byte) bool {
-		name, before, after := string(key[1:]), &wire.NamespaceRecord{}, &wire.NamespaceRecord{}
-		if !source.decodeRecord(key, bytes.Clone(value), before) || !known.loadRecord(key, after) {
-			return source.err == nil && known.err == nil
+func listAccessWithdrawals(source, known *recordReader) (changes []*wire.TrustChange) {
+	scanRecords(source, tableNamespace, func(name string, before *wire.NamespaceRecord) {
+		after := &wire.NamespaceRecord{}
+		known.loadRecord(buildKey(tableNamespace, name), after)
+		addChange := func(kind wire.TrustKind, principal string, kept permission) {
+			changes = append(changes, &wire.TrustChange{
+				Kind: kind, Company: audit.GetOwner(name), Namespace: name, Principal: principal, Permissions: uint32(kept),
+			})
 		}
 		for _, grant := range before.Grants {
-			principal, remaining := grant.Grant.GetPrincipal(), &wire.Grant{}
-			if index, isFound := findGrant(after, principal); isFound {
-				remaining = after.Grants[index].Grant
-			}
-			if after.WithdrawalSequence > grant.Sequence && getPermissions(grant.Grant)&^getPermissions(remaining) != 0 {
-				withdrawals = append(withdrawals, &wire.KnownAccessWithdrawal{
-					Namespace: name, Principal: principal, CanRead: remaining.GetCanRead(), CanWrite: remaining.GetCanWrite(), CanPut: remaining.GetCanPut(),
-				})
+			kept := findPermissions(after, grant.Grant.GetPrincipal())
+			if after.WithdrawalSequence > grant.Sequence && getPermissions(grant.Grant)&^kept != 0 {
+				addChange(wire.TrustKind_TRUST_KIND_GRANT_LIMIT, grant.Grant.GetPrincipal(), kept)
 			}
 		}
 		for _, principal := range after.BlockedPrincipals {
-			if _, isInSource := slices.BinarySearch(before.BlockedPrincipals, principal); !isInSource && after.WithdrawalSequence > before.UnblockSequence {
-				withdrawals = append(withdrawals, &wire.KnownAccessWithdrawal{Namespace: name, Principal: principal, IsBlock: true})
+			_, isInSource := slices.BinarySearch(before.BlockedPrincipals, principal)
+			if !isInSource && after.WithdrawalSequence > before.UnblockSequence {
+				addChange(wire.TrustKind_TRUST_KIND_BLOCK, principal, 0)
 			}
 		}
-		return true
 	})
-	return withdrawals
+	return changes
 }
 
-func listSuspensions(source, known *recordReader) (suspensions []*wire.KnownSuspension) {
-	before, after := &wire.MembershipRecord{}, &wire.MembershipRecord{}
-	if !source.loadRequiredRecord(buildMembershipKey(), before) || !known.loadRequiredRecord(buildMembershipKey(), after) ||
-		after.ChangeSequence <= before.ChangeSequence || len(after.Members) != known.members.GetMemberCount() {
-		return nil
-	}
-	for member, status := range after.Members {
-		var earlier *wire.MemberState
-		if member < len(before.Members) {
-			earlier = before.Members[member]
+func (r *recordReader) listSuspensions() (changes []*wire.TrustChange) {
+	statuses := r.loadMembership().GetMembers()
+	for member, status := range statuses {
+		if member >= r.members.GetMemberCount() {
+			break // An export may be forged.
 		}
-		if status.IsSuspendedByOwner && !earlier.GetIsSuspendedByOwner() {
-			suspensions = append(suspensions, &wire.KnownSuspension{Company: known.getCompanyName(member), IsByOwner: true})
+		company := r.getCompanyName(member)
+		if status.IsSuspendedByOwner {
+			changes = append(changes, &wire.TrustChange{Kind: wire.TrustKind_TRUST_KIND_OWN_SUSPENSION, Company: company})
 		}
-		if status.IsSuspendedByApproval && !earlier.GetIsSuspendedByApproval() {
-			suspensions = append(suspensions, &wire.KnownSuspension{Company: known.getCompanyName(member)})
+		if status.IsSuspendedByApproval {
+			changes = append(changes, &wire.TrustChange{Kind: wire.TrustKind_TRUST_KIND_SUSPENSION, Company: company})
 		}
 	}
-	return suspensions
+	return changes
 }
 
-func listPublishedKeys(source, known *recordReader) (keys []*wire.KnownWrappingKey) {
-	for _, member := range known.members.Members {
-		key, before, after := buildKey(tableCompany, member.Name), &wire.CompanyRecord{}, &wire.CompanyRecord{}
-		source.loadRecord(key, before)
-		if !known.loadRecord(key, after) || after.InvalidationSequence <= before.InvalidationSequence {
-			continue
+func listPublishedKeys(source, known *recordReader) (changes []*wire.TrustChange) {
+	scanRecords(known, tableCompany, func(company string, after *wire.CompanyRecord) {
+		if before := source.loadCompany(company); after.InvalidationSequence > before.GetInvalidationSequence() {
+			changes = append(changes, listReplacedKeys(company, before, after)...)
 		}
-		if after.IssuerKey != nil && !after.IssuerKey.EqualVT(before.IssuerKey) {
-			keys = append(keys, &wire.KnownWrappingKey{Company: member.Name, Key: after.IssuerKey})
-		}
-		if after.RecoveryKey != nil && !after.RecoveryKey.EqualVT(before.RecoveryKey) {
-			keys = append(keys, &wire.KnownWrappingKey{Company: member.Name, IsRecovery: true, Key: after.RecoveryKey})
+	})
+	return changes
+}
+
+func listReplacedKeys(company string, before, after *wire.CompanyRecord) []*wire.TrustChange {
+	return slices.DeleteFunc([]*wire.TrustChange{
+		{Kind: wire.TrustKind_TRUST_KIND_ISSUER_KEY, Company: company, Key: after.IssuerKey},
+		{Kind: wire.TrustKind_TRUST_KIND_RECOVERY_KEY, Company: company, Key: after.RecoveryKey},
+	}, func(change *wire.TrustChange) bool {
+		return change.Key == nil || change.Key.EqualVT(before.GetIssuerKey()) || change.Key.EqualVT(before.GetRecoveryKey())
+	})
+}
+
+// ListLaterWrites returns the names of the keys and namespaces with a write after sequence that a restore to sequence
+// would discard, up to maxCount of them, and how many there are. A restore keeps withdrawals of trust and member lists,
+// and replaces all signing keys, so those do not count.
+func ListLaterWrites(known mvcc.Reader, sequence uint64, maxCount int) (names []string, totalCount int, err error) {
+	records := openRecords(known)
+	addName := func(name string, isLater bool) {
+		if isLater {
+			totalCount++
+			names = append(names, name)[:min(totalCount, maxCount)]
 		}
 	}
-	return keys
+	if records.loadHead().Sequence <= sequence {
+		return nil, 0, records.err
+	}
+	scanRecords(records, tableKey, func(name string, record *wire.KeyRecord) {
+		addName(name, record.ChangeSequence > sequence)
+	})
+	isPurged := map[string]bool{}
+	scanRecords(records, tablePurge, func(name string, record *wire.PurgeRecord) {
+		if record.Sequence > sequence {
+			isPurged[name] = true
+		}
+	})
+	scanRecords(records, tableNamespace, func(name string, record *wire.NamespaceRecord) {
+		hasGrant := slices.ContainsFunc(record.Grants, func(grant *wire.GrantRecord) bool { return grant.Sequence > sequence })
+		addName(name, hasGrant || isPurged[name] || max(record.CreatedSequence, record.UnblockSequence) > sequence)
+	})
+	return names, totalCount, records.err
+}
+
+// FollowMemberListSteps returns the member list that the steps in source derive from trusted, an earlier one.
+func FollowMemberListSteps(
+	source mvcc.Reader, clusterID wire.Digest, trusted *membership.MemberList,
+) (*membership.MemberList, error) {
+	records := openRecords(source)
+	for records.err == nil && trusted.Version < records.members.Version {
+		step := &wire.MemberListStep{}
+		if records.loadRequiredRecord(buildNumberedKey(tableListStep, "", trusted.Version+1), step) {
+			trusted, records.err = trusted.VerifyStep(clusterID, step)
+		}
+	}
+	return trusted, records.err
 }

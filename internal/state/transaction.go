@@ -128,6 +128,8 @@ func (e *executor) executeOperation(entry *wire.Operation, result *wire.Operatio
 		return e.executePublishWrappingKeys(kind.PublishWrappingKeys)
 	case *wire.Operation_RegisterWorkload:
 		return e.executeRegisterWorkload(kind.RegisterWorkload, result)
+	case *wire.Operation_ConfirmTrust:
+		return e.executeConfirmTrust(kind.ConfirmTrust)
 	case *wire.Operation_SpendToken:
 		return e.executeSpendToken(kind.SpendToken, result)
 	default:

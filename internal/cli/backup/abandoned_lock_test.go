@@ -8,7 +8,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -111,15 +110,14 @@ func TestUncertifiedFileDropsNoLockedRevocation(t *testing.T) {
 	sequence := c.writeAbandonedRevocation(3, lastMember)
 	restore := c.planRestore(0, c.exportDisk(3, sequence)).approveByMembers(0, 1, 2)
 	require.NoError(t, restore.approvePlan(3, ApprovalOptions{KnownPaths: []string{c.exportDisk(lastMember, sequence+1)}}))
-	restore.inspectRestoredState(func(machine *state.Machine) { require.Contains(t, c.listRevocations(machine), savedPrincipal) })
+	restore.inspectRestoredState(func(machine *state.Machine) { c.requireOnlyHold(machine, savedPrincipal) })
 }
 
-// Known issue: the source is too early to show that the lock was abandoned, and one approver's history is only its word.
+// It becomes a hold: the source is too early to show that the lock was abandoned, and one approver's history is only its word.
 func TestRestoreSkipsRevocationThatAnotherApproverHasAbandoned(t *testing.T) {
 	c := newTestCluster(t)
 	sequence := c.writeAbandonedRevocation(1, 0)
 	c.planRestore(0, c.exportDisk(0, sequence)).approveByMembers(quorumMembers...).inspectRestoredState(func(machine *state.Machine) {
-		ids := c.listRevocations(machine)
-		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, ids) })
+		c.requireOnlyHold(machine, savedPrincipal)
 	})
 }

@@ -17,12 +17,14 @@ import (
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage/auditlog"
 	"github.com/rivenmoor/heptad/internal/storage/datadir"
 	"github.com/rivenmoor/heptad/internal/storage/diskfile"
 	"github.com/rivenmoor/heptad/internal/storage/kvstore"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // archivePrefix and a time name the data of the previous cluster.
@@ -34,8 +36,7 @@ type ApplyOptions struct {
 	SourcePath string
 	// IsDryRun builds the replica's data and discards it.
 	IsDryRun bool
-	// SkipsOwnDisk accepts the loss of the withdrawals of trust that only the replica's data directory holds.
-	SkipsOwnDisk bool
+	DiskOptions
 	// isReturn skips the checks of the plan for a company that had no part in it.
 	isReturn bool
 }
@@ -43,7 +44,7 @@ type ApplyOptions struct {
 // Apply moves the company's stopped replica and issuer to the restored cluster of genesis.
 // The previous data is renamed, never deleted. An interrupted call can be repeated.
 func (c *Company) Apply(ctx context.Context, genesis *membership.Genesis, options ApplyOptions, now time.Time, progress Progress) error {
-	issuer, err := config.LoadIssuer(filepath.Join(c.directory, provisioning.IssuerConfigFile))
+	issuer, err := c.loadIssuerSettings()
 	if err != nil {
 		return err
 	}
@@ -81,6 +82,12 @@ func (c *Company) Apply(ctx context.Context, genesis *membership.Genesis, option
 		}
 	}
 	return nil
+}
+
+// MergeApprovals returns what the restore does with each change of trust. It includes the suspensions in the source
+// once Apply has read that.
+func (c *Company) MergeApprovals(approved *membership.Restore) restore.Outcome {
+	return restore.MergeStatements(approved.Plan.Members, c.sourceSuspensions, restore.ListStatements(approved))
 }
 
 // EnterCluster is provisioning.JoinRunningCluster, also for a removed company whose directory has missed a restore.
@@ -128,6 +135,9 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 			return err
 		}
 		defer source.Close()
+		if c.sourceSuspensions, err = state.ListSuspensions(source.getReader()); err != nil {
+			return err
+		}
 	}
 	var keys []datadir.SigningKey
 	if !options.isReturn {
@@ -144,17 +154,20 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 	if err := diskfile.CreateDirectory(vfs.Default, dataPath); err != nil {
 		return err
 	}
+	var pending []*wire.TrustChange
 	buildData := func(directory *datadir.Directory, store *kvstore.Store) error {
 		for _, key := range keys {
 			if err := directory.SaveSigningKey(key); err != nil {
 				return err
 			}
 		}
-		checkOmissions := func(sourceState mvcc.Reader) error {
+		checkOmissions := func(sourceState mvcc.Reader) (err error) {
 			if options.SkipsOwnDisk || options.isReturn || !plan.KeepsWithdrawals() {
 				return nil
 			}
-			return c.checkOmissions(genesis.Restore, source, sourceState)
+			comparison := &diskComparison{Company: c, approved: genesis.Restore, source: source, sourceState: sourceState}
+			pending, err = comparison.checkOmissions(options.DiscardsLaterWrites)
+			return err
 		}
 		if source == nil {
 			return checkOmissions(nil)
@@ -170,6 +183,11 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 	return datadir.UseTemporaryDirectory(dataPath, datadir.StagingPrefix, func(stagingPath string) error {
 		if err := c.useStore(stagingPath, genesis, buildData); err != nil || options.IsDryRun {
 			return err
+		}
+		if !options.isReturn {
+			if err := c.savePendingWithdrawals(genesis.Restore, source, pending); err != nil {
+				return err
+			}
 		}
 		return c.switchCluster(genesis, issuer, stagingPath, archivePrefix+now.UTC().Format("20060102T150405.000Z"))
 	})
@@ -239,31 +257,31 @@ func archiveEntries(path, archiveName string, isSelected func(name string) bool)
 
 // loadApprovedKeys returns the private keys of the company's approval, or none if its replica is to install
 // keys later. It fails if restore leaves out the company's latest approval, and with it what the company knows.
-func (c *Company) loadApprovedKeys(restore *membership.Restore, hasSource bool) (keys []datadir.SigningKey, err error) {
+func (c *Company) loadApprovedKeys(approved *membership.Restore, hasSource bool) (keys []datadir.SigningKey, err error) {
 	company := c.replica.Company
-	member := restore.Plan.Members.FindMember(company)
+	member := approved.Plan.Members.FindMember(company)
 	if member < 0 {
 		return nil, fmt.Errorf("%w: %s is not in the plan's member list", membership.ErrInvalidRestore, company)
 	}
-	latestPath := provisioning.BuildRestoreApprovalPath(c.directory, restore.Plan)
+	latestPath := provisioning.BuildRestoreApprovalPath(c.directory, approved.Plan)
 	if encoded, err := config.ReadBoundedFile(latestPath, membership.MaxApprovalBytes); err == nil {
-		if _, latest, err := restore.Plan.VerifyApproval(encoded); err != nil || !latest.EqualVT(restore.Approvals[member]) {
+		if _, latest, err := approved.Plan.VerifyApproval(encoded); err != nil || !latest.EqualVT(approved.Approvals[member]) {
 			return nil, fmt.Errorf("%w: the approvals do not include the latest one of %s, which is %s: delete that file to apply without it",
 				membership.ErrInvalidRestore, company, latestPath)
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if restore.Approvals[member] == nil {
+	if approved.Approvals[member] == nil {
 		return nil, nil
 	}
-	keys, err = provisioning.LoadRestoreSigningKeys(c.directory, restore.Keys[member])
+	keys, err = provisioning.LoadRestoreSigningKeys(c.directory, approved.Keys[member])
 	switch isLost := errors.Is(err, fs.ErrNotExist); {
 	case isLost && !hasSource:
 		return nil, nil
 	case isLost:
 		return nil, fmt.Errorf("%w: %w: approve again before anyone applies, or, if %d other approvers start the cluster, apply without --source",
-			membership.ErrInvalidRestore, err, restore.Plan.Members.GetQuorumSize())
+			membership.ErrInvalidRestore, err, approved.Plan.Members.GetQuorumSize())
 	case err == nil && !hasSource:
 		return nil, fmt.Errorf("%w: an approver must pass --source, because the cluster starts from the approvers' disks", membership.ErrInvalidRestore)
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/state"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func TestLaterApprovalsKeepKeysOfSentApproval(t *testing.T) {
@@ -35,7 +34,7 @@ func TestApplyRefusesApprovalThatLacksLaterRevocation(t *testing.T) {
 	c := newTestCluster(t)
 	restore := c.planEarlierSource(nil, nil).approveByMembers(quorumMembers...)
 	options, unsent := ApplyOptions{SourcePath: restore.source.GetPath()}, *restore
-	require.NoError(t, unsent.approvePlan(0, ApprovalOptions{Revocations: []*wire.KnownRevocation{{Company: "org1", Id: stalePrincipal}}}))
+	require.NoError(t, unsent.approvePlan(0, stateChanges(newRevocation(stalePrincipal))))
 	require.ErrorContains(t, restore.applyRestore(0, options), "do not include the latest one of org1")
 	require.NoError(t, os.Remove(provisioning.BuildRestoreApprovalPath(c.getPath(0), restore.plan)))
 	require.NoError(t, restore.applyRestore(0, options))
@@ -62,7 +61,7 @@ func TestOutputNeverReplacesAnotherFile(t *testing.T) {
 	for _, path := range []string{c.getPath(0, provisioning.RootFile), restore.source.GetPath(), c.getPath(1, "approval")} {
 		expected := readFile(t, path)
 		require.ErrorIs(t, restore.approvePlan(0, ApprovalOptions{OutputPath: path}), fs.ErrExist)
-		_, _, err := c.loadCompany(0).WritePlan(path, []string{restore.source.GetPath()}, false, c.now)
+		_, _, err := c.loadCompany(0).WritePlan(path, []string{restore.source.GetPath()}, DiskOptions{}, c.now)
 		require.ErrorIs(t, err, fs.ErrExist)
 		require.Equal(t, expected, readFile(t, path))
 	}
@@ -72,12 +71,12 @@ func TestGenesisWithManyRevocationsLoads(t *testing.T) {
 	c := newTestCluster(t)
 	restore, options := c.planEarlierSource(nil, nil), ApprovalOptions{}
 	for index := range 5000 {
-		options.Revocations = append(options.Revocations, &wire.KnownRevocation{Company: "org1", Id: fmt.Sprint("spiffe://org1.example/", strings.Repeat("a", 450), index)})
+		options.Changes = append(options.Changes, newRevocation(fmt.Sprint("spiffe://org1.example/", strings.Repeat("a", 450), index)))
 	}
 	for _, member := range quorumMembers {
 		require.NoError(t, restore.approvePlan(member, options))
 	}
-	restore.inspectRestoredState(func(machine *state.Machine) { require.Len(t, c.listRevocations(machine), len(options.Revocations)) })
+	restore.inspectRestoredState(func(machine *state.Machine) { require.Len(t, c.listRevocations(machine), len(options.Changes)) })
 	require.Greater(t, len(c.loadCompany(0).genesis.Encoded), 8<<20)
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
+	"github.com/rivenmoor/heptad/internal/server/issuer"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage/datadir"
@@ -33,6 +34,8 @@ type testCluster struct {
 	genesis       *membership.Genesis
 	signers       []signature.Signer
 	requestCount  uint64
+	// discardsLaterWrites applies to every command. Most tests restore a source that is earlier than a disk.
+	discardsLaterWrites bool
 }
 
 var quorumMembers = []int{0, 1, 2, 3}
@@ -41,7 +44,7 @@ const lastMember = 4
 
 func newTestCluster(t *testing.T) *testCluster {
 	t.Parallel()
-	c := &testCluster{T: t, rootDirectory: t.TempDir(), now: time.Now()}
+	c := &testCluster{T: t, rootDirectory: t.TempDir(), now: time.Now(), discardsLaterWrites: true}
 	var descriptions []string
 	for member := range lastMember + 1 {
 		name := fmt.Sprint("org", member+1)
@@ -62,8 +65,24 @@ func newTestCluster(t *testing.T) *testCluster {
 	}
 	for member := range descriptions {
 		require.NoError(t, provisioning.JoinCluster(c.getPath(member), c.genesis))
+		require.NoError(t, c.openJournal(member).RecordStart(c.now.Add(-time.Hour)))
 	}
 	return c
+}
+
+func (c *testCluster) openJournal(member int) *issuer.Journal {
+	return issuer.NewJournal(c.getPath(member, provisioning.IssuerDataDirectory), c.genesis.ClusterID)
+}
+
+// newRevocation returns what --revoke makes of an ID of org1.
+func newRevocation(id string) *wire.TrustChange {
+	return &wire.TrustChange{
+		Kind: wire.TrustKind_TRUST_KIND_REVOKED_ID, Basis: wire.TrustBasis_TRUST_BASIS_ATTESTED, Company: "org1", Principal: id,
+	}
+}
+
+func stateChanges(changes ...*wire.TrustChange) ApprovalOptions {
+	return ApprovalOptions{StatementOptions: StatementOptions{Changes: changes}}
 }
 
 func (c *testCluster) getPath(member int, names ...string) string {
@@ -176,7 +195,7 @@ type testRestore struct {
 }
 
 func (c *testCluster) planRestore(member int, sourcePaths ...string) *testRestore {
-	plan, source, err := c.loadCompany(member).WritePlan(c.getPath(member, "plan.bin"), sourcePaths, false, c.now)
+	plan, source, err := c.loadCompany(member).WritePlan(c.getPath(member, "plan.bin"), sourcePaths, DiskOptions{DiscardsLaterWrites: c.discardsLaterWrites}, c.now)
 	require.NoError(c, err)
 	return &testRestore{testCluster: c, plan: plan, source: source}
 }
@@ -184,6 +203,7 @@ func (c *testCluster) planRestore(member int, sourcePaths ...string) *testRestor
 // approvePlan sets the options that are empty, and sends the approval.
 func (r *testRestore) approvePlan(member int, options ApprovalOptions) error {
 	options.RootPath, options.SourcePath, options.AcceptedDigest = r.getPath(member, provisioning.RootFile), r.source.GetPath(), r.source.StateDigest
+	options.DiscardsLaterWrites = options.DiscardsLaterWrites || r.discardsLaterWrites
 	if options.OutputPath == "" {
 		options.OutputPath = r.getPath(member, "approval")
 	}
@@ -204,6 +224,7 @@ func (r *testRestore) approveByMembers(members ...int) *testRestore {
 func (r *testRestore) applyRestore(member int, options ApplyOptions) error {
 	genesis, err := membership.BuildRestoredGenesis(r.plan, r.approvals)
 	require.NoError(r, err)
+	options.DiscardsLaterWrites = options.DiscardsLaterWrites || r.discardsLaterWrites
 	return r.loadCompany(member).Apply(r.Context(), genesis, options, r.now, nil)
 }
 

@@ -28,8 +28,18 @@ type Company struct {
 	replica   *config.Replica
 	genesis   *membership.Genesis
 	trust     *config.Trust
+	// sourceSuspensions are those in the source that Apply has read.
+	sourceSuspensions []*wire.TrustChange
 	// storeFileSystem holds the data directories that useStore opens.
 	storeFileSystem vfs.FS
+}
+
+// DiskOptions says which losses from its replica's data directory the company accepts.
+type DiskOptions struct {
+	// SkipsOwnDisk accepts the loss of all that only the data directory holds.
+	SkipsOwnDisk bool
+	// DiscardsLaterWrites accepts the loss of the writes after the source, but of no withdrawal of trust.
+	DiscardsLaterWrites bool
 }
 
 // LoadCompany reads the configuration of the replica in a company's directory.
@@ -118,8 +128,10 @@ func (c *Company) Export(ctx context.Context, path string, sequence uint64, prog
 
 func (c *Company) exportData(ctx context.Context, movedName, path string, sequence uint64, progress Progress) (info Info, err error) {
 	err = c.useDiskState(movedName, sequence, func(disk *diskState) error {
+		// The trust file may already be that of the restored cluster.
+		trust := config.NewTrust(c.genesis, disk.history.Members)
 		return useCheckpoint(disk.store, func(snapshot *mvcc.Snapshot) (err error) {
-			info, err = writeFile(ctx, path, &wire.BackupHeader{Manifest: snapshot.ReadManifest(), Tail: disk.Tail}, c.trust, snapshot.ReadChunk, progress)
+			info, err = writeFile(ctx, path, &wire.BackupHeader{Manifest: snapshot.ReadManifest(), Tail: disk.Tail}, trust, snapshot.ReadChunk, progress)
 			return err
 		})
 	})

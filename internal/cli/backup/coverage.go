@@ -3,9 +3,9 @@ package backup
 import (
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -23,12 +23,12 @@ type diskCoverage struct {
 func (c diskCoverage) isOutranked() bool { return c.sequence == outrankedSequence }
 
 // compareApprovals counts a history that ends in locked blocks only if it is later than the disk's, or the disk holds them.
-func (d *diskState) compareApprovals(restore *membership.Restore, ownCompany string) (coverage diskCoverage) {
-	if digest := restore.Plan.LockedBlockDigest; len(digest) == 0 || d.hasBlock(digest) {
-		coverage.sequence = restore.Plan.Sequence
+func (d *diskState) compareApprovals(approved *membership.Restore, ownCompany string) (coverage diskCoverage) {
+	if digest := approved.Plan.LockedBlockDigest; len(digest) == 0 || d.hasBlock(digest) {
+		coverage.sequence = approved.Plan.Sequence
 	}
-	sequences := make([]uint64, len(restore.Approvals))
-	for member, approval := range restore.Approvals {
+	sequences := make([]uint64, len(approved.Approvals))
+	for member, approval := range approved.Approvals {
 		known := decodeDigests(approval.GetHistory())
 		if known == nil {
 			continue
@@ -42,19 +42,13 @@ func (d *diskState) compareApprovals(restore *membership.Restore, ownCompany str
 			coverage.sequence = max(coverage.sequence, sequences[member])
 		}
 	}
-	coverage.sequence = max(coverage.sequence, restore.Plan.Members.SelectConfirmedValue(sequences))
+	coverage.sequence = max(coverage.sequence, approved.Plan.Members.SelectConfirmedValue(sequences))
 	return coverage
 }
 
-// removeSupersededWithdrawals drops what a later history may have undone. One approver's word counts only for its own
+// isSuperseded reports whether a later history may have undone change. One approver's word counts only for its own
 // namespaces and keys. No history undoes a revocation.
-func (c diskCoverage) removeSupersededWithdrawals(body *wire.RestoreApprovalBody) {
-	if c.isOutranked() {
-		body.AccessWithdrawals, body.Suspensions, body.WrappingKeys = nil, nil, nil
-	}
-	body.AccessWithdrawals = slices.DeleteFunc(body.AccessWithdrawals, func(withdrawal *wire.KnownAccessWithdrawal) bool {
-		owner, _, _ := strings.Cut(withdrawal.Namespace, "/")
-		return slices.Contains(c.laterApprovers, owner)
-	})
-	body.WrappingKeys = slices.DeleteFunc(body.WrappingKeys, func(key *wire.KnownWrappingKey) bool { return slices.Contains(c.laterApprovers, key.Company) })
+func (c diskCoverage) isSuperseded(change *wire.TrustChange) bool {
+	isOwnerLater := !restore.IsSuspension(change) && slices.Contains(c.laterApprovers, change.Company)
+	return !restore.IsRevocation(change) && (c.isOutranked() || isOwnerLater)
 }

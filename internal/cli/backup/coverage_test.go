@@ -22,6 +22,7 @@ func TestOnlyOwnerOrEnoughApproversSupersedeRemovedGrant(t *testing.T) {
 		restore.approvals = append([][]byte(nil), trueApprovals...)
 		for _, member := range members {
 			body := &wire.RestoreApprovalBody{History: &wire.KnownHistory{Sequence: sequence, BlockDigest: second.Digest[:]}}
+			body.Statement = &wire.TrustStatement{IsConfirmation: true, TimeS: c.now.Unix()}
 			var err error
 			restore.approvals[member], err = provisioning.SignRestoreApproval(c.getPath(member), c.getPath(member, provisioning.RootFile), restore.plan, body)
 			require.NoError(t, err)

@@ -19,7 +19,7 @@ func TestApproverCannotRevokeIDOfServer(t *testing.T) {
 	restore := newTestCluster(t).planEarlierSource(nil, nil)
 	approveRevocation := func(role pki.Role) error {
 		id := "spiffe://org1.example" + pki.BuildPath(role, "name")
-		return restore.approvePlan(3, ApprovalOptions{Revocations: []*wire.KnownRevocation{{Company: "org1", Id: id}}})
+		return restore.approvePlan(3, stateChanges(newRevocation(id)))
 	}
 	for _, role := range []pki.Role{pki.RoleReplicaSigning, pki.RoleReplicaChannel, pki.RoleReplicaEnrollment, pki.RoleIssuer, pki.RoleRecovery} {
 		require.ErrorIs(t, approveRevocation(role), membership.ErrInvalidRestore, role)
@@ -29,20 +29,23 @@ func TestApproverCannotRevokeIDOfServer(t *testing.T) {
 }
 
 // replaceWrappingKey returns the member's new description, and a revocation of its wrapping key.
-func (c *testCluster) replaceWrappingKey(member int) (*wire.CompanyDescription, []*wire.KnownRevocation) {
+func (c *testCluster) replaceWrappingKey(member int) (*wire.CompanyDescription, []*wire.TrustChange) {
 	require.NoError(c, provisioning.ReplaceWrappingKey(c.getPath(member), c.getPath(member, provisioning.RootFile), c.now))
 	description := c.loadDescription(c.getPath(member, provisioning.DescriptionFile))
 	certificate, err := x509.ParseCertificate(description.Keys.IssuerWrappingKey.Chain.Certificates[0])
 	require.NoError(c, err)
 	fingerprint := pki.ComputeFingerprint(certificate)
-	return description, []*wire.KnownRevocation{{Company: description.Member.Name, Fingerprint: fingerprint[:]}}
+	return description, []*wire.TrustChange{{
+		Kind: wire.TrustKind_TRUST_KIND_REVOKED_CERTIFICATE, Basis: wire.TrustBasis_TRUST_BASIS_ATTESTED,
+		Company: description.Member.Name, Fingerprint: fingerprint[:],
+	}}
 }
 
 func TestFalseRevocationReinstatesNoReplacedWrappingKey(t *testing.T) {
 	c := newTestCluster(t)
 	description, revocations := c.replaceWrappingKey(1)
 	restore := c.planEarlierSource(nil, []*operation.Request{c.signPublication(1, description)}).approveByMembers(0, 1, 2)
-	require.NoError(t, restore.approvePlan(3, ApprovalOptions{Revocations: revocations}))
+	require.NoError(t, restore.approvePlan(3, stateChanges(revocations...)))
 	restore.inspectRestoredState(func(machine *state.Machine) { c.requireWrappingKeys(machine, description) })
 }
 
@@ -51,7 +54,7 @@ func TestRestoreSkipsWrappingKeyThatItsOwnerRevokes(t *testing.T) {
 	published := c.loadDescription(c.getPath(1, provisioning.DescriptionFile))
 	_, revocations := c.replaceWrappingKey(1)
 	restore := c.planEarlierSource(nil, nil).approveByMembers(0, 2, 3)
-	require.NoError(t, restore.approvePlan(1, ApprovalOptions{Revocations: revocations}))
+	require.NoError(t, restore.approvePlan(1, stateChanges(revocations...)))
 	restore.inspectRestoredState(func(machine *state.Machine) { c.requireWrappingKeys(machine, published) })
 }
 
@@ -62,5 +65,5 @@ func TestRestoreKeepsRevocationThatOnlyOneCheckpointHolds(t *testing.T) {
 	checkpointPath := c.exportDisk(0, restore.plan.Sequence+1)
 	require.NoError(t, os.RemoveAll(c.getPath(0, provisioning.ReplicaDataDirectory)))
 	require.NoError(t, restore.approveByMembers(0, 1, 2).approvePlan(3, ApprovalOptions{KnownPaths: []string{checkpointPath}}))
-	restore.inspectRestoredState(func(machine *state.Machine) { require.Equal(t, []string{stalePrincipal}, c.listRevocations(machine)) })
+	restore.inspectRestoredState(func(machine *state.Machine) { c.requireOnlyHold(machine, stalePrincipal) })
 }

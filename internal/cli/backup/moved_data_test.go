@@ -40,11 +40,16 @@ func (c *testCluster) planSourceBeforeRevocation() (restore *testRestore, first,
 func TestApplyReportsDataThatWasMovedAside(t *testing.T) {
 	c := newTestCluster(t)
 	restore, first, _ := c.planSourceBeforeRevocation()
-	restore.approveByMembers(1, 2, 3, 4)
-	options := ApplyOptions{SourcePath: restore.source.GetPath()}
+	// Having confirmed, org1 cannot leave its own revocation to a later confirmation.
+	skipsDisk := ApprovalOptions{DiskOptions: DiskOptions{SkipsOwnDisk: true}}
+	require.NoError(t, restore.approveByMembers(1, 2, 3, 4).approvePlan(0, skipsDisk))
+	require.NoError(t, provisioning.RemoveRestoreFiles(c.getPath(0)))
 	c.moveDataAside(true)
-	require.ErrorContains(t, restore.applyRestore(0, options), stalePrincipal)
 	require.ErrorContains(t, restore.applyRestore(0, ApplyOptions{}), stalePrincipal)
+	restore.approvals = restore.approvals[:4]
+	require.NoError(t, restore.approvePlan(0, skipsDisk))
+	options := ApplyOptions{SourcePath: restore.source.GetPath()}
+	require.ErrorContains(t, restore.applyRestore(0, options), stalePrincipal)
 	c.writeWAL(0, c.buildDecisionRecords(0, first)) // A recovery from peers that lag.
 	require.ErrorContains(t, restore.applyRestore(0, options), stalePrincipal)
 }
@@ -68,9 +73,9 @@ func TestRestoreReportsUnreadableDataThatWasMovedAside(t *testing.T) {
 	movedPath := c.moveDataAside(false)
 	require.ErrorContains(t, restore.applyRestore(0, options), movedPath)
 	require.ErrorContains(t, restore.approvePlan(0, ApprovalOptions{}), movedPath)
-	require.NoError(t, restore.applyRestore(0, ApplyOptions{IsDryRun: true, SkipsOwnDisk: true}))
+	require.NoError(t, restore.applyRestore(0, ApplyOptions{IsDryRun: true, DiskOptions: DiskOptions{SkipsOwnDisk: true}}))
 
-	require.NoError(t, restore.approvePlan(0, ApprovalOptions{SkipsOwnDisk: true}))
+	require.NoError(t, restore.approvePlan(0, ApprovalOptions{DiskOptions: DiskOptions{SkipsOwnDisk: true}}))
 	options.IsDryRun = true
 	require.NoError(t, restore.applyRestore(0, options))
 	c.writeWAL(0, c.buildDecisionRecords(0, first, second))
@@ -111,6 +116,6 @@ func TestRestoreIgnoresMovedDataOfPreviousCluster(t *testing.T) {
 	c := newTestCluster(t)
 	restore, _, _ := c.planSourceBeforeRevocation()
 	c.moveDataAside(false)
-	require.NoError(t, restore.approveByMembers(1, 2, 3, 4).applyRestore(0, ApplyOptions{SkipsOwnDisk: true}))
+	require.NoError(t, restore.approveByMembers(1, 2, 3, 4).applyRestore(0, ApplyOptions{DiskOptions: DiskOptions{SkipsOwnDisk: true}}))
 	require.NoError(t, c.loadCompany(0).useOwnDisk(false, func(*diskState) error { return nil }))
 }

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage/datadir"
@@ -16,103 +16,140 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// checkOmissions fails if the company's disk holds a withdrawal of trust that restore would lose, as it may if the company
-// has not approved or its replica has run since. If source is nil, it also fails for a withdrawal that it cannot compare.
-// sourceState is the state of source after its locked blocks.
-func (c *Company) checkOmissions(restore *membership.Restore, source *File, sourceState mvcc.Reader) (err error) {
-	body, needsSource := &wire.RestoreApprovalBody{}, false
-	var coverage diskCoverage
-	var lockErr error
-	listWithdrawals := func(known mvcc.Reader) (err error) {
-		if source != nil {
-			body, err = state.ListWithdrawals(sourceState, known, c.trust.Members)
-		} else if body.Revocations, err = state.ListLaterRevocations(known, restore.Plan.Sequence, c.trust.Members); err == nil {
-			needsSource, err = state.MayHaveLaterWithdrawals(known, coverage.sequence, func(key *wire.WrappingKey) bool { return hasWrappingKey(restore, key) })
-			needsSource = needsSource || coverage.sequence < restore.Plan.Sequence // The disk may have replaced the plan's locked blocks.
+// diskComparison is what a company's disk holds beyond the source of an approved restore.
+type diskComparison struct {
+	*Company
+	approved *membership.Restore
+	// source is nil without --source. sourceState is its state after its locked blocks.
+	source      *File
+	sourceState mvcc.Reader
+
+	changes            []*wire.TrustChange
+	coverage           diskCoverage
+	needsSource        bool
+	lockErr, writesErr error
+}
+
+func (c *Company) findOwnApproval(approved *membership.Restore) *wire.RestoreApprovalBody {
+	return approved.Approvals[approved.Plan.Members.FindMember(c.replica.Company)]
+}
+
+// awaitsConfirmation reports whether the company's later confirmation can carry change.
+func (c *Company) awaitsConfirmation(approved *membership.Restore, change *wire.TrustChange) bool {
+	return approved.Plan.NeedsConfirmations() && !c.findOwnApproval(approved).GetStatement().GetIsConfirmation() &&
+		change.Company == c.replica.Company && (restore.IsRevocation(change) || restore.IsAccessWithdrawal(change))
+}
+
+// checkOmissions fails if the disk holds a write or a withdrawal of trust that the restore would lose, as it may if the
+// company has not approved or its replica has run since. It returns the withdrawals that await its confirmation.
+func (d *diskComparison) checkOmissions(discardsLaterWrites bool) (pending []*wire.TrustChange, err error) {
+	diskErr := d.useOwnDisk(false, func(disk *diskState) error {
+		if disk != nil {
+			err = d.compareDisk(disk)
 		}
-		if err == nil { // The plan's member list ends those roots.
-			body.Revocations, err = state.RemoveReplacedRoots(known, body.Revocations)
-		}
-		return err
-	}
-	diskErr := c.useOwnDisk(false, func(disk *diskState) error {
-		if disk == nil {
-			return nil
-		}
-		coverage = disk.compareApprovals(restore, c.replica.Company)
-		if coverage.isOutranked() {
-			disk.history.lockedBlocks = nil // A correct approver holds each of them that may have been committed.
-		} else if source != nil {
-			lockErr = disk.checkLockedBlocks(source)
-		}
-		err = c.useLockedDisk(disk, listWithdrawals)
 		return nil
 	})
 	// An approver has read its disk or chosen to skip it. An interrupted call leaves the new cluster's directory.
-	hasApproved := slices.ContainsFunc(restore.Approvals, func(approval *wire.RestoreApprovalBody) bool { return approval.GetCompany() == c.replica.Company })
-	if diskfile.IsDiskFull(diskErr) || diskErr != nil && !hasApproved && !errors.Is(diskErr, datadir.ErrWrongOwner) {
-		return diskErr
+	isDiskOptional := d.findOwnApproval(d.approved) != nil || errors.Is(diskErr, datadir.ErrWrongOwner)
+	if diskfile.IsDiskFull(diskErr) || (diskErr != nil && !isDiskOptional) {
+		return nil, diskErr
 	}
-	if err := cmp.Or(err, c.checkPlan(restore.Plan, nil)); err != nil {
-		return err
+	if err := cmp.Or(err, d.checkPlan(d.approved.Plan, nil)); err != nil {
+		return nil, err
 	}
-	removeRestoredWithdrawals(body, restore)
-	coverage.removeSupersededWithdrawals(body)
-	descriptions := FormatWithdrawals(body)
-	for _, revocation := range body.Revocations {
-		descriptions = append(descriptions, "revoked: "+strconv.Quote(FormatRevocation(revocation)))
+	var descriptions []string
+	for _, change := range removeRestoredChanges(restore.CompactChanges(d.changes), d.approved) {
+		if d.awaitsConfirmation(d.approved, change) && !d.coverage.isSuperseded(change) {
+			pending = append(pending, change)
+		} else if !d.coverage.isSuperseded(change) {
+			descriptions = append(descriptions, restore.FormatChange(change))
+		}
 	}
-	if len(descriptions) == 0 && lockErr != nil { // The sequence numbers of two branches do not order a grant and its removal.
-		return fmt.Errorf("%w; or apply with --skip-own-disk, and have the withdrawals of trust since that block repeated", lockErr)
+	switch {
+	case len(descriptions) > 0:
+		return nil, d.newOmissionError(descriptions)
+	case d.lockErr != nil: // The sequence numbers of two branches do not order a grant and its removal.
+		return nil, fmt.Errorf("%w; or apply with --skip-own-disk, and have the withdrawals of trust since that block repeated",
+			d.lockErr)
+	case d.needsSource:
+		return nil, fmt.Errorf("%w: the disk of %s may hold a removed grant, a block or a suspension that is later than the "+
+			"source. Pass --source to compare it with the approvals, or --skip-own-disk",
+			membership.ErrInvalidRestore, d.replica.Company)
+	case discardsLaterWrites:
+		return pending, nil
+	default:
+		return pending, d.writesErr
 	}
-	if len(descriptions) == 0 && needsSource {
-		return fmt.Errorf("%w: the disk of %s may hold a removed grant, a block, a suspension or a wrapping key that is later than the source. "+
-			"Pass --source to compare it with the approvals, or --skip-own-disk", membership.ErrInvalidRestore, c.replica.Company)
-	}
-	if len(descriptions) == 0 {
-		return nil
-	}
-	if len(coverage.laterApprovers) > 0 && len(descriptions) > len(body.Revocations) {
-		descriptions = append(descriptions, "Too few approvers to be trusted state a later history: "+strings.Join(coverage.laterApprovers, ", ")+
-			". If the owners confirm that it has undone these, apply with --skip-own-disk.")
-	}
-	return fmt.Errorf("%w: the disk of %s holds withdrawals of trust that the approvals lack. Before anyone applies, approve with that disk, or give its export to an approver for --known. "+
-		"Otherwise apply with --skip-own-disk, and have these repeated before clients get the new trust file:\n%s",
-		membership.ErrInvalidRestore, c.replica.Company, strings.Join(descriptions, "\n"))
 }
 
-func hasWrappingKey(restore *membership.Restore, key *wire.WrappingKey) bool {
-	return slices.ContainsFunc(restore.Approvals, func(approval *wire.RestoreApprovalBody) bool {
-		return key.EqualVT(approval.GetKeys().GetIssuerWrappingKey()) || key.EqualVT(approval.GetKeys().GetRecoveryWrappingKey()) ||
-			slices.ContainsFunc(approval.GetWrappingKeys(), func(known *wire.KnownWrappingKey) bool { return key.EqualVT(known.Key) })
+func (d *diskComparison) compareDisk(disk *diskState) error {
+	plan := d.approved.Plan
+	d.coverage = disk.compareApprovals(d.approved, d.replica.Company)
+	sourceSequence := plan.Sequence
+	if d.source != nil {
+		sourceSequence = disk.history.findCoveredSequence(&d.source.history)
+	}
+	// The company has accepted the loss of what its disk held when it approved.
+	if known := decodeDigests(d.findOwnApproval(d.approved).GetHistory()); known != nil {
+		sourceSequence = max(sourceSequence, disk.history.findCoveredSequence(known))
+	}
+	if d.coverage.isOutranked() {
+		disk.history.lockedBlocks = nil // A correct approver holds each of them that may have been committed.
+	} else if d.source != nil {
+		d.lockErr = disk.checkLockedBlocks(d.source)
+	}
+	return d.useLockedDisk(disk, func(known mvcc.Reader) (err error) {
+		d.writesErr = checkLaterWrites(d.replica.DataDirectory, known, sourceSequence)
+		if d.source != nil {
+			d.changes, err = state.ListWithdrawals(d.sourceState, known, d.trust.Members)
+			return err
+		}
+		var lastWithdrawal uint64
+		d.changes, lastWithdrawal, err = state.ListLaterWithdrawals(known, plan.Sequence, d.trust.Members)
+		// Below the plan's sequence, the disk may have replaced the plan's locked blocks.
+		d.needsSource = max(lastWithdrawal, plan.Sequence) > d.coverage.sequence
+		// Only the source shows whether a wrapping key was replaced.
+		d.changes = slices.DeleteFunc(removeRestoredChanges(d.changes, d.approved), func(change *wire.TrustChange) bool {
+			d.needsSource = d.needsSource || (change.Key != nil && disk.history.getLastSequence() > d.coverage.sequence)
+			return change.Key != nil
+		})
+		return err
 	})
 }
 
-// removeRestoredWithdrawals leaves in body what no approval covers.
-func removeRestoredWithdrawals(body *wire.RestoreApprovalBody, restore *membership.Restore) {
-	isListed := map[string]bool{}
-	accessWithdrawals := map[[2]string][]*wire.KnownAccessWithdrawal{}
-	for _, approval := range restore.Approvals {
-		if approval == nil {
-			continue
-		}
-		for _, revocation := range approval.Revocations {
-			isListed[string(wire.Encode(revocation))] = true
-		}
-		for _, withdrawal := range approval.AccessWithdrawals {
-			target := [2]string{withdrawal.Namespace, withdrawal.Principal}
-			accessWithdrawals[target] = append(accessWithdrawals[target], withdrawal)
-		}
-		body.Suspensions = slices.DeleteFunc(body.Suspensions, func(suspension *wire.KnownSuspension) bool {
-			return suspension.Company == approval.Company || slices.ContainsFunc(approval.Suspensions, suspension.EqualVT)
-		})
+func (d *diskComparison) newOmissionError(descriptions []string) error {
+	if len(d.coverage.laterApprovers) > 0 {
+		descriptions = append(descriptions, "Too few approvers to be trusted state a later history: "+
+			strings.Join(d.coverage.laterApprovers, ", ")+
+			". If the owners confirm that it has undone these, apply with --skip-own-disk.")
 	}
-	body.WrappingKeys = slices.DeleteFunc(body.WrappingKeys, func(key *wire.KnownWrappingKey) bool { return hasWrappingKey(restore, key.Key) })
-	body.Revocations = slices.DeleteFunc(body.Revocations, func(revocation *wire.KnownRevocation) bool { return isListed[string(wire.Encode(revocation))] })
-	body.AccessWithdrawals = slices.DeleteFunc(body.AccessWithdrawals, func(own *wire.KnownAccessWithdrawal) bool {
-		return slices.ContainsFunc(accessWithdrawals[[2]string{own.Namespace, own.Principal}], func(listed *wire.KnownAccessWithdrawal) bool {
-			leavesMore := listed.CanRead && !own.CanRead || listed.CanWrite && !own.CanWrite || listed.CanPut && !own.CanPut && !own.CanWrite
-			return listed.IsBlock == own.IsBlock && !leavesMore
+	return fmt.Errorf("%w: the disk of %s holds withdrawals of trust that the restore lacks. Before anyone applies, "+
+		"approve with that disk, or give its export to an approver for --known. To keep a suspension, leave out the "+
+		"approval of the suspended company. Otherwise apply with --skip-own-disk, and have these repeated before clients "+
+		"get the new trust file:\n%s", membership.ErrInvalidRestore, d.replica.Company, strings.Join(descriptions, "\n"))
+}
+
+// removeRestoredChanges drops each change that the restore applies, holds or clears, or for which it has a stricter one.
+func removeRestoredChanges(changes []*wire.TrustChange, approved *membership.Restore) []*wire.TrustChange {
+	outcome := restore.MergeStatements(approved.Plan.Members, nil, restore.ListStatements(approved))
+	decided := slices.Concat(outcome.Applied, outcome.Cleared)
+	for _, hold := range outcome.Holds {
+		decided = append(decided, hold.Change)
+	}
+	buildTarget := func(change *wire.TrustChange) string {
+		prefix := restore.BuildKeyPrefix(change.Company, change.Namespace, change.Kind)
+		return prefix + change.Principal + string(change.Fingerprint)
+	}
+	decidedByTarget := map[string][]*wire.TrustChange{}
+	for _, change := range decided {
+		decidedByTarget[buildTarget(change)] = append(decidedByTarget[buildTarget(change)], change)
+	}
+	return slices.DeleteFunc(changes, func(change *wire.TrustChange) bool {
+		keys := approved.Approvals[approved.Plan.Members.FindMember(change.Company)].GetKeys()
+		isInOwnersApproval := keys != nil && (change.Kind == wire.TrustKind_TRUST_KIND_OWN_SUSPENSION ||
+			(change.Key != nil && (change.Key.EqualVT(keys.IssuerWrappingKey) || change.Key.EqualVT(keys.RecoveryWrappingKey))))
+		return isInOwnersApproval || slices.ContainsFunc(decidedByTarget[buildTarget(change)], func(other *wire.TrustChange) bool {
+			return other.Permissions&^change.Permissions == 0 && other.BeforeS >= change.BeforeS && other.Key.EqualVT(change.Key)
 		})
 	})
 }

@@ -31,23 +31,30 @@ func TestApplyRefusesToLoseWithdrawalsOnOwnDisk(t *testing.T) {
 	suspend := &wire.MembershipCommand{Kind: &wire.MembershipCommand_Suspend{Suspend: &wire.Suspend{}}}
 	first := c.buildBlock(nil, c.signGrant(grantee, true, true), c.signRevocation(revokedInSource))
 	second := c.buildBlock(first, c.signRevocation(stalePrincipal), c.signGrant(grantee, true, false), c.signBlock(grantee+"thief", true), c.signPublication(0, description))
-	c.writeWAL(0, c.buildDecisionRecords(0, first, second, c.buildBlock(second, c.signCommand(0, suspend))))
+	records := c.buildDecisionRecords(0, first, second, c.buildBlock(second, c.signCommand(0, suspend)))
+	c.writeWAL(0, records)
 	restore := c.planRestore(0, c.exportDisk(0, first.Sequence)).approveByMembers(1, 2, 3, 4)
+	c.writeWAL(1, records) // The replica of org2 has run since its approval.
 	withSource := ApplyOptions{SourcePath: restore.source.GetPath()}
 
-	err := restore.applyRestore(0, withSource)
+	err := restore.applyRestore(1, withSource)
 	for _, expected := range []string{`revoked: "` + stalePrincipal, "grant limited", "blocked: ", "suspended", "wrapping key replaced"} {
 		require.ErrorContains(t, err, expected)
 	}
-	err = restore.applyRestore(0, ApplyOptions{})
+	err = restore.applyRestore(1, ApplyOptions{})
 	require.ErrorContains(t, err, stalePrincipal)
 	require.NotContains(t, err.Error(), revokedInSource)
-	require.NoError(t, restore.applyRestore(0, ApplyOptions{SkipsOwnDisk: true, IsDryRun: true}))
+	require.NoError(t, restore.applyRestore(1, ApplyOptions{DiskOptions: DiskOptions{SkipsOwnDisk: true}, IsDryRun: true}))
 
 	restore.approvals = restore.approvals[:3]
 	require.NoError(t, restore.approvePlan(4, ApprovalOptions{KnownPaths: []string{c.exportDisk(0, mvcc.Latest)}}))
 	require.ErrorContains(t, restore.applyRestore(0, ApplyOptions{}), "Pass --source", "one approver may have omitted some")
-	restore.inspectRestoredState(func(machine *state.Machine) { require.Contains(t, c.listRevocations(machine), stalePrincipal) })
+	restore.inspectRestoredState(func(machine *state.Machine) {
+		query := &wire.Query{Kind: &wire.Query_HoldList{HoldList: &wire.HoldListQuery{}}}
+		holds := c.readAsOperator(machine, query).HoldList.Holds
+		require.Len(t, holds, 3)
+		require.Equal(t, stalePrincipal, holds[0].Change.Principal)
+	})
 }
 
 func TestApplyRefusesToLoseRemovalOnOwnDisk(t *testing.T) {

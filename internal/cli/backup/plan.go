@@ -11,22 +11,48 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
+	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// OpenSource opens a backup or an export of the company's cluster.
+// OpenSource opens a backup or an export of the company's cluster. It adopts a later member list in the file if q
+// companies have signed each step to it: a cluster can stop before it has released that list to any trust file.
 func (c *Company) OpenSource(path string) (*File, error) {
 	source, err := Open(path, c.trust)
-	if err == nil && !c.trust.Members.Includes(source.history.Members) {
-		err = fmt.Errorf("%w: %s has member list version %d, which %s does not include: obtain a current trust file",
+	if err != nil {
+		return nil, err
+	}
+	if source.history.Members.Includes(c.trust.Members) {
+		members, err := state.FollowMemberListSteps(source.getReader(), c.trust.ClusterID, c.trust.Members)
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("%w: %s: its member list: %w", ErrInvalidBackup, path, err), source.Close())
+		}
+		c.trust.Members = members
+	}
+	return c.requireKnownMembers(source)
+}
+
+// openKnownFile adopts no member list, because nobody has confirmed the file's digest.
+func (c *Company) openKnownFile(path string) (*File, error) {
+	file, err := Open(path, c.trust)
+	if err != nil {
+		return nil, err
+	}
+	return c.requireKnownMembers(file)
+}
+
+// requireKnownMembers closes source unless the company knows its member list.
+func (c *Company) requireKnownMembers(source *File) (*File, error) {
+	if path := source.GetPath(); !c.trust.Members.Includes(source.history.Members) {
+		err := fmt.Errorf("%w: %s has member list version %d, which %s does not include: obtain a current trust file",
 			membership.ErrInvalidRestore, path, source.history.Members.Version, c.getTrustPath())
 		return nil, errors.Join(err, source.Close())
 	}
-	return source, err
+	return source, nil
 }
 
 // WritePlan writes the plan to restore the latest of sourcePaths, which must not be empty. It returns that file closed.
-func (c *Company) WritePlan(outputPath string, sourcePaths []string, skipsOwnDisk bool, now time.Time) (plan *membership.RestorePlan, source *File, err error) {
+func (c *Company) WritePlan(outputPath string, sourcePaths []string, options DiskOptions, now time.Time) (plan *membership.RestorePlan, source *File, err error) {
 	isPlan := func(content []byte) bool {
 		_, err := membership.DecodeRestorePlan(content)
 		return err == nil
@@ -34,7 +60,7 @@ func (c *Company) WritePlan(outputPath string, sourcePaths []string, skipsOwnDis
 	if err := checkReplaceable(outputPath, "a restore plan", isPlan); err != nil {
 		return nil, nil, err
 	}
-	err = c.useOwnDisk(skipsOwnDisk, func(disk *diskState) error {
+	err = c.useOwnDisk(options.SkipsOwnDisk, func(disk *diskState) error {
 		var files []*File
 		for _, path := range sourcePaths {
 			file, err := c.OpenSource(path)
@@ -47,7 +73,7 @@ func (c *Company) WritePlan(outputPath string, sourcePaths []string, skipsOwnDis
 		if source, err = selectSource(files); err != nil {
 			return err
 		}
-		if err := disk.checkLockedBlocks(source); err != nil {
+		if err := c.checkDiskHistory(disk, source, options.DiscardsLaterWrites); err != nil {
 			return err
 		}
 		plan, err = membership.DecodeRestorePlan(wire.Encode(c.buildPlan(source, now)))
@@ -104,8 +130,9 @@ func (c *Company) checkPlan(plan *membership.RestorePlan, source *File) error {
 		return nil
 	}
 	expected := c.buildPlan(source, time.Unix(0, plan.TimeNs))
+	expected.RulesRevision = plan.RulesRevision
 	if !plan.KeepsWithdrawals() {
-		expected.RulesRevision, expected.NumberFloor, expected.EarlierClusterIds = 0, 0, nil
+		expected.NumberFloor, expected.EarlierClusterIds = 0, nil
 	}
 	if !bytes.Equal(wire.Encode(expected), plan.Encoded) {
 		return fmt.Errorf("%w: the plan, for sequence=%d state_digest=%x, does not match the source, with sequence=%d state_digest=%s, or the cluster's parameters",

@@ -3,8 +3,6 @@ package backup
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/rivenmoor/heptad/internal/state"
 )
 
@@ -14,6 +12,6 @@ func TestLaterApproversDropNoLockedRevocation(t *testing.T) {
 	c := newTestCluster(t)
 	sequence := c.writeAbandonedRevocation(lastMember, 0, 1)
 	c.planRestore(0, c.exportDisk(0, sequence)).approveByMembers(0, 1, 2, lastMember).inspectRestoredState(func(machine *state.Machine) {
-		require.Contains(t, c.listRevocations(machine), savedPrincipal)
+		c.requireOnlyHold(machine, savedPrincipal)
 	})
 }

@@ -8,10 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -154,24 +155,37 @@ func (c *testCluster) listRevocations(machine *state.Machine) (ids []string) {
 	return ids
 }
 
-// Known issue: the last disk that holds a revocation cannot be told from a liar.
+// It becomes a hold: the last disk that holds a revocation cannot be told from a liar.
 func TestOneApproverCannotRevokeFalsely(t *testing.T) {
 	c := newTestCluster(t)
 	restore := c.planEarlierSource(nil, nil).approveByMembers(0, 1, 2)
-	require.NoError(t, restore.approvePlan(3, ApprovalOptions{Revocations: []*wire.KnownRevocation{{Company: "org1", Id: savedPrincipal}}}))
+	require.NoError(t, restore.approvePlan(3, stateChanges(newRevocation(savedPrincipal))))
 	restore.inspectRestoredState(func(machine *state.Machine) {
-		ids := c.listRevocations(machine)
-		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, ids) })
+		c.requireOnlyHold(machine, savedPrincipal)
 	})
 }
 
-// Known issue: a revocation is lost with the last disk that holds it.
+// Only the issuer's journal holds the revocation.
 func TestRestoreKeepsRevocationThatNoApproverKnows(t *testing.T) {
 	c := newTestCluster(t)
 	restore := c.planEarlierSource(nil, []*operation.Request{c.signRevocation(stalePrincipal)})
+	entry := &wire.JournalEntry{Changes: []*wire.TrustChange{newRevocation(stalePrincipal)}, Sequence: 2}
+	require.NoError(t, c.openJournal(0).AppendEntry(entry))
 	require.NoError(t, os.RemoveAll(c.getPath(0, provisioning.ReplicaDataDirectory)))
 	restore.approveByMembers(quorumMembers...).inspectRestoredState(func(machine *state.Machine) {
-		ids := c.listRevocations(machine)
-		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, ids, stalePrincipal) })
+		c.requireOnlyHold(machine, stalePrincipal)
 	})
+}
+
+// requireOnlyHold requires that id, a workload of org1, is not admitted, although nothing is revoked for good.
+func (c *testCluster) requireOnlyHold(machine *state.Machine, id string) {
+	require.Empty(c, c.listRevocations(machine))
+	query := &wire.Query{Kind: &wire.Query_HoldList{HoldList: &wire.HoldListQuery{}}}
+	holds := c.readAsOperator(machine, query).HoldList.Holds
+	require.Len(c, holds, 1)
+	require.Equal(c, id, holds[0].Change.Principal)
+	workload := &membership.Identity{Identity: pki.Identity{ID: id, Role: pki.RoleWorkload}}
+	answer, err := machine.Read(workload, query, mvcc.Latest)
+	require.NoError(c, err)
+	require.True(c, answer.IsReaderRevoked)
 }

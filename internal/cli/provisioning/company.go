@@ -15,13 +15,14 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
 	// MaxCreationSpread is how far apart the companies may run CreateCompany. Their first certificates
 	// are backdated by as much, so that all are valid at the earliest creation time, the genesis time.
-	MaxCreationSpread = 30 * 24 * time.Hour
+	MaxCreationSpread = restore.RootBackdating
 	// MinRotationInterval follows from the one-second resolution of X.509 times.
 	MinRotationInterval = time.Second
 

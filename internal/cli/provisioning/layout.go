@@ -15,6 +15,8 @@ const (
 	// For a restore, the operator copies the trust files that the servers keep current to these names.
 	ReplicaTrustCopyFile = "replica-trust.toml"
 	IssuerTrustCopyFile  = "issuer-trust.toml"
+	// PendingWithdrawalsFile holds what `restore apply` has saved for `restore confirm`.
+	PendingWithdrawalsFile = "pending-withdrawals.bin"
 
 	ReplicaDataDirectory = "replica"
 	IssuerDataDirectory  = "issuer"

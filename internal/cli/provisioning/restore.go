@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/storage/datadir"
@@ -62,6 +63,15 @@ func SignRestoreApproval(directory, rootPath string, plan *membership.RestorePla
 	encoded := plan.SignApproval(body, root)
 	_, _, err = plan.VerifyApproval(encoded)
 	return encoded, err
+}
+
+// LoadCompanyRoot returns the description in a company's directory, and its root from rootPath.
+func LoadCompanyRoot(directory, rootPath string) (*pki.Authority, *wire.CompanyDescription, error) {
+	builder, description, err := openCompany(directory, rootPath, time.Time{})
+	if err != nil {
+		return nil, nil, err
+	}
+	return builder.root, description, nil
 }
 
 func listRestoreFiles(directory string) (paths []string, err error) {

@@ -43,6 +43,8 @@ type Identity struct {
 	Interim *InterimClaim
 	// EpochClaim is nil unless the leaf certifies a signing key and is from a release after v0.3.0.
 	EpochClaim *wire.EpochClaim
+	// RootSigned is the certificate that the root has signed, by which a restore admits the chain (C5). Verify sets it.
+	RootSigned *wire.RootSigned
 }
 
 // ComputeFingerprint identifies a certificate by its public key. The digest of the certificate
@@ -142,6 +144,10 @@ func (c *Chain) Verify(root *x509.Certificate, cache *IssuerCache, now time.Time
 	intermediates, err := c.checkStructure(root)
 	if err != nil {
 		return nil, fmt.Errorf("%w: id=%s: %w", ErrUntrustedChain, identity.ID, err)
+	}
+	identity.RootSigned = &wire.RootSigned{
+		Fingerprint: identity.Fingerprints[len(intermediates)][:],
+		NotBeforeS:  c.certificates[len(intermediates)].NotBefore.Unix(),
 	}
 	if issuer := cache.findIssuer(c.certificates, now); issuer != nil {
 		if _, err := c.verifySignatures(issuer, nil, now); err != nil {

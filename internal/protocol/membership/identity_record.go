@@ -16,6 +16,7 @@ func (l *MemberList) EncodeIdentity(identity *Identity) *wire.SignerRecord {
 		Company:      l.Members[identity.Member].Name,
 		NotBeforeS:   identity.NotBefore.Unix(),
 		NotAfterS:    identity.NotAfter.Unix(),
+		RootSigned:   identity.RootSigned,
 		FirstIssuedS: identity.FirstIssuedUnix,
 	}
 	for _, fingerprint := range identity.Fingerprints {
@@ -39,6 +40,7 @@ func (l *MemberList) DecodeIdentity(record *wire.SignerRecord, publicKey []byte)
 		NotAfter:        time.Unix(record.NotAfterS, 0),
 		FirstIssuedUnix: record.FirstIssuedS,
 		Fingerprints:    fingerprints,
+		RootSigned:      record.RootSigned,
 	}}
 }
 

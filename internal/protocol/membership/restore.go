@@ -2,7 +2,6 @@ package membership
 
 import (
 	"bytes"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"slices"
@@ -136,14 +135,16 @@ func (p *RestorePlan) VerifyApproval(encoded []byte) (member int, body *wire.Res
 	if member = p.Members.FindMember(body.Company); !p.Members.IsVoter(member) {
 		return 0, nil, fmt.Errorf("%w: approver %.100q is not a voting member", ErrInvalidRestore, body.Company)
 	}
-	root, err := x509.ParseCertificate(p.Members.Members[member].RootCertificate)
-	if err != nil {
-		return 0, nil, err
-	}
-	rootKey, err := signature.EncodePublicKey(root.PublicKey)
-	if err != nil || !signature.Verify(rootKey, p.buildApprovalBytes(approval.Body), approval.Signature) {
+	if !p.Members.IsSignedByRoot(member, p.buildApprovalBytes(approval.Body), approval.Signature) {
 		return 0, nil, fmt.Errorf("%w: the root of %s has not signed this approval for plan %s", ErrInvalidRestore, body.Company, p.Digest)
 	}
+	if p.NeedsConfirmations() {
+		if err := p.Members.CheckStatement(body.Statement); err != nil {
+			return 0, nil, fmt.Errorf("approver %s: %w", body.Company, err)
+		}
+		return member, body, nil
+	}
+	// The remaining checks are those of rules revisions 0 to 2.
 	if index := slices.IndexFunc(body.Revocations, func(revocation *wire.KnownRevocation) bool { return !p.isRevocable(revocation) }); index >= 0 {
 		return 0, nil, fmt.Errorf("%w: revocation %d of approver %s names no workload, operator or certificate of its company, or a root in force", ErrInvalidRestore, index, body.Company)
 	}

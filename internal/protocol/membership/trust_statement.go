@@ -77,7 +77,8 @@ func (l *MemberList) IsValidChange(change *wire.TrustChange) bool {
 		path, isInDomain := strings.CutPrefix(change.Principal, "spiffe://"+l.Members[member].TrustDomain+"/")
 		// No cluster revokes a server's ID, which no new certificate or root could replace.
 		role, _ := pki.ParseRole("/" + path)
-		isValid = isInDomain && isStorableName(change.Principal) && (role == pki.RoleWorkload || role == pki.RoleOperator)
+		isValid = isInDomain && isStorableName(change.Principal) && !strings.HasSuffix(change.Principal, "/") &&
+			(role == pki.RoleWorkload || role == pki.RoleOperator)
 	case wire.TrustKind_TRUST_KIND_REVOKED_CERTIFICATE, wire.TrustKind_TRUST_KIND_AUTHORITY:
 		expected.Fingerprint = change.Fingerprint
 		fingerprint, err := wire.ParseDigest(change.Fingerprint)

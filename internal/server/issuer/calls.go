@@ -86,6 +86,8 @@ func (c *call) dispatch(ctx context.Context, frame []byte) ([]*wire.IssuerResult
 		return c.reportPosition(kind.ReportPosition)
 	case *wire.IssuerCall_Unwrap:
 		return c.unwrapDataKeys(ctx, kind.Unwrap.GetEntries())
+	case *wire.IssuerCall_JournalWithdrawals:
+		return c.journalWithdrawals(ctx, kind.JournalWithdrawals)
 	case *wire.IssuerCall_ConfirmWrappingKey:
 		return c.confirmWrappingKey(kind.ConfirmWrappingKey)
 	default:

@@ -35,7 +35,7 @@ type clusterReader func(ctx context.Context, query *wire.Query) (*wire.QueryResu
 func (c *call) buildSubject() *wire.Subject { return buildSubjectOf(&c.caller.Identity) }
 
 func buildSubjectOf(identity *pki.Identity) *wire.Subject {
-	subject := &wire.Subject{Id: identity.ID, FirstIssuedS: identity.FirstIssuedUnix}
+	subject := &wire.Subject{Id: identity.ID, FirstIssuedS: identity.FirstIssuedUnix, RootSigned: identity.RootSigned}
 	for _, fingerprint := range identity.Fingerprints {
 		subject.Fingerprints = append(subject.Fingerprints, fingerprint[:])
 	}

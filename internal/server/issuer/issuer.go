@@ -73,8 +73,9 @@ type service struct {
 	longLivedNotAfter time.Time
 	certificate       atomic.Pointer[tls.Certificate]
 
-	store  *store
-	tokens tokenCodec
+	store   *store
+	tokens  tokenCodec
+	journal *Journal
 	// firstKeyDigests holds what this process first sent to the cluster for each token. No copy of the disk has it.
 	firstKeyDigests *lru.Cache[tokenID, wire.Digest]
 	logins          *jwtlogin.Verifier
@@ -236,6 +237,7 @@ func (s *service) openStore(fileSystem vfs.FS) (err error) {
 	if err := s.store.bindAuthority(pki.ComputeFingerprint(s.authority.Certificate), s.logger); err != nil {
 		return errors.Join(fmt.Errorf("data_directory: %w", err), s.store.close())
 	}
+	s.startJournal()
 	s.tokens = newTokenCodec(s.settings.Company, s.store.tokenSecret)
 	return nil
 }

@@ -192,6 +192,11 @@ func (c *Company) buildKey(privateKey ed25519.PrivateKey, chain *wire.Certificat
 	signer := signature.NewEd25519Signer(privateKey)
 	identity := requireValue(pki.ParseChain(chain)).GetUnverifiedIdentity()
 	identity.Fingerprints = append(identity.Fingerprints, pki.ComputeFingerprint(c.Root.Certificate))
+	last := len(chain.Certificates) - 1
+	identity.RootSigned = &wire.RootSigned{
+		Fingerprint: identity.Fingerprints[last][:],
+		NotBeforeS:  requireValue(pki.ParseCertificate(chain.Certificates[last])).NotBefore.Unix(),
+	}
 	return Key{
 		Credential: membership.Credential{Signer: signer, Chain: chain},
 		PrivateKey: privateKey,

@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -147,20 +148,35 @@ func runRestore(t *testing.T, book *runbook) {
 	planner.runBlock(book.blocks[heading][0])
 	planner.requireCommand(`heptad kv put "$COMPANY/default/after-first-backup" saved`)
 	book.runNextBlock(heading, planner)
+	planner.requireCommand(`heptad kv put "$COMPANY/default/after-last-backup" saved`)
+	book.waitUntilHealthy()
 	planner.requireCommand(`mkdir approvals; echo "of an earlier restore" > approvals/org7.approval`)
 	for _, c := range book.companies[2:] {
 		require.NoError(t, errors.Join(c.processes["replica"].Kill(), os.RemoveAll(c.variables["REPLICA_HOME"])))
 	}
 	book.runNextBlock(heading, book.companies...)
+	survivors := book.companies[:2]
+	book.runNextBlock(heading, survivors...)
+	for _, c := range survivors {
+		book.sendFile(c, "sources/"+c.name+".backup")
+	}
 	book.runNextBlock(heading, planner)
-	book.sendFile(planner, "latest.backup")
+	var plan map[string]any
+	output := planner.requireCommand(
+		`heptad restore plan --dir "$DIR" $(printf -- '--source %s ' sources/*) --output repeated.bin --json`)
+	require.NoError(t, json.Unmarshal([]byte(output), &plan))
+	for _, c := range book.companies {
+		c.variables["SOURCE"], c.variables["DIGEST"] = plan["source"].(string), plan["state_digest"].(string)
+	}
 	book.sendFile(planner, "plan.bin")
 	book.runNextBlock(heading, approvers...)
 	for _, c := range approvers {
 		book.sendFile(c, "approvals/"+c.name+".approval")
 	}
 	book.runNextBlock(heading, book.companies...)
+	book.runNextBlock(heading, planner, book.companies[6])
 	book.waitUntilHealthy()
+	require.Equal(t, "saved", planner.requireCommand(`heptad kv get "$COMPANY/default/after-last-backup"`))
 	require.Equal(t, "saved", planner.requireCommand(`heptad kv get "$COMPANY/default/after-first-backup"`))
 	for _, c := range book.companies {
 		c.requireSecret()

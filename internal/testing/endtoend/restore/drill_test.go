@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,8 +83,15 @@ func (d *drill) buildApproveCommand(member int, source string, flags ...string) 
 		"--plan", d.getPath("plan.bin"), "--source", source, "--output", d.getPath("%d.approval", member)}, flags...)
 }
 
+func (d *drill) buildRootCommand(member int, name string, flags ...string) []string {
+	directory := d.Companies[member].Directory
+	rootPath := filepath.Join(directory, provisioning.RootFile)
+	return append([]string{"restore", name, "--dir", directory, "--root", rootPath}, flags...)
+}
+
 func (d *drill) buildApplyCommand(member int, source string, approvers ...int) []string {
 	arguments := []string{"restore", "apply", "--dir", d.Companies[member].Directory, "--plan", d.getPath("plan.bin"), "--source", source}
+	arguments = append(arguments, "--discard-later-writes")
 	for _, approver := range approvers {
 		arguments = append(arguments, d.getPath("%d.approval", approver))
 	}
@@ -100,6 +108,11 @@ func (d *drill) applyAndStart(source string, emptyMember int, approvers ...int) 
 	}
 	d.StartIssuers(endtoend.AllMembers...)
 	d.StartReplicas(endtoend.AllMembers...)
+	for _, member := range endtoend.AllMembers {
+		if !slices.Contains(approvers, member) {
+			d.RequireCommand(member, d.buildRootCommand(member, "confirm")...)
+		}
+	}
 	d.waitUntilServing()
 	return expected
 }
@@ -142,9 +155,11 @@ func TestRestoreAfterFiveDisksAreDestroyed(t *testing.T) {
 	// From a backup. Only org6 has a disk that holds the revocation.
 	require.Equal(t, info, runForJSON[backup.Info](d, 3, "backup", "verify", source))
 	d.RequireCommand(0, "restore", "plan", "--dir", d.Companies[0].Directory, "--source", source, "--output", d.getPath("plan.bin"))
-	for _, member := range []int{0, 1, 2, 5} {
+	for _, member := range []int{0, 1, 2} {
 		d.RequireCommand(member, d.buildApproveCommand(member, source)...)
 	}
+	d.requireRefusal("--discard-later-writes", 5, d.buildApproveCommand(5, source)...)
+	d.RequireCommand(5, d.buildApproveCommand(5, source, "--discard-later-writes")...)
 	d.requireRefusal("approval_count=4 quorum=5", 0, d.buildApplyCommand(0, source, 0, 1, 2, 5)...)
 	d.requireRefusal("signed twice", 0, d.buildApplyCommand(0, source, 0, 1, 2, 5, 5)...)
 	d.RequireCommand(3, d.buildApproveCommand(3, source, "--revoke", "spiffe://org1.example/by-hand")...)

@@ -97,7 +97,8 @@ func (d *drill) requireRemovalSurvivesRestore(source string) {
 	d.KillIssuers(members...)
 
 	// org7 never learned of its removal, so its plan lists it as a voter.
-	d.RequireCommand(6, "restore", "plan", "--dir", d.Companies[6].Directory, "--source", source, "--output", d.getPath("plan.bin"))
+	d.RequireCommand(6, "restore", "plan", "--discard-later-writes",
+		"--dir", d.Companies[6].Directory, "--source", source, "--output", d.getPath("plan.bin"))
 	d.requireRefusal("the plan has member list version 0", 0, d.buildApproveCommand(0, source)...)
 	d.RequireCommand(0, "restore", "plan", "--dir", d.Companies[0].Directory, "--source", source, "--output", d.getPath("plan.bin"))
 	for member := range 4 {
@@ -108,6 +109,9 @@ func (d *drill) requireRemovalSurvivesRestore(source string) {
 	}
 	d.StartIssuers(members...)
 	d.StartReplicas(members...)
+	for _, member := range members[4:] {
+		d.RequireCommand(member, d.buildRootCommand(member, "confirm")...)
+	}
 	d.waitUntilServing()
 	require.Equal(t, "first value", d.RequireCommand(0, "kv", "get", "org1/default/in-checkpoint"))
 	d.distributeTrust(d.Companies[6].ClientConfigPath)

@@ -1,0 +1,202 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/cli/provisioning"
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	temporaryOperatorLifetime   = 24 * time.Hour
+	temporaryOperatorBackdating = time.Hour
+)
+
+// Cluster is a session of the operator that Confirmer.GetCredential returns.
+type Cluster interface {
+	ReadHoldPage(ctx context.Context, query []byte) ([]byte, error)
+	ConfirmTrust(ctx context.Context, statement, rootSignature []byte) (client.WriteResult, error)
+}
+
+// Confirmer acts for a company in a restored cluster. It needs only the root, because the restore may admit none of the
+// company's other credentials.
+type Confirmer struct {
+	*Company
+	root        signature.Signer
+	operator    pki.KeyPair
+	operatorKey []byte
+	keys        *wire.GenesisMember
+}
+
+// ConfirmOptions says what a confirmation adds to the withdrawals that `restore apply` has saved.
+type ConfirmOptions struct {
+	StatementOptions
+	// ClearedIDs name holds, and saved withdrawals to leave out.
+	ClearedIDs []string
+	// ClearedClaimants selects the holds that no other company claims.
+	ClearedClaimants []string
+	IsDryRun         bool
+}
+
+// NewConfirmer signs a new operator, which exists only in memory, with the root at rootPath.
+func (c *Company) NewConfirmer(rootPath string, now time.Time) (*Confirmer, error) {
+	if c.genesis.Restore == nil || !c.genesis.Restore.Plan.NeedsConfirmations() {
+		return nil, fmt.Errorf("%w: %s is of no restore that needs a confirmation; `heptad restore apply` comes first",
+			provisioning.ErrInvalidOptions, c.replica.GenesisFile)
+	}
+	root, description, err := provisioning.LoadCompanyRoot(c.directory, rootPath)
+	if err != nil {
+		return nil, err
+	}
+	// The name is random, so that the thief of an operator key cannot revoke it in advance.
+	pair, err := root.IssueKeyPair(pki.RoleOperator, "restore-"+rand.Text(), signature.GenerateKey(rand.Reader),
+		pki.NewValidity(now, temporaryOperatorLifetime, temporaryOperatorBackdating))
+	if err != nil {
+		return nil, err
+	}
+	rootSigner, rootErr := signature.NewSigner(root.GetKeyPair().PrivateKey)
+	signer, err := signature.NewSigner(pair.PrivateKey)
+	if err := errors.Join(rootErr, err); err != nil {
+		return nil, err
+	}
+	return &Confirmer{
+		Company: c, root: rootSigner, operator: pair, operatorKey: signer.GetPublicKey(), keys: description.Keys,
+	}, nil
+}
+
+// GetCredential returns the new operator.
+func (c *Confirmer) GetCredential() client.Credential {
+	return client.Credential{PrivateKey: c.operator.PrivateKey, Chain: c.operator.Chain.Certificates}
+}
+
+// GetMembers returns the latest member list that the company knows.
+func (c *Company) GetMembers() *membership.MemberList { return c.trust.Members }
+
+// ListHolds returns all holds of the company.
+func ListHolds(ctx context.Context, cluster Cluster) (*wire.HoldList, error) {
+	list, query := &wire.HoldList{}, &wire.HoldListQuery{}
+	for {
+		result := &wire.HoldList{}
+		encoded, err := cluster.ReadHoldPage(ctx, wire.Encode(query))
+		if err := errors.Join(err, result.UnmarshalVT(encoded)); err != nil {
+			return nil, err
+		}
+		page := result.Holds
+		list.Holds, list.IsConfirmed = append(list.Holds, page...), result.IsConfirmed
+		if len(page) == 0 {
+			return list, nil
+		}
+		query = &wire.HoldListQuery{After: page[len(page)-1].Change}
+	}
+}
+
+// ConfirmTrust sends the company's CAs, withdrawals and cleared holds, and then its confirmation. It returns those
+// changes. An interrupted call can be repeated.
+func (c *Confirmer) ConfirmTrust(ctx context.Context, cluster Cluster, options ConfirmOptions) ([]*wire.TrustChange, error) {
+	changes, err := c.collectChanges(ctx, cluster, options)
+	if err != nil || options.IsDryRun {
+		return changes, err
+	}
+	keys := setBasis([]*wire.TrustChange{
+		{Kind: wire.TrustKind_TRUST_KIND_ISSUER_KEY, Company: c.replica.Company, Key: c.keys.IssuerWrappingKey},
+		{Kind: wire.TrustKind_TRUST_KIND_RECOVERY_KEY, Company: c.replica.Company, Key: c.keys.RecoveryWrappingKey},
+	}, wire.TrustBasis_TRUST_BASIS_ATTESTED)
+	for _, statement := range restore.SplitConfirmation(slices.Concat(changes, keys)) {
+		encoded := wire.Encode(statement)
+		rootSignature := c.root.Sign(membership.BuildConfirmationBytes(c.genesis.ClusterID, c.operatorKey, encoded))
+		if _, err := cluster.ConfirmTrust(ctx, encoded, rootSignature); err != nil {
+			return nil, err
+		}
+	}
+	// A later call must not repeat a block that an operator has lifted since.
+	return changes, os.RemoveAll(c.getPendingPath())
+}
+
+func (c *Confirmer) collectChanges(ctx context.Context, cluster Cluster, options ConfirmOptions) ([]*wire.TrustChange, error) {
+	authorities, authorityErr := c.listAuthorities(options.AuthorityPaths)
+	pending, pendingErr := c.loadPendingWithdrawals()
+	journaled, _, journalErr := c.readJournals(c.genesis.Restore.Plan, nil, options.JournalDirectories)
+	if err := errors.Join(authorityErr, pendingErr, journalErr); err != nil {
+		return nil, err
+	}
+	list, err := ListHolds(ctx, cluster)
+	if err != nil {
+		return nil, err
+	}
+	pending = setBasis(slices.DeleteFunc(append(pending, journaled...), restore.IsSuspension), wire.TrustBasis_TRUST_BASIS_ATTESTED)
+	isKnownID := map[string]bool{}
+	isCleared := func(change *wire.TrustChange) bool {
+		isKnownID[restore.ComputeHoldID(change)] = true
+		return slices.Contains(options.ClearedIDs, restore.ComputeHoldID(change))
+	}
+	changes := slices.Concat(options.Changes, slices.DeleteFunc(pending, isCleared), authorities)
+	for _, hold := range list.Holds {
+		isOtherClaimant := func(company string) bool { return !slices.Contains(options.ClearedClaimants, company) }
+		if isCleared(hold.Change) || !slices.ContainsFunc(hold.Claimants, isOtherClaimant) {
+			changes = append(changes, restore.CopyChange(hold.Change, wire.TrustBasis_TRUST_BASIS_CLEARED))
+		}
+	}
+	for _, id := range options.ClearedIDs {
+		if !isKnownID[id] {
+			return nil, fmt.Errorf("%w: %s has no hold %q", provisioning.ErrInvalidOptions, c.replica.Company, id)
+		}
+	}
+	for _, company := range options.ClearedClaimants {
+		if c.trust.Members.FindMember(company) < 0 {
+			return nil, fmt.Errorf("%w: %q is no member", provisioning.ErrInvalidOptions, company)
+		}
+	}
+	for _, change := range options.Changes {
+		if change.Company != c.replica.Company {
+			return nil, fmt.Errorf("%w: only %s can revoke %s", provisioning.ErrInvalidOptions, change.Company, FormatRevocation(change))
+		}
+	}
+	return restore.CompactChanges(changes), nil
+}
+
+func (c *Company) getPendingPath() string {
+	return filepath.Join(c.directory, provisioning.PendingWithdrawalsFile)
+}
+
+func (c *Company) loadPendingWithdrawals() ([]*wire.TrustChange, error) {
+	statement := &wire.TrustStatement{}
+	encoded, err := config.ReadBoundedFile(c.getPendingPath(), membership.MaxGenesisBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err := errors.Join(err, wire.DecodeBounded(encoded, statement)); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.getPendingPath(), err)
+	}
+	return statement.Changes, nil
+}
+
+// savePendingWithdrawals keeps, for the company's confirmation, diskChanges and those in its issuer's journal, before
+// the restore archives both.
+func (c *Company) savePendingWithdrawals(approved *membership.Restore, source *File, diskChanges []*wire.TrustChange) error {
+	earlier, earlierErr := c.loadPendingWithdrawals()
+	journaled, _, err := c.readJournals(approved.Plan, source, nil)
+	if err := errors.Join(earlierErr, err); err != nil {
+		return err
+	}
+	changes := slices.Concat(earlier, diskChanges, removeRestoredChanges(journaled, approved))
+	changes = slices.DeleteFunc(changes, func(change *wire.TrustChange) bool { return !c.awaitsConfirmation(approved, change) })
+	if len(changes) == 0 {
+		return os.RemoveAll(c.getPendingPath())
+	}
+	encoded := wire.Encode(&wire.TrustStatement{Changes: restore.CompactChanges(changes)})
+	return config.WriteFile(c.getPendingPath(), encoded, config.PrivateFileMode)
+}

@@ -1,0 +1,141 @@
+package issuer
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// maxJournalFileBytes is the size at which the journal's file replaces the previous one.
+	maxJournalFileBytes   = 8 << 20
+	previousJournalSuffix = ".previous"
+	// journalAdmissionTimeout is short because the journal matters most when the cluster has just stopped.
+	journalAdmissionTimeout = 300 * time.Millisecond
+)
+
+// Journal stores the withdrawals of trust that the company's operators have sent to one cluster, so that a restore
+// keeps them if every replica's disk is lost (C5). Each line of its files is a checksum and a wire.JournalEntry.
+type Journal struct {
+	mutex sync.Mutex
+	path  string
+}
+
+// NewJournal returns the journal in an issuer's data directory.
+func NewJournal(directory string, clusterID wire.Digest) *Journal {
+	return &Journal{path: filepath.Join(directory, fmt.Sprintf("withdrawals-%.16s", clusterID.String()))}
+}
+
+// RecordStart notes that the journal is complete from now on, unless it has started earlier.
+func (j *Journal) RecordStart(now time.Time) error {
+	if status, err := os.Stat(j.path); err == nil && status.Size() > 0 {
+		return nil
+	}
+	return j.AppendEntry(&wire.JournalEntry{TimeNs: now.UnixNano()})
+}
+
+// AppendEntry returns once entry is durable.
+func (j *Journal) AppendEntry(entry *wire.JournalEntry) error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if status, err := os.Stat(j.path); err == nil && status.Size() >= maxJournalFileBytes {
+		if err := os.Rename(j.path, j.path+previousJournalSuffix); err != nil {
+			return err
+		}
+	}
+	file, err := os.OpenFile(j.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, config.PrivateFileMode)
+	if err != nil {
+		return err
+	}
+	// The line break comes first, so that a torn write does not damage the next entry.
+	_, err = file.WriteString("\n" + encodeJournalLine(wire.Encode(entry)))
+	return errors.Join(err, file.Sync(), file.Close(), config.SyncDirectory(filepath.Dir(j.path)))
+}
+
+func encodeJournalLine(encoded []byte) string {
+	return fmt.Sprintf("%08x:%s", crc32.ChecksumIEEE(encoded), base64.StdEncoding.EncodeToString(encoded))
+}
+
+// decodeJournalLine returns nil for a damaged line.
+func decodeJournalLine(line string) *wire.JournalEntry {
+	_, text, _ := strings.Cut(line, ":")
+	encoded, err := base64.StdEncoding.DecodeString(text)
+	entry := &wire.JournalEntry{}
+	if err != nil || encodeJournalLine(encoded) != line || wire.DecodeBounded(encoded, entry) != nil {
+		return nil
+	}
+	return entry
+}
+
+// ReadEntries returns every readable entry. isComplete reports whether none is missing or damaged since the given time.
+func (j *Journal) ReadEntries(since time.Time) (entries []*wire.JournalEntry, isComplete bool, err error) {
+	for _, path := range []string{j.path + previousJournalSuffix, j.path} {
+		content, err := config.ReadBoundedFile(path, 2*maxJournalFileBytes)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, false, err
+		}
+		isComplete = isComplete && len(content) > 0
+		for line := range strings.FieldsSeq(string(content)) {
+			entry := decodeJournalLine(line)
+			isComplete = entry != nil && (isComplete || entry.TimeNs <= since.UnixNano())
+			if entry != nil {
+				entries = append(entries, entry)
+			}
+		}
+	}
+	return entries, isComplete, nil
+}
+
+// startJournal only logs a failure, because an issuer must start on a full disk. A restore then finds no start.
+func (s *service) startJournal() {
+	s.journal = NewJournal(s.settings.DataDirectory, s.clusterID)
+	if err := s.journal.RecordStart(time.Now()); err != nil {
+		s.logger.Error("cannot start the journal of withdrawals", "error", err)
+	}
+}
+
+// journalWithdrawals refuses an operator only if the cluster answers that it is revoked, and accepts that operator's
+// revocation of itself. A restore turns an entry into a hold, so a false one does no lasting harm.
+func (c *call) journalWithdrawals(ctx context.Context, entry *wire.JournalEntry) ([]*wire.IssuerResult, error) {
+	if err := c.authenticateCaller(pki.RoleOperator); err != nil {
+		return nil, err
+	}
+	if err := checkBatchSize(len(entry.GetChanges())); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, journalAdmissionTimeout)
+	defer cancel()
+	if err := c.checkAdmission(ctx, c.buildSubject()); errors.Is(err, issuerapi.ErrDenied) {
+		entry.Changes = slices.DeleteFunc(entry.Changes, func(change *wire.TrustChange) bool { return !c.revokesCaller(change) })
+		if len(entry.Changes) == 0 {
+			return nil, err
+		}
+	}
+	entry.TimeNs = c.now.UnixNano()
+	if err := c.journal.AppendEntry(entry); err != nil {
+		return nil, fmt.Errorf("%w: journal of withdrawals: %w", issuerapi.ErrUnavailable, err)
+	}
+	return []*wire.IssuerResult{{}}, nil
+}
+
+func (c *call) revokesCaller(change *wire.TrustChange) bool {
+	if change.Kind == wire.TrustKind_TRUST_KIND_REVOKED_ID {
+		return change.Principal == c.caller.ID
+	}
+	fingerprint, err := wire.ParseDigest(change.Fingerprint)
+	return err == nil && slices.Contains(c.caller.Fingerprints, fingerprint)
+}
