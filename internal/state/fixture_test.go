@@ -304,7 +304,7 @@ func buildNamespaceQuery(name string) *wire.Query {
 }
 
 func buildSubject(key pkitest.Key) *wire.Subject {
-	subject := &wire.Subject{Id: key.Identity.ID, FirstIssuedS: key.Identity.FirstIssuedUnix}
+	subject := &wire.Subject{Id: key.Identity.ID, FirstIssuedS: key.Identity.FirstIssuedUnix, RootSigned: key.Identity.RootSigned}
 	for _, fingerprint := range key.Identity.Fingerprints {
 		subject.Fingerprints = append(subject.Fingerprints, fingerprint[:])
 	}

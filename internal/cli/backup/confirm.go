@@ -21,10 +21,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const (
-	temporaryOperatorLifetime   = 24 * time.Hour
-	temporaryOperatorBackdating = time.Hour
-)
+const temporaryOperatorLifetime = 24 * time.Hour
 
 // Cluster is a session of the operator that Confirmer.GetCredential returns.
 type Cluster interface {
@@ -62,9 +59,10 @@ func (c *Company) NewConfirmer(rootPath string, now time.Time) (*Confirmer, erro
 	if err != nil {
 		return nil, err
 	}
-	// The name is random, so that the thief of an operator key cannot revoke it in advance.
+	// The name is random, so that the thief of an operator key cannot revoke it in advance. It is backdated only as
+	// an issuer's leaf is, so that no earlier cutoff of operators covers it.
 	pair, err := root.IssueKeyPair(pki.RoleOperator, "restore-"+rand.Text(), signature.GenerateKey(rand.Reader),
-		pki.NewValidity(now, temporaryOperatorLifetime, temporaryOperatorBackdating))
+		pki.NewValidity(now, temporaryOperatorLifetime, time.Duration(c.genesis.Message.Parameters.MaxClockSkewNs)))
 	if err != nil {
 		return nil, err
 	}

@@ -41,6 +41,12 @@ func TestApplyRefusesToLoseWithdrawalsOnOwnDisk(t *testing.T) {
 	for _, expected := range []string{`revoked: "` + stalePrincipal, "grant limited", "blocked: ", "suspended", "wrapping key replaced"} {
 		require.ErrorContains(t, err, expected)
 	}
+	// Only an approver that has lost its approval's keys may omit the source.
+	keyPaths, err := filepath.Glob(c.getPath(1, "keys", "restore-*.pem"))
+	require.NoError(t, err)
+	for _, path := range keyPaths {
+		require.NoError(t, os.Remove(path))
+	}
 	err = restore.applyRestore(1, ApplyOptions{})
 	require.ErrorContains(t, err, stalePrincipal)
 	require.NotContains(t, err.Error(), revokedInSource)

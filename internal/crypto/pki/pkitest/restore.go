@@ -1,0 +1,34 @@
+package pkitest
+
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// IssueRootOperator returns an operator that the root signs at now, as `heptad restore confirm` does.
+func (c *Company) IssueRootOperator(name string, now time.Time) Key {
+	privateKey, validity := c.GenerateKey(), pki.NewValidity(now, 24*time.Hour, time.Duration(c.parameters.MaxClockSkewNs))
+	pair := requireValue(c.Root.IssueKeyPair(pki.RoleOperator, name, privateKey, validity))
+	return c.buildKey(privateKey, pair.Chain)
+}
+
+// AttestAuthority returns the change that keeps the issuer's CA valid after a restore.
+func (c *Company) AttestAuthority() *wire.TrustChange {
+	fingerprint := pki.ComputeFingerprint(c.Issuer.Certificate)
+	return &wire.TrustChange{
+		Kind: wire.TrustKind_TRUST_KIND_AUTHORITY, Basis: wire.TrustBasis_TRUST_BASIS_ATTESTED,
+		Company: c.Name, Fingerprint: fingerprint[:],
+	}
+}
+
+// SignConfirmation returns the operation with which operator sends statement to a restored cluster.
+func (c *Company) SignConfirmation(clusterID wire.Digest, operator Key, statement *wire.TrustStatement) *wire.Operation {
+	confirm := &wire.ConfirmTrust{Statement: wire.Encode(statement)}
+	signed := membership.BuildConfirmationBytes(clusterID, operator.Identity.PublicKey, confirm.Statement)
+	confirm.RootSignature = requireValue(signature.NewSigner(c.Root.GetKeyPair().PrivateKey)).Sign(signed)
+	return &wire.Operation{Kind: &wire.Operation_ConfirmTrust{ConfirmTrust: confirm}}
+}

@@ -1,0 +1,61 @@
+package state
+
+import (
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// buildConfirmations returns, for each member, a confirmation that names only its issuer's CA.
+func (f *fixture) buildConfirmations() (statements []*wire.TrustStatement) {
+	for _, company := range f.Companies[:f.Genesis.Epoch.GetMemberCount()] {
+		changes := []*wire.TrustChange{company.AttestAuthority()}
+		statements = append(statements, &wire.TrustStatement{IsConfirmation: true, Changes: changes})
+	}
+	return statements
+}
+
+// restoreAfter restores the head with a plan that is delay later, and keeps the cluster ID. A member whose statement is
+// nil does not approve.
+func (f *fixture) restoreAfter(delay time.Duration, statements []*wire.TrustStatement) {
+	require.NoError(f, f.machine.PersistHead(nil))
+	source := f.machine.database.OpenDurableSnapshot()
+	digest, genesis := source.Digest, *f.Genesis
+	source.Release()
+	f.machine.database.Close()
+	f.now = f.now.Add(delay)
+	plan := &membership.RestorePlan{
+		RestorePlan: &wire.RestorePlan{RulesRevision: uint32(rules.Current), StateDigest: digest[:], TimeNs: f.now.UnixNano()},
+		Members:     genesis.Epoch.MemberList, OriginID: genesis.ClusterID,
+	}
+	approvals := make([]*wire.RestoreApprovalBody, len(statements))
+	for member, statement := range statements {
+		if statement != nil {
+			statement.TimeS = f.now.Unix()
+			approvals[member] = &wire.RestoreApprovalBody{Keys: genesis.Message.Members[member], Statement: statement}
+		}
+	}
+	genesis.Restore = &membership.Restore{Plan: plan, Keys: genesis.Epoch.Keys, Approvals: approvals}
+	require.NoError(f, ApplyRestore(f.store, &genesis))
+	var err error
+	f.machine, err = Open(f.store, &genesis)
+	require.NoError(f, err)
+}
+
+// issueNewOperator returns an operator that the member's root signs after the restore.
+func (f *fixture) issueNewOperator(member int) pkitest.Key {
+	f.advanceTime(time.Second)
+	return f.Companies[member].IssueRootOperator("restore", f.now)
+}
+
+// requireConfirmation sends a confirmation with changes, as a new operator of the member.
+func (f *fixture) requireConfirmation(expected wire.Code, member int, changes ...*wire.TrustChange) {
+	f.Helper()
+	operator, statement := f.issueNewOperator(member), &wire.TrustStatement{IsConfirmation: true, Changes: changes}
+	f.requireWrite(expected, operator, f.Companies[member].SignConfirmation(f.Genesis.ClusterID, operator, statement))
+}
