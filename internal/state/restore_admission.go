@@ -39,6 +39,8 @@ func isUntrustedEarlierCertificate(trust *wire.RestoredTrust, identity *membersh
 		return false
 	case isReplica: // Only a voter's operator can confirm, so a candidate's replica cannot wait for that.
 		return (trust.WasVoter || trust.IsConfirmed) && !hasAuthority(trust, identity.RootSigned.Fingerprint)
+	case identity.Role == pki.RoleIssuer: // An approver's replica needs its issuer, and the cluster needs that replica.
+		return !hasAuthority(trust, identity.RootSigned.Fingerprint)
 	default:
 		return !trust.IsConfirmed || !hasAuthority(trust, identity.RootSigned.Fingerprint)
 	}

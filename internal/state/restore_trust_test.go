@@ -118,6 +118,19 @@ func TestUnconfirmedCompanyHasNoAccessAndReceivesNoWrap(t *testing.T) {
 	}
 }
 
+func TestServersOfUnconfirmedCompanyAreAdmittedOnlyIfItApproves(t *testing.T) {
+	f := newFixture(t)
+	statements := f.buildConfirmations()
+	statements[1].IsConfirmation, statements[2] = false, nil
+	f.restoreAfter(time.Hour, statements)
+	for _, role := range []pki.Role{pki.RoleIssuer, pki.RoleReplicaChannel} {
+		for member, statement := range statements {
+			_, answer := f.readAt(f.issueKey(member, role, ""), buildGet(testKey, 0), mvcc.Latest)
+			require.Equal(t, statement == nil, answer.IsReaderRevoked, "role=%v member=%d", role, member)
+		}
+	}
+}
+
 func TestEarlierAuthorityIsAdmittedOnlyIfRootNamesIt(t *testing.T) {
 	f, _ := newGranteeFixture(t)
 	statements := f.buildConfirmations()

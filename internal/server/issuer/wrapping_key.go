@@ -27,7 +27,8 @@ var (
 	errWrongWrappingKey       = errors.New("wrapping_key_file is damaged or out of date: it lacks the key that the company has published")
 	errReplacedWrappingKey    = errors.New("the company's published wrapping key is not the current one in the issuer's wrapping_key_file: " +
 		"run `heptad company publish-keys`, after `replace-wrapping-key` if company.json does not have that key")
-	errRevokedIssuer = errors.New("the cluster does not admit this issuer: the CA in authority_file is revoked")
+	errRevokedIssuer = errors.New("the cluster does not admit this issuer: the CA in authority_file is revoked, " +
+		"or a restore awaits `heptad restore confirm`")
 )
 
 // checkWrappingKeyOffline leaves it to the cluster to confirm a key that neither its checksum nor genesis does.

@@ -107,9 +107,10 @@ func (d *drill) applyAndStart(source string, emptyMember int, approvers ...int) 
 		}
 	}
 	d.StartIssuers(endtoend.AllMembers...)
-	d.StartReplicas(endtoend.AllMembers...)
+	d.StartReplicas(approvers...)
 	for _, member := range endtoend.AllMembers {
 		if !slices.Contains(approvers, member) {
+			require.NoError(d.t, d.Companies[member].Replica.Start()) // It may not listen before the confirmation.
 			d.RequireCommand(member, d.buildRootCommand(member, "confirm")...)
 		}
 	}
