@@ -1,0 +1,38 @@
+# Channels through gateways
+
+## Problem
+
+Every host keeps a TLS connection to every replica and sends too little to fill a packet. A read costs a host 14 system calls and the replicas 14 more, a replica
+needs a descriptor for each host, and one lost packet between sites makes a request late. Gateways must merge that traffic without being trusted.
+
+## Options
+
+| Option | What a Byzantine gateway can try | Cost |
+|---|---|---|
+| A. Each message has its own MAC and may be lost, repeated or reordered. The gateway runs R5 | Replay an opening or an issuer check, drop a binding, an epoch record or a subscription, reorder changes of sessions, use up a frame's evaluations. Each needs a rule of its own | Rewrites most of `clientcore` and `frontend` |
+| B. TLS records are tunnelled | Nothing but delay | The TLS state stays in memory (tens of KiB per host), and a stream cannot move to another gateway |
+| C. A reliable, ordered stream of records with a MAC, which can be attached to another gateway | Nothing but delay | Both ends keep what is not acknowledged. The gateway must pass on all n replies, not q |
+
+C was chosen on these arguments; A and B were not built. It gives the layers above what TLS gave them, apart from secrecy, so K3, K6 and R1 to R10 and their tests stay as they are.
+
+## Design
+
+**Channel.** A host runs TLS 1.3 with a replica through a gateway, and both keep only the exporter value. Host proofs and bindings sign that value as before. The
+channel's public ID and its AES-256-GMAC key are domain-separated digests of it. A record has flags, a *number*, a *sequence*, an *acknowledgement*, an *echo*, a
+fragment of at most 16 KiB, and a tag over all of them.
+
+- The number counts the transmissions of one direction. With the direction it is the nonce, so a retransmission has a new one.
+- The sequence orders fragments. A record without a fragment states the next sequence. Duplicates are ignored, and early fragments wait, within the window.
+- The acknowledgement counts the fragments that the receiver has consumed. It frees the sender's copies and its window: 64 KiB until the channel has a session, then 2 MiB.
+- The echo is the highest number received. A replica sends one within 50 ms. It counts only in a record behind which no fragment is missing.
+- An *attachment* is a record with the channel's ID. If its number is the highest so far, the replica sends to the route on which it came, and repeats what is not acknowledged.
+- A closing record ends the channel. A channel without a route ends after 30 s.
+
+**Gateway.** It maps (host connection, member) to a route on its link to that member, and copies packets. It holds the replies to a request that went to all
+members until q have come, or for 100 ms. It tells hosts which members it reaches. A link starts with the gateway's certificate and its signature on the link's exporter value.
+A host counts as authenticated at the gateway once f+1 members state that its channel has a session, which costs no further signature and lets a login start without a certificate.
+
+**Host.** It has a preferred gateway and a standby. Each channel fails over by itself: without an echo for twice its round trip plus 100 ms, it attaches through the other gateway, and the
+timeout doubles. No quorum logic is needed, so a gateway that blocks two correct members beside two prompt liars is bypassed too. While requests stall, the
+standby rotates over the company's gateways and all members' embedded ones. An unauthenticated "unknown channel" or "unreachable" moves the channel to the other
+gateway. If both say so, the host starts a new handshake with backoff, as after a TCP reset; reads and writes continue on the new channel.
