@@ -53,7 +53,7 @@ func (h *Host) CancelCall(call *Call) {
 func (h *Host) sendCall(l *link, call *Call) {
 	if !call.isDone {
 		h.openSession(l, call.session)
-		call.request = []sentRequest{{member: l.member, id: h.sendRequest(l, call.Message, 0, call)}}
+		call.request = []sentRequest{h.sendRequest(l, call.Message, h.newRequestID(0, 1), call)}
 	}
 }
 

@@ -27,7 +27,7 @@ const (
 	completionTimeout = 30 * time.Second
 	// maxFailedProofCount is frontend.maxFailedAuthentications.
 	maxFailedProofCount = 16
-	openSessionFlag     = 1 << 63
+	openSessionFlag     = 1 << 3
 )
 
 var (

@@ -22,7 +22,8 @@ import (
 
 const (
 	// minTimeout is long for a local network, because a host cannot tell a late relay from its own pauses.
-	minTimeout = 20 * time.Millisecond
+	minTimeout    = 20 * time.Millisecond
+	stallDuration = 400 * time.Millisecond
 	// signatureCacheCapacity covers the blocks for which one host has frames in flight.
 	signatureCacheCapacity = 64
 )
@@ -53,6 +54,8 @@ type Config struct {
 	Seed [32]byte
 	// HasDirectReads sends each frame of reads to all replicas instead of through one of them (R8).
 	HasDirectReads bool
+	// Company, if not empty, names the host's company before it has a session.
+	Company string
 }
 
 // Statistics converts to client.Statistics, which documents the fields.
@@ -134,6 +137,8 @@ type Host struct {
 	completionTime time.Time
 
 	lastSessionNumber uint32
+	// trustDomain is that of the first session.
+	trustDomain string
 	// lastSession proves a new connection, which a replica would close without one.
 	lastSession *Session
 	// credentialVersion counts the changes of any session's certificate.
@@ -186,10 +191,9 @@ func (h *Host) TakeEffects(now time.Time, effects *Effects) {
 	h.now = now
 	h.advanceReadFrames()
 	h.advanceWriteFrames()
-	hasDemand := h.callCount > 0 || len(h.subscribers) > 0
+	hasDemand := h.HasDemand()
 	for _, current := range h.lanes {
 		if current.outstandingCount > 0 {
-			hasDemand = true
 			h.dispatchLane(current)
 		}
 	}
@@ -205,6 +209,25 @@ func (h *Host) TakeEffects(now time.Time, effects *Effects) {
 	clear(effects.Completed)
 	clear(effects.Unflushed)
 	h.unflushed, h.effects, *effects = 0, Effects{Completed: effects.Completed[:0], Unflushed: effects.Unflushed[:0]}, h.effects
+}
+
+// FindOwnMember returns the member index of the first session's company, or -1.
+func (h *Host) FindOwnMember() int {
+	return slices.IndexFunc(h.members.Members, func(member *wire.Member) bool {
+		return member.TrustDomain == h.trustDomain || member.Name == h.config.Company
+	})
+}
+
+// HasDemand reports that an operation or a subscription needs connections.
+func (h *Host) HasDemand() bool {
+	return h.callCount > 0 || len(h.subscribers) > 0 || slices.ContainsFunc(h.lanes, func(current *lane) bool { return current.outstandingCount > 0 })
+}
+
+// IsStalled reports that reads or writes are outstanding that began stallDuration ago.
+func (h *Host) IsStalled(now time.Time) bool {
+	isOld := func(startTime time.Time) bool { return now.Sub(startTime) >= stallDuration }
+	return slices.ContainsFunc(h.reads.frames, func(frame *readFrame) bool { return frame.findOpenRead() != nil && isOld(frame.startTime) }) ||
+		slices.ContainsFunc(h.writeFrames, func(frame *writeFrame) bool { return isOld(frame.startTime) })
 }
 
 // HasCompletions reports that the next TakeEffects has completed operations.

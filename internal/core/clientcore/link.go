@@ -28,15 +28,15 @@ const (
 	bindingBurstCount = 64
 )
 
-// The high bits of a request ID tell what a reply is for, even if its request is forgotten.
+// The low bits of a request ID tell what a reply is for, even if its request is forgotten. The lowest is channel.QuorumRequestFlag.
 const (
-	// openSessionFlag leaves the session number in the low bits.
-	openSessionFlag = 1 << 63
+	// openSessionFlag leaves the session number in the other bits.
+	openSessionFlag = 1 << 3
 	// readFlag marks a frame of reads, and bulkFlag one of the bulk lane.
-	readFlag = 1 << 62
-	bulkFlag = 1 << 61
+	readFlag = 1 << 1
+	bulkFlag = 1 << 2
 	// pingRequestID tells the reply to a ping from the pong that a replica sends by itself.
-	pingRequestID = 1 << 60
+	pingRequestID = bulkFlag
 )
 
 var (
@@ -147,22 +147,29 @@ func (h *Host) sendMessage(l *link, message *wire.ClientMessage) {
 	}
 }
 
-// sendRequest returns the request ID. handler gets at most one call, and none after forgetRequest.
-func (h *Host) sendRequest(l *link, message *wire.ClientMessage, flags uint64, handler replyHandler) uint64 {
-	h.lastRequestID++
-	message.RequestId = h.lastRequestID | flags
+// newRequestID returns an ID for one request to each of recipientCount members.
+func (h *Host) newRequestID(flags uint64, recipientCount int) uint64 {
+	if h.lastRequestID++; recipientCount >= h.members.GetQuorumSize() && recipientCount == h.getUsableMembers().GetCount() {
+		flags |= channel.QuorumRequestFlag
+	}
+	return h.lastRequestID<<channel.RequestFlagBitCount | flags
+}
+
+// sendRequest returns the request. handler gets at most one call, and none after forgetRequests.
+func (h *Host) sendRequest(l *link, message *wire.ClientMessage, id uint64, handler replyHandler) sentRequest {
+	message.RequestId = id
 	l.conn.pending[message.RequestId] = handler
 	if l.conn.silenceTime.IsZero() {
 		l.conn.silenceTime = h.now
 	}
-	if flags&readFlag != 0 {
-		h.selectors[flags/bulkFlag%2].RecordRequest(h.now, l.member)
+	if id&readFlag != 0 {
+		h.selectors[id/bulkFlag%2].RecordRequest(h.now, l.member)
 	}
 	h.sendMessage(l, message)
-	return message.RequestId
+	return sentRequest{member: l.member, id: id}
 }
 
-// sentRequest identifies a request. Its ID is unique among all of a host's connections.
+// sentRequest identifies a request. Its ID is unique among all of a host's connections to the member.
 type sentRequest struct {
 	member int
 	id     uint64

@@ -171,7 +171,7 @@ func (h *Host) sendReadFrame(source *lane, first *Operation) bool {
 	state.relayedFrameCount++
 	frame.relay = order[0]
 	frame.message.IncludesResults, frame.message.Tickets = true, h.appendTickets(frame, open)
-	h.sendFrameRequest(frame, h.links[frame.relay])
+	h.sendFrameRequest(frame, h.links[frame.relay], h.newFrameRequestID(frame, 1))
 	return true
 }
 

@@ -82,22 +82,28 @@ func (h *Host) newReadFrame(source *lane) *readFrame {
 	return frame
 }
 
-func (h *Host) sendFrameRequest(frame *readFrame, l *link) {
-	flags := readFlag | uint64(frame.lane.kind.getSizeClass())*bulkFlag
-	id := h.sendRequest(l, &wire.ClientMessage{Body: &wire.ClientMessage_Read{Read: &frame.message}}, flags, frame)
-	frame.requests = append(frame.requests, sentRequest{member: l.member, id: id})
+func (h *Host) newFrameRequestID(frame *readFrame, recipientCount int) uint64 {
+	return h.newRequestID(readFlag|uint64(frame.lane.kind.getSizeClass())*bulkFlag, recipientCount)
+}
+
+func (h *Host) sendFrameRequest(frame *readFrame, l *link, id uint64) {
+	frame.requests = append(frame.requests, h.sendRequest(l, &wire.ClientMessage{Body: &wire.ClientMessage_Read{Read: &frame.message}}, id, frame))
 }
 
 // sendRoundRequests returns false if a member was not connected, so the round must advance again.
 func (h *Host) sendRoundRequests(frame *readFrame) (hasSentAll bool) {
 	var unreachable quorum.MemberSet
 	minSequence := frame.message.MinSequence
-	for _, request := range frame.round.TakeRequests() {
+	requests, id := frame.round.TakeRequests(), uint64(0)
+	if len(requests) > 0 {
+		id = h.newFrameRequestID(frame, len(requests))
+	}
+	for _, request := range requests {
 		if l := h.links[request.Member]; l.conn == nil {
 			unreachable.Add(request.Member)
 		} else {
 			frame.message.MinSequence, frame.message.Selection, frame.message.IncludesResults = request.MinSequence, request.Selection, request.IncludesResults
-			h.sendFrameRequest(frame, l)
+			h.sendFrameRequest(frame, l, id)
 		}
 	}
 	frame.message.MinSequence = minSequence

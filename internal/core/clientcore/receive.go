@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -86,7 +87,7 @@ func (h *Host) HandleMessage(now time.Time, member int, message *wire.ReplicaMes
 
 func (h *Host) handleReply(l *link, message *wire.ReplicaMessage) {
 	if message.RequestId&openSessionFlag != 0 {
-		if session := l.conn.sessions[uint32(message.RequestId)]; session != nil {
+		if session := l.conn.sessions[uint32(message.RequestId>>channel.RequestFlagBitCount)]; session != nil {
 			if l.lastErr = session.handleOpenReply(l.member, message); l.lastErr == nil && session.open.Has(l.member) {
 				h.authenticated.Add(l.member)
 			}

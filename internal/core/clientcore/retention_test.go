@@ -42,7 +42,7 @@ func TestSessionsDoNotRetainLongRefusals(t *testing.T) {
 	require.Less(t, measureHeapGrowth(func() {
 		for index := range sessionCount {
 			session := f.openSession(0, fmt.Sprint(index))
-			f.links[6].deliverReply(&wire.ReplicaMessage{RequestId: openSessionFlag | uint64(session.GetNumber()), Body: refusal})
+			f.links[6].deliverReply(&wire.ReplicaMessage{RequestId: openSessionFlag | uint64(session.GetNumber())<<4, Body: refusal})
 			f.runFor(localRoundTrip)
 		}
 	}), int64(sessionCount*detailBytes/4))

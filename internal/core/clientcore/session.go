@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -67,6 +68,7 @@ func (h *Host) NewSession(initial membership.Credential) *Session {
 	h.lastSessionNumber++
 	session := &Session{number: h.lastSessionNumber}
 	company, role := session.setCredential(initial)
+	h.trustDomain = cmp.Or(h.trustDomain, company)
 	session.rateGroup = company + "/" + strconv.FormatBool(role == pki.RoleWorkload)
 	if session.writeLane = h.companyLanes[company]; session.writeLane == nil {
 		session.writeLane = &lane{kind: companyWrites}
@@ -194,7 +196,7 @@ func (h *Host) openSession(l *link, session *Session) {
 	session.proved.Add(l.member)
 	state.unansweredProofs++
 	l.conn.sessions[session.number] = session
-	h.sendMessage(l, &wire.ClientMessage{RequestId: openSessionFlag | uint64(session.number), Body: &wire.ClientMessage_OpenSession{OpenSession: &wire.OpenSession{
+	h.sendMessage(l, &wire.ClientMessage{RequestId: openSessionFlag | uint64(session.number)<<channel.RequestFlagBitCount, Body: &wire.ClientMessage_OpenSession{OpenSession: &wire.OpenSession{
 		Session: session.number, Chain: current.Chain, Signature: current.endorsement, Host: l.conn.hostProof,
 		MemberListVersion: h.members.Version, ResumptionToken: state.resumptionToken,
 	}}})

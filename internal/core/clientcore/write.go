@@ -191,11 +191,11 @@ func (h *Host) startAttempt(frame *writeFrame) {
 
 func (h *Host) sendAttempt(attempt *writeAttempt, recipients quorum.MemberSet) {
 	attempt.pending, attempt.failed = attempt.pending|recipients, attempt.failed&^recipients
+	id := h.newRequestID(0, recipients.GetCount())
 	for member := range recipients.All() {
 		l := h.links[member]
 		h.openSession(l, attempt.writes[0].session) // A replica takes writes only on a connection with a session.
-		id := h.sendRequest(l, &wire.ClientMessage{Body: &attempt.message}, 0, attempt)
-		attempt.requests = append(attempt.requests, sentRequest{member: member, id: id})
+		attempt.requests = append(attempt.requests, h.sendRequest(l, &wire.ClientMessage{Body: &attempt.message}, id, attempt))
 	}
 }
 

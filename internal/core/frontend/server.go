@@ -60,12 +60,15 @@ type Sender interface {
 	Close()
 }
 
+// Flusher is a Sender, or a link that carries the channels of many.
+type Flusher interface{ Flush() }
+
 // Effects holds the time of a call, and collects the connections on which it queued messages.
 type Effects struct {
 	Now time.Time
 	// IsBusy reports that the caller has a backlog of messages. A job then waits for its turn.
 	IsBusy  bool
-	senders []Sender
+	senders []Flusher
 	relay   relay.Effects
 	// unfinishedJob is set by a job that needs another turn.
 	unfinishedJob job
@@ -75,7 +78,7 @@ type Effects struct {
 }
 
 // Flush sends what was queued. It skips current, which may be nil, because its reader flushes it by itself.
-func (e *Effects) Flush(current Sender) {
+func (e *Effects) Flush(current Flusher) {
 	for _, sender := range e.senders {
 		if sender != current {
 			sender.Flush()
@@ -89,7 +92,14 @@ func (e *Effects) Flush(current Sender) {
 func (e *Effects) queueMessage(sender Sender, message wire.Encodable) {
 	if sender.Queue(message) != nil {
 		sender.Close()
-	} else if count := len(e.senders); count == 0 || e.senders[count-1] != sender {
+	} else {
+		e.ScheduleFlush(sender)
+	}
+}
+
+// ScheduleFlush adds sender to the next Flush.
+func (e *Effects) ScheduleFlush(sender Flusher) {
+	if count := len(e.senders); count == 0 || e.senders[count-1] != sender {
 		e.senders = append(e.senders, sender)
 	}
 }

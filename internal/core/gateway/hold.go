@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+)
+
+// A host can do nothing with the first replies to a request that needs a quorum. They wait for the rest, so that
+// all share one packet and one wake-up of the host.
+const (
+	// TickInterval is how often the driver calls HandleTick.
+	TickInterval = 10 * time.Millisecond
+	// maxHoldTime ends a wait for members that are silent.
+	maxHoldTime = 50 * time.Millisecond
+	// groupCount is how many of a host's requests are counted at once. A count that was displaced costs a wait.
+	groupCount = 32
+)
+
+// replyGroup counts the replies to one request.
+type replyGroup struct {
+	group   byte
+	replied quorum.MemberSet
+}
+
+type hold struct {
+	host     *Host
+	deadline time.Time
+}
+
+// countReply reports whether the packet should wait. A host's channels may be divided among two gateways, so
+// each waits only until all but f of its own have replied.
+func (h *Host) countReply(group byte, member int) (shouldWait bool) {
+	if group == 0 {
+		return false
+	}
+	counted := &h.groups[group%groupCount]
+	if counted.group != group {
+		*counted = replyGroup{group: group}
+	}
+	counted.replied.Add(member)
+	return (h.routed &^ counted.replied).GetCount() > h.owner.getFaultCount()
+}
+
+func (h *Host) release(effects *Effects) {
+	h.holdDeadline = time.Time{}
+	effects.addSink(h.sink)
+}
+
+func (s *Switch) holdPackets(host *Host, now time.Time) {
+	if host.holdDeadline.IsZero() {
+		host.holdDeadline = now.Add(maxHoldTime)
+		s.holds = append(s.holds, hold{host: host, deadline: host.holdDeadline})
+	}
+}
+
+// HandleTick releases the packets that have waited for maxHoldTime.
+func (s *Switch) HandleTick(effects *Effects) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for ; len(s.holds) > 0 && !effects.Now.Before(s.holds[0].deadline); s.holds = s.holds[1:] {
+		if oldest := s.holds[0]; oldest.host.holdDeadline.Equal(oldest.deadline) {
+			oldest.host.release(effects)
+		}
+		s.holds[0] = hold{}
+	}
+}

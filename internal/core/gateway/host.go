@@ -1,0 +1,147 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+)
+
+// A connection without a session may use this much per linked member, which covers a few handshakes and proofs.
+// Each packet counts packetOverheadBytes more than its body.
+const (
+	maxStrangerBytes    = 256 << 10
+	maxStrangerRoutes   = 16
+	packetOverheadBytes = 256
+)
+
+// ErrStrangerLimit reports a connection that has sent too much without opening a session.
+var ErrStrangerLimit = errors.New("the connection has exceeded its limit before the first session")
+
+// Host is one host's connection.
+type Host struct {
+	owner           *Switch
+	id              uint64
+	sink            Sink
+	onAuthenticated func()
+
+	// The owner's mutex guards the rest. routes is by member, and grows when needed.
+	routes []*route
+	routed quorum.MemberSet
+	// withSession have stated that a channel of this connection has a session.
+	withSession                       quorum.MemberSet
+	isAuthenticated                   bool
+	strangerBytes, strangerRouteCount int
+
+	groups [groupCount]replyGroup
+	// holdDeadline is zero unless packets wait in the sink.
+	holdDeadline time.Time
+}
+
+// AddHost takes a new connection. onAuthenticated, which must not block, is called once f+1 members have stated that it has a session.
+func (s *Switch) AddHost(sink Sink, onAuthenticated func(), effects *Effects) *Host {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastHostID++
+	host := &Host{owner: s, id: s.lastHostID, sink: sink, onAuthenticated: onAuthenticated}
+	s.hosts[host.id] = host
+	s.sendLinkedMembers(host, effects)
+	return host
+}
+
+// Close ends the connection's routes. Their channels can be attached elsewhere.
+func (h *Host) Close(effects *Effects) {
+	h.owner.mutex.Lock()
+	defer h.owner.mutex.Unlock()
+	delete(h.owner.hosts, h.id)
+	for member := range h.routed.All() {
+		h.closeRoute(member, effects)
+	}
+}
+
+// HandlePacket returns an error if the driver must close the connection.
+func (h *Host) HandlePacket(packet channel.Packet, effects *Effects) error {
+	if packet.Kind > channel.ClosePacket {
+		return fmt.Errorf("%w: kind=%d from a host", channel.ErrInvalidPacket, packet.Kind)
+	}
+	s, member := h.owner, packet.GetMember()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	target := s.links[member]
+	if target == nil { // The host has been told.
+		return nil
+	}
+	isKnown := h.routed.Has(member) && h.routes[member].hostAddress == packet.Address
+	if packet.Kind == channel.ClosePacket {
+		if isKnown {
+			h.closeRoute(member, effects)
+		}
+		return nil
+	}
+	if err := h.chargeStranger(packet, !isKnown); err != nil {
+		return err
+	}
+	if !isKnown {
+		h.openRoute(member, packet.Address, effects)
+	}
+	s.statistics.RequestPacketCount++
+	packet.Address = h.routes[member].linkAddress
+	target.sink.QueuePacket(packet)
+	effects.addSink(target.sink)
+	return nil
+}
+
+func (h *Host) chargeStranger(packet channel.Packet, isNewRoute bool) error {
+	if h.isAuthenticated {
+		return nil
+	}
+	if h.strangerBytes += len(packet.Body) + packetOverheadBytes; isNewRoute {
+		h.strangerRouteCount++
+	}
+	if linkCount := h.owner.statistics.LinkedMembers.GetCount(); h.strangerBytes > linkCount*maxStrangerBytes || h.strangerRouteCount > linkCount*maxStrangerRoutes {
+		return fmt.Errorf("%w: %d bytes on %d routes", ErrStrangerLimit, h.strangerBytes, h.strangerRouteCount)
+	}
+	return nil
+}
+
+// openRoute replaces the previous route to member, so a connection has at most one.
+func (h *Host) openRoute(member int, hostAddress uint64, effects *Effects) {
+	if h.routed.Has(member) {
+		h.closeRoute(member, effects)
+	}
+	if member >= len(h.routes) {
+		h.routes = append(h.routes, make([]*route, member+1-len(h.routes))...)
+	}
+	target := h.owner.links[member]
+	target.lastAddress++
+	h.routes[member] = &route{host: h, hostAddress: hostAddress, linkAddress: target.lastAddress}
+	target.routes[target.lastAddress] = h.routes[member]
+	h.routed.Add(member)
+}
+
+func (h *Host) closeRoute(member int, effects *Effects) {
+	target, address := h.owner.links[member], h.routes[member].linkAddress
+	delete(target.routes, address)
+	h.forgetRoute(member)
+	target.sink.QueuePacket(channel.Packet{Kind: channel.ClosePacket, Address: address})
+	effects.addSink(target.sink)
+}
+
+func (h *Host) forgetRoute(member int) {
+	if h.routed.Has(member) {
+		h.routes[member] = nil
+		h.routed.Remove(member)
+	}
+}
+
+func (h *Host) recordSession(member int) {
+	if h.isAuthenticated {
+		return
+	}
+	if h.withSession.Add(member); h.withSession.GetCount() > h.owner.getFaultCount() {
+		h.isAuthenticated = true
+		h.onAuthenticated()
+	}
+}

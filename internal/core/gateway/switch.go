@@ -1,0 +1,135 @@
+// Package gateway copies packets between the connections of many hosts and one link per member (G1). It holds no
+// key and verifies nothing, so it can only delay (G2).
+//
+// It has no I/O, clock or goroutine. Every method is safe for concurrent use.
+package gateway
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// Sink is the sending half of a host's connection or of a link.
+type Sink = channel.Sink
+
+// Effects holds the time of a call, and collects the sinks that the caller must flush.
+type Effects struct {
+	Now   time.Time
+	sinks []Sink
+}
+
+func (e *Effects) addSink(sink Sink) {
+	if count := len(e.sinks); count == 0 || e.sinks[count-1] != sink {
+		e.sinks = append(e.sinks, sink)
+	}
+}
+
+// Flush sends what was queued.
+func (e *Effects) Flush() {
+	for _, sink := range e.sinks {
+		sink.Flush()
+	}
+	clear(e.sinks)
+	e.sinks = e.sinks[:0]
+}
+
+// Statistics describes a Switch. The counts of packets start at its creation.
+type Statistics struct {
+	HostCount, RouteCount                int
+	LinkedMembers                        quorum.MemberSet
+	RequestPacketCount, ReplyPacketCount uint64
+}
+
+// route joins one channel's address on its host's connection with its address on the member's link.
+type route struct {
+	host                     *Host
+	hostAddress, linkAddress uint64
+}
+
+type link struct {
+	sink        Sink
+	routes      map[uint64]*route
+	lastAddress uint64
+}
+
+// Switch is the state of one gateway.
+type Switch struct {
+	getFaultCount func() int
+
+	mutex      sync.Mutex
+	links      [wire.MaxMemberCount]*link
+	hosts      map[uint64]*Host
+	lastHostID uint64
+	// holds is in the order of the deadlines.
+	holds      []hold
+	statistics Statistics
+}
+
+// NewSwitch returns a Switch without links. getFaultCount returns f of the current member list.
+func NewSwitch(getFaultCount func() int) *Switch {
+	return &Switch{getFaultCount: getFaultCount, hosts: map[uint64]*Host{}}
+}
+
+// GetStatistics returns the current figures.
+func (s *Switch) GetStatistics() Statistics {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	statistics := s.statistics
+	statistics.HostCount = len(s.hosts)
+	for member := range statistics.LinkedMembers.All() {
+		statistics.RouteCount += len(s.links[member].routes)
+	}
+	return statistics
+}
+
+// SetLink takes the link to a member, and nil when it has ended. Its routes end with it.
+func (s *Switch) SetLink(member int, sink Sink, effects *Effects) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.links[member] = nil
+	if s.statistics.LinkedMembers.Remove(member); sink != nil {
+		s.links[member] = &link{sink: sink, routes: map[uint64]*route{}}
+		s.statistics.LinkedMembers.Add(member)
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.hosts)) {
+		s.hosts[id].forgetRoute(member)
+		s.sendLinkedMembers(s.hosts[id], effects)
+	}
+}
+
+func (s *Switch) sendLinkedMembers(host *Host, effects *Effects) {
+	host.sink.QueuePacket(channel.Packet{Kind: channel.ReachablePacket, Body: binary.BigEndian.AppendUint64(nil, uint64(s.statistics.LinkedMembers))})
+	host.release(effects)
+}
+
+// HandleLinkPacket takes a packet from the current link to a member.
+func (s *Switch) HandleLinkPacket(member int, packet channel.Packet, effects *Effects) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.links[member].routes[packet.Address]
+	if current == nil || packet.Kind > channel.ClosePacket {
+		return
+	}
+	s.statistics.ReplyPacketCount++
+	host := current.host
+	if packet.Kind == channel.ClosePacket {
+		delete(s.links[member].routes, packet.Address)
+		host.forgetRoute(member)
+	} else if packet.Kind == channel.RecordPacket && channel.PeekFlags(packet.Body)&channel.FlagHasSession != 0 {
+		host.recordSession(member)
+	}
+	packet.Address = current.hostAddress
+	host.sink.QueuePacket(packet)
+	if host.countReply(packet.Group, member) {
+		s.holdPackets(host, effects.Now)
+	} else {
+		host.release(effects)
+	}
+}

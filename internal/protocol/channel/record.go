@@ -1,0 +1,129 @@
+package channel
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"errors"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	recordKeyDomain wire.Domain = "channel-record-key"
+	channelIDDomain wire.Domain = "channel-id"
+
+	// MaxFragmentBytes is the most of a message that one record holds.
+	MaxFragmentBytes = 16 << 10
+
+	idSize                 = 8
+	tagSize                = 16
+	maxRecordOverheadBytes = 1 + idSize + 4*binary.MaxVarintLen64 + tagSize
+)
+
+// Flags are the bits of a record's first byte.
+type Flags byte
+
+// Flags of records.
+const (
+	// FlagMore marks a fragment that does not end its message.
+	FlagMore Flags = 1 << iota
+	// FlagAttach asks the replica to use this record's route. The channel's ID follows the flags.
+	FlagAttach
+	// FlagClose ends the channel.
+	FlagClose
+	// FlagHasSession is the replica's statement that the channel has had a session.
+	FlagHasSession
+)
+
+// End is one of the two ends of a channel.
+type End byte
+
+// Ends of a channel.
+const (
+	HostEnd End = iota
+	ReplicaEnd
+)
+
+// ErrForgedRecord reports a record that the other end of the channel did not send.
+var ErrForgedRecord = errors.New("the record is malformed or its tag is wrong")
+
+// record is one transmission of a channel.
+type record struct {
+	flags Flags
+	// number counts the sender's records from 1, so a retransmission has a new one.
+	number uint64
+	// sequence is that of the fragment. Without one, it is that of the next fragment.
+	sequence uint64
+	// consumedCount acknowledges fragments, and echo is the highest number that the sender has received.
+	consumedCount, echo uint64
+	fragment            []byte
+}
+
+// recordKey authenticates records with GMAC, which is AES-GCM without a plaintext. The nonce is the sender's end and
+// the record's number.
+type recordKey struct {
+	channelID uint64
+	aead      cipher.AEAD
+	nonce     [12]byte // A local variable would be allocated for each call.
+}
+
+func (e Exporter) deriveRecordKey() recordKey {
+	id, secret := wire.ComputeDigest(channelIDDomain, e), wire.ComputeDigest(recordKeyDomain, e)
+	block, _ := aes.NewCipher(secret[:]) // The key size is valid.
+	aead, _ := cipher.NewGCM(block)      // So is the block size.
+	return recordKey{channelID: binary.BigEndian.Uint64(id[:]), aead: aead}
+}
+
+func (k *recordKey) buildNonce(sender End, number uint64) []byte {
+	k.nonce[0] = byte(sender)
+	binary.BigEndian.PutUint64(k.nonce[4:], number)
+	return k.nonce[:]
+}
+
+// encodeRecord overwrites buffer.
+func (k *recordKey) encodeRecord(buffer []byte, sender End, r record) []byte {
+	encoded := append(buffer[:0], byte(r.flags))
+	if r.flags&FlagAttach != 0 {
+		encoded = binary.BigEndian.AppendUint64(encoded, k.channelID)
+	}
+	for _, field := range [...]uint64{r.number, r.sequence, r.consumedCount, r.echo} {
+		encoded = binary.AppendUvarint(encoded, field)
+	}
+	encoded = append(encoded, r.fragment...)
+	return k.aead.Seal(encoded, k.buildNonce(sender, r.number), nil, encoded)
+}
+
+func (k *recordKey) decodeRecord(sender End, encoded []byte) (r record, err error) {
+	headerSize := 1
+	if r.flags = PeekFlags(encoded); r.flags&FlagAttach != 0 {
+		headerSize += idSize
+	}
+	if len(encoded) < headerSize+tagSize {
+		return record{}, ErrForgedRecord
+	}
+	covered, isComplete := encoded[:len(encoded)-tagSize], false
+	if r.fragment, isComplete = cutVarints(covered[headerSize:], &r.number, &r.sequence, &r.consumedCount, &r.echo); !isComplete {
+		return record{}, ErrForgedRecord
+	}
+	if _, err := k.aead.Open(nil, k.buildNonce(sender, r.number), encoded[len(covered):], covered); err != nil {
+		return record{}, ErrForgedRecord
+	}
+	return r, nil
+}
+
+// PeekFlags returns the flags of a record without verifying it.
+func PeekFlags(encoded []byte) Flags {
+	if len(encoded) == 0 {
+		return 0
+	}
+	return Flags(encoded[0])
+}
+
+// PeekChannelID returns the ID in an attachment without verifying it.
+func PeekChannelID(encoded []byte) (id uint64, isAttachment bool) {
+	if PeekFlags(encoded)&FlagAttach == 0 || len(encoded) < 1+idSize {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(encoded[1:]), true
+}
