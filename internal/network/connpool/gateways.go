@@ -1,0 +1,87 @@
+package connpool
+
+import (
+	"context"
+	"net"
+
+	"github.com/rivenmoor/heptad/internal/core/router"
+	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
+	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
+)
+
+// routerDriver implements router.Driver. Its methods run under the pool's mutex.
+type routerDriver struct{ *Pool }
+
+func (p routerDriver) DialGateway(dial *router.Dial) {
+	ctx, cancel := context.WithCancel(p.lifetime)
+	dial.Cancel = cancel
+	p.startGoroutine(func() {
+		defer cancel()
+		err := p.serveGateway(ctx, dial)
+		now := p.lockHost()
+		p.countUntrustedServer(err)
+		p.router.HandleGatewayEnded(now, dial, err)
+		p.unlockHost(now)
+	})
+}
+
+func (p *Pool) connectGateway(ctx context.Context, dial *router.Dial) (*transport.Conn, error) {
+	address, member := "", transport.AnyMember
+	if dial.Member == router.NoMember {
+		address = p.config.GatewayAddresses[dial.Index]
+	} else {
+		address, member = p.getAddress(dial.Members, dial.Member), dial.Member
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	tcp, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return transport.Connect(ctx, tcp, transport.NewClientConfig(transport.GatewayProtocol, dial.Members, member), gatewaynet.HostOptions)
+}
+
+// serveGateway returns why the connection failed or ended.
+func (p *Pool) serveGateway(ctx context.Context, dial *router.Dial) error {
+	conn, err := p.connectGateway(ctx, dial)
+	if err != nil {
+		return err
+	}
+	packets := gatewaynet.NewHostConn(conn)
+	defer context.AfterFunc(ctx, packets.Close)()
+	now := p.lockHost()
+	if !p.router.HandleGatewayConnected(now, dial, packets) {
+		packets.Close()
+	}
+	p.unlockHost(now)
+	return packets.ReceiveBatches(func(batch []channel.Packet) (err error) {
+		now := p.lockHost()
+		defer p.unlockHost(now)
+		for index := 0; index < len(batch) && err == nil; index++ {
+			err = p.router.HandlePacket(now, dial, batch[index])
+		}
+		return err
+	})
+}
+
+func (p routerDriver) StartHandshake(handshake *router.Handshake) channel.Pipe {
+	pipe := gatewaynet.NewPipe(p.lifetime, handshakeTimeout, nil, func(sent []byte) {
+		now := p.lockHost()
+		defer p.unlockHost(now)
+		p.router.SendHandshake(now, handshake, sent)
+	})
+	p.startGoroutine(func() {
+		defer pipe.Abort()
+		var exporter channel.Exporter
+		conn, err := transport.Connect(pipe.Context, pipe, transport.NewClientConfig(transport.ClientProtocol, handshake.Chains, handshake.Member), transport.Options{})
+		if err == nil {
+			exporter = conn.GetExporterValue()
+		}
+		now := p.lockHost()
+		defer p.unlockHost(now)
+		p.countUntrustedServer(err)
+		p.router.EndHandshake(now, handshake, exporter, err)
+	})
+	return pipe
+}

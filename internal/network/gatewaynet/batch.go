@@ -1,0 +1,174 @@
+// Package gatewaynet gives channels their sockets: a gateway's connections to hosts and replicas, and what both
+// ends of those need.
+package gatewaynet
+
+import (
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// A batch ends once it has fullBatchBytes.
+	fullBatchBytes = 48 << 10
+	maxBatchBytes  = fullBatchBytes + 2*channel.MaxRoutedBodyBytes
+
+	// After a burst, a link's batches are a 32nd of its round trip apart, within these bounds. So a lone request
+	// never waits, and load makes batches larger and not more numerous.
+	minBatchInterval = 100 * time.Microsecond
+	maxBatchInterval = 2 * time.Millisecond
+	batchBurstCount  = 4
+)
+
+// HostOptions are the limits of a host's connection at the gateway. Its queue holds the windows of all its channels.
+var HostOptions = transport.Options{MaxFrameBytes: maxBatchBytes, MaxQueuedBytes: 32 << 20}
+
+// linkOptions are the limits of both ends of a link.
+var linkOptions = transport.Options{
+	MaxFrameBytes: wire.MaxReplicaMessageBytes, MaxQueuedBytes: 32 << 20, MaxBulkBytes: 128 << 20,
+	KeepaliveInterval: 250 * time.Millisecond, IdleTimeout: 3 * time.Second,
+}
+
+// frameConn is a *transport.Conn or a *stripe.Link.
+type frameConn interface {
+	Queue(messages ...transport.Message) error
+	SendBulk(encoded []byte) error
+	Flush()
+	ReadFrameInto(buffer []byte) ([]byte, error)
+	Close()
+}
+
+var batchBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// PacketConn sends and receives batches of packets. It implements channel.Sink, and drops what a full queue refuses.
+type PacketConn struct {
+	conn frameConn
+	// getRoundTrip is nil for a host's connection, which has neither pacing nor a queue for long messages.
+	getRoundTrip func() time.Duration
+
+	mutex sync.Mutex
+	// batch is nil while no packet waits. bulk holds the fragments of long messages, which other packets overtake.
+	batch     *[]byte
+	bulk      []byte
+	hasQueued bool
+	pacer     quorum.Pacer
+	timer     *time.Timer
+	hasTimer  bool
+}
+
+// NewHostConn returns either end of the connection between a host and a gateway.
+func NewHostConn(conn *transport.Conn) *PacketConn { return &PacketConn{conn: conn} }
+
+// QueuePacket adds packet to the next batch.
+func (c *PacketConn) QueuePacket(packet channel.Packet) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasQueued = true
+	if c.getRoundTrip != nil && packet.Kind == channel.RecordPacket && len(packet.Body) > channel.MaxFragmentBytes {
+		if c.bulk == nil {
+			c.bulk = make([]byte, 0, fullBatchBytes+1<<10)
+		}
+		if c.bulk = packet.Append(c.bulk); len(c.bulk) >= fullBatchBytes {
+			c.endBulk()
+		}
+		return
+	}
+	if c.batch == nil {
+		c.batch = batchBuffers.Get().(*[]byte)
+	}
+	if *c.batch = packet.Append(*c.batch); len(*c.batch) >= fullBatchBytes {
+		c.endBatch()
+	}
+}
+
+func (c *PacketConn) endBatch() {
+	if c.batch != nil {
+		_ = c.conn.Queue(transport.Encoded(*c.batch)) // The channels repeat what is lost.
+		*c.batch = (*c.batch)[:0]
+		batchBuffers.Put(c.batch)
+		c.batch = nil
+	}
+}
+
+// endBulk ends the batch first, because an attachment must not follow the fragments of its route.
+func (c *PacketConn) endBulk() {
+	if c.endBatch(); c.bulk != nil {
+		_ = c.conn.SendBulk(c.bulk) // As in endBatch.
+		c.bulk = nil
+	}
+}
+
+// Flush sends the waiting packets now, or on a busy link when the next batch is due.
+func (c *PacketConn) Flush() {
+	c.mutex.Lock()
+	isDue := c.hasQueued && (c.getRoundTrip == nil || c.takeTurn())
+	if isDue {
+		c.hasQueued = false
+		c.endBulk()
+	}
+	c.mutex.Unlock()
+	if isDue {
+		c.conn.Flush()
+	}
+}
+
+// takeTurn starts the timer if it returns false.
+func (c *PacketConn) takeTurn() bool {
+	now := time.Now()
+	delay := c.pacer.GetDelay(now)
+	switch {
+	case delay <= 0:
+		c.pacer.Interval, c.pacer.BurstCount = min(max(c.getRoundTrip()/32, minBatchInterval), maxBatchInterval), batchBurstCount
+		c.pacer.RecordEvent(now)
+	case c.hasTimer:
+	case c.timer == nil:
+		c.hasTimer, c.timer = true, time.AfterFunc(delay, c.handleTimer)
+	default:
+		c.hasTimer = true
+		c.timer.Reset(delay)
+	}
+	return delay <= 0
+}
+
+func (c *PacketConn) handleTimer() {
+	c.mutex.Lock()
+	c.hasTimer = false
+	c.mutex.Unlock()
+	c.Flush()
+}
+
+// Close closes the connection.
+func (c *PacketConn) Close() { c.conn.Close() }
+
+// ReceiveBatches calls handle with the packets of each batch, which it must not retain. It closes the connection and
+// returns the cause once that has ended or handle has returned an error.
+func (c *PacketConn) ReceiveBatches(handle func(packets []channel.Packet) error) error {
+	defer c.Close()
+	var buffer []byte
+	var packets []channel.Packet
+	for {
+		batch, err := c.conn.ReadFrameInto(buffer)
+		if cap(batch) <= 2<<10 || c.getRoundTrip != nil && cap(batch) <= maxBatchBytes { // An idle host keeps little.
+			buffer = batch
+		}
+		for len(batch) > 0 && err == nil {
+			var packet channel.Packet
+			packet, batch, err = channel.CutPacket(batch)
+			packets = append(packets, packet)
+		}
+		if err == nil {
+			err = handle(packets)
+		}
+		if err != nil {
+			return err
+		}
+		if clear(packets); c.getRoundTrip == nil && cap(packets) > wire.MaxMemberCount {
+			packets = nil
+		}
+		packets = packets[:0]
+	}
+}
