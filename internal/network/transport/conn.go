@@ -1,13 +1,13 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
+	"syscall"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 // Errors of a connection.
@@ -73,25 +73,51 @@ type Conn struct {
 
 // start ends the handshake.
 func (c *Conn) start(options Options) {
-	if options.MaxQueuedBytes == 0 {
-		options.MaxQueuedBytes = defaultMaxQueuedBytes
-	}
-	if options.WriteTimeout == 0 {
-		options.WriteTimeout = defaultWriteTimeout
-	}
-	c.options = options
+	c.options.WriteTimeout = cmp.Or(options.WriteTimeout, defaultWriteTimeout)
 	c.reader = newFrameReader(c.tls, options.MaxFrameBytes, options.MaxBulkBytes > 0)
-	c.reader.refusesKeepalives = options.IdleTimeout == 0 && options.KeepaliveInterval == 0
-	c.reader.onProgress, c.reader.emptyFrames = options.OnProgress, rate.NewLimiter(maxEmptyFramesPerSecond, maxEmptyFramesPerSecond)
+	c.reader.emptyFrames = newEmptyFrameLimiter()
 	c.dequeued.L = &c.mutex
 	c.socket.reader = c
-	c.socket.startBuffering(options.MaxBulkBytes > 0)
-	if options.KeepaliveInterval > 0 {
-		c.mutex.Lock()
-		c.keepalive = time.AfterFunc(options.KeepaliveInterval, c.sendKeepalive)
-		c.mutex.Unlock()
-	}
+	c.socket.startBuffering()
+	c.SetOptions(options)
 }
+
+// SetOptions replaces the size limits, IdleTimeout, KeepaliveInterval and OnProgress, typically after
+// authentication. Only the goroutine that calls ReadFrame may call it.
+func (c *Conn) SetOptions(options Options) {
+	c.reader.maxFrameBytes, c.reader.acceptsBulk = options.MaxFrameBytes, options.MaxBulkBytes > 0
+	c.reader.refusesKeepalives = options.IdleTimeout == 0 && options.KeepaliveInterval == 0
+	c.reader.onProgress = options.OnProgress
+	if !c.idleDeadline.IsZero() {
+		c.idleDeadline = time.Time{}
+		_ = c.socket.SetReadDeadline(c.idleDeadline) // The next read detects a closed socket.
+	}
+	if options.MaxBulkBytes > 0 && c.socket.raw != nil {
+		_ = c.socket.raw.Control(limitUnsentBytes) // Affects only latency.
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.options.MaxQueuedBytes, c.options.MaxBulkBytes = cmp.Or(options.MaxQueuedBytes, defaultMaxQueuedBytes), options.MaxBulkBytes
+	c.options.IdleTimeout, c.options.KeepaliveInterval = options.IdleTimeout, options.KeepaliveInterval
+	c.scheduleKeepalive()
+}
+
+// GetOptions returns the current values of the options that SetOptions replaces. Only the goroutine that calls
+// ReadFrame may call it.
+func (c *Conn) GetOptions() Options {
+	options := c.options
+	options.MaxFrameBytes, options.OnProgress = c.reader.maxFrameBytes, c.reader.onProgress
+	return options
+}
+
+// ExportSecret derives a 32-byte secret that only the two ends of this connection know (RFC 8446, section 7.5).
+func (c *Conn) ExportSecret(label string) ([]byte, error) {
+	state := c.tls.ConnectionState()
+	return state.ExportKeyingMaterial(label, nil, exporterValueSize)
+}
+
+// GetRawConn returns the socket, for its options, or nil if the connection has no descriptor.
+func (c *Conn) GetRawConn() syscall.RawConn { return c.socket.raw }
 
 // GetExporterValue returns the value that bindings and sessions sign. It is unique to this
 // connection and its protocol.
@@ -119,6 +145,14 @@ func (c *Conn) ReadFrameInto(buffer []byte) ([]byte, error) {
 	return frame, nil
 }
 
+// ReadFrameOrControl is ReadFrameInto that also returns the payloads of SendControl, which ReadFrame skips like keepalives.
+func (c *Conn) ReadFrameOrControl(buffer []byte) (frame []byte, isControl bool, err error) {
+	c.reader.returnsControl = true
+	frame, err = c.ReadFrameInto(buffer)
+	c.reader.returnsControl = false
+	return frame, err == nil && c.reader.getKind() == kindControl, err
+}
+
 // SetMaxFrameBytes replaces Options.MaxFrameBytes, typically after authentication. Only the
 // goroutine that calls ReadFrame may call it.
 func (c *Conn) SetMaxFrameBytes(maxFrameBytes int) { c.reader.maxFrameBytes = maxFrameBytes }
@@ -137,11 +171,23 @@ func (c *Conn) readCiphertext(buffer []byte) (int, error) {
 }
 
 func (c *Conn) sendKeepalive() {
-	_ = c.Send(Encoded(nil)) // A full queue keeps the other end busy, and a closed connection needs nothing.
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.closeErr == nil {
-		c.keepalive.Reset(c.options.KeepaliveInterval)
+	// A queued message is as good as a keepalive.
+	if c.closeErr == nil && c.options.KeepaliveInterval > 0 && c.queue.frames == nil {
+		c.queue.appendFrame(kindMessage, Encoded(nil), 0)
+	}
+	c.scheduleKeepalive()
+	c.flushAndUnlock()
+}
+
+// scheduleKeepalive requires c.mutex.
+func (c *Conn) scheduleKeepalive() {
+	switch interval := c.options.KeepaliveInterval; {
+	case c.closeErr != nil || interval == 0:
+	case c.keepalive == nil:
+		c.keepalive = time.AfterFunc(interval, c.sendKeepalive)
+	default:
+		c.keepalive.Reset(interval)
 	}
 }
 

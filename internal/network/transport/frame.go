@@ -20,6 +20,9 @@ const (
 	kindMessage          = 0 << 30
 	kindBulkFragment     = 1 << 30
 	kindLastBulkFragment = 2 << 30
+	kindControl          = 3 << 30
+
+	maxControlBytes = 64
 )
 
 // initialPayloadBytes is the most that a header alone makes the reader allocate.
@@ -27,6 +30,10 @@ const initialPayloadBytes = 8 << 10
 
 // maxEmptyFramesPerSecond is also the burst, which covers the keepalives of a long pause of the reader.
 const maxEmptyFramesPerSecond = 4096
+
+func newEmptyFrameLimiter() *rate.Limiter {
+	return rate.NewLimiter(maxEmptyFramesPerSecond, maxEmptyFramesPerSecond)
+}
 
 // ErrInvalidFrame reports a frame that is too long or of an unexpected kind.
 var ErrInvalidFrame = errors.New("invalid frame")
@@ -37,7 +44,9 @@ type frameReader struct {
 	acceptsBulk   bool
 	// refusesKeepalives bounds the work of one readFrame, which would skip any number of them.
 	refusesKeepalives bool
-	// emptyFrames, if not nil, bounds that work where keepalives are expected.
+	// returnsControl is false if control frames count as keepalives.
+	returnsControl bool
+	// emptyFrames, if not nil, bounds the rate of keepalives and control frames.
 	emptyFrames *rate.Limiter
 	onProgress  func(byteCount int) // May be nil.
 	// The current frame has headerLength bytes of its header, and ends when message has messageLength.
@@ -73,9 +82,12 @@ func (r *frameReader) readFrame(buffer []byte) ([]byte, error) {
 		}
 		message := r.message
 		r.message, r.headerLength = nil, 0
-		switch kind := binary.BigEndian.Uint32(r.header[:]) &^ lengthMask; {
-		case r.emptyFrames != nil && binary.BigEndian.Uint32(r.header[:]) == kind && !r.emptyFrames.Allow():
-			return nil, fmt.Errorf("%w: more than %d empty frames per second", ErrInvalidFrame, maxEmptyFramesPerSecond)
+		kind := r.getKind()
+		isRateLimited := kind == kindControl || binary.BigEndian.Uint32(r.header[:]) == kind
+		switch {
+		case r.emptyFrames != nil && isRateLimited && !r.emptyFrames.Allow():
+			return nil, fmt.Errorf("%w: more than %d control or empty frames per second", ErrInvalidFrame, maxEmptyFramesPerSecond)
+		case kind == kindControl && !r.returnsControl:
 		case kind == kindBulkFragment && len(message) < bulkFragmentBytes:
 			r.bulk = message
 		case kind == kindBulkFragment:
@@ -89,6 +101,9 @@ func (r *frameReader) readFrame(buffer []byte) ([]byte, error) {
 	}
 }
 
+// getKind returns the kind of the latest complete header.
+func (r *frameReader) getKind() uint32 { return binary.BigEndian.Uint32(r.header[:]) &^ lengthMask }
+
 func (r *frameReader) readHeader(buffer []byte) error {
 	count, err := io.ReadFull(r.input, r.header[r.headerLength:])
 	if r.headerLength += count; err != nil {
@@ -100,6 +115,9 @@ func (r *frameReader) readHeader(buffer []byte) error {
 		r.message = buffer[:0]
 	case (kind == kindBulkFragment || kind == kindLastBulkFragment) && r.acceptsBulk:
 		r.message, r.bulk, earlierBytes = r.bulk, nil, r.bulkPartBytes
+	case kind == kindControl && header&lengthMask <= maxControlBytes && (r.returnsControl || !r.refusesKeepalives):
+		r.message, r.messageLength = buffer[:0], int(header&lengthMask)
+		return nil
 	default:
 		return fmt.Errorf("%w: header=%#08x has an unexpected kind", ErrInvalidFrame, header)
 	}
@@ -126,7 +144,7 @@ func (r *frameReader) readPayload() error {
 		count, err := r.input.Read(r.message[start:min(r.messageLength, cap(r.message))])
 		r.message = r.message[:start+count]
 		isComplete := len(r.message) == r.messageLength
-		if r.onProgress != nil && count > 0 && (!isComplete || binary.BigEndian.Uint32(r.header[:])&^lengthMask == kindBulkFragment) {
+		if r.onProgress != nil && count > 0 && (!isComplete || r.getKind() == kindBulkFragment) {
 			r.onProgress(count)
 		}
 		if errors.Is(err, io.EOF) {

@@ -34,7 +34,7 @@ func TestWriteTimeoutSparesSlowReceiverAboveMinimumRate(t *testing.T) {
 				}
 			}()
 			s := &socket{Conn: sending}
-			s.startBuffering(false)
+			s.startBuffering()
 			_, err := s.Write(make([]byte, writeChunkBytes))
 			require.NoError(t, err)
 			require.Equal(t, isAccepted, s.writeBuffered(time.Second) == nil)

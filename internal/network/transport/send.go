@@ -69,6 +69,28 @@ func (q *sendQueue) appendFrame(kind uint32, message Message, size int) {
 	q.frames.data = wire.AppendEncoded(data, message, size)
 }
 
+func appendSizes(sizes []int, messages []Message) []int {
+	for _, message := range messages {
+		sizes = append(sizes, message.SizeVT())
+	}
+	return sizes
+}
+
+// appendFrames returns ErrQueueFull if messages would extend a non-empty queue beyond maxQueuedBytes.
+func (q *sendQueue) appendFrames(kind uint32, messages []Message, sizes []int, maxQueuedBytes int) error {
+	totalSize := 0
+	for _, size := range sizes {
+		totalSize += headerSize + size
+	}
+	if queuedBytes := q.getFrameBytes(); queuedBytes > 0 && queuedBytes+totalSize > maxQueuedBytes {
+		return ErrQueueFull
+	}
+	for index, message := range messages {
+		q.appendFrame(kind, message, sizes[index])
+	}
+	return nil
+}
+
 // takeFrames removes all waiting messages and one fragment of bulk data. It returns nil if the
 // queue is empty.
 func (q *sendQueue) takeFrames() *pooledBuffer {
@@ -89,25 +111,23 @@ func (q *sendQueue) takeFrames() *pooledBuffer {
 
 // Queue encodes messages into the send queue, all or none and adjacent. They are sent at the next
 // Flush. It returns ErrQueueFull, or the cause of the connection's end.
-func (c *Conn) Queue(messages ...Message) error {
+func (c *Conn) Queue(messages ...Message) error { return c.queueFrames(kindMessage, messages...) }
+
+func (c *Conn) queueFrames(kind uint32, messages ...Message) error {
 	var sizeBuffer [4]int
-	sizes, totalSize := sizeBuffer[:0], 0
-	for _, message := range messages {
-		size := message.SizeVT()
-		sizes, totalSize = append(sizes, size), totalSize+headerSize+size
-	}
+	sizes := appendSizes(sizeBuffer[:0], messages)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.closeErr != nil {
 		return c.closeErr
 	}
-	if queuedBytes := c.queue.getFrameBytes(); queuedBytes > 0 && queuedBytes+totalSize > c.options.MaxQueuedBytes {
-		return ErrQueueFull
-	}
-	for index, message := range messages {
-		c.queue.appendFrame(kindMessage, message, sizes[index])
-	}
-	return nil
+	return c.queue.appendFrames(kind, messages, sizes, c.options.MaxQueuedBytes)
+}
+
+// SendControl is Send for a payload of 1 to 64 bytes that only ReadFrameOrControl returns.
+func (c *Conn) SendControl(payload []byte) error {
+	defer c.Flush()
+	return c.queueFrames(kindControl, Encoded(payload))
 }
 
 // Send is Queue and Flush. It never blocks.

@@ -43,6 +43,7 @@ type socket struct {
 	// remainingKeyBytes is how much more ciphertext may be sent.
 	remainingKeyBytes int64
 
+	raw syscall.RawConn // Nil if Conn has no descriptor.
 	// These are the methods of syscall.RawConn, or nil if Conn must be used.
 	readRaw, writeRaw func(call func(fd uintptr) bool) error
 	// These closures are kept here so that a call allocates none.
@@ -85,7 +86,7 @@ func (s *socket) Write(records []byte) (int, error) {
 }
 
 // startBuffering ends the handshake, during which writes block.
-func (s *socket) startBuffering(carriesBulk bool) {
+func (s *socket) startBuffering() {
 	s.isBuffering = true
 	// A primary sends the same bytes on all its links. At random limits they end one at a time, which a quorum hides.
 	s.remainingKeyBytes = maxBytesPerKey - rand.Int64N(maxBytesPerKey/2)
@@ -97,7 +98,7 @@ func (s *socket) startBuffering(carriesBulk bool) {
 	if err != nil {
 		return
 	}
-	s.readRaw, s.writeRaw = raw.Read, raw.Write
+	s.raw, s.readRaw, s.writeRaw = raw, raw.Read, raw.Write
 	s.readOnce = func(fd uintptr) bool {
 		for s.readErr = syscall.EINTR; errors.Is(s.readErr, syscall.EINTR); {
 			s.readCount, s.readErr = readWithoutBlocking(fd, s.readBuffer)
@@ -108,9 +109,6 @@ func (s *socket) startBuffering(carriesBulk bool) {
 		count, _ := writeWithoutBlocking(fd, s.unsent.data[s.unsentOffset:])
 		s.unsentOffset += max(0, count)
 		return true
-	}
-	if carriesBulk {
-		_ = raw.Control(limitUnsentBytes) // Affects only latency.
 	}
 }
 

@@ -145,8 +145,7 @@ func (c *Conn) completeHandshake(ctx context.Context, options Options) (*Conn, e
 	err := c.tls.HandshakeContext(ctx)
 	if err == nil {
 		// The label differs by protocol, so a proof for one kind of connection is useless on another.
-		state := c.tls.ConnectionState()
-		c.exporterValue, err = state.ExportKeyingMaterial("EXPORTER-"+state.NegotiatedProtocol, nil, exporterValueSize)
+		c.exporterValue, err = c.ExportSecret("EXPORTER-" + c.tls.ConnectionState().NegotiatedProtocol)
 	}
 	// crypto/tls exports no type for a received alert.
 	if remote, isRemote := errors.AsType[*net.OpError](err); isRemote && remote.Err.Error() == noProtocolAlert.Error() {

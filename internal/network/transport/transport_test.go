@@ -248,7 +248,7 @@ func TestInvalidFramesAreRejected(t *testing.T) {
 		acceptsBulk bool
 	}{
 		"too long":           {input: buildFrame(9, "")},
-		"reserved kind":      {input: buildFrame(3<<30|1, "x"), acceptsBulk: true},
+		"long control frame": {input: buildFrame(kindControl|(maxControlBytes+1), "x"), acceptsBulk: true},
 		"unexpected bulk":    {input: buildFrame(kindLastBulkFragment|1, "x")},
 		"fragments too long": {input: bytes.Repeat(buildFrame(kindBulkFragment|5, "12345"), 2), acceptsBulk: true},
 	} {

@@ -1,0 +1,20 @@
+//go:build !linux
+
+package stripe
+
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/network/transport"
+)
+
+func setCongestionControl(*transport.Conn, []string) {}
+
+// socketMonitor has no data on this system, so a sender skips only the stripes whose socket buffer is full.
+type socketMonitor struct{}
+
+func newSocketMonitor(*transport.Conn) *socketMonitor { return &socketMonitor{} }
+
+func (*socketMonitor) hasSendWindow() bool { return true }
+
+func (*socketMonitor) readMinRoundTrip() time.Duration { return 0 }
