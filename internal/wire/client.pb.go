@@ -1980,6 +1980,119 @@ func (x *Counter) GetValue() uint64 {
 	return 0
 }
 
+// LinkRequest is a gateway's first message to a replica (G2). After the response, each message is a batch of packets.
+type LinkRequest struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Chain             *CertificateChain      `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`                                                     // A gateway, or the channel key of the replica that embeds it.
+	Signature         []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`                                             // Covers the connection's exporter value.
+	MemberListVersion uint64                 `protobuf:"varint,3,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"` // The gateway's. The replica sends the steps that follow it (R7).
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *LinkRequest) Reset() {
+	*x = LinkRequest{}
+	mi := &file_heptad_v1_client_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkRequest) ProtoMessage() {}
+
+func (x *LinkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_client_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkRequest.ProtoReflect.Descriptor instead.
+func (*LinkRequest) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LinkRequest) GetChain() *CertificateChain {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
+func (x *LinkRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *LinkRequest) GetMemberListVersion() uint64 {
+	if x != nil {
+		return x.MemberListVersion
+	}
+	return 0
+}
+
+type LinkResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsAccepted    bool                   `protobuf:"varint,1,opt,name=is_accepted,json=isAccepted,proto3" json:"is_accepted,omitempty"`
+	Refusal       string                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"` // For people. Untrusted text.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkResponse) Reset() {
+	*x = LinkResponse{}
+	mi := &file_heptad_v1_client_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkResponse) ProtoMessage() {}
+
+func (x *LinkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_client_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkResponse.ProtoReflect.Descriptor instead.
+func (*LinkResponse) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *LinkResponse) GetIsAccepted() bool {
+	if x != nil {
+		return x.IsAccepted
+	}
+	return false
+}
+
+func (x *LinkResponse) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 var File_heptad_v1_client_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_client_proto_rawDesc = "" +
@@ -2142,7 +2255,15 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x0eis_key_overdue\x183 \x01(\bR\fisKeyOverdue\"3\n" +
 	"\aCounter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value*\x80\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\x8e\x01\n" +
+	"\vLinkRequest\x121\n" +
+	"\x05chain\x18\x01 \x01(\v2\x1b.heptad.v1.CertificateChainR\x05chain\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12.\n" +
+	"\x13member_list_version\x18\x03 \x01(\x04R\x11memberListVersion\"I\n" +
+	"\fLinkResponse\x12\x1f\n" +
+	"\vis_accepted\x18\x01 \x01(\bR\n" +
+	"isAccepted\x12\x18\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal*\x80\x04\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REFUSAL_REASON_INVALID\x10\x01\x12\x1d\n" +
@@ -2174,7 +2295,7 @@ func file_heptad_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_heptad_v1_client_proto_goTypes = []any{
 	(RefusalReason)(0),        // 0: heptad.v1.RefusalReason
 	(*ClientMessage)(nil),     // 1: heptad.v1.ClientMessage
@@ -2196,56 +2317,59 @@ var file_heptad_v1_client_proto_goTypes = []any{
 	(*StatusReport)(nil),      // 17: heptad.v1.StatusReport
 	(*MemberReport)(nil),      // 18: heptad.v1.MemberReport
 	(*Counter)(nil),           // 19: heptad.v1.Counter
-	(*BackupFetch)(nil),       // 20: heptad.v1.BackupFetch
-	(*AuditFetch)(nil),        // 21: heptad.v1.AuditFetch
-	(*CertificateChain)(nil),  // 22: heptad.v1.CertificateChain
-	(*Query)(nil),             // 23: heptad.v1.Query
-	(*ChangeCursor)(nil),      // 24: heptad.v1.ChangeCursor
-	(*Binding)(nil),           // 25: heptad.v1.Binding
-	(*BackupPart)(nil),        // 26: heptad.v1.BackupPart
-	(*AuditPage)(nil),         // 27: heptad.v1.AuditPage
-	(*MemberListUpdate)(nil),  // 28: heptad.v1.MemberListUpdate
-	(*RangeProof)(nil),        // 29: heptad.v1.RangeProof
-	(*EquivocationProof)(nil), // 30: heptad.v1.EquivocationProof
-	(*MemberKeys)(nil),        // 31: heptad.v1.MemberKeys
+	(*LinkRequest)(nil),       // 20: heptad.v1.LinkRequest
+	(*LinkResponse)(nil),      // 21: heptad.v1.LinkResponse
+	(*BackupFetch)(nil),       // 22: heptad.v1.BackupFetch
+	(*AuditFetch)(nil),        // 23: heptad.v1.AuditFetch
+	(*CertificateChain)(nil),  // 24: heptad.v1.CertificateChain
+	(*Query)(nil),             // 25: heptad.v1.Query
+	(*ChangeCursor)(nil),      // 26: heptad.v1.ChangeCursor
+	(*Binding)(nil),           // 27: heptad.v1.Binding
+	(*BackupPart)(nil),        // 28: heptad.v1.BackupPart
+	(*AuditPage)(nil),         // 29: heptad.v1.AuditPage
+	(*MemberListUpdate)(nil),  // 30: heptad.v1.MemberListUpdate
+	(*RangeProof)(nil),        // 31: heptad.v1.RangeProof
+	(*EquivocationProof)(nil), // 32: heptad.v1.EquivocationProof
+	(*MemberKeys)(nil),        // 33: heptad.v1.MemberKeys
 }
 var file_heptad_v1_client_proto_depIdxs = []int32{
 	3,  // 0: heptad.v1.ClientMessage.open_session:type_name -> heptad.v1.OpenSession
 	5,  // 1: heptad.v1.ClientMessage.read:type_name -> heptad.v1.ReadFrame
 	12, // 2: heptad.v1.ClientMessage.subscribe:type_name -> heptad.v1.Subscribe
-	20, // 3: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
-	21, // 4: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
+	22, // 3: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
+	23, // 4: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
 	2,  // 5: heptad.v1.ClientMessage.issuer_check:type_name -> heptad.v1.IssuerCheck
-	22, // 6: heptad.v1.IssuerCheck.chain:type_name -> heptad.v1.CertificateChain
-	22, // 7: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
+	24, // 6: heptad.v1.IssuerCheck.chain:type_name -> heptad.v1.CertificateChain
+	24, // 7: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
 	4,  // 8: heptad.v1.OpenSession.host:type_name -> heptad.v1.HostProof
-	23, // 9: heptad.v1.Read.query:type_name -> heptad.v1.Query
+	25, // 9: heptad.v1.Read.query:type_name -> heptad.v1.Query
 	11, // 10: heptad.v1.Read.watch_reads:type_name -> heptad.v1.WatchRead
 	7,  // 11: heptad.v1.ReadReply.answers:type_name -> heptad.v1.FrameAnswer
 	5,  // 12: heptad.v1.RelayRequest.frame:type_name -> heptad.v1.ReadFrame
 	7,  // 13: heptad.v1.RelayResponse.answer:type_name -> heptad.v1.FrameAnswer
-	24, // 14: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
-	25, // 15: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
-	25, // 16: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
+	26, // 14: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
+	27, // 15: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
+	27, // 16: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
 	8,  // 17: heptad.v1.ReplicaMessage.read_reply:type_name -> heptad.v1.ReadReply
 	15, // 18: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
 	16, // 19: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
 	17, // 20: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
 	13, // 21: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
-	26, // 22: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
-	27, // 23: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
-	28, // 24: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
-	29, // 25: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
+	28, // 22: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
+	29, // 23: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
+	30, // 24: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
+	31, // 25: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
 	0,  // 26: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
 	18, // 27: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
 	19, // 28: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
-	30, // 29: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
-	31, // 30: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	32, // 29: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
+	33, // 30: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
+	24, // 31: heptad.v1.LinkRequest.chain:type_name -> heptad.v1.CertificateChain
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_client_proto_init() }
@@ -2295,7 +2419,7 @@ func file_heptad_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_client_proto_rawDesc), len(file_heptad_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

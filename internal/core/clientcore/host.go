@@ -54,8 +54,6 @@ type Config struct {
 	Seed [32]byte
 	// HasDirectReads sends each frame of reads to all replicas instead of through one of them (R8).
 	HasDirectReads bool
-	// Company, if not empty, names the host's company before it has a session.
-	Company string
 }
 
 // Statistics converts to client.Statistics, which documents the fields.
@@ -214,7 +212,7 @@ func (h *Host) TakeEffects(now time.Time, effects *Effects) {
 // FindOwnMember returns the member index of the first session's company, or -1.
 func (h *Host) FindOwnMember() int {
 	return slices.IndexFunc(h.members.Members, func(member *wire.Member) bool {
-		return member.TrustDomain == h.trustDomain || member.Name == h.config.Company
+		return member.TrustDomain == h.trustDomain
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	maxChannelCount = 256 << 10
 	// A company may hold identitiesPerQuota times as much as one identity, which so cannot exhaust it.
 	identitiesPerQuota     = 8
 	maxSessionsPerIdentity = 4 * wire.MaxSessionsPerConnection
@@ -42,6 +43,7 @@ type account struct {
 	quotas
 	flows               [jobClassCount]jobFlow
 	id                  string
+	member              int
 	company             *companyAccount
 	pacedTime           *timeBudget
 	subscriptionChanges subscriptionAllowance
@@ -58,11 +60,17 @@ type companyAccount struct {
 	workloads, operators                 quotas
 	pacedWorkloadTime, pacedOperatorTime timeBudget
 	refusedBytes                         *rate.Limiter
-	reservedCount                        int // Its connections that count against its own part of the limit.
 }
 
-// accountIndex shares out the connections. Half are reserved for the companies in equal parts, and the
-// rest go to whoever comes first.
+// connectionPool shares out a limit. Half is reserved for the companies in equal parts, and the
+// rest goes to whoever comes first.
+type connectionPool struct {
+	sharedLimit, sharedCount int
+	// reservedCounts holds, by company, the connections that count against its own part.
+	reservedCounts [wire.MaxMemberCount]int
+}
+
+// accountIndex holds the accounts, and shares out the connections.
 type accountIndex struct {
 	// anonymous pays for connections without a session.
 	anonymous *account
@@ -71,12 +79,13 @@ type accountIndex struct {
 	mutex    sync.Mutex
 	accounts map[string]*account
 	// unconnected holds the accounts that have no connection, but requests in progress.
-	unconnected              map[string]*account
-	sharedLimit, sharedCount int
+	unconnected       map[string]*account
+	sockets, channels connectionPool
 }
 
 func (i *accountIndex) initialize(jobs *scheduler, connectionLimit int) {
-	i.accounts, i.unconnected, i.sharedLimit = map[string]*account{}, map[string]*account{}, connectionLimit/2
+	i.accounts, i.unconnected = map[string]*account{}, map[string]*account{}
+	i.sockets.sharedLimit, i.channels.sharedLimit = connectionLimit/2, maxChannelCount/2
 	for index := range i.companies {
 		company := &i.companies[index]
 		for class := range company.flows {
@@ -119,22 +128,23 @@ func newAccount(id string, company *companyAccount, role pki.Role) *account {
 
 // acquireConnection lets no identity take more than an eighth of its company's part or three quarters of
 // the shared one. Workloads leave a quarter of the company's part, so that its operators can connect to revoke them.
-func (i *accountIndex) acquireConnection(identity *membership.Identity, companyCount int) (owner *account, isReserved bool, err error) {
+func (i *accountIndex) acquireConnection(pool *connectionPool, identity *membership.Identity, companyCount int) (owner *account, isReserved bool, err error) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	company, reservedLimit := &i.companies[identity.Member], max(1, i.sharedLimit/companyCount)
+	company, reservedLimit := &i.companies[identity.Member], max(1, pool.sharedLimit/companyCount)
 	if owner = i.accounts[identity.ID]; owner == nil {
 		owner = newAccount(identity.ID, company, identity.Role)
+		owner.member = identity.Member
 	}
 	usableLimit := reservedLimit
 	if identity.Role == pki.RoleWorkload {
 		usableLimit -= reservedLimit / 4
 	}
-	switch isReserved = company.reservedCount < usableLimit && owner.connectionCount <= reservedLimit/8; {
+	switch isReserved = pool.reservedCounts[identity.Member] < usableLimit && owner.connectionCount <= reservedLimit/8; {
 	case isReserved:
-		company.reservedCount++
-	case i.sharedCount < i.sharedLimit && owner.connectionCount < i.sharedLimit*3/4:
-		i.sharedCount++
+		pool.reservedCounts[identity.Member]++
+	case pool.sharedCount < pool.sharedLimit && owner.connectionCount < pool.sharedLimit*3/4:
+		pool.sharedCount++
 	default:
 		return nil, false, fmt.Errorf("%w: %s has %d connections, and no more are free for it", ErrOverloaded, identity.ID, owner.connectionCount)
 	}
@@ -144,13 +154,13 @@ func (i *accountIndex) acquireConnection(identity *membership.Identity, companyC
 	return owner, isReserved, nil
 }
 
-func (i *accountIndex) releaseConnection(owner *account, isReserved bool) {
+func (i *accountIndex) releaseConnection(pool *connectionPool, owner *account, isReserved bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if isReserved {
-		owner.company.reservedCount--
+		pool.reservedCounts[owner.member]--
 	} else {
-		i.sharedCount--
+		pool.sharedCount--
 	}
 	if owner.connectionCount--; owner.connectionCount == 0 {
 		i.unconnected[owner.id] = owner

@@ -57,6 +57,7 @@ type Connection struct {
 	client   Client
 	exporter channel.Exporter
 	relayKey channel.RelayKey
+	pool     *connectionPool
 
 	// queuedWeight counts the messages that wait for a worker. One that must precede the next counts as maxQueuedFrames.
 	queuedWeight atomic.Int32
@@ -92,8 +93,15 @@ type Connection struct {
 func (s *Server) Accept(sender Sender, exporter channel.Exporter, client Client) *Connection {
 	return &Connection{
 		server: s, sender: sender, client: client, exporter: exporter, relayKey: exporter.DeriveRelayKey(), account: s.accounts.anonymous,
-		batchPacer: newConnectionPacer(), pacing: pacingState{allowance: newPacingAllowance()},
+		pool: &s.accounts.sockets, batchPacer: newConnectionPacer(), pacing: pacingState{allowance: newPacingAllowance()},
 	}
+}
+
+// AcceptChannel is Accept for a channel through a gateway. It needs no descriptor, so Config.ConnectionLimit does not apply.
+func (s *Server) AcceptChannel(sender Sender, exporter channel.Exporter, client Client) *Connection {
+	accepted := s.Accept(sender, exporter, client)
+	accepted.pool = &s.accounts.channels
+	return accepted
 }
 
 // IsBlocked reports that the driver must neither deliver a message nor call Close until Client.Resume.
@@ -272,7 +280,7 @@ func (c *Connection) Close() {
 	for _, session := range slices.Sorted(maps.Keys(c.sessions)) {
 		c.closeSession(session)
 	}
-	s.accounts.releaseConnection(c.account, c.isReserved)
+	s.accounts.releaseConnection(c.pool, c.account, c.isReserved)
 }
 
 // ListConnections returns the connections that have a session, in no particular order.

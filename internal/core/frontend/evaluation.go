@@ -233,6 +233,12 @@ func (e *evaluator) checkLatestAdmission(reader *membership.Identity) error {
 	return nil
 }
 
+// IsRevoked reports whether the latest state revokes identity. It returns false while that state cannot be read.
+func (s *Server) IsRevoked(identity *membership.Identity) bool {
+	isRevoked, _ := s.isReaderRevoked(identity)
+	return isRevoked
+}
+
 // isReaderRevoked consults the latest state.
 func (s *Server) isReaderRevoked(reader *membership.Identity) (bool, error) {
 	latest, err := s.node.Read(reader, &wire.Query{}, mvcc.Latest, false)

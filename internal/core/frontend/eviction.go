@@ -71,7 +71,7 @@ func (s *Server) checkAccountHolder(identity *membership.Identity, now time.Time
 	if !s.shortage.isActive(now) {
 		return nil
 	}
-	if isRevoked, _ := s.isReaderRevoked(identity); isRevoked { // After an error, a later tick checks again.
+	if s.IsRevoked(identity) { // After an error, a later tick checks again.
 		return errRevokedAccountHolder
 	}
 	return nil

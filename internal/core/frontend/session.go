@@ -108,7 +108,7 @@ func (c *Connection) explainInvalidSession(members *membership.MemberList, messa
 
 func (c *Connection) joinAccount(identity *membership.Identity) error {
 	s := c.server
-	owner, isReserved, err := s.accounts.acquireConnection(identity, s.node.GetServingState().Members.GetVoterCount())
+	owner, isReserved, err := s.accounts.acquireConnection(c.pool, identity, s.node.GetServingState().Members.GetVoterCount())
 	if err != nil {
 		return err
 	}

@@ -181,7 +181,7 @@ func (c *Channel) handleRecord(newRoute *Route, encoded []byte, effects *fronten
 	arrival, err := c.stream.HandleRecord(encoded)
 	switch {
 	case errors.Is(err, channel.ErrForgedRecord):
-		c.terminator.Counters.ForgedRecordCount.Add(1)
+		c.terminator.counters.ForgedRecordCount.Add(1)
 	case err != nil || c.isClosed || arrival.Flags&channel.FlagClose != 0:
 		c.closeLocked()
 	default:
@@ -206,7 +206,7 @@ func (c *Channel) attach(route *Route, number uint64) {
 		c.route.close()
 	}
 	c.route, c.attachmentNumber = route, number
-	c.terminator.Counters.AttachmentCount.Add(1)
+	c.terminator.counters.AttachmentCount.Add(1)
 	route.register()
 	c.stream.Rewind()
 }

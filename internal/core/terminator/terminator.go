@@ -43,14 +43,14 @@ type Driver interface {
 	AcceptChannel(accepted *Channel, exporter channel.Exporter) Connection
 }
 
-// Counters count from the creation of a Terminator.
+// Counters are incremented by a Terminator.
 type Counters struct {
 	ForgedRecordCount, AttachmentCount atomic.Uint64
 }
 
 // Terminator holds the channels of one replica.
 type Terminator struct {
-	Counters Counters
+	counters *Counters
 	driver   Driver
 	// sweepTime belongs to HandleTick.
 	sweepTime time.Time
@@ -63,8 +63,8 @@ type Terminator struct {
 }
 
 // New returns a Terminator without links.
-func New(driver Driver) *Terminator {
-	return &Terminator{driver: driver, channels: map[uint64]*Channel{}}
+func New(driver Driver, counters *Counters) *Terminator {
+	return &Terminator{driver: driver, counters: counters, channels: map[uint64]*Channel{}}
 }
 
 // GetChannelCount returns the number of open channels.

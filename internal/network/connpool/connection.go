@@ -24,11 +24,16 @@ func (p *Pool) runConnection(dial clientcore.Dial) {
 	p.watches.forgetHints(func(hints *quorum.HintTally) { hints.ForgetMember(dial.Member) })
 	p.config.Logger.Debug("replica is disconnected", "address", address, "error", err)
 	now := p.lockHost()
-	if errors.Is(err, pki.ErrUntrustedChain) || errors.Is(err, pki.ErrWrongRole) || errors.Is(err, transport.ErrWrongMember) {
-		p.host.RecordUntrustedServer()
-	}
+	p.countUntrustedServer(err)
 	p.host.HandleDisconnected(now, dial.Member, err)
 	p.unlockHost(now)
+}
+
+// countUntrustedServer requires the mutex.
+func (p *Pool) countUntrustedServer(handshakeErr error) {
+	if errors.Is(handshakeErr, pki.ErrUntrustedChain) || errors.Is(handshakeErr, pki.ErrWrongRole) || errors.Is(handshakeErr, transport.ErrWrongMember) {
+		p.host.RecordUntrustedServer()
+	}
 }
 
 // dialAndReceive returns why the connection failed or ended.

@@ -10,13 +10,16 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	mathrand "math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/router"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -62,7 +65,9 @@ type Pool struct {
 
 	mutex sync.Mutex
 	host  *clientcore.Host
-	timer *time.Timer
+	// router is nil without a configured gateway.
+	router *router.Router
+	timer  *time.Timer
 	// timerDeadline is zero unless the timer runs.
 	timerDeadline time.Time
 	// wokenCount callers have a completion and have not run since. hasDeferredStarts is set and cleared under mutex.
@@ -76,10 +81,14 @@ func NewPool(config Config) *Pool {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	hostConfig := clientcore.Config{
-		ClusterID: config.ClusterID, Members: config.Members, HostKey: signature.NewEd25519Signer(signature.GenerateKey(rand.Reader)), HasDirectReads: config.HasDirectReads,
+		ClusterID: config.ClusterID, Members: config.Members, HostKey: signature.NewEd25519Signer(signature.GenerateKey(rand.Reader)),
+		HasDirectReads: config.HasDirectReads || len(config.GatewayAddresses) > 0,
 	}
 	rand.Read(hostConfig.Seed[:])
 	pool := &Pool{config: config, host: clientcore.NewHost(hostConfig)}
+	if len(config.GatewayAddresses) > 0 {
+		pool.router = router.New(router.Config{Host: pool.host, Driver: routerDriver{pool}, GatewayCount: len(config.GatewayAddresses), Seed: mathrand.Uint64()})
+	}
 	pool.serveConnection = pool.dialAndReceive
 	pool.watches.initialize(pool)
 	pool.lifetime, pool.cancel = context.WithCancel(context.Background())
@@ -99,14 +108,18 @@ func (p *Pool) lockHost() time.Time {
 	return time.Now()
 }
 
-var effectsPool = sync.Pool{New: func() any { return &clientcore.Effects{} }}
+var effectsPool = sync.Pool{New: func() any { return &router.Effects{} }}
 
 // unlockHost carries out the effects of the calls since lockHost, the slow ones without the mutex.
 func (p *Pool) unlockHost(now time.Time) {
-	effects := effectsPool.Get().(*clientcore.Effects)
+	effects := effectsPool.Get().(*router.Effects)
 	defer effectsPool.Put(effects)
 	p.hasDeferredStarts.Store(false)
-	p.host.TakeEffects(now, effects)
+	if p.router != nil {
+		p.router.TakeEffects(now, effects)
+	} else {
+		p.host.TakeEffects(now, &effects.Effects)
+	}
 	effects.Completed = p.countCompletions(effects.Completed)
 	// A timer that is too early costs one call, and moving it after every event would cost more.
 	if deadline := effects.Deadline; deadline.IsZero() && !p.timerDeadline.IsZero() {
@@ -117,9 +130,7 @@ func (p *Pool) unlockHost(now time.Time) {
 		p.timer.Reset(deadline.Sub(now))
 	}
 	for _, dial := range effects.Dials {
-		if p.lifetime.Err() == nil {
-			p.goroutines.Go(func() { p.runConnection(dial) })
-		}
+		p.startGoroutine(func() { p.runConnection(dial) })
 	}
 	if effects.AdoptedMembers != nil {
 		p.members.Store(effects.AdoptedMembers)
@@ -129,6 +140,14 @@ func (p *Pool) unlockHost(now time.Time) {
 	for _, sender := range effects.Unflushed {
 		sender.Flush()
 	}
+	for _, sink := range effects.UnflushedGateways {
+		sink.Flush()
+	}
+	for member := range effects.Disconnected.All() {
+		p.watches.forgetHints(func(hints *quorum.HintTally) { hints.ForgetMember(member) })
+	}
+	clear(effects.UnflushedGateways)
+	effects.UnflushedGateways, effects.Disconnected = effects.UnflushedGateways[:0], 0
 	for _, completed := range effects.Completed {
 		completed.Owner.(*waiter).completion <- struct{}{}
 	}
@@ -137,6 +156,13 @@ func (p *Pool) unlockHost(now time.Time) {
 	}
 	if effects.AdoptedMembers != nil {
 		p.saveMembers()
+	}
+}
+
+// startGoroutine requires the mutex, and does nothing after Close.
+func (p *Pool) startGoroutine(run func()) {
+	if p.lifetime.Err() == nil {
+		p.goroutines.Go(run)
 	}
 }
 
@@ -155,8 +181,10 @@ func (p *Pool) saveMembers() {
 // Close ends all connections. Requests in progress fail with clientcore.ErrClosed.
 func (p *Pool) Close() {
 	now := p.lockHost()
+	if p.host.Close(now); p.router != nil {
+		p.router.CloseGateways(now, clientcore.ErrClosed)
+	}
 	p.cancel()
-	p.host.Close(now)
 	p.unlockHost(now)
 	p.watches.endWatches(p.watches.getWatches(), clientcore.ErrClosed)
 	p.goroutines.Wait()
@@ -165,7 +193,9 @@ func (p *Pool) Close() {
 // CloseConnections ends the current connections. Requests and watches continue on new ones.
 func (p *Pool) CloseConnections() {
 	now := p.lockHost()
-	p.host.CloseConnections(now, errReconnect)
+	if p.host.CloseConnections(now, errReconnect); p.router != nil {
+		p.router.CloseGateways(now, errReconnect)
+	}
 	p.unlockHost(now)
 }
 

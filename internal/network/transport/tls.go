@@ -28,7 +28,13 @@ const (
 	ClientProtocol Protocol = "heptad-client/4"
 	PeerProtocol   Protocol = "heptad-peer/4"
 	IssuerProtocol Protocol = "heptad-issuer/3"
+	// GatewayProtocol joins a host with a gateway, and LinkProtocol a gateway with a replica.
+	GatewayProtocol Protocol = "heptad-gateway/1"
+	LinkProtocol    Protocol = "heptad-link/1"
 )
+
+// AnyMember lets NewClientConfig accept the server of any company.
+const AnyMember = -1
 
 const (
 	exporterValueSize = 32
@@ -49,7 +55,12 @@ func NewCertificate(privateKey crypto.Signer, chain *wire.CertificateChain) *tls
 
 // NewServerConfig returns the TLS configuration of a listener. getCertificate is called for each
 // handshake, so a renewed certificate takes effect at once. Clients prove who they are in band.
-func NewServerConfig(protocol Protocol, getCertificate func() *tls.Certificate) *tls.Config {
+// The listener also speaks others, and Conn.GetProtocol tells them apart.
+func NewServerConfig(protocol Protocol, getCertificate func() *tls.Certificate, others ...Protocol) *tls.Config {
+	otherConfigs := map[string]*tls.Config{}
+	for _, other := range others {
+		otherConfigs[string(other)] = NewServerConfig(other, getCertificate)
+	}
 	config := newConfig(protocol)
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil }
 	config.VerifyConnection = protocol.checkNegotiated
@@ -65,6 +76,11 @@ func NewServerConfig(protocol Protocol, getCertificate func() *tls.Certificate) 
 		if slices.Contains(hello.SupportedProtos, string(protocol)) {
 			return nil, nil
 		}
+		for _, name := range hello.SupportedProtos {
+			if other := otherConfigs[name]; other != nil {
+				return other, nil
+			}
+		}
 		return withoutProtocol, nil
 	}
 	return config
@@ -73,9 +89,13 @@ func NewServerConfig(protocol Protocol, getCertificate func() *tls.Certificate) 
 // NewClientConfig returns the TLS configuration for dialing one member. The server's certificate
 // must chain to that member's root and have the role that serves protocol. Host names are ignored.
 func NewClientConfig(protocol Protocol, chains membership.ChainVerifier, member int) *tls.Config {
-	role := pki.RoleReplicaChannel
-	if protocol == IssuerProtocol {
-		role = pki.RoleIssuer
+	roles := []pki.Role{pki.RoleReplicaChannel}
+	switch protocol {
+	case IssuerProtocol:
+		roles[0] = pki.RoleIssuer
+	case GatewayProtocol:
+		roles = append(roles, pki.RoleGateway)
+	default:
 	}
 	config := newConfig(protocol)
 	config.InsecureSkipVerify = true // VerifyConnection replaces the check of host names and system roots.
@@ -87,11 +107,11 @@ func NewClientConfig(protocol Protocol, chains membership.ChainVerifier, member 
 		for _, certificate := range state.PeerCertificates {
 			chain.Certificates = append(chain.Certificates, certificate.Raw)
 		}
-		identity, err := chains.VerifyChain(chain, time.Now(), role)
+		identity, err := chains.VerifyChain(chain, time.Now(), roles...)
 		if err != nil {
 			return err
 		}
-		if identity.Member != member {
+		if identity.Member != member && member != AnyMember {
 			return fmt.Errorf("%w: id=%s member=%d, expected %d", ErrWrongMember, identity.ID, identity.Member, member)
 		}
 		return nil
@@ -114,6 +134,9 @@ func (p Protocol) checkNegotiated(state tls.ConnectionState) error {
 	}
 	return nil
 }
+
+// GetProtocol returns the protocol that the handshake has selected.
+func (c *Conn) GetProtocol() Protocol { return Protocol(c.tls.ConnectionState().NegotiatedProtocol) }
 
 // Dial connects to address and completes the handshake. ctx bounds both, and nothing afterwards.
 func Dial(ctx context.Context, address string, config *tls.Config, options Options) (*Conn, error) {

@@ -65,7 +65,8 @@ type record struct {
 type recordKey struct {
 	channelID uint64
 	aead      cipher.AEAD
-	nonce     [12]byte // A local variable would be allocated for each call.
+	// nonces is by sender. A local variable would be allocated for each call.
+	nonces [2][12]byte
 }
 
 func (e Exporter) deriveRecordKey() recordKey {
@@ -76,9 +77,10 @@ func (e Exporter) deriveRecordKey() recordKey {
 }
 
 func (k *recordKey) buildNonce(sender End, number uint64) []byte {
-	k.nonce[0] = byte(sender)
-	binary.BigEndian.PutUint64(k.nonce[4:], number)
-	return k.nonce[:]
+	nonce := k.nonces[sender][:]
+	nonce[0] = byte(sender)
+	binary.BigEndian.PutUint64(nonce[4:], number)
+	return nonce
 }
 
 // encodeRecord overwrites buffer.

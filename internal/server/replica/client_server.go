@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/network/acceptor"
+	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -41,14 +44,31 @@ type clientServer struct {
 	*replica
 	tlsConfig *tls.Config
 	limiter   transport.HandshakeLimiter
+	links     *linkServer
+	// getGateway starts the embedded gateway for its first host.
+	getGateway func() *gatewaynet.Gateway
 }
 
 func (r *replica) serveClients(ctx context.Context, listener net.Listener) {
 	server := &clientServer{
 		replica:   r,
-		tlsConfig: transport.NewServerConfig(transport.ClientProtocol, r.getCertificate),
+		tlsConfig: transport.NewServerConfig(transport.ClientProtocol, r.getCertificate, transport.GatewayProtocol, transport.LinkProtocol),
 		limiter:   transport.NewHandshakeLimiter(getCoreCount() / 2),
 	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	server.links = r.newLinkServer(ctx, server.limiter)
+	defer server.links.handshakes.Wait()
+	workers.Go(server.links.run)
+	server.getGateway = sync.OnceValue(func() *gatewaynet.Gateway {
+		embedded := gatewaynet.NewGateway(gatewaynet.GatewayConfig{
+			ClusterID: r.genesis.ClusterID, GetMembers: r.members.Load, Logger: r.monitor.logger,
+			GetCredential: func() membership.Credential { return r.credentials.Load().Channel },
+			Addresses:     map[string]string{r.members.getName(r.self): listener.Addr().String()},
+		})
+		workers.Go(func() { embedded.Run(ctx) })
+		return embedded
+	})
 	authenticated, unauthenticated := computeConnectionLimits(r.fileLimit)
 	connections := &acceptor.Acceptor{
 		Listener: listener, MaxUnauthenticated: maxUnauthenticatedClients, MaxOpen: authenticated + unauthenticated,
@@ -63,9 +83,11 @@ func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptor.C
 		MaxFrameBytes:  maxUnauthenticatedFrameBytes,
 		MaxQueuedBytes: maxClientQueuedBytes,
 		OnProgress: func(int) {
-			effects := &frontend.Effects{Now: time.Now()}
-			client.HandleProgress(effects)
-			effects.Flush(nil)
+			if client != nil {
+				effects := &frontend.Effects{Now: time.Now()}
+				client.HandleProgress(effects)
+				effects.Flush(nil)
+			}
 		},
 	})
 	if err != nil {
@@ -74,8 +96,16 @@ func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptor.C
 	}
 	defer conn.Close()
 	s.monitor.handshakeCount.Add(1)
+	if conn.GetProtocol() == transport.LinkProtocol {
+		s.links.serveLink(conn, accepted.EndAuthentication)
+		return
+	}
 	s.monitor.clientConnectionCount.Add(1)
 	defer s.monitor.clientConnectionCount.Add(-1)
+	if conn.GetProtocol() == transport.GatewayProtocol {
+		s.getGateway().ServeHost(conn, accepted.EndAuthentication)
+		return
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	client = &clientConn{ctx: ctx, replica: s.replica, conn: conn, accepted: accepted, mayResume: newWakeup()}

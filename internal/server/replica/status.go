@@ -83,6 +83,8 @@ func (r *replica) convertStatus(status node.Status, now time.Time) *wire.StatusR
 func (r *replica) listCounters() (counters []*wire.Counter) {
 	values, front := r.monitor.copyCounters(), &r.frontend.Counters
 	values["relay.answered_reads"], values["session.resumed"], values["rejected.R8"] = front.RelayedReadCount.Load(), front.ResumedSessionCount.Load(), front.InvalidTicketCount.Load()
+	channels := &r.monitor.channelCounters
+	values["channel.attachments"], values["rejected.G3"] = channels.AttachmentCount.Load(), channels.ForgedRecordCount.Load()
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		if values[name] > 0 {
 			counters = append(counters, &wire.Counter{Name: name, Value: values[name]})
