@@ -1,0 +1,56 @@
+package replica_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/server/replica"
+)
+
+// useEmbeddedGateway replaces the cluster's session with one whose preferred gateway is that of member.
+func (c *testCluster) useEmbeddedGateway(member int) {
+	settings, err := config.LoadReplica(c.Companies[member].Replica.ConfigPath)
+	require.NoError(c.t, err)
+	content, err := os.ReadFile(c.Companies[0].ClientConfigPath)
+	require.NoError(c.t, err)
+	path := c.Companies[0].ClientConfigPath + ".gateway"
+	require.NoError(c.t, os.WriteFile(path, fmt.Appendf(nil, "gateway_address = %q\n%s", settings.ClientListenAddress, content), 0o600))
+	require.NoError(c.t, c.session.Close())
+	c.session, err = client.Open(path)
+	require.NoError(c.t, err)
+}
+
+func (c *testCluster) sumCounter(name string) (sum uint64) {
+	status, err := c.session.GetStatus(c.ctx)
+	require.NoError(c.t, err)
+	for _, member := range status.Members {
+		sum += member.Counters[name]
+	}
+	return sum
+}
+
+func TestG3ChannelsOutlastTheirGateway(t *testing.T) {
+	c := startCluster(t, time.Hour)
+	c.useEmbeddedGateway(3)
+	c.requireRoundTrip("small")
+	c.requireRoundTrip(strings.Repeat("x", 1<<20))
+	require.Zero(t, c.sumCounter("channel.attachments"))
+	handshakeCount := c.session.GetClient().GetStatistics().HandshakeCount
+
+	require.NoError(t, c.replicas[3].stop())
+	c.requireRoundTrip("through another gateway")
+	require.Equal(t, handshakeCount, c.session.GetClient().GetStatistics().HandshakeCount)
+	require.GreaterOrEqual(t, c.sumCounter("channel.attachments"), uint64(memberCount-1))
+
+	c.startReplica(3, replica.NewDependencies())
+	require.NoError(t, c.replicas[2].stop())
+	c.requireRoundTrip("with the restarted member")
+	require.Zero(t, c.sumCounter("rejected.G3"))
+}
