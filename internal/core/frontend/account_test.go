@@ -63,7 +63,7 @@ func TestAllWorkloadsOfCompanyLeaveConnectionsForOperatorsAndOtherCompanies(t *t
 	accounts := &f.server.accounts
 	require.Empty(t, accounts.accounts)
 	require.Empty(t, f.server.ListConnections())
-	require.Zero(t, accounts.sockets.sharedCount+accounts.sockets.reservedCounts[0]+accounts.companies[1].reservedCount)
+	require.Zero(t, accounts.sockets.sharedCount+accounts.sockets.reservedCounts[0]+accounts.sockets.reservedCounts[1])
 }
 
 func TestSessionQuotaIsEnforcedAndReleased(t *testing.T) {

@@ -19,6 +19,9 @@ const (
 	maxUnsentBytes    = 3 * wire.MaxReplicaMessageBytes
 	// A blocked connection cannot be pinged. Its host would reconnect, which adds to the overload.
 	blockedPongInterval = time.Second
+	// An attachment of a few bytes makes the replica repeat up to a window of replies. After a burst, a channel gets 1 MiB per second of those.
+	repeatTimePerByte = time.Second >> 20
+	repeatBurstTime   = 4 * time.Second
 )
 
 var (
@@ -36,6 +39,8 @@ type Channel struct {
 	// route is nil from detachTime until the next attachment, whose record must be later than attachmentNumber.
 	route            *Route
 	attachmentNumber uint64
+	// repeatTime is when the replies that attachments have repeated will be paid for.
+	repeatTime time.Time
 	// strangerLink counts the channel until it has a session.
 	strangerLink                     *Link
 	openTime, detachTime, recordTime time.Time
@@ -185,8 +190,8 @@ func (c *Channel) handleRecord(newRoute *Route, encoded []byte, effects *fronten
 	case err != nil || c.isClosed || arrival.Flags&channel.FlagClose != 0:
 		c.closeLocked()
 	default:
-		if hasMoved = newRoute != nil && arrival.Number > c.attachmentNumber; hasMoved {
-			c.attach(newRoute, arrival.Number)
+		if hasMoved = newRoute != nil && arrival.Number > c.attachmentNumber && c.repeatTime.Sub(effects.Now) < repeatBurstTime; hasMoved {
+			c.attach(newRoute, arrival.Number, effects.Now)
 		}
 		if arrival.IsNewFragment {
 			c.recordTime, c.hasProgress = effects.Now, c.hasProgress || arrival.Flags&channel.FlagMore != 0
@@ -201,7 +206,8 @@ func (c *Channel) handleRecord(newRoute *Route, encoded []byte, effects *fronten
 	return hasMoved
 }
 
-func (c *Channel) attach(route *Route, number uint64) {
+func (c *Channel) attach(route *Route, number uint64, now time.Time) {
+	c.repeatTime = now.Add(max(0, c.repeatTime.Sub(now)) + time.Duration(c.stream.GetSentBytes())*repeatTimePerByte)
 	if c.route != nil {
 		c.route.close()
 	}
