@@ -26,13 +26,29 @@ fragment of at most 16 KiB, and a tag over all of them.
 - The acknowledgement counts the fragments that the receiver has consumed. It frees the sender's copies and its window: 64 KiB until the channel has a session, then 2 MiB.
 - The echo is the highest number received. A replica sends one within 50 ms. It counts only in a record behind which no fragment is missing.
 - An *attachment* is a record with the channel's ID. If its number is the highest so far, the replica sends to the route on which it came, and repeats what is not acknowledged.
-- A closing record ends the channel. A channel without a route ends after 30 s.
+- A closing record ends the channel. A channel without a route ends after 10 s.
 
 **Gateway.** It maps (host connection, member) to a route on its link to that member, and copies packets. It holds the replies to a request that went to all
-members until q have come, or for 100 ms. It tells hosts which members it reaches. A link starts with the gateway's certificate and its signature on the link's exporter value.
+members until q have come, or for 50 ms. It tells hosts which members it reaches. A link starts with the gateway's certificate and its signature on the link's exporter value.
 A host counts as authenticated at the gateway once f+1 members state that its channel has a session, which costs no further signature and lets a login start without a certificate.
 
 **Host.** It has a preferred gateway and a standby. Each channel fails over by itself: without an echo for twice its round trip plus 100 ms, it attaches through the other gateway, and the
 timeout doubles. No quorum logic is needed, so a gateway that blocks two correct members beside two prompt liars is bypassed too. While requests stall, the
 standby rotates over the company's gateways and all members' embedded ones. An unauthenticated "unknown channel" or "unreachable" moves the channel to the other
 gateway. If both say so, the host starts a new handshake with backoff, as after a TCP reset; reads and writes continue on the new channel.
+
+## Review on paper
+
+A model reviewer attacked the design above before it ran. It found no way to make a host accept false or stale data, and no leak. Its findings:
+
+| Finding | Outcome |
+|---|---|
+| Withheld or repeated attachments each make the replica repeat a window | The number must be strictly higher, and repeated bytes are paced. A Byzantine host could do the same with 40 bytes per 2 MiB, which the review missed |
+| Fragments of one byte evade a byte window; handshakes have no limit | Each fragment counts 128 bytes more; 4,096 channels without a session per link |
+| One nonce buffer served both directions | All callers hold a mutex, but each direction now has its own |
+| A stolen channel key yields `ErrRateLimited` | Wrong: that verdict counts only statements, which need a binding |
+| Three stolen, unexpired channel keys and two liars yield `ErrNotAdmitted` | Holds, and held for a network attacker before: refusals need no binding |
+| A gateway that releases held frames together causes authentic `RATE_LIMITED` refusals; attachments name no gateway | Both belong to G7, which is not built |
+| A gateway that is slow from the start, passes only echoes, or impersonates a member without binding is never left | Left to the router's tests in the simulator |
+
+Splitting a host's channels among two gateways would make both wait for a quorum that neither sees. A gateway therefore waits for all but f of the routes that it has.

@@ -102,15 +102,20 @@ func (t *Terminator) removeChannel(removed *Channel) {
 // HandleTick sends the echoes that are due, continues after read delays, and ends the channels that have expired.
 func (t *Terminator) HandleTick(effects *frontend.Effects) {
 	t.mutex.Lock()
-	due := t.timed
+	due, swept := t.timed, []*Channel(nil)
 	if t.timed = nil; effects.Now.Sub(t.sweepTime).Abs() >= idleSweepInterval {
 		t.sweepTime = effects.Now
 		for _, id := range slices.Sorted(maps.Keys(t.channels)) {
-			due = append(due, t.channels[id])
+			swept = append(swept, t.channels[id])
 		}
 	}
 	t.mutex.Unlock()
 	for _, current := range due {
 		current.handleTick(effects)
+	}
+	for _, current := range swept {
+		current.mutex.Lock()
+		current.scheduleTick()
+		current.mutex.Unlock()
 	}
 }

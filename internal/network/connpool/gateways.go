@@ -27,7 +27,8 @@ func (p routerDriver) DialGateway(dial *router.Dial) {
 }
 
 func (p *Pool) connectGateway(ctx context.Context, dial *router.Dial) (*transport.Conn, error) {
-	address, member := "", transport.AnyMember
+	var address string
+	member := transport.AnyMember
 	if dial.Member == router.NoMember {
 		address = p.config.GatewayAddresses[dial.Index]
 	} else {

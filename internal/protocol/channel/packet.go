@@ -83,7 +83,7 @@ func CutPacket(batch []byte) (packet Packet, rest []byte, err error) {
 
 func cutVarints(encoded []byte, values ...*uint64) (rest []byte, isComplete bool) {
 	for _, value := range values {
-		length := 0
+		var length int
 		if *value, length = binary.Uvarint(encoded); length <= 0 {
 			return nil, false
 		}

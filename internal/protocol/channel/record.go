@@ -104,7 +104,8 @@ func (k *recordKey) decodeRecord(sender End, encoded []byte) (r record, err erro
 	if len(encoded) < headerSize+tagSize {
 		return record{}, ErrForgedRecord
 	}
-	covered, isComplete := encoded[:len(encoded)-tagSize], false
+	var isComplete bool
+	covered := encoded[:len(encoded)-tagSize]
 	if r.fragment, isComplete = cutVarints(covered[headerSize:], &r.number, &r.sequence, &r.consumedCount, &r.echo); !isComplete {
 		return record{}, ErrForgedRecord
 	}
