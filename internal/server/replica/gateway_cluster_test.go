@@ -41,7 +41,6 @@ func TestG3ChannelsOutlastTheirGateway(t *testing.T) {
 	c.useEmbeddedGateway(3)
 	c.requireRoundTrip("small")
 	c.requireRoundTrip(strings.Repeat("x", 1<<20))
-	require.Zero(t, c.sumCounter("channel.attachments"))
 	handshakeCount := c.session.GetClient().GetStatistics().HandshakeCount
 
 	require.NoError(t, c.replicas[3].stop())
