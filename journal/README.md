@@ -470,6 +470,7 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [804-first-block-was-never-fetched](804-first-block-was-never-fetched.md) | A replica never fetched the first block |
 | [805-unfinished-drafts](805-unfinished-drafts.md) | Unfinished drafts |
 | [806-intermittent-tests](806-intermittent-tests.md) | Three tests that failed intermittently |
+| [810-a-restore-fails-closed](810-a-restore-fails-closed.md) | A restore fails closed |
 | [820-scrub-and-repair](820-scrub-and-repair.md) | Scrub and repair (C7) |
 | [830-admission-at-issuer-and-replicas](830-admission-at-issuer-and-replicas.md) | Admission at the issuer and at the replicas' accept path |
 | [831-safe-identity-defaults](831-safe-identity-defaults.md) | Safe defaults for logins and certificates |

@@ -119,7 +119,7 @@ func (q *queryEvaluator) admitSubject(subject *wire.Subject, isOwnID bool) (*mem
 	if identity == nil || !areFingerprintsValid {
 		return nil, wire.Code_CODE_INVALID
 	}
-	identity.RootSigned = subject.GetRootSigned()
+	identity.RootSigned = subject.GetRootSigned().CloneVT() // A cache retains identity, and subject aliases a frame.
 	if !canActForCompany(q.reader.Role) && !isOwnID || identity.Member != q.reader.Member {
 		return nil, wire.Code_CODE_DENIED
 	}

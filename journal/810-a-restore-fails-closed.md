@@ -1,0 +1,29 @@
+# A restore fails closed
+
+**Problem.** A restore applied every withdrawal of trust that any approver listed, and lost every other. One approver could
+revoke a name for good, a suspended member lifted its suspension by approving (triage-7), and the runbook discarded writes
+that four disks held (triage-6).
+
+| Option | Result |
+|---|---|
+| One approver's claim suffices, as before | A false revocation is permanent |
+| Require f+1 claims | A revocation that only one surviving disk holds is lost |
+| Only the owner's root decides, and any other claim is a reversible hold | Chosen. Every company now needs its root to regain access |
+
+`restore.MergeStatements` is the one pure merge, for approvals and for later confirmations. The simulator does not run it yet.
+
+**Defects in the draft (5484db7)**, which had no state machine test of holds or confirmations:
+
+| Defect | Found by | Fix |
+|---|---|---|
+| An operator cutoff covered the backdated temporary operator of `restore confirm` | A state test whose own operator was backdated | Backdate it only by the clock skew |
+| An unconfirmed approver's issuer was not admitted, so it refused certificates to a replica that the quorum may need | Analysis of a race in the restore drill | Admit an issuer under a CA that the root has named |
+| The access cache retained query frames through `RootSigned` | `TestRevocationCacheRetainsNoFrame`, once its subject had that field | Copy the field |
+
+**Imported keys still reuse agent version numbers** (entry 851). These options were considered, and none was built:
+
+| Option | Drawback |
+|---|---|
+| Jump to base version + floor at the first ordinary put | Native numbers reach twice the floor and spread through purge buckets, so a second restore reuses them |
+| Reset the base version to 0 at that put | It renumbers the imported versions, and a lost `cas` still matches before that put |
+| Give imports the base version 0 | Nothing is reused, but Vault's numbers are lost, which reopens connectors-12 |
