@@ -90,7 +90,7 @@ bench-consortium-quick: BENCH_VARIANT = --fleet-scale 0.1 --time-scale 0.1
 bench-consortium bench-consortium-quick: BENCH_WORKLOAD ?= workloads/consortium-local.json
 bench-consortium bench-consortium-quick: build
 	mkdir -p bin/bench
-	bin/heptad-harness run $(BENCH_WORKLOAD) --heptad-binary bin/heptad --omit-gateways \
+	bin/heptad-harness run $(BENCH_WORKLOAD) --heptad-binary bin/heptad \
 		--report bin/bench/$(@:bench-%=%).json --chart bin/bench/$(@:bench-%=%).svg $(BENCH_VARIANT) $(BENCH_FLAGS)
 
 build-peers: build

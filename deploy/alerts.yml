@@ -1,10 +1,10 @@
-# Prometheus alert rules for one company. They expect the scrape jobs heptad-replica, heptad-issuer and heptad-agent.
+# Prometheus alert rules for one company. They expect the scrape jobs heptad-replica, heptad-issuer, heptad-gateway and heptad-agent.
 # With scrape and evaluation intervals of 5 s, a lying member is named within 30 s.
 groups:
   - name: heptad
     rules:
       - alert: HeptadProcessDown
-        expr: up{job=~"heptad-(replica|issuer|agent)"} == 0
+        expr: up{job=~"heptad-(replica|issuer|gateway|agent)"} == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -144,3 +144,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Run heptad company reissue with the offline root."
+      - alert: HeptadGatewayLinkDown
+        expr: heptad_gateway_member_linked == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway has no link to {{ $labels.member }}. If it has none at all, its credential may be revoked."
+      - alert: HeptadGatewayCertificateExpiring
+        expr: heptad_gateway_certificate_expiry_timestamp_seconds - time() < 90 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "Run heptad company create-gateway with the offline root, and replace credential.pem."

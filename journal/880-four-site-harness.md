@@ -67,3 +67,6 @@ Compare shares in `site_loss`, `gray_failures` and `byzantine` only; the costs d
 
 The chart shows two misses that are the product's. Almost no write of org7, the farthest company, is on time while the primary has a slow disk or holds its proposals.
 And the primary's company sends about 50 to 70 Mbit/s more than it does otherwise, at 600 to 1,200 writes a second.
+
+The generators were left as they are. In a profile at `--fleet-scale 0.015` on three shared cores, 58% of their samples were in the client library with its system calls, 35% in Go's
+scheduler and 7% in the harness's own code. Their cost falls only with the number of packets that a host receives.

@@ -20,7 +20,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/testing/harness/history"
 	"github.com/rivenmoor/heptad/internal/testing/harness/report"
 	"github.com/rivenmoor/heptad/internal/testing/harness/wan"
-	"github.com/rivenmoor/heptad/internal/testing/harness/workload"
 )
 
 const fleetSmokePath = "../../workloads/consortium-smoke.json"
@@ -193,8 +192,20 @@ func TestFleetOnSeparateMachines(t *testing.T) {
 	require.ErrorContains(t, err, "0 of the directories ran b/org1/generator-0")
 }
 
-func TestGatewaysMustBeOmittedExplicitly(t *testing.T) {
+func TestFleetWithFaultyGateways(t *testing.T) {
+	workloadPath := writeFleetVariant(t, `{"gateway_count": 2, "faults": [
+		{"at": "1s", "action": "kill_gateway", "target": 1, "duration": "1s"},
+		{"at": "2s", "action": "byzantine_gateway", "target": 0, "duration": "3s"},
+		{"at": "6s", "action": "site_loss", "target": 3, "move_duration": "1s", "duration": "3s"}]}`)
 	reportPath := filepath.Join(t.TempDir(), "report.json")
-	_, err := executeCommand(t, "run", "../../workloads/consortium-local.json", "--report", reportPath)
-	require.ErrorIs(t, err, workload.ErrNoGateways)
+	output, err := executeCommand(t, "run", workloadPath, "--report", reportPath)
+	require.NoError(t, err, output)
+	result := requireCheckedFleet(t, reportPath)
+	require.Equal(t, 1, result.Faults[0].EffectCount)
+	for _, kind := range []string{"dropped", "delayed", "replayed", "reordered", "forged"} {
+		require.Positive(t, result.Faults[1].Details[kind+"_packets"], kind)
+	}
+	require.GreaterOrEqual(t, result.Faults[2].Details["suspended_servers"], 3, "a replica, an issuer and a gateway")
+	require.Positive(t, result.GatewayCPUCores["org1"])
+	require.Less(t, result.GatewayCPUCores["org1"], result.CPUCores["org1"])
 }

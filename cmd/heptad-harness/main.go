@@ -37,7 +37,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(command.NewProvisionCommand(provisionCluster), newServeCommand(), command.NewMergeCommand(), command.NewChartCommand())
 	root.AddCommand(run, command.NewCheckCommand(checker.Check), newSimulateCommand(), command.NewReplicaCommand(), command.NewProxyCommand())
 	root.AddCommand(command.NewSuiteCommand(), flood.Task.NewCommand(), fault.ThrottleTask.NewCommand())
-	root.AddCommand(newFleetCommand(), newGeneratorCommand(), newMachineCommand())
+	root.AddCommand(newFleetCommand(), newGeneratorCommand(), newMachineCommand(), command.NewGatewayCommand())
 	return root
 }
 

@@ -24,7 +24,8 @@ const maxKeyFileBytes = 1 << 20
 // newCompanyKeyCommands returns the subcommands of `heptad company` that follow the creation of a cluster.
 func newCompanyKeyCommands() []*cobra.Command {
 	return []*cobra.Command{
-		newEnterCommand(), newCreateRootCommand(), newCreateOperatorCommand(), newSignWorkloadAuthorityCommand(), newRevokeCertificateCommand(),
+		newEnterCommand(), newCreateRootCommand(), newCreateOperatorCommand(), newCreateGatewayCommand(),
+		newSignWorkloadAuthorityCommand(), newRevokeCertificateCommand(),
 		newRevokeIssuedBeforeCommand(), newReplaceWrappingKeyCommand(), newPublishKeysCommand(), newRewrapCommand(),
 	}
 }

@@ -46,8 +46,8 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a whole cluster on this machine",
-		Long: `Run one replica process and --issuers issuers for each of the companies org1, org2, ... on
-loopback, until SIGINT or SIGTERM. A process that dies is not restarted.
+		Long: `Run one replica, --issuers issuers and --gateways gateways for each of the companies org1, org2, ...
+on loopback, until SIGINT or SIGTERM. A process that dies is not restarted.
 
 Run again on the same directory, it resumes the same cluster. The directory holds every company's
 root key, so use this for development only.`,
@@ -59,6 +59,7 @@ root key, so use this for development only.`,
 	flags.StringVar(&options.Directory, "dir", ".heptad", "`DIR` for all keys, configuration and data")
 	flags.IntVar(&options.ReplicaCount, "replicas", devcluster.DefaultReplicaCount, "number of companies")
 	flags.IntVar(&options.IssuerCount, "issuers", 1, fmt.Sprintf("issuers per company, at most %d; can be raised for an existing cluster", devcluster.MaxIssuerCount))
+	flags.IntVar(&options.GatewayCount, "gateways", 0, "gateways per company: at most 4 beside one issuer, and 2 beside two; can be raised")
 	flags.IntVar(&options.BasePort, "base-port", 0, "first `PORT` of 10 per company (default: a free range)")
 	flags.DurationVar(&options.RotationInterval, "rotation-interval", devcluster.DefaultRotationInterval, "how often each replica replaces its keys")
 	command.RunE = func(*cobra.Command, []string) error {

@@ -50,7 +50,8 @@ func Run(arguments []string) int {
 
 func newRootCommand() *cobra.Command {
 	root := newGroupCommand("heptad", "A Byzantine fault-tolerant secrets store",
-		newDevCommand(), runtimeconfig.Replica.AttachTo(newReplicaCommand()), newIssuerCommand(), newAgentCommand(), newStatusCommand(),
+		newDevCommand(), runtimeconfig.Replica.AttachTo(newReplicaCommand()), newIssuerCommand(),
+		runtimeconfig.Gateway.AttachTo(newGatewayCommand()), newAgentCommand(), newStatusCommand(),
 		runtimeconfig.ShortCommand.AttachTo(newKVCommand()), newExecCommand(), newSyncCommand(),
 		newNamespaceCommand(), newWorkloadCommand(), newMemberCommand(), newProposalCommand(), newReceiptCommand(), newAuditCommand(), newQuotaCommand(), newCompanyCommand(),
 		newBackupCommand(), newRestoreCommand(), newBuildVersionCommand())

@@ -29,9 +29,10 @@ func newWorkloadCommand() *cobra.Command {
 
 // tokenRecord is the JSON form of an enrollment token, with the other inputs of `workload enroll`.
 type tokenRecord struct {
-	Token         string `json:"token"`
-	TrustFile     string `json:"trust_file"`
-	IssuerAddress string `json:"issuer_address"`
+	Token          string `json:"token"`
+	TrustFile      string `json:"trust_file"`
+	IssuerAddress  string `json:"issuer_address"`
+	GatewayAddress string `json:"gateway_address,omitempty"`
 }
 
 func newTokenCommand() *cobra.Command {
@@ -56,16 +57,23 @@ func newTokenCommand() *cobra.Command {
 			return addHint(err, "Check that your company's issuer is running, and that `heptad status` shows a quorum.")
 		}
 		if !call.isJSON {
-			fmt.Fprintf(command.ErrOrStderr(), "Within %s, with the token in TOKEN_FILE, run:\n  heptad workload enroll --trust %s --issuer %s --token-file TOKEN_FILE --dir DIR\n",
-				*lifetime, quoteForShell(clientConfig.TrustFile), clientConfig.IssuerAddress)
+			addressFlags := "--issuer " + clientConfig.IssuerAddress.String()
+			if len(clientConfig.GatewayAddress) > 0 {
+				addressFlags += " --gateway " + clientConfig.GatewayAddress.String()
+			}
+			fmt.Fprintf(command.ErrOrStderr(), "Within %s, with the token in TOKEN_FILE, run:\n  heptad workload enroll --trust %s %s --token-file TOKEN_FILE --dir DIR\n",
+				*lifetime, quoteForShell(clientConfig.TrustFile), addressFlags)
 		}
-		return call.printResult(tokenRecord{Token: token, TrustFile: clientConfig.TrustFile, IssuerAddress: clientConfig.IssuerAddress.String()}, "%s", token)
+		return call.printResult(tokenRecord{
+			Token: token, TrustFile: clientConfig.TrustFile,
+			IssuerAddress: clientConfig.IssuerAddress.String(), GatewayAddress: clientConfig.GatewayAddress.String(),
+		}, "%s", token)
 	})
 }
 
 // enrollOptions holds the flags of `workload enroll`.
 type enrollOptions struct {
-	trustPath, issuerAddress, tokenPath, outputDirectory string
+	trustPath, issuerAddress, gatewayAddress, tokenPath, outputDirectory string
 }
 
 // enrollmentRecord is the JSON form of an enrolled workload.
@@ -86,6 +94,7 @@ files that it names. The private key never leaves this machine.`,
 	var options enrollOptions
 	addRequiredFlag(command, &options.trustPath, "trust", "the cluster's trust `FILE`")
 	addRequiredFlag(command, &options.issuerAddress, "issuer", "`HOST:PORT` of the company's issuer, or several separated by commas")
+	command.Flags().StringVar(&options.gatewayAddress, "gateway", "", "`HOST:PORT` of the company's gateway, or several separated by commas")
 	addRequiredFlag(command, &options.tokenPath, "token-file", "`FILE` with the token, or - for standard input")
 	addRequiredFlag(command, &options.outputDirectory, "dir", "output `DIR`; created if it does not exist")
 	call := newInvocation(command)
@@ -102,6 +111,12 @@ func (o *enrollOptions) enrollWorkload(call *invocation) error {
 	issuerAddresses, err := config.ParseAddressList(o.issuerAddress)
 	if err != nil {
 		return newUsageError("--issuer: %w", err)
+	}
+	var gatewayAddresses config.AddressList
+	if o.gatewayAddress != "" {
+		if gatewayAddresses, err = config.ParseAddressList(o.gatewayAddress); err != nil {
+			return newUsageError("--gateway: %w", err)
+		}
 	}
 	trustContent, err := config.ReadFile(o.trustPath)
 	if err != nil {
@@ -136,7 +151,9 @@ func (o *enrollOptions) enrollWorkload(call *invocation) error {
 	if err := credential.Save(credentialPath); err != nil {
 		return err
 	}
-	if err := config.Save(configPath, &config.Client{TrustFile: provisioning.TrustFile, CredentialFile: credentialFileName, IssuerAddress: issuerAddresses}); err != nil {
+	if err := config.Save(configPath, &config.Client{
+		TrustFile: provisioning.TrustFile, CredentialFile: credentialFileName, IssuerAddress: issuerAddresses, GatewayAddress: gatewayAddresses,
+	}); err != nil {
 		return err
 	}
 	session, err := client.Open(configPath)

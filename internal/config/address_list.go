@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// MaxIssuerCount bounds the addresses in issuer_address, and also those in gateway_address.
-const MaxIssuerCount = 8
+// MaxAddressCount bounds the addresses in issuer_address, and also those in gateway_address.
+const MaxAddressCount = 8
 
 // AddressList holds the addresses of a company's issuers or gateways. In TOML it is a string or an array of strings.
 type AddressList []string
@@ -37,13 +37,13 @@ func (l *AddressList) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// CheckAddresses requires 1 to MaxIssuerCount distinct addresses of the form HOST:PORT.
+// CheckAddresses requires 1 to MaxAddressCount distinct addresses of the form HOST:PORT.
 func (l AddressList) CheckAddresses() error {
 	if l.String() == "" {
 		return errors.New("is required")
 	}
-	if len(l) > MaxIssuerCount {
-		return fmt.Errorf("got %d addresses, expected at most %d", len(l), MaxIssuerCount)
+	if len(l) > MaxAddressCount {
+		return fmt.Errorf("got %d addresses, expected at most %d", len(l), MaxAddressCount)
 	}
 	for index, address := range l {
 		if err := CheckAddress(address); err != nil {

@@ -29,7 +29,7 @@ func (c *Cluster) appendCompany(basePort int) (company *Company, reservedPort in
 	}
 	c.ports.listeners = append(c.ports.listeners, reservation.listeners...)
 	index := len(c.Companies)
-	company = newCompany(c.Directory, []string{loopbackHost}, reservation.basePort-index*PortsPerCompany, index, c.settings.getIssuerCount(), c.options)
+	company = newCompany(c.Directory, []string{loopbackHost}, reservation.basePort-index*PortsPerCompany, index, c.settings, c.options)
 	c.Companies = append(c.Companies, company)
 	return company, reservation.basePort, nil
 }

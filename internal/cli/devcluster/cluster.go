@@ -1,4 +1,4 @@
-// Package devcluster provisions a cluster in one directory and runs its replicas and issuers as child
+// Package devcluster provisions a cluster in one directory and runs its replicas, issuers and gateways as child
 // processes on loopback, for `heptad dev`, the harness and tests. Provision and Attach spread a
 // cluster over several machines.
 package devcluster
@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,7 +45,9 @@ type Options struct {
 	RotationInterval time.Duration
 	// IssuerCount is the number of issuers per company, by default the stored one or 1. It can be raised.
 	IssuerCount int
-	// SecondHosts, which only Provision reads, optionally holds the host of each company's second issuer.
+	// GatewayCount is the number of gateways per company, by default the stored one or 0. It can be raised.
+	GatewayCount int
+	// SecondHosts, which only Provision reads, optionally holds the host of each company's second issuer and gateway.
 	SecondHosts []string
 	// EditParameters, if set, may change the genesis parameters of a new cluster.
 	EditParameters func(*wire.Parameters)
@@ -122,7 +125,7 @@ func (c *Cluster) load(options Options) error {
 			return err
 		}
 	}
-	if err := c.addIssuers(); err != nil {
+	if err := c.addProcesses(); err != nil {
 		return err
 	}
 	c.Genesis, err = config.LoadSignedGenesis(filepath.Join(c.Companies[0].Directory, provisioning.GenesisFile))
@@ -132,21 +135,24 @@ func (c *Cluster) load(options Options) error {
 func (c *Cluster) addCompanies(settings manifest, options Options) {
 	c.BasePort, c.RotationInterval, c.IsResumed = settings.BasePort, settings.RotationInterval.Duration, settings.IsProvisioned
 	for index := range settings.ReplicaCount {
-		c.Companies = append(c.Companies, newCompany(c.Directory, settings.getHosts(index), c.BasePort, index, settings.getIssuerCount(), options))
+		c.Companies = append(c.Companies, newCompany(c.Directory, settings.getHosts(index), c.BasePort, index, settings, options))
 	}
 }
 
 // Start starts every process that is not running, and waits until each accepts connections. Issuers
 // come first, because a replica does nothing before it has reached its issuer (C3).
 func (c *Cluster) Start(ctx context.Context) error {
-	var issuers, replicas []*Process
+	var issuers, replicas, gateways []*Process
 	for _, company := range c.Companies {
 		issuers, replicas = append(issuers, company.Issuers...), append(replicas, company.Replica)
+		gateways = append(gateways, company.Gateways...)
 	}
-	if err := startProcesses(ctx, issuers); err != nil {
-		return err
+	for _, processes := range [][]*Process{issuers, replicas, gateways} {
+		if err := startProcesses(ctx, processes); err != nil {
+			return err
+		}
 	}
-	return startProcesses(ctx, replicas)
+	return nil
 }
 
 func startProcesses(ctx context.Context, processes []*Process) error {
@@ -169,8 +175,8 @@ func (c *Cluster) Stop() {
 	for _, company := range c.Companies {
 		stops.Go(func() {
 			company.Replica.Stop()
-			for _, issuer := range company.Issuers {
-				issuer.Stop()
+			for _, process := range slices.Concat(company.Issuers, company.Gateways) {
+				process.Stop()
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"errors"
 	"net"
 	"path/filepath"
 	"slices"
@@ -27,11 +28,14 @@ type Company struct {
 	Issuers         []*Process
 	IssuerAddresses config.AddressList
 
+	Gateways         []*Process
+	GatewayAddresses config.AddressList
+
 	Replica, Issuer *Process
 }
 
-// newCompany places the replica on the first of hosts, and the issuers on each in turn.
-func newCompany(clusterDirectory string, hosts []string, basePort, index, issuerCount int, options Options) *Company {
+// newCompany places the replica on the first of hosts, and the issuers and gateways on each in turn.
+func newCompany(clusterDirectory string, hosts []string, basePort, index int, settings manifest, options Options) *Company {
 	host := hosts[0]
 	name := formatCompanyName(index)
 	directory := filepath.Join(clusterDirectory, name)
@@ -64,7 +68,7 @@ func newCompany(clusterDirectory string, hosts []string, basePort, index, issuer
 		}
 	}
 	company.Replica = newProcess("replica", "replica", company.ClientAddress)
-	for issuerIndex := range issuerCount {
+	for issuerIndex := range settings.getIssuerCount() {
 		listenOffset, metricsOffset := getIssuerPortOffsets(issuerIndex)
 		host := hosts[issuerIndex%len(hosts)]
 		issuer := newProcess("issuer", formatIssuerName(issuerIndex), formatAddress(host, basePort, index, listenOffset))
@@ -72,11 +76,21 @@ func newCompany(clusterDirectory string, hosts []string, basePort, index, issuer
 		company.Issuers, company.IssuerAddresses = append(company.Issuers, issuer), append(company.IssuerAddresses, issuer.listenAddress)
 	}
 	company.Issuer = company.Issuers[0]
+	for gatewayIndex, ports := range assignGatewayPorts(hosts, settings.getIssuerCount(), settings.GatewayCount) {
+		gateway := newProcess("gateway", formatGatewayName(gatewayIndex), formatAddress(ports.host, basePort, index, ports.listenOffset))
+		if ports.metricsOffset >= 0 {
+			gateway.metricsAddress = formatAddress(ports.host, basePort, index, ports.metricsOffset)
+		}
+		company.Gateways = append(company.Gateways, gateway)
+		company.GatewayAddresses = append(company.GatewayAddresses, gateway.listenAddress)
+	}
 	return company
 }
 
-// GetProcesses returns the issuers, and then the replica.
-func (c *Company) GetProcesses() []*Process { return append(slices.Clone(c.Issuers), c.Replica) }
+// GetProcesses returns the issuers, the gateways, and then the replica.
+func (c *Company) GetProcesses() []*Process {
+	return append(slices.Concat(c.Issuers, c.Gateways), c.Replica)
+}
 
 func (c *Company) createDirectory(parameters *wire.Parameters, now time.Time) error {
 	options := provisioning.CompanyOptions{
@@ -93,7 +107,7 @@ func (c *Company) createDirectory(parameters *wire.Parameters, now time.Time) er
 	if err := provisioning.CreateCompany(c.Directory, options, now); err != nil {
 		return err
 	}
-	return c.configureIssuers(1)
+	return errors.Join(c.configureIssuers(1), c.configureGateways())
 }
 
 // buildMonitoring serves profiles beside the metrics, or else on the same port of loopback.

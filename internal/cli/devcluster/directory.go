@@ -30,9 +30,11 @@ type manifest struct {
 	RotationInterval config.Duration `toml:"rotation_interval"`
 	// IssuerCount is per company. Zero means 1.
 	IssuerCount int `toml:"issuer_count,omitempty"`
+	// GatewayCount is per company.
+	GatewayCount int `toml:"gateway_count,omitempty"`
 	// Hosts holds each company's host, or is empty if all are on loopback.
 	Hosts []string `toml:"hosts,omitempty"`
-	// SecondHosts, if not empty, holds the host of each company's second issuer.
+	// SecondHosts, if not empty, holds the host of each company's second issuer and gateway.
 	SecondHosts []string `toml:"second_hosts,omitempty"`
 	// AddedBasePorts holds the first port of each company from AddCompany.
 	AddedBasePorts []int `toml:"added_base_ports,omitempty"`
@@ -76,6 +78,7 @@ func loadManifest(directory string, options Options) (manifest, error) {
 	}
 	if stored.IsProvisioned {
 		stored.IssuerCount = max(stored.IssuerCount, options.IssuerCount)
+		stored.GatewayCount = max(stored.GatewayCount, options.GatewayCount)
 		return stored, stored.checkOptions(directory, options)
 	}
 	for index := range stored.ReplicaCount {
@@ -87,6 +90,7 @@ func loadManifest(directory string, options Options) (manifest, error) {
 		ReplicaCount:     cmp.Or(options.ReplicaCount, DefaultReplicaCount),
 		BasePort:         options.BasePort,
 		IssuerCount:      options.IssuerCount,
+		GatewayCount:     options.GatewayCount,
 		RotationInterval: config.Duration{Duration: cmp.Or(options.RotationInterval, DefaultRotationInterval)},
 	}, nil
 }
@@ -95,6 +99,7 @@ func (m manifest) checkOptions(directory string, options Options) error {
 	return errors.Join(
 		checkSetting("replica count", options.ReplicaCount, m.ReplicaCount, directory),
 		checkSetting("issuer count", options.IssuerCount, m.getIssuerCount(), directory),
+		checkSetting("gateway count", options.GatewayCount, m.GatewayCount, directory),
 		checkSetting("base port", options.BasePort, m.BasePort, directory),
 		checkSetting("rotation interval", options.RotationInterval, m.RotationInterval.Duration, directory),
 	)
@@ -133,7 +138,7 @@ func (m manifest) validate() error {
 	if m.RotationInterval.Duration < provisioning.MinRotationInterval {
 		return fmt.Errorf("%w: rotation interval is %s, expected at least %s", ErrInvalidOptions, m.RotationInterval, provisioning.MinRotationInterval)
 	}
-	return nil
+	return m.checkGatewayCount()
 }
 
 func formatCompanyName(index int) string { return fmt.Sprintf("org%d", index+1) }

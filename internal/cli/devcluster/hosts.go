@@ -46,6 +46,7 @@ func Provision(options Options, hosts []string, listenHost string) error {
 	for _, company := range cluster.Companies {
 		err = errors.Join(err,
 			company.EditIssuerConfig(func(issuer *config.Issuer) { replaceHost(&issuer.ListenAddress) }),
+			company.EditGatewayConfig(func(gateway *config.Gateway) { replaceHost(&gateway.ListenAddress) }),
 			company.EditReplicaConfig(func(replica *config.Replica) {
 				replaceHost(&replica.ClientListenAddress)
 				replaceHost(&replica.PeerListenAddress)

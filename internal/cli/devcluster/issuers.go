@@ -48,14 +48,15 @@ func (c *Company) configureIssuers(firstIndex int) error {
 	)
 }
 
-// addIssuers gives each company of an existing cluster the issuers that the stored manifest lacks.
-func (c *Cluster) addIssuers() error {
+// addProcesses gives each company of an existing cluster the issuers and gateways that the stored manifest lacks.
+func (c *Cluster) addProcesses() error {
 	stored, err := readManifest(c.Directory)
-	if err != nil || stored.getIssuerCount() == c.settings.getIssuerCount() {
+	isComplete := stored.getIssuerCount() == c.settings.getIssuerCount() && stored.GatewayCount == c.settings.GatewayCount
+	if err != nil || isComplete {
 		return err
 	}
 	for _, company := range c.Companies {
-		if err := company.configureIssuers(stored.getIssuerCount()); err != nil {
+		if err := errors.Join(company.configureIssuers(stored.getIssuerCount()), company.configureGateways()); err != nil {
 			return err
 		}
 	}

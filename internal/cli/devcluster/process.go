@@ -33,12 +33,12 @@ var (
 	ErrAlreadyRunning = errors.New("process is already running")
 )
 
-// Process is one replica or issuer, across its restarts. Its methods are safe for concurrent use; set
+// Process is one replica, issuer or gateway, across its restarts. Its methods are safe for concurrent use; set
 // its fields before Start.
 type Process struct {
 	// Name is like "org1/replica".
 	Name string
-	// Command is the binary and its arguments, by default: BINARY replica|issuer --config FILE.
+	// Command is the binary and its arguments, by default: BINARY replica|issuer|gateway --config FILE.
 	Command []string
 	// Environment holds NAME=VALUE entries in addition to the parent's.
 	Environment []string

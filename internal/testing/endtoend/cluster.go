@@ -38,6 +38,8 @@ type Options struct {
 	WorkloadCertificateLifetime time.Duration
 	// IssuerCount is per company, by default 1. KillIssuers and StartIssuers apply to the first.
 	IssuerCount int
+	// GatewayCount is per company.
+	GatewayCount int
 	// JWTLogins are the login rules of every issuer.
 	JWTLogins []config.JWTLogin
 }
@@ -62,6 +64,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 		Binary:           binary,
 		ReplicaCount:     ReplicaCount,
 		IssuerCount:      options.IssuerCount,
+		GatewayCount:     options.GatewayCount,
 		RotationInterval: options.RotationInterval,
 		EditParameters: func(parameters *wire.Parameters) {
 			if options.HasShortLog {

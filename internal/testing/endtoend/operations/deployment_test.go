@@ -54,7 +54,7 @@ func checkFileModes(t *testing.T, book *runbook) {
 
 // The Go runtime reports a panic and an exhausted heap with status 2, and the kernel's OOM killer sends SIGKILL.
 func TestUnitsRestartAfterEveryFailure(t *testing.T) {
-	for _, name := range []string{"heptad-replica.service", "heptad-issuer.service"} {
+	for _, name := range []string{"heptad-replica.service", "heptad-issuer.service", "heptad-gateway.service"} {
 		settings := regexp.MustCompile(`(?m)^(Restart|RestartPreventExitStatus|SuccessExitStatus|StartLimitIntervalSec)=.*`).FindAllString(readRepositoryFile(t, "deploy/"+name), -1)
 		require.ElementsMatch(t, []string{"Restart=on-failure", "StartLimitIntervalSec=0"}, settings, name)
 	}
@@ -66,6 +66,13 @@ func TestExampleConfigurationsLoad(t *testing.T) {
 	for name, load := range map[string]func(path string) (config.Monitoring, error){
 		"replica.toml": func(path string) (config.Monitoring, error) {
 			settings, err := config.LoadReplica(path)
+			if err != nil {
+				return config.Monitoring{}, err
+			}
+			return settings.Monitoring, nil
+		},
+		"gateway.toml": func(path string) (config.Monitoring, error) {
+			settings, err := config.LoadGateway(path)
 			if err != nil {
 				return config.Monitoring{}, err
 			}

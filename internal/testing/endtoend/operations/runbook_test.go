@@ -35,7 +35,7 @@ type company struct {
 	t               *testing.T
 	name, directory string
 	variables       map[string]string
-	// processes and metricsAddresses are indexed by role: replica or issuer.
+	// processes and metricsAddresses are indexed by role: replica, issuer or gateway.
 	processes        map[string]*devcluster.Process
 	metricsAddresses map[string]string
 }
@@ -75,9 +75,10 @@ func newCompany(t *testing.T, name string, basePort int) *company {
 		"COMPANY": name, "DIR": c.getPath("company"), "OFFLINE": c.getPath("offline"), "HEPTAD_CONFIG": c.getPath("company/client.toml"),
 		"REPLICA_HOME": c.getPath("heptad-replica"), "ISSUER_HOME": c.getPath("heptad-issuer"),
 		"CLIENT_ADDRESS": formatAddress(0), "PEER_ADDRESS": formatAddress(1), "ISSUER_ADDRESS": formatAddress(2),
+		"GATEWAY_ADDRESS": formatAddress(5), "GATEWAY_HOME": c.getPath("heptad-gateway"),
 	}
 	require.NoError(t, os.Mkdir(c.variables["OFFLINE"], 0o700))
-	for role := range c.metricsAddresses {
+	for _, role := range []string{"replica", "issuer", "gateway"} {
 		execStart := regexp.MustCompile(`(?m)^ExecStart=/usr/local/bin/(.*)$`).FindStringSubmatch(readRepositoryFile(t, "deploy/heptad-"+role+".service"))
 		require.NotNil(t, execStart)
 		process := &devcluster.Process{Name: name + "/" + role, LogPath: c.getPath(role + ".log"), PIDPath: c.getPath(role + ".pid")}
@@ -124,7 +125,7 @@ func (c *company) requireCommand(line string) string {
 func (c *company) runBlock(block string) (output string) {
 	c.t.Helper()
 	for line := range strings.SplitSeq(strings.NewReplacer("\\\n", "", " && ", "\n").Replace(block), "\n") {
-		match := regexp.MustCompile(`^systemctl (start|stop|restart) heptad-(replica|issuer)$`).FindStringSubmatch(line)
+		match := regexp.MustCompile(`^systemctl (start|stop|restart) heptad-(replica|issuer|gateway)$`).FindStringSubmatch(line)
 		if match == nil {
 			require.NotContains(c.t, line, "systemctl")
 			output = c.requireCommand(line)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/cli/devcluster/porttest"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
 )
 
@@ -24,7 +26,9 @@ func TestRunbook(t *testing.T) {
 		{"set-up", runSetUp},
 		{"file modes", checkFileModes},
 		{"rolling restart", runRollingRestart},
+		{"gateway", startGateway},
 		{"endpoints and alert rules", checkEndpoints},
+		{"revoked gateway", revokeGateway},
 		{"status with faults", checkStatusWithFaults},
 		{"stolen key", runStolenKey},
 		{"taken-over host", runTakenOverHost},
@@ -36,6 +40,22 @@ func TestRunbook(t *testing.T) {
 		step.run(t, book)
 	}
 	require.Empty(t, book.blocks, "blocks of docs/operations.md that no step runs")
+}
+
+func startGateway(t *testing.T, book *runbook) {
+	c := book.companies[0]
+	book.runNextBlock("Gateways", c)
+	c.metricsAddresses["gateway"] = porttest.ReserveAddress(t)
+	c.requireCommand(fmt.Sprintf(`echo 'metrics_address = "%s"' >> "$GATEWAY_HOME/gateway.toml"`, c.metricsAddresses["gateway"]))
+	c.runBlock("systemctl restart heptad-gateway")
+}
+
+func revokeGateway(_ *testing.T, book *runbook) {
+	c := book.companies[0]
+	book.runNextBlock("Gateways", c)
+	c.waitForPage("gateway", "/readyz", http.StatusServiceUnavailable, "0 links")
+	c.runBlock("systemctl stop heptad-gateway")
+	delete(c.metricsAddresses, "gateway")
 }
 
 func runSetUp(t *testing.T, book *runbook) {

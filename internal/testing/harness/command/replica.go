@@ -1,6 +1,7 @@
 package command
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 
@@ -13,23 +14,30 @@ import (
 
 // NewReplicaCommand returns the subcommand "replica".
 func NewReplicaCommand() *cobra.Command {
+	return runtimeconfig.Replica.AttachTo(newByzantineServerCommand("replica", config.LoadReplica, byzantine.RunReplica))
+}
+
+func newByzantineServerCommand[Config any](
+	role string, loadConfig func(path string) (Config, error),
+	runServer func(ctx context.Context, settings Config, logger *slog.Logger, controlPath string) error,
+) *cobra.Command {
 	var configPath, controlPath string
 	command := &cobra.Command{
-		Use:   "replica --config FILE --control-file FILE",
-		Short: "Run a replica that a workload's byzantine faults can make misbehave",
+		Use:   role + " --config FILE --control-file FILE",
+		Short: "Run a " + role + " that a workload's byzantine faults can make misbehave",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if configPath == "" || controlPath == "" {
 				return errors.New("--config and --control-file are required")
 			}
-			settings, err := config.LoadReplica(configPath)
+			settings, err := loadConfig(configPath)
 			if err != nil {
 				return err
 			}
-			return byzantine.RunReplica(command.Context(), settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)), controlPath)
+			return runServer(command.Context(), settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)), controlPath)
 		},
 	}
-	command.Flags().StringVar(&configPath, "config", "", "the replica's configuration `file`")
+	command.Flags().StringVar(&configPath, "config", "", "the "+role+"'s configuration `file`")
 	command.Flags().StringVar(&controlPath, "control-file", "", "write the loopback address that switches the mode to this `file`")
-	return runtimeconfig.Replica.AttachTo(command)
+	return command
 }

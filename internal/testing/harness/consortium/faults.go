@@ -3,6 +3,7 @@ package consortium
 import (
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 
 	"github.com/rivenmoor/heptad/internal/testing/harness/child"
@@ -21,12 +22,16 @@ const (
 
 // runIfLocal calls act if this machine runs the company's first process of this role.
 func (m *machine) runIfLocal(role fleet.Role, company int, act func(company int) error) error {
-	for _, next := range m.servers {
-		if next.Role == role && next.Company == company && next.Index == 0 {
-			return act(company)
-		}
+	if m.isLocal(role, company) {
+		return act(company)
 	}
 	return fault.ErrOtherMachine
+}
+
+func (m *machine) isLocal(role fleet.Role, company int) bool {
+	return slices.ContainsFunc(m.servers, func(next server) bool {
+		return next.Role == role && next.Company == company && next.Index == 0
+	})
 }
 
 func (m *machine) KillReplica(replica int) error {
@@ -118,7 +123,7 @@ func (m *machine) signalServers(site int, signal syscall.Signal) (serverCount in
 
 func (m *machine) ImpairLink(company int, definition workload.Fault) (child.Stop, error) {
 	if m.network == nil {
-		return func() (map[string]int, error) { return nil, nil }, nil
+		return stopWithoutEffect, nil
 	}
 	newImpairment := func() *wan.Impairment {
 		if definition.Mode == workload.ModeLoss {

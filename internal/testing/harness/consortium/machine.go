@@ -168,6 +168,10 @@ func (m *machine) startProcesses(ctx context.Context, companyCores [][]int) erro
 			err = m.startGenerator(ctx, placement)
 		case fleet.IssuerRole:
 			err = m.startServer(server{placement, company.Issuers[placement.Index]}, companyCores)
+		case fleet.GatewayRole:
+			if err = m.ConfigureGateway(placement.Company, placement.Index); err == nil {
+				err = m.startServer(server{placement, company.Gateways[placement.Index]}, companyCores)
+			}
 		case fleet.ReplicaRole:
 			if err = m.ConfigureReplica(placement.Company); err == nil {
 				err = m.startServer(server{placement, company.Replica}, companyCores)

@@ -80,6 +80,9 @@ var actions = map[workload.Action]action{
 	workload.SiteLoss: newSiteLossAction(),
 	workload.Link:     newChildAction(SiteCluster.ImpairLink),
 	workload.SlowDisk: {apply: slowDownDisk, undo: restoreDisk, condition: slowDisk},
+
+	workload.KillGateway:      newChildAction(GatewayCluster.KillGateway),
+	workload.ByzantineGateway: newChildAction(GatewayCluster.StartByzantineGateway),
 }
 
 func countEffect(err error) (int, error) {

@@ -19,6 +19,13 @@ type SiteCluster interface {
 	ImpairLink(replica int, fault workload.Fault) (child.Stop, error)
 }
 
+// GatewayCluster is a Cluster that supports the actions kill_gateway and byzantine_gateway. Each acts on the first
+// gateway of the replica's company, until its result is called.
+type GatewayCluster interface {
+	KillGateway(replica int, fault workload.Fault) (child.Stop, error)
+	StartByzantineGateway(replica int, fault workload.Fault) (child.Stop, error)
+}
+
 // DiskCluster is a Cluster that supports the action slow_disk.
 type DiskCluster interface {
 	// SetSlowDisk returns the number of syncs that were delayed since its previous call.

@@ -13,6 +13,7 @@ type Role string
 const (
 	ReplicaRole   Role = "replica"
 	IssuerRole    Role = "issuer"
+	GatewayRole   Role = "gateway"
 	GeneratorRole Role = "generator"
 )
 
@@ -26,6 +27,9 @@ const (
 	SecondZone
 	ZoneCount
 )
+
+// serverZones lists the zones between which a company's issuers and gateways alternate.
+var serverZones = [...]Zone{ReplicaZone, SecondZone}
 
 // Location is one zone of one company.
 type Location struct {
@@ -60,11 +64,16 @@ func ListPlacements(definition *workload.Workload) (placements []Placement) {
 	}
 	for company := range definition.ReplicaCount {
 		for index := range max(1, definition.IssuerCount) {
-			addPlacement(IssuerRole, index, Location{company, [...]Zone{ReplicaZone, SecondZone}[index%2]})
+			addPlacement(IssuerRole, index, Location{company, serverZones[index%len(serverZones)]})
 		}
 	}
 	for company := range definition.ReplicaCount {
 		addPlacement(ReplicaRole, 0, Location{company, ReplicaZone})
+	}
+	for company := range definition.ReplicaCount {
+		for index := range definition.GatewayCount {
+			addPlacement(GatewayRole, index, Location{company, serverZones[index%len(serverZones)]})
+		}
 	}
 	for index, share := range ListShares(definition) {
 		addPlacement(GeneratorRole, index, Location{share.Company, HomeZone})
@@ -73,4 +82,14 @@ func ListPlacements(definition *workload.Workload) (placements []Placement) {
 		}
 	}
 	return placements
+}
+
+// selectGateway returns the index of a client's preferred gateway: each of those in its site in turn, if it has any.
+func selectGateway(clientIndex, gatewayCount int, isInSecondSite bool) int {
+	firstIndex := 0
+	if isInSecondSite && gatewayCount > 1 {
+		firstIndex = 1
+	}
+	localCount := max(1, (gatewayCount-firstIndex+1)/len(serverZones))
+	return firstIndex + clientIndex%localCount*len(serverZones)
 }

@@ -89,6 +89,7 @@ type process struct {
 	// watcherCount is that of the whole fleet in the current phase.
 	watcherCount atomic.Int64
 	lastID       atomic.Uint64
+	clientCount  atomic.Int64
 	// isWritten is indexed by key.
 	isWritten []atomic.Bool
 	// load holds the arrival processes, and requests the operations that they and restarts have started.
@@ -187,6 +188,8 @@ func (p *process) allocateID() uint64 { return p.lastID.Add(1) }
 func (p *process) allocateWorkloadName() string { return fmt.Sprintf("workload%d", p.allocateID()) }
 
 // newClient returns a client without connections or caches. Every host and every new client is created here.
+// Clients prefer the gateways of this site in turn, and list one of the other site second.
 func (p *process) newClient() (*client.Client, error) {
-	return client.New(p.operator.GetClient().GetTrust(), client.Options{})
+	preferredIndex := selectGateway(int(p.clientCount.Add(1)), len(p.company.Gateways), p.IsStandby)
+	return client.New(p.operator.GetClient().GetTrust(), client.Options{GatewayAddresses: p.company.ListGatewaysFrom(preferredIndex)})
 }

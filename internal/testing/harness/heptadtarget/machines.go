@@ -21,6 +21,7 @@ func (s *system) buildClusterOptions(directory, binary string) devcluster.Option
 	return devcluster.Options{
 		Directory: directory, Binary: binary, OnExit: s.recordExit, EditParameters: s.editParameters,
 		ReplicaCount: s.Workload.ReplicaCount, IssuerCount: s.Workload.IssuerCount, RotationInterval: s.Workload.RotationInterval.Duration,
+		GatewayCount: s.Workload.GatewayCount,
 	}
 }
 

@@ -32,6 +32,8 @@ type CompanyFigures struct {
 	CPUCores          map[string]float64 `json:"cpu_cores,omitempty"`
 	GeneratorCPUCores float64            `json:"generator_cpu_cores,omitempty"`
 	HarnessCPUCores   float64            `json:"harness_cpu_cores,omitempty"`
+	// GatewayCPUCores is the gateways' part of CPUCores.
+	GatewayCPUCores map[string]float64 `json:"gateway_cpu_cores,omitempty"`
 	// LatencyByCompany is omitted in the timeline.
 	LatencyByClass   map[string]ClassLatency            `json:"latency_by_class,omitempty"`
 	LatencyByCompany map[string]map[string]ClassLatency `json:"latency_by_company,omitempty"`
@@ -69,8 +71,8 @@ func (r *Report) addFleetVerdicts(prefix string, figures CompanyFigures, expect 
 
 // writeTable writes one row for each company.
 func (f CompanyFigures) writeTable(output io.Writer, title string, stealCores float64) {
-	fmt.Fprintf(output, "%s: worst share %.3f%%; cores: hosts %.1f, harness %.1f, steal %.2f\n%-5s %5s %6s",
-		title, 100*f.DeadlineShare.Worst, f.GeneratorCPUCores, f.HarnessCPUCores, stealCores, "", "cores", "Mbit/s")
+	fmt.Fprintf(output, "%s: worst share %.3f%%; cores: hosts %.1f, harness %.1f, steal %.2f\n%-5s %5s %8s %6s",
+		title, 100*f.DeadlineShare.Worst, f.GeneratorCPUCores, f.HarnessCPUCores, stealCores, "", "cores", "gateways", "Mbit/s")
 	for class := range history.ClassCount {
 		fmt.Fprintf(output, " | %13s %5s %5s %5s", class.String()+"%", "floor", "p50", "p99")
 	}
@@ -85,7 +87,7 @@ func (f CompanyFigures) writeTable(output io.Writer, title string, stealCores fl
 		if rate, isMeasured := f.EgressMbitPerSecond[name]; isMeasured {
 			egress = formatRounded(&rate)
 		}
-		fmt.Fprintf(output, "\n%-5s %5.2f %6s", name, f.CPUCores[name], egress)
+		fmt.Fprintf(output, "\n%-5s %5.2f %8.2f %6s", name, f.CPUCores[name], f.GatewayCPUCores[name], egress)
 		for class := range history.ClassCount {
 			latency, share := f.LatencyByCompany[name][class.String()], "-"
 			if latency.Count > 0 {

@@ -90,6 +90,7 @@ func (t *intervalTally) buildFigures(stallsMs [history.ClassCount][]int32) Compa
 func (t *FleetTally) addUsageFigures(figures *CompanyFigures, start, end time.Duration) monitor.Interval {
 	total := monitor.Interval{Replicas: make([]monitor.Usage, t.definition.ReplicaCount)}
 	figures.CPUCores, figures.EgressMbitPerSecond = map[string]float64{}, map[string]float64{}
+	figures.GatewayCPUCores = map[string]float64{}
 	firstSecond, endSecond := int(start/time.Second), int((end+time.Second-1)/time.Second)
 	for _, machine := range t.machines {
 		usage := machine.SelectInterval(start, end)
@@ -104,6 +105,9 @@ func (t *FleetTally) addUsageFigures(figures *CompanyFigures, start, end time.Du
 				continue
 			}
 			figures.CPUCores[fleet.FormatCompanyName(placement.Company)] += process.CPUCores
+			if placement.Role == fleet.GatewayRole {
+				figures.GatewayCPUCores[fleet.FormatCompanyName(placement.Company)] += process.CPUCores
+			}
 			if placement.Role == fleet.ReplicaRole {
 				total.Replicas[placement.Company] = process
 			}

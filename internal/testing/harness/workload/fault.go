@@ -105,7 +105,7 @@ var actionSyntaxes = map[Action]actionSyntax{
 	Link:             {requiresTarget: true, allowsDuration: true, modes: []string{ModeLoss, ModeBandwidth}},
 	SlowDisk:         {requiresTarget: true, allowsDuration: true},
 	KillGateway:      {requiresTarget: true, allowsDuration: true},
-	ByzantineGateway: {requiresTarget: true, allowsDuration: true},
+	ByzantineGateway: {requiresTarget: true, allowsDuration: true, modes: append([]string{""}, ByzantineGatewayModes...)},
 }
 
 func (f *Fault) validate(replicaCount int, runDuration time.Duration) error {

@@ -23,7 +23,7 @@ const (
 )
 
 const (
-	maxGatewayCount = 16
+	maxGatewayCount = 8
 	maxLoginRate    = 100_000
 	// maxDeadlineMs is the timeout of a request.
 	maxDeadlineMs = 10_000
@@ -90,6 +90,15 @@ func (w *Workload) GetCompanyShares() []float64 {
 func (f *Fault) IsPacketFault() bool {
 	return f.Action == Link || f.Action == Partition || f.Action == Heal
 }
+
+// Further modes of ByzantineGateway. ModeMixed, the default, draws one of the others, or none, for each packet.
+const (
+	ModeReorder = "reorder"
+	ModeMixed   = "mixed"
+)
+
+// ByzantineGatewayModes lists the modes of ByzantineGateway.
+var ByzantineGatewayModes = []string{ModeDrop, ModeDelay, ModeReplay, ModeReorder, ModeForge, ModeMixed}
 
 func isGatewayFault(fault Fault) bool {
 	return fault.Action == KillGateway || fault.Action == ByzantineGateway

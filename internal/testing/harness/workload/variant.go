@@ -9,10 +9,6 @@ import (
 	"time"
 )
 
-// ErrNoGateways reports a workload with gateways, which the product does not have.
-var ErrNoGateways = errors.New("this version of heptad has no gateway; " +
-	"pass --omit-gateways to run without gateway_count, kill_gateway and byzantine_gateway")
-
 // Variant describes how a run differs from its workload file. The zero value changes nothing.
 type Variant struct {
 	Seed      *uint64 `json:"seed,omitempty"`
@@ -59,11 +55,10 @@ func (s Source) BuildWorkload() (*Workload, error) {
 }
 
 func (w *Workload) applyFleetVariant(variant Variant, fleetScale, timeScale float64) error {
-	if w.GatewayCount > 0 && !variant.OmitsGateways {
-		return fmt.Errorf("gateway_count is %d, but %w", w.GatewayCount, ErrNoGateways)
-	}
 	w.DeadlinesMs = new(w.GetDeadlinesMs()) // IsFleet must not depend on what the variant removes.
-	w.GatewayCount, w.Faults = 0, slices.DeleteFunc(w.Faults, isGatewayFault)
+	if variant.OmitsGateways {
+		w.GatewayCount, w.Faults = 0, slices.DeleteFunc(w.Faults, isGatewayFault)
+	}
 	w.RandomFaults = nil // Its faults are drawn.
 	if err := getFirstError(
 		checkRange("--fleet-scale", fleetScale, 1e-6, 1000), checkRange("--time-scale", timeScale, 1e-6, 1000),

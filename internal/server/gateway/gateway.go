@@ -1,0 +1,106 @@
+// Package gateway is the process of `heptad gateway`: its files, its listener and its monitoring.
+// Package gatewaynet copies the packets.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/network/acceptor"
+	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
+	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/server/monitoring"
+)
+
+const (
+	hostAuthenticationTimeout = 10 * time.Second
+	maxUnauthenticatedHosts   = 4096
+	// reservedFileCount is kept from hosts, for the connections of the links and for monitoring.
+	reservedFileCount = 4096
+)
+
+type server struct {
+	files     *fileSet
+	logger    *slog.Logger
+	network   *gatewaynet.Gateway
+	tlsConfig *tls.Config
+	limiter   transport.HandshakeLimiter
+
+	warningLimiter                       rate.Sometimes
+	handshakeCount, failedHandshakeCount atomic.Uint64
+}
+
+// Run serves until ctx ends, and then returns nil.
+func Run(ctx context.Context, settings *config.Gateway, logger *slog.Logger) error {
+	return RunWith(ctx, settings, logger, nil)
+}
+
+// RunWith is Run with gatewaynet.GatewayConfig.WrapSink.
+func RunWith(ctx context.Context, settings *config.Gateway, logger *slog.Logger, wrapSink func(channel.Sink) channel.Sink) error {
+	files, err := loadFileSet(settings, logger)
+	if err != nil {
+		return err
+	}
+	s := &server{
+		files: files, logger: logger,
+		network: gatewaynet.NewGateway(gatewaynet.GatewayConfig{
+			ClusterID: files.clusterID, GetMembers: files.members.Load, GetCredential: files.getCredential,
+			OnMembersChange: files.saveMembers, Addresses: settings.DialAddresses, Logger: logger, WrapSink: wrapSink,
+		}),
+		tlsConfig:      transport.NewServerConfig(transport.GatewayProtocol, files.getCertificate),
+		limiter:        transport.NewHandshakeLimiter(runtime.GOMAXPROCS(0) / 2),
+		warningLimiter: rate.Sometimes{Interval: 10 * time.Second},
+	}
+	listener, err := net.Listen("tcp", settings.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen_address: %w", err)
+	}
+	defer listener.Close()
+	stopMonitoring, err := monitoring.Start(settings.Monitoring, s.buildMonitoredProcess(), logger)
+	if err != nil {
+		return err
+	}
+	defer stopMonitoring()
+	logger.Info("gateway is listening", "company", settings.Company, "address", listener.Addr().String(),
+		"cluster_id", files.clusterID.String())
+
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	fileLimit := transport.GetFileLimit()
+	hosts := &acceptor.Acceptor{
+		Listener: listener, MaxUnauthenticated: maxUnauthenticatedHosts, MaxOpen: max(fileLimit/2, fileLimit-reservedFileCount),
+		Timeout: hostAuthenticationTimeout, LogWarning: s.logWarning,
+	}
+	workers.Go(func() { s.network.Run(ctx) })
+	workers.Go(func() { hosts.Run(ctx, s.serveHost) })
+	return files.pollFiles(ctx)
+}
+
+func (s *server) serveHost(_ context.Context, accepted *acceptor.Conn) {
+	conn, err := transport.Accept(accepted.HandshakeContext, accepted.TCP, s.tlsConfig, s.limiter, gatewaynet.HostOptions)
+	if err != nil {
+		s.failedHandshakeCount.Add(1)
+		s.logger.Debug("a host's handshake failed", "error", err)
+		return
+	}
+	defer conn.Close()
+	s.handshakeCount.Add(1)
+	s.network.ServeHost(conn, accepted.EndAuthentication)
+}
+
+func (s *server) logWarning(message string, attributes ...any) {
+	s.warningLimiter.Do(func() { s.logger.Warn(message, attributes...) })
+}

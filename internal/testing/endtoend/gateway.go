@@ -1,0 +1,78 @@
+package endtoend
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/cli/devcluster"
+	"github.com/rivenmoor/heptad/internal/cli/devcluster/porttest"
+	"github.com/rivenmoor/heptad/internal/config"
+)
+
+// BlockEmbeddedGateways makes every replica unreachable for a member's issuer and for its operator's later
+// sessions, so that an answer proves the use of gateway_address.
+func (c *Cluster) BlockEmbeddedGateways(member int) {
+	c.t.Helper()
+	closedAddress, addresses := porttest.ReserveAddress(c.t), map[string]string{}
+	for _, company := range c.Companies {
+		addresses[company.Name] = closedAddress
+	}
+	company := c.Companies[member]
+	require.NoError(c.t, company.EditClientConfig(func(client *config.Client) { client.DialAddresses = addresses }))
+	require.NoError(c.t, company.EditIssuerConfig(func(issuer *config.Issuer) { issuer.DialAddresses = addresses }))
+	company.Issuer.Stop()
+	c.StartIssuers(member)
+}
+
+// FetchGatewayPage returns a page from a gateway's metrics_address, and an error unless its status is 200.
+func FetchGatewayPage(gateway *devcluster.Process, path string) (string, error) {
+	settings, err := config.LoadGateway(gateway.ConfigPath)
+	if err != nil {
+		return "", err
+	}
+	response, err := (&http.Client{Timeout: OperationTimeout}).Get("http://" + settings.MetricsAddress + path)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s: %s: %s: %s", gateway.Name, path, response.Status, body)
+	}
+	return string(body), err
+}
+
+// SumGatewayMetric returns the sum of all series of the metric heptad_gateway_NAME.
+func SumGatewayMetric(gateway *devcluster.Process, name string) (sum float64, err error) {
+	page, err := FetchGatewayPage(gateway, "/metrics")
+	for line := range strings.Lines(page) {
+		series, text, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if metric, _, _ := strings.Cut(series, "{"); metric == "heptad_gateway_"+name {
+			value, err := strconv.ParseFloat(text, 64)
+			if err != nil {
+				return 0, err
+			}
+			sum += value
+		}
+	}
+	return sum, err
+}
+
+// WaitForGatewayLinks waits until each gateway has links to exactly expectedCount voters.
+func (c *Cluster) WaitForGatewayLinks(expectedCount int, gateways ...*devcluster.Process) {
+	c.t.Helper()
+	for _, gateway := range gateways {
+		WaitUntil(c.t, func() error {
+			linkCount, err := SumGatewayMetric(gateway, "member_linked")
+			if err == nil && int(linkCount) != expectedCount {
+				err = fmt.Errorf("%s has %v links, expected %d", gateway.Name, linkCount, expectedCount)
+			}
+			return err
+		})
+	}
+}
