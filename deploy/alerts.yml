@@ -1,5 +1,5 @@
 # Prometheus alert rules for one company. They expect the scrape jobs heptad-replica, heptad-issuer, heptad-gateway and heptad-agent.
-# With scrape and evaluation intervals of 5 s, a lying member is named within 30 s.
+# The scrape interval must be at most 1 minute. With scrape and evaluation intervals of 5 s, a lying member is named within 30 s.
 groups:
   - name: heptad
     rules:
@@ -28,7 +28,7 @@ groups:
         annotations:
           summary: "One more fault stops the cluster."
       - alert: HeptadLogStalled
-        expr: changes(heptad_replica_executed_sequence[1m]) == 0
+        expr: changes(heptad_replica_executed_sequence[3m]) == 0 and count_over_time(heptad_replica_executed_sequence[3m]) > 1
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -60,7 +60,7 @@ groups:
         annotations:
           summary: "{{ $labels.member }} gave your agents provably false answers. Treat its host as taken over."
       - alert: HeptadMemberLate
-        expr: count by (member) (increase(heptad_agent_member_late_answers_total[1m]) > 0) > scalar(count(heptad_agent_last_member_check_timestamp_seconds)) / 2
+        expr: count by (member) (increase(heptad_agent_member_late_answers_total[3m]) > 0) > scalar(count(heptad_agent_last_member_check_timestamp_seconds)) / 2
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -46,7 +46,8 @@ auth/jwt/login or auth/kubernetes/login, under the jwt_login rules of the issuer
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	newClientCommand(command, func(call *invocation) error {
 		agentConfig.ClientConfigPath, agentConfig.Timeout = call.configPath, call.timeout
-		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
+		logger, stopLog := startServerLog(command, logLevel, false)
+		defer stopLog()
 		var previous *agent.Agent
 		return call.runForEachCluster(command.Context(), func(ctx context.Context) error {
 			server, err := agent.ListenAfter(ctx, previous, agentConfig, logger)

@@ -33,3 +33,15 @@ func TestReturnWithNewRootKeepsListedAddresses(t *testing.T) {
 		require.Equal(t, []string{expectedHost + ":1", expectedHost + ":2"}, []string{parsed.Member.ClientAddress, parsed.Member.PeerAddress})
 	}
 }
+
+func TestCommandsRefuseAnAddressThatOthersCannotDial(t *testing.T) {
+	for _, address := range []string{":7400", "0.0.0.0:7400", "[::]:7400", " a.example:7400", "a.example:0"} {
+		err := provisioning.CreateCompany(filepath.Join(t.TempDir(), "org1"), provisioning.CompanyOptions{
+			Name: "org1", TrustDomain: "org1.example", ClientAddress: address, PeerAddress: "[::1]:2", IssuerAddress: "localhost:3",
+			Parameters: membership.NewParameters(time.Hour),
+		}, time.Now())
+		require.ErrorIs(t, err, provisioning.ErrInvalidOptions, address)
+		require.ErrorContains(t, provisioning.CheckMemberAddresses("a.example:1", address), "peer address")
+	}
+	require.NoError(t, provisioning.CheckMemberAddresses("a.example:1", "[::1]:2"))
+}

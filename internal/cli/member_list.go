@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
 )
 
@@ -140,6 +141,9 @@ func newSetAddressCommand() *cobra.Command {
 	addRequiredFlag(command, &clientAddress, "client-address", "`HOST:PORT` for clients")
 	addRequiredFlag(command, &peerAddress, "peer-address", "`HOST:PORT` for the other replicas")
 	return newChangeCommand(command, func(call *invocation) (client.ClusterChange, error) {
+		if err := provisioning.CheckMemberAddresses(clientAddress, peerAddress); err != nil {
+			return client.ClusterChange{}, usageError{err}
+		}
 		return client.NewAddressChange(call.arguments[0], clientAddress, peerAddress), nil
 	})
 }

@@ -3,10 +3,14 @@ package cli
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/rivenmoor/heptad/internal/base/logqueue"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/server/issuer"
 	"github.com/rivenmoor/heptad/internal/server/replica"
@@ -47,20 +51,30 @@ func newServerCommand[Config any](loadConfig func(path string) (Config, error), 
 		if err != nil {
 			return newConfigError(err)
 		}
-		var handler slog.Handler
-		switch options := (&slog.HandlerOptions{Level: logLevel}); *logFormat {
-		case "json":
-			handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
-		case "text":
-			handler = slog.NewTextHandler(command.ErrOrStderr(), options)
-		default:
+		if *logFormat != "json" && *logFormat != "text" {
 			return newUsageError("--log-format is %q, expected json or text", *logFormat)
 		}
-		err = runServer(command.Context(), serverConfig, slog.New(handler))
+		// systemd takes SIGHUP for a clean exit, and would leave the server down.
+		signal.Ignore(syscall.SIGHUP)
+		logger, stopLog := startServerLog(command, logLevel, *logFormat == "json")
+		defer stopLog()
+		err = runServer(command.Context(), serverConfig, logger)
 		if errors.Is(err, config.ErrInvalid) {
 			return newConfigError(err)
 		}
 		return err
 	}
 	return command
+}
+
+// startServerLog returns a logger on standard error, whose reader may block or exit without stopping the server.
+func startServerLog(command *cobra.Command, level slog.Level, isJSON bool) (logger *slog.Logger, stop func()) {
+	signal.Ignore(syscall.SIGPIPE)
+	options := &slog.HandlerOptions{Level: level}
+	return logqueue.StartLogger(command.ErrOrStderr(), func(output io.Writer) slog.Handler {
+		if isJSON {
+			return slog.NewJSONHandler(output, options)
+		}
+		return slog.NewTextHandler(output, options)
+	})
 }

@@ -3,6 +3,9 @@ package config
 import (
 	"errors"
 	"fmt"
+	"net"
+	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -52,6 +55,24 @@ func (l AddressList) CheckAddresses() error {
 		if slices.Index(l, address) != index {
 			return fmt.Errorf("%q is listed twice", address)
 		}
+	}
+	return nil
+}
+
+var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,253}$`)
+
+// CheckAdvertisedAddress is CheckAddress for an address that other machines dial. It refuses the forms that only a listener can use.
+func CheckAdvertisedAddress(address string) error {
+	if err := CheckAddress(address); err != nil {
+		return err
+	}
+	host, port, _ := net.SplitHostPort(address) // CheckAddress has parsed it.
+	isDialable := hostNamePattern.MatchString(host)
+	if ip, err := netip.ParseAddr(host); err == nil {
+		isDialable = !ip.Unmap().IsUnspecified() && !ip.IsMulticast() && ip.Zone() == ""
+	}
+	if !isDialable || strings.Trim(port, "0") == "" {
+		return fmt.Errorf("got %q, expected the HOST:PORT at which other machines reach the server", address)
 	}
 	return nil
 }

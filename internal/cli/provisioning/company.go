@@ -49,16 +49,26 @@ type CompanyOptions struct {
 	Parameters *wire.Parameters
 }
 
+// CheckMemberAddresses refuses addresses that must not enter a member list, whose correction needs a quorum.
+func CheckMemberAddresses(clientAddress, peerAddress string) error {
+	if err := config.CheckAdvertisedAddress(clientAddress); err != nil {
+		return fmt.Errorf("client address: %w", err)
+	}
+	if err := config.CheckAdvertisedAddress(peerAddress); err != nil {
+		return fmt.Errorf("peer address: %w", err)
+	}
+	return nil
+}
+
 func (o CompanyOptions) validate() error {
 	if err := membership.CheckMemberName(o.Name); err != nil {
 		return err
 	}
-	for _, field := range [][2]string{
-		{"client address", o.ClientAddress}, {"peer address", o.PeerAddress}, {"issuer address", o.IssuerAddress},
-	} {
-		if err := config.CheckAddress(field[1]); err != nil {
-			return fmt.Errorf("%s: %w", field[0], err)
-		}
+	if err := CheckMemberAddresses(o.ClientAddress, o.PeerAddress); err != nil {
+		return err
+	}
+	if err := config.CheckAdvertisedAddress(o.IssuerAddress); err != nil {
+		return fmt.Errorf("issuer address: %w", err)
 	}
 	if interval := time.Duration(o.Parameters.GetRotationIntervalNs()); interval < MinRotationInterval || interval > year {
 		return fmt.Errorf("rotation interval is %s, expected %s to %s", interval, MinRotationInterval, year)

@@ -2,7 +2,6 @@ package connpool
 
 import (
 	"context"
-	"net"
 
 	"github.com/rivenmoor/heptad/internal/core/router"
 	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
@@ -36,7 +35,7 @@ func (p *Pool) connectGateway(ctx context.Context, dial *router.Dial) (*transpor
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	tcp, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+	tcp, err := transport.DialTCP(ctx, address, connectTimeout)
 	if err != nil {
 		return nil, err
 	}

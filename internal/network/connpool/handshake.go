@@ -72,7 +72,7 @@ func (p *Pool) connectMember(dial clientcore.Dial, address string) handshake {
 
 func (p *Pool) runHandshake(ctx context.Context, dial clientcore.Dial, address string) handshake {
 	startTime := time.Now()
-	tcp, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+	tcp, err := transport.DialTCP(ctx, address, connectTimeout)
 	if err != nil {
 		return handshake{err: err}
 	}

@@ -140,7 +140,7 @@ func (c *Conn) GetProtocol() Protocol { return Protocol(c.tls.ConnectionState().
 
 // Dial connects to address and completes the handshake. ctx bounds both, and nothing afterwards.
 func Dial(ctx context.Context, address string, config *tls.Config, options Options) (*Conn, error) {
-	tcp, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+	tcp, err := DialTCP(ctx, address, 0)
 	if err != nil {
 		return nil, err
 	}

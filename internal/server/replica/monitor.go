@@ -24,8 +24,6 @@ const (
 	infoLogBurst       = 20
 	warningLogInterval = 10 * time.Second
 	warningLogBurst    = 3
-	// maxQueuedLogRecords keeps a blocked log output from blocking the node loop.
-	maxQueuedLogRecords = 256
 )
 
 type logLimit struct {
@@ -36,10 +34,10 @@ type logLimit struct {
 // monitor counts and logs events for operators. Counter names and log messages come from a
 // fixed set, never from a message's content, which bounds both maps.
 type monitor struct {
+	// logger must not block, because the node loop calls it; see package logqueue.
 	logger    *slog.Logger
 	members   *memberTracker
 	startTime time.Time
-	records   chan slog.Record
 
 	handshakeCount        atomic.Uint64
 	clientConnectionCount atomic.Int64
@@ -48,10 +46,9 @@ type monitor struct {
 	diskFullTimeNs atomic.Int64
 	instruments
 
-	mutex        sync.Mutex
-	counters     map[string]uint64
-	logLimits    map[string]*logLimit
-	isLogStopped bool
+	mutex     sync.Mutex
+	counters  map[string]uint64
+	logLimits map[string]*logLimit
 }
 
 var refusalCounterNames = func() map[wire.RefusalReason]string {
@@ -67,28 +64,9 @@ func newMonitor(logger *slog.Logger, members *memberTracker) *monitor {
 		logger:      logger,
 		members:     members,
 		startTime:   time.Now(),
-		records:     make(chan slog.Record, maxQueuedLogRecords),
 		counters:    map[string]uint64{},
 		logLimits:   map[string]*logLimit{},
 		instruments: newInstruments(),
-	}
-}
-
-// startLog passes queued records to the logger. The function that it returns writes the remaining
-// ones; later records are dropped.
-func (m *monitor) startLog() (stop func()) {
-	var writer sync.WaitGroup
-	writer.Go(func() {
-		for record := range m.records {
-			_ = m.logger.Handler().Handle(context.Background(), record) // A failed log has nowhere to be reported.
-		}
-	})
-	return func() {
-		m.mutex.Lock()
-		m.isLogStopped = true
-		close(m.records)
-		m.mutex.Unlock()
-		writer.Wait()
 	}
 }
 
@@ -172,7 +150,7 @@ func (m *monitor) logLimited(level slog.Level, message string, attributes ...any
 		}
 		m.logLimits[message] = limit
 	}
-	if m.isLogStopped || len(m.records) == cap(m.records) || !limit.limiter.Allow() {
+	if !limit.limiter.Allow() {
 		limit.suppressedCount++
 		return
 	}
@@ -182,5 +160,5 @@ func (m *monitor) logLimited(level slog.Level, message string, attributes ...any
 		record.Add("suppressed_count", limit.suppressedCount)
 		limit.suppressedCount = 0
 	}
-	m.records <- record // There is space, and m.mutex excludes other senders.
+	_ = m.logger.Handler().Handle(context.Background(), record) // A failed log has nowhere to be reported.
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -135,7 +134,7 @@ func (p *peerLinks) maintainLink(ctx context.Context, link *peerLink) {
 func (p *peerLinks) dialMember(ctx context.Context, link *peerLink) (*transport.Conn, error) {
 	members := p.members.Load()
 	entry := members.Members[link.member]
-	tcp, err := (&net.Dialer{Timeout: peerDialTimeout}).DialContext(ctx, "tcp", cmp.Or(p.dialAddresses[entry.Name], entry.PeerAddress))
+	tcp, err := transport.DialTCP(ctx, cmp.Or(p.dialAddresses[entry.Name], entry.PeerAddress), peerDialTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -162,7 +162,6 @@ func runOneNode(ctx context.Context, settings *config.Replica, logger *slog.Logg
 	})
 	defer r.issuer.Close()
 	r.positionQuery = r.issuer.NewPositionQuery()
-	defer r.monitor.startLog()()
 	stopMonitoring, err := monitoring.Start(settings.Monitoring, r.buildMonitoredProcess(), logger)
 	if err != nil {
 		return err

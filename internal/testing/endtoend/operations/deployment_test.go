@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -103,5 +104,15 @@ func TestExampleConfigurationsLoad(t *testing.T) {
 			_, err = loadEdited(`pprof_address = "` + host)
 			require.ErrorContains(t, err, "pprof_address: must be a loopback")
 		}
+	}
+}
+
+func TestAlertRangesHoldSeveralSamplesAtTheDefaultScrapeInterval(t *testing.T) {
+	ranges := regexp.MustCompile(`\[(\d+[smh])\]`).FindAllStringSubmatch(readRepositoryFile(t, "deploy/alerts.yml"), -1)
+	require.NotEmpty(t, ranges)
+	for _, match := range ranges {
+		duration, err := time.ParseDuration(match[1])
+		require.NoError(t, err)
+		require.Greater(t, duration, 2*time.Minute)
 	}
 }
