@@ -52,3 +52,15 @@ A model reviewer attacked the design above before it ran. It found no way to mak
 | A gateway that is slow from the start, passes only echoes, or impersonates a member without binding is never left | Left to the router's tests in the simulator |
 
 Splitting a host's channels among two gateways would make both wait for a quorum that neither sees. A gateway therefore waits for all but f of the routes that it has.
+
+## Long messages
+
+The first version queued full fragments in one FIFO per link, and had no separate queue on a host's connection. The guess was that the windows bound the queue, so its order would not matter. A model
+tester showed a congestion collapse in both places: a channel at the back saw no progress, moved, and sent its window again behind its own obsolete copy.
+Now the routes take turns, and a route's fragments end with it. One run each, on a busy machine:
+
+| Case | Direct connections | One FIFO | Turns |
+|---|---|---|---|
+| One put of 1 MiB, host link of 8 Mbit/s | 7.5 s | No result in 80 s | 8.4 s |
+| The same at 2 Mbit/s | 30 s | No result in 80 s | 54 s, with 13.5 MB sent for 7.4 |
+| 12 hosts repeat such puts for 40 s, site link of 100 Mbit/s | 72 puts | 35 puts, 10 timeouts, gateway of 1,456 MB | 69 puts, no error, 233 MB |

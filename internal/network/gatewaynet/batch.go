@@ -24,12 +24,12 @@ const (
 	batchBurstCount  = 4
 )
 
-// HostOptions are the limits of a host's connection at the gateway. Its queue holds the windows of all its channels.
-var HostOptions = transport.Options{MaxFrameBytes: maxBatchBytes, MaxQueuedBytes: 32 << 20}
+// HostOptions are the limits of a host's connection at the gateway.
+var HostOptions = transport.Options{MaxFrameBytes: maxBatchBytes, MaxQueuedBytes: 32 << 20, MaxBulkBytes: 2 * maxBatchBytes}
 
 // linkOptions are the limits of both ends of a link.
 var linkOptions = transport.Options{
-	MaxFrameBytes: wire.MaxReplicaMessageBytes, MaxQueuedBytes: 32 << 20, MaxBulkBytes: 128 << 20,
+	MaxFrameBytes: wire.MaxReplicaMessageBytes, MaxQueuedBytes: 32 << 20, MaxBulkBytes: 2 * maxBatchBytes,
 	KeepaliveInterval: 250 * time.Millisecond, IdleTimeout: 3 * time.Second,
 }
 
@@ -37,6 +37,7 @@ var linkOptions = transport.Options{
 type frameConn interface {
 	Queue(messages ...transport.Message) error
 	SendBulk(encoded []byte) error
+	WaitForBulkSpace(maxBytes int)
 	Flush()
 	ReadFrameInto(buffer []byte) ([]byte, error)
 	Close()
@@ -47,17 +48,18 @@ var batchBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // PacketConn sends and receives batches of packets. It implements channel.Sink, and drops what a full queue refuses.
 type PacketConn struct {
 	conn frameConn
-	// getRoundTrip is nil for a host's connection, which has neither pacing nor a queue for long messages.
+	// getRoundTrip is nil for a host's connection, which is not paced.
 	getRoundTrip func() time.Duration
 
 	mutex sync.Mutex
 	// batch is nil while no packet waits. bulk holds the fragments of long messages, which other packets overtake.
-	batch     *[]byte
-	bulk      []byte
-	hasQueued bool
-	pacer     quorum.Pacer
-	timer     *time.Timer
-	hasTimer  bool
+	batch         *[]byte
+	bulk          bulkQueue
+	isSendingBulk bool
+	hasQueued     bool
+	pacer         quorum.Pacer
+	timer         *time.Timer
+	hasTimer      bool
 }
 
 // NewHostConn returns either end of the connection between a host and a gateway.
@@ -68,14 +70,12 @@ func (c *PacketConn) QueuePacket(packet channel.Packet) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.hasQueued = true
-	if c.getRoundTrip != nil && packet.Kind == channel.RecordPacket && len(packet.Body) > channel.MaxFragmentBytes {
-		if c.bulk == nil {
-			c.bulk = make([]byte, 0, fullBatchBytes+1<<10)
-		}
-		if c.bulk = packet.Append(c.bulk); len(c.bulk) >= fullBatchBytes {
-			c.endBulk()
-		}
+	if packet.Kind == channel.RecordPacket && len(packet.Body) > channel.MaxFragmentBytes {
+		c.bulk.pushPacket(packet)
 		return
+	}
+	if packet.Kind == channel.ClosePacket {
+		c.bulk.dropRoute(packet.Address)
 	}
 	if c.batch == nil {
 		c.batch = batchBuffers.Get().(*[]byte)
@@ -94,11 +94,20 @@ func (c *PacketConn) endBatch() {
 	}
 }
 
-// endBulk ends the batch first, because an attachment must not follow the fragments of its route.
-func (c *PacketConn) endBulk() {
-	if c.endBatch(); c.bulk != nil {
-		_ = c.conn.SendBulk(c.bulk) // As in endBatch.
-		c.bulk = nil
+// sendBulk keeps the connection's own queue short, until no fragment waits.
+func (c *PacketConn) sendBulk() {
+	for {
+		c.conn.WaitForBulkSpace(maxBatchBytes)
+		c.mutex.Lock()
+		c.endBatch() // An attachment must not follow the fragments of its route.
+		batch := c.bulk.takeBatch()
+		c.isSendingBulk = batch != nil
+		c.mutex.Unlock()
+		if batch == nil {
+			return
+		}
+		c.conn.Flush()
+		_ = c.conn.SendBulk(batch) // It fails only on a closed connection.
 	}
 }
 
@@ -108,7 +117,11 @@ func (c *PacketConn) Flush() {
 	isDue := c.hasQueued && (c.getRoundTrip == nil || c.takeTurn())
 	if isDue {
 		c.hasQueued = false
-		c.endBulk()
+		c.endBatch()
+	}
+	if !c.bulk.isEmpty() && !c.isSendingBulk {
+		c.isSendingBulk = true
+		go c.sendBulk()
 	}
 	c.mutex.Unlock()
 	if isDue {
@@ -158,7 +171,11 @@ func (c *PacketConn) ReceiveBatches(handle func(packets []channel.Packet) error)
 		for len(batch) > 0 && err == nil {
 			var packet channel.Packet
 			packet, batch, err = channel.CutPacket(batch)
-			packets = append(packets, packet)
+			if packets = append(packets, packet); packet.Kind == channel.ClosePacket {
+				c.mutex.Lock()
+				c.bulk.dropRoute(packet.Address)
+				c.mutex.Unlock()
+			}
 		}
 		if err == nil {
 			err = handle(packets)

@@ -84,6 +84,9 @@ func (l *Link) Send(messages ...transport.Message) error {
 // SendBulk sends a large message without parity. Messages of Queue overtake it. It retains encoded and never blocks.
 func (l *Link) SendBulk(encoded []byte) error { return l.base.SendBulk(encoded) }
 
+// WaitForBulkSpace blocks while more than maxBytes of the messages of SendBulk are queued.
+func (l *Link) WaitForBulkSpace(maxBytes int) { l.base.WaitForBulkSpace(maxBytes) }
+
 // GetQueuedBytes returns the size of the messages of Queue that wait to be sent.
 func (l *Link) GetQueuedBytes() int { return l.base.GetQueuedBytes() + l.sender.getQueuedBytes() }
 

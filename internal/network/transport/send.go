@@ -165,6 +165,15 @@ func (c *Conn) WaitForSpace(maxBytes int) {
 	}
 }
 
+// WaitForBulkSpace blocks while more than maxBytes of bulk messages are queued.
+func (c *Conn) WaitForBulkSpace(maxBytes int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.queue.bulkBytes > maxBytes {
+		c.dequeued.Wait()
+	}
+}
+
 // Flush starts sending what is queued, and never blocks. The caller writes directly if nobody else
 // is writing; whatever the kernel does not take at once is left to a temporary goroutine.
 func (c *Conn) Flush() {

@@ -1,0 +1,55 @@
+package gatewaynet
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
+)
+
+// slowConn takes one bulk message per element of hasSpace.
+type slowConn struct {
+	frameConn
+	hasSpace    chan struct{}
+	bulk        chan []byte
+	smallLength int
+}
+
+func (c *slowConn) Queue(messages ...transport.Message) error {
+	c.smallLength += messages[0].SizeVT()
+	return nil
+}
+
+func (c *slowConn) SendBulk(encoded []byte) error {
+	c.bulk <- encoded
+	return nil
+}
+func (c *slowConn) WaitForBulkSpace(int) { <-c.hasSpace }
+func (*slowConn) Flush()                 {}
+
+func TestLongMessagesTakeTurnsAndEndWithTheirRoute(t *testing.T) {
+	slow := &slowConn{hasSpace: make(chan struct{}), bulk: make(chan []byte, 100)}
+	defer close(slow.hasSpace)
+	conn := &PacketConn{conn: slow}
+	receiveAddresses := func() (addresses []uint64) {
+		slow.hasSpace <- struct{}{}
+		for batch := <-slow.bulk; len(batch) > 0; {
+			packet, rest, err := channel.CutPacket(batch)
+			require.NoError(t, err)
+			batch, addresses = rest, append(addresses, packet.Address)
+		}
+		return addresses
+	}
+	for index := range uint64(30) {
+		conn.QueuePacket(channel.Packet{Kind: channel.RecordPacket, Address: index / 10, Body: make([]byte, channel.MaxRoutedBodyBytes)})
+	}
+	conn.Flush()
+	require.Equal(t, []uint64{0, 1, 2}, receiveAddresses())
+
+	conn.QueuePacket(channel.Packet{Kind: channel.ClosePacket, Address: 1})
+	conn.Flush()
+	require.Positive(t, slow.smallLength, "a small packet has waited for the long messages")
+	require.Equal(t, []uint64{0, 2, 0}, receiveAddresses())
+}

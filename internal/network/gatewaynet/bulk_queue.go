@@ -1,0 +1,69 @@
+package gatewaynet
+
+import "github.com/rivenmoor/heptad/internal/protocol/channel"
+
+const maxBulkQueueBytes = 128 << 20
+
+// routeQueue holds the encoded packets of one address.
+type routeQueue struct {
+	address uint64
+	packets [][]byte
+}
+
+// bulkQueue holds the full fragments that wait for a connection's bandwidth. The routes take turns, so every channel
+// sees progress, and a route that ends leaves nothing behind to delay its own retransmission.
+type bulkQueue struct {
+	routes    map[uint64]*routeQueue
+	turns     []*routeQueue
+	byteCount int
+}
+
+func (q *bulkQueue) isEmpty() bool { return q.byteCount == 0 }
+
+// pushPacket drops the packet if the queue is full.
+func (q *bulkQueue) pushPacket(packet channel.Packet) {
+	if q.byteCount >= maxBulkQueueBytes || len(q.turns) >= maxBulkQueueBytes/channel.MaxFragmentBytes {
+		return
+	}
+	route := q.routes[packet.Address]
+	if route == nil {
+		if route = (&routeQueue{address: packet.Address}); q.routes == nil {
+			q.routes = map[uint64]*routeQueue{}
+		}
+		q.routes[route.address], q.turns = route, append(q.turns, route)
+	}
+	encoded := packet.Append(nil)
+	route.packets, q.byteCount = append(route.packets, encoded), q.byteCount+len(encoded)
+}
+
+func (q *bulkQueue) dropRoute(address uint64) {
+	if route := q.routes[address]; route != nil {
+		for _, encoded := range route.packets {
+			q.byteCount -= len(encoded)
+		}
+		route.packets = nil
+		delete(q.routes, address)
+	}
+}
+
+// takeBatch returns nil if the queue is empty.
+func (q *bulkQueue) takeBatch() []byte {
+	if q.isEmpty() {
+		*q = bulkQueue{}
+		return nil
+	}
+	batch := make([]byte, 0, min(q.byteCount, fullBatchBytes+1<<10))
+	for !q.isEmpty() && len(batch) < fullBatchBytes {
+		route := q.turns[0]
+		if q.turns = q.turns[1:]; len(route.packets) == 0 {
+			continue
+		}
+		batch, q.byteCount, route.packets[0] = append(batch, route.packets[0]...), q.byteCount-len(route.packets[0]), nil
+		if route.packets = route.packets[1:]; len(route.packets) > 0 {
+			q.turns = append(q.turns, route)
+		} else {
+			delete(q.routes, route.address)
+		}
+	}
+	return batch
+}
