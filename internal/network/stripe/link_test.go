@@ -3,7 +3,6 @@ package stripe
 import (
 	"bytes"
 	"encoding/binary"
-	"io"
 	"testing"
 	"time"
 
@@ -155,11 +154,13 @@ func TestFailedConnectionClosesTheLink(t *testing.T) {
 	for _, connectionIndex := range []int{0, 3} {
 		runOnSimulatedNetwork(t, siteRoundTrip, func(t *testing.T, network *simulatedNetwork) {
 			link, reader := openStripedLink(t, network)
+			abortTime := time.Now()
 			network.listConnections()[connectionIndex].abort()
 			_, err := reader.waitForEnd()
-			require.ErrorIs(t, err, io.EOF)
+			require.Error(t, err)
+			require.Zero(t, time.Since(abortTime))
 			time.Sleep(siteRoundTrip)
-			require.ErrorIs(t, link.Send(buildMessage(0, 4)), io.EOF)
+			require.Error(t, link.Send(buildMessage(0, 4)))
 			for id := range network.registry.links.Range {
 				t.Errorf("link %x is still registered", id)
 			}

@@ -62,7 +62,8 @@ func (p *prober) recordReply(nonce probeNonce, now time.Time) {
 // also delays a probe, so one reply decides only if the kernel's measurement agrees. Behind a TCP proxy it does not.
 func (l *Link) runProbes() {
 	isKernelRoundTripLong := newSocketMonitor(l.base).readMinRoundTrip() > maxLocalRoundTrip
-	for replyCount := 0; ; {
+	// The first wait lets the other end upgrade its connection, which until then skips probes.
+	for replyCount, interval := 0, initialProbeInterval; l.sleepFor(interval); {
 		_ = l.base.SendControl(l.prober.buildProbe(time.Now())) // A failure is a timeout.
 		select {
 		case <-l.prober.replied:
@@ -74,12 +75,8 @@ func (l *Link) runProbes() {
 		if l.dial != nil && isReliable && l.GetRoundTrip() > maxLocalRoundTrip {
 			l.startAdapting()
 		}
-		interval := probeInterval
-		if replyCount < initialProbeCount {
-			interval = initialProbeInterval
-		}
-		if !l.sleepFor(interval) {
-			return
+		if replyCount >= initialProbeCount {
+			interval = probeInterval
 		}
 	}
 }
