@@ -131,6 +131,7 @@ func (c statusCollector) collectMember(sink metricSink, member int, entry *wire.
 		convertFlag(entry.Keys.GetAwaitedKey() != nil))
 	addGauge("revocation_deferred", "1 if an earlier release deferred the revocation of the member's key.", convertFlag(entry.HasDeferredRevocation))
 	addGauge("equivocated", "1 if this replica holds a proof of equivocation against the member.", convertFlag(c.proofs.hasProof(member)))
+	addGauge("stripes", "Connections beside the first in this replica's link to the member.", float64(c.links.getStatistics(member).StripeCount))
 	if peer.Status != nil {
 		offset := time.Unix(0, peer.Status.WallTimeNs).Sub(peer.StatusTime.Add(-peer.RoundTrip / 2))
 		addGauge("clock_offset_seconds", "The member's stated time minus this replica's.", offset.Seconds())

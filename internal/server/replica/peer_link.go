@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/network/stripe"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -33,13 +34,25 @@ const (
 	maxPeerBulkBytes   = 32 << 20
 )
 
+// messageSender is a stripe.Link, or the transport.Conn of a relay link.
+type messageSender interface {
+	Queue(messages ...transport.Message) error
+	Send(messages ...transport.Message) error
+	SendBulk(encoded []byte) error
+	Flush()
+	GetExporterValue() []byte
+	Close()
+}
+
+type peerConn struct{ messageSender }
+
 // peerLink is the connection on which this replica sends to one member.
 type peerLink struct {
 	member int
 	// isReachable ends the redial delay when the member has connected to this replica.
 	isReachable wakeup
-	conn        atomic.Pointer[transport.Conn] // Nil while disconnected.
-	mutex       sync.Mutex                     // Orders the bindings of one connection.
+	conn        atomic.Pointer[peerConn] // Nil while disconnected.
+	mutex       sync.Mutex               // Orders the bindings of one connection.
 	held        heldRequests
 }
 
@@ -103,9 +116,8 @@ func (p *peerLinks) maintainLink(ctx context.Context, link *peerLink) {
 	downTime := time.Now()
 	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
 		start := time.Now()
-		conn, err := p.dialMember(ctx, link)
+		conn, err := p.dialMember(ctx, link.member, p.buildOptions())
 		if err == nil {
-			p.monitor.handshakeCount.Add(1)
 			err = p.serveLink(ctx, link, conn)
 			if time.Since(start) > maxRedialDelay {
 				delay, downTime = minRedialDelay, time.Now()
@@ -131,42 +143,61 @@ func (p *peerLinks) maintainLink(ctx context.Context, link *peerLink) {
 	}
 }
 
-func (p *peerLinks) dialMember(ctx context.Context, link *peerLink) (*transport.Conn, error) {
+func (p *peerLinks) buildOptions() transport.Options {
+	maxFrameBytes := 0 // The receiver sends no message.
+	if p.serveRelayLink != nil {
+		maxFrameBytes = frontend.MaxRelayResponseBytes
+	}
+	return transport.Options{
+		MaxFrameBytes:     maxFrameBytes,
+		MaxQueuedBytes:    maxPeerQueuedBytes,
+		MaxBulkBytes:      maxPeerBulkBytes,
+		IdleTimeout:       peerIdleTimeout,
+		KeepaliveInterval: peerKeepaliveInterval,
+	}
+}
+
+// dialMember opens a link's base connection, or one of its stripes.
+func (p *peerLinks) dialMember(ctx context.Context, member int, options transport.Options) (*transport.Conn, error) {
 	members := p.members.Load()
-	entry := members.Members[link.member]
+	entry := members.Members[member]
 	tcp, err := transport.DialTCP(ctx, cmp.Or(p.dialAddresses[entry.Name], entry.PeerAddress), peerDialTimeout)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerHandshakeTimeout)
 	defer cancel()
-	maxFrameBytes := 0 // The receiver sends only keepalives.
-	if p.serveRelayLink != nil {
-		maxFrameBytes = frontend.MaxRelayResponseBytes
+	conn, err := transport.Connect(ctx, tcp, transport.NewClientConfig(transport.PeerProtocol, members, member), options)
+	if err == nil {
+		p.monitor.handshakeCount.Add(1)
 	}
-	return transport.Connect(ctx, tcp, transport.NewClientConfig(transport.PeerProtocol, members, link.member), transport.Options{
-		MaxFrameBytes:     maxFrameBytes,
-		MaxQueuedBytes:    maxPeerQueuedBytes,
-		MaxBulkBytes:      maxPeerBulkBytes,
-		IdleTimeout:       peerIdleTimeout,
-		KeepaliveInterval: peerKeepaliveInterval,
-	})
+	return conn, err
 }
 
-// serveLink returns why the connection ended.
-func (p *peerLinks) serveLink(ctx context.Context, link *peerLink, conn *transport.Conn) error {
-	defer context.AfterFunc(ctx, conn.Close)()
-	link.mutex.Lock()
-	p.sendBinding(conn)
-	link.conn.Store(conn)
-	link.mutex.Unlock()
+// serveLink returns why the link ended.
+func (p *peerLinks) serveLink(ctx context.Context, link *peerLink, base *transport.Conn) error {
 	defer link.conn.Store(nil)
-	link.sendHeldRequests()
 	if p.serveRelayLink != nil {
-		return p.serveRelayLink(conn, link.member)
+		defer context.AfterFunc(ctx, base.Close)()
+		p.publishConnection(link, base)
+		return p.serveRelayLink(base, link.member)
 	}
+	conn := stripe.UpgradeDialed(base, func(ctx context.Context, options transport.Options) (*transport.Conn, error) {
+		return p.dialMember(ctx, link.member, options)
+	})
+	defer context.AfterFunc(ctx, conn.Close)()
+	p.publishConnection(link, conn)
 	_, err := conn.ReadFrame()
 	return err
+}
+
+// publishConnection makes the binding the first message of conn.
+func (p *peerLinks) publishConnection(link *peerLink, conn messageSender) {
+	link.mutex.Lock()
+	p.sendBinding(conn)
+	link.conn.Store(&peerConn{conn})
+	link.mutex.Unlock()
+	link.sendHeldRequests()
 }
 
 // rebindAll sends the current credentials on every connection.
@@ -183,7 +214,7 @@ func (p *peerLinks) rebindAll() {
 	}
 }
 
-func (p *peerLinks) sendBinding(conn *transport.Conn) {
+func (p *peerLinks) sendBinding(conn messageSender) {
 	credentials := p.credentials.Load()
 	binding := membership.SignBinding(p.genesis.ClusterID, conn.GetExporterValue(), credentials.Channel, credentials.PeerSigning)
 	message := &wire.PeerMessage{Body: &wire.PeerMessage_Binding{Binding: binding}}
@@ -196,11 +227,21 @@ func (p *peerLinks) sendBinding(conn *transport.Conn) {
 }
 
 // getConnection returns nil for a member that is not connected, or an index that names no peer.
-func (p *peerLinks) getConnection(member int) *transport.Conn {
+func (p *peerLinks) getConnection(member int) *peerConn {
 	if member >= len(p.links) || p.links[member] == nil {
 		return nil
 	}
 	return p.links[member].conn.Load()
+}
+
+// getStatistics returns the totals of the current link to member, or zero if there is none.
+func (p *peerLinks) getStatistics(member int) stripe.Statistics {
+	if conn := p.getConnection(member); conn != nil {
+		if link, isLink := conn.messageSender.(*stripe.Link); isLink {
+			return link.GetStatistics()
+		}
+	}
+	return stripe.Statistics{}
 }
 
 // holdRequest ignores an index that names no peer.
@@ -216,7 +257,7 @@ func (p *peerLinks) holdRequest(member int, message *wire.PeerMessage) {
 func (p *peerLinks) sendMessages(envelopes []node.Envelope) {
 	var previous *wire.PeerMessage
 	var encoded []byte
-	var connBuffer [16]*transport.Conn
+	var connBuffer [16]*peerConn
 	conns := connBuffer[:0]
 	for _, envelope := range envelopes {
 		conn := p.getConnection(envelope.Member)

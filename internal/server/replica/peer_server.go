@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/network/acceptor"
+	"github.com/rivenmoor/heptad/internal/network/stripe"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -33,6 +35,7 @@ type peerServer struct {
 	*replica
 	tlsConfig *tls.Config
 	limiter   transport.HandshakeLimiter
+	registry  stripe.Registry
 }
 
 // computeUnboundPeerLimit leaves most descriptors that client connections cannot take to the disk and the bound peers.
@@ -69,6 +72,12 @@ func (s *peerServer) serveConnection(ctx context.Context, accepted *acceptor.Con
 	if err != nil {
 		return
 	}
+	if stripe.IsJoinRequest(frame) {
+		if err := s.registry.ServeStripe(conn, frame, accepted.EndAuthentication); err != nil && !errors.Is(err, stripe.ErrUnknownLink) {
+			s.monitor.recordRejection("K3", conn.GetRemoteAddress().String(), err)
+		}
+		return
+	}
 	binding, isRelay, err := s.verifyFirstMessage(conn, frame)
 	if err != nil {
 		s.monitor.recordRejection("K3", conn.GetRemoteAddress().String(), err)
@@ -81,11 +90,13 @@ func (s *peerServer) serveConnection(ctx context.Context, accepted *acceptor.Con
 		return
 	}
 	conn.SetMaxFrameBytes(wire.MaxPeerMessageBytes)
-	source := &peerSource{member: binding.Member, closeConnection: conn.Close}
+	link := s.registry.UpgradeAccepted(conn)
+	defer context.AfterFunc(ctx, link.Close)()
+	source := &peerSource{member: binding.Member, closeConnection: link.Close}
 	s.inbox.replaceSource(source, node.PeerBound{Member: binding.Member, Binding: binding, IsNewConnection: true})
 	s.links.links[binding.Member].isReachable.signal()
 	progress.source = source
-	s.receiveMessages(conn, source, progress)
+	s.receiveMessages(link, source, progress)
 }
 
 func (s *peerServer) verifyFirstMessage(conn *transport.Conn, frame []byte) (binding *membership.Binding, isRelay bool, err error) {
@@ -93,12 +104,12 @@ func (s *peerServer) verifyFirstMessage(conn *transport.Conn, frame []byte) (bin
 	if err != nil {
 		return nil, false, fmt.Errorf("%w: %w", membership.ErrInvalidBinding, err)
 	}
-	binding, err = s.verifyBinding(conn, cmp.Or(message.GetBinding(), message.GetRelayBinding()))
+	binding, err = s.verifyBinding(conn.GetExporterValue(), cmp.Or(message.GetBinding(), message.GetRelayBinding()))
 	return binding, message.GetRelayBinding() != nil, err
 }
 
-func (s *peerServer) verifyBinding(conn *transport.Conn, message *wire.Binding) (*membership.Binding, error) {
-	binding, err := s.members.Load().VerifyBinding(s.genesis.ClusterID, conn.GetExporterValue(), message, time.Now())
+func (s *peerServer) verifyBinding(exporterValue []byte, message *wire.Binding) (*membership.Binding, error) {
+	binding, err := s.members.Load().VerifyBinding(s.genesis.ClusterID, exporterValue, message, time.Now())
 	if err == nil && binding.Member == s.self {
 		return nil, fmt.Errorf("%w: it names this replica's own member", membership.ErrInvalidBinding)
 	}
@@ -106,7 +117,7 @@ func (s *peerServer) verifyBinding(conn *transport.Conn, message *wire.Binding) 
 }
 
 // receiveMessages runs until the connection ends. A bad message is counted and skipped.
-func (s *peerServer) receiveMessages(conn *transport.Conn, source *peerSource, progress *progressReporter) {
+func (s *peerServer) receiveMessages(conn *stripe.Link, source *peerSource, progress *progressReporter) {
 	// Verifying a LogResponse takes long, and the member's votes must not wait for it.
 	logResponses := make(chan *wire.PeerMessage, maxUndecodedLogResponses)
 	var decoder sync.WaitGroup
@@ -145,8 +156,8 @@ func (s *peerServer) receiveMessages(conn *transport.Conn, source *peerSource, p
 }
 
 // deliverBinding leaves the previous binding in force if the new one is invalid.
-func (s *peerServer) deliverBinding(conn *transport.Conn, source *peerSource, message *wire.Binding) {
-	binding, err := s.verifyBinding(conn, message)
+func (s *peerServer) deliverBinding(conn *stripe.Link, source *peerSource, message *wire.Binding) {
+	binding, err := s.verifyBinding(conn.GetExporterValue(), message)
 	if err == nil && binding.Member != source.member {
 		err = fmt.Errorf("%w: member=%d on the connection of member=%d", membership.ErrInvalidBinding, binding.Member, source.member)
 	}
