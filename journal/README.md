@@ -493,3 +493,4 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [891-primary-at-the-start-of-a-run](891-primary-at-the-start-of-a-run.md) | An issuer outage without a view change |
 | [900-pacemaker](900-pacemaker.md) | One pacemaker |
 | [930-one-fetcher](930-one-fetcher.md) | One fetcher |
+| [920-striped-links](920-striped-links.md) | Striped links with parity |
