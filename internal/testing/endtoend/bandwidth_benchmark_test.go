@@ -47,6 +47,7 @@ func startLimitedCluster(b *testing.B, bitsPerSecond int) *limitedCluster {
 	c.WaitUntilServing(AllMembers...)
 	c.host = c.openNetworkSession(c.network)
 	PutValue(b, c.host, "org1/default/small", nil)
+	time.Sleep(5 * time.Second) // Behind a proxy, a link adds its stripes after 20 probes.
 	return c
 }
 
