@@ -494,3 +494,4 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [900-pacemaker](900-pacemaker.md) | One pacemaker |
 | [930-one-fetcher](930-one-fetcher.md) | One fetcher |
 | [920-striped-links](920-striped-links.md) | Striped links with parity |
+| [960-updates-of-open-reads](960-updates-of-open-reads.md) | A key that is being written is read in one round trip |

@@ -579,10 +579,11 @@ type ReadFrame struct {
 	Selection       []byte `protobuf:"bytes,4,opt,name=selection,proto3" json:"selection,omitempty"`                                     // The ascending indexes of the reads to answer, one byte each. Empty selects all.
 	IncludesResults bool   `protobuf:"varint,5,opt,name=includes_results,json=includesResults,proto3" json:"includes_results,omitempty"` // False asks only for statements.
 	// A concatenation of wire.RelayTicket. The replica passes the frame to some of these members (R8).
-	Tickets       []byte `protobuf:"bytes,6,opt,name=tickets,proto3" json:"tickets,omitempty"`
-	IsKeyCheck    bool   `protobuf:"varint,7,opt,name=is_key_check,json=isKeyCheck,proto3" json:"is_key_check,omitempty"` // Writes wait for the frame (S4), so it is scheduled and charged as a write.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tickets        []byte `protobuf:"bytes,6,opt,name=tickets,proto3" json:"tickets,omitempty"`
+	IsKeyCheck     bool   `protobuf:"varint,7,opt,name=is_key_check,json=isKeyCheck,proto3" json:"is_key_check,omitempty"`           // Writes wait for the frame (S4), so it is scheduled and charged as a write.
+	AcceptsUpdates bool   `protobuf:"varint,8,opt,name=accepts_updates,json=acceptsUpdates,proto3" json:"accepts_updates,omitempty"` // ReadUpdate messages may follow the first answer to the frame.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadFrame) Reset() {
@@ -664,6 +665,13 @@ func (x *ReadFrame) GetIsKeyCheck() bool {
 	return false
 }
 
+func (x *ReadFrame) GetAcceptsUpdates() bool {
+	if x != nil {
+		return x.AcceptsUpdates
+	}
+	return false
+}
+
 // Read is one query of one session.
 type Read struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -737,16 +745,18 @@ func (x *Read) GetThroughSequence() uint64 {
 
 // FrameAnswer is one member's evaluation of a frame, in one state.
 type FrameAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
-	EpochDigest   []byte                 `protobuf:"bytes,2,opt,name=epoch_digest,json=epochDigest,proto3" json:"epoch_digest,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"` // Of that state.
-	Selection     []byte                 `protobuf:"bytes,4,opt,name=selection,proto3" json:"selection,omitempty"`
-	Statements    []byte                 `protobuf:"bytes,5,opt,name=statements,proto3" json:"statements,omitempty"` // One wire.Statement per selected read.
-	Results       []byte                 `protobuf:"bytes,6,opt,name=results,proto3" json:"results,omitempty"`       // If requested, one encoded QueryResult per statement, each after its length as a varint.
-	Mac           []byte                 `protobuf:"bytes,7,opt,name=mac,proto3" json:"mac,omitempty"`               // Set unless the answer travels on the member's own connection to the client.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Member      uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	EpochDigest []byte                 `protobuf:"bytes,2,opt,name=epoch_digest,json=epochDigest,proto3" json:"epoch_digest,omitempty"`
+	Sequence    uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"` // Of that state.
+	Selection   []byte                 `protobuf:"bytes,4,opt,name=selection,proto3" json:"selection,omitempty"`
+	Statements  []byte                 `protobuf:"bytes,5,opt,name=statements,proto3" json:"statements,omitempty"` // One wire.Statement per selected read.
+	Results     []byte                 `protobuf:"bytes,6,opt,name=results,proto3" json:"results,omitempty"`       // If requested, one encoded QueryResult per statement, each after its length as a varint.
+	Mac         []byte                 `protobuf:"bytes,7,opt,name=mac,proto3" json:"mac,omitempty"`               // Set unless the answer travels on the member's own connection to the client.
+	// Unless zero, a ReadUpdate follows, and the member's updates cover the blocks through this one (R5).
+	UpdateSequence uint64 `protobuf:"varint,12,opt,name=update_sequence,json=updateSequence,proto3" json:"update_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FrameAnswer) Reset() {
@@ -828,6 +838,66 @@ func (x *FrameAnswer) GetMac() []byte {
 	return nil
 }
 
+func (x *FrameAnswer) GetUpdateSequence() uint64 {
+	if x != nil {
+		return x.UpdateSequence
+	}
+	return 0
+}
+
+// A further answer to the gets of a frame whose keys the block at answer.sequence has written (R5).
+type ReadUpdate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FrameNumber   uint64                 `protobuf:"varint,1,opt,name=frame_number,json=frameNumber,proto3" json:"frame_number,omitempty"`
+	Answer        *FrameAnswer           `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadUpdate) Reset() {
+	*x = ReadUpdate{}
+	mi := &file_heptad_v1_client_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadUpdate) ProtoMessage() {}
+
+func (x *ReadUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_client_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadUpdate.ProtoReflect.Descriptor instead.
+func (*ReadUpdate) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReadUpdate) GetFrameNumber() uint64 {
+	if x != nil {
+		return x.FrameNumber
+	}
+	return 0
+}
+
+func (x *ReadUpdate) GetAnswer() *FrameAnswer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
 // ReadReply holds the sender's answer and, for a frame with tickets, those of other members.
 type ReadReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -838,7 +908,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_heptad_v1_client_proto_msgTypes[7]
+	mi := &file_heptad_v1_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +920,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[7]
+	mi := &file_heptad_v1_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +933,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadReply) GetAnswers() []*FrameAnswer {
@@ -889,7 +959,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_heptad_v1_client_proto_msgTypes[8]
+	mi := &file_heptad_v1_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +971,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[8]
+	mi := &file_heptad_v1_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +984,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RelayRequest) GetHandle() uint64 {
@@ -970,7 +1040,7 @@ type RelayResponse struct {
 
 func (x *RelayResponse) Reset() {
 	*x = RelayResponse{}
-	mi := &file_heptad_v1_client_proto_msgTypes[9]
+	mi := &file_heptad_v1_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1052,7 @@ func (x *RelayResponse) String() string {
 func (*RelayResponse) ProtoMessage() {}
 
 func (x *RelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[9]
+	mi := &file_heptad_v1_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1065,7 @@ func (x *RelayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
 func (*RelayResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RelayResponse) GetHandle() uint64 {
@@ -1031,7 +1101,7 @@ type WatchRead struct {
 
 func (x *WatchRead) Reset() {
 	*x = WatchRead{}
-	mi := &file_heptad_v1_client_proto_msgTypes[10]
+	mi := &file_heptad_v1_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1113,7 @@ func (x *WatchRead) String() string {
 func (*WatchRead) ProtoMessage() {}
 
 func (x *WatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[10]
+	mi := &file_heptad_v1_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1126,7 @@ func (x *WatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRead.ProtoReflect.Descriptor instead.
 func (*WatchRead) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchRead) GetSession() uint32 {
@@ -1093,7 +1163,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_heptad_v1_client_proto_msgTypes[11]
+	mi := &file_heptad_v1_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1175,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[11]
+	mi := &file_heptad_v1_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1188,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Subscribe) GetSubscription() uint32 {
@@ -1153,7 +1223,7 @@ type Hints struct {
 
 func (x *Hints) Reset() {
 	*x = Hints{}
-	mi := &file_heptad_v1_client_proto_msgTypes[12]
+	mi := &file_heptad_v1_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1235,7 @@ func (x *Hints) String() string {
 func (*Hints) ProtoMessage() {}
 
 func (x *Hints) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[12]
+	mi := &file_heptad_v1_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1248,7 @@ func (x *Hints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hints.ProtoReflect.Descriptor instead.
 func (*Hints) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hints) GetSubscriptions() []uint32 {
@@ -1211,6 +1281,7 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_Pong
 	//	*ReplicaMessage_ResumptionToken
 	//	*ReplicaMessage_Hints
+	//	*ReplicaMessage_ReadUpdate
 	//	*ReplicaMessage_BackupPart
 	//	*ReplicaMessage_AuditPage
 	//	*ReplicaMessage_MemberListUpdate
@@ -1225,7 +1296,7 @@ type ReplicaMessage struct {
 
 func (x *ReplicaMessage) Reset() {
 	*x = ReplicaMessage{}
-	mi := &file_heptad_v1_client_proto_msgTypes[13]
+	mi := &file_heptad_v1_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1308,7 @@ func (x *ReplicaMessage) String() string {
 func (*ReplicaMessage) ProtoMessage() {}
 
 func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[13]
+	mi := &file_heptad_v1_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1321,7 @@ func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMessage.ProtoReflect.Descriptor instead.
 func (*ReplicaMessage) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaMessage) GetRequestId() uint64 {
@@ -1357,6 +1428,15 @@ func (x *ReplicaMessage) GetHints() *Hints {
 	return nil
 }
 
+func (x *ReplicaMessage) GetReadUpdate() *ReadUpdate {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_ReadUpdate); ok {
+			return x.ReadUpdate
+		}
+	}
+	return nil
+}
+
 func (x *ReplicaMessage) GetBackupPart() *BackupPart {
 	if x != nil {
 		if x, ok := x.Body.(*ReplicaMessage_BackupPart); ok {
@@ -1449,6 +1529,10 @@ type ReplicaMessage_Hints struct {
 	Hints *Hints `protobuf:"bytes,10,opt,name=hints,proto3,oneof"`
 }
 
+type ReplicaMessage_ReadUpdate struct {
+	ReadUpdate *ReadUpdate `protobuf:"bytes,17,opt,name=read_update,json=readUpdate,proto3,oneof"` // A binding and its epoch precede it, as they do a read_reply.
+}
+
 type ReplicaMessage_BackupPart struct {
 	BackupPart *BackupPart `protobuf:"bytes,60,opt,name=backup_part,json=backupPart,proto3,oneof"` // Needs no binding: it is signed, or covered by a signed digest.
 }
@@ -1485,6 +1569,8 @@ func (*ReplicaMessage_ResumptionToken) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Hints) isReplicaMessage_Body() {}
 
+func (*ReplicaMessage_ReadUpdate) isReplicaMessage_Body() {}
+
 func (*ReplicaMessage_BackupPart) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_AuditPage) isReplicaMessage_Body() {}
@@ -1506,7 +1592,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_heptad_v1_client_proto_msgTypes[14]
+	mi := &file_heptad_v1_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1604,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[14]
+	mi := &file_heptad_v1_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1617,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteReply) GetProof() *RangeProof {
@@ -1560,7 +1646,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_heptad_v1_client_proto_msgTypes[15]
+	mi := &file_heptad_v1_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1658,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[15]
+	mi := &file_heptad_v1_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1671,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Refusal) GetReason() RefusalReason {
@@ -1647,7 +1733,7 @@ type StatusReport struct {
 
 func (x *StatusReport) Reset() {
 	*x = StatusReport{}
-	mi := &file_heptad_v1_client_proto_msgTypes[16]
+	mi := &file_heptad_v1_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1745,7 @@ func (x *StatusReport) String() string {
 func (*StatusReport) ProtoMessage() {}
 
 func (x *StatusReport) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[16]
+	mi := &file_heptad_v1_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1758,7 @@ func (x *StatusReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReport.ProtoReflect.Descriptor instead.
 func (*StatusReport) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatusReport) GetEpoch() uint64 {
@@ -1865,7 +1951,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_heptad_v1_client_proto_msgTypes[17]
+	mi := &file_heptad_v1_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1963,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[17]
+	mi := &file_heptad_v1_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1976,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{17}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MemberReport) GetName() string {
@@ -1938,7 +2024,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_heptad_v1_client_proto_msgTypes[18]
+	mi := &file_heptad_v1_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2036,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[18]
+	mi := &file_heptad_v1_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2049,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{18}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Counter) GetName() string {
@@ -1992,7 +2078,7 @@ type LinkRequest struct {
 
 func (x *LinkRequest) Reset() {
 	*x = LinkRequest{}
-	mi := &file_heptad_v1_client_proto_msgTypes[19]
+	mi := &file_heptad_v1_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2090,7 @@ func (x *LinkRequest) String() string {
 func (*LinkRequest) ProtoMessage() {}
 
 func (x *LinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[19]
+	mi := &file_heptad_v1_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2103,7 @@ func (x *LinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRequest.ProtoReflect.Descriptor instead.
 func (*LinkRequest) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{19}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LinkRequest) GetChain() *CertificateChain {
@@ -2051,7 +2137,7 @@ type LinkResponse struct {
 
 func (x *LinkResponse) Reset() {
 	*x = LinkResponse{}
-	mi := &file_heptad_v1_client_proto_msgTypes[20]
+	mi := &file_heptad_v1_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2149,7 @@ func (x *LinkResponse) String() string {
 func (*LinkResponse) ProtoMessage() {}
 
 func (x *LinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[20]
+	mi := &file_heptad_v1_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2162,7 @@ func (x *LinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkResponse.ProtoReflect.Descriptor instead.
 func (*LinkResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{20}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LinkResponse) GetIsAccepted() bool {
@@ -2130,7 +2216,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\tHostProof\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xe1\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x8a\x02\n" +
 	"\tReadFrame\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05reads\x18\x02 \x01(\fR\x05reads\x12!\n" +
@@ -2139,13 +2225,14 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x10includes_results\x18\x05 \x01(\bR\x0fincludesResults\x12\x18\n" +
 	"\atickets\x18\x06 \x01(\fR\atickets\x12 \n" +
 	"\fis_key_check\x18\a \x01(\bR\n" +
-	"isKeyCheck\"\xaa\x01\n" +
+	"isKeyCheck\x12'\n" +
+	"\x0faccepts_updates\x18\b \x01(\bR\x0eacceptsUpdates\"\xaa\x01\n" +
 	"\x04Read\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12&\n" +
 	"\x05query\x18\x02 \x01(\v2\x10.heptad.v1.QueryR\x05query\x125\n" +
 	"\vwatch_reads\x18\x03 \x03(\v2\x14.heptad.v1.WatchReadR\n" +
 	"watchReads\x12)\n" +
-	"\x10through_sequence\x18\x04 \x01(\x04R\x0fthroughSequence\"\xce\x01\n" +
+	"\x10through_sequence\x18\x04 \x01(\x04R\x0fthroughSequence\"\xf7\x01\n" +
 	"\vFrameAnswer\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12!\n" +
 	"\fepoch_digest\x18\x02 \x01(\fR\vepochDigest\x12\x1a\n" +
@@ -2155,7 +2242,12 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"statements\x18\x05 \x01(\fR\n" +
 	"statements\x12\x18\n" +
 	"\aresults\x18\x06 \x01(\fR\aresults\x12\x10\n" +
-	"\x03mac\x18\a \x01(\fR\x03mac\"=\n" +
+	"\x03mac\x18\a \x01(\fR\x03mac\x12'\n" +
+	"\x0fupdate_sequence\x18\f \x01(\x04R\x0eupdateSequence\"_\n" +
+	"\n" +
+	"ReadUpdate\x12!\n" +
+	"\fframe_number\x18\x01 \x01(\x04R\vframeNumber\x12.\n" +
+	"\x06answer\x18\x02 \x01(\v2\x16.heptad.v1.FrameAnswerR\x06answer\"=\n" +
 	"\tReadReply\x120\n" +
 	"\aanswers\x18\x01 \x03(\v2\x16.heptad.v1.FrameAnswerR\aanswers\"\xc6\x01\n" +
 	"\fRelayRequest\x12\x16\n" +
@@ -2181,7 +2273,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\rkey_or_prefix\x18\x03 \x01(\tR\vkeyOrPrefix\"K\n" +
 	"\x05Hints\x12$\n" +
 	"\rsubscriptions\x18\x01 \x03(\rR\rsubscriptions\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\x8a\x06\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xc4\x06\n" +
 	"\x0eReplicaMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -2198,6 +2290,8 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x10resumption_token\x18\x0f \x01(\fH\x00R\x0fresumptionToken\x12(\n" +
 	"\x05hints\x18\n" +
 	" \x01(\v2\x10.heptad.v1.HintsH\x00R\x05hints\x128\n" +
+	"\vread_update\x18\x11 \x01(\v2\x15.heptad.v1.ReadUpdateH\x00R\n" +
+	"readUpdate\x128\n" +
 	"\vbackup_part\x18< \x01(\v2\x15.heptad.v1.BackupPartH\x00R\n" +
 	"backupPart\x125\n" +
 	"\n" +
@@ -2295,7 +2389,7 @@ func file_heptad_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_heptad_v1_client_proto_goTypes = []any{
 	(RefusalReason)(0),        // 0: heptad.v1.RefusalReason
 	(*ClientMessage)(nil),     // 1: heptad.v1.ClientMessage
@@ -2305,71 +2399,74 @@ var file_heptad_v1_client_proto_goTypes = []any{
 	(*ReadFrame)(nil),         // 5: heptad.v1.ReadFrame
 	(*Read)(nil),              // 6: heptad.v1.Read
 	(*FrameAnswer)(nil),       // 7: heptad.v1.FrameAnswer
-	(*ReadReply)(nil),         // 8: heptad.v1.ReadReply
-	(*RelayRequest)(nil),      // 9: heptad.v1.RelayRequest
-	(*RelayResponse)(nil),     // 10: heptad.v1.RelayResponse
-	(*WatchRead)(nil),         // 11: heptad.v1.WatchRead
-	(*Subscribe)(nil),         // 12: heptad.v1.Subscribe
-	(*Hints)(nil),             // 13: heptad.v1.Hints
-	(*ReplicaMessage)(nil),    // 14: heptad.v1.ReplicaMessage
-	(*WriteReply)(nil),        // 15: heptad.v1.WriteReply
-	(*Refusal)(nil),           // 16: heptad.v1.Refusal
-	(*StatusReport)(nil),      // 17: heptad.v1.StatusReport
-	(*MemberReport)(nil),      // 18: heptad.v1.MemberReport
-	(*Counter)(nil),           // 19: heptad.v1.Counter
-	(*LinkRequest)(nil),       // 20: heptad.v1.LinkRequest
-	(*LinkResponse)(nil),      // 21: heptad.v1.LinkResponse
-	(*BackupFetch)(nil),       // 22: heptad.v1.BackupFetch
-	(*AuditFetch)(nil),        // 23: heptad.v1.AuditFetch
-	(*CertificateChain)(nil),  // 24: heptad.v1.CertificateChain
-	(*Query)(nil),             // 25: heptad.v1.Query
-	(*ChangeCursor)(nil),      // 26: heptad.v1.ChangeCursor
-	(*Binding)(nil),           // 27: heptad.v1.Binding
-	(*BackupPart)(nil),        // 28: heptad.v1.BackupPart
-	(*AuditPage)(nil),         // 29: heptad.v1.AuditPage
-	(*MemberListUpdate)(nil),  // 30: heptad.v1.MemberListUpdate
-	(*RangeProof)(nil),        // 31: heptad.v1.RangeProof
-	(*EquivocationProof)(nil), // 32: heptad.v1.EquivocationProof
-	(*MemberKeys)(nil),        // 33: heptad.v1.MemberKeys
+	(*ReadUpdate)(nil),        // 8: heptad.v1.ReadUpdate
+	(*ReadReply)(nil),         // 9: heptad.v1.ReadReply
+	(*RelayRequest)(nil),      // 10: heptad.v1.RelayRequest
+	(*RelayResponse)(nil),     // 11: heptad.v1.RelayResponse
+	(*WatchRead)(nil),         // 12: heptad.v1.WatchRead
+	(*Subscribe)(nil),         // 13: heptad.v1.Subscribe
+	(*Hints)(nil),             // 14: heptad.v1.Hints
+	(*ReplicaMessage)(nil),    // 15: heptad.v1.ReplicaMessage
+	(*WriteReply)(nil),        // 16: heptad.v1.WriteReply
+	(*Refusal)(nil),           // 17: heptad.v1.Refusal
+	(*StatusReport)(nil),      // 18: heptad.v1.StatusReport
+	(*MemberReport)(nil),      // 19: heptad.v1.MemberReport
+	(*Counter)(nil),           // 20: heptad.v1.Counter
+	(*LinkRequest)(nil),       // 21: heptad.v1.LinkRequest
+	(*LinkResponse)(nil),      // 22: heptad.v1.LinkResponse
+	(*BackupFetch)(nil),       // 23: heptad.v1.BackupFetch
+	(*AuditFetch)(nil),        // 24: heptad.v1.AuditFetch
+	(*CertificateChain)(nil),  // 25: heptad.v1.CertificateChain
+	(*Query)(nil),             // 26: heptad.v1.Query
+	(*ChangeCursor)(nil),      // 27: heptad.v1.ChangeCursor
+	(*Binding)(nil),           // 28: heptad.v1.Binding
+	(*BackupPart)(nil),        // 29: heptad.v1.BackupPart
+	(*AuditPage)(nil),         // 30: heptad.v1.AuditPage
+	(*MemberListUpdate)(nil),  // 31: heptad.v1.MemberListUpdate
+	(*RangeProof)(nil),        // 32: heptad.v1.RangeProof
+	(*EquivocationProof)(nil), // 33: heptad.v1.EquivocationProof
+	(*MemberKeys)(nil),        // 34: heptad.v1.MemberKeys
 }
 var file_heptad_v1_client_proto_depIdxs = []int32{
 	3,  // 0: heptad.v1.ClientMessage.open_session:type_name -> heptad.v1.OpenSession
 	5,  // 1: heptad.v1.ClientMessage.read:type_name -> heptad.v1.ReadFrame
-	12, // 2: heptad.v1.ClientMessage.subscribe:type_name -> heptad.v1.Subscribe
-	22, // 3: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
-	23, // 4: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
+	13, // 2: heptad.v1.ClientMessage.subscribe:type_name -> heptad.v1.Subscribe
+	23, // 3: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
+	24, // 4: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
 	2,  // 5: heptad.v1.ClientMessage.issuer_check:type_name -> heptad.v1.IssuerCheck
-	24, // 6: heptad.v1.IssuerCheck.chain:type_name -> heptad.v1.CertificateChain
-	24, // 7: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
+	25, // 6: heptad.v1.IssuerCheck.chain:type_name -> heptad.v1.CertificateChain
+	25, // 7: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
 	4,  // 8: heptad.v1.OpenSession.host:type_name -> heptad.v1.HostProof
-	25, // 9: heptad.v1.Read.query:type_name -> heptad.v1.Query
-	11, // 10: heptad.v1.Read.watch_reads:type_name -> heptad.v1.WatchRead
-	7,  // 11: heptad.v1.ReadReply.answers:type_name -> heptad.v1.FrameAnswer
-	5,  // 12: heptad.v1.RelayRequest.frame:type_name -> heptad.v1.ReadFrame
-	7,  // 13: heptad.v1.RelayResponse.answer:type_name -> heptad.v1.FrameAnswer
-	26, // 14: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
-	27, // 15: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
-	27, // 16: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
-	8,  // 17: heptad.v1.ReplicaMessage.read_reply:type_name -> heptad.v1.ReadReply
-	15, // 18: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
-	16, // 19: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
-	17, // 20: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
-	13, // 21: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
-	28, // 22: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
-	29, // 23: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
-	30, // 24: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
-	31, // 25: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
-	0,  // 26: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
-	18, // 27: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
-	19, // 28: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
-	32, // 29: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
-	33, // 30: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
-	24, // 31: heptad.v1.LinkRequest.chain:type_name -> heptad.v1.CertificateChain
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	26, // 9: heptad.v1.Read.query:type_name -> heptad.v1.Query
+	12, // 10: heptad.v1.Read.watch_reads:type_name -> heptad.v1.WatchRead
+	7,  // 11: heptad.v1.ReadUpdate.answer:type_name -> heptad.v1.FrameAnswer
+	7,  // 12: heptad.v1.ReadReply.answers:type_name -> heptad.v1.FrameAnswer
+	5,  // 13: heptad.v1.RelayRequest.frame:type_name -> heptad.v1.ReadFrame
+	7,  // 14: heptad.v1.RelayResponse.answer:type_name -> heptad.v1.FrameAnswer
+	27, // 15: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
+	28, // 16: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
+	28, // 17: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
+	9,  // 18: heptad.v1.ReplicaMessage.read_reply:type_name -> heptad.v1.ReadReply
+	16, // 19: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
+	17, // 20: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
+	18, // 21: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
+	14, // 22: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
+	8,  // 23: heptad.v1.ReplicaMessage.read_update:type_name -> heptad.v1.ReadUpdate
+	29, // 24: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
+	30, // 25: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
+	31, // 26: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
+	32, // 27: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
+	0,  // 28: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
+	19, // 29: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
+	20, // 30: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
+	33, // 31: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
+	34, // 32: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
+	25, // 33: heptad.v1.LinkRequest.chain:type_name -> heptad.v1.CertificateChain
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_client_proto_init() }
@@ -2397,7 +2494,7 @@ func file_heptad_v1_client_proto_init() {
 		(*ClientMessage_AuditFetch)(nil),
 		(*ClientMessage_IssuerCheck)(nil),
 	}
-	file_heptad_v1_client_proto_msgTypes[13].OneofWrappers = []any{
+	file_heptad_v1_client_proto_msgTypes[14].OneofWrappers = []any{
 		(*ReplicaMessage_Binding)(nil),
 		(*ReplicaMessage_NextBinding)(nil),
 		(*ReplicaMessage_Epoch)(nil),
@@ -2408,6 +2505,7 @@ func file_heptad_v1_client_proto_init() {
 		(*ReplicaMessage_Pong)(nil),
 		(*ReplicaMessage_ResumptionToken)(nil),
 		(*ReplicaMessage_Hints)(nil),
+		(*ReplicaMessage_ReadUpdate)(nil),
 		(*ReplicaMessage_BackupPart)(nil),
 		(*ReplicaMessage_AuditPage)(nil),
 		(*ReplicaMessage_MemberListUpdate)(nil),
@@ -2419,7 +2517,7 @@ func file_heptad_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_client_proto_rawDesc), len(file_heptad_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,6 +47,9 @@ const (
 	// MaxFrameUseCount bounds how often a member evaluates one frame (R5). With two liars, a frame may
 	// need a first answer, four attempts at alignment, and a request for the results.
 	MaxFrameUseCount = 6
+	// MaxFrameUpdateCount bounds a member's ReadUpdate messages for one frame, and MaxUpdateResultBytes the results of each.
+	MaxFrameUpdateCount  = 8
+	MaxUpdateResultBytes = 256 << 10
 
 	// MaxPeerMessageBytes bounds an encoded PeerMessage. A LogResponse is the largest.
 	MaxPeerMessageBytes = 48 << 20

@@ -78,6 +78,7 @@ func (h *Host) newReadFrame(source *lane) *readFrame {
 	}
 	frame.message.Number, frame.message.Reads, frame.message.Tickets = 2*state.lastNumbers[sizeClass]+uint64(sizeClass), reads, tickets
 	frame.message.IsKeyCheck = source.kind == keyChecks
+	frame.message.AcceptsUpdates = source.kind == smallReads && h.roundTrip > minUpdateRoundTrip
 	state.frames = append(state.frames, frame)
 	return frame
 }

@@ -66,6 +66,8 @@ func (h *Host) HandleMessage(now time.Time, member int, message *wire.ReplicaMes
 		conn.epochs[0], _ = h.DecodeEpoch(body.Epoch) // Replies that name a nil record do not count (R3).
 	case *wire.ReplicaMessage_MemberListUpdate:
 		return h.handleMemberListUpdate(l, body.MemberListUpdate)
+	case *wire.ReplicaMessage_ReadUpdate:
+		h.handleReadUpdate(l, body.ReadUpdate)
 	case *wire.ReplicaMessage_Hints:
 		if conn.boundKeys.hasAnyKey(now) { // A channel key alone is not the member (K3).
 			h.effects.Hints = append(h.effects.Hints, Hints{Member: member, Hints: body.Hints})

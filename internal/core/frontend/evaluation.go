@@ -50,6 +50,8 @@ type evaluator struct {
 	readIndex int
 	// watches is the read in progress, if it is one of watches.
 	watches *watchProgress
+	// updates is nil unless updates may follow the answer.
+	updates *updatePlan
 
 	// These last for one turn. admittedReader is the last one that was found to be admitted in the latest state.
 	now            time.Time
@@ -127,7 +129,7 @@ func packResults(results [][]byte) []byte {
 func (e *evaluator) release() {
 	clear(e.reads)
 	clear(e.results)
-	e.connection, e.frame, e.epoch, e.answer, e.watches, e.admittedReader = nil, nil, nil, nil, nil, nil
+	e.connection, e.frame, e.epoch, e.answer, e.watches, e.admittedReader, e.updates = nil, nil, nil, nil, nil, nil, nil
 	e.usedBytes, e.workCount, e.hasWatches, e.reads, e.results = 0, 0, false, e.reads[:0], e.results[:0]
 	evaluators.Put(e)
 }
@@ -170,6 +172,10 @@ func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
 			e.chargeReader(reader, computeRateCost(read.Query))
 		}
 		e.connection.server.config.Driver.RecordRead(e.now, reader, read.Query, answer)
+		// An update would tell a reader without access when the key is written.
+		if get := read.Query.GetGet(); e.updates != nil && get != nil && !isRejected(answer) {
+			e.updates.addGet(e.connection.server.node.GetServingState().PreparedWrites, e.sequence, e.readIndex, get.Key)
+		}
 	}
 	return answer, err
 }

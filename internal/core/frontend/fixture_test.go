@@ -68,6 +68,7 @@ func (n *machineNode) Read(reader *membership.Identity, query *wire.Query, seque
 	return &wire.ReadAnswer{
 		EpochDigest: answer.Epoch.Digest[:], ExecutedSequence: answer.ExecutedSequence, LastChange: answer.LastChange, ResultDigest: answer.ResultDigest[:],
 		Result: answer.Result, EvaluatedBytes: uint32(answer.EvaluatedBytes), IsReaderRevoked: answer.IsReaderRevoked, NamespaceWork: answer.NamespaceWork,
+		Rejections: answer.Rejections,
 	}, nil
 }
 

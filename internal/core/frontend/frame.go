@@ -64,6 +64,9 @@ type frameJob struct {
 	epoch *membership.Epoch
 	// origin is the client's frame, if this replica's relay asks itself again.
 	origin *frameJob
+	// plansUpdates is set for the first use of a frame that accepts updates, and isUpdate once that has been answered.
+	plansUpdates, isUpdate bool
+	updates                updatePlan
 }
 
 // getAdmittedFlow returns the flow of a frame that is not new to the cluster.
@@ -132,6 +135,9 @@ func (j *frameJob) computeAnswer(now time.Time) (answer *wire.FrameAnswer, err e
 		if j.evaluator, err = j.startEvaluation(now); err != nil {
 			return nil, err
 		}
+		if j.plansUpdates && !j.isUpdate {
+			j.updates, j.evaluator.updates = updatePlan{}, &j.updates
+		}
 	}
 	if answer, err = j.evaluator.runTurn(now); !errors.Is(err, errTurnEnded) {
 		j.isCostly = j.evaluator.hasWatches || j.evaluator.workCount > maxCheapWork
@@ -186,6 +192,7 @@ func (j *frameJob) takeUse() bool {
 	}
 	if j.hasUse = number == record.number && j.readsDigest == record.readsDigest && record.useCount < wire.MaxFrameUseCount; j.hasUse {
 		record.useCount++
+		j.plansUpdates = record.useCount == 1 && j.frame.AcceptsUpdates && !j.frame.IsBulk()
 	}
 	return j.hasUse
 }
@@ -236,6 +243,8 @@ func (j *frameJob) finish(answer *wire.FrameAnswer, err error, effects *Effects)
 		} else {
 			s.startRelay(j, answer, effects)
 		}
+	case j.isUpdate || err == nil && len(j.updates.blocks) > 0:
+		j.sendAndAwaitUpdate(answer, effects)
 	default:
 		j.replyToClient([]*wire.FrameAnswer{answer}, err, effects)
 	}

@@ -127,7 +127,7 @@ func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.Mem
 	for _, block := range replay.blocks {
 		if block.Sequence > head.Sequence {
 			durable.Blocks = append(durable.Blocks, block)
-			n.prepared.addBlock(block, time.Time{})
+			n.prepared.AddBlock(block, time.Time{})
 		}
 	}
 	n.outbox = consensus.NewOutbox(replay.lastIndex)
@@ -138,7 +138,7 @@ func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.Mem
 		Verifier:         n.verifier,
 		Clock:            &n.clock,
 		Outbox:           n.outbox,
-		HandlePrepare:    func(block *operation.Block) { n.prepared.addBlock(block, n.clock.GetWallTime()) },
+		HandlePrepare:    func(block *operation.Block) { n.prepared.AddBlock(block, n.clock.GetWallTime()) },
 		HandleDecision:   n.handleDecision,
 		ReleaseDecisions: n.releaseDecisions,
 	}, durable)

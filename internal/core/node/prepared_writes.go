@@ -30,8 +30,10 @@ type preparedBlock struct {
 	*operation.Block
 	// prepareTime is when this process first prepared the block. It is zero if an earlier process did.
 	prepareTime time.Time
-	// listTargets decodes the writes only once the block is old, which takes an outage.
+	// listTargets decodes the writes at its first call.
 	listTargets func() []writeTarget
+	// getNames returns the set of the targets' names.
+	getNames func() map[string]struct{}
 }
 
 // writeTarget is what one operation can change.
@@ -49,11 +51,34 @@ func (p *PreparedWrites) listBlocks() []*preparedBlock {
 	return nil
 }
 
-func (p *PreparedWrites) addBlock(block *operation.Block, prepareTime time.Time) {
+// AddBlock records a prepared block. Only the node's goroutine calls it.
+func (p *PreparedWrites) AddBlock(block *operation.Block, prepareTime time.Time) {
 	blocks := p.listBlocks()
 	if !slices.ContainsFunc(blocks, func(other *preparedBlock) bool { return other.Digest == block.Digest }) {
 		listTargets := sync.OnceValue(func() []writeTarget { return listWriteTargets(block) })
-		p.blocks.Store(new(append(slices.Clip(blocks), &preparedBlock{Block: block, prepareTime: prepareTime, listTargets: listTargets})))
+		getNames := sync.OnceValue(func() map[string]struct{} { return collectNames(listTargets()) })
+		p.blocks.Store(new(append(slices.Clip(blocks), &preparedBlock{Block: block, prepareTime: prepareTime, listTargets: listTargets, getNames: getNames})))
+	}
+}
+
+func collectNames(targets []writeTarget) map[string]struct{} {
+	names := make(map[string]struct{}, len(targets))
+	for _, target := range targets {
+		names[target.name] = struct{}{}
+	}
+	return names
+}
+
+// IterateWrittenKeys yields the sequence number of each block, and a set that includes the keys that it writes.
+// After a view change, sequence numbers may repeat and descend. p may be nil.
+func (p *PreparedWrites) IterateWrittenKeys(yield func(sequence uint64, keys map[string]struct{}) bool) {
+	if p == nil {
+		return
+	}
+	for _, block := range p.listBlocks() {
+		if !yield(block.Sequence, block.getNames()) {
+			return
+		}
 	}
 }
 

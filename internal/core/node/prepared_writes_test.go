@@ -16,7 +16,7 @@ func buildPreparedPut(deadline time.Time) *PreparedWrites {
 	put := &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{Key: "org1/default/key"}}}
 	body := &wire.RequestBody{DeadlineNs: deadline.UnixNano(), Transaction: wire.Encode(&wire.Transaction{Operations: []*wire.Operation{put}})}
 	writes := &PreparedWrites{maxClockSkew: time.Second}
-	writes.addBlock(&operation.Block{
+	writes.AddBlock(&operation.Block{
 		BlockHeader: operation.BlockHeader{Sequence: 1, Time: deadline.Add(-time.Minute).UnixNano()},
 		Requests:    []*operation.Request{{Body: body, Writes: []operation.Write{{Body: body}}}},
 	}, time.Time{})

@@ -3,6 +3,7 @@ package quorum
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -42,6 +43,14 @@ type cell struct{ answerNumber, position uint16 }
 type talliedRead struct {
 	state    ReadState
 	accepted cell // For a decided read, a matching statement that has the result.
+	// lastUpdateNumber is one more than the index in ReadTally.updates of the read's latest entry, or zero.
+	lastUpdateNumber uint32
+}
+
+// updatedCell is a statement of a wire.ReadUpdate, in a linked list per read.
+type updatedCell struct {
+	cell
+	previousNumber uint32
 }
 
 // ReadTally applies R3 to each read of a frame. The caller passes in only answers to that frame that are
@@ -54,13 +63,16 @@ type ReadTally struct {
 	answers   []talliedAnswer
 	answered  MemberSet
 	openCount int
+	updates   []updatedCell
+	// updateCount is how many of answers are updates.
+	updateCount int
 }
 
 // Start resets the tally for a frame of readCount reads.
 func (t *ReadTally) Start(memberList *membership.MemberList, readCount int) {
 	clear(t.answers)
 	*t = ReadTally{
-		memberList: memberList, openCount: readCount, answers: t.answers[:0],
+		memberList: memberList, openCount: readCount, answers: t.answers[:0], updates: t.updates[:0],
 		reads: resizeAndClear(t.reads, readCount), cells: resizeAndClear(t.cells, readCount*memberList.GetMemberCount()),
 	}
 }
@@ -87,14 +99,39 @@ func (t *ReadTally) AddAnswer(answer *wire.FrameAnswer) error {
 		if isOpen || own.answerNumber == 0 {
 			*own = cell{answerNumber: uint16(len(t.answers)), position: uint16(position)}
 		}
-		if !isOpen {
-			continue
-		}
-		if t.reads[index] = t.settleRead(index, *own); t.reads[index].state != ReadOpen {
-			t.openCount--
+		if isOpen {
+			t.countStatement(index, *own)
 		}
 	}
 	return nil
+}
+
+// addUpdate counts the statements of an update beside the member's others. Each is as of its floor or later, so
+// any one of them may join a quorum (R5).
+func (t *ReadTally) addUpdate(answer *wire.FrameAnswer) error {
+	tallied, err := t.parseAnswer(answer)
+	if err != nil {
+		return fmt.Errorf("%w: update of member=%d: %w", ErrMalformedReply, answer.GetMember(), err)
+	}
+	t.answers, t.updateCount = append(t.answers, tallied), t.updateCount+1
+	for position := range answer.GetStatementCount() {
+		index := wire.GetSelectedIndex(answer.Selection, position)
+		if read := &t.reads[index]; read.state == ReadOpen && answer.GetStatement(position).GetRefusal() == 0 {
+			own := cell{answerNumber: uint16(len(t.answers)), position: uint16(position)}
+			t.updates = append(t.updates, updatedCell{cell: own, previousNumber: read.lastUpdateNumber})
+			read.lastUpdateNumber = uint32(len(t.updates))
+			t.countStatement(index, own)
+		}
+	}
+	return nil
+}
+
+// countStatement takes the statement that has just arrived for an open read.
+func (t *ReadTally) countStatement(index int, latest cell) {
+	read := &t.reads[index]
+	if read.state, read.accepted = t.settleRead(index, latest); read.state != ReadOpen {
+		t.openCount--
+	}
 }
 
 func (t *ReadTally) parseAnswer(answer *wire.FrameAnswer) (talliedAnswer, error) {
@@ -108,7 +145,7 @@ func (t *ReadTally) parseAnswer(answer *wire.FrameAnswer) (talliedAnswer, error)
 		return talliedAnswer{}, fmt.Errorf("%d bytes of statements for %d reads, and an epoch_digest of %d", len(answer.Statements), count, len(answer.EpochDigest))
 	case answer.GetStatement(0).GetRefusal() == wire.RefusalReason_REFUSAL_REASON_SKIPPED:
 		return talliedAnswer{}, fmt.Errorf("it skips the first of %d reads", count)
-	case len(t.answers) >= wire.MaxFrameUseCount*t.memberList.GetMemberCount():
+	case len(t.answers)-t.updateCount >= wire.MaxFrameUseCount*t.memberList.GetMemberCount():
 		return talliedAnswer{}, fmt.Errorf("the frame already has %d answers", len(t.answers))
 	case len(answer.Results) == 0:
 		return talliedAnswer{FrameAnswer: answer}, nil
@@ -136,30 +173,48 @@ func (t *ReadTally) isMatch(first, second cell) bool {
 		bytes.Equal(t.getAnswer(first).EpochDigest, t.getAnswer(second).EpochDigest)
 }
 
-// settleRead takes the statement that has just arrived.
-func (t *ReadTally) settleRead(index int, latest cell) talliedRead {
+func (t *ReadTally) settleRead(index int, latest cell) (state ReadState, accepted cell) {
 	quorumSize, reason := t.memberList.GetQuorumSize(), t.getStatement(latest).GetRefusal()
 	switch {
 	case reason == wire.RefusalReason_REFUSAL_REASON_SKIPPED && t.getAnswer(latest).results != nil:
-		return talliedRead{state: ReadSkipped}
+		return ReadSkipped, cell{}
 	case reason != 0 && (t.IsRateLimited(index) || t.findRefusals(index, func(wire.RefusalReason) bool { return true }).GetCount() >= quorumSize):
-		return talliedRead{state: ReadRefused}
+		return ReadRefused, cell{}
 	case reason != 0 || t.answered.GetCount() < quorumSize:
-		return talliedRead{}
+		return ReadOpen, cell{}
 	}
-	var withResult cell
-	matchCount := 0
-	for _, other := range t.getCells(index) {
+	var matching MemberSet
+	for other := range t.iterateStatements(index) {
 		if t.isMatch(latest, other) {
-			if matchCount++; t.getAnswer(other).results != nil {
-				withResult = other
+			answer := t.getAnswer(other)
+			if matching.Add(int(answer.Member)); answer.results != nil {
+				accepted = other
 			}
 		}
 	}
-	if matchCount < quorumSize || withResult.answerNumber == 0 {
-		return talliedRead{}
+	if matching.GetCount() < quorumSize || accepted.answerNumber == 0 {
+		return ReadOpen, cell{}
 	}
-	return talliedRead{state: ReadDecided, accepted: withResult}
+	for number := t.reads[index].lastUpdateNumber; number != 0; number = t.updates[number-1].previousNumber {
+		if update := t.updates[number-1].cell; t.isMatch(latest, update) { // Members are judged by the statements that counted.
+			t.getCells(index)[t.getAnswer(update).Member] = update
+		}
+	}
+	return ReadDecided, accepted
+}
+
+// iterateStatements yields each member's latest requested statement on a read, and all those of updates.
+func (t *ReadTally) iterateStatements(index int) iter.Seq[cell] {
+	return func(yield func(cell) bool) {
+		for _, own := range t.getCells(index) {
+			if !yield(own) {
+				return
+			}
+		}
+		for number := t.reads[index].lastUpdateNumber; number != 0 && yield(t.updates[number-1].cell); {
+			number = t.updates[number-1].previousNumber
+		}
+	}
 }
 
 func (t *ReadTally) findMatchingMembers(index int, statement cell) (matching MemberSet) {
@@ -210,8 +265,10 @@ func (t *ReadTally) GetOpenCount() int { return t.openCount }
 // GetAnsweredMembers returns the members that have an answer.
 func (t *ReadTally) GetAnsweredMembers() MemberSet { return t.answered }
 
-// HasSecondRound reports whether any member has answered twice.
-func (t *ReadTally) HasSecondRound() bool { return len(t.answers) > t.answered.GetCount() }
+// HasSecondRound reports whether any member has answered two requests.
+func (t *ReadTally) HasSecondRound() bool {
+	return len(t.answers)-t.updateCount > t.answered.GetCount()
+}
 
 // GetOutcome requires a decided read.
 func (t *ReadTally) GetOutcome(index int) ReadOutcome {

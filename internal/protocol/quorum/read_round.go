@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -23,6 +24,9 @@ type roundMember struct {
 	floor, sequence            uint64
 	requestedSequence          uint64
 	pendingCount, requestCount int
+	// updateSequence is the last block that the member's updates cover, or zero.
+	updateSequence uint64
+	updateCount    int
 }
 
 // ReadRound decides whom to ask, and as of which sequence number, until each read of a frame is settled
@@ -42,6 +46,10 @@ type ReadRound struct {
 	// target is the sequence number at which the members are being aligned. It is the floor of a member in tried.
 	target uint64
 	tried  MemberSet
+	// updating have announced a further update. awaited are those whose updates stand in for a request as of target.
+	updating, awaited MemberSet
+	// wasLate ends all waiting for updates.
+	wasLate bool
 }
 
 // Start resets the round. candidates are the members to ask, most preferred first, and the first one is
@@ -132,10 +140,36 @@ func (r *ReadRound) HandleAnswer(answer *wire.FrameAnswer) error {
 		if state.sequence = answer.Sequence; isFirst || answer.Sequence > state.requestedSequence && state.pendingCount == 1 {
 			state.floor = answer.Sequence
 		}
+		if isFirst && answer.UpdateSequence != 0 {
+			state.updateSequence = answer.UpdateSequence
+			r.updating.Add(member)
+		}
 	}
 	r.endRequest(member)
 	return nil
 }
+
+// ExpectsUpdate reports whether the member has announced a further update.
+func (r *ReadRound) ExpectsUpdate(member int) bool { return r.updating.Has(member) }
+
+// HandleUpdate requires ExpectsUpdate(answer.Member).
+func (r *ReadRound) HandleUpdate(answer *wire.FrameAnswer) error {
+	member := int(answer.Member)
+	if !r.withResults.Has(member) {
+		answer.Results = nil
+	}
+	state, err := &r.members[member], r.addUpdate(answer)
+	if state.updateCount++; err == nil && answer.UpdateSequence != 0 && state.updateCount == wire.MaxFrameUpdateCount {
+		err = fmt.Errorf("%w: member=%d announces more than %d updates", ErrMalformedReply, member, wire.MaxFrameUpdateCount)
+	}
+	if err != nil || answer.UpdateSequence == 0 {
+		r.EndUpdates(member)
+	}
+	return err
+}
+
+// EndUpdates records that no further update of the member counts.
+func (r *ReadRound) EndUpdates(member int) { r.updating.Remove(member) }
 
 // HandleFailure records that a pending member refused or cannot be reached. One that has answered before may
 // have refused only a liar's sequence number, so it is asked again if the target changes.
@@ -152,6 +186,7 @@ func (r *ReadRound) Advance(isLate bool) (isOver bool) {
 	if r.openCount == 0 {
 		return true
 	}
+	r.wasLate = r.wasLate || isLate
 	if missingCount := r.memberList.GetQuorumSize() - (r.answered | r.pending).GetCount(); missingCount > 0 {
 		r.AskMembers(missingCount, r.minSequence)
 	}
@@ -159,7 +194,7 @@ func (r *ReadRound) Advance(isLate bool) (isOver bool) {
 	if r.requestResults(isLate) {
 		return false
 	}
-	isBlocked := func() bool { return len(r.requests) == 0 && (r.pending == 0 || isLate) }
+	isBlocked := func() bool { return len(r.requests) == 0 && (r.pending|r.awaited == 0 || isLate) }
 	if r.tried == 0 {
 		r.chooseTarget()
 	}
@@ -169,7 +204,7 @@ func (r *ReadRound) Advance(isLate bool) (isOver bool) {
 	for isBlocked() && r.chooseTarget() {
 		r.alignMembers()
 	}
-	return r.pending == 0
+	return r.pending|r.awaited == 0
 }
 
 // chooseTarget moves to the highest floor that was not tried, provided that q members can answer as of it.
@@ -193,20 +228,26 @@ func (r *ReadRound) chooseTarget() (hasMoved bool) {
 	return hasMoved
 }
 
-// alignMembers asks the members that can answer as of the target again, unless they agree with it already.
+// alignMembers asks the members that can answer as of the target again, unless they agree with it already,
+// or updates that cover it are still arriving.
 func (r *ReadRound) alignMembers() {
 	if r.tried == 0 {
 		return
 	}
 	usable := r.answered &^ r.failed
-	var atTarget MemberSet
+	var atTarget, covered MemberSet
 	for member := range usable.All() {
-		if r.members[member].sequence == r.target {
+		if state := &r.members[member]; state.sequence == r.target {
 			atTarget.Add(member)
+		} else if !r.wasLate && state.floor <= r.target && r.target <= state.updateSequence {
+			covered.Add(member)
 		}
 	}
+	if r.awaited = covered & r.updating; r.awaited == 0 { // An expiry or a change of access causes no update.
+		covered = 0
+	}
 	selection := r.selectOpenReads()
-	for member := range (usable &^ atTarget).All() {
+	for member := range (usable &^ atTarget &^ covered).All() {
 		if state := &r.members[member]; state.floor <= r.target && state.requestedSequence != r.target && !r.agreesWithAll(member, atTarget) {
 			r.askMember(member, r.target, selection)
 		}

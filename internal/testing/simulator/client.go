@@ -82,6 +82,9 @@ func (s *Simulation) flushClient(sender *client) {
 	}
 	for _, dial := range effects.Dials {
 		roundTrip := 2 * s.random.drawLatency(s.options.NetworkLatency)
+		if s.options.Sites.DelaysDials {
+			roundTrip += s.options.Sites.getHostRoundTrip(dial.Member)
+		}
 		s.scheduleAfter(2*roundTrip, func() { s.connectClient(sender, dial, roundTrip) })
 	}
 	if adopted := effects.AdoptedMembers; adopted != nil {

@@ -133,7 +133,7 @@ func (a *adversary) alterReplicaMessage(c *clientConnection, encoded []byte) [][
 	if delete(c.lies.frames, message.RequestId); message.GetBinding() != nil {
 		c.lies.epoch = nil
 	}
-	isReply := message.GetReadReply() != nil || message.GetWriteReply() != nil
+	isReply := message.GetReadReply() != nil || message.GetReadUpdate() != nil || message.GetWriteReply() != nil
 	if !isReply && (a.replyStrategy != varyReplies || a.random.drawBool(0.7)) || !a.isLyingToClients(liar) {
 		return [][]byte{encoded}
 	}

@@ -11,6 +11,8 @@ type Sites struct {
 	RoundTrips  [][]time.Duration
 	MemberSites []int
 	HostSite    int
+	// DelaysDials applies RoundTrips to the hosts' dials too, from which they learn their round trips.
+	DelaysDials bool
 }
 
 // BuildConsortiumSites returns the sites of workloads/consortium.json, with all hosts at hostSite.
@@ -34,6 +36,14 @@ func (s Sites) getSite(owner *process) int {
 		return s.HostSite
 	}
 	return s.MemberSites[owner.member%len(s.MemberSites)]
+}
+
+// getHostRoundTrip returns the round trip between the hosts' site and that of member.
+func (s Sites) getHostRoundTrip(member int) time.Duration {
+	if len(s.MemberSites) == 0 {
+		return 0
+	}
+	return s.RoundTrips[s.HostSite][s.MemberSites[member%len(s.MemberSites)]]
 }
 
 // linkFaults degrade all links of one process.
