@@ -34,6 +34,8 @@ Simulator, seven members on the consortium's sites, hosts at each site in turn. 
 | The primary's syncs take 100 ms | Replaced in 2 of 4 runs | In 4 of 4 |
 | 40% of the primary's messages need a retransmission | In 0 of 4 | In 4 of 4 |
 
+Seven real processes on the emulated sites, at 500 writes a second: the loss of the primary's site stalled writes for 382 ms, and their p99.9 was 631 ms. One run.
+
 With 2% of its messages retransmitted, the primary stays, and q replicas execute every write within 214 ms after the first seconds.
 
 ## Disks that become slow
@@ -53,4 +55,5 @@ If correct clocks differ by more than that half, a Byzantine primary can stall w
 
 ## Not changed
 
-A primary that holds log time back within the allowed skew still cuts a work quota ([250](250-stalled-log-time.md)).
+A primary that holds log time back within the allowed skew still cuts a work quota ([250](250-stalled-log-time.md)). Suspecting a primary whose log time runs slow would not
+end that: a Byzantine primary can first move log time 30 s ahead, and then it stands under correct primaries too.

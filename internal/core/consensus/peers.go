@@ -16,6 +16,8 @@ type peer struct {
 	futureBytes    int
 
 	isDisconnected bool
+	// hasSentStatus outlasts bindings.
+	hasSentStatus bool
 	// messageTime is the running time at which the latest status or vote arrived, or since which one is awaited.
 	messageTime time.Duration
 	// transferEnd is how long the bytes that have arrived show a transfer in progress (O9).
@@ -46,7 +48,8 @@ type sentVote struct {
 // ForgetMember discards every statement of a member whose binding has ended, so that the statements
 // of members that were faulty at different times never add up (K6).
 func (c *Core) ForgetMember(member int, isDisconnected bool) {
-	c.peers[member] = peer{isDisconnected: isDisconnected, messageTime: c.Clock.getRunningTime(), budget: c.peers[member].budget}
+	previous := c.peers[member]
+	c.peers[member] = peer{isDisconnected: isDisconnected, hasSentStatus: previous.hasSentStatus, messageTime: c.Clock.getRunningTime(), budget: previous.budget}
 	c.round.prepares.removeMember(member)
 	c.round.viewChanges[member] = nil
 	c.commits.removeMember(member)
@@ -66,7 +69,7 @@ func (c *Core) HandleStatus(member int, status *wire.Status, roundTrip time.Dura
 	if c.isAbsent(sender.status) && !c.isAbsent(status) {
 		c.pacemaker.HandleReturn(member)
 	}
-	sender.status, sender.messageTime = status, c.Clock.getRunningTime()
+	sender.status, sender.hasSentStatus, sender.messageTime = status, true, c.Clock.getRunningTime()
 	if roundTrip > 0 {
 		sender.minRoundTrip = min(cmp.Or(sender.minRoundTrip, roundTrip), roundTrip)
 		sender.roundTrips = append(sender.roundTrips[max(0, len(sender.roundTrips)+1-roundTripSampleCount):], roundTrip)

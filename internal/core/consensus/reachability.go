@@ -17,14 +17,14 @@ func (c *Core) getSilence(member int) time.Duration {
 
 // getMaxPrimarySilence returns after what silence the primary has failed, whatever the pacemaker's bottleneck.
 func (c *Core) getMaxPrimarySilence() time.Duration {
-	timeout := c.GetTimeout()
+	primary, timeout := &c.peers[c.getPrimary()], c.GetTimeout()
 	switch {
-	case c.peers[c.getPrimary()].status == nil:
-		return c.GetBaseTimeout() + IdleStatusInterval
-	case c.pacemaker.IsInclusionOverdue():
+	case primary.hasSentStatus && c.pacemaker.IsInclusionOverdue():
 		return timeout * 3 / 4 // The notice must not report a failed primary as a censor.
+	case primary.status == nil:
+		return c.GetBaseTimeout() + IdleStatusInterval
 	case !c.voting.hasTip:
-		return min(timeout, c.GetBaseTimeout()) + c.getIdleStatusDelay() // It may have failed together with the previous primary.
+		return timeout + c.getIdleStatusDelay() // It may have failed together with the previous primary.
 	case c.isSaturated():
 		return silenceTimeouts * timeout
 	default:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/consensus"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -38,4 +39,15 @@ func TestV4ReportedSlowDiskExtendsDeadlineOnlyForBlockThatAllAccept(t *testing.T
 		f.sendProposal(0, operation.NewBlock(block.BlockHeader, nil))
 		require.InEpsilon(t, expectedDelay, f.measureSuspicionDelay(), 0.1)
 	}
+}
+
+func TestV4PrimaryWithExpiredBindingIsNotReportedAsCensor(t *testing.T) {
+	f := newFixtureWithTip(t)
+	f.sendStatus(&wire.Status{Epoch: f.epoch.Number, HasTip: true}, 0)
+	f.core.ForgetMember(0, false)
+	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, f.buildRequest(1)))
+	for range 30 {
+		f.advanceClock(5 * time.Millisecond)
+	}
+	f.requireNotice(consensus.NoticePrimarySuspected, "V4", "has sent nothing")
 }
