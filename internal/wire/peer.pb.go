@@ -382,6 +382,7 @@ type Proposal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vote          *Vote                  `protobuf:"bytes,1,opt,name=vote,proto3" json:"vote,omitempty"`
 	Block         []byte                 `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
+	IsCompact     bool                   `protobuf:"varint,3,opt,name=is_compact,json=isCompact,proto3" json:"is_compact,omitempty"` // In block, a 32-byte digest stands for each omitted request (O10).
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +429,13 @@ func (x *Proposal) GetBlock() []byte {
 		return x.Block
 	}
 	return nil
+}
+
+func (x *Proposal) GetIsCompact() bool {
+	if x != nil {
+		return x.IsCompact
+	}
+	return false
 }
 
 // Prepare is a PREPARE. It carries the primary's signature on the same ballot, except on a tip.
@@ -842,12 +850,13 @@ func (x *BlockReference) GetDigest() []byte {
 
 // BlockRequest asks for a block and up to ancestor_count of its ancestors, newest first (O7).
 type BlockRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	AncestorCount uint32                 `protobuf:"varint,3,opt,name=ancestor_count,json=ancestorCount,proto3" json:"ancestor_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Sequence       uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Digest         []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	AncestorCount  uint32                 `protobuf:"varint,3,opt,name=ancestor_count,json=ancestorCount,proto3" json:"ancestor_count,omitempty"`
+	MissingIndexes []uint32               `protobuf:"varint,4,rep,packed,name=missing_indexes,json=missingIndexes,proto3" json:"missing_indexes,omitempty"` // The omitted requests of a compact proposal that the sender lacks (O10).
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BlockRequest) Reset() {
@@ -899,6 +908,13 @@ func (x *BlockRequest) GetAncestorCount() uint32 {
 		return x.AncestorCount
 	}
 	return 0
+}
+
+func (x *BlockRequest) GetMissingIndexes() []uint32 {
+	if x != nil {
+		return x.MissingIndexes
+	}
+	return nil
 }
 
 // Checkpoint states the digest of the whole state after one block.
@@ -2005,10 +2021,12 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\x06ballot\x18\x01 \x01(\v2\x11.heptad.v1.BallotR\x06ballot\x12:\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\v2\x1a.heptad.v1.MemberSignatureR\n" +
-	"signatures\"E\n" +
+	"signatures\"d\n" +
 	"\bProposal\x12#\n" +
 	"\x04vote\x18\x01 \x01(\v2\x0f.heptad.v1.VoteR\x04vote\x12\x14\n" +
-	"\x05block\x18\x02 \x01(\fR\x05block\"[\n" +
+	"\x05block\x18\x02 \x01(\fR\x05block\x12\x1d\n" +
+	"\n" +
+	"is_compact\x18\x03 \x01(\bR\tisCompact\"[\n" +
 	"\aPrepare\x12#\n" +
 	"\x04vote\x18\x01 \x01(\v2\x0f.heptad.v1.VoteR\x04vote\x12+\n" +
 	"\x11primary_signature\x18\x02 \x01(\fR\x10primarySignature\"]\n" +
@@ -2035,11 +2053,12 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\x12committed_sequence\x18\x02 \x01(\x04R\x11committedSequence\"D\n" +
 	"\x0eBlockReference\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"i\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x92\x01\n" +
 	"\fBlockRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12%\n" +
-	"\x0eancestor_count\x18\x03 \x01(\rR\rancestorCount\"\x94\x01\n" +
+	"\x0eancestor_count\x18\x03 \x01(\rR\rancestorCount\x12'\n" +
+	"\x0fmissing_indexes\x18\x04 \x03(\rR\x0emissingIndexes\"\x94\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +

@@ -22,6 +22,10 @@ type fetch struct {
 	isRequired bool
 	// isParentOfFetched reports that a whole run of ancestors is probably missing.
 	isParentOfFetched bool
+	// compact is the proposal's form of the block while it lacks requests. Its first presentCount are at hand.
+	compact            *operation.CompactBlock
+	presentCount       int
+	hasCompactProposal bool
 }
 
 func (c *Core) findFetch(block Reference) *fetch {
@@ -48,7 +52,7 @@ func (c *Core) startFetch(block Reference, source int) *fetch {
 func (c *Core) requireBlock(block Reference) {
 	if entry := c.startFetch(block, c.fetchSource); entry != nil && !entry.isRequired {
 		entry.isRequired = true
-		if block == c.lastFetchedParent {
+		if block == c.lastFetchedParent && !entry.hasCompactProposal {
 			entry.isParentOfFetched = true
 			if entry.startTime = c.Clock.Now; c.isReceivingAncestors {
 				entry.awaitedSource, entry.sendTime = c.fetchSource, c.Clock.Now
@@ -80,7 +84,7 @@ func (c *Core) sendFetches() {
 	}
 	for _, entry := range c.fetches {
 		isFirstRequest := entry.sendTime.IsZero()
-		if isFirstRequest && !entry.isRequired && requestCount >= maxFetchCount {
+		if isFirstRequest && !entry.isRequired && !entry.hasCompactProposal && requestCount >= maxFetchCount {
 			continue
 		}
 		if !c.hasRoomFor(entry) || !c.Clock.IsDue(entry.startTime) || c.isBlockInTransit(entry) {
@@ -91,6 +95,9 @@ func (c *Core) sendFetches() {
 		}
 		source := c.findReachableMember(entry.source)
 		request := &wire.BlockRequest{Sequence: entry.block.Sequence, Digest: entry.block.Digest[:]}
+		if entry.compact != nil {
+			request.MissingIndexes = c.listMissingIndexes(entry.compact)
+		}
 		if entry.isParentOfFetched {
 			request.AncestorCount = uint32(entry.block.Sequence - c.head.Sequence - 1)
 		}

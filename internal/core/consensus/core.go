@@ -107,6 +107,7 @@ type Core struct {
 	arePreparesPaused   bool
 
 	queue   *requestQueue
+	inline  inlinePolicy
 	monitor primaryMonitor
 }
 
@@ -141,6 +142,8 @@ type Message struct {
 	*wire.PeerMessage
 	Blocks   []*operation.Block
 	Requests []*operation.Request
+	// CompactBlock replaces Blocks in a compact proposal.
+	CompactBlock *operation.CompactBlock
 	// VerificationTime is how long this replica took to decode and verify the message, if measured.
 	VerificationTime time.Duration
 }
@@ -152,7 +155,7 @@ func (c *Core) HandleMessage(member int, message Message) {
 	}
 	switch body := message.Body.(type) {
 	case *wire.PeerMessage_Proposal:
-		c.handleProposal(member, body.Proposal.GetVote(), message.Blocks[0], message.VerificationTime)
+		c.handleProposal(member, body.Proposal.GetVote(), message)
 	case *wire.PeerMessage_Prepare:
 		c.handlePrepare(member, body.Prepare.GetVote(), body.Prepare.GetPrimarySignature())
 	case *wire.PeerMessage_Commit:
@@ -180,6 +183,7 @@ func (c *Core) Advance() {
 	// Each phase can enable an earlier one: a commit opens the window for the next vote.
 	for {
 		head, anchor := c.head.Reference, c.voting.anchor
+		c.completeCompactBlocks()
 		c.prepareBlocks()
 		c.lockBlocks()
 		c.commitBlocks()

@@ -29,21 +29,21 @@ type forwarder struct {
 	scanTime   time.Time
 }
 
-// EnqueueRequest queues an admitted request. It returns false if the signer's share of its company's
-// queue is full.
-func (c *Core) EnqueueRequest(signer *membership.Identity, request *operation.Request) bool {
+// EnqueueRequest queues an admitted request that a gateway of gatewayCompany has delivered. It returns false if the
+// signer's share of its company's queue is full.
+func (c *Core) EnqueueRequest(signer *membership.Identity, gatewayCompany int, request *operation.Request) bool {
 	kind := companyWrites
 	if request.IsMembershipCommand() {
 		kind = companyCommands
 	} else if signer.Role == pki.RoleOperator && request.IsRevocation() {
 		kind = companyRevocations
 	}
-	return signer.Member < len(c.peers) && c.queue.admit(c.queue.getSource(kind, signer.Member), signer.ID, request, c.Clock.Now, c.advancePacemaker())
+	return signer.Member < len(c.peers) && c.queue.admit(c.queue.getSource(kind, signer.Member), signer.ID, gatewayCompany, request, c.Clock.Now, c.advancePacemaker())
 }
 
 // EnqueueReplicaCommand queues a member's own INSTALL-KEYS, which its operators cannot crowd out.
 func (c *Core) EnqueueReplicaCommand(member int, request *operation.Request) {
-	c.queue.admit(c.queue.getSource(replicaCommands, member), "", request, c.Clock.Now, c.advancePacemaker())
+	c.queue.admit(c.queue.getSource(replicaCommands, member), "", member, request, c.Clock.Now, c.advancePacemaker())
 }
 
 // handleForward queues forwarded requests without an admission check: the backup times them, so
@@ -81,6 +81,9 @@ func (c *Core) forwardRequests() {
 			due = append(due, entry)
 		}
 	}
+	// A distant primary's proposal needs a round trip. The quorum's bounds what a Byzantine one gains by slow echoes.
+	roundTrip := min(c.peers[c.getPrimary()].minRoundTrip, 2*c.pacemaker.MinRoundTrip)
+	latestArrivalTime := c.Clock.Now.Add(-roundTrip - c.pacemaker.MinRoundTrip/2)
 	// The sources take turns to be first, or a flood would keep the others' requests from being timed.
 	for offset, first := 0, forwarder.nextSource; offset < len(c.queue.sources) && cost < maxForwardedCost; offset++ {
 		index := (first + offset) % len(c.queue.sources)
@@ -90,7 +93,7 @@ func (c *Core) forwardRequests() {
 				break
 			}
 			// A recent request can precede an older, larger one, and must not keep that one from being timed.
-			if entry.sendTime.IsZero() && ticks-entry.waitStart >= pacemaker.ForwardTicks {
+			if entry.sendTime.IsZero() && ticks-entry.waitStart >= pacemaker.ForwardTicks && !entry.arrivalTime.After(latestArrivalTime) {
 				entry.forwardStart, forwarder.nextSource, cost = ticks, index+1, cost+entry.cost
 				forwarder.entries, due = append(forwarder.entries, entry), append(due, entry)
 			}

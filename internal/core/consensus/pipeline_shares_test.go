@@ -39,10 +39,10 @@ func TestO1LargeRequestsAloneFillThePipeline(t *testing.T) {
 func TestO1LargeRequestsLeavePipelineRoomForSmallOnes(t *testing.T) {
 	f := newFixture(t)
 	f.fillQueue(buildWorkload(0, "flood"))
-	require.True(t, f.core.EnqueueRequest(buildWorkload(1, "other"), f.buildPuts(1)))
+	require.True(t, f.core.EnqueueRequest(buildWorkload(1, "other"), 0, f.buildPuts(1)))
 	first := f.becomePrimary()[0]
 	for company := range 2 {
-		require.True(t, f.core.EnqueueRequest(buildWorkload(company, "other"), f.buildPuts(1)))
+		require.True(t, f.core.EnqueueRequest(buildWorkload(company, "other"), 0, f.buildPuts(1)))
 		f.advanceClock(10 * time.Millisecond)
 	}
 	f.requireProposedCounts(3, 2)
@@ -67,7 +67,7 @@ func TestO1LaggingCheckpointsThrottleOnlyLargeRequests(t *testing.T) {
 	f.requireProposedCounts(0, 2)
 	f.advanceClock(15 * time.Millisecond)
 	f.requireProposedCounts(0, 4)
-	require.True(t, f.core.EnqueueRequest(buildWorkload(1, "other"), f.buildPuts(1)))
+	require.True(t, f.core.EnqueueRequest(buildWorkload(1, "other"), 0, f.buildPuts(1)))
 	f.advanceClock(5 * time.Millisecond)
 	f.requireProposedCounts(1, 4)
 }
@@ -76,7 +76,7 @@ func TestO1FloodOfSmallRequestsFillsOnlyItsCompanysShares(t *testing.T) {
 	const floodCount = 4000
 	f := newFixture(t)
 	for range floodCount {
-		require.True(t, f.core.EnqueueRequest(buildWorkload(0, "flood"), f.buildPuts(1)))
+		require.True(t, f.core.EnqueueRequest(buildWorkload(0, "flood"), 0, f.buildPuts(1)))
 	}
 	f.becomePrimary()
 	for range 8 {
@@ -85,7 +85,7 @@ func TestO1FloodOfSmallRequestsFillsOnlyItsCompanysShares(t *testing.T) {
 	proposedCount, _ := f.countProposedRequests()
 	require.Less(t, proposedCount*f.buildPuts(1).ComputeCost(), operation.FullBlockCost*11/10)
 	for company := range 2 {
-		require.True(t, f.core.EnqueueRequest(buildWorkload(company, "other"), f.buildPuts(1)))
+		require.True(t, f.core.EnqueueRequest(buildWorkload(company, "other"), 0, f.buildPuts(1)))
 	}
 	f.advanceClock(5 * time.Millisecond)
 	f.requireProposedCounts(proposedCount+2, 0)
@@ -95,7 +95,7 @@ func TestO1FloodOfSmallRequestsFillsOnlyItsCompanysShares(t *testing.T) {
 func BenchmarkAdvanceWithFullShares(b *testing.B) {
 	f := newFixture(b)
 	for index := range 2 * 4000 {
-		require.True(b, f.core.EnqueueRequest(buildWorkload(index%2, "flood"), f.buildPuts(1)))
+		require.True(b, f.core.EnqueueRequest(buildWorkload(index%2, "flood"), 0, f.buildPuts(1)))
 	}
 	f.becomePrimary()
 	f.advanceClock(20 * time.Millisecond)

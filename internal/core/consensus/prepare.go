@@ -47,13 +47,13 @@ func (c *Core) verifyVote(member int, vote *wire.Vote, phase wire.Phase) bool {
 	return err == nil
 }
 
-func (c *Core) handleProposal(member int, vote *wire.Vote, block *operation.Block, verificationTime time.Duration) {
+func (c *Core) handleProposal(member int, vote *wire.Vote, message Message) {
 	ballot := vote.GetBallot()
 	switch {
 	case member != c.epoch.GetPrimary(ballot.GetView()):
 		c.Outbox.Reject(member, "O3", errNotPrimary)
 		return
-	case block.Epoch != ballot.GetEpoch() || block.Sequence != ballot.GetSequence() || !bytes.Equal(block.Digest[:], ballot.GetDigest()):
+	case !isBallotForProposal(ballot, message):
 		c.Outbox.Reject(member, "O3", errBlockMismatch)
 		return
 	}
@@ -62,10 +62,31 @@ func (c *Core) handleProposal(member int, vote *wire.Vote, block *operation.Bloc
 		c.monitor.transfers.startTime = time.Time{}
 	}
 	c.handlePrepare(member, vote, nil)
-	reference := getBlockReference(block)
-	if proposal := c.round.proposals[block.Sequence]; proposal != nil && getBallotBlock(proposal.Ballot) == reference && c.hasRoomFor(c.findFetch(reference)) && c.storeBlock(block) {
-		proposal.verificationTime = verificationTime
+	reference := getBallotBlock(ballot)
+	proposal := c.round.proposals[reference.Sequence]
+	if proposal == nil || getBallotBlock(proposal.Ballot) != reference {
+		return
 	}
+	var isKept bool
+	if message.CompactBlock == nil {
+		isKept = c.hasRoomFor(c.findFetch(reference)) && c.storeBlock(message.Blocks[0])
+	} else {
+		isKept = member == c.getPrimary() && c.holdCompactBlock(reference, message.CompactBlock)
+	}
+	if isKept {
+		proposal.verificationTime = message.VerificationTime
+	}
+}
+
+// isBallotForProposal leaves the digest of a compact block to completeCompactBlocks.
+func isBallotForProposal(ballot *wire.Ballot, message Message) bool {
+	isAtBallot := func(header operation.BlockHeader) bool {
+		return header.Epoch == ballot.GetEpoch() && header.Sequence == ballot.GetSequence()
+	}
+	if compact := message.CompactBlock; compact != nil {
+		return isAtBallot(compact.BlockHeader) && len(ballot.GetDigest()) == len(wire.Digest{})
+	}
+	return isAtBallot(message.Blocks[0].BlockHeader) && bytes.Equal(message.Blocks[0].Digest[:], ballot.GetDigest())
 }
 
 func (c *Core) handlePrepare(member int, vote *wire.Vote, primarySignature []byte) {

@@ -33,23 +33,24 @@ func (c *Core) proposeBlock() {
 	vote := c.prepareAnchor([]*operation.Block{block})
 	c.round.proposals[block.Sequence] = &proposal{Vote: vote}
 	c.rememberVote(vote, nil)
-	message := &wire.PeerMessage{Body: &wire.PeerMessage_Proposal{Proposal: &wire.Proposal{Vote: vote, Block: block.Encoded}}}
+	encoder := c.newProposalEncoder(vote, block)
 	// The backups' syncs overlap with this one. A durable vote of this view reserves the next
 	// UnsyncedProposalCount sequence numbers, at which NewCore never signs again (O2).
 	indexes := append(c.round.proposalIndexes, c.Outbox.lastIndex)
 	c.round.proposalIndexes = indexes[max(0, len(indexes)-UnsyncedProposalCount):]
 	reservingIndex := indexes[0]
-	c.Outbox.runAfterRecord(reservingIndex, func() { c.sendProposal(message, block.Sequence) })
+	c.Outbox.runAfterRecord(reservingIndex, func() { c.sendProposal(encoder) })
 }
 
 // sendProposal leaves out the members that fetch the log from too far behind to hold the block. They would discard it
 // and fetch it again, so their links would need more than twice the rate of the writes (O9).
-func (c *Core) sendProposal(message *wire.PeerMessage, sequence uint64) {
+func (c *Core) sendProposal(encoder *proposalEncoder) {
+	sequence := encoder.block.Sequence
 	for _, member := range c.Outbox.recipients {
 		status := c.peers[member].status
 		canHold := status.GetLogFetchSequence() == 0 || sequence-min(sequence, status.CommittedSequence) <= holdBlockCount
 		if canHold && !status.GetHasLogBacklog() {
-			c.Outbox.Send(member, message)
+			c.Outbox.Send(member, c.encodeProposal(encoder, member))
 		}
 	}
 }

@@ -45,7 +45,7 @@ func TestV4PrimaryWithExpiredBindingIsNotReportedAsCensor(t *testing.T) {
 	f := newFixtureWithTip(t)
 	f.sendStatus(&wire.Status{Epoch: f.epoch.Number, HasTip: true}, 0)
 	f.core.ForgetMember(0, false)
-	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, f.buildRequest(1)))
+	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, 0, f.buildRequest(1)))
 	for range 30 {
 		f.advanceClock(5 * time.Millisecond)
 	}

@@ -68,6 +68,9 @@ type queueEntry struct {
 	request *operation.Request
 	cost    int
 	isLight bool
+	// gatewayCompany delivered the request first, through its gateway or as a forward (O10).
+	gatewayCompany       int
+	hasCanonicalEncoding bool
 	// owner and identity are charged for the entry. owner is nil if the entry was only forwarded.
 	owner    *queueSource
 	identity string
@@ -123,11 +126,11 @@ func (q *requestQueue) getCommittedSequence(digest wire.Digest) uint64 {
 }
 
 // admit reports whether the queue holds the request now, or has recently seen its commit.
-func (q *requestQueue) admit(source *queueSource, identity string, request *operation.Request, now time.Time, ticks pacemaker.Ticks) bool {
+func (q *requestQueue) admit(source *queueSource, identity string, gatewayCompany int, request *operation.Request, now time.Time, ticks pacemaker.Ticks) bool {
 	if q.entries[request.Digest] != nil || q.getCommittedSequence(request.Digest) != 0 {
 		return true
 	}
-	entry := &queueEntry{request: request, cost: request.ComputeCost(), owner: source, identity: identity, arrivalTime: now, waitStart: ticks}
+	entry := &queueEntry{request: request, cost: request.ComputeCost(), owner: source, identity: identity, gatewayCompany: gatewayCompany, arrivalTime: now, waitStart: ticks}
 	if !source.reserveRoom(entry, now) {
 		return false
 	}
@@ -148,7 +151,7 @@ func (q *requestQueue) addForwarded(member int, request *operation.Request, send
 	}
 	switch entry := q.entries[request.Digest]; {
 	case entry == nil && q.getCommittedSequence(request.Digest) <= senderSequence:
-		entry = &queueEntry{request: request, cost: request.ComputeCost()}
+		entry = &queueEntry{request: request, cost: request.ComputeCost(), gatewayCompany: member}
 		entry.isLight = entry.cost <= maxLightCost
 		q.add(entry)
 		source.startWaiting(entry).forwardTime = now
@@ -172,7 +175,7 @@ func (q *requestQueue) add(entry *queueEntry) {
 	entry.arrivalIndex, q.entries[entry.request.Digest] = q.arrivalCount, entry
 	q.cost += entry.cost
 	q.largeRequestBytes += entry.getLargeBytes()
-	entry.arrivalQueueCost = q.cost
+	entry.arrivalQueueCost, entry.hasCanonicalEncoding = q.cost, entry.request.HasCanonicalEncoding()
 }
 
 func (q *requestQueue) remove(entry *queueEntry) {

@@ -30,7 +30,7 @@ func (f *fixture) buildPuts(putCount int) *operation.Request {
 
 // fillQueue queues transactions of 512 puts until one is refused, and returns the cost of the others.
 func (f *fixture) fillQueue(signer *membership.Identity) (cost int) {
-	for request := f.buildPuts(512); f.core.EnqueueRequest(signer, request); request = f.buildPuts(512) {
+	for request := f.buildPuts(512); f.core.EnqueueRequest(signer, 0, request); request = f.buildPuts(512) {
 		cost += request.ComputeCost()
 	}
 	return cost
@@ -71,7 +71,7 @@ func TestV5SmallWritesAndRevocationsOvertakeFlood(t *testing.T) {
 	f := newFixture(t)
 	operator := f.Companies[0].Operator.Identity
 	for index := range 32 {
-		require.True(t, f.core.EnqueueRequest(buildWorkload(index%2, fmt.Sprint("flood", index)), f.buildPuts(512)))
+		require.True(t, f.core.EnqueueRequest(buildWorkload(index%2, fmt.Sprint("flood", index)), 0, f.buildPuts(512)))
 	}
 	f.fillQueue(buildWorkload(0, "flood"))
 	f.fillQueue(operator)
@@ -81,7 +81,7 @@ func TestV5SmallWritesAndRevocationsOvertakeFlood(t *testing.T) {
 		operator:                      f.buildTransaction(&wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{}}}, 1),
 	}
 	for signer, request := range overtaking {
-		require.True(t, f.core.EnqueueRequest(signer, request))
+		require.True(t, f.core.EnqueueRequest(signer, 0, request))
 	}
 	blocks := f.becomePrimary()
 	require.Len(t, blocks, 1, "the primary keeps the rest of the flood in its queue")
@@ -95,11 +95,11 @@ func TestV5SmallWritesAndRevocationsOvertakeLargePuts(t *testing.T) {
 	f := newFixture(t)
 	largePut := &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{Ciphertext: make([]byte, wire.MaxValueBytes)}}}
 	for range 64 {
-		f.core.EnqueueRequest(buildWorkload(0, "flood"), f.buildTransaction(largePut, 1))
+		f.core.EnqueueRequest(buildWorkload(0, "flood"), 0, f.buildTransaction(largePut, 1))
 	}
 	put, revocation := f.buildPuts(1), f.buildTransaction(&wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{}}}, 1)
-	require.True(t, f.core.EnqueueRequest(buildWorkload(1, "other"), put))
-	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, revocation))
+	require.True(t, f.core.EnqueueRequest(buildWorkload(1, "other"), 0, put))
+	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, 0, revocation))
 	proposed := f.becomePrimary()[0].Requests
 	require.ElementsMatch(t, []wire.Digest{put.Digest, revocation.Digest}, []wire.Digest{proposed[0].Digest, proposed[1].Digest})
 }
@@ -131,7 +131,7 @@ func TestFrameStaysQueuedUntilItsLastDeadline(t *testing.T) {
 	frame := f.buildRequest(1)
 	frame.Body.DeadlineNs = f.clock.Now.Add(time.Second).UnixNano()
 	frame.Writes = append(frame.Writes, operation.Write{Body: &wire.RequestBody{DeadlineNs: f.clock.Now.Add(5 * time.Second).UnixNano()}})
-	require.True(t, f.core.EnqueueRequest(buildWorkload(1, "host"), frame))
+	require.True(t, f.core.EnqueueRequest(buildWorkload(1, "host"), 0, frame))
 	f.advanceClock(4 * time.Second)
 	require.Equal(t, 1, f.core.GetQueuedRequestCount())
 	f.advanceClock(2 * time.Second)

@@ -36,7 +36,7 @@ func TestCopyOfCommittedRequestArmsNoTimer(t *testing.T) {
 	f.isExecutionHeld = true
 	f.commitBlock(f.buildBlock(f.parent, request))
 	require.Less(t, f.core.GetExecutedSequence(), f.core.GetHead().Sequence)
-	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, request))
+	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, 0, request))
 	f.isExecutionHeld = false
 	f.runPrimary(2*time.Second, 100*time.Millisecond, buildNoRequests)
 	require.Zero(t, f.core.GetQueuedRequestCount())
@@ -44,7 +44,7 @@ func TestCopyOfCommittedRequestArmsNoTimer(t *testing.T) {
 	require.Empty(t, f.listNotices(consensus.NoticePrimarySuspected))
 
 	// The same schedule does raise a suspicion for a request that is not committed.
-	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, f.buildRequest(1)))
+	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, 0, f.buildRequest(1)))
 	f.runPrimary(2*time.Second, 100*time.Millisecond, buildNoRequests)
 	f.requireNotice(consensus.NoticePrimarySuspected, "V5", "keeps forwarded requests waiting")
 }
@@ -52,7 +52,7 @@ func TestCopyOfCommittedRequestArmsNoTimer(t *testing.T) {
 func TestV5StuffedBlocksRaiseSuspicion(t *testing.T) {
 	f := newFixtureWithTip(t)
 	stuffing := []*operation.Request{f.buildRequest(operation.FullBlockCost)}
-	require.True(t, f.core.EnqueueRequest(f.Companies[2].Operator.Identity, f.buildRequest(1)))
+	require.True(t, f.core.EnqueueRequest(f.Companies[2].Operator.Identity, 0, f.buildRequest(1)))
 	f.runPrimary(time.Second, 20*time.Millisecond, func() []*operation.Request { return stuffing })
 	require.True(t, f.hasForwarded() && f.committed[0].IsFull())
 	f.requireNotice(consensus.NoticePrimarySuspected, "V5", "keeps forwarded requests waiting")
@@ -65,7 +65,7 @@ func TestV5LateProposalsRaiseSuspicion(t *testing.T) {
 		f.runPrimary(2*time.Second, delay, func() []*operation.Request {
 			proposed := waiting
 			waiting = []*operation.Request{f.buildRequest(1)}
-			require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, waiting[0]))
+			require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, 0, waiting[0]))
 			return proposed
 		})
 		require.True(t, f.hasForwarded())
@@ -91,7 +91,7 @@ func TestV5SparseBlocksWithoutRoomRaiseSuspicion(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixtureWithTip(t)
-			require.True(t, f.core.EnqueueRequest(f.Companies[2].Operator.Identity, f.buildRequest(1)))
+			require.True(t, f.core.EnqueueRequest(f.Companies[2].Operator.Identity, 0, f.buildRequest(1)))
 			f.runPrimary(time.Second, 190*time.Millisecond, func() []*operation.Request {
 				return []*operation.Request{builders[len(f.committed)%len(builders)](f)}
 			})
@@ -123,7 +123,7 @@ func TestV4ProposalsWithoutCommitDoNotRestartTimer(t *testing.T) {
 func TestV5IgnoredRequestRaisesSuspicionAfterOneTimeoutOrEightUnderLoad(t *testing.T) {
 	for requestBytes, expectedDelay := range map[int]time.Duration{1: 100 * time.Millisecond, operation.FullBlockCost: 800 * time.Millisecond} {
 		f := newFixtureWithTip(t)
-		require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, f.buildRequest(requestBytes)))
+		require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, 0, f.buildRequest(requestBytes)))
 		f.advance()
 		require.InDelta(t, expectedDelay, f.measureSuspicionDelay(), float64(10*time.Millisecond))
 	}

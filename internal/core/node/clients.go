@@ -94,12 +94,13 @@ func (n *Node) AdmitRequest(encoded []byte, now time.Time) Admission {
 	}
 	if admission.Err == nil {
 		n.authenticatedRequests.AddRequest(request)
+		admission.GatewayCompany = admission.signer.Member
 	}
 	return admission
 }
 
 func (e RequestReceived) applyTo(n *Node) {
-	if n.serving.Load().ActiveKey == nil || !n.core.EnqueueRequest(e.signer, e.Request) {
+	if n.serving.Load().ActiveKey == nil || !n.core.EnqueueRequest(e.signer, e.GatewayCompany, e.Request) {
 		n.effects.RefusedRequests = append(n.effects.RefusedRequests, e.Request)
 	}
 }

@@ -60,7 +60,9 @@ func (e *MessageReceived) SetVerificationTime(duration time.Duration) {
 // RequestReceived delivers an admitted client request. Node.AdmitRequest constructs it.
 type RequestReceived struct {
 	Request *operation.Request
-	signer  *membership.Identity
+	// GatewayCompany is the member whose gateway delivered the request (O10). It defaults to the signer's.
+	GatewayCompany int
+	signer         *membership.Identity
 }
 
 // RecordsSynced reports that every WAL record up to and including Index is durable.

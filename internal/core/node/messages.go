@@ -37,7 +37,12 @@ func (n *Node) decodeBodies(message *consensus.Message) error {
 	case nil:
 		return errors.New("the message has no body")
 	case *wire.PeerMessage_Proposal:
-		return decodeProposedBlock(body.Proposal.GetBlock())
+		if !body.Proposal.GetIsCompact() {
+			return decodeProposedBlock(body.Proposal.GetBlock())
+		}
+		var err error
+		message.CompactBlock, err = operation.DecodeCompactBlock(body.Proposal.Block, n.genesis.ClusterID, n.verifier, &n.authenticatedRequests)
+		return err
 	case *wire.PeerMessage_BlockResponse:
 		return decodeProposedBlock(body.BlockResponse)
 	case *wire.PeerMessage_LogResponse:

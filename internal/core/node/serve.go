@@ -49,6 +49,7 @@ func (n *Node) serveBlocks(member int, request *wire.BlockRequest) {
 		return
 	}
 	next := consensus.Reference{Sequence: request.Sequence, Digest: digest}
+	n.core.HandleMissingBodies(member, next, request.MissingIndexes)
 	for count, byteCount := uint32(0), 0; count <= request.AncestorCount && count < catchup.MaxResponseBlockCount && byteCount < catchup.MaxResponseBytes; count++ {
 		encoded, parent := n.findBlock(next)
 		if encoded == nil || !n.canServe(member) || next.Sequence > n.getServableSequence(member) {

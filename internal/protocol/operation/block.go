@@ -66,22 +66,26 @@ func (b *Block) GetWriteCount() (count int) {
 
 // NewBlock encodes a block.
 func NewBlock(header BlockHeader, requests []*Request) *Block {
-	message := &wire.Block{
-		FormatVersion: wire.FormatVersion,
-		Epoch:         header.Epoch,
-		Sequence:      header.Sequence,
-		ParentDigest:  header.Parent[:],
-		TimeNs:        header.Time,
-		Requests:      make([][]byte, len(requests)),
-
-		RulesRevision:    uint32(header.Rules),
-		FollowsClockStep: header.FollowsClockStep,
-	}
+	entries := make([][]byte, len(requests))
 	for index, request := range requests {
-		message.Requests[index] = request.Encoded
+		entries[index] = request.Encoded
 	}
-	encoded := wire.Encode(message)
+	encoded := header.encodeWithEntries(entries)
 	return (&Block{BlockHeader: header, Requests: requests, Encoded: encoded, Digest: wire.ComputeDigest(blockDomain, encoded)}).addCosts()
+}
+
+func (h BlockHeader) encodeWithEntries(entries [][]byte) []byte {
+	return wire.Encode(&wire.Block{
+		FormatVersion: wire.FormatVersion,
+		Epoch:         h.Epoch,
+		Sequence:      h.Sequence,
+		ParentDigest:  h.Parent[:],
+		TimeNs:        h.Time,
+		Requests:      entries,
+
+		RulesRevision:    uint32(h.Rules),
+		FollowsClockStep: h.FollowsClockStep,
+	})
 }
 
 // DecodeProposedBlock decodes a block and verifies the signatures of the requests that are not in
@@ -104,45 +108,70 @@ func DecodeCommittedBlock(encoded []byte, clusterID wire.Digest) (*Block, error)
 
 // parseBlock also returns the signatures of the requests that are not in authenticated.
 func parseBlock(encoded []byte, clusterID wire.Digest, authenticated *RequestCache) (*Block, []signature.Entry, error) {
-	if len(encoded) > wire.MaxBlockBytes {
-		return nil, nil, fmt.Errorf("%w: %d bytes, limit %d", ErrInvalidBlock, len(encoded), wire.MaxBlockBytes)
+	header, encodedRequests, err := parseBlockHeader(encoded)
+	if err != nil {
+		return nil, nil, err
+	}
+	block := &Block{BlockHeader: header, Requests: make([]*Request, len(encodedRequests)), Encoded: encoded, Digest: wire.ComputeDigest(blockDomain, encoded)}
+	var entries []signature.Entry
+	for index, encodedRequest := range encodedRequests {
+		block.Requests[index], entries, err = parseBlockRequest(encodedRequest, clusterID, entries, header.Rules, authenticated)
+		if err != nil {
+			return nil, nil, fmt.Errorf("%w: index=%d: %w: %w", ErrInvalidBlock, index, ErrInvalidRequest, err)
+		}
+	}
+	if err := checkRequestKinds(block.Requests); err != nil {
+		return nil, nil, err
+	}
+	return block.addCosts(), entries, nil
+}
+
+// parseBlockHeader also returns the encoded requests.
+func parseBlockHeader(encoded []byte) (BlockHeader, [][]byte, error) {
+	if err := checkBlockSize(len(encoded)); err != nil {
+		return BlockHeader{}, nil, err
 	}
 	var message wire.Block
 	if err := wire.DecodeVersioned(encoded, &message); err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidBlock, err)
+		return BlockHeader{}, nil, fmt.Errorf("%w: %w", ErrInvalidBlock, err)
 	}
 	parent, err := wire.ParseDigest(message.ParentDigest)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%w: parent: %w", ErrInvalidBlock, err)
+	switch {
+	case err != nil:
+		return BlockHeader{}, nil, fmt.Errorf("%w: parent: %w", ErrInvalidBlock, err)
+	case rules.Revision(message.RulesRevision) > rules.Current:
+		return BlockHeader{}, nil, fmt.Errorf("%w: rules_revision=%d, highest supported %d", ErrInvalidBlock, message.RulesRevision, rules.Current)
+	case len(message.Requests) > wire.MaxBlockRequestCount:
+		return BlockHeader{}, nil, fmt.Errorf("%w: %d requests, limit %d", ErrInvalidBlock, len(message.Requests), wire.MaxBlockRequestCount)
 	}
-	if rules.Revision(message.RulesRevision) > rules.Current {
-		return nil, nil, fmt.Errorf("%w: rules_revision=%d, highest supported %d", ErrInvalidBlock, message.RulesRevision, rules.Current)
-	}
-	if len(message.Requests) > wire.MaxBlockRequestCount {
-		return nil, nil, fmt.Errorf("%w: %d requests, limit %d", ErrInvalidBlock, len(message.Requests), wire.MaxBlockRequestCount)
-	}
-	block := &Block{
-		BlockHeader: BlockHeader{
-			Epoch: message.Epoch, Sequence: message.Sequence, Parent: parent, Time: message.TimeNs,
-			Rules: rules.Revision(message.RulesRevision), FollowsClockStep: message.FollowsClockStep,
-		},
-		Requests: make([]*Request, len(message.Requests)),
-		Encoded:  encoded,
-		Digest:   wire.ComputeDigest(blockDomain, encoded),
-	}
-	var entries []signature.Entry
-	for index, encodedRequest := range message.Requests {
-		if block.Rules.Has(rules.BoundedDecoding) { // Cached requests were parsed under the current rules.
-			block.Requests[index] = authenticated.takeRequest(encodedRequest)
-		}
-		if block.Requests[index] == nil {
-			if block.Requests[index], entries, err = parseRequest(encodedRequest, clusterID, entries, block.Rules); err != nil {
-				return nil, nil, fmt.Errorf("%w: index=%d: %w: %w", ErrInvalidBlock, index, ErrInvalidRequest, err)
-			}
-		}
-		if block.Requests[index].IsMembershipCommand() != block.HasMembershipCommands() {
-			return nil, nil, fmt.Errorf("%w: it mixes membership commands with other requests", ErrInvalidBlock)
+	return BlockHeader{
+		Epoch: message.Epoch, Sequence: message.Sequence, Parent: parent, Time: message.TimeNs,
+		Rules: rules.Revision(message.RulesRevision), FollowsClockStep: message.FollowsClockStep,
+	}, message.Requests, nil
+}
+
+// parseBlockRequest is parseRequest, unless authenticated holds the request.
+func parseBlockRequest(encoded []byte, clusterID wire.Digest, entries []signature.Entry, revision rules.Revision, authenticated *RequestCache) (*Request, []signature.Entry, error) {
+	if revision.Has(rules.BoundedDecoding) { // Cached requests were parsed under the current rules.
+		if request := authenticated.takeRequest(encoded); request != nil {
+			return request, entries, nil
 		}
 	}
-	return block.addCosts(), entries, nil
+	return parseRequest(encoded, clusterID, entries, revision)
+}
+
+func checkBlockSize(byteCount int) error {
+	if byteCount > wire.MaxBlockBytes {
+		return fmt.Errorf("%w: %d bytes, limit %d", ErrInvalidBlock, byteCount, wire.MaxBlockBytes)
+	}
+	return nil
+}
+
+func checkRequestKinds(requests []*Request) error {
+	for _, request := range requests {
+		if request.IsMembershipCommand() != requests[0].IsMembershipCommand() {
+			return fmt.Errorf("%w: it mixes membership commands with other requests", ErrInvalidBlock)
+		}
+	}
+	return nil
 }

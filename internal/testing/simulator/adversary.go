@@ -260,7 +260,11 @@ func (a *adversary) buildVariation(original *wire.PeerMessage) *wire.PeerMessage
 // ballot takes its epoch and its sequence number from the block or from the original ballot, so a check
 // that one message fails cannot rely on another.
 func (a *adversary) varyProposal(original *wire.Proposal) []*wire.PeerMessage {
-	encoded := a.mutateEncoded(original.Block, &wire.Block{})
+	if original.IsCompact && a.random.drawBool(0.5) {
+		varied := &wire.Proposal{Vote: original.Vote, Block: a.mutateEncoded(original.Block, &wire.Block{}), IsCompact: true}
+		return []*wire.PeerMessage{{Body: &wire.PeerMessage_Proposal{Proposal: varied}}}
+	}
+	encoded := a.mutateEncoded(a.simulation.ledger.blocks[wire.Digest(original.Vote.Ballot.Digest)].Encoded, &wire.Block{})
 	block := a.simulation.ledger.decodeBlock(encoded)
 	if block == nil {
 		return []*wire.PeerMessage{{Body: &wire.PeerMessage_Proposal{Proposal: &wire.Proposal{Vote: original.Vote, Block: encoded}}}}

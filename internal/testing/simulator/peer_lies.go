@@ -14,13 +14,13 @@ import (
 func (a *adversary) equivocate(liar, to int, original *wire.PeerMessage) []*wire.PeerMessage {
 	message := original.CloneVT()
 	ballot := getOwnVote(message).Ballot
-	if proposal := message.GetProposal(); proposal != nil {
-		a.drawVariant(a.simulation.ledger.decodeBlock(proposal.Block))
+	if message.GetProposal() != nil {
+		a.drawVariant(a.simulation.ledger.blocks[wire.Digest(ballot.Digest)])
 	}
 	if variant := a.variants[wire.Digest(ballot.Digest)]; variant != nil && a.isVictim[to] {
 		ballot.Sequence, ballot.Digest = variant.Sequence, variant.Digest[:]
 		if proposal := message.GetProposal(); proposal != nil {
-			proposal.Block = variant.Encoded
+			proposal.Block, proposal.IsCompact = variant.Encoded, false
 		}
 		a.signMessage(message)
 	}

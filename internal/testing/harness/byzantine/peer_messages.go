@@ -90,11 +90,16 @@ func getOrderingVote(message *wire.PeerMessage) *wire.Vote {
 }
 
 // forgeBlock returns a valid block with the position and parent of the encoded one, and the
-// requests in reverse order.
+// requests that it does not omit in reverse order.
 func (n *wrappedNode) forgeBlock(encoded []byte) *operation.Block {
 	block, err := operation.DecodeCommittedBlock(encoded, n.clusterID)
 	if err != nil {
-		panic(err) // The local node has encoded or decoded this block.
+		compact, err := operation.DecodeCompactBlock(encoded, n.clusterID, nil, nil)
+		if err != nil {
+			panic(err) // The local node has encoded or decoded this block.
+		}
+		isOmitted := func(request *operation.Request) bool { return request == nil }
+		block = &operation.Block{BlockHeader: compact.BlockHeader, Requests: slices.DeleteFunc(compact.Requests, isOmitted)}
 	}
 	block.Time++
 	slices.Reverse(block.Requests)

@@ -1,0 +1,79 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/core/node"
+)
+
+// peerTraffic is what the replicas have sent each other.
+type peerTraffic struct {
+	primaryBytes, totalBytes int
+	messageCounts            map[string]int
+}
+
+func countPeerTraffic(s *Simulation) *peerTraffic {
+	traffic, primary := &peerTraffic{messageCounts: map[string]int{}}, s.GetPrimary()
+	observeMessages(s, func(packet Packet) {
+		traffic.totalBytes += packet.Message.SizeVT()
+		traffic.messageCounts[GetMessageKind(packet.Message)]++
+		if packet.From == primary {
+			traffic.primaryBytes += packet.Message.SizeVT()
+		}
+	})
+	return traffic
+}
+
+func TestO10PrimarySendsFewBytesPerWrite(t *testing.T) {
+	const writeCount = 3000
+	runAtEachHostSite(t, func(t *testing.T, hostSite int) {
+		s, writer := startClusterOnSites(t, hostSite)
+		writer.interval = time.Second / writeCount
+		traffic, firstSequence := countPeerTraffic(s), s.GetCommittedSequence()
+		latencies := writer.measureLatencies(t, time.Second)
+		t.Logf("host_site=%d primary_bytes=%d total_bytes=%d block_count=%d median=%s longest=%s %v", hostSite, traffic.primaryBytes/writeCount,
+			traffic.totalBytes/writeCount, s.GetCommittedSequence()-firstSequence, latencies[writeCount/2], slices.Max(latencies), traffic.messageCounts)
+		require.Less(t, traffic.primaryBytes, 600*writeCount)
+		require.Zero(t, traffic.messageCounts["forward"])
+	})
+}
+
+// With two members down, every block needs the member from which the bodies are withheld.
+func TestO10GatewayThatWithholdsBodiesDelaysFewWrites(t *testing.T) {
+	const victim = 6
+	s, writer := startClusterOnSites(t, 0)
+	s.Kill(2)
+	s.Kill(3)
+	normalLatency := slices.Max(writer.measureLatencies(t, time.Second))
+	writer.isWithheld = func(member int) bool { return member == victim }
+	require.Less(t, slices.Max(writer.measureLatencies(t, 5*time.Second)), normalLatency+150*time.Millisecond)
+	latencies := writer.measureLatencies(t, 10*time.Second)
+	require.Less(t, latencies[len(latencies)*97/100], normalLatency+5*time.Millisecond)
+	require.Empty(t, s.GetNotices(node.NoticePrimarySuspected))
+
+	writer.isWithheld = nil
+	require.NoError(t, s.RunFor(10*time.Second))
+	observeMessages(s, func(packet Packet) { require.Less(t, packet.Message.GetProposal().SizeVT(), 1500) })
+	writer.interval = time.Millisecond
+	writer.measureLatencies(t, 200*time.Millisecond)
+}
+
+// No backup has the bodies that the primary names, and it answers no request for them.
+func TestO10MissingBodiesStopNoDeadline(t *testing.T) {
+	options := buildLocalOptions(0)
+	options.ValuePaddingBytes = 4 << 10
+	s := startClusterWithOptions(t, options)
+	writer := startDirectWriter(t, s)
+	droppedCount, _ := dropMessages(s, func(packet Packet) bool { return packet.From == 0 && isMessageKind(packet, "block_response") })
+	writer.isWithheld = func(member int) bool { return member != 0 }
+	writer.startPut()
+	require.NoError(t, s.RunFor(3*time.Millisecond))
+	writer.isWithheld = nil
+	require.Less(t, slices.Max(writer.measureLatencies(t, 200*time.Millisecond)), 150*time.Millisecond)
+	require.Positive(t, *droppedCount)
+	require.Equal(t, 1, s.GetPrimary())
+}
