@@ -120,5 +120,6 @@ func (c *Core) getPipelineInterval() time.Duration {
 	if extraInterval > 0 && c.isSaturated() {
 		extraInterval *= 2
 	}
-	return max(minPipelineInterval+extraInterval, min(c.pacemaker.Disk/2, maxDiskPipelineInterval), 4*c.pacemaker.Total/windowBlockCount)
+	networkInterval := max(c.pacemaker.MinRoundTrip/blocksPerRoundTrip, 4*c.pacemaker.Total/windowBlockCount)
+	return max(minPipelineInterval+extraInterval, min(c.pacemaker.Disk/2, maxDiskPipelineInterval), networkInterval)
 }

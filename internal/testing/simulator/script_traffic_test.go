@@ -38,6 +38,7 @@ func TestO10PrimarySendsFewBytesPerWrite(t *testing.T) {
 		t.Logf("host_site=%d primary_bytes=%d total_bytes=%d block_count=%d median=%s longest=%s %v", hostSite, traffic.primaryBytes/writeCount,
 			traffic.totalBytes/writeCount, s.GetCommittedSequence()-firstSequence, latencies[writeCount/2], slices.Max(latencies), traffic.messageCounts)
 		require.Less(t, traffic.primaryBytes, 600*writeCount)
+		require.Less(t, s.GetCommittedSequence()-firstSequence, uint64(120))
 		require.Zero(t, traffic.messageCounts["forward"])
 	})
 }
