@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/consensus"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
@@ -51,8 +52,8 @@ func (f *fixture) becomePrimary() []*operation.Block {
 func (f *fixture) listProposedBlocks() (blocks []*operation.Block) {
 	for _, envelope := range f.outbox.Messages {
 		if proposal := envelope.Message.GetProposal(); proposal != nil && envelope.Member == 0 {
-			block, err := operation.DecodeCommittedBlock(proposal.Block, f.epoch.ClusterID)
-			require.NoError(f.t, err)
+			block := f.core.GetUncommittedBlock(consensus.Reference{Sequence: proposal.Vote.Ballot.Sequence, Digest: wire.Digest(proposal.Vote.Ballot.Digest)})
+			require.NotNil(f.t, block)
 			blocks = append(blocks, block)
 		}
 	}

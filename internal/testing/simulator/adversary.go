@@ -264,7 +264,7 @@ func (a *adversary) varyProposal(original *wire.Proposal) []*wire.PeerMessage {
 		varied := &wire.Proposal{Vote: original.Vote, Block: a.mutateEncoded(original.Block, &wire.Block{}), IsCompact: true}
 		return []*wire.PeerMessage{{Body: &wire.PeerMessage_Proposal{Proposal: varied}}}
 	}
-	encoded := a.mutateEncoded(a.simulation.ledger.blocks[wire.Digest(original.Vote.Ballot.Digest)].Encoded, &wire.Block{})
+	encoded := a.mutateEncoded(a.findProposedBlock(original).Encoded, &wire.Block{})
 	block := a.simulation.ledger.decodeBlock(encoded)
 	if block == nil {
 		return []*wire.PeerMessage{{Body: &wire.PeerMessage_Proposal{Proposal: &wire.Proposal{Vote: original.Vote, Block: encoded}}}}

@@ -15,7 +15,7 @@ func (a *adversary) equivocate(liar, to int, original *wire.PeerMessage) []*wire
 	message := original.CloneVT()
 	ballot := getOwnVote(message).Ballot
 	if message.GetProposal() != nil {
-		a.drawVariant(a.simulation.ledger.blocks[wire.Digest(ballot.Digest)])
+		a.drawVariant(a.findProposedBlock(message.GetProposal()))
 	}
 	if variant := a.variants[wire.Digest(ballot.Digest)]; variant != nil && a.isVictim[to] {
 		ballot.Sequence, ballot.Digest = variant.Sequence, variant.Digest[:]
@@ -31,6 +31,20 @@ func (a *adversary) equivocate(liar, to int, original *wire.PeerMessage) []*wire
 	commit.Ballot.Phase = wire.Phase_PHASE_COMMIT
 	a.signVote(commit)
 	return []*wire.PeerMessage{message, wrapVote(commit)}
+}
+
+// findProposedBlock returns the whole block of a liar's unaltered proposal. Its WAL has that of a compact one.
+func (a *adversary) findProposedBlock(proposal *wire.Proposal) *operation.Block {
+	s := a.simulation
+	if !proposal.IsCompact {
+		return s.ledger.decodeBlock(proposal.Block)
+	}
+	for _, record := range slices.Backward(s.companies[proposal.Vote.Member].machine.disk.records) {
+		if block := s.ledger.decodeBlock(record.GetBlock()); block != nil && block.Digest == wire.Digest(proposal.Vote.Ballot.Digest) {
+			return block
+		}
+	}
+	panic("a proposal was sent before its block was appended to the WAL")
 }
 
 // drawVariant decides once per block whether it has a variant. A variant's children have variants.

@@ -20,8 +20,10 @@ type directWriter struct {
 	// interval is the time between the writes of measureLatencies.
 	interval time.Duration
 	// isWithheld, if not nil, selects the members that do not receive the next request.
-	isWithheld   func(member int) bool
-	hasSentChain bool
+	isWithheld func(member int) bool
+	// alterEncoding, if not nil, returns what member receives instead of encoded.
+	alterEncoding func(member int, encoded []byte) []byte
+	hasSentChain  bool
 }
 
 func startDirectWriter(t *testing.T, s *Simulation) *directWriter {
@@ -51,8 +53,12 @@ func (w *directWriter) startPut() *Write {
 		if receiver == nil || (w.isWithheld != nil && w.isWithheld(target.member)) {
 			continue
 		}
+		encoded := write.Request.Encoded
+		if w.alterEncoding != nil {
+			encoded = w.alterEncoding(target.member, encoded)
+		}
 		receiver.scheduleAfter(s.drawLinkLatency(nil, receiver), func() {
-			if admission := receiver.node.AdmitRequest(write.Request.Encoded, receiver.readClock()); admission.Err == nil {
+			if admission := receiver.node.AdmitRequest(encoded, receiver.readClock()); admission.Err == nil {
 				receiver.handleEvent(admission.RequestReceived)
 			}
 		})

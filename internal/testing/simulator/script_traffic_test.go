@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // peerTraffic is what the replicas have sent each other.
@@ -77,4 +78,49 @@ func TestO10MissingBodiesStopNoDeadline(t *testing.T) {
 	require.Less(t, slices.Max(writer.measureLatencies(t, 200*time.Millisecond)), 150*time.Millisecond)
 	require.Positive(t, *droppedCount)
 	require.Equal(t, 1, s.GetPrimary())
+}
+
+// A gateway can swap the fields of a request without changing its digest.
+func TestO10ReorderedFieldsMakeNoCorrectPrimaryLookFaulty(t *testing.T) {
+	for _, isAlteredAtPrimary := range []bool{false, true} {
+		options := buildLocalOptions()
+		options.ValuePaddingBytes = 4 << 10
+		s := startClusterWithOptions(t, options)
+		writer := startDirectWriter(t, s)
+		writer.alterEncoding = func(member int, encoded []byte) []byte {
+			var request wire.Request
+			require.NoError(t, request.UnmarshalVT(encoded))
+			if isAlteredAtPrimary != (member == 0) {
+				return encoded
+			}
+			return append(wire.Encode(&wire.Request{Signature: request.Signature}), wire.Encode(&wire.Request{Body: request.Body})...)
+		}
+		require.Less(t, slices.Max(writer.measureLatencies(t, 200*time.Millisecond)), 40*time.Millisecond)
+		require.Empty(t, s.GetNotices(node.NoticeMessageRejected))
+		require.Empty(t, s.GetNotices(node.NoticePrimarySuspected))
+	}
+}
+
+// The primary signs one block, and repeats one of its requests for member 1.
+func TestO10CompactBlockWithOtherDigestIsFetchedWhole(t *testing.T) {
+	options := buildLocalOptions(0)
+	options.ValuePaddingBytes = 4 << 10
+	s := startClusterWithOptions(t, options)
+	writer := startDirectWriter(t, s)
+	s.Kill(5)
+	s.Kill(6)
+	s.AddFilter(func(packet Packet) bool {
+		if packet.To != 1 || !packet.Message.GetProposal().GetIsCompact() {
+			return true
+		}
+		var block wire.Block
+		packet.Message = packet.Message.CloneVT()
+		require.NoError(t, block.UnmarshalVT(packet.Message.GetProposal().Block))
+		block.Requests = append(block.Requests, block.Requests[0])
+		packet.Message.GetProposal().Block = wire.Encode(&block)
+		s.Inject(packet)
+		return false
+	})
+	require.Less(t, slices.Max(writer.measureLatencies(t, 50*time.Millisecond)), 40*time.Millisecond)
+	require.True(t, hasNotice(s, 1, node.NoticeMessageRejected, "O10"))
 }
