@@ -26,6 +26,8 @@ type peer struct {
 	roundTrips []time.Duration
 	// minRoundTrip is the least sample of this binding, which no queue has lengthened.
 	minRoundTrip time.Duration
+	// linkDelay is by how much both the latest sample and the median exceed minRoundTrip.
+	linkDelay time.Duration
 	// resendTime is when the member last made progress or was sent votes again.
 	resendTime time.Time
 	// resendEnd is when a slow link has carried the messages that were last sent again.
@@ -73,6 +75,7 @@ func (c *Core) HandleStatus(member int, status *wire.Status, roundTrip time.Dura
 	if roundTrip > 0 {
 		sender.minRoundTrip = min(cmp.Or(sender.minRoundTrip, roundTrip), roundTrip)
 		sender.roundTrips = append(sender.roundTrips[max(0, len(sender.roundTrips)+1-roundTripSampleCount):], roundTrip)
+		sender.linkDelay = min(roundTrip, sender.getRoundTrip()) - sender.minRoundTrip
 	}
 	c.countStatuses()
 	c.resendMissingMessages(member)

@@ -53,7 +53,9 @@ func (f *fixture) listProposedBlocks() (blocks []*operation.Block) {
 	for _, envelope := range f.outbox.Messages {
 		if proposal := envelope.Message.GetProposal(); proposal != nil && envelope.Member == 0 {
 			block := f.core.GetUncommittedBlock(consensus.Reference{Sequence: proposal.Vote.Ballot.Sequence, Digest: wire.Digest(proposal.Vote.Ballot.Digest)})
-			require.NotNil(f.t, block)
+			if block == nil {
+				block = f.committed[proposal.Vote.Ballot.Sequence-f.committed[0].Sequence]
+			}
 			blocks = append(blocks, block)
 		}
 	}

@@ -52,6 +52,9 @@ func (c *Core) advancePacemaker() pacemaker.Ticks {
 	if forwarded := c.monitor.forwarder.entries; len(forwarded) > 0 {
 		wait.HasForward, wait.ForwardStart = true, forwarded[0].forwardStart
 	}
+	if primary := &c.peers[c.getPrimary()]; len(c.queue.entries) > 0 && c.queue.largeRequestBytes == 0 {
+		wait.LinkDelay = primary.linkDelay
+	}
 	c.pacemaker.Advance(c.Clock.Now, runningTime, wait)
 	return c.pacemaker.GetTicks()
 }

@@ -64,6 +64,11 @@ func (t *writeTracker) findWaiter(key waiterKey) (waiters []writeWaiter, index i
 	return waiters, slices.IndexFunc(waiters, func(waiter writeWaiter) bool { return waiter.connection == key.connection })
 }
 
+// GatewaySender is the Sender of a channel. The primary must know whose gateway withholds a request from a backup (O10).
+type GatewaySender interface {
+	GetGatewayCompany() (company int, isAttached bool)
+}
+
 // handleWrite passes a request to the node or replies at once, or returns the reason for a refusal.
 func (c *Connection) handleWrite(waiter writeWaiter, encoded []byte, effects *Effects) error {
 	s := c.server
@@ -72,7 +77,13 @@ func (c *Connection) handleWrite(waiter writeWaiter, encoded []byte, effects *Ef
 		return errLeaving
 	}
 	waiter.deadline = effects.Now.Add(writeWaitTimeout)
-	result, isWaiting, err := s.findOrWait(s.node.AdmitRequest(encoded, effects.Now), &waiter, effects.Now)
+	admission := s.node.AdmitRequest(encoded, effects.Now)
+	if sender, isChannel := c.sender.(GatewaySender); isChannel {
+		if company, isAttached := sender.GetGatewayCompany(); isAttached {
+			admission.GatewayCompany = company
+		}
+	}
+	result, isWaiting, err := s.findOrWait(admission, &waiter, effects.Now)
 	if !isWaiting {
 		c.account.waitingWriteCost.Release(waiter.heldCost)
 	}

@@ -50,6 +50,8 @@ type Wait struct {
 	// ForwardStart is when the oldest unproposed request was forwarded, if HasForward.
 	HasForward   bool
 	ForwardStart Ticks
+	// LinkDelay is what loss and queueing add to the round trip to the primary, while small requests wait for it.
+	LinkDelay time.Duration
 	// TransferAllowance is not zero while a large message crosses the link to the primary. It is the time that
 	// the bytes need, for which the clock stops.
 	TransferAllowance time.Duration
@@ -94,13 +96,17 @@ func (p *Pacemaker) Advance(now time.Time, runningTime time.Duration, wait Wait)
 	if wait.Bottleneck == BottleneckSelf {
 		return
 	}
-	step := convertToTicks(duration, p.getDeadlineLength(now, wait.Bottleneck))
+	deadlineLength := p.getDeadlineLength(now, wait.Bottleneck)
+	step := convertToTicks(duration, deadlineLength)
 	p.ticks += step
 	if view.idleTime < wait.HeartbeatInterval {
 		view.idleTime, view.idleTicks = view.idleTime+duration, view.idleTicks+step
 	}
 	var lateStep Ticks
-	if wait.HasForward {
+	switch {
+	case convertToTicks(wait.LinkDelay, deadlineLength) > lateTicks: // Any forward would be late.
+		lateStep = step
+	case wait.HasForward:
 		lateStep = min(step, max(0, p.ticks-wait.ForwardStart-lateTicks))
 	}
 	view.lateness = min(max(0, view.lateness+lateStep-(step-lateStep)/latenessDecay), maxLateTicks)

@@ -132,6 +132,16 @@ func (c *Channel) Flush() {
 	}
 }
 
+// GetGatewayCompany returns the company of the current route's gateway. It implements frontend.GatewaySender.
+func (c *Channel) GetGatewayCompany() (company int, isAttached bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.route == nil {
+		return 0, false
+	}
+	return c.route.Link.Company, true
+}
+
 // GetQueuedBytes returns the size of the replies that wait for the window or for a route.
 func (c *Channel) GetQueuedBytes() int {
 	c.mutex.Lock()
