@@ -15,7 +15,7 @@ import (
 // 1.6 s, which V4's timeout reaches after 2(f+1) failed views, plus 3 s for connections, catch-up and client retries, plus
 // the checkpoints that the replica with the longest execution backlog has yet to persist.
 func (s *Simulation) getConvergenceTimeout() time.Duration {
-	latency := 2*s.options.NetworkLatency + 2*max(s.options.DiskLatency, s.options.LaneLatencies[node.ExecutionLane])
+	latency := s.options.Sites.getLongestRoundTrip() + 2*s.options.NetworkLatency + 2*max(s.options.DiskLatency, s.options.LaneLatencies[node.ExecutionLane])
 	longestViewTimeout := 8 * max(200*time.Millisecond, 8*latency)
 	var backlogBlockCount uint64
 	for member, owner := range s.companies {

@@ -42,6 +42,8 @@ type Options struct {
 	// OperationInterval is the mean pause between one client's reads, and half that between its writes.
 	OperationInterval time.Duration
 	ValuePaddingBytes int
+	// WithholdingProbability is the chance that a request reaches a node withheldBodyDelay late.
+	WithholdingProbability float64
 
 	// Liars are members whose output the adversary changes according to Lies.
 	Liars []int
@@ -146,6 +148,9 @@ func DrawOptions(seed uint64) Options {
 	}
 	if r.drawBool(0.25) {
 		options.enableStateDamage()
+	}
+	if seed >= FirstSiteSeed {
+		options.drawSites(r)
 	}
 	return options
 }

@@ -79,6 +79,10 @@ func (p *process) SubmitRequest(event node.RequestReceived) bool {
 	p.cpuCost += time.Duration(len(event.Request.Writes)) * s.options.CPUCosts.Write
 	if !s.adversary.lies.Censors || !s.adversary.isLiar(p.member) {
 		s.tracef("%s <- request=%s write_count=%d", p.name, formatDigest(event.Request.Digest[:]), len(event.Request.Writes))
+		if probability := s.options.WithholdingProbability; probability > 0 && s.random.drawBool(probability) {
+			p.scheduleAfter(withheldBodyDelay, func() { p.handleEvent(event) })
+			return true
+		}
 		p.handleEvent(event)
 	}
 	return true

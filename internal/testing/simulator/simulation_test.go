@@ -26,6 +26,12 @@ func TestFixedSeeds(t *testing.T) {
 	require.Positive(t, min(statistics.LieCount, statistics.RejectedMessageCount, statistics.RepeatedRequestCount, statistics.CrashCount, statistics.WriteFrameCount, statistics.RejectedReplyCount), "%+v", statistics)
 }
 
+func TestFixedSeedsWithSitesAndWithheldBodies(t *testing.T) {
+	for seed := uint64(FirstSiteSeed); seed < FirstSiteSeed+12; seed++ {
+		require.Nil(t, RunSeed(DrawOptions(seed)).Failure, "seed=%d", seed)
+	}
+}
+
 // A run with clock steps has no suspensions and accepts client errors, so these seeds also run without them.
 func TestFixedSeedsWithoutClockSteps(t *testing.T) {
 	for seed := uint64(1); seed <= fixedSeedCount; seed++ {

@@ -2,7 +2,14 @@ package simulator
 
 import (
 	"cmp"
+	"slices"
 	"time"
+)
+
+const (
+	// FirstSiteSeed and all later seeds add sites and withheld bodies. Earlier ones keep their options, which regression tests rely on.
+	FirstSiteSeed     = 1_000_000_000
+	withheldBodyDelay = 500 * time.Millisecond
 )
 
 // Sites places the replicas and hosts in data centers. With the zero value, every link has Options.NetworkLatency.
@@ -28,6 +35,21 @@ func BuildConsortiumSites(hostSite int) Sites {
 		MemberSites: []int{0, 0, 1, 1, 2, 2, 3},
 		HostSite:    hostSite,
 	}
+}
+
+func (o *Options) drawSites(r random) {
+	if r.drawBool(0.5) {
+		o.Sites = BuildConsortiumSites(r.IntN(4))
+	}
+	o.WithholdingProbability = drawElement(r, 0, 0.02, 0.4)
+	o.ValuePaddingBytes = max(o.ValuePaddingBytes, 1200) // Every proposal with a put is compact.
+}
+
+func (s Sites) getLongestRoundTrip() (longest time.Duration) {
+	for _, roundTrips := range s.RoundTrips {
+		longest = max(longest, slices.Max(roundTrips))
+	}
+	return longest
 }
 
 // getSite returns the site of a process, or that of the hosts if owner is nil.
