@@ -46,3 +46,12 @@ in alternating runs on that machine: no difference above its noise.
 
 The later forwards let the primary of [900](900-pacemaker.md) with 40% retransmissions stay within the inclusion deadline, while writes took 300 to 600 ms. Its replacement had been marginal.
 Lateness now also accrues while the statuses' round trip to the primary exceeds its minimum by the time that makes a forward late.
+
+## Large requests on slow links
+
+Two tests written afterwards found flaws in the allowance of [900](900-pacemaker.md):
+
+| Case | Flaw | Fix | Result |
+|---|---|---|---|
+| A primary that imitates a slow link has its own client queue 2 MiB | A small write waited 21.9 s | A backup holds those bodies, so they extend no deadline once a small request is overdue | 1.8 s |
+| Only the primary gets a put of 1 MiB, on links of 10 Mbit/s, beside small writes | Each primary in turn was replaced during the transfer: six views in 20 s, and the put was not saved | Backups keep the body of the block that arrives after its view | Saved after one view change. Small writes wait at most 1.1 s |

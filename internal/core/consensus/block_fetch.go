@@ -135,9 +135,11 @@ func (c *Core) handleFetchedBlock(member int, block *operation.Block) {
 	reference := getBlockReference(block)
 	entry := c.findFetch(reference)
 	isExpected := entry != nil || reference == c.lastFetchedParent && c.isWithinHold(block.Sequence)
-	if isExpected && c.hasRoomFor(entry) && c.storeBlock(block) {
-		c.fetchSource, c.lastFetchedParent = member, Reference{Sequence: block.Sequence - 1, Digest: block.Parent}
-		// The rest of a run that was requested is on its way.
-		c.isReceivingAncestors = entry == nil || entry.isParentOfFetched
+	if !isExpected || !c.hasRoomFor(entry) || !c.storeBlock(block) {
+		c.keepSpareRequests(member, block)
+		return
 	}
+	c.fetchSource, c.lastFetchedParent = member, Reference{Sequence: block.Sequence - 1, Digest: block.Parent}
+	// The rest of a run that was requested is on its way.
+	c.isReceivingAncestors = entry == nil || entry.isParentOfFetched
 }

@@ -167,7 +167,7 @@ func (c *Core) completeCompactBlocks() {
 	}
 }
 
-// findRequest returns the request at an index of a compact block, or nil if it is omitted and not queued.
+// findRequest returns the request at an index of a compact block, or nil if it is omitted and the replica lacks it.
 func (c *Core) findRequest(compact *operation.CompactBlock, index int) *operation.Request {
 	if request := compact.Requests[index]; request != nil {
 		return request
@@ -175,7 +175,7 @@ func (c *Core) findRequest(compact *operation.CompactBlock, index int) *operatio
 	if entry := c.queue.entries[compact.Digests[index]]; entry != nil && entry.hasCanonicalEncoding {
 		return entry.request
 	}
-	return nil
+	return c.findSpareRequest(compact.Digests[index])
 }
 
 func (c *Core) listMissingIndexes(compact *operation.CompactBlock) (indexes []uint32) {

@@ -72,6 +72,7 @@ func (c *Core) forwardRequests() {
 	if c.signer == nil || c.isPrimary() || !c.voting.hasTip {
 		return
 	}
+	c.monitor.transfers.isSmallRequestDelayed = c.hasDelayedSmallRequest()
 	var due []*queueEntry
 	cost, resendInterval := 0, c.GetResendInterval()
 	isInTransit := c.isForwardInTransit() || c.IsReceivingProposal()

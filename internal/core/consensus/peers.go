@@ -14,6 +14,7 @@ type peer struct {
 	status         *wire.Status
 	futureMessages []Message
 	futureBytes    int
+	spare          spareRequests
 
 	isDisconnected bool
 	// hasSentStatus outlasts bindings.

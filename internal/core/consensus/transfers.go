@@ -22,6 +22,8 @@ type primaryTransfers struct {
 	startTime, progressTime time.Time
 	// forwardEnd is when the requests that this replica has forwarded must have arrived.
 	forwardEnd time.Time
+	// isSmallRequestDelayed is the latest result of Core.hasDelayedSmallRequest.
+	isSmallRequestDelayed bool
 }
 
 func computeTransferTime(byteCount int) time.Duration {
@@ -88,7 +90,24 @@ func (c *Core) getTransferAllowance() time.Duration {
 		return 0
 	case len(c.queue.entries) == 0:
 		return pacemaker.MaxTransferTime // No write waits.
+	case c.monitor.transfers.isSmallRequestDelayed:
+		return computeTransferTime(smallMessageBytes)
 	default:
 		return computeTransferTime(smallMessageBytes + 2*c.queue.largeRequestBytes) // To the primary and back.
 	}
+}
+
+// hasDelayedSmallRequest reports that a small request has waited for a timeout during a transfer. A proposal omits
+// the large requests that this replica holds (O10), so they explain only their own delay.
+func (c *Core) hasDelayedSmallRequest() bool {
+	if c.queue.largeRequestBytes == 0 || c.getTransferAllowance() == 0 {
+		return false
+	}
+	cutoffTime := c.Clock.Now.Add(-pacemaker.ComputeTimeout(c.pacemaker.MinRoundTrip))
+	for _, entry := range c.queue.entries {
+		if entry.getLargeBytes() == 0 && entry.isWaiting() && entry.arrivalTime.Before(cutoffTime) {
+			return true
+		}
+	}
+	return false
 }

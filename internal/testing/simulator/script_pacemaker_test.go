@@ -42,19 +42,52 @@ func TestV1SkippedViewsDoNotIncreaseTimeout(t *testing.T) {
 	}
 }
 
+// startWithImitatedSlowLink returns a cluster whose primary sends only statuses, and bytes of a message that never ends.
+func startWithImitatedSlowLink(t *testing.T) *Simulation {
+	s := startClusterOnSlowLinks(t, 4, 0)
+	rewriteStatuses(s, []int{0}, func(_ int, status *wire.Status) { status.IsReceiving = true })
+	dropMessages(s, func(packet Packet) bool { return packet.From == 0 })
+	s.scheduleEvery(50*time.Millisecond, func() {
+		for _, backup := range s.machines[1:] {
+			backup.process.handleEvent(node.BytesArriving{Member: 0, ByteCount: 50 << 10})
+		}
+	})
+	return s
+}
+
 func TestO9ImitatedSlowLinkDelaysWriteOnlyAsLongAsItsBytesNeed(t *testing.T) {
 	for valueBytes, limit := range map[int]time.Duration{620: 1500 * time.Millisecond, 128 << 10: 3500 * time.Millisecond} {
-		s := startClusterOnSlowLinks(t, 4, 0)
-		rewriteStatuses(s, []int{0}, func(_ int, status *wire.Status) { status.IsReceiving = true })
-		dropMessages(s, func(packet Packet) bool { return packet.From == 0 })
-		s.scheduleEvery(50*time.Millisecond, func() {
-			for _, backup := range s.machines[1:] {
-				backup.process.handleEvent(node.BytesArriving{Member: 0, ByteCount: 50 << 10})
-			}
-		})
+		s := startWithImitatedSlowLink(t)
 		s.options.ValuePaddingBytes = valueBytes
 		startTime, write := s.now, s.Put(0)
 		require.NoError(t, s.RunUntil(limit, func() bool { return write.IsDone }), "value_bytes=%d", valueBytes)
 		t.Logf("value_bytes=%d latency=%s", valueBytes, s.now-startTime)
 	}
+}
+
+func TestO9LargeRequestsBuyLiarNoTimeAgainstSmallOne(t *testing.T) {
+	s := startWithImitatedSlowLink(t)
+	s.options.ValuePaddingBytes = 1000 << 10
+	s.PutFromIdleClient(0)
+	s.PutFromIdleClient(0)
+	require.NoError(t, s.RunFor(200*time.Millisecond))
+	s.options.ValuePaddingBytes = 0
+	startTime, write := s.now, s.PutFromIdleClient(1)
+	require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
+	t.Logf("latency=%s", s.now-startTime)
+	require.Less(t, s.now-startTime, 4*time.Second)
+}
+
+// The backups cannot tell this primary from one that imitates a slow link, so it may be replaced.
+func TestO9LargeWriteThatOnlyPrimaryHoldsIsSavedOnSlowLinks(t *testing.T) {
+	s := startClusterOnSlowLinks(t, 7)
+	writer := startDirectWriter(t, s)
+	s.options.LinkBytesPerSecond, s.options.ValuePaddingBytes = 10*bytesPerMegabit, 1000<<10
+	writer.isWithheld = func(member int) bool { return member != 0 }
+	large := writer.startPut()
+	s.options.ValuePaddingBytes, writer.isWithheld, writer.interval = 0, nil, 100*time.Millisecond
+	latencies := writer.measureLatencies(t, computeTransferLimit(6*1000<<10, 10))
+	t.Logf("view=%d median=%s longest=%s", s.GetStatus(1).View, latencies[len(latencies)/2], slices.Max(latencies))
+	require.NotNil(t, large.recordedResult)
+	require.Less(t, latencies[len(latencies)/2], time.Second)
 }
