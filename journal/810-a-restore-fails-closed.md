@@ -27,3 +27,11 @@ that four disks held (triage-6).
 | Jump to base version + floor at the first ordinary put | Native numbers reach twice the floor and spread through purge buckets, so a second restore reuses them |
 | Reset the base version to 0 at that put | It renumbers the imported versions, and a lost `cas` still matches before that put |
 | Give imports the base version 0 | Nothing is reused, but Vault's numbers are lost, which reopens connectors-12 |
+
+## Finds of a model tester
+
+| Find | Cause | Fix |
+|---|---|---|
+| A second restore admitted a workload that the confirmation of the first had revoked | `restore confirm` reached no journal, and deleted its pending file | It keeps what it has sent in the company's directory. An issuer's journal was no option, because an unconfirmed company's issuer may not run |
+| An approval of a second restore confirmed a company that had never confirmed the first | The second cluster's journal was complete, but says nothing about the first lost history | No automatic confirmation while the source shows the company as unconfirmed |
+| A revoked CA from `openssl` counted as signed after the restore | The signing time was taken to be 30 days after `NotBefore`, which holds only for Heptad's own certificates | Those are recognized by their derived serial number. Any other has no date, and must be named |

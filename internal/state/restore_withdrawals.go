@@ -33,6 +33,13 @@ func ListSuspensions(source mvcc.Reader) ([]*wire.TrustChange, error) {
 	return suspensions, records.err
 }
 
+// IsUnconfirmed reports whether, in source, the root of company has yet to confirm the last restore.
+func IsUnconfirmed(source mvcc.Reader, company string) (bool, error) {
+	records := openRecords(source)
+	trust := records.loadCompany(company).GetRestoredTrust()
+	return isUnconfirmed(trust), records.err
+}
+
 // ListWithdrawals returns, without a basis, the changes of trust that known holds and source lacks. known may be the
 // earlier state. members includes the member lists of both.
 func ListWithdrawals(source, known mvcc.Reader, members *membership.MemberList) ([]*wire.TrustChange, error) {

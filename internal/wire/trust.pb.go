@@ -645,7 +645,7 @@ func (x *RestoredTrust) GetHeldOperatorsBeforeS() int64 {
 type RootSigned struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Fingerprint   []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	NotBeforeS    int64                  `protobuf:"varint,2,opt,name=not_before_s,json=notBeforeS,proto3" json:"not_before_s,omitempty"`
+	NotBeforeS    int64                  `protobuf:"varint,2,opt,name=not_before_s,json=notBeforeS,proto3" json:"not_before_s,omitempty"` // Zero if another tool has made it, so that the time of its signature is unknown.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

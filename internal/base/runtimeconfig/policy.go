@@ -39,8 +39,9 @@ var (
 	BulkCommand = Policy{gcPercent: 50}
 	// Replica suits a live heap that is bounded by caches. At the default, a tenth of the CPU goes to marking.
 	Replica = Policy{gcPercent: 200, hugePageBytes: 3 << 30, maxHeadroomBytes: 1 << 30, extraProcessorCount: 3, maxProcessorCount: 8}
-	// Gateway suits a live heap that consists of the buffers of its connections.
-	Gateway = Policy{gcPercent: 200}
+	// Gateway suits a live heap that consists of the buffers of its connections. Its events are so short that idle processors,
+	// which spin in search of work, would take nearly half of its time.
+	Gateway = Policy{gcPercent: 200, maxProcessorCount: 2}
 	// Tool is the default of the harness's commands.
 	Tool = Policy{gcPercent: 400}
 	// Generator makes collections rare. All hosts share the process, so each collection delays them all.

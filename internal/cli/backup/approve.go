@@ -90,6 +90,12 @@ func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, opt
 			if approval.Body.Statement, err = c.buildStatement(plan, source, changes, options, now); err != nil {
 				return err
 			}
+			// The journal of this cluster does not cover the history that an earlier restore has lost.
+			if isUnconfirmed, err := state.IsUnconfirmed(reader, c.replica.Company); err != nil {
+				return err
+			} else if isUnconfirmed {
+				approval.Body.Statement.IsConfirmation = options.ConfirmsWithoutJournal
+			}
 			approval.Body.Statement.Changes, err = state.RemoveRedundantChanges(reader, approval.Body.Statement.Changes)
 			return err
 		})

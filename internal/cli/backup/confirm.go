@@ -116,7 +116,11 @@ func (c *Confirmer) ConfirmTrust(ctx context.Context, cluster Cluster, options C
 	for _, statement := range restore.SplitConfirmation(slices.Concat(changes, keys)) {
 		encoded := wire.Encode(statement)
 		rootSignature := c.root.Sign(membership.BuildConfirmationBytes(c.genesis.ClusterID, c.operatorKey, encoded))
-		if _, err := cluster.ConfirmTrust(ctx, encoded, rootSignature); err != nil {
+		result, err := cluster.ConfirmTrust(ctx, encoded, rootSignature)
+		if err == nil {
+			err = c.saveConfirmedWithdrawals(result.Sequence, statement.Changes)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -109,6 +109,9 @@ func (c *Company) readJournals(
 	if source != nil {
 		sequence, sourceTime = source.Sequence, source.Time
 	}
+	if changes, err = c.loadConfirmedWithdrawals(plan.PreviousID, sequence); err != nil {
+		return nil, false, err
+	}
 	// A write whose outcome is unknown can be saved until its deadline.
 	earliestNs := sourceTime.Add(-operation.MaxDeadlineDistance).UnixNano() - 2*plan.Parameters.GetMaxClockSkewNs()
 	for index, directory := range append([]string{settings.DataDirectory}, addedDirectories...) {

@@ -17,6 +17,8 @@ const (
 	IssuerTrustCopyFile  = "issuer-trust.toml"
 	// PendingWithdrawalsFile holds what `restore apply` has saved for `restore confirm`.
 	PendingWithdrawalsFile = "pending-withdrawals.bin"
+	// ConfirmedWithdrawalsDirectory holds what `restore confirm` has sent, for a further restore.
+	ConfirmedWithdrawalsDirectory = "confirmed-withdrawals"
 
 	ReplicaDataDirectory = "replica"
 	IssuerDataDirectory  = "issuer"

@@ -166,6 +166,19 @@ func buildAuthorityTemplate(commonName string, domain spiffeid.TrustDomain, priv
 	return template
 }
 
+
+// hasDerivedSerialNumber reports whether buildTemplate has described the certificate, with this encoding of its key.
+func hasDerivedSerialNumber(certificate *x509.Certificate, publicKey []byte) bool {
+	validity := Validity{NotBefore: certificate.NotBefore, NotAfter: certificate.NotAfter}
+	return len(certificate.URIs) == 1 && buildTemplate(certificate.URIs[0], publicKey, validity).SerialNumber.Cmp(certificate.SerialNumber) == 0
+}
+
+// isOwnCertificate reports whether this package has made the certificate.
+func isOwnCertificate(certificate *x509.Certificate) bool {
+	publicKey, _ := signature.EncodePublicKey(certificate.PublicKey) // A workload CA may have another kind of key.
+	return hasDerivedSerialNumber(certificate, publicKey) || hasDerivedSerialNumber(certificate, certificate.RawSubjectPublicKeyInfo)
+}
+
 func buildTemplate(id *url.URL, publicKey []byte, validity Validity) *x509.Certificate {
 	// A serial number derived from the content is unique without a counter or randomness.
 	numbers := binary.BigEndian.AppendUint64(nil, uint64(validity.NotBefore.Unix()))

@@ -138,3 +138,14 @@ func BenchmarkLongestChain(b *testing.B) {
 		})
 	}
 }
+
+// A restore derives the time of the root's signature from that date (C5).
+func TestOnlyOwnAuthorityIsDated(t *testing.T) {
+	company := newCompany()
+	external := company.GetExternalRoot().CreateAuthority("external", company.GenerateKey()).Issue(pki.RoleWorkload, "web").Chain
+	for chain, isDated := range map[*wire.CertificateChain]bool{external: false, company.Operator.Chain: true} {
+		identity, err := verifyChain(company, chain, pkitest.DefaultTime, pki.RoleWorkload)
+		require.NoError(t, err)
+		require.Equal(t, isDated, identity.RootSigned.NotBeforeS != 0)
+	}
+}

@@ -145,9 +145,9 @@ func (c *Chain) Verify(root *x509.Certificate, cache *IssuerCache, now time.Time
 	if err != nil {
 		return nil, fmt.Errorf("%w: id=%s: %w", ErrUntrustedChain, identity.ID, err)
 	}
-	identity.RootSigned = &wire.RootSigned{
-		Fingerprint: identity.Fingerprints[len(intermediates)][:],
-		NotBeforeS:  c.certificates[len(intermediates)].NotBefore.Unix(),
+	identity.RootSigned = &wire.RootSigned{Fingerprint: identity.Fingerprints[len(intermediates)][:]}
+	if signed := c.certificates[len(intermediates)]; isOwnCertificate(signed) { // Other tools backdate differently.
+		identity.RootSigned.NotBeforeS = signed.NotBefore.Unix()
 	}
 	if issuer := cache.findIssuer(c.certificates, now); issuer != nil {
 		if _, err := c.verifySignatures(issuer, nil, now); err != nil {

@@ -46,10 +46,6 @@ func (a *Authority) SignWorkloadAuthority(request *x509.CertificateRequest, vali
 func HasWorkloadAuthority(chain *wire.CertificateChain) bool {
 	return slices.ContainsFunc(chain.GetCertificates(), func(der []byte) bool {
 		certificate, err := ParseCertificate(der)
-		if err != nil || len(certificate.URIs) != 1 {
-			return false
-		}
-		template := buildTemplate(certificate.URIs[0], certificate.RawSubjectPublicKeyInfo, Validity{NotBefore: certificate.NotBefore, NotAfter: certificate.NotAfter})
-		return template.SerialNumber.Cmp(certificate.SerialNumber) == 0
+		return err == nil && hasDerivedSerialNumber(certificate, certificate.RawSubjectPublicKeyInfo)
 	})
 }
