@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	statementLifetime = 365 * 24 * time.Hour
 )
 
+var errLinkRefused = errors.New("the replica has refused the link")
+
 func newLinkConn(link *stripe.Link) *PacketConn {
 	return &PacketConn{conn: link, getRoundTrip: link.GetRoundTrip}
 }
@@ -40,10 +43,11 @@ func AcceptLink(conn *transport.Conn, stripes *stripe.Registry, refusal error) *
 	return newLinkConn(stripes.UpgradeAccepted(conn))
 }
 
-// maintainLink calls onSettled after each dial, and logs only the first failure of an outage.
+// maintainLink calls onSettled after each dial, and logs only the first failure and the first refusal of an outage.
 func (g *Gateway) maintainLink(ctx context.Context, member int, onSettled func()) {
 	defer onSettled()
 	backoff, isReported := retry.Backoff{MinDelay: minLinkRedialDelay, MaxDelay: maxLinkRedialDelay}, false
+	var wasRefused bool
 	for ctx.Err() == nil {
 		if members := g.config.GetMembers(); !members.IsRemoved(member) {
 			startTime := time.Now()
@@ -54,8 +58,8 @@ func (g *Gateway) maintainLink(ctx context.Context, member int, onSettled func()
 					backoff.Reset()
 				}
 			}
-			if !isReported && ctx.Err() == nil {
-				isReported = true
+			if isRefused := errors.Is(err, errLinkRefused); (!isReported || isRefused && !wasRefused) && ctx.Err() == nil {
+				isReported, wasRefused = true, isRefused
 				g.config.Logger.Warn("the gateway has no link to a replica", "member", members.Members[member].Name, "error", err)
 			}
 		}
@@ -82,7 +86,7 @@ func (g *Gateway) dialLink(ctx context.Context, members *membership.MemberList, 
 	var response wire.LinkResponse
 	frame, err := conn.ReadFrame()
 	if err = cmp.Or(err, wire.DecodeBounded(frame, &response)); err == nil && !response.IsAccepted {
-		err = fmt.Errorf("the replica has refused the link: %.600q", response.Refusal)
+		err = fmt.Errorf("%w: %.600q", errLinkRefused, response.Refusal)
 	}
 	if err != nil {
 		conn.Close()

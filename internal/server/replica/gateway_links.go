@@ -117,6 +117,10 @@ func (s *linkServer) checkGateway(identity *membership.Identity) error {
 	if s.frontend.IsRevoked(identity) {
 		return fmt.Errorf("%w: id=%s", state.ErrRevoked, identity.ID)
 	}
+	// A removed replica still tells the hosts of its own gateway the member list (R7).
+	if isSelf := identity.Member == s.self && identity.Role != pki.RoleGateway; !isSelf && s.members.Load().IsRemoved(identity.Member) {
+		return fmt.Errorf("%w: the company of %s was removed", state.ErrNotAdmitted, identity.ID)
+	}
 	if identity.Role == pki.RoleGateway {
 		return identity.CheckValidity(time.Now())
 	}
