@@ -22,8 +22,7 @@ import (
 
 const (
 	// minTimeout is long for a local network, because a host cannot tell a late relay from its own pauses.
-	minTimeout    = 20 * time.Millisecond
-	stallDuration = 400 * time.Millisecond
+	minTimeout = 20 * time.Millisecond
 	// signatureCacheCapacity covers the blocks for which one host has frames in flight.
 	signatureCacheCapacity = 64
 )
@@ -219,13 +218,6 @@ func (h *Host) FindOwnMember() int {
 // HasDemand reports that an operation or a subscription needs connections.
 func (h *Host) HasDemand() bool {
 	return h.callCount > 0 || len(h.subscribers) > 0 || slices.ContainsFunc(h.lanes, func(current *lane) bool { return current.outstandingCount > 0 })
-}
-
-// IsStalled reports that reads or writes are outstanding that began stallDuration ago.
-func (h *Host) IsStalled(now time.Time) bool {
-	isOld := func(startTime time.Time) bool { return now.Sub(startTime) >= stallDuration }
-	return slices.ContainsFunc(h.reads.frames, func(frame *readFrame) bool { return frame.findOpenRead() != nil && isOld(frame.startTime) }) ||
-		slices.ContainsFunc(h.writeFrames, func(frame *writeFrame) bool { return isOld(frame.startTime) })
 }
 
 // HasCompletions reports that the next TakeEffects has completed operations.

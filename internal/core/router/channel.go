@@ -3,7 +3,6 @@ package router
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
@@ -11,17 +10,10 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// A handshake's timeout doubles with each one that has expired, until it outlasts a busy replica's queue.
-const (
-	minHandshakeTimeout = 1250 * time.Millisecond
-	maxHandshakeTimeout = 10 * time.Second
-)
-
 var (
-	errClosedByHost     = errors.New("the host has closed the channel")
-	errClosedByReplica  = errors.New("the replica has closed the channel")
-	errRouteClosed      = errors.New("the gateway states that the replica has refused or forgotten the channel")
-	errHandshakeTimeout = errors.New("the handshake through the gateway has timed out")
+	errClosedByHost    = errors.New("the host has closed the channel")
+	errClosedByReplica = errors.New("the replica has closed the channel")
+	errRouteClosed     = errors.New("the gateway states that the replica has refused or forgotten the channel")
 )
 
 type channelState int
@@ -29,143 +21,94 @@ type channelState int
 const (
 	// idle has no Dial of the Host.
 	idle channelState = iota
-	// waiting lacks a gateway for its handshake.
-	waiting
-	handshaking
+	// opening has handshakes, or waits for a gateway.
+	opening
 	open
 	// failed has yet to be reported to the Host.
 	failed
 )
-
-// Handshake is one TLS handshake through a gateway. Its address identifies it.
-type Handshake struct {
-	clientcore.Dial
-	pipe      channel.Pipe
-	startTime time.Time
-	// roundTrip is the time from the first bytes sent to the first received.
-	sendTime  time.Time
-	roundTrip time.Duration
-}
 
 // memberChannel is the channel to one member, over all its handshakes.
 type memberChannel struct {
 	router *Router
 	member int
 	state  channelState
-	err    error
-	dial   clientcore.Dial
+	// err is the last failure since dial.
+	err  error
+	dial clientcore.Dial
+	// isFailing reports that the gateways tried so far do not serve the channel.
+	isFailing bool
+	paths     []*path
 
-	handshake        *Handshake
-	handshakeTimeout time.Duration
-	stream           *channel.Stream
-	// lostCount counts the routes that have ended since the Host's dial or the last echo.
-	lostCount int
+	stream   *channel.Stream
+	openTime time.Time
 	routeState
 }
 
-func (c *memberChannel) start(dial clientcore.Dial) {
-	c.state, c.dial, c.lostCount, c.troubleTime = waiting, dial, 0, c.router.now.Add(minHandshakeTimeout)
+func (c *memberChannel) startOpening(dial clientcore.Dial) {
+	c.state, c.dial, c.err = opening, dial, nil
+	for _, p := range c.paths {
+		p.isTried = false
+	}
 }
 
 // fail ends the channel. The replica is told if it may not know.
 func (c *memberChannel) fail(cause error) {
-	if c.state == open && c.hasRoute {
-		c.stream.SendEmptyRecord(c.getSink(), c.address, channel.FlagClose)
+	if c.current != nil {
+		c.stream.SendEmptyRecord(c.current.gateway.getSink(), c.current.address, channel.FlagClose)
 	}
-	c.abortHandshake()
-	c.closeRoute()
-	c.state, c.err, c.stream = failed, cause, nil
+	for _, p := range c.paths {
+		p.closeRoute()
+	}
+	c.state, c.err, c.stream, c.current, c.isFailing = failed, cause, nil, nil, true
+	c.router.scheduleDeadline(c.router.now) // The Host hears of it in the next TakeEffects.
 }
 
-func (c *memberChannel) abortHandshake() {
-	if c.handshake != nil {
-		c.handshake.pipe.Abort()
-		c.handshake, c.state = nil, waiting
-	}
-}
-
-func (c *memberChannel) advance() {
-	r := c.router
-	if c.state == waiting {
-		if index, isFound, err := r.chooseGateway(c.member, c.slot); err != nil {
-			c.fail(err)
-		} else if isFound {
-			c.openRoute(index)
-			c.state, c.handshake = handshaking, &Handshake{Dial: c.dial, startTime: r.now}
-			c.handshake.pipe, c.handshakeTimeout = r.config.Driver.StartHandshake(c.handshake), max(c.handshakeTimeout, minHandshakeTimeout)
-		}
-	}
-	if c.state == handshaking && r.isDue(c.handshake.startTime.Add(c.handshakeTimeout)) {
-		c.fail(errHandshakeTimeout)
-		c.handshakeTimeout = min(2*c.handshakeTimeout, maxHandshakeTimeout)
-		c.blameGateway()
-	}
-	if c.state == open {
-		c.advanceRoute()
-	}
-}
-
-// SendHandshake sends bytes of a handshake, unless that was aborted.
-func (r *Router) SendHandshake(now time.Time, handshake *Handshake, sent []byte) {
-	if c := r.channels[handshake.Member]; c.handshake == handshake {
-		handshake.sendTime = now
-		for chunk := range slices.Chunk(sent, channel.MaxFragmentBytes) {
-			c.getSink().QueuePacket(channel.Packet{Kind: channel.HandshakePacket, Address: c.address, Body: chunk})
-		}
-	}
-}
-
-// EndHandshake takes the exporter value of a handshake, or why it has failed.
-func (r *Router) EndHandshake(now time.Time, handshake *Handshake, exporter channel.Exporter, err error) {
-	c := r.channels[handshake.Member]
-	if r.now = now; c.handshake != handshake {
-		return
-	}
-	if err != nil {
-		c.fail(err)
-		c.blameGateway()
-		return
-	}
-	c.state, c.handshake, c.handshakeTimeout, c.stream, c.err = open, nil, 0, exporter.NewStream(channel.HostEnd), nil
-	c.roundTrip, c.awaitedNumber, c.lastFragmentNumber, c.failureCount = min(handshake.roundTrip, maxInitialRoundTrip), 0, 0, 0
-	connection := clientcore.Connection{
-		Sender: sender{channel: c, stream: c.stream}, Exporter: exporter, Members: c.dial.Members,
-		RoundTrip: handshake.roundTrip, HandshakeDuration: now.Sub(handshake.startTime),
-	}
-	if err := r.host.HandleConnected(now, c.member, connection); err != nil {
-		c.fail(err)
-	}
+// abandon is fail for a cause that only gateways report, which must not fail a call (G2).
+func (c *memberChannel) abandon(cause error) {
+	c.router.host.RequeueCalls(c.member)
+	c.fail(cause)
 }
 
 // handlePacket takes a record from any route, because the record proves itself.
-func (c *memberChannel) handlePacket(source slotIndex, packet channel.Packet) {
-	switch isCurrent := c.hasRoute && source == c.slot && packet.Address == c.address; {
+func (c *memberChannel) handlePacket(source *gateway, packet channel.Packet) {
+	p := c.findPath(source)
+	if p == nil {
+		return
+	}
+	switch isOpenRoute := p.address != 0 && packet.Address == p.address; {
 	case packet.Kind == channel.RecordPacket && c.state == open:
-		if err := c.handleRecord(packet.Body); !errors.Is(err, channel.ErrForgedRecord) && err != nil {
+		if err := c.handleRecord(p, packet.Body); !errors.Is(err, channel.ErrForgedRecord) && err != nil {
 			c.fail(err)
-		} else if err != nil && isCurrent { // Another route may have carried an earlier channel.
+		} else if err != nil && isOpenRoute { // Another route may have carried an earlier channel.
 			c.router.statistics.ForgedRecordCount++
 		}
-	case packet.Kind == channel.HandshakePacket && c.state == handshaking && isCurrent:
-		if c.handshake.roundTrip == 0 && !c.handshake.sendTime.IsZero() {
-			c.handshake.roundTrip = c.router.now.Sub(c.handshake.sendTime)
-		}
-		c.handshake.pipe.Deliver(packet.Body)
-	case packet.Kind == channel.ClosePacket && isCurrent:
-		c.handleLostRoute(errRouteClosed)
+	case packet.Kind == channel.HandshakePacket && isOpenRoute && p.handshake != nil:
+		p.handshake.deliverBytes(c.router.now, packet.Body)
+	case packet.Kind == channel.ClosePacket && isOpenRoute:
+		c.handleLostRoute(p, errRouteClosed)
 	}
 }
 
-func (c *memberChannel) handleRecord(encoded []byte) error {
-	r, stream := c.router, c.stream
+func (c *memberChannel) handleRecord(source *path, encoded []byte) error {
+	r, stream, flightBytes := c.router, c.stream, c.stream.GetSentBytes()
 	arrival, err := stream.HandleRecord(encoded)
 	if err != nil {
 		return err
 	}
-	if c.applyEcho(); arrival.IsNewFragment && arrival.Flags&channel.FlagMore != 0 {
-		r.fragmentTime = r.now
-		r.host.HandleProgress(r.now, c.member)
+	if arrival.Flags&channel.FlagProbe != 0 {
+		c.handleProbeReply(source, arrival.Echo)
+		return nil
 	}
+	if arrival.IsNewFragment {
+		c.arrivalTime, c.pollDelay = r.now, minPollDelay
+	}
+	hasReceivedPart := arrival.IsNewFragment && arrival.Flags&channel.FlagMore != 0
+	hasDeliveredPart := flightBytes-stream.GetSentBytes() >= channel.MaxFragmentBytes && stream.GetSentBytes()+stream.GetUnsentBytes() > 0
+	if hasReceivedPart || hasDeliveredPart {
+		c.recordProgress(source.gateway)
+	}
+	c.applyEcho()
 	for c.stream == stream { // The Host may close the channel.
 		encoded, err := stream.TakeMessage(wire.MaxReplicaMessageBytes)
 		if encoded == nil && err == nil && arrival.Flags&channel.FlagClose != 0 {

@@ -1,186 +1,181 @@
 package router
 
 import (
+	"errors"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 )
 
 const (
-	// An echo is late after twice the shortest round trip plus echoMargin, which covers the replica's delay of an
-	// echo without a reply, or the gateway's wait for a quorum.
-	echoMargin = 100 * time.Millisecond
-	// maxInitialRoundTrip keeps a gateway that is slow from the start from setting its own timeout.
-	maxInitialRoundTrip = 100 * time.Millisecond
-	// Each failover doubles the timeout, up to maxBackoffCount times, until backoffLifetime has passed without one.
-	maxBackoffCount = 5
-	backoffLifetime = 5 * time.Second
-	// The host's link may need transferTimePerByte for what it has sent. Parts of long replies delay an echo by up to maxTransferDelay.
-	transferTimePerByte = time.Second / (128 << 10)
-	maxTransferDelay    = 2 * time.Second
-	// A channel returns to the preferred gateway after a delay that doubles with each failure there. The channels
-	// return at different times, so a quorum hides each trial.
-	minReturnDelay = 5 * time.Second
-	maxReturnDelay = 5 * time.Minute
+	// An echo is late after two round trips plus lateMargin. It is slow after one plus slowMargin, which covers the
+	// replica's delay of an echo without a reply, or the gateway's wait for a quorum. After slowEchoCount
+	// consecutive slow echoes, a slow one counts as late.
+	lateMargin    = 100 * time.Millisecond
+	slowMargin    = 65 * time.Millisecond
+	slowEchoCount = 4
+	// maxUnconfirmedRoundTrip keeps gateways that are slow from the start from setting their own timeout.
+	maxUnconfirmedRoundTrip = 100 * time.Millisecond
+	// A silent channel that awaits a reply asks for an echo after a delay that doubles from minPollDelay. No echo
+	// counts behind a missing fragment, so this exposes a gateway that has passed one echo and dropped the reply.
+	minPollDelay = 250 * time.Millisecond
+	// maxLostRouteCount gateways must end a channel's route, with no echo in between, before it is replaced.
+	maxLostRouteCount = 2
 )
 
-// routeState is where a channel travels, and how well.
+// routeState is where an open channel travels, and how well.
 type routeState struct {
-	// slot has the route at address. Without one, it is the gateway to try first.
-	slot     slotIndex
-	address  uint64
-	hasRoute bool
+	// current is nil from the loss of a route to the next attachment.
+	current        *path
+	lostRouteCount int
 
-	// awaitedNumber, unless it is zero, is the record whose echo is awaited since waitTime. With isMeasured, it was sent then.
-	awaitedNumber, lastFragmentNumber uint64
-	waitTime                          time.Time
-	isMeasured                        bool
-	roundTrip                         time.Duration
+	// awaited is the record whose echo is awaited, unless its number is zero. latest is the last that needs an echo.
+	awaited, latest sentRecord
+	// roundTrip is the shortest through any gateway, and sampledCount the number of gateways that have answered a probe.
+	roundTrip    time.Duration
+	sampledCount int
+	slowCount    int
 
-	// failureCount counts the gateways that have failed the channel since its last echo.
-	failureCount, backoffCount int
-	failureTime, returnTime    time.Time
-	returnDelay                time.Duration
-	// troubleTime is when a channel that is not yet open has taken too long.
-	troubleTime time.Time
+	// arrivalTime is that of the last echo or new fragment.
+	arrivalTime time.Time
+	pollDelay   time.Duration
+	transferState
 }
 
-func (c *memberChannel) getSink() channel.Sink {
-	slot := &c.router.gateways[c.slot]
-	slot.isUnflushed = true
-	return slot.sink
+type sentRecord struct {
+	number   uint64
+	sendTime time.Time
+	// flightBytes were not acknowledged at sendTime.
+	flightBytes int
 }
 
-func (c *memberChannel) openRoute(index slotIndex) {
-	slot := &c.router.gateways[index]
-	slot.lastSerial++
-	c.slot, c.address, c.hasRoute = index, channel.BuildHostAddress(slot.lastSerial, c.member), true
-}
-
-func (c *memberChannel) closeRoute() {
-	if c.hasRoute {
-		c.hasRoute = false
-		c.getSink().QueuePacket(channel.Packet{Kind: channel.ClosePacket, Address: c.address})
+func (c *memberChannel) resetRoute(p *path, roundTrip time.Duration) {
+	c.routeState = routeState{current: p, roundTrip: roundTrip, arrivalTime: c.router.now, pollDelay: minPollDelay}
+	c.windowBytes = initialWindowBytes
+	for _, other := range c.paths {
+		other.isTried, other.probeState = false, probeState{}
 	}
 }
 
-// isTroubled reports a channel that both gateways have failed.
-func (c *memberChannel) isTroubled() bool {
-	if c.state == open {
-		return c.failureCount >= int(slotCount)
+// attachRoute leaves the previous route to the replica to close, which would end a channel without a session if the host did it first.
+func (c *memberChannel) attachRoute(p *path) {
+	if c.current != nil {
+		c.current.address, c.current.gateway.useTime = 0, c.router.now
 	}
-	return c.err != nil && c.state != handshaking || c.failureCount >= int(slotCount) || c.state == waiting && c.router.now.After(c.troubleTime)
+	c.openRoute(p)
+	c.forgetProbes()
+	c.current, c.awaited, c.slowCount, c.windowBytes = p, sentRecord{}, 0, min(c.windowBytes, initialWindowBytes)
+	c.stream.Rewind()
+	c.requestEcho()
 }
 
-// blameGateway requires that the channel has no route, and selects the other gateway for the next one.
-func (c *memberChannel) blameGateway() {
-	r := c.router
-	if c.slot == preferredSlot {
-		if r.now.Sub(c.returnTime) > minReturnDelay { // The failure does not follow a return.
-			c.returnDelay = 0
-		}
-		if !r.now.Before(c.returnTime) {
-			c.returnDelay = min(max(2*c.returnDelay, minReturnDelay), maxReturnDelay)
-			c.returnTime = r.drawTime(c.returnDelay)
-		}
-	}
-	c.slot, c.failureCount, c.failureTime = c.slot.getOther(), c.failureCount+1, r.now
+func (c *memberChannel) requestEcho() {
+	c.stream.SendEmptyRecord(c.current.gateway.getSink(), c.current.address, channel.FlagAttach)
+	c.awaitEcho()
 }
 
-// handleLostRoute takes a gateway's word, so it gives up only after another route has ended too.
-func (c *memberChannel) handleLostRoute(cause error) {
-	c.hasRoute = false
-	c.abortHandshake()
-	c.blameGateway()
-	if c.lostCount++; c.lostCount >= int(slotCount) {
-		c.fail(cause)
-	}
-}
-
-// preferStandby lets a troubled channel try a new standby without waiting for its timeout.
-func (c *memberChannel) preferStandby() {
-	if c.isTroubled() && c.state != handshaking {
-		c.closeRoute()
-		c.slot, c.lostCount = standbySlot, 0
+func (c *memberChannel) awaitEcho() {
+	c.latest = sentRecord{number: c.stream.GetLastSentNumber(), sendTime: c.router.now, flightBytes: c.stream.GetSentBytes()}
+	if c.awaited.number == 0 || c.awaited.sendTime.Equal(c.latest.sendTime) {
+		c.awaited = c.latest
 	}
 }
 
 func (c *memberChannel) applyEcho() {
 	now, echo := c.router.now, c.stream.GetEcho()
-	if c.awaitedNumber == 0 || echo < c.awaitedNumber {
+	if c.awaited.number == 0 || echo < c.awaited.number || c.current == nil {
 		return
 	}
-	if c.isMeasured {
-		c.roundTrip = min(c.roundTrip, now.Sub(c.waitTime))
+	delay := now.Sub(c.awaited.sendTime)
+	c.roundTrip = min(c.roundTrip, delay)
+	if c.slowCount++; delay < c.getRoundTrip()+slowMargin || c.isBehindTransfer() {
+		c.slowCount = 0
 	}
-	c.awaitedNumber, c.failureCount, c.lostCount = 0, 0, 0
-	if echo < c.lastFragmentNumber {
-		c.awaitedNumber, c.waitTime, c.isMeasured = c.lastFragmentNumber, now, false
+	c.adjustWindow(delay)
+	if c.awaited, c.lostRouteCount, c.arrivalTime = (sentRecord{}), 0, now; echo < c.latest.number {
+		c.awaited = c.latest
+	}
+	for _, p := range c.paths {
+		p.isTried = false
+	}
+	if !c.isSlow() && c.router.host.IsBound(now, c.member) {
+		c.forgetProbes()
 	}
 }
 
-func (c *memberChannel) awaitEcho() {
-	if c.lastFragmentNumber = c.stream.GetLastSentNumber(); c.awaitedNumber == 0 {
-		c.awaitedNumber, c.waitTime, c.isMeasured = c.lastFragmentNumber, c.router.now, true
+func (c *memberChannel) isSlow() bool { return c.slowCount >= slowEchoCount }
+
+// getRoundTrip trusts a long round trip once a correct gateway has measured it.
+func (c *memberChannel) getRoundTrip() time.Duration {
+	if c.roundTrip > maxUnconfirmedRoundTrip && c.sampledCount+1 < c.router.getSufficientWidth() {
+		return maxUnconfirmedRoundTrip
 	}
+	return c.roundTrip
 }
 
-// isEchoLate schedules the time at which the awaited echo will be.
-func (c *memberChannel) isEchoLate() bool {
-	r := c.router
-	if c.awaitedNumber == 0 {
-		return false
+// getEchoTimeout returns how long the awaited echo may take on a path with this round trip.
+func (c *memberChannel) getEchoTimeout(roundTrip time.Duration) time.Duration {
+	if c.isSlow() {
+		// Queues fluctuate, so the part of roundTrip that they cause counts twice.
+		return 2*roundTrip - min(roundTrip, c.roundTrip) + slowMargin + c.getTransferDelay()
 	}
-	if c.failureCount == 0 && c.waitTime.Sub(c.failureTime) > backoffLifetime {
-		c.backoffCount = 0
+	return 2*roundTrip + lateMargin + c.getTransferDelay()
+}
+
+// handleLostRoute takes a gateway's unauthenticated report that a route has ended.
+func (c *memberChannel) handleLostRoute(p *path, cause error) {
+	r, wasUsed, isRefused := c.router, p == c.current || p.handshake != nil, errors.Is(cause, errRouteClosed)
+	p.address = 0
+	if p.closeRoute(); !wasUsed {
+		if isRefused && p.probeNumber != 0 {
+			p.probeNumber, p.refusedProbeCount = 0, p.refusedProbeCount+1
+		}
+		return
 	}
-	timeout := (2*c.roundTrip + echoMargin) << c.backoffCount
-	if !r.isDue(c.waitTime.Add(timeout)) {
-		return false
+	if p.isTried, c.err = true, cause; isRefused {
+		r.penalizePath(p)
+	} else {
+		p.penaltyEndTime = getLaterTime(p.penaltyEndTime, r.drawTime(disconnectionPenalty))
 	}
-	transferBytes := 0
-	for _, other := range r.channels {
-		if other.state == open && other.stream.GetSentBytes() > channel.MaxFragmentBytes {
-			transferBytes += other.stream.GetSentBytes()
+	if p == c.current {
+		if c.current = nil; isRefused {
+			c.lostRouteCount++
 		}
 	}
-	transferDelay := min(max(0, r.fragmentTime.Sub(c.waitTime)), maxTransferDelay<<c.backoffCount)
-	return r.isDue(c.waitTime.Add(timeout + transferDelay + min(time.Duration(transferBytes)*transferTimePerByte, maxTransferDelay<<c.backoffCount)))
 }
 
 func (c *memberChannel) advanceRoute() {
 	r := c.router
-	if c.hasRoute && c.isEchoLate() {
-		r.statistics.FailoverCount++
-		c.closeRoute()
-		c.blameGateway()
-		c.backoffCount = min(c.backoffCount+1, maxBackoffCount)
+	if c.current == nil {
+		c.replaceRoute()
+		return
 	}
-	if c.hasRoute && c.slot == standbySlot && c.failureCount == 0 && !r.now.Before(c.returnTime) {
-		if r.connectGateway(preferredSlot, false); r.gateways[preferredSlot].canReach(c.member) {
-			c.closeRoute()
-			c.slot = preferredSlot
-		}
-		c.returnTime = r.now
+	if c.isFailing = false; !r.hasDemand {
+		return
 	}
-	if !c.hasRoute {
-		index, isFound, err := r.chooseGateway(c.member, c.slot)
-		if err != nil {
-			c.fail(err)
-		}
-		if !isFound {
-			return
-		}
-		c.openRoute(index)
-		c.stream.Rewind()
-		c.stream.SendEmptyRecord(c.getSink(), c.address, channel.FlagAttach)
-		c.awaitedNumber = 0
-		c.awaitEcho()
+	if c.awaited.number == 0 && r.host.AwaitsReply(c.member) && r.isDue(c.arrivalTime.Add(c.pollDelay)) {
+		c.pollDelay *= 2
+		c.requestEcho()
 	}
-	if c.stream.GetUnsentBytes() > 0 && c.stream.SendFragments(c.getSink(), c.address) {
-		c.awaitEcho()
-	} else if c.stream.OwesAcknowledgement() {
-		c.stream.SendEmptyRecord(c.getSink(), c.address, 0)
+	isLate := c.awaited.number != 0 && r.isDue(c.awaited.sendTime.Add(c.getEchoTimeout(c.getRoundTrip())))
+	// A gateway with a stolen channel key can end the handshake itself and send echoes, but it cannot bind (K6).
+	if c.isFailing = isLate || (!r.host.IsBound(r.now, c.member) && r.isStalled()); c.isFailing {
+		c.compareGateways(isLate)
 	}
-	c.isEchoLate() // It schedules the deadline of a new wait.
+}
+
+func (c *memberChannel) replaceRoute() {
+	if c.lostRouteCount >= maxLostRouteCount {
+		c.abandon(c.err)
+		return
+	}
+	switch p, dialTime := c.choosePath(); {
+	case p != nil:
+		c.attachRoute(p)
+		c.router.scheduleDeadline(c.router.now)
+	case dialTime.IsZero():
+		c.abandon(c.err)
+	default:
+		c.isFailing = c.router.isDue(dialTime.Add(parallelDialDelay))
+	}
 }

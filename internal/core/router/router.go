@@ -1,5 +1,5 @@
 // Package router is a host's end of its channels (G1, G3). It opens one channel per member through a gateway, gives
-// it to a clientcore.Host as a connection, and moves it to another gateway when its records stop arriving.
+// it to a clientcore.Host as a connection, and moves it to another gateway when a probe shows that one to be faster.
 //
 // It has no I/O, clock or goroutine. Its driver serializes the calls with those of the Host, and ends each group
 // of them with the Router's TakeEffects in place of the Host's.
@@ -18,7 +18,8 @@ import (
 type Driver interface {
 	// DialGateway is answered with HandleGatewayConnected if it succeeds, and always with HandleGatewayEnded.
 	DialGateway(dial *Dial)
-	// StartHandshake runs the client's side of TLS. It writes with SendHandshake, and ends with EndHandshake.
+	// StartHandshake runs the client's side of TLS. It writes with SendHandshake, and ends with
+	// EndHandshake, at the latest after a timeout.
 	StartHandshake(handshake *Handshake) channel.Pipe
 }
 
@@ -44,6 +45,7 @@ type Effects struct {
 type Statistics struct {
 	// FailoverCount counts the channels that were moved because their records did not arrive.
 	FailoverCount     uint64
+	ProbeCount        uint64
 	ForgedRecordCount uint64
 }
 
@@ -56,17 +58,21 @@ type Router struct {
 	deadline   time.Time
 	statistics Statistics
 
-	gateways [slotCount]gatewaySlot
-	rotation rotation
-	channels []*memberChannel // By member; it grows when needed.
-	// fragmentTime is when a part of a long message last arrived.
-	fragmentTime time.Time
+	// hasDemand is Host.HasDemand in the current TakeEffects.
+	hasDemand bool
+
+	// gateways has the configured ones, and then the embedded ones by member. channels is by member. Both grow when needed.
+	gateways []*gateway
+	channels []*memberChannel
+	search
+	// firstOpenTime is when a member's first channel last opened, and sampleTime when sampleHomeGateways is due.
+	firstOpenTime, sampleTime time.Time
 }
 
 // New returns a Router that connects when its Host first dials.
 func New(config Config) *Router {
 	r := &Router{config: config, host: config.Host, random: rand.New(rand.NewPCG(config.Seed, 0))}
-	r.gateways[standbySlot].position, r.rotation.firstVoter = 1, r.random.Int()>>8
+	r.firstVoter = r.random.Int()
 	return r
 }
 
@@ -84,26 +90,35 @@ func (r *Router) TakeEffects(now time.Time, effects *Effects) {
 		}
 	}
 	r.host.TakeEffects(now, &effects.Effects)
+	if len(effects.Dials) > 0 {
+		r.orderGateways()
+	}
 	for _, dial := range effects.Dials {
 		for len(r.channels) <= dial.Member {
 			r.channels = append(r.channels, &memberChannel{router: r, member: len(r.channels)})
 		}
-		r.channels[dial.Member].start(dial)
+		r.channels[dial.Member].startOpening(dial)
 	}
-	effects.Dials, effects.Unflushed = nil, effects.Unflushed[:0]
-	for _, current := range r.channels {
-		current.advance()
-	}
-	r.maintainGateways()
-	effects.UnflushedGateways = effects.UnflushedGateways[:0]
-	for index := range r.gateways {
-		if slot := &r.gateways[index]; slot.isUnflushed && slot.sink != nil {
-			slot.isUnflushed, effects.UnflushedGateways = false, append(effects.UnflushedGateways, slot.sink)
+	effects.Dials, effects.Unflushed, r.hasDemand = nil, effects.Unflushed[:0], r.host.HasDemand()
+	r.sendFragments()
+	for _, c := range r.channels {
+		switch c.state {
+		case opening:
+			c.advanceHandshakes()
+		case open:
+			c.advanceRoute()
+		case failed:
+			r.scheduleDeadline(now)
+		case idle:
 		}
 	}
-	for _, current := range r.channels {
-		if current.state == failed { // The Host hears of it in the next call.
-			r.scheduleDeadline(now)
+	r.advanceSearch()
+	r.sampleHomeGateways()
+	r.closeUnusedGateways()
+	effects.UnflushedGateways = effects.UnflushedGateways[:0]
+	for _, g := range r.gateways {
+		if g.isUnflushed && g.sink != nil {
+			g.isUnflushed, effects.UnflushedGateways = false, append(effects.UnflushedGateways, g.sink)
 		}
 	}
 	if !effects.Deadline.IsZero() {
@@ -132,10 +147,9 @@ func (r *Router) drawTime(delay time.Duration) time.Time {
 	return r.now.Add(delay - time.Duration(r.random.Int64N(int64(delay/2)+1)))
 }
 
-// CloseGateways follows Host.CloseConnections or Host.Close, and ends the connections to the gateways.
-func (r *Router) CloseGateways(now time.Time, cause error) {
-	r.now = now
-	for index := range r.gateways {
-		r.closeGateway(slotIndex(index), cause)
+func getLaterTime(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
 	}
+	return b
 }

@@ -69,7 +69,11 @@ func (l *Link) HandlePacket(packet channel.Packet, effects *frontend.Effects) {
 			l.refuseRoute(packet.Address, effects)
 		}
 	case channel.RecordPacket:
-		l.handleRecord(packet, effects)
+		if channel.PeekFlags(packet.Body)&channel.FlagProbe != 0 {
+			l.handleProbe(packet, effects)
+		} else {
+			l.handleRecord(packet, effects)
+		}
 	default:
 	}
 }
@@ -136,6 +140,25 @@ func (l *Link) handleRecord(packet channel.Packet, effects *frontend.Effects) {
 			l.refuseRoute(packet.Address, effects)
 		}
 	}
+}
+
+// handleProbe replies at the probe's address, and opens no route.
+func (l *Link) handleProbe(packet channel.Packet, effects *frontend.Effects) {
+	id, _ := channel.PeekChannelID(packet.Body)
+	probed := l.terminator.findChannel(id)
+	if probed == nil {
+		l.refuseRoute(packet.Address, effects)
+		return
+	}
+	probed.mutex.Lock()
+	defer probed.mutex.Unlock()
+	arrival, err := probed.stream.HandleRecord(packet.Body)
+	if err != nil {
+		l.terminator.counters.ForgedRecordCount.Add(1)
+		return
+	}
+	probed.stream.SendProbe(l.sink, packet.Address, arrival.Number)
+	effects.ScheduleFlush(l.sink)
 }
 
 // SendHandshake sends bytes of the route's TLS handshake.

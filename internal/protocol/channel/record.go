@@ -34,6 +34,11 @@ const (
 	FlagClose
 	// FlagHasSession is the replica's statement that the channel has had a session.
 	FlagHasSession
+	// FlagProbe marks a record that measures a gateway without moving the channel there, and the replica's reply, which
+	// echoes it. Neither changes the stream. The channel's ID follows the flags.
+	FlagProbe
+
+	flagsWithID = FlagAttach | FlagProbe
 )
 
 // End is one of the two ends of a channel.
@@ -86,7 +91,7 @@ func (k *recordKey) buildNonce(sender End, number uint64) []byte {
 // encodeRecord overwrites buffer.
 func (k *recordKey) encodeRecord(buffer []byte, sender End, r record) []byte {
 	encoded := append(buffer[:0], byte(r.flags))
-	if r.flags&FlagAttach != 0 {
+	if r.flags&flagsWithID != 0 {
 		encoded = binary.BigEndian.AppendUint64(encoded, k.channelID)
 	}
 	for _, field := range [...]uint64{r.number, r.sequence, r.consumedCount, r.echo} {
@@ -98,7 +103,7 @@ func (k *recordKey) encodeRecord(buffer []byte, sender End, r record) []byte {
 
 func (k *recordKey) decodeRecord(sender End, encoded []byte) (r record, err error) {
 	headerSize := 1
-	if r.flags = PeekFlags(encoded); r.flags&FlagAttach != 0 {
+	if r.flags = PeekFlags(encoded); r.flags&flagsWithID != 0 {
 		headerSize += idSize
 	}
 	if len(encoded) < headerSize+tagSize {
@@ -123,9 +128,9 @@ func PeekFlags(encoded []byte) Flags {
 	return Flags(encoded[0])
 }
 
-// PeekChannelID returns the ID in an attachment without verifying it.
-func PeekChannelID(encoded []byte) (id uint64, isAttachment bool) {
-	if PeekFlags(encoded)&FlagAttach == 0 || len(encoded) < 1+idSize {
+// PeekChannelID returns the ID in an attachment or a probe without verifying it.
+func PeekChannelID(encoded []byte) (id uint64, hasID bool) {
+	if PeekFlags(encoded)&flagsWithID == 0 || len(encoded) < 1+idSize {
 		return 0, false
 	}
 	return binary.BigEndian.Uint64(encoded[1:]), true

@@ -13,8 +13,8 @@ const (
 	initialWindowBytes    = 64 << 10
 	sessionWindowBytes    = 2 << 20
 	fragmentOverheadBytes = 128
-	// A receiver that has nothing to send acknowledges once it has consumed acknowledgementBytes.
-	acknowledgementBytes = initialWindowBytes / 2
+	// AcknowledgementBytes is how much a receiver that has nothing to send consumes before it acknowledges.
+	AcknowledgementBytes = initialWindowBytes / 2
 	// maxIdleFragmentCapacity bounds the memory that an empty queue keeps.
 	maxIdleFragmentCapacity = 4
 )
@@ -119,16 +119,29 @@ func (s *Stream) Rewind() { s.sentCount, s.sentBytes = 0, 0 }
 
 // SendFragments queues the fragments that the window allows, and reports whether there were any.
 func (s *Stream) SendFragments(sink Sink, address uint64) (hasSent bool) {
-	for s.sentCount < len(s.unacknowledged) && s.sentBytes+s.unacknowledged[s.sentCount].getCost() <= s.getWindowBytes() {
-		next := s.unacknowledged[s.sentCount]
-		s.sendRecord(sink, address, next)
-		s.sentCount, s.sentBytes, hasSent = s.sentCount+1, s.sentBytes+next.getCost(), true
+	for s.SendNextFragment(sink, address, sessionWindowBytes) {
+		hasSent = true
 	}
 	return hasSent
 }
 
+// SendNextFragment queues one fragment if the window allows it. A fragment that does not end its message also waits
+// while limitBytes are not acknowledged. limitBytes must be at least AcknowledgementBytes.
+func (s *Stream) SendNextFragment(sink Sink, address uint64, limitBytes int) (hasSent bool) {
+	if s.sentCount == len(s.unacknowledged) {
+		return false
+	}
+	next := s.unacknowledged[s.sentCount]
+	if isLimited := next.flags&FlagMore != 0 && s.sentBytes >= limitBytes; isLimited || s.sentBytes+next.getCost() > s.getWindowBytes() {
+		return false
+	}
+	s.sendRecord(sink, address, next)
+	s.sentCount, s.sentBytes = s.sentCount+1, s.sentBytes+next.getCost()
+	return true
+}
+
 // OwesAcknowledgement reports that the other end may be waiting for its window.
-func (s *Stream) OwesAcknowledgement() bool { return s.consumedBytes >= acknowledgementBytes }
+func (s *Stream) OwesAcknowledgement() bool { return s.consumedBytes >= AcknowledgementBytes }
 
 // SendEmptyRecord queues a record without a fragment, which still acknowledges and echoes.
 func (s *Stream) SendEmptyRecord(sink Sink, address uint64, flags Flags) {
@@ -137,23 +150,34 @@ func (s *Stream) SendEmptyRecord(sink Sink, address uint64, flags Flags) {
 
 var recordBuffers = sync.Pool{New: func() any { return new([MaxRoutedBodyBytes]byte) }}
 
+// SendProbe queues a record with FlagProbe. echo is zero at the host, and the number of the host's probe in the reply.
+func (s *Stream) SendProbe(sink Sink, address, echo uint64) {
+	s.queueRecord(sink, address, 0, record{flags: FlagProbe, echo: echo})
+}
+
 func (s *Stream) sendRecord(sink Sink, address uint64, sent fragment) {
+	s.consumedBytes, s.owesEcho = 0, false
+	s.queueRecord(sink, address, sent.group, record{
+		flags: sent.flags, sequence: s.acknowledgedCount + uint64(s.sentCount),
+		consumedCount: s.consumedCount, echo: s.complete.number, fragment: sent.data,
+	})
+}
+
+func (s *Stream) queueRecord(sink Sink, address uint64, group byte, sent record) {
 	if s.hasSession && s.end == ReplicaEnd {
 		sent.flags |= FlagHasSession
 	}
-	s.lastSentNumber, s.consumedBytes, s.owesEcho = s.lastSentNumber+1, 0, false
+	s.lastSentNumber++
+	sent.number = s.lastSentNumber
 	buffer := recordBuffers.Get().(*[MaxRoutedBodyBytes]byte)
 	defer recordBuffers.Put(buffer)
-	sink.QueuePacket(Packet{Kind: RecordPacket, Address: address, Group: sent.group, Body: s.key.encodeRecord(buffer[:], s.end, record{
-		flags: sent.flags, number: s.lastSentNumber, sequence: s.acknowledgedCount + uint64(s.sentCount),
-		consumedCount: s.consumedCount, echo: s.complete.number, fragment: sent.data,
-	})})
+	sink.QueuePacket(Packet{Kind: RecordPacket, Address: address, Group: group, Body: s.key.encodeRecord(buffer[:], s.end, sent)})
 }
 
 // Arrival describes an authentic record.
 type Arrival struct {
-	Flags  Flags
-	Number uint64
+	Flags        Flags
+	Number, Echo uint64
 	// IsNewFragment is false for a duplicate, and for a record without a fragment.
 	IsNewFragment bool
 }
@@ -167,7 +191,10 @@ func (s *Stream) HandleRecord(encoded []byte) (Arrival, error) {
 	if s.end == HostEnd && r.flags&FlagHasSession != 0 {
 		s.hasSession = true
 	}
-	arrival := Arrival{Flags: r.flags, Number: r.number}
+	arrival := Arrival{Flags: r.flags, Number: r.number, Echo: r.echo}
+	if r.flags&FlagProbe != 0 {
+		return arrival, nil
+	}
 	if arrival.IsNewFragment, err = s.storeFragment(r); err != nil {
 		return arrival, err
 	}

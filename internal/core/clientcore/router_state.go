@@ -1,0 +1,72 @@
+package clientcore
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// GetOldestStartTime returns when the oldest read or write in a frame began, or zero.
+func (h *Host) GetOldestStartTime() (oldest time.Time) {
+	include := func(startTime time.Time) {
+		if oldest.IsZero() || startTime.Before(oldest) {
+			oldest = startTime
+		}
+	}
+	for _, frame := range h.reads.frames {
+		if read := frame.findOpenRead(); read != nil && frame.probe == nil {
+			include(read.startTime)
+		}
+	}
+	for _, frame := range h.writeFrames {
+		include(frame.startTime)
+	}
+	return oldest
+}
+
+// AwaitsReply reports that the member's connection has a request without a reply.
+func (h *Host) AwaitsReply(member int) bool {
+	conn := h.links[member].conn
+	return conn != nil && len(conn.pending) > 0
+}
+
+// IsBound reports that the member's connection has an unexpired binding (K3).
+func (h *Host) IsBound(now time.Time, member int) bool {
+	conn := h.links[member].conn
+	return conn != nil && conn.boundKeys.hasAnyKey(now)
+}
+
+// HasCall reports that a Call waits for the member's connection or reply.
+func (h *Host) HasCall(member int) bool {
+	l := h.links[member]
+	if h.callCount > 0 && l.conn != nil {
+		for _, handler := range l.conn.pending {
+			if _, isCall := handler.(*Call); isCall {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(l.calls, func(call *Call) bool { return !call.isDone })
+}
+
+// RequeueCalls precedes HandleDisconnected if the member may not have ended the connection. The calls that await a reply
+// are then sent on the next connection, and fail only if that dial does.
+func (h *Host) RequeueCalls(member int) {
+	l := h.links[member]
+	if l.conn == nil {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(l.conn.pending)) {
+		if call, isCall := l.conn.pending[id].(*Call); isCall {
+			delete(l.conn.pending, id)
+			l.calls = append(l.calls, call)
+		}
+	}
+}
+
+// RestartPingTimeout reports that the member's replies may be queued behind another member's long message.
+func (h *Host) RestartPingTimeout(now time.Time, member int) {
+	if conn := h.links[member].conn; conn != nil && !conn.pingTime.IsZero() {
+		conn.pingTime = now
+	}
+}

@@ -1,0 +1,147 @@
+package router
+
+import (
+	"time"
+)
+
+const (
+	// The probes of one channel through one gateway are at intervals that double within these bounds.
+	minProbeInterval = 250 * time.Millisecond
+	maxProbeInterval = 4 * time.Second
+	// A failing channel is replaced once a gateway has refused maxRefusedProbeCount probes. Fewer could have
+	// overtaken the end of the handshake.
+	maxRefusedProbeCount = 3
+	// A channel moves to a gateway that has failed it only after penalizedTimeoutFactor timeouts, so that two gateways
+	// that pass only probes cannot keep it between them.
+	penalizedTimeoutFactor = 8
+	// An active host looks at its preferred and standby gateways once per sampleInterval.
+	sampleInterval = time.Second
+)
+
+// probeState is what a channel's probes have measured on one path.
+type probeState struct {
+	// probeNumber is that of the probe sent at probeTime, until it is answered.
+	probeNumber   uint64
+	probeTime     time.Time
+	probeInterval time.Duration
+	// probeRoundTrip and refusedProbeCount cover the present delay of the channel, and are zero otherwise.
+	probeRoundTrip    time.Duration
+	refusedProbeCount int
+	// sampledDial is the latest connection on which a probe was answered.
+	sampledDial *Dial
+}
+
+func (c *memberChannel) forgetProbes() {
+	for _, p := range c.paths {
+		p.probeRoundTrip, p.refusedProbeCount = 0, 0
+	}
+}
+
+func (p *path) getNextProbeTime() time.Time { return p.probeTime.Add(p.probeInterval) }
+
+func (c *memberChannel) sendProbe(p *path) {
+	r := c.router
+	if p.address == 0 {
+		c.openRoute(p)
+	}
+	if r.now.Sub(p.getNextProbeTime()) > maxProbeInterval {
+		p.probeInterval = 0
+	}
+	r.statistics.ProbeCount++
+	c.stream.SendProbe(p.gateway.getSink(), p.address, 0)
+	p.probeNumber, p.probeTime = c.stream.GetLastSentNumber(), r.now
+	p.probeInterval = min(max(2*p.probeInterval, minProbeInterval), maxProbeInterval)
+}
+
+// compareGateways probes the candidates of a failing channel. It moves the channel only if the echo would be late by the
+// round trip that a probe has just measured. A slow replica, link or host delays the probes too, and causes no failover.
+func (c *memberChannel) compareGateways(isLate bool) {
+	r := c.router
+	for _, p := range c.listCandidates() {
+		if r.connectGateway(p.gateway); p == c.current || !p.gateway.canReach(c.member) {
+			continue
+		}
+		if p.refusedProbeCount >= maxRefusedProbeCount {
+			r.penalizePath(c.current)
+			c.abandon(errRouteClosed)
+			return
+		}
+		if isLate && c.isFasterPath(p) {
+			r.statistics.FailoverCount++
+			r.penalizePath(c.current)
+			c.attachRoute(p)
+			r.scheduleDeadline(r.now)
+			return
+		}
+		if r.isDue(p.getNextProbeTime()) {
+			c.sendProbe(p)
+			r.scheduleDeadline(p.getNextProbeTime())
+		}
+	}
+}
+
+func (c *memberChannel) isFasterPath(p *path) bool {
+	timeout := c.getEchoTimeout(p.probeRoundTrip)
+	if p.hasPenalty(c.router.now) && p.penalty > 0 {
+		timeout *= penalizedTimeoutFactor
+	}
+	return p.probeRoundTrip > 0 && c.router.isDue(c.awaited.sendTime.Add(timeout))
+}
+
+func (c *memberChannel) handleProbeReply(p *path, echo uint64) {
+	r := c.router
+	if echo != p.probeNumber || p.address == 0 {
+		return
+	}
+	if p.sampledDial == nil {
+		c.sampledCount++
+	}
+	roundTrip := max(1, r.now.Sub(p.probeTime))
+	p.probeNumber, p.refusedProbeCount, p.sampledDial, c.roundTrip = 0, 0, p.gateway.dial, min(c.roundTrip, roundTrip)
+	if c.isFailing || c.isSlow() {
+		p.probeRoundTrip = roundTrip
+	} else if c.shouldReturnTo(p) && roundTrip < c.roundTrip+slowMargin {
+		c.attachRoute(p)
+	}
+}
+
+// shouldReturnTo reports a home gateway without a penalty that precedes the channel's.
+func (c *memberChannel) shouldReturnTo(p *path) bool {
+	if c.current == nil || p.hasPenalty(c.router.now) {
+		return false
+	}
+	for _, g := range c.router.listHomeGateways() {
+		if g == c.current.gateway || g == p.gateway {
+			return g != c.current.gateway
+		}
+	}
+	return false
+}
+
+// sampleHomeGateways keeps the home gateways connected. Each channel probes each of their connections once, which
+// authenticates the host there and exposes a preferred gateway that is slow from the start, and again before it
+// returns. It sets no timer, so an idle host and a short command do none of this.
+func (r *Router) sampleHomeGateways() {
+	if r.now.Before(r.sampleTime) {
+		return
+	}
+	r.sampleTime = r.now.Add(sampleInterval)
+	for _, c := range r.channels {
+		if c.state != open || !c.stream.HasSession() || r.now.Sub(c.openTime) < sampleInterval {
+			continue
+		}
+		for _, g := range r.listHomeGateways() {
+			if r.now.Sub(g.dialTime) >= sampleInterval {
+				r.connectGateway(g)
+			}
+		}
+		for _, g := range r.gateways {
+			if !g.canReach(c.member) || c.isRoutedThrough(g) {
+				continue
+			}
+			if p := c.getPath(g); (p.sampledDial != g.dial || c.shouldReturnTo(p)) && !r.now.Before(p.getNextProbeTime()) {
+				c.sendProbe(p)
+			}
+		}
+	}
+}

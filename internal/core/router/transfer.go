@@ -1,0 +1,91 @@
+package router
+
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
+)
+
+const (
+	// All channels share the queues of a connection and its gateway. So a channel has only as much of a long message
+	// in flight as arrives within its round trip plus targetQueueDelay.
+	targetQueueDelay   = 200 * time.Millisecond
+	initialWindowBytes = 2 * channel.AcknowledgementBytes
+	maxWindowGrowth    = 4
+
+	// An echo may wait for sharedTransferDelay behind the long messages of other channels. It may wait for
+	// maxTransferDelay behind those of its own, as long as a fragment arrives per progressTimeout.
+	sharedTransferDelay = time.Second
+	maxTransferDelay    = 16 * time.Second
+	progressTimeout     = 2500 * time.Millisecond
+)
+
+// transferState describes a channel's long messages.
+type transferState struct {
+	windowBytes int
+	// progressTime is when a part of a long message last arrived at either end.
+	progressTime time.Time
+}
+
+// sendFragments takes one fragment from each channel in turn, so that no member waits for the others' copies of a long message.
+func (r *Router) sendFragments() {
+	for hasSent := true; hasSent; {
+		hasSent = false
+		for _, c := range r.channels {
+			if c.current != nil && c.sendNextRecord() {
+				hasSent = true
+			}
+		}
+	}
+}
+
+func (c *memberChannel) sendNextRecord() (hasSentFragment bool) {
+	g := c.current.gateway
+	if c.stream.SendNextFragment(g.sink, c.current.address, c.windowBytes) {
+		if g.isUnflushed = true; c.stream.GetSentBytes() > channel.MaxFragmentBytes {
+			g.transferTime = c.router.now
+		}
+		c.awaitEcho()
+		return true
+	}
+	if c.stream.OwesAcknowledgement() {
+		c.stream.SendEmptyRecord(g.getSink(), c.current.address, 0)
+	}
+	return false
+}
+
+// adjustWindow takes the delay of the awaited echo.
+func (c *memberChannel) adjustWindow(delay time.Duration) {
+	flightBytes := c.awaited.flightBytes
+	if flightBytes < channel.AcknowledgementBytes {
+		return
+	}
+	ratio := min(float64(c.roundTrip+targetQueueDelay)/float64(max(1, delay)), maxWindowGrowth)
+	if estimatedBytes := int(float64(flightBytes) * ratio); ratio < 1 || estimatedBytes > c.windowBytes {
+		c.windowBytes = max(estimatedBytes, channel.AcknowledgementBytes)
+	}
+}
+
+// recordProgress reports that a part of a long message has crossed g.
+func (c *memberChannel) recordProgress(g *gateway) {
+	r := c.router
+	c.progressTime, g.transferTime = r.now, r.now
+	r.host.HandleProgress(r.now, c.member)
+	for _, other := range r.channels {
+		if other.isRoutedThrough(g) {
+			r.host.RestartPingTimeout(r.now, other.member)
+		}
+	}
+}
+
+func (c *memberChannel) isBehindTransfer() bool {
+	return !c.current.gateway.transferTime.Before(c.awaited.sendTime.Add(-targetQueueDelay))
+}
+
+// getTransferDelay returns the time by which long messages may delay the awaited echo.
+func (c *memberChannel) getTransferDelay() time.Duration {
+	if !c.isBehindTransfer() {
+		return 0
+	}
+	return min(max(sharedTransferDelay, c.progressTime.Add(progressTimeout).Sub(c.awaited.sendTime)), maxTransferDelay)
+}
