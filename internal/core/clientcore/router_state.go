@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// GetOldestStartTime returns when the oldest read or write in a frame began, or zero.
+// GetOldestStartTime returns when the oldest read or write that was sent and is not done began, or zero.
 func (h *Host) GetOldestStartTime() (oldest time.Time) {
 	include := func(startTime time.Time) {
 		if oldest.IsZero() || startTime.Before(oldest) {
@@ -20,6 +20,14 @@ func (h *Host) GetOldestStartTime() (oldest time.Time) {
 	}
 	for _, frame := range h.writeFrames {
 		include(frame.startTime)
+	}
+	for _, current := range h.lanes {
+		for _, retry := range current.retries {
+			if !retry.isDone {
+				include(retry.startTime)
+				break
+			}
+		}
 	}
 	return oldest
 }

@@ -39,7 +39,7 @@ func (h *Host) countReply(group byte, member int) (shouldWait bool) {
 		*counted = replyGroup{group: group}
 	}
 	counted.replied.Add(member)
-	return (h.routed &^ counted.replied).GetCount() > h.owner.getFaultCount()
+	return (h.attached &^ counted.replied).GetCount() > h.owner.getFaultCount()
 }
 
 func (h *Host) release(effects *Effects) {

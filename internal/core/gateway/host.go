@@ -30,6 +30,8 @@ type Host struct {
 	// The owner's mutex guards the rest. routes is by member, and grows when needed.
 	routes []*route
 	routed quorum.MemberSet
+	// attached have a route that has carried more than probes.
+	attached quorum.MemberSet
 	// withSession have stated that a channel of this connection has a session.
 	withSession                       quorum.MemberSet
 	isAuthenticated                   bool
@@ -86,6 +88,9 @@ func (h *Host) HandlePacket(packet channel.Packet, effects *Effects) error {
 	if !isKnown {
 		h.openRoute(member, packet.Address, effects)
 	}
+	if packet.Kind != channel.RecordPacket || channel.PeekFlags(packet.Body)&channel.FlagProbe == 0 {
+		h.attached.Add(member)
+	}
 	s.statistics.RequestPacketCount++
 	packet.Address = h.routes[member].linkAddress
 	target.sink.QueuePacket(packet)
@@ -133,6 +138,7 @@ func (h *Host) forgetRoute(member int) {
 	if h.routed.Has(member) {
 		h.routes[member] = nil
 		h.routed.Remove(member)
+		h.attached.Remove(member)
 	}
 }
 

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// An echo is late after two round trips plus lateMargin. It is slow after one plus slowMargin, which covers the
+	// An echo is late after the round trip plus lateMargin. It is slow after the round trip plus slowMargin, which covers the
 	// replica's delay of an echo without a reply, or the gateway's wait for a quorum. After slowEchoCount
-	// consecutive slow echoes, a slow one counts as late.
+	// consecutive slow echoes, the channel compares them with probes.
 	lateMargin    = 100 * time.Millisecond
 	slowMargin    = 65 * time.Millisecond
 	slowEchoCount = 4
@@ -34,7 +34,9 @@ type routeState struct {
 	// roundTrip is the shortest through any gateway, and sampledCount the number of gateways that have answered a probe.
 	roundTrip    time.Duration
 	sampledCount int
-	slowCount    int
+	// slowCount counts the consecutive slow echoes, and lastDelay is that of the latest echo.
+	slowCount int
+	lastDelay time.Duration
 
 	// arrivalTime is that of the last echo or new fragment.
 	arrivalTime time.Time
@@ -57,16 +59,19 @@ func (c *memberChannel) resetRoute(p *path, roundTrip time.Duration) {
 	}
 }
 
-// attachRoute leaves the previous route to the replica to close, which would end a channel without a session if the host did it first.
 func (c *memberChannel) attachRoute(p *path) {
-	if c.current != nil {
-		c.current.address, c.current.gateway.useTime = 0, c.router.now
+	if previous := c.current; previous != nil {
+		if previous.gateway.useTime = c.router.now; !c.stream.HasSession() {
+			previous.address = 0 // The replica would end the channel if this route closed before the attachment arrived.
+		}
+		previous.closeRoute()
 	}
 	c.openRoute(p)
 	c.forgetProbes()
 	c.current, c.awaited, c.slowCount, c.windowBytes = p, sentRecord{}, 0, min(c.windowBytes, initialWindowBytes)
 	c.stream.Rewind()
 	c.requestEcho()
+	c.router.scheduleDeadline(c.router.now) // The next TakeEffects repeats the fragments.
 }
 
 func (c *memberChannel) requestEcho() {
@@ -98,7 +103,14 @@ func (c *memberChannel) applyEcho() {
 	for _, p := range c.paths {
 		p.isTried = false
 	}
-	if !c.isSlow() && c.router.host.IsBound(now, c.member) {
+	consistentDelay := min(delay, c.lastDelay)
+	c.lastDelay = delay
+	for _, p := range c.paths {
+		if c.isSlow() && p.probeRoundTrip != 0 && p != c.current && consistentDelay > c.getFailoverDelay(p) {
+			c.failOver(p)
+		}
+	}
+	if c.router.host.IsBound(now, c.member) {
 		c.forgetProbes()
 	}
 }
@@ -111,15 +123,6 @@ func (c *memberChannel) getRoundTrip() time.Duration {
 		return maxUnconfirmedRoundTrip
 	}
 	return c.roundTrip
-}
-
-// getEchoTimeout returns how long the awaited echo may take on a path with this round trip.
-func (c *memberChannel) getEchoTimeout(roundTrip time.Duration) time.Duration {
-	if c.isSlow() {
-		// Queues fluctuate, so the part of roundTrip that they cause counts twice.
-		return 2*roundTrip - min(roundTrip, c.roundTrip) + slowMargin + c.getTransferDelay()
-	}
-	return 2*roundTrip + lateMargin + c.getTransferDelay()
 }
 
 // handleLostRoute takes a gateway's unauthenticated report that a route has ended.
@@ -157,9 +160,10 @@ func (c *memberChannel) advanceRoute() {
 		c.pollDelay *= 2
 		c.requestEcho()
 	}
-	isLate := c.awaited.number != 0 && r.isDue(c.awaited.sendTime.Add(c.getEchoTimeout(c.getRoundTrip())))
+	isLate := c.awaited.number != 0 && r.isDue(c.awaited.sendTime.Add(c.getRoundTrip()+lateMargin+c.getTransferDelay()))
 	// A gateway with a stolen channel key can end the handshake itself and send echoes, but it cannot bind (K6).
-	if c.isFailing = isLate || (!r.host.IsBound(r.now, c.member) && r.isStalled()); c.isFailing {
+	c.isFailing = isLate || (!r.host.IsBound(r.now, c.member) && r.isStalled())
+	if c.isFailing || (c.isSlow() && c.awaited.number != 0) {
 		c.compareGateways(isLate)
 	}
 }
@@ -172,7 +176,6 @@ func (c *memberChannel) replaceRoute() {
 	switch p, dialTime := c.choosePath(); {
 	case p != nil:
 		c.attachRoute(p)
-		c.router.scheduleDeadline(c.router.now)
 	case dialTime.IsZero():
 		c.abandon(c.err)
 	default:

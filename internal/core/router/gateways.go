@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
@@ -14,6 +15,8 @@ import (
 const (
 	minRedialDelay = 10 * time.Millisecond
 	maxRedialDelay = 500 * time.Millisecond
+	// maxSpareRedialDelay applies while another gateway is connected.
+	maxSpareRedialDelay = 4 * time.Second
 	// A connection that ends within minConnectionLifetime counts as a failed dial.
 	minConnectionLifetime = time.Second
 )
@@ -45,8 +48,10 @@ type gateway struct {
 	reachable   quorum.MemberSet
 	lastSerial  uint64
 	isUnflushed bool
-	// useTime is when a channel last needed the gateway, and transferTime when a part of a long message last crossed it.
-	useTime, transferTime time.Time
+	// useTime is when a channel last needed the gateway.
+	useTime time.Time
+	// progressTime is when a part of a long message last arrived at either end. transferTime also covers sending one.
+	progressTime, transferTime time.Time
 
 	dialTime, redialTime time.Time
 	// failureCount counts the consecutive connections that failed or were short, the last with err.
@@ -92,8 +97,12 @@ func (r *Router) HandleGatewayEnded(now time.Time, dial *Dial, cause error) {
 		g.failureCount = 0
 	}
 	g.failureCount, g.err = g.failureCount+1, cause
-	g.redialTime = r.drawTime(min(minRedialDelay<<min(g.failureCount, 16), maxRedialDelay))
 	r.closeGateway(g, cause)
+	maxDelay := maxRedialDelay
+	if slices.ContainsFunc(r.gateways, func(other *gateway) bool { return other.sink != nil }) {
+		maxDelay = maxSpareRedialDelay
+	}
+	g.redialTime = r.drawTime(min(minRedialDelay<<min(g.failureCount, 16), maxDelay))
 }
 
 func (r *Router) closeGateway(g *gateway, cause error) {

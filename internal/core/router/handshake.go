@@ -123,6 +123,7 @@ func (r *Router) EndHandshake(now time.Time, handshake *Handshake, exporter chan
 	}
 	p.handshake, c.state, c.stream, c.openTime = nil, open, exporter.NewStream(channel.HostEnd), now
 	c.resetRoute(p, handshake.roundTrip)
+	r.orderGateways()
 	connection := clientcore.Connection{
 		Sender: sender{channel: c, stream: c.stream}, Exporter: exporter, Members: c.dial.Members,
 		RoundTrip: handshake.roundTrip, HandshakeDuration: now.Sub(handshake.startTime),

@@ -32,6 +32,9 @@ type path struct {
 
 func (p *path) hasPenalty(now time.Time) bool { return now.Before(p.penaltyEndTime) }
 
+// hasFailed reports a penalty for more than a disconnection.
+func (p *path) hasFailed(now time.Time) bool { return p.penalty > 0 && p.hasPenalty(now) }
+
 // findPath returns nil if the channel has never considered the gateway.
 func (c *memberChannel) findPath(g *gateway) *path {
 	for _, p := range c.paths {

@@ -24,8 +24,9 @@ type probeState struct {
 	probeNumber   uint64
 	probeTime     time.Time
 	probeInterval time.Duration
-	// probeRoundTrip and refusedProbeCount cover the present delay of the channel, and are zero otherwise.
+	// probeRoundTrip, unless it is zero, is that of the first answered probe that followed the awaited record, at answeredProbeTime.
 	probeRoundTrip    time.Duration
+	answeredProbeTime time.Time
 	refusedProbeCount int
 	// sampledDial is the latest connection on which a probe was answered.
 	sampledDial *Dial
@@ -53,8 +54,8 @@ func (c *memberChannel) sendProbe(p *path) {
 	p.probeInterval = min(max(2*p.probeInterval, minProbeInterval), maxProbeInterval)
 }
 
-// compareGateways probes the candidates of a failing channel. It moves the channel only if the echo would be late by the
-// round trip that a probe has just measured. A slow replica, link or host delays the probes too, and causes no failover.
+// compareGateways probes the candidates of a failing or slow channel, and moves it if a probe overtakes the awaited echo.
+// A slow replica, link or host delays the probes too, and so causes no failover.
 func (c *memberChannel) compareGateways(isLate bool) {
 	r := c.router
 	for _, p := range c.listCandidates() {
@@ -66,11 +67,8 @@ func (c *memberChannel) compareGateways(isLate bool) {
 			c.abandon(errRouteClosed)
 			return
 		}
-		if isLate && c.isFasterPath(p) {
-			r.statistics.FailoverCount++
-			r.penalizePath(c.current)
-			c.attachRoute(p)
-			r.scheduleDeadline(r.now)
+		if isLate && c.hasOvertakenEcho(p) {
+			c.failOver(p)
 			return
 		}
 		if r.isDue(p.getNextProbeTime()) {
@@ -80,12 +78,40 @@ func (c *memberChannel) compareGateways(isLate bool) {
 	}
 }
 
-func (c *memberChannel) isFasterPath(p *path) bool {
-	timeout := c.getEchoTimeout(p.probeRoundTrip)
-	if p.hasPenalty(c.router.now) && p.penalty > 0 {
-		timeout *= penalizedTimeoutFactor
+// getFailoverDelay returns the delay of an echo beyond which the path of an answered probe counts as faster. Queues
+// fluctuate, so the probe's time beyond the shortest round trip counts twice, and once more for each recent failover.
+func (c *memberChannel) getFailoverDelay(p *path) time.Duration {
+	now, queueDelay := c.router.now, p.probeRoundTrip-c.roundTrip
+	delay := p.probeRoundTrip + queueDelay + slowMargin
+	for _, other := range c.paths {
+		if other.hasFailed(now) {
+			delay += queueDelay
+		}
 	}
-	return p.probeRoundTrip > 0 && c.router.isDue(c.awaited.sendTime.Add(timeout))
+	if p.hasFailed(now) {
+		delay *= penalizedTimeoutFactor
+	}
+	return delay
+}
+
+// hasOvertakenEcho counts from the probe, because a replica that resumes answers a late probe at once.
+func (c *memberChannel) hasOvertakenEcho(p *path) bool {
+	return p.hasAnswerSince(c.awaited.sendTime) && c.router.isDue(p.answeredProbeTime.Add(c.getFailoverDelay(p)))
+}
+
+func (p *path) hasAnswerSince(sendTime time.Time) bool {
+	return p.probeRoundTrip != 0 && !p.answeredProbeTime.Before(sendTime)
+}
+
+// failOver also ends the backoff of the probes, since p may be Byzantine too.
+func (c *memberChannel) failOver(p *path) {
+	r := c.router
+	r.statistics.FailoverCount++
+	r.penalizePath(c.current)
+	c.attachRoute(p)
+	for _, other := range c.paths {
+		other.probeInterval = 0
+	}
 }
 
 func (c *memberChannel) handleProbeReply(p *path, echo uint64) {
@@ -98,9 +124,10 @@ func (c *memberChannel) handleProbeReply(p *path, echo uint64) {
 	}
 	roundTrip := max(1, r.now.Sub(p.probeTime))
 	p.probeNumber, p.refusedProbeCount, p.sampledDial, c.roundTrip = 0, 0, p.gateway.dial, min(c.roundTrip, roundTrip)
-	if c.isFailing || c.isSlow() {
-		p.probeRoundTrip = roundTrip
-	} else if c.shouldReturnTo(p) && roundTrip < c.roundTrip+slowMargin {
+	if !p.hasAnswerSince(c.awaited.sendTime) {
+		p.probeRoundTrip, p.answeredProbeTime = roundTrip, p.probeTime
+	}
+	if !c.isFailing && c.shouldReturnTo(p) && roundTrip < c.roundTrip+slowMargin {
 		c.attachRoute(p)
 	}
 }
@@ -125,6 +152,7 @@ func (r *Router) sampleHomeGateways() {
 	if r.now.Before(r.sampleTime) {
 		return
 	}
+	r.orderGateways()
 	r.sampleTime = r.now.Add(sampleInterval)
 	for _, c := range r.channels {
 		if c.state != open || !c.stream.HasSession() || r.now.Sub(c.openTime) < sampleInterval {

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -17,18 +19,22 @@ const (
 	parallelDialDelay = 300 * time.Millisecond
 	// A connection other than the preferred and the standby ends after unusedTimeout without a channel.
 	unusedTimeout = 30 * time.Second
+	// Members whose round trips differ by less than about roundTripResolution count as equally near.
+	roundTripResolution = 10 * time.Millisecond
 )
 
 // search decides which gateways a host may dial. It closes no connection in order to try another, so a host dials
 // each working gateway at most once, however long an overload lasts.
 type search struct {
-	// order has the configured gateways, the embedded one of the host's company, and those of the other voters.
+	// order has the configured gateways, the embedded one of the host's company, and those of the other voters, nearest first.
 	order []*gateway
-	// firstVoter spreads the hosts over the other voters.
+	// firstVoter spreads the hosts over equally near voters.
 	firstVoter int
 	// extraWidth is the number of gateways that may be dialed beyond minSearchWidth. It grows at widenTime, unless that is zero.
 	extraWidth int
 	widenTime  time.Time
+	// needTime is when the host last needed more gateways.
+	needTime time.Time
 }
 
 func (r *Router) orderGateways() {
@@ -39,9 +45,17 @@ func (r *Router) orderGateways() {
 	voters := members.GetVoters()
 	first := r.firstVoter % len(voters)
 	voters = slices.Concat(voters[first:], voters[:first])
-	if index := slices.Index(voters, r.host.FindOwnMember()); index >= 0 {
-		voters[0], voters[index] = voters[index], voters[0]
+	ownMember := r.host.FindOwnMember()
+	getDistance := func(member int) time.Duration {
+		switch {
+		case member == ownMember:
+			return -1
+		case member >= len(r.channels) || r.channels[member].roundTrip == 0:
+			return math.MaxInt64
+		}
+		return r.channels[member].roundTrip.Truncate(roundTripResolution)
 	}
+	slices.SortStableFunc(voters, func(a, b int) int { return cmp.Compare(getDistance(a), getDistance(b)) })
 	r.order = append(r.order[:0], r.gateways[:configuredCount]...)
 	for _, member := range voters {
 		r.order = append(r.order, r.gateways[configuredCount+member])
@@ -58,7 +72,8 @@ func (c *memberChannel) listCandidates() []*path {
 		if remainingCount > 0 || g.sink != nil {
 			candidates = append(candidates, c.getPath(g))
 		}
-		if !g.isDown() {
+		// A handshake can fail through every gateway because of its member, so only an open channel skips those that have failed it.
+		if p := c.findPath(g); !g.isDown() && (c.state != open || p == nil || !p.hasFailed(r.now)) {
 			remainingCount--
 		}
 	}
@@ -121,10 +136,14 @@ func (r *Router) needsMoreGateways() bool {
 }
 
 func (r *Router) advanceSearch() {
+	if r.now.Sub(r.needTime) > slowSearchInterval {
+		r.extraWidth = 0
+	}
 	if !r.hasDemand || !r.needsMoreGateways() {
-		r.extraWidth, r.widenTime = 0, time.Time{}
+		r.widenTime = time.Time{}
 		return
 	}
+	r.needTime = r.now
 	width := minSearchWidth + r.extraWidth
 	if r.widenTime.IsZero() {
 		r.widenTime = r.now.Add(fastSearchInterval)

@@ -69,7 +69,7 @@ func (c *memberChannel) adjustWindow(delay time.Duration) {
 // recordProgress reports that a part of a long message has crossed g.
 func (c *memberChannel) recordProgress(g *gateway) {
 	r := c.router
-	c.progressTime, g.transferTime = r.now, r.now
+	c.progressTime, g.progressTime, g.transferTime = r.now, r.now, r.now
 	r.host.HandleProgress(r.now, c.member)
 	for _, other := range r.channels {
 		if other.isRoutedThrough(g) {
@@ -87,5 +87,9 @@ func (c *memberChannel) getTransferDelay() time.Duration {
 	if !c.isBehindTransfer() {
 		return 0
 	}
-	return min(max(sharedTransferDelay, c.progressTime.Add(progressTimeout).Sub(c.awaited.sendTime)), maxTransferDelay)
+	progressTime := c.progressTime
+	if c.stream.GetSentBytes() > channel.MaxFragmentBytes { // The channels take turns.
+		progressTime = c.current.gateway.progressTime
+	}
+	return min(max(sharedTransferDelay, progressTime.Add(progressTimeout).Sub(c.awaited.sendTime)), maxTransferDelay)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/router"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
@@ -37,6 +38,13 @@ type client struct {
 	blockedMembers quorum.MemberSet
 	isRelayBlocked bool
 
+	// router is nil, and the rest of this group unused, in a simulation without gateways.
+	router           *clientRouter
+	gatewaySockets   []*socket
+	uplink, downlink shaper
+	isPaused         bool
+
+	timerCount                       int
 	timerDueTime                     time.Duration // Zero if no timer is pending.
 	overdueCount                     int
 	operationCount, activeWriteCount int
@@ -50,10 +58,13 @@ func (s *Simulation) newClient(name string, keys ...pkitest.Key) *client {
 	keySeed := s.random.drawSecret()
 	added := &client{name: name, keys: keys, host: clientcore.NewHost(clientcore.Config{
 		ClusterID: s.genesis.ClusterID, Members: s.genesis.Epoch.MemberList, Seed: s.random.drawSecret(),
-		HostKey: signature.NewEd25519Signer(ed25519.NewKeyFromSeed(keySeed[:])), HasDirectReads: s.options.HasDirectReads,
+		HostKey: signature.NewEd25519Signer(ed25519.NewKeyFromSeed(keySeed[:])), HasDirectReads: s.options.HasDirectReads || s.options.Gateways.IsEnabled,
 	})}
 	for _, key := range keys {
 		added.sessions = append(added.sessions, added.host.NewSession(key.Credential))
+	}
+	if s.options.Gateways.IsEnabled {
+		s.addRouter(added)
 	}
 	s.hosts = append(s.hosts, added)
 	return added
@@ -65,17 +76,31 @@ func (c *client) canReach(target *machine) bool {
 
 // findServer returns the process of a member that a host reaches, or nil.
 func (s *Simulation) findServer(host *client, member int) *process {
+	return s.findMachine(host, member).process
+}
+
+func (s *Simulation) findMachine(host *client, member int) *machine {
 	target := s.companies[member].machine
 	if target.twin != nil && target.side != host.side {
 		target = target.twin
 	}
-	return target.process
+	return target
 }
 
 // flushClient carries out the effects of the preceding calls of sender.host.
 func (s *Simulation) flushClient(sender *client) {
-	var effects clientcore.Effects
-	sender.host.TakeEffects(s.GetTime(), &effects)
+	var effects router.Effects
+	switch {
+	case sender.isPaused:
+		return
+	case sender.router != nil:
+		sender.router.TakeEffects(s.GetTime(), &effects)
+	default:
+		sender.host.TakeEffects(s.GetTime(), &effects.Effects)
+	}
+	for _, unflushed := range effects.UnflushedGateways {
+		unflushed.Flush()
+	}
 	s.checkMemberCounters(sender)
 	for _, unflushed := range effects.Unflushed {
 		unflushed.Flush()
@@ -118,7 +143,7 @@ func (s *Simulation) scheduleClientTimer(sender *client, delay time.Duration) {
 	sender.timerDueTime = dueTime
 	s.scheduleAfter(dueTime-s.now, func() {
 		if sender.timerDueTime == dueTime {
-			sender.timerDueTime = 0
+			sender.timerDueTime, sender.timerCount = 0, sender.timerCount+1
 			s.flushClient(sender)
 		}
 	})

@@ -61,6 +61,9 @@ func init() {
 func (s *Simulation) startFaults() {
 	s.isInjectingFaults = true
 	s.scheduleFault()
+	if s.options.Gateways.FaultInterval != 0 {
+		s.scheduleGatewayFault()
+	}
 	if slices.Contains(s.options.Faults, "rollback") || slices.Contains(s.options.Faults, "silent_issuer") {
 		s.scheduleEvery(300*time.Millisecond, s.saveOldDisks)
 	}
@@ -108,14 +111,18 @@ func (s *Simulation) injectFault(subject *machine) {
 	s.tracef("FAULT %s target=%s duration=%s", name, target.name, duration)
 	s.statistics.FaultCount++
 	end := faultKinds[slices.IndexFunc(faultKinds, func(kind faultKind) bool { return kind.name == name })].inject(s, target)
-	if end == nil {
-		return
+	if end != nil {
+		s.scheduleFaultEnd(name, target.name, duration, end)
 	}
+}
+
+// scheduleFaultEnd calls end after duration, or when all faults end.
+func (s *Simulation) scheduleFaultEnd(name FaultKind, targetName string, duration time.Duration, end func()) {
 	s.faultEnds = append(s.faultEnds, &end)
 	s.scheduleAfter(duration, func() {
 		if index := slices.Index(s.faultEnds, &end); index >= 0 {
 			s.faultEnds = slices.Delete(s.faultEnds, index, index+1)
-			s.tracef("END OF FAULT %s target=%s", name, target.name)
+			s.tracef("END OF FAULT %s target=%s", name, targetName)
 			end()
 		}
 	})

@@ -54,6 +54,9 @@ type company struct {
 
 // machine runs one process at a time. A twinned member has two machines.
 type machine struct {
+	// gateway is the embedded one, or nil in a simulation without gateways.
+	gateway *gatewayMachine
+
 	name        string
 	member      int
 	company     *company

@@ -35,6 +35,7 @@ type Options struct {
 	// ClientCount is the number of hosts, and SessionCount that of the sessions on each.
 	ClientCount, SessionCount int
 	HasDirectReads            bool
+	Gateways                  GatewayOptions
 	CPUCosts                  CPUCosts
 	// CoreCount and IsSaturated are those of every node.Config.
 	CoreCount   int
@@ -92,7 +93,7 @@ func DrawOptions(seed uint64) Options {
 	// Small clusters are cheap and reach the quorum boundaries most often.
 	memberCount := drawElement(r, 4, 4, 4, 4, 5, 6, 7, 7, 7, 4+r.IntN(10))
 	options := DefaultOptions(memberCount)
-	options.Seed = seed
+	options.Seed, options.Gateways = seed, drawGatewayOptions(seed)
 	options.RotationInterval = drawElement(r, 2*time.Second, 4*time.Second, 15*time.Minute)
 	options.CheckpointIntervalBlocks = drawElement[uint64](r, 3, 8, 20, 64)
 	options.Limits.RetainedLogBytes = drawElement(r, options.Limits.RetainedLogBytes/16, options.Limits.RetainedLogBytes, 64*options.Limits.RetainedLogBytes)

@@ -9,6 +9,7 @@ import (
 const (
 	optionsStream = iota + 1
 	simulationStream
+	gatewayOptionsStream
 )
 
 // random is the only source of randomness in a simulation.

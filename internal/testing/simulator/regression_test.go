@@ -51,7 +51,7 @@ func TestRegressionSeeds(t *testing.T) {
 			options := DrawOptions(seed)
 			// These were not drawn when the seeds failed.
 			options.Faults = slices.DeleteFunc(options.Faults, func(name FaultKind) bool { return slices.Contains(lateFaults[1:], name) })
-			options.LinkBytesPerSecond = 0
+			options.LinkBytesPerSecond, options.Gateways = 0, GatewayOptions{}
 			options.disableStateDamage()
 			require.Nil(t, RunSeed(options).Failure)
 		})

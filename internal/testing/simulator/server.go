@@ -24,6 +24,7 @@ type server struct {
 	worker        frontend.Worker
 	relayDeadline time.Time
 
+	links      *linkServer
 	sockets    []*socket
 	relayLinks []*relayLink // By member.
 	// clientConnections holds the open connections, by the ID in their tickets.
@@ -62,6 +63,9 @@ func (p *process) openFrontend() {
 		WorkerCount: 1, RunsJobsInline: s.options.CPUCosts == CPUCosts{}, ConnectionLimit: connectionLimit,
 	}, p.readClock())
 	p.scheduleTick()
+	if s.options.Gateways.IsEnabled {
+		p.openLinkServer()
+	}
 }
 
 func (p *process) scheduleTick() {
@@ -133,10 +137,17 @@ func (p *process) acceptClient(host *client) (*socket, channel.Exporter) {
 	dialed, accepted := s.newSocketPair(nil, p)
 	secret := s.random.drawSecret()
 	c := &clientConnection{socket: accepted, host: host, exporter: secret[:]}
-	c.Connection, c.relayKey = p.frontend.Accept(accepted, c.exporter, c), c.exporter.DeriveRelayKey()
-	p.clientConnections[c.relayKey.ConnectionID] = c
+	c.Connection = p.frontend.Accept(accepted, c.exporter, c)
 	accepted.isReachable = func() bool { return host.canReach(p.machine) }
 	dialed.isReachable, accepted.isBlocked = accepted.isReachable, c.IsBlocked
+	p.serveClient(c)
+	return dialed, c.exporter
+}
+
+func (p *process) serveClient(c *clientConnection) {
+	s, accepted := p.simulation, c.socket
+	c.relayKey = c.exporter.DeriveRelayKey()
+	p.clientConnections[c.relayKey.ConnectionID] = c
 	accepted.handleMessage = func(encoded []byte) {
 		if p.cpuCost += s.options.CPUCosts.Message; p.isByzantine {
 			s.adversary.observeClientMessage(c, encoded)
@@ -150,12 +161,21 @@ func (p *process) acceptClient(host *client) (*socket, channel.Exporter) {
 	if s.adversary.isLiar(p.member) {
 		accepted.alterMessage = func(encoded []byte) [][]byte { return s.adversary.alterReplicaMessage(c, encoded) }
 	}
-	return dialed, c.exporter
 }
 
-func (c *clientConnection) Resume() { c.socket.readMessages() }
+func (c *clientConnection) Resume() {
+	if p, accepted := c.socket.owner, c.socket.channel; accepted != nil {
+		p.runOnCPU(func() { accepted.DeliverMessages(&p.worker.Effects) })
+	} else {
+		c.socket.readMessages()
+	}
+}
 
-func (c *clientConnection) EndAuthentication(*membership.Identity) {}
+func (c *clientConnection) EndAuthentication(*membership.Identity) {
+	if c.socket.channel != nil {
+		c.socket.channel.RecordSession()
+	}
+}
 
 func (c *clientConnection) HandleSessionClosed(uint32) {}
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/terminator"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
@@ -46,6 +47,12 @@ type Simulation struct {
 	companies []*company
 	machines  []*machine
 	clients   []*client
+	// gateways holds the separate ones.
+	gateways []*gatewayMachine
+	// handshakeFlights is by token.
+	handshakeFlights map[string]*handshakeFlight
+	channelCounters  terminator.Counters
+
 	network   network
 	adversary *adversary
 	// signers holds every signing key that was issued, by public key.
@@ -119,6 +126,9 @@ func New(options Options) *Simulation {
 			keys[session] = cluster.Companies[0].IssueFor(pki.RoleOperator, fmt.Sprintf("c%d-%d", index, session), cluster.Time, pkitest.LongLifetime)
 		}
 		s.clients = append(s.clients, s.newClient(fmt.Sprintf("c%d", index), keys...))
+	}
+	if options.Gateways.IsEnabled {
+		s.addGateways()
 	}
 	s.adversary = newAdversary(s)
 	if len(options.Twins) > 0 {

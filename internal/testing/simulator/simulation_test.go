@@ -23,7 +23,7 @@ func TestFixedSeeds(t *testing.T) {
 		t.Errorf("seed %d: %v", outcome.Seed, outcome.Failure)
 	}
 	require.True(t, statistics.HasCoverage(), "%+v", statistics)
-	require.Positive(t, min(statistics.LieCount, statistics.RejectedMessageCount, statistics.RepeatedRequestCount, statistics.CrashCount, statistics.WriteFrameCount, statistics.RejectedReplyCount), "%+v", statistics)
+	require.Positive(t, min(statistics.LieCount, statistics.GatewayLieCount, statistics.RejectedMessageCount, statistics.RepeatedRequestCount, statistics.CrashCount, statistics.WriteFrameCount, statistics.RejectedReplyCount), "%+v", statistics)
 }
 
 func TestFixedSeedsWithSitesAndWithheldBodies(t *testing.T) {

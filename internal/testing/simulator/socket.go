@@ -1,9 +1,11 @@
 package simulator
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/terminator"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -21,6 +23,10 @@ type socket struct {
 	peer       *socket
 	// owner is nil at a host's end.
 	owner *process
+	// neighbor, at a gateway's end, is a replica of the same site.
+	neighbor *process
+	// channel, if set, takes the place of peer.
+	channel *terminator.Channel
 	// isReachable reports whether packets arrive at this end.
 	isReachable func() bool
 	// isBlocked, if set, stops the reader until the next call of readMessages.
@@ -77,8 +83,12 @@ func (k *socket) Flush() {
 	if k.queued = nil; len(k.unflushed) == 0 {
 		return
 	}
+	if k.channel != nil {
+		k.flushToChannel()
+		return
+	}
 	s, faults, messages := k.simulation, k.simulation.network.faults, k.unflushed
-	delay := s.drawLinkLatency(k.owner, k.peer.owner)
+	delay := s.drawLinkLatency(cmp.Or(k.owner, k.neighbor), cmp.Or(k.peer.owner, k.peer.neighbor))
 	if s.random.drawBool(faults.LossProbability) {
 		delay += s.random.drawDuration(0, 10*retransmissionInterval)
 	}

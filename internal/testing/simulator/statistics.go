@@ -21,6 +21,8 @@ type Statistics struct {
 	RepeatedRequestCount int
 	// LieCount counts the messages and replies that the adversary changed, added or withheld.
 	LieCount int
+	// GatewayLieCount counts the packets that Byzantine gateways withheld or added.
+	GatewayLieCount int
 	// RejectedMessageCount and RejectedReplyCount count rejections by correct replicas and by clients.
 	RejectedMessageCount, RejectedReplyCount int
 
@@ -47,6 +49,7 @@ func (s *Statistics) Add(other Statistics) {
 	s.WriteFrameCount += other.WriteFrameCount
 	s.RepeatedRequestCount += other.RepeatedRequestCount
 	s.LieCount += other.LieCount
+	s.GatewayLieCount += other.GatewayLieCount
 	s.RejectedMessageCount += other.RejectedMessageCount
 	s.RejectedReplyCount += other.RejectedReplyCount
 	s.SimulatedTime += other.SimulatedTime

@@ -1,0 +1,229 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/gateway"
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
+)
+
+// linkIdleTimeout is that of gatewaynet's links.
+const linkIdleTimeout = 3 * time.Second
+
+// gatewayMachine is one gateway, over all its runs. A separate one shares the site and the partitions of its company's replica.
+type gatewayMachine struct {
+	name    string
+	replica *machine
+	// running is nil while a separate gateway is stopped. That of an embedded one ends with its owner.
+	running *gatewayProcess
+	// tamper, if set, makes the gateway Byzantine.
+	tamper tamperFunc
+}
+
+// gatewayProcess drives a gateway.Switch, as internal/network/gatewaynet does.
+type gatewayProcess struct {
+	*gatewayMachine
+	simulation *Simulation
+	// owner is nil for a separate gateway.
+	owner   *process
+	core    *gateway.Switch
+	links   []*gatewayLink // By member.
+	sockets []*socket
+
+	isPaused bool
+	// tickEndTime is when the last held reply will have been released.
+	tickEndTime time.Duration
+	isTicking   bool
+}
+
+type gatewayLink struct {
+	*packetSocket
+	lastReachableTime time.Duration
+}
+
+// addGateways gives the first company, which owns the clients, its separate gateways, and every replica an embedded one.
+func (s *Simulation) addGateways() {
+	s.handshakeFlights = map[string]*handshakeFlight{}
+	for index := range s.options.Gateways.SeparateCount {
+		s.gateways = append(s.gateways, &gatewayMachine{name: fmt.Sprintf("g%d", index), replica: s.companies[0].machine})
+		s.startGateway(s.gateways[index], nil)
+	}
+	for _, target := range s.machines {
+		target.gateway = &gatewayMachine{name: target.name + "/gateway", replica: target}
+	}
+	s.scheduleEvery(redialInterval, func() {
+		for _, current := range s.listGateways() {
+			if g := current.findProcess(); g != nil {
+				g.maintainLinks()
+			}
+		}
+	})
+}
+
+func (s *Simulation) listGateways() []*gatewayMachine {
+	gateways := slices.Clone(s.gateways)
+	for _, target := range s.machines {
+		gateways = append(gateways, target.gateway)
+	}
+	return gateways
+}
+
+func (s *Simulation) startGateway(target *gatewayMachine, owner *process) {
+	if target.findProcess() == nil {
+		core := gateway.NewSwitch(func() int { return s.ledger.getLatestEpoch().GetFaultCount() })
+		target.running = &gatewayProcess{gatewayMachine: target, simulation: s, owner: owner, core: core, links: make([]*gatewayLink, len(s.companies))}
+	}
+}
+
+// killGateway ends a separate gateway, whose connections close.
+func (s *Simulation) killGateway(target *gatewayMachine) {
+	if g := target.running; g != nil {
+		s.tracef("%s is killed", target.name)
+		target.running, g.isPaused = nil, false
+		for _, open := range g.sockets {
+			open.Close()
+		}
+	}
+}
+
+// pause freezes a separate gateway. Until the machine restarts, a power loss looks the same to others.
+func (g *gatewayProcess) pause() (resume func()) {
+	g.isPaused = true
+	return func() {
+		g.isPaused = false
+		for _, open := range g.sockets {
+			open.readMessages()
+		}
+	}
+}
+
+// findProcess returns nil if the gateway is stopped.
+func (m *gatewayMachine) findProcess() *gatewayProcess {
+	if m.running == nil || (m.running.owner != nil && !m.running.owner.isRunning()) {
+		return nil
+	}
+	return m.running
+}
+
+func (g *gatewayProcess) isFrozen() bool { return g.isPaused || (g.owner != nil && g.owner.isPaused) }
+
+// adoptSocket takes the gateway's end of a connection.
+func (g *gatewayProcess) adoptSocket(end *socket) *packetSocket {
+	g.sockets = append(slices.DeleteFunc(slices.Clone(g.sockets), func(open *socket) bool { return open.handleClose == nil }), end)
+	end.neighbor, end.isBlocked = &process{machine: g.replica}, func() bool { return g.isPaused }
+	return &packetSocket{socket: end}
+}
+
+func (g *gatewayProcess) applyEffects(update func(effects *gateway.Effects)) {
+	effects := gateway.Effects{Now: g.simulation.GetTime()}
+	update(&effects)
+	effects.Flush()
+}
+
+func (g *gatewayProcess) canReach(target *machine) bool {
+	s := g.simulation
+	return target == g.replica || (s.isReachable(g.replica, target) && s.isReachable(target, g.replica))
+}
+
+func (g *gatewayProcess) maintainLinks() {
+	s := g.simulation
+	for member, current := range g.links {
+		target := s.companies[member].machine
+		if target.twin != nil && target.side != g.replica.side {
+			target = target.twin
+		}
+		isUsable := target.process != nil && !target.process.isPaused && g.canReach(target)
+		switch {
+		case g.isFrozen():
+		case current == nil && isUsable:
+			g.openLink(target.process)
+		case current == nil:
+		case isUsable && current.peer.owner == target.process:
+			current.lastReachableTime = s.now
+		case (isUsable && current.peer.owner.machine == target) || s.now-current.lastReachableTime > linkIdleTimeout:
+			current.Close() // A restarted machine resets the link at its next keepalive.
+		}
+	}
+}
+
+func (g *gatewayProcess) openLink(target *process) {
+	s := g.simulation
+	dialed, accepted := s.newSocketPair(g.owner, target)
+	dialed.isReachable = func() bool { return g.canReach(target.machine) }
+	accepted.isReachable = dialed.isReachable
+	link, effects := g.adoptSocket(dialed), &gateway.Effects{}
+	link.receivePackets(func(packet channel.Packet) error {
+		effects.Now = s.GetTime()
+		if g.core.HandleLinkPacket(target.member, packet, effects); packet.Group != 0 {
+			g.tickEndTime = s.now + 10*gateway.TickInterval
+			g.scheduleTick()
+		}
+		return nil
+	}, effects.Flush)
+	link.handleClose = func() {
+		s.tracef("%s loses its link to %s", g.name, target.name)
+		g.links[target.member] = nil
+		g.applyEffects(func(effects *gateway.Effects) { g.core.SetLink(target.member, nil, effects) })
+	}
+	s.tracef("%s links to %s", g.name, target.name)
+	g.links[target.member] = &gatewayLink{packetSocket: link, lastReachableTime: s.now}
+	target.acceptLink(&packetSocket{socket: accepted}, g.replica.member)
+	g.applyEffects(func(effects *gateway.Effects) { g.core.SetLink(target.member, link, effects) })
+}
+
+func (g *gatewayProcess) scheduleTick() {
+	if s := g.simulation; !g.isTicking && s.now < g.tickEndTime {
+		g.isTicking = true
+		s.scheduleAfter(gateway.TickInterval, func() {
+			if g.isTicking = false; g.findProcess() == g {
+				g.applyEffects(g.core.HandleTick)
+				g.scheduleTick()
+			}
+		})
+	}
+}
+
+// acceptHost returns the host's end of a new connection.
+func (g *gatewayProcess) acceptHost(sender *client) *packetSocket {
+	s := g.simulation
+	dialed, accepted := s.newSocketPair(nil, g.owner)
+	dialed.isReachable = func() bool { return true }
+	accepted.isReachable = dialed.isReachable
+	c := &hostConnection{packetSocket: g.adoptSocket(accepted), gateway: g}
+	c.shaper = &sender.downlink
+	g.applyEffects(func(effects *gateway.Effects) {
+		c.core = g.core.AddHost(c, func() { c.isAuthenticated = true }, effects)
+	})
+	c.receivePackets(func(packet channel.Packet) error {
+		c.interceptPacket(packet, toReplica)
+		return nil
+	}, c.effects.Flush)
+	c.handleClose = func() { g.applyEffects(c.core.Close) }
+	s.scheduleAfter(authenticationTimeout, func() {
+		if !c.isAuthenticated && !g.isFrozen() {
+			c.Close()
+		}
+	})
+	return &packetSocket{socket: dialed, shaper: &sender.uplink}
+}
+
+// hostConnection is a gateway's end of a host's connection.
+type hostConnection struct {
+	*packetSocket
+	gateway         *gatewayProcess
+	core            *gateway.Host
+	effects         gateway.Effects
+	isAuthenticated bool
+}
+
+func (c *hostConnection) QueuePacket(packet channel.Packet) { c.interceptPacket(packet, toHost) }
+
+func (c *hostConnection) forwardPacket(packet channel.Packet, to direction) {
+	if c.effects.Now = c.simulation.GetTime(); to == toHost {
+		c.packetSocket.QueuePacket(packet)
+	} else if !c.isClosed && c.core.HandlePacket(packet, &c.effects) != nil {
+		c.Close()
+	}
+}

@@ -1,0 +1,68 @@
+package simulator
+
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+)
+
+// GatewayOptions routes the hosts' requests through gateways (G1). With the zero value, hosts connect to the replicas.
+type GatewayOptions struct {
+	IsEnabled bool
+	// SeparateCount is the number of gateways that the clients' company runs besides its replica's embedded one.
+	SeparateCount int
+	// FaultInterval, if not zero, is the mean time between the crashes and pauses of gateways in RunSeed.
+	FaultInterval time.Duration
+	// With HasLies, those faults also make the separate gateways and those of Byzantine members Byzantine, beyond the end of the faults.
+	HasLies bool
+}
+
+// drawGatewayOptions has its own stream, so a seed's other options do not depend on it.
+func drawGatewayOptions(seed uint64) GatewayOptions {
+	r := newRandom(seed, gatewayOptionsStream)
+	if r.drawBool(0.5) {
+		return GatewayOptions{}
+	}
+	return GatewayOptions{
+		IsEnabled: true, SeparateCount: drawElement(r, 0, 1, 2, 2, 3),
+		FaultInterval: drawElement(r, 0, 300*time.Millisecond, time.Second), HasLies: r.drawBool(0.6),
+	}
+}
+
+func (s *Simulation) scheduleGatewayFault() {
+	s.scheduleAfter(s.random.drawDuration(0, 2*s.options.Gateways.FaultInterval), func() {
+		if s.isInjectingFaults {
+			s.injectGatewayFault(drawElement(s.random, append(s.listGateways(), s.gateways...)...))
+			s.scheduleGatewayFault()
+		}
+	})
+}
+
+// injectGatewayFault leaves the crashes and pauses of an embedded gateway to the faults of its replica.
+func (s *Simulation) injectGatewayFault(target *gatewayMachine) {
+	isSeparate := target.replica.gateway != target
+	if s.options.Gateways.HasLies && (isSeparate || target.replica.isByzantine) && s.random.drawBool(0.6) {
+		lie, victims := drawElement(s.random, gatewayLies...), drawElement(s.random, ^quorum.MemberSet(0), quorum.MemberSet(s.random.Uint64()))
+		s.tracef("FAULT %s target=%s victims=%b", lie.name, target.name, victims&(1<<len(s.companies)-1))
+		target.tamper = restrictToMembers(victims, lie.build(s))
+		return
+	}
+	if !isSeparate || target.running == nil || target.running.isPaused {
+		return
+	}
+	restart := func() {
+		s.killGateway(target)
+		s.startGateway(target, nil)
+	}
+	name, end := drawElement[FaultKind](s.random, "pause", "power_loss", "crash"), restart
+	duration := s.random.drawDuration(0, drawElement(s.random, 500*time.Millisecond, 5*time.Second))
+	s.tracef("FAULT %s target=%s duration=%s", name, target.name, duration)
+	s.statistics.FaultCount++
+	switch resume := target.running.pause(); name {
+	case "pause":
+		end = resume
+	case "crash":
+		s.killGateway(target)
+	}
+	s.scheduleFaultEnd(name, target.name, duration, end)
+}

@@ -1,0 +1,83 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
+)
+
+// packetSocket sends batches of packets, as gatewaynet.PacketConn does. It implements channel.Sink.
+type packetSocket struct {
+	*socket
+	// shaper, if not nil, limits the bandwidth. shaped holds the encoded packets that wait for it.
+	shaper *shaper
+	shaped [][]byte
+	batch  [][]byte
+}
+
+func (k *packetSocket) QueuePacket(packet channel.Packet) {
+	k.batch = append(k.batch, packet.Append(nil))
+}
+
+func (k *packetSocket) Flush() {
+	switch {
+	case len(k.batch) == 0:
+	case k.shaper != nil && k.shaper.bytesPerSecond > 0:
+		k.shaper.addPackets(k, k.batch)
+	default:
+		k.sendBatch(slices.Concat(k.batch...))
+	}
+	k.batch = nil
+}
+
+func (k *packetSocket) sendBatch(encoded []byte) {
+	if !k.isClosed {
+		k.queued = append(k.queued, encoded)
+		k.socket.Flush()
+	}
+}
+
+// receivePackets calls handle for each packet, and finishBatch after the last of a batch. An error closes the socket.
+func (k *packetSocket) receivePackets(handle func(packet channel.Packet) error, finishBatch func()) {
+	k.handleMessage = func(batch []byte) {
+		defer finishBatch()
+		for len(batch) > 0 && !k.isClosed {
+			packet, rest, err := channel.CutPacket(batch)
+			if batch = rest; err != nil || handle(packet) != nil {
+				k.Close()
+			}
+		}
+	}
+}
+
+// shaper is one direction of a host's link. Its connections take turns by packet.
+type shaper struct {
+	// bytesPerSecond is zero without a limit, and sentBytes then stays zero.
+	bytesPerSecond, sentBytes int
+	busySockets               []*packetSocket
+}
+
+func (l *shaper) addPackets(sender *packetSocket, packets [][]byte) {
+	if sender.shaped = append(sender.shaped, packets...); slices.Contains(l.busySockets, sender) {
+		return
+	}
+	if l.busySockets = append(l.busySockets, sender); len(l.busySockets) == 1 {
+		l.sendNextPacket()
+	}
+}
+
+func (l *shaper) sendNextPacket() {
+	sender := l.busySockets[0]
+	packet := sender.shaped[0]
+	l.sentBytes += len(packet)
+	sender.simulation.scheduleAfter(time.Duration(len(packet))*time.Second/time.Duration(l.bytesPerSecond), func() {
+		sender.sendBatch(packet)
+		if sender.shaped, l.busySockets = sender.shaped[1:], l.busySockets[1:]; len(sender.shaped) > 0 && !sender.isClosed {
+			l.busySockets = append(l.busySockets, sender)
+		}
+		if len(l.busySockets) > 0 {
+			l.sendNextPacket()
+		}
+	})
+}

@@ -1,0 +1,237 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// A request is on time within the deadlines of the consortium workload.
+const (
+	readLimit  = 150 * time.Millisecond
+	writeLimit = 300 * time.Millisecond
+)
+
+func buildGatewayOptions(liars ...int) Options {
+	options := DefaultOptions(7)
+	options.Gateways, options.Sites = GatewayOptions{IsEnabled: true, SeparateCount: 2}, BuildConsortiumSites(0)
+	options.ClientCount, options.Liars, options.NetworkLatency, options.MaxClockSkew = 1, liars, 200*time.Microsecond, 30*time.Second
+	return options
+}
+
+// startLinkedCluster returns a cluster whose gateways have their links, and whose client has not connected.
+func startLinkedCluster(t *testing.T, options Options) *Simulation {
+	t.Helper()
+	s := New(options)
+	require.NoError(t, s.RunFor(500*time.Millisecond))
+	return s
+}
+
+// startGatewayCluster returns a cluster whose one client has sampled its standby.
+func startGatewayCluster(t *testing.T, options Options) *Simulation {
+	t.Helper()
+	s := startLinkedCluster(t, options)
+	requireSavedPut(t, s, 0)
+	measureRequests(t, s, 3*time.Second)
+	return s
+}
+
+// requestLatencies describes the requests of measureRequests.
+type requestLatencies struct {
+	longestRead, longestWrite time.Duration
+	// recoveryTime is when the last late request ended, from the start of the measurement.
+	recoveryTime time.Duration
+}
+
+// measureRequests starts a read per 50 ms and a write of another key per 250 ms, and waits for all of them.
+func measureRequests(t *testing.T, s *Simulation, duration time.Duration) (measured requestLatencies) {
+	t.Helper()
+	firstTime, activeCount := s.now, 0
+	track := func(longest *time.Duration, limit time.Duration) func() {
+		startTime := s.now
+		activeCount++
+		return func() {
+			activeCount--
+			if *longest = max(*longest, s.now-startTime); s.now-startTime > limit {
+				measured.recoveryTime = s.now - firstTime
+			}
+		}
+	}
+	for index := 0; s.now < firstTime+duration; index++ {
+		if s.Get(0).onDone = track(&measured.longestRead, readLimit); index%5 == 0 {
+			s.Put(1).onDone = track(&measured.longestWrite, writeLimit)
+		}
+		require.NoError(t, s.RunFor(50*time.Millisecond))
+	}
+	require.NoError(t, s.RunUntil(time.Minute, func() bool { return activeCount == 0 }))
+	t.Logf("%+v dial_count=%d %+v", fmt.Sprint(measured.longestRead, measured.longestWrite, measured.recoveryTime), s.clients[0].router.dialCount, s.clients[0].router.GetStatistics())
+	return measured
+}
+
+type call struct {
+	clientcore.Call
+}
+
+func (*call) IsAbandoned() bool { return false }
+
+// runPing returns the duration and the error of a call to one member.
+func runPing(t *testing.T, s *Simulation, sender *client, member int) (time.Duration, error) {
+	t.Helper()
+	ping, startTime := &call{clientcore.Call{Member: member, Message: &wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}}}}, s.now
+	ping.Owner = ping
+	sender.host.StartCall(s.GetTime(), sender.sessions[0], &ping.Call)
+	s.flushClient(sender)
+	require.NoError(t, s.RunUntil(time.Minute, func() bool { return ping.Reply != nil || ping.Err != nil }))
+	return s.now - startTime, ping.Err
+}
+
+// countForwardedRequests returns the packets that a gateway passes to replicas during 1 s of requests.
+func countForwardedRequests(t *testing.T, s *Simulation, target *gatewayMachine) uint64 {
+	t.Helper()
+	previousCount := target.running.core.GetStatistics().RequestPacketCount
+	measureRequests(t, s, time.Second)
+	return target.running.core.GetStatistics().RequestPacketCount - previousCount
+}
+
+func TestKilledGatewayMakesNoRequestLate(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	sender := s.clients[0]
+	s.scheduleAfter(510*time.Millisecond, func() { s.killGateway(s.gateways[0]) })
+	s.scheduleAfter(2*time.Second, func() { s.startGateway(s.gateways[0], nil) })
+	require.Zero(t, measureRequests(t, s, 8*time.Second).recoveryTime)
+	require.Zero(t, countForwardedRequests(t, s, s.gateways[1]), "the channels return to the preferred gateway")
+
+	s.killGateway(s.gateways[1])
+	s.startGateway(s.gateways[1], nil)
+	require.Zero(t, measureRequests(t, s, 2*time.Second).recoveryTime)
+	require.NoError(t, s.RunFor(authenticationTimeout))
+	require.Equal(t, 1, s.gateways[1].running.core.GetStatistics().HostCount, "the standby is connected and authenticated again")
+	require.EqualValues(t, 7, sender.host.GetStatistics().HandshakeCount)
+}
+
+func TestPausedGatewayCostsOneTimeout(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	s.gateways[0].running.pause()
+	require.Less(t, measureRequests(t, s, 3*time.Second).recoveryTime, 600*time.Millisecond)
+	require.EqualValues(t, 7, s.clients[0].host.GetStatistics().HandshakeCount)
+}
+
+func TestHostWithoutSeparateGatewaysSurvivesItsReplica(t *testing.T) {
+	for _, fail := range []func(*Simulation, int){(*Simulation).Kill, (*Simulation).Crash} {
+		options := buildGatewayOptions()
+		options.Gateways.SeparateCount = 0
+		s := startGatewayCluster(t, options)
+		require.Equal(t, 1, s.clients[0].router.dialCount)
+		fail(s, 0)
+		require.Less(t, measureRequests(t, s, 4*time.Second).recoveryTime, 2*time.Second)
+	}
+}
+
+func TestLostSiteCausesNoFailover(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	s.Crash(4)
+	s.Crash(5)
+	require.Zero(t, measureRequests(t, s, 8*time.Second).recoveryTime)
+	require.Zero(t, s.channelCounters.AttachmentCount.Load())
+	require.Equal(t, 2, s.clients[0].router.dialCount)
+}
+
+func TestReplicaRestartsWhileOneGatewayIsSilent(t *testing.T) {
+	for silent := range 2 {
+		s := startGatewayCluster(t, buildGatewayOptions())
+		s.gateways[silent].running.pause()
+		s.Kill(3)
+		s.Start(3)
+		require.NoError(t, s.RunFor(time.Second))
+		s.Kill(5) // The quorum now needs the restarted member.
+		s.Kill(6)
+		require.Less(t, measureRequests(t, s, 5*time.Second).recoveryTime, 2*time.Second, "silent=%d", silent)
+	}
+}
+
+func TestThreeMembersDownAndBack(t *testing.T) {
+	for _, fail := range []func(*Simulation, int){(*Simulation).Kill, (*Simulation).Crash} {
+		const outageSeconds = 20
+		s := startGatewayCluster(t, buildGatewayOptions())
+		sender := s.clients[0]
+		for member := 4; member < 7; member++ {
+			fail(s, member)
+		}
+		sender.timerCount, sender.router.dialCount = 0, 0
+		read := s.Get(0)
+		require.NoError(t, s.RunFor(outageSeconds*time.Second))
+		t.Logf("dial_count=%d timer_count=%d", sender.router.dialCount, sender.timerCount)
+		require.Less(t, sender.router.dialCount, 3*outageSeconds, "one dial per stopped member and second")
+		require.Less(t, sender.timerCount, 50*outageSeconds)
+		require.Zero(t, s.channelCounters.AttachmentCount.Load())
+		for member := 4; member < 7; member++ {
+			s.Start(member)
+		}
+		require.NoError(t, s.RunUntil(3*time.Second, func() bool { return read.Result != nil }))
+	}
+}
+
+func TestIdleHostHasNoTimer(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	s.Crash(5)
+	s.Kill(6)
+	s.killGateway(s.gateways[0])
+	s.gateways[1].running.pause()
+	measureRequests(t, s, 2*time.Second)
+	require.NoError(t, s.RunFor(31*time.Second)) // Unused connections end.
+	require.Zero(t, s.clients[0].timerDueTime)
+}
+
+func TestSlowHostLinkCausesNoFailoverLoop(t *testing.T) {
+	const valueBytes = 1<<20 - 100
+	for _, kilobits := range []int{500, 2000, 20_000} {
+		t.Run(fmt.Sprint(kilobits), func(t *testing.T) {
+			t.Parallel()
+			s := startGatewayCluster(t, buildGatewayOptions())
+			sender := s.clients[0]
+			s.options.ValuePaddingBytes = valueBytes
+			sender.uplink.bytesPerSecond, sender.downlink.bytesPerSecond = kilobits*125, kilobits*125
+			write := s.Put(0)
+			require.NoError(t, s.RunUntil(3*time.Minute, func() bool { return write.IsDone }))
+			require.Equal(t, wire.Code_CODE_OK, write.Result.GetCode())
+			read := s.Get(0)
+			require.NoError(t, s.RunUntil(2*time.Minute, func() bool { return read.Result != nil }))
+			t.Logf("time=%v sent_bytes=%d received_bytes=%d %+v", s.now, sender.uplink.sentBytes, sender.downlink.sentBytes, sender.router.GetStatistics())
+			require.Less(t, sender.uplink.sentBytes, 8*valueBytes, "seven copies")
+			require.Less(t, sender.downlink.sentBytes, 4*valueBytes, "at most f+1 copies")
+			require.EqualValues(t, 7, sender.host.GetStatistics().HandshakeCount)
+		})
+	}
+}
+
+func TestPausesOfHostAndReplicasCauseFewFailovers(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	sender := s.clients[0]
+	s.scheduleEvery(1230*time.Millisecond, func() { s.scheduleAfter(s.random.drawDuration(0, time.Second), s.pauseClient(sender)) })
+	measureRequests(t, s, 10*time.Second)
+	require.Zero(t, sender.router.GetStatistics().FailoverCount)
+	for member := range 7 {
+		s.scheduleEvery(time.Duration(900+50*member)*time.Millisecond, func() {
+			s.scheduleAfter(s.random.drawDuration(0, 700*time.Millisecond), s.Pause(member))
+		})
+	}
+	measureRequests(t, s, 20*time.Second)
+	require.Less(t, sender.router.GetStatistics().FailoverCount, uint64(7), "few of the 130 pauses fall between a probe and an echo")
+	require.LessOrEqual(t, sender.router.dialCount, 2+3, "the separate gateways and f+1 embedded ones, once each")
+	require.EqualValues(t, 7, sender.host.GetStatistics().HandshakeCount)
+}
+
+func TestEquallySlowGatewaysCauseFewFailovers(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	for _, slow := range s.listGateways() {
+		slow.tamper = buildDelay(50*time.Millisecond, 400*time.Millisecond)
+	}
+	measureRequests(t, s, 30*time.Second)
+	require.LessOrEqual(t, s.channelCounters.AttachmentCount.Load(), uint64(2*7))
+	require.LessOrEqual(t, s.clients[0].router.dialCount, 2+7)
+}

@@ -1,0 +1,105 @@
+package simulator
+
+import (
+	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/core/terminator"
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// linkServer implements terminator.Driver, as its namesake in internal/server/replica does.
+type linkServer struct {
+	*terminator.Terminator
+	owner *process
+	// acceptedHost is the one whose handshake is ending.
+	acceptedHost *client
+}
+
+func (p *process) openLinkServer() {
+	s := p.simulation
+	p.links = &linkServer{owner: p}
+	p.links.Terminator = terminator.New(p.links, &s.channelCounters)
+	p.links.scheduleTick()
+	s.startGateway(p.gateway, p)
+}
+
+func (l *linkServer) scheduleTick() {
+	p := l.owner
+	p.scheduleAfter(terminator.TickInterval, func() {
+		p.runOnCPU(func() { l.HandleTick(&p.worker.Effects) })
+		l.scheduleTick()
+	})
+}
+
+func (p *process) acceptLink(accepted *packetSocket, company int) {
+	link := p.links.AddLink(accepted, company)
+	accepted.receivePackets(func(packet channel.Packet) error {
+		link.HandlePacket(packet, &p.worker.Effects)
+		return nil
+	}, func() {})
+	accepted.handleClose = func() { link.Close(&p.worker.Effects) }
+}
+
+func (l *linkServer) StartHandshake(route *terminator.Route) channel.Pipe {
+	p := l.owner
+	end := &handshakeEnd{simulation: p.simulation, member: p.member, run: p.runOnCPU, send: route.SendHandshake}
+	end.finish = func(flight *handshakeFlight) {
+		if flight == nil {
+			flight = &handshakeFlight{}
+		}
+		l.acceptedHost = flight.host
+		route.EndHandshake(flight.exporter, &p.worker.Effects)
+	}
+	return end.start(nil)
+}
+
+// AcceptChannel puts a socket between the channel and the front end, where liars and scripts alter messages.
+func (l *linkServer) AcceptChannel(accepted *terminator.Channel, exporter channel.Exporter) terminator.Connection {
+	p := l.owner
+	c := &clientConnection{socket: &socket{simulation: p.simulation, owner: p, channel: accepted}, host: l.acceptedHost, exporter: exporter}
+	c.Connection = p.frontend.AcceptChannel(channelSender{Channel: accepted, socket: c.socket}, exporter, c)
+	p.serveClient(c)
+	return channelConnection{c}
+}
+
+// channelSender bypasses the socket unless that alters messages.
+type channelSender struct {
+	*terminator.Channel
+	socket *socket
+}
+
+func (s channelSender) Queue(messages ...wire.Encodable) error {
+	if s.socket.alterMessage != nil {
+		return s.socket.Queue(messages...)
+	}
+	return s.Channel.Queue(messages...)
+}
+
+func (s channelSender) Flush() {
+	s.socket.Flush()
+	s.Channel.Flush()
+}
+
+// flushToChannel replaces the network for a socket with a channel.
+func (k *socket) flushToChannel() {
+	for _, encoded := range k.unflushed {
+		if message := (&wire.ReplicaMessage{}); encoded == nil || message.UnmarshalVTUnsafe(encoded) != nil || k.channel.Queue(message) != nil {
+			k.channel.Close()
+		}
+	}
+	k.unflushed = nil
+	k.channel.Flush()
+}
+
+// channelConnection implements terminator.Connection.
+type channelConnection struct{ *clientConnection }
+
+func (c channelConnection) HandleMessage(encoded []byte, _ *frontend.Effects) {
+	c.socket.simulation.registerWrites(c.host, encoded)
+	c.socket.handleMessage(encoded)
+}
+
+func (c channelConnection) Close() {
+	c.socket.isClosed = true
+	c.socket.readMessage()
+}
