@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 )
 
@@ -8,9 +9,9 @@ const (
 	// The probes of one channel through one gateway are at intervals that double within these bounds.
 	minProbeInterval = 250 * time.Millisecond
 	maxProbeInterval = 4 * time.Second
-	// A failing channel is replaced once a gateway has refused maxRefusedProbeCount probes. Fewer could have
-	// overtaken the end of the handshake.
-	maxRefusedProbeCount = 3
+	// A failing channel is replaced once a gateway has refused maxRefusedProbeCount probes. Without a session it takes
+	// one more, because a probe can overtake the end of the handshake.
+	maxRefusedProbeCount = 2
 	// A channel moves to a gateway that has failed it only after penalizedTimeoutFactor timeouts, so that two gateways
 	// that pass only probes cannot keep it between them.
 	penalizedTimeoutFactor = 8
@@ -62,7 +63,7 @@ func (c *memberChannel) compareGateways(isLate bool) {
 		if r.connectGateway(p.gateway); p == c.current || !p.gateway.canReach(c.member) {
 			continue
 		}
-		if p.refusedProbeCount >= maxRefusedProbeCount {
+		if p.refusedProbeCount > maxRefusedProbeCount || (p.refusedProbeCount == maxRefusedProbeCount && c.stream.HasSession()) {
 			r.penalizePath(c.current)
 			c.abandon(errRouteClosed)
 			return
@@ -132,9 +133,11 @@ func (c *memberChannel) handleProbeReply(p *path, echo uint64) {
 	}
 }
 
-// shouldReturnTo reports a home gateway without a penalty that precedes the channel's.
+// shouldReturnTo reports a home gateway without a penalty that precedes the channel's. After a failover the
+// channel stays where it works, because it may have passed over a Byzantine standby.
 func (c *memberChannel) shouldReturnTo(p *path) bool {
-	if c.current == nil || p.hasPenalty(c.router.now) {
+	now := c.router.now
+	if c.current == nil || p.hasPenalty(now) || slices.ContainsFunc(c.paths, func(other *path) bool { return other.hasFailed(now) }) {
 		return false
 	}
 	for _, g := range c.router.listHomeGateways() {

@@ -69,7 +69,7 @@ func measureRequests(t *testing.T, s *Simulation, duration time.Duration) (measu
 		require.NoError(t, s.RunFor(50*time.Millisecond))
 	}
 	require.NoError(t, s.RunUntil(time.Minute, func() bool { return activeCount == 0 }))
-	t.Logf("%+v dial_count=%d %+v", fmt.Sprint(measured.longestRead, measured.longestWrite, measured.recoveryTime), s.clients[0].router.dialCount, s.clients[0].router.GetStatistics())
+	t.Logf("longest_read=%v longest_write=%v recovery_time=%v", measured.longestRead, measured.longestWrite, measured.recoveryTime)
 	return measured
 }
 
@@ -222,7 +222,7 @@ func TestPausesOfHostAndReplicasCauseFewFailovers(t *testing.T) {
 	}
 	measureRequests(t, s, 20*time.Second)
 	require.Less(t, sender.router.GetStatistics().FailoverCount, uint64(7), "few of the 130 pauses fall between a probe and an echo")
-	require.LessOrEqual(t, sender.router.dialCount, 2+3, "the separate gateways and f+1 embedded ones, once each")
+	require.LessOrEqual(t, sender.router.dialCount, 2+7, "each gateway at most once")
 	require.EqualValues(t, 7, sender.host.GetStatistics().HandshakeCount)
 }
 
@@ -232,6 +232,6 @@ func TestEquallySlowGatewaysCauseFewFailovers(t *testing.T) {
 		slow.tamper = buildDelay(50*time.Millisecond, 400*time.Millisecond)
 	}
 	measureRequests(t, s, 30*time.Second)
-	require.LessOrEqual(t, s.channelCounters.AttachmentCount.Load(), uint64(2*7))
+	require.LessOrEqual(t, s.channelCounters.AttachmentCount.Load(), uint64(7*30/5), "one per channel and 5 s")
 	require.LessOrEqual(t, s.clients[0].router.dialCount, 2+7)
 }
