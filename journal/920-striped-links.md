@@ -31,3 +31,24 @@ Cutting the stream into packets, instead of striping messages, makes shards equa
 - **A local link is the old connection** with one probe every 5 s. Control frames took the unused frame kind, and a plain connection skips them, so the harness's protocol-level attackers work unchanged.
 
 `docs/links.md` has all figures of the link alone.
+
+## Costs and results
+
+CPU per message of 1.5 KB at 1,000 a second, for both ends and the load generator without the emulator's forwarder, from profiles: 58 µs on one connection, and 123 µs on a link.
+That run of the link had a p99.9 of 164 ms, against 104 and 124 ms in the two others.
+
+`make bench-consortium-quick` overloads the three available cores even without stripes, so it gave no comparison. Instead, `consortium-smoke` ran for 44 s with the round trips of `consortium-local`,
+80 writes a second and one of its four replicas killed, so that the quorum had no spare. Both builds are one commit; one has `maxLocalRoundTrip` at an hour. Hosts used plain connections in both.
+The runs alternated, on a machine with a load average of 75.
+
+| Peer links | Write p50 / p99 / p99.9, ms | Worst company's writes on time |
+|---|---|---|
+| One connection | 240 / 344 / 462; 243 / 331 / 382; 240 / 329 / 406 | 94.9, 94.8, 95.8% |
+| Striped | 240 / 292 / 380; 240 / 292 / 386; 243 / 456 / 542 | 98.1, 98.1, 95.7% |
+
+The third striped run had 0.9 stolen cores, against 0.1 and 0.2; that this caused its tail is not proven. With stripes, the puts and catch-ups of `BenchmarkLimitedLinks` at 10 and 100 Mbit/s pass without a view change.
+
+## A wrong guess
+
+Bulk messages first had no order relative to the stream. On one connection they never overtake an earlier message, and the gateway relies on that: an attachment must precede its route's fragments.
+A control frame now names the stream offset that a bulk message follows.

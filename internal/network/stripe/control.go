@@ -15,6 +15,7 @@ const (
 	controlProbeReply  = 2 // With the probe's nonce.
 	controlStreamStart = 3 // The sender's later messages are on the stripes.
 	controlFeedback    = 4 // With a feedback.
+	controlBulkBarrier = 5 // With the stream offset (8 bytes) that precedes every bulk message that ends later.
 )
 
 const (
@@ -57,6 +58,8 @@ func (l *Link) handleControlFrame(frame []byte) error {
 		l.receiver.setPeerSentCount(received.SentCount)
 		l.sender.addFeedback(received.ArrivedCount, received.LateCount)
 		l.peerStripeTarget.Store(int64(min(received.StripeTarget, MaxStripeCount)))
+	case frameType == controlBulkBarrier && len(body) == 8:
+		l.bulkBarrier = binary.BigEndian.Uint64(body)
 	default:
 		return fmt.Errorf("%w: control frame with type=%d body_bytes=%d", transport.ErrInvalidFrame, frameType, len(body))
 	}

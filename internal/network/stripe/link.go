@@ -47,6 +47,8 @@ type Link struct {
 
 	// stream belongs to the caller of ReadFrame. It is nil until the other end sends over the stripes.
 	stream *transport.StreamReader
+	// bulkBarrier belongs to the base connection's reader. It is the offset of the latest controlBulkBarrier.
+	bulkBarrier uint64
 }
 
 func newLink(base *transport.Conn, dial DialFunc) *Link {
@@ -81,8 +83,15 @@ func (l *Link) Send(messages ...transport.Message) error {
 	return err
 }
 
-// SendBulk sends a large message without parity. Messages of Queue overtake it. It retains encoded and never blocks.
-func (l *Link) SendBulk(encoded []byte) error { return l.base.SendBulk(encoded) }
+// SendBulk sends a large message without parity. Later messages of Queue overtake it, and it overtakes no message.
+// It retains encoded and never blocks.
+func (l *Link) SendBulk(encoded []byte) error {
+	defer l.Flush()
+	if err := l.sender.sendBulkBarrier(); err != nil {
+		return err
+	}
+	return l.base.SendBulk(encoded)
+}
 
 // WaitForBulkSpace blocks while more than maxBytes of the messages of SendBulk are queued.
 func (l *Link) WaitForBulkSpace(maxBytes int) { l.base.WaitForBulkSpace(maxBytes) }
@@ -153,7 +162,7 @@ func (l *Link) receiveBulkMessages() {
 			l.closeWithError(err)
 			return
 		}
-		l.receiver.addBulkMessage(frame)
+		l.receiver.addBulkMessage(frame, l.bulkBarrier)
 	}
 }
 

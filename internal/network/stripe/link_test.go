@@ -276,3 +276,16 @@ func TestSetMaxFrameBytesAppliesToStripesAndBulk(t *testing.T) {
 		})
 	}
 }
+
+func TestBulkMessageDoesNotOvertakeEarlierMessage(t *testing.T) {
+	runOnSimulatedNetwork(t, siteRoundTrip, func(t *testing.T, network *simulatedNetwork) {
+		link, reader := openStripedLink(t, network)
+		for _, connection := range network.listConnections()[1:] {
+			connection.stallFor(time.Second)
+		}
+		require.NoError(t, link.Queue(transport.Encoded("earlier")))
+		require.NoError(t, link.SendBulk([]byte("bulk")))
+		require.Equal(t, "earlier", string((<-reader.arrivals).message))
+		require.Equal(t, "bulk", string((<-reader.arrivals).message))
+	})
+}

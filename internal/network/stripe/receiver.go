@@ -22,6 +22,8 @@ type receiver struct {
 	bulkMessage       []byte
 	bulkProgressBytes int
 	closeErr          error
+	// bulkMessage waits until streamOffset, the count of the bytes that Read has returned, reaches barrierOffset.
+	streamOffset, barrierOffset uint64
 	// readable wakes the caller of Read, and writable the readers of the connections.
 	readable, writable sync.Cond
 }
@@ -52,14 +54,14 @@ func (r *receiver) addSegment(received segment, now time.Time, lateThreshold tim
 	return r.reassembler.storeSegment(received)
 }
 
-// addBulkMessage blocks until the previous bulk message is taken.
-func (r *receiver) addBulkMessage(message []byte) {
+// addBulkMessage blocks until the previous bulk message is taken. Read returns the stream up to barrierOffset first.
+func (r *receiver) addBulkMessage(message []byte, barrierOffset uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for r.closeErr == nil && r.bulkMessage != nil {
 		r.writable.Wait()
 	}
-	r.bulkMessage = message
+	r.bulkMessage, r.barrierOffset = message, barrierOffset
 	r.readable.Signal()
 }
 
@@ -89,12 +91,13 @@ func (r *receiver) Read(buffer []byte) (int, error) {
 			r.bulkProgressBytes = 0
 			r.callUnlocked(func() { r.onProgress(byteCount) })
 		}
-		if r.bulkMessage != nil {
+		if r.bulkMessage != nil && r.streamOffset >= r.barrierOffset {
 			return 0, errBulkMessageReady
 		}
 		byteCount, err := r.reassembler.readBytes(buffer)
 		switch {
 		case byteCount > 0 || err != nil:
+			r.streamOffset += uint64(byteCount)
 			// Blocked readers are a whole window ahead, so they need not wake for every segment.
 			if r.reassembler.readOffset == 0 && r.reassembler.readSequence%MaxStripeCount == 0 {
 				r.writable.Broadcast()

@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"encoding/binary"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,8 @@ type sender struct {
 	estimator lateEstimator
 	closeErr  error
 	timer     *time.Timer
+	// streamLength counts the bytes that have entered queue. barrierOffset was its value at the latest bulk barrier.
+	streamLength, barrierOffset uint64
 	// isTransmitting is true while a goroutine runs transmitAndUnlock. It owns the remaining fields.
 	isTransmitting bool
 
@@ -87,10 +90,27 @@ func (s *sender) queueMessages(messages []transport.Message) error {
 	case s.closeErr != nil:
 		return s.closeErr
 	case s.isStriped:
-		return s.queue.QueueMessages(s.maxQueuedBytes, messages...)
+		earlierBytes := s.queue.GetQueuedBytes()
+		err := s.queue.QueueMessages(s.maxQueuedBytes, messages...)
+		s.streamLength += uint64(s.queue.GetQueuedBytes() - earlierBytes)
+		return err
 	default:
 		return s.base.Queue(messages...)
 	}
+}
+
+// sendBulkBarrier keeps the next bulk message from overtaking the messages that are queued for the stripes.
+func (s *sender) sendBulkBarrier() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.barrierOffset == s.streamLength {
+		return nil
+	}
+	err := s.base.SendControl(binary.BigEndian.AppendUint64([]byte{controlBulkBarrier}, s.streamLength))
+	if err == nil {
+		s.barrierOffset = s.streamLength
+	}
+	return err
 }
 
 func (s *sender) flushQueue() {
