@@ -144,7 +144,7 @@ func TestOnlyOwnAuthorityIsDated(t *testing.T) {
 	company := newCompany()
 	external := company.GetExternalRoot().CreateAuthority("external", company.GenerateKey()).Issue(pki.RoleWorkload, "web").Chain
 	for chain, isDated := range map[*wire.CertificateChain]bool{external: false, company.Operator.Chain: true} {
-		identity, err := verifyChain(company, chain, pkitest.DefaultTime, pki.RoleWorkload)
+		identity, err := verifyChain(company, chain, pkitest.DefaultTime, pki.RoleWorkload, pki.RoleOperator)
 		require.NoError(t, err)
 		require.Equal(t, isDated, identity.RootSigned.NotBeforeS != 0)
 	}
