@@ -88,3 +88,41 @@ func TestO7SpilledLogIsReleased(t *testing.T) {
 		})
 	}
 }
+
+// The links, the written bytes and the retained log are a fiftieth of those of workloads/consortium.json.
+func TestC8SiteCatchesUpAfterFiveMinutesWithoutLateWrites(t *testing.T) {
+	const writeInterval, writeDeadline = 200 * time.Millisecond, 300 * time.Millisecond
+	options := DefaultOptions(7)
+	options.Sites, options.NetworkLatency, options.MaxClockSkew = BuildConsortiumSites(1), 100*time.Microsecond, 30*time.Second
+	options.Limits, options.CheckpointIntervalBlocks = node.Limits{RetainedLogBytes: 2 << 20, SegmentBytes: 1 << 20}, 128
+	s := startClusterWithOptions(t, options)
+	s.options.ValuePaddingBytes = 800 << 10
+	for index := range 30 {
+		requireSavedPut(t, s, 1+index%3)
+	}
+	require.NoError(t, s.RunFor(time.Second))
+	s.options.ValuePaddingBytes, s.options.LinkBytesPerSecond = 12<<10, 20*bytesPerMegabit
+	s.Partition(0, 1)
+	isHealed, lateWriteCount := false, 0
+	s.scheduleEvery(writeInterval, func() {
+		if write := s.Put(0); isHealed {
+			s.scheduleAfter(writeDeadline, func() {
+				if !write.IsDone {
+					lateWriteCount++
+				}
+			})
+		}
+	})
+	require.NoError(t, s.RunFor(5*time.Minute))
+	s.Heal()
+	// Unlike a fleet's writes, those of one key change few chunks.
+	dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "snapshot_request") })
+	isHealed = true
+	healTime := s.now
+	require.NoError(t, s.RunUntil(30*time.Second, func() bool {
+		return min(s.GetStatus(0).ExecutedSequence, s.GetStatus(1).ExecutedSequence) >= s.GetCommittedSequence()
+	}))
+	t.Logf("catch_up_duration=%s", s.now-healTime)
+	require.NoError(t, s.RunFor(writeDeadline))
+	require.Zero(t, lateWriteCount)
+}
