@@ -265,7 +265,7 @@ func (b *checkpointBuilder) splitChunk(start, end []byte, writes []Write, byteCo
 		piece.digest = piece.sum.computeDigest()
 		b.appendChunk(piece)
 	}
-	err := b.previous.scanWithChanges(&writeIterator{writes}, start, end, func(key, value []byte) bool {
+	err := b.previous.scanWithChanges(StoreSnapshot.ScanBorrowed, &writeIterator{writes}, start, end, func(key, value []byte) bool {
 		recordBytes := computeRecordBytes(key, value)
 		if piece.byteCount > pieceBytes || (piece.byteCount > 0 && piece.byteCount+recordBytes > b.getSplitBytes()) {
 			if byteCount -= piece.byteCount; totalSum != nil {

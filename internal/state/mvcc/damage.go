@@ -83,9 +83,10 @@ func (s *Snapshot) ScrubChunk(key []byte) (nextKey []byte, hasRewrittenMetadata 
 	table := s.base.table
 	index := table.findChunk(key)
 	entry, end := table.chunks[index], table.getEnd(index)
-	switch data, err := s.ReadChunk(index); {
+	var sum latticeSum
+	switch err := s.visitChunk(index, sum.addRecord); {
 	case err == nil:
-		if _, _, err := decodeChunk(data, entry, end); err != nil {
+		if sum.computeDigest() != entry.digest {
 			s.base.recordDamage(&DamageError{Key: encodeKey(dataPrefix, entry.start), Cause: errDigestMismatch})
 		}
 	case !isDamageError(err):

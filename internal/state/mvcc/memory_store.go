@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -149,6 +150,16 @@ func (s memorySnapshot) Scan(start, end []byte, visit func(key, value []byte) bo
 		return err == nil && visit(key, value)
 	})
 	return err
+}
+
+// ScanBorrowed overwrites each key and value after its visit, so that tests notice a visitor that retains them.
+func (s memorySnapshot) ScanBorrowed(start, end []byte, visit func(key, value []byte) bool) error {
+	return s.Scan(start, end, func(key, value []byte) bool {
+		borrowed := slices.Clone(value)
+		defer clear(key)
+		defer clear(borrowed)
+		return visit(key, borrowed)
+	})
 }
 
 func (s memorySnapshot) Release() { s.store.OpenSnapshotCount.Add(-1) }

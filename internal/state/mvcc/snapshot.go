@@ -53,17 +53,22 @@ func (s *Snapshot) ReadChunk(index int) ([]byte, error) {
 	}
 	entry := table.chunks[index]
 	data := make([]byte, 0, entry.byteCount)
-	err := s.Scan(entry.start, table.getEnd(index), func(key, value []byte) bool {
-		data = appendRecord(data, key, value)
-		return true
-	})
-	if err != nil {
+	if err := s.visitChunk(index, func(key, value []byte) { data = appendRecord(data, key, value) }); err != nil {
 		return nil, err
 	}
 	if uint64(len(data)) != entry.byteCount {
 		return nil, fmt.Errorf("%w: chunk %d has %d bytes, expected %d", ErrCorrupt, index, len(data), entry.byteCount)
 	}
 	return data, nil
+}
+
+// visitChunk visits the records of a chunk, each of which is valid only during its visit.
+func (s *Snapshot) visitChunk(index int, visit func(key, value []byte)) error {
+	start, end := s.base.table.chunks[index].start, s.base.table.getEnd(index)
+	return s.base.scanWithChanges(StoreSnapshot.ScanBorrowed, &writeIterator{}, start, end, func(key, value []byte) bool {
+		visit(key, value)
+		return true
+	})
 }
 
 // Release unpins the checkpoint. No read may be in progress. Further calls do nothing.

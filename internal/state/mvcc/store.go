@@ -78,6 +78,8 @@ type Range struct {
 // A read of a damaged value returns a *DamageError, and affects no other value.
 type StoreSnapshot interface {
 	Reader
+	// ScanBorrowed is Scan without allocations: each key and value is valid only during its visit.
+	ScanBorrowed(start, end []byte, visit func(key, value []byte) (shouldContinue bool)) error
 	// Prefetch makes reads of keys that follow at once faster. It does no I/O and retains nothing.
 	Prefetch(keys [][]byte)
 	// ScanKeys visits the keys in [start, end) in ascending order, and reads no value. visit may retain them.

@@ -100,7 +100,7 @@ func (v version) Scan(start, end []byte, visit func(key, value []byte) bool) err
 	if !isBelowEnd(start, end) {
 		return nil
 	}
-	return v.base.scanWithChanges(newOverlayIterator(v, start, end), start, end, visit)
+	return v.base.scanWithChanges(StoreSnapshot.Scan, newOverlayIterator(v, start, end), start, end, visit)
 }
 
 // changeIterator visits changes in key order. A nil value is a deletion.
@@ -109,8 +109,11 @@ type changeIterator interface {
 	advance()
 }
 
-// scanWithChanges is Reader.Scan of the checkpoint after changes, of which none is below start.
-func (b *base) scanWithChanges(changes changeIterator, start, end []byte, visit func(key, value []byte) bool) error {
+// storeScan is a scan method of StoreSnapshot.
+type storeScan func(snapshot StoreSnapshot, start, end []byte, visit func(key, value []byte) bool) error
+
+// scanWithChanges applies scan to the checkpoint after changes, of which none is below start.
+func (b *base) scanWithChanges(scan storeScan, changes changeIterator, start, end []byte, visit func(key, value []byte) bool) error {
 	shouldContinue := true
 	// visitChanges visits the changes below limit, and reports whether the next one is at limit.
 	visitChanges := func(limit []byte) bool {
@@ -125,7 +128,7 @@ func (b *base) scanWithChanges(changes changeIterator, start, end []byte, visit 
 		}
 		return false
 	}
-	err := b.snapshot.Scan(encodeKey(dataPrefix, start), encodeDataEnd(end), func(storeKey, value []byte) bool {
+	err := scan(b.snapshot, encodeKey(dataPrefix, start), encodeDataEnd(end), func(storeKey, value []byte) bool {
 		key := storeKey[1:]
 		if isShadowed := visitChanges(key); shouldContinue && !isShadowed {
 			shouldContinue = visit(key, value)

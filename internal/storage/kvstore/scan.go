@@ -3,6 +3,7 @@ package kvstore
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/rivenmoor/heptad/internal/storage/diskfile"
 )
@@ -24,7 +25,12 @@ type scanBatch struct {
 	records    []scannedRecord
 	reads      []valueRead
 	valueBytes uint64
+	// isBorrowed lets the next batch overwrite keys, and the values in spans.
+	isBorrowed bool
+	spans      []byte
 }
+
+var borrowedBatches = sync.Pool{New: func() any { return &scanBatch{isBorrowed: true} }}
 
 type scannedRecord struct {
 	key, value []byte
@@ -35,20 +41,34 @@ type valueRead struct {
 	recordIndex int
 }
 
-func (v *storeVersion) Scan(start, end []byte, visit func(key, value []byte) bool) (err error) {
-	if v.store.isClosed.Load() {
+func (v *storeVersion) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return (&scanBatch{version: v}).scanRange(start, end, visit)
+}
+
+func (v *storeVersion) ScanBorrowed(start, end []byte, visit func(key, value []byte) bool) error {
+	batch := borrowedBatches.Get().(*scanBatch)
+	batch.version = v
+	err := batch.scanRange(start, end, visit)
+	batch.version = nil
+	borrowedBatches.Put(batch)
+	return err
+}
+
+func (b *scanBatch) scanRange(start, end []byte, visit func(key, value []byte) bool) (err error) {
+	if b.version.store.isClosed.Load() {
 		return diskfile.ErrClosed
 	}
-	batch, visitCount, shouldContinue := scanBatch{version: v}, 0, true
-	v.index.Scan(start, end, func(key, reference []byte) bool {
-		if batch.addRecord(key, reference); len(batch.records) >= min(visitCount, maxReadAheadCount) || batch.valueBytes >= maxReadAheadBytes {
-			visitCount += len(batch.records)
-			shouldContinue, err = batch.visitRecords(visit)
+	visitCount, shouldContinue := 0, true
+	b.version.index.Scan(start, end, func(key, reference []byte) bool {
+		b.addRecord(key, reference)
+		if len(b.records) >= min(visitCount, maxReadAheadCount) || b.valueBytes >= maxReadAheadBytes {
+			visitCount += len(b.records)
+			shouldContinue, err = b.visitRecords(visit)
 		}
 		return shouldContinue
 	})
 	if shouldContinue {
-		_, err = batch.visitRecords(visit)
+		_, err = b.visitRecords(visit)
 	}
 	return err
 }
@@ -64,6 +84,7 @@ func (b *scanBatch) addRecord(key, reference []byte) {
 
 // visitRecords empties the batch.
 func (b *scanBatch) visitRecords(visit func(key, value []byte) bool) (shouldContinue bool, err error) {
+	defer b.reset()
 	if err := b.version.store.runRead(b.readValues); err != nil {
 		return false, err
 	}
@@ -72,9 +93,26 @@ func (b *scanBatch) visitRecords(visit func(key, value []byte) bool) (shouldCont
 			return false, nil
 		}
 	}
-	b.records, b.reads, b.valueBytes = b.records[:0], b.reads[:0], 0
-	b.keys = b.keys[len(b.keys):] // The visitor may retain the keys.
 	return true, nil
+}
+
+func (b *scanBatch) reset() {
+	b.records, b.reads, b.valueBytes, b.spans = b.records[:0], b.reads[:0], 0, b.spans[:0]
+	if b.isBorrowed {
+		b.keys = b.keys[:0]
+	} else {
+		b.keys = b.keys[len(b.keys):]
+	}
+}
+
+// allocateSpan returns an empty buffer with a capacity of byteCount.
+func (b *scanBatch) allocateSpan(byteCount int) []byte {
+	if !b.isBorrowed {
+		return make([]byte, 0, byteCount)
+	}
+	offset := len(b.spans)
+	b.spans = slices.Grow(b.spans, byteCount)[:offset+byteCount]
+	return b.spans[offset : offset : offset+byteCount]
 }
 
 func (b *scanBatch) readValues() error {
@@ -87,7 +125,7 @@ func (b *scanBatch) readValues() error {
 			span.length = reads[count].offset + reads[count].length - span.offset
 		}
 		file := b.version.files[span.fileNumber]
-		data, spanError := file.readSpan(nil, span)
+		data, spanError := file.readSpan(b.allocateSpan(int(span.length)), span)
 		for _, read := range reads[:count] {
 			record, err := &b.records[read.recordIndex], spanError
 			if err == nil {
