@@ -42,7 +42,7 @@ type checkpointState struct {
 	// pending holds the frozen checkpoints that are not durable yet, oldest first.
 	pending      []*mvcc.PendingCheckpoint
 	isPersisting bool
-	pause        func(isBehind bool)
+	pacer        checkpointPacer
 }
 
 func (c *checkpointState) find(sequence uint64) *mvcc.Snapshot {
@@ -95,6 +95,7 @@ func (n *Node) applyCheckpointLag() {
 	if execution.waitStartTime = cmp.Or(execution.waitStartTime, n.clock.Now); count < maxPendingCheckpointCount {
 		execution.waitStartTime = time.Time{}
 	}
+	n.checkpoints.pacer.isAwaited.Store(count > 0 && n.isCheckpointAwaited())
 	n.core.SetCheckpointLag(count >= laggingCheckpointCount)
 	n.core.SetPreparesPaused(n.areCheckpointsStuck())
 }
@@ -120,7 +121,7 @@ func (n *Node) persistNextCheckpoint() {
 	}
 	checkpoints.isPersisting = true
 	checkpoint := checkpoints.pending[0]
-	checkpoint.Pause = checkpoints.pause
+	checkpoint.Pause = checkpoints.pacer.pauseCheckpoint
 	n.outbox.RunAfterSync(func() {
 		n.startJob(CheckpointLane, func() (func(), error) {
 			snapshot, err := checkpoint.Persist()

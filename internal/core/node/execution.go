@@ -109,6 +109,9 @@ func (n *Node) finishBatch(batch []executedBlock) {
 		if executed.Checkpoint != nil {
 			n.checkpoints.pending = append(n.checkpoints.pending, executed.Checkpoint)
 			n.backups.recordRequests(executed.CheckpointRequesters, executed.Head.Sequence)
+			if len(executed.CheckpointRequesters) > 0 {
+				n.checkpoints.pacer.requestedSequence = executed.Head.Sequence
+			}
 		}
 		if isBarrier || executed.HasAdmissionChanged {
 			n.recheckBindings()

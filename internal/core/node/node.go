@@ -43,8 +43,8 @@ type Config struct {
 	MustVerifyState bool
 	// Scrub paces the search for damage. With the zero value, only reads find it.
 	Scrub ScrubPace
-	// PauseCheckpoint is mvcc.PendingCheckpoint.Pause. It may be nil.
-	PauseCheckpoint func(isBehind bool)
+	// PauseCheckpoint is called on the CheckpointLane between two steps of a checkpoint. It may be nil.
+	PauseCheckpoint func(duration time.Duration)
 	// CoreCount and IsSaturated are those of consensus.Config.
 	CoreCount   int
 	IsSaturated func() bool

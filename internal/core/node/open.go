@@ -53,7 +53,7 @@ func openWithReplay(config Config, now time.Time) (*Node, error) {
 	n.log = catchup.Log{Store: config.LogSpill, StartJob: n.startTransferJob, HandleStoreError: func(err error) {
 		n.outbox.Notify(NoticeLogSpillFailed, n.self, "O7", err.Error())
 	}}
-	n.checkpoints.pause = config.PauseCheckpoint
+	n.checkpoints.pacer.sleep = config.PauseCheckpoint
 	if config.TrustedMembers != nil {
 		n.confirmedListVersion = config.TrustedMembers.Version
 	}

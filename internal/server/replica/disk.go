@@ -158,15 +158,11 @@ func (r *replica) openNodeOnce(settings *config.Replica, dependencies Dependenci
 	return d, nil
 }
 
-// checkpointPause is about as long as the work between two pauses.
-const checkpointPause = 250 * time.Microsecond
-
-// pauseCheckpoint keeps a checkpoint, which all replicas take at the same moment, from holding a core.
-// Only a sleep lets the scheduler poll the network, but a checkpoint that is late would stall execution.
-func pauseCheckpoint(isBehind bool) {
-	if isBehind {
+// pauseCheckpoint sleeps for duration, or only yields the processor if that is 0.
+func pauseCheckpoint(duration time.Duration) {
+	if duration == 0 {
 		runtime.Gosched()
 	} else {
-		time.Sleep(checkpointPause)
+		time.Sleep(duration)
 	}
 }

@@ -67,7 +67,7 @@ func (p *PendingCheckpoint) Persist() (*Snapshot, error) {
 	}
 
 	builder := &checkpointBuilder{pending: p, previous: previous, origins: map[*byte]*Origin{}}
-	if err := d.store.ApplyCommit(Commit{Batches: builder.yieldBatches, IsBehind: builder.isBehind}); err != nil {
+	if err := d.store.ApplyCommit(Commit{Batches: builder.yieldBatches, IsBehind: builder.isBehind, AddWork: builder.addWork}); err != nil {
 		return nil, fmt.Errorf("write checkpoint %d: %w", p.Sequence, err)
 	}
 	if err := d.discardObsoleteChunks(p.Sequence); err != nil {
@@ -127,10 +127,11 @@ func (b *checkpointBuilder) getMaxChunkBytes() uint64 { return b.pending.databas
 // isBehind reports that at this pace the checkpoint would not be computed when half of the changes for the next
 // exist. Execution stops if it is not durable when all of them do.
 func (b *checkpointBuilder) isBehind() bool {
+	const startShare = 0.05 // Partitioning the changes counts as no progress.
 	d, progress := b.pending.database, float64(b.processedCount)/float64(max(1, b.changeCount))
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return len(d.current.overlays) > 2 || 2*float64(d.current.limit) > progress*float64(b.pending.changes.lastPosition)
+	return len(d.current.overlays) > 2 || float64(d.current.limit) > (startShare+progress/2)*float64(b.pending.changes.lastPosition)
 }
 
 func (b *checkpointBuilder) addWork(durationNs int) {

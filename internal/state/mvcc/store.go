@@ -65,6 +65,8 @@ type Commit struct {
 	Batches iter.Seq2[[]Write, error]
 	// IsBehind, if not nil, reports that the store should write at full speed.
 	IsBehind func() bool
+	// AddWork, if not nil, takes the estimated CPU time of the work that follows the batches, and may pause it.
+	AddWork func(durationNs int)
 }
 
 // Range is the complete content of the key range [Start, End).

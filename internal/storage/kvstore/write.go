@@ -16,6 +16,9 @@ const (
 	maxSweepStepCount = 256
 	// minRelocationBytes is how many bytes of values even an empty commit may move.
 	minRelocationBytes = 4 << 20
+	// These estimates of CPU time only determine when a sweep pauses. A relocation adds one nanosecond per byte.
+	sweepEntryNs    = 50
+	relocateValueNs = 2000
 )
 
 // ApplyCommit implements mvcc.Store.
@@ -76,7 +79,11 @@ func (s *Store) runCommit(commit mvcc.Commit) error {
 	if s.unloaded != nil { // No earlier index file is readable.
 		sweepBytes, relocationBytes = math.MaxInt, math.MaxInt64
 	}
-	index, err := s.sweepRange(index, &file, sweepBytes, relocationBytes)
+	addWork := commit.AddWork
+	if addWork == nil {
+		addWork = func(int) {}
+	}
+	index, err := s.sweepRange(index, &file, sweepBytes, relocationBytes, addWork)
 	if err != nil {
 		return err
 	}
@@ -88,7 +95,7 @@ func (s *Store) getLastHeader() indexHeader { return s.indexHeaders[len(s.indexH
 // sweepRange copies about sweepBytes of index, from file.start on, into file, and sets file.end. It
 // moves the values that it finds in sparse files, up to about relocationBytes, and returns the index
 // that refers to the copies. A sparse file is thus empty after one cycle.
-func (s *Store) sweepRange(index keyindex.Tree, file *indexFile, sweepBytes int, relocationBytes int64) (_ keyindex.Tree, err error) {
+func (s *Store) sweepRange(index keyindex.Tree, file *indexFile, sweepBytes int, relocationBytes int64, addWork func(durationNs int)) (_ keyindex.Tree, err error) {
 	var builder keyindex.Builder
 	relocations := newIndexUpdate(&s.values, index)
 	var value []byte
@@ -104,7 +111,9 @@ func (s *Store) sweepRange(index keyindex.Tree, file *indexFile, sweepBytes int,
 				err = nil // The value stays where it is, until the scrub has it repaired.
 			}
 			relocationBytes -= int64(location.length)
+			addWork(relocateValueNs + int(location.length))
 		}
+		addWork(sweepEntryNs)
 		builder.Add(key, reference)
 		return err == nil
 	})
