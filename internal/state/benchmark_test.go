@@ -264,6 +264,9 @@ func BenchmarkMachine(b *testing.B) {
 	f.benchmarkReads(b, "ListOf10", benchmarkNamespaceCount, func() *wire.Query {
 		return wrapList(&wire.ListQuery{Prefix: f.namespaces[f.random.IntN(len(f.namespaces))] + "/", IsRecursive: true, Limit: 10})
 	})
+	f.benchmarkReads(b, "ListOf500", benchmarkNamespaceCount, func() *wire.Query {
+		return wrapList(&wire.ListQuery{Prefix: f.namespaces[f.random.IntN(len(f.namespaces))] + "/", IsRecursive: true, Limit: 500})
+	})
 	for _, company := range f.Companies {
 		f.requireWrite(wire.Code_CODE_OK, company.Operator, buildRevokeID(spiffeScheme+company.TrustDomain+"/other"))
 	}

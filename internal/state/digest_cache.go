@@ -130,9 +130,15 @@ func (c *digestCache) invalidateKey(key string, sequence uint64) {
 	}
 }
 
-// findCachedDigest answers a get of the current version if the reader has access and the key is cached.
+// findCachedDigest answers a get of the current version if the reader has access and the key is cached or summarized.
 func (q *queryEvaluator) findCachedDigest(cache *digestCache, key string) (digest wire.Digest, isCached bool) {
 	digest, changeSequence, isCached := cache.findDigest(key, q.view.Sequence)
+	if !isCached {
+		digest, changeSequence, isCached = q.findSummarizedDigest(key)
+		if isCached {
+			cache.addDigest(key, q.view.Sequence, digest, changeSequence)
+		}
+	}
 	if !isCached || q.isRevoked(q.reader) {
 		return digest, false
 	}

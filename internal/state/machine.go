@@ -75,7 +75,7 @@ func Open(store mvcc.Store, genesis *membership.Genesis) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	database.FindMove = findVersionMove
+	database.FindMove, database.Summarize = findVersionMove, appendKeySummary
 	machine := &Machine{database: database, genesis: genesis}
 	if database.GetSequence() == 0 {
 		if err := machine.commitGenesis(); err != nil {

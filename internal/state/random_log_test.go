@@ -151,6 +151,8 @@ func runRandomLog(t *testing.T, seed uint64) {
 	l.executeBlock(l.requests...)
 	l.restartFollower(nil)
 
+	reference := newEmptyFixture(t, l.Cluster, mvcc.NewMemoryStore()).machine
+	reference.GetDatabase().Summarize = nil
 	answerHash, codeCounts := sha256.New(), map[wire.Code]int{}
 	for range 100 {
 		firstIndex := len(l.requests)
@@ -190,6 +192,7 @@ func runRandomLog(t *testing.T, seed uint64) {
 			require.Equal(t, expected, actual)
 			fmt.Fprintf(answerHash, "%x %d ", expected.ResultDigest[:], expected.LastChange)
 		}
+		requireSameAnswersWithoutSummaries(t, l.fixture, reference, l.blocks)
 	}
 	require.Greater(t, l.machine.GetDatabase().GetChunkCount(), 1)
 

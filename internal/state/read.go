@@ -252,17 +252,26 @@ func (q *queryEvaluator) loadReadableKey(name string) (*wire.KeyRecord, wire.Cod
 	return record, wire.Code_CODE_OK
 }
 
-// readValue fills value, which is empty.
+func setChangePosition(value *wire.KeyValue, record *wire.KeyRecord) {
+	value.ChangeSequence, value.ChangeIndex = record.GetChangeSequence(), record.GetChangeIndex()
+}
+
+func setVersionMetadata(value *wire.KeyValue, record *wire.KeyRecord, version *wire.VersionRecord) {
+	value.Version, value.CurrentVersion = version.GetMetadata(), getCurrentVersion(record)
+	value.BaseVersion, value.CustomMetadata = record.BaseVersion, record.CustomMetadata
+}
+
+// readValue fills value, which is empty. A change of its result needs a new keySummaryVersion.
 func (q *queryEvaluator) readValue(query *wire.GetQuery, value *wire.KeyValue) {
 	record, code := q.loadReadableKey(query.GetKey())
-	value.Code, value.ChangeSequence, value.ChangeIndex = code, record.GetChangeSequence(), record.GetChangeIndex()
+	value.Code = code
+	setChangePosition(value, record)
 	if code != wire.Code_CODE_OK {
 		return
 	}
 	version := q.loadVersion(query.Key, record, query.Version)
 	q.applyExpiry(version)
-	value.Version, value.CurrentVersion = version.GetMetadata(), getCurrentVersion(record)
-	value.BaseVersion, value.CustomMetadata = record.BaseVersion, record.CustomMetadata
+	setVersionMetadata(value, record, version)
 	switch {
 	case !hasValue(version):
 		value.Code = wire.Code_CODE_NOT_FOUND

@@ -70,10 +70,10 @@ func (q *queryEvaluator) listKeys(query *wire.ListQuery) *wire.QueryResult {
 	page, budget, limit := &wire.ListPage{}, scanBudget{}, getPageLimit(query.Limit)
 	end := buildPrefixEnd(buildKey(tableKey, query.Prefix))
 	// Each iteration scans up to the next child prefix that is listed, whose other keys it skips.
-	for start != nil {
+	for start != nil && q.err == nil {
 		var nextStart []byte
-		q.scanRange(start, end, func(key, value []byte) bool {
-			isListed, byteCount := q.inspectKey(key, value, query.IncludeDeleted)
+		q.setError(q.view.ScanSummaries(start, end, func(key, content []byte, isSummary bool) bool {
+			isListed, byteCount := q.inspectKey(key, content, isSummary, query.IncludeDeleted)
 			var entry string
 			if isListed {
 				entry = string(key[1:])
@@ -87,14 +87,22 @@ func (q *queryEvaluator) listKeys(query *wire.ListQuery) *wire.QueryResult {
 				page.NextAfter, nextStart = cmp.Or(entry, string(key[1:])), nil
 			}
 			return page.NextAfter == "" && nextStart == nil
-		})
+		}))
 		start = nextStart
 	}
 	return &wire.QueryResult{Code: wire.Code_CODE_OK, List: page}
 }
 
 // inspectKey also returns the bytes that the key takes from the list's scanBudget.
-func (q *queryEvaluator) inspectKey(key, value []byte, includeDeleted bool) (isListed bool, byteCount int) {
+func (q *queryEvaluator) inspectKey(key, content []byte, isSummary, includeDeleted bool) (isListed bool, byteCount int) {
+	value := content
+	if isSummary {
+		if summary, isValid := decodeKeySummary(content); isValid {
+			q.observeChange(summary.presenceSequence)
+			return true, 0
+		}
+		value = q.getBytes(key)
+	}
 	q.scratch.reset()
 	record := q.scratch.allocateKeyRecord()
 	q.decodeKeyRecord(key, value, record)

@@ -67,7 +67,8 @@ func (p *PendingCheckpoint) Persist() (*Snapshot, error) {
 	}
 
 	builder := &checkpointBuilder{pending: p, previous: previous, origins: map[*byte]*Origin{}}
-	if err := d.store.ApplyCommit(Commit{Batches: builder.yieldBatches, IsBehind: builder.isBehind, AddWork: builder.addWork}); err != nil {
+	commit := Commit{Batches: builder.yieldBatches, IsBehind: builder.isBehind, AddWork: builder.addWork, Summarize: d.summarizeStoreRecord}
+	if err := d.store.ApplyCommit(commit); err != nil {
 		return nil, fmt.Errorf("write checkpoint %d: %w", p.Sequence, err)
 	}
 	if err := d.discardObsoleteChunks(p.Sequence); err != nil {

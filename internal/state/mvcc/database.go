@@ -30,6 +30,8 @@ var (
 type Database struct {
 	// FindMove may be set before the first checkpoint. Its target keys must follow their origins.
 	FindMove MoveFinder
+	// Summarize may be set before the first checkpoint or restore.
+	Summarize Summarizer
 
 	store            Store
 	targetChunkBytes uint64

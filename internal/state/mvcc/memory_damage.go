@@ -6,7 +6,7 @@ import (
 )
 
 // memoryValue is one written value. Like a location in a file, it is shared by all versions that have it.
-type memoryValue struct{ content []byte }
+type memoryValue struct{ content, summary []byte }
 
 func (s *MemoryStore) isDamaged(value *memoryValue) bool {
 	damaged := s.damagedValues.Load()

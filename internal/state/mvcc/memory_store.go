@@ -72,17 +72,21 @@ func (s *MemoryStore) ApplyCommit(commit Commit) error {
 	if s.writeError != nil {
 		return s.writeError
 	}
-	s.applyWrites(writes)
+	s.applyWrites(writes, commit.Summarize)
 	return nil
 }
 
-func (s *MemoryStore) applyWrites(writes []Write) {
+func (s *MemoryStore) applyWrites(writes []Write, summarize Summarizer) {
 	for _, write := range writes {
 		if write.Value == nil {
 			s.records.Delete(string(write.Key))
-		} else {
-			s.records.Set(string(write.Key), &memoryValue{write.Value})
+			continue
 		}
+		stored := &memoryValue{content: write.Value}
+		if summarize != nil {
+			stored.summary = summarize(nil, write.Key, write.Value)
+		}
+		s.records.Set(string(write.Key), stored)
 	}
 }
 
@@ -124,7 +128,7 @@ func (s *MemoryStore) InstallRanges(ids []wire.Digest) error {
 			s.records.Delete(key)
 			return true
 		})
-		s.applyWrites(content.Records)
+		s.applyWrites(content.Records, content.Summarize)
 		delete(s.staged, id)
 	}
 	return nil
@@ -160,6 +164,25 @@ func (s memorySnapshot) ScanBorrowed(start, end []byte, visit func(key, value []
 		defer clear(borrowed)
 		return visit(key, borrowed)
 	})
+}
+
+func (s memorySnapshot) ScanSummaries(start, end []byte, visit func(key, content []byte, isSummary bool) bool) (err error) {
+	ascendRange(s.records, start, end, func(name string, stored *memoryValue) bool {
+		key, content := []byte(name), stored.summary
+		defer clear(key)
+		if len(content) == 0 {
+			content, err = s.store.readValue(key, stored)
+		}
+		return err == nil && visit(key, content, len(stored.summary) > 0)
+	})
+	return err
+}
+
+func (s memorySnapshot) FindSummary(key []byte) []byte {
+	if stored, isPresent := s.records.Get(string(key)); isPresent {
+		return stored.summary
+	}
+	return nil
 }
 
 func (s memorySnapshot) Release() { s.store.OpenSnapshotCount.Add(-1) }

@@ -67,6 +67,8 @@ type Commit struct {
 	IsBehind func() bool
 	// AddWork, if not nil, takes the estimated CPU time of the work that follows the batches, and may pause it.
 	AddWork func(durationNs int)
+	// Summarize may be nil.
+	Summarize Summarizer
 }
 
 // Range is the complete content of the key range [Start, End).
@@ -74,6 +76,8 @@ type Range struct {
 	Start, End []byte
 	// Records is ordered by key and holds no deletion.
 	Records []Write
+	// Summarize may be nil.
+	Summarize Summarizer
 }
 
 // StoreSnapshot is an immutable version of a Store. It is safe for concurrent use.
@@ -82,6 +86,10 @@ type StoreSnapshot interface {
 	Reader
 	// ScanBorrowed is Scan without allocations: each key and value is valid only during its visit.
 	ScanBorrowed(start, end []byte, visit func(key, value []byte) (shouldContinue bool)) error
+	// ScanSummaries is ScanBorrowed, but does not read a value whose summary it has.
+	ScanSummaries(start, end []byte, visit func(key, content []byte, isSummary bool) (shouldContinue bool)) error
+	// FindSummary returns the summary of the value of key, or nothing. It does no I/O.
+	FindSummary(key []byte) []byte
 	// Prefetch makes reads of keys that follow at once faster. It does no I/O and retains nothing.
 	Prefetch(keys [][]byte)
 	// ScanKeys visits the keys in [start, end) in ascending order, and reads no value. visit may retain them.

@@ -26,14 +26,16 @@ type scanBatch struct {
 	reads      []valueRead
 	valueBytes uint64
 	// isBorrowed lets the next batch overwrite keys, and the values in spans.
-	isBorrowed bool
-	spans      []byte
+	isBorrowed    bool
+	spans         []byte
+	usesSummaries bool
 }
 
 var borrowedBatches = sync.Pool{New: func() any { return &scanBatch{isBorrowed: true} }}
 
 type scannedRecord struct {
 	key, value []byte
+	isSummary  bool
 }
 
 type valueRead struct {
@@ -41,20 +43,33 @@ type valueRead struct {
 	recordIndex int
 }
 
+// recordVisitor takes a value or its summary.
+type recordVisitor = func(key, content []byte, isSummary bool) (shouldContinue bool)
+
 func (v *storeVersion) Scan(start, end []byte, visit func(key, value []byte) bool) error {
-	return (&scanBatch{version: v}).scanRange(start, end, visit)
+	return (&scanBatch{version: v}).scanRange(start, end, func(key, value []byte, _ bool) bool { return visit(key, value) })
 }
 
 func (v *storeVersion) ScanBorrowed(start, end []byte, visit func(key, value []byte) bool) error {
+	return v.scanWithPooledBatch(start, end, false, func(key, value []byte, _ bool) bool { return visit(key, value) })
+}
+
+func (v *storeVersion) ScanSummaries(start, end []byte, visit recordVisitor) error {
+	return v.scanWithPooledBatch(start, end, true, visit)
+}
+
+func (v *storeVersion) FindSummary(key []byte) []byte { return getSummary(v.index.Get(key)) }
+
+func (v *storeVersion) scanWithPooledBatch(start, end []byte, usesSummaries bool, visit recordVisitor) error {
 	batch := borrowedBatches.Get().(*scanBatch)
-	batch.version = v
+	batch.version, batch.usesSummaries = v, usesSummaries
 	err := batch.scanRange(start, end, visit)
 	batch.version = nil
 	borrowedBatches.Put(batch)
 	return err
 }
 
-func (b *scanBatch) scanRange(start, end []byte, visit func(key, value []byte) bool) (err error) {
+func (b *scanBatch) scanRange(start, end []byte, visit recordVisitor) (err error) {
 	if b.version.store.isClosed.Load() {
 		return diskfile.ErrClosed
 	}
@@ -75,21 +90,28 @@ func (b *scanBatch) scanRange(start, end []byte, visit func(key, value []byte) b
 
 func (b *scanBatch) addRecord(key, reference []byte) {
 	b.keys = append(b.keys, key...)
+	key = slices.Clip(b.keys[len(b.keys)-len(key):])
+	if b.usesSummaries {
+		if summary := getSummary(reference); len(summary) > 0 {
+			b.records = append(b.records, scannedRecord{key: key, value: summary, isSummary: true})
+			return
+		}
+	}
 	if location, isInFile := decodeLocation(reference); isInFile {
 		b.reads, b.valueBytes = append(b.reads, valueRead{location, len(b.records)}), b.valueBytes+location.length
 	}
 	// readValues replaces the value unless it is inline.
-	b.records = append(b.records, scannedRecord{key: slices.Clip(b.keys[len(b.keys)-len(key):]), value: reference[1:]})
+	b.records = append(b.records, scannedRecord{key: key, value: reference[1:]})
 }
 
 // visitRecords empties the batch.
-func (b *scanBatch) visitRecords(visit func(key, value []byte) bool) (shouldContinue bool, err error) {
+func (b *scanBatch) visitRecords(visit recordVisitor) (shouldContinue bool, err error) {
 	defer b.reset()
 	if err := b.version.store.runRead(b.readValues); err != nil {
 		return false, err
 	}
 	for _, record := range b.records {
-		if !visit(record.key, record.value) {
+		if !visit(record.key, record.value, record.isSummary) {
 			return false, nil
 		}
 	}

@@ -47,7 +47,7 @@ func (s *Store) StageRange(id wire.Digest, content mvcc.Range) error {
 			return
 		}
 		initialLength := file.appender.getLength()
-		leaves, err := file.appendRecords(content.Records)
+		leaves, err := file.appendRecords(content.Records, content.Summarize)
 		byteCount := file.appender.getLength() - initialLength
 		if err == nil && s.values.isFull(file) {
 			err = file.completeFile()
@@ -64,13 +64,14 @@ func (s *Store) StageRange(id wire.Digest, content mvcc.Range) error {
 }
 
 // appendRecords returns the index of records.
-func (f *valueFile) appendRecords(records []mvcc.Write) (_ []keyindex.Leaf, err error) {
+func (f *valueFile) appendRecords(records []mvcc.Write, summarize mvcc.Summarizer) (_ []keyindex.Leaf, err error) {
 	var builder keyindex.Builder
 	var reference []byte
 	for _, record := range records {
 		if reference, err = f.appendValue(reference[:0], record.Value); err != nil {
 			return nil, err
 		}
+		reference = appendSummary(reference, summarize, record)
 		builder.Add(record.Key, reference)
 	}
 	return builder.Finish(), nil

@@ -28,7 +28,7 @@ const (
 // The index maps a key to a reference, whose first byte is its kind.
 const (
 	inlineReference = 0 // The value follows.
-	fileReference   = 1 // The value's checksum, file number, offset and length follow.
+	fileReference   = 1 // The value's checksum, file number, offset and length follow, and then its summary if any.
 )
 
 // valueLocation is a decoded fileReference. The checksum is in the index, not beside the value, so
@@ -59,6 +59,27 @@ func decodeLocation(reference []byte) (location valueLocation, isInFile bool) {
 	offset, offsetBytes := binary.Uvarint(fields[numberBytes:])
 	length, _ := binary.Uvarint(fields[numberBytes+offsetBytes:])
 	return valueLocation{checksum: binary.LittleEndian.Uint32(reference[1:]), fileNumber: fileNumber, offset: offset, length: length}, true
+}
+
+// getSummary returns the summary at the end of a reference, which may be empty.
+func getSummary(reference []byte) []byte {
+	if len(reference) == 0 || reference[0] != fileReference {
+		return nil
+	}
+	rest := reference[1+diskfile.ChecksumBytes:]
+	for range 3 {
+		_, length := binary.Uvarint(rest)
+		rest = rest[length:]
+	}
+	return rest
+}
+
+// appendSummary completes the reference to record at the end of output. summarize may be nil.
+func appendSummary(output []byte, summarize mvcc.Summarizer, record mvcc.Write) []byte {
+	if summarize == nil || len(record.Value) <= maxInlineValueBytes {
+		return output
+	}
+	return summarize(output, record.Key, record.Value)
 }
 
 // valueFile is an envelope followed by values. Only the process that created it appends to it.

@@ -42,7 +42,7 @@ func (s *Store) runCommit(commit mvcc.Commit) error {
 	s.files.pacer.startCommit(commit.IsBehind)
 	defer s.files.pacer.finishCommit()
 	oldLiveBytes := s.values.sumLiveBytes()
-	update := newIndexUpdate(&s.values, s.current.index)
+	update := newIndexUpdate(&s.values, s.current.index, commit.Summarize)
 	file := indexFile{indexHeader: s.getLastHeader().getSuccessor()}
 	var builder keyindex.Builder
 	var lastKey []byte
@@ -79,11 +79,10 @@ func (s *Store) runCommit(commit mvcc.Commit) error {
 	if s.unloaded != nil { // No earlier index file is readable.
 		sweepBytes, relocationBytes = math.MaxInt, math.MaxInt64
 	}
-	addWork := commit.AddWork
-	if addWork == nil {
-		addWork = func(int) {}
+	if commit.AddWork == nil {
+		commit.AddWork = func(int) {}
 	}
-	index, err := s.sweepRange(index, &file, sweepBytes, relocationBytes, addWork)
+	index, err := s.sweepRange(index, &file, sweepBytes, relocationBytes, commit)
 	if err != nil {
 		return err
 	}
@@ -95,9 +94,9 @@ func (s *Store) getLastHeader() indexHeader { return s.indexHeaders[len(s.indexH
 // sweepRange copies about sweepBytes of index, from file.start on, into file, and sets file.end. It
 // moves the values that it finds in sparse files, up to about relocationBytes, and returns the index
 // that refers to the copies. A sparse file is thus empty after one cycle.
-func (s *Store) sweepRange(index keyindex.Tree, file *indexFile, sweepBytes int, relocationBytes int64, addWork func(durationNs int)) (_ keyindex.Tree, err error) {
+func (s *Store) sweepRange(index keyindex.Tree, file *indexFile, sweepBytes int, relocationBytes int64, commit mvcc.Commit) (_ keyindex.Tree, err error) {
 	var builder keyindex.Builder
-	relocations := newIndexUpdate(&s.values, index)
+	relocations := newIndexUpdate(&s.values, index, commit.Summarize)
 	var value []byte
 	index.Scan(file.start, nil, func(key, reference []byte) bool {
 		if builder.GetByteCount() >= sweepBytes || relocationBytes <= 0 {
@@ -111,9 +110,9 @@ func (s *Store) sweepRange(index keyindex.Tree, file *indexFile, sweepBytes int,
 				err = nil // The value stays where it is, until the scrub has it repaired.
 			}
 			relocationBytes -= int64(location.length)
-			addWork(relocateValueNs + int(location.length))
+			commit.AddWork(relocateValueNs + int(location.length))
 		}
-		addWork(sweepEntryNs)
+		commit.AddWork(sweepEntryNs)
 		builder.Add(key, reference)
 		return err == nil
 	})
@@ -124,6 +123,7 @@ func (s *Store) sweepRange(index keyindex.Tree, file *indexFile, sweepBytes int,
 // indexUpdate derives an index from oldIndex, and keeps the value log's live bytes in step with it.
 type indexUpdate struct {
 	values          *valueLog
+	summarize       mvcc.Summarizer
 	oldIndex, index keyindex.Tree
 	// changes are not in index yet, and references is the arena of their values.
 	changes    []keyindex.Change
@@ -133,8 +133,8 @@ type indexUpdate struct {
 	movedBytes int64
 }
 
-func newIndexUpdate(values *valueLog, index keyindex.Tree) *indexUpdate {
-	return &indexUpdate{values: values, oldIndex: index, index: index, freedBytes: map[uint64]int64{}}
+func newIndexUpdate(values *valueLog, index keyindex.Tree, summarize mvcc.Summarizer) *indexUpdate {
+	return &indexUpdate{values: values, summarize: summarize, oldIndex: index, index: index, freedBytes: map[uint64]int64{}}
 }
 
 // addWrite retains the key. The reference is empty for a deletion, and valid until applyChanges.
@@ -145,6 +145,7 @@ func (u *indexUpdate) addWrite(write mvcc.Write) (reference []byte, err error) {
 		} else if u.references, err = u.values.appendValue(u.references, write.Value); err != nil {
 			return nil, err
 		}
+		u.references = appendSummary(u.references, u.summarize, write)
 		reference = u.references[offset:]
 		u.values.addLiveBytes(reference, 1)
 	}

@@ -1,0 +1,106 @@
+package state
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/storage/kvstore"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// requireSameAnswersWithoutSummaries brings reference up to date, and compares its lists and digests with those of f.
+func requireSameAnswersWithoutSummaries(t *testing.T, f *fixture, reference *Machine, blocks []*operation.Block) {
+	for _, block := range blocks[reference.GetHead().Sequence:] {
+		executeAndPersist(t, reference, block)
+	}
+	queries := []*wire.Query{wrapList(&wire.ListQuery{Prefix: testPrefix}), wrapList(&wire.ListQuery{Prefix: testPrefix, IncludeDeleted: true})}
+	for index := range 32 {
+		key := fmt.Sprint(testPrefix, index*index)
+		queries = append(queries, buildGet(key, 0), wrapList(&wire.ListQuery{Prefix: testPrefix, After: key, Limit: 1}))
+	}
+	for _, query := range queries {
+		expected, err := reference.Read(f.owner.Identity, query, mvcc.Latest)
+		require.NoError(t, err)
+		_, actual := f.readAt(f.owner, query, mvcc.Latest)
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestListAndDigestReadKeyRecordOnlyWithoutUsableSummary(t *testing.T) {
+	const keyCount = 5
+	for name, testCase := range map[string]struct {
+		summarize    mvcc.Summarizer
+		expectsReads bool
+	}{
+		"current version": {appendKeySummary, false},
+		"earlier release": {nil, true},
+		"other version":   {func(output, _, _ []byte) []byte { return append(output, keySummaryVersion+1, 1, 1) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var readCount atomic.Int64
+			fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileReadAt {
+					readCount.Add(1)
+				}
+				return nil
+			}))
+			store, err := kvstore.Open(fileSystem, "/", kvstore.Options{})
+			require.NoError(t, err)
+			f := newCheckpointingFixture(t, store)
+			f.machine.GetDatabase().Summarize = testCase.summarize
+			queries := []*wire.Query{wrapList(&wire.ListQuery{Prefix: testPrefix})}
+			for index := range keyCount {
+				f.applyOperations(buildPut(fmt.Sprint(testPrefix, index), strings.Repeat("v", 200)))
+				queries = append(queries, buildGet(fmt.Sprint(testPrefix, index), 0))
+			}
+			require.NoError(t, store.Close())
+			store, err = kvstore.Open(fileSystem, "/", kvstore.Options{})
+			require.NoError(t, err)
+			defer store.Close()
+			f.machine, err = Open(store, f.Genesis)
+			require.NoError(t, err)
+
+			for _, query := range queries {
+				expected, err := f.machine.Read(f.owner.Identity, query, mvcc.Latest)
+				require.NoError(t, err)
+				readCount.Store(0)
+				actual, err := f.machine.ReadDigest(f.owner.Identity, query, mvcc.Latest)
+				require.NoError(t, err)
+				require.Equal(t, []any{expected.ResultDigest, expected.LastChange}, []any{actual.ResultDigest, actual.LastChange})
+				require.Equal(t, testCase.expectsReads, readCount.Load() > 0)
+			}
+		})
+	}
+}
+
+// Stored summaries outlast an upgrade. If this test fails, raise keySummaryVersion.
+func TestKeySummaryIsPinnedToItsVersion(t *testing.T) {
+	record := wire.Encode(&wire.KeyRecord{
+		Current:        &wire.VersionRecord{Metadata: &wire.VersionMetadata{Version: 3, CreatedAtNs: 4}, Ciphertext: []byte("ciphertext")},
+		ChangeSequence: 300, ChangeIndex: 2, PresenceSequence: 7, BaseVersion: 1,
+		CustomMetadata: []*wire.MetadataEntry{{Name: "name", Value: "value"}},
+	})
+	const expected = "0107ac02889941f1b7f1598413063905bdad55982b3e7ed369c1641c99f327fb579182bc"
+	require.Equal(t, expected, hex.EncodeToString(appendKeySummary(nil, buildKey(tableKey, testPrefix+"a"), record)))
+	require.Equal(t, 8, (&wire.KeyValue{}).ProtoReflect().Descriptor().Fields().Len())
+}
+
+func FuzzKeySummary(fuzz *testing.F) {
+	fuzz.Add(wire.Encode(&wire.KeyRecord{Current: &wire.VersionRecord{Metadata: &wire.VersionMetadata{Version: 1}}}))
+	fuzz.Add([]byte{keySummaryVersion, 0x80})
+	fuzz.Fuzz(func(t *testing.T, data []byte) {
+		decodeKeySummary(data)
+		encoded := appendKeySummary(nil, []byte{tableKey}, data)
+		_, isValid := decodeKeySummary(encoded)
+		require.Equal(t, len(encoded) > 0, isValid)
+	})
+}
