@@ -34,6 +34,20 @@ By bytes alone, a replica fetched a second snapshot 3 s after its first. That wa
 
 A source did not answer a request for a chunk that it then repaired. With six damaged sources the transfer stalled before it asked one twice. The source now answers after the repair.
 
+## Measurements
+
+In the simulator, with the bytes and links of `consortium` divided by 50, the primary's site had caught up 8.9 s after five minutes of absence, and no write took over 300 ms.
+Its log needs 7.4 s at the link's rate. The simulator charges almost nothing for execution.
+
+Four real replicas and their generator shared three cores of a busy machine, with 500,000 keys and 1,500 puts a second. One run each:
+
+| Until the replica serves | Before | After |
+|---|---|---|
+| After 100 s of absence | 14.2 s, by a snapshot | 13.6 s, by the log |
+| After a wipe | 9.5 s | 7.6 s |
+
+Those cores were saturated, and writes exceeded 100 ms during both versions' catch-ups. So these runs show that the spilled log works, and say nothing about the share of a link.
+
 ## Tests
 
 The four expected failures pass. `TestC2DistantReplicaFetchesSnapshotThatIsLargerThanLog` required the larger of the two ways, because the log could not close a lag under load.

@@ -496,3 +496,5 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [930-one-fetcher](930-one-fetcher.md) | One fetcher |
 | [920-striped-links](920-striped-links.md) | Striped links with parity |
 | [960-updates-of-open-reads](960-updates-of-open-reads.md) | A key that is being written is read in one round trip |
+| [931-spread-checkpoints](931-spread-checkpoints.md) | Spread checkpoints |
+| [932-summaries-in-the-index](932-summaries-in-the-index.md) | Summaries in the index |
