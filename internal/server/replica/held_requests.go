@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxHeldRequestCount is the number of snapshot parts that the node requests from one member at a time.
+	// maxHeldRequestCount is the number of requests that fill a source's initial window (C8).
 	maxHeldRequestCount = 2
 	maxHeldRequestAge   = peerHandshakeTimeout
 )
