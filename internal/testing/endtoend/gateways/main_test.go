@@ -19,13 +19,15 @@ const (
 	byzantineReplicaCommand = "byzantine-replica"
 )
 
-// TestMain also lets the test binary run as: byzantine-gateway|byzantine-replica CONFIG_FILE CONTROL_FILE.
+// TestMain also lets the test binary run as: byzantine-gateway|byzantine-replica CONFIG_FILE CONTROL_FILE, or as: fleet.
 func TestMain(m *testing.M) {
 	switch {
 	case len(os.Args) == 4 && os.Args[1] == byzantineGatewayCommand:
 		runByzantineServer(config.LoadGateway, byzantine.RunGateway)
 	case len(os.Args) == 4 && os.Args[1] == byzantineReplicaCommand:
 		runByzantineServer(config.LoadReplica, byzantine.RunReplica)
+	case len(os.Args) == 2 && os.Args[1] == fleetCommand:
+		exitOnError(runFleet())
 	default:
 		endtoend.RunTests(m)
 	}
@@ -40,6 +42,10 @@ func runByzantineServer[Config any](
 		err = runServer(ctx, settings, slog.New(slog.NewTextHandler(os.Stderr, nil)), os.Args[3])
 		stop()
 	}
+	exitOnError(err)
+}
+
+func exitOnError(err error) {
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
