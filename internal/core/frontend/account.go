@@ -3,6 +3,7 @@ package frontend
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -41,7 +42,9 @@ type quotas struct {
 // they have no share of their own.
 type account struct {
 	quotas
-	flows               [jobClassCount]jobFlow
+	// flows holds nil for a class that the account has not used.
+	flows               [jobClassCount]atomic.Pointer[jobFlow]
+	groupWorkerTime     *timeBudget
 	id                  string
 	member              int
 	company             *companyAccount
@@ -112,10 +115,7 @@ func newAccount(id string, company *companyAccount, role pki.Role) *account {
 		group, pacedTime = &company.workloads, &company.pacedWorkloadTime
 	}
 	created := &account{id: id, company: company, pacedTime: pacedTime, issuerChecks: rate.NewLimiter(maxUnpacedIssuerCheckCount, maxUnpacedIssuerCheckCount)}
-	for class := range created.flows {
-		created.flows[class].attachFlow(&company.flows[class], identityShare)
-		created.flows[class].identityBudget, created.flows[class].companyBudget = &created.workerTime, &group.workerTime
-	}
+	created.groupWorkerTime = &group.workerTime
 	created.sessions = Quota{Limit: maxSessionsPerIdentity, Parent: &group.sessions}
 	created.pendingBytes = Quota{Limit: maxPendingBytesPerIdentity, Parent: &group.pendingBytes}
 	created.waitingWriteCost = Quota{Limit: maxWaitingWriteCostPerIdentity, Parent: &group.waitingWriteCost}
@@ -124,6 +124,17 @@ func newAccount(id string, company *companyAccount, role pki.Role) *account {
 	created.bufferedBytes = Quota{Limit: maxBufferedBytesPerIdentity, Parent: &group.bufferedBytes}
 	created.subscriptionBytes = Quota{Limit: maxSubscriptionBytesPerIdentity, Parent: &group.subscriptionBytes}
 	return created
+}
+
+// getFlow creates the flow of a class at its first use.
+func (a *account) getFlow(class jobClass) *jobFlow {
+	if flow := a.flows[class].Load(); flow != nil {
+		return flow
+	}
+	created := &jobFlow{identityBudget: &a.workerTime, companyBudget: a.groupWorkerTime}
+	created.attachFlow(&a.company.flows[class], identityShare)
+	a.flows[class].CompareAndSwap(nil, created)
+	return a.flows[class].Load()
 }
 
 // acquireConnection lets no identity take more than an eighth of its company's part or three quarters of

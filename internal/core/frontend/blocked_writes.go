@@ -73,7 +73,7 @@ func (s *Server) unblockWrites() {
 	}
 	t.mutex.Unlock()
 	for _, job := range jobs {
-		s.scheduler.submitJob(job, &job.waiter.connection.account.flows[newWrites], nil)
+		s.scheduler.submitJob(job, job.waiter.connection.account.getFlow(newWrites), nil)
 	}
 }
 

@@ -86,7 +86,8 @@ type Connection struct {
 	sessionCounts map[string]int
 	sentBindings  [wire.RetainedBindingCount]bindingChains // Newest first.
 	sentEpochs    [wire.RetainedEpochCount]wire.Digest     // Newest first.
-	recentFrames  [recentFrameCount]frameRecord
+	// recentFrames is indexed by the parity of a frame's number.
+	recentFrames [2]frameTable
 }
 
 // Accept returns a connection without a session.
@@ -182,7 +183,7 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 	}
 	c.pacing.recordArrival()
 	c.queuedWeight.Add(job.weight)
-	switch flow := &c.account.flows[class]; {
+	switch flow := c.account.getFlow(class); {
 	case job.weight == maxQueuedFrames || read != nil && read.IsBulk() || len(encoded) > maxInlineBytes:
 		c.server.scheduler.submitJob(job, flow, nil)
 	case len(read.GetTickets()) > 0:
@@ -315,7 +316,7 @@ func (j clientJob) run(effects *Effects) {
 
 // SubmitJob has workers call runTurn, in the share of the connection's identity, until it returns false.
 func (c *Connection) SubmitJob(runTurn func(effects *Effects) (isUnfinished bool)) {
-	c.server.scheduler.submitJob(clientJob(runTurn), &c.account.flows[otherRequests], nil)
+	c.server.scheduler.submitJob(clientJob(runTurn), c.account.getFlow(otherRequests), nil)
 }
 
 // QueueMessage queues a message that needs no binding.

@@ -34,7 +34,7 @@ func TestCostlyReadsOfUnmarkedFrameTakeTurns(t *testing.T) {
 			require.True(t, f.server.RunNextJob(worker, f.now))
 			require.Empty(t, f.auditedReaders)
 			require.True(t, f.server.RunNextJob(worker, f.now))
-			require.Same(t, &client.connection.account.flows[newBulkReads], worker.lastFlow)
+			require.Same(t, client.connection.account.getFlow(newBulkReads), worker.lastFlow)
 			require.Positive(t, len(f.auditedReaders))
 			require.LessOrEqual(t, len(f.auditedReaders), 2, "queries of 1,000 records in one job")
 			f.isWorkerStarted = f.server.RunNextJob(worker, f.now)

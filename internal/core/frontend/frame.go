@@ -32,10 +32,11 @@ type frameRecord struct {
 	// floor is the sequence number that the member had executed after the frame arrived. That state holds
 	// every write that it had confirmed when the reads began, which is all that R3 needs. No answer is as
 	// of an earlier one, so neither a relay nor a revoked reader can ask for the past.
-	floor       uint64
-	hasFloor    bool
-	readsDigest wire.Digest
-	useCount    int
+	floor         uint64
+	hasFloor      bool
+	readsDigest   wire.Digest
+	useCount      uint32
+	lastUseTimeNs int64
 	// paidReads has a bit per read. A relay or a liar's floor decides how often a read is evaluated, so it is charged once.
 	paidReads [wire.MaxFrameLength / 8]byte
 }
@@ -72,9 +73,9 @@ type frameJob struct {
 // getAdmittedFlow returns the flow of a frame that is not new to the cluster.
 func (j *frameJob) getAdmittedFlow() *jobFlow {
 	if j.frame.IsBulk() {
-		return &j.connection.account.flows[admittedBulkReads]
+		return j.connection.account.getFlow(admittedBulkReads)
 	}
-	return &j.connection.account.flows[admittedReads]
+	return j.connection.account.getFlow(admittedReads)
 }
 
 // start takes a frame from the client's own connection.
@@ -95,7 +96,7 @@ func (j *frameJob) moveToBulkClass() {
 	if j.blocksConnection = j.request == nil; j.blocksConnection {
 		c.queuedWeight.Add(maxQueuedFrames)
 	}
-	c.server.scheduler.submitJob(j, &c.account.flows[newBulkReads], nil)
+	c.server.scheduler.submitJob(j, c.account.getFlow(newBulkReads), nil)
 }
 
 func (j *frameJob) run(effects *Effects) {
@@ -186,32 +187,41 @@ func (j *frameJob) takeUse() bool {
 	c, number := j.connection, j.frame.Number
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	record := &c.recentFrames[number%recentFrameCount]
-	if number > record.number || record.useCount == 0 {
-		*record = frameRecord{number: number, readsDigest: j.readsDigest}
+	record := c.findFrame(number)
+	if record == nil {
+		if record = c.recentFrames[number%2].addRecord(number, j.arrivalTime); record == nil {
+			return false
+		}
+		record.readsDigest = j.readsDigest
 	}
-	if j.hasUse = number == record.number && j.readsDigest == record.readsDigest && record.useCount < wire.MaxFrameUseCount; j.hasUse {
+	if j.hasUse = j.readsDigest == record.readsDigest && record.useCount < wire.MaxFrameUseCount; j.hasUse {
 		record.useCount++
 		j.plansUpdates = record.useCount == 1 && j.frame.AcceptsUpdates && !j.frame.IsBulk()
+		record.lastUseTimeNs = max(record.lastUseTimeNs, j.arrivalTime.UnixNano())
 	}
 	return j.hasUse
+}
+
+// findFrame returns nil if the frame has no record. It requires c.mutex.
+func (c *Connection) findFrame(number uint64) *frameRecord {
+	return c.recentFrames[number%2].findRecord(number)
 }
 
 // isRepeatedFrame reports a frame that was evaluated before and has a use left.
 func (c *Connection) isRepeatedFrame(number uint64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	record := &c.recentFrames[number%recentFrameCount]
-	return record.useCount < wire.MaxFrameUseCount && record.number == number && record.hasFloor
+	record := c.findFrame(number)
+	return record != nil && record.useCount < wire.MaxFrameUseCount && record.hasFloor
 }
 
 // isReadPaid reports whether the read at index of a frame has been charged. With shouldMark, it has from now on.
 func (c *Connection) isReadPaid(number uint64, index int, shouldMark bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	record, bit := &c.recentFrames[number%recentFrameCount], byte(1)<<(index%8)
-	isPaid := record.number == number && record.paidReads[index/8]&bit != 0
-	if shouldMark && record.number == number {
+	record, bit := c.findFrame(number), byte(1)<<(index%8)
+	isPaid := record != nil && record.paidReads[index/8]&bit != 0
+	if shouldMark && record != nil {
 		record.paidReads[index/8] |= bit
 	}
 	return isPaid
@@ -221,8 +231,8 @@ func (c *Connection) isReadPaid(number uint64, index int, shouldMark bool) bool 
 func (c *Connection) findFloor(number, executed uint64) uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	record := &c.recentFrames[number%recentFrameCount]
-	if record.number != number {
+	record := c.findFrame(number)
+	if record == nil {
 		return executed
 	}
 	if !record.hasFloor {

@@ -25,7 +25,7 @@ func (j *endlessJob) run(*Effects) {
 
 // startLoad keeps depth jobs queued for the client's account.
 func (c *testClient) startLoad(class jobClass, cost time.Duration, depth int) *endlessJob {
-	load := &endlessJob{fixture: c.fixture, flow: &c.connection.account.flows[class], cost: cost}
+	load := &endlessJob{fixture: c.fixture, flow: c.connection.account.getFlow(class), cost: cost}
 	for range depth {
 		c.server.scheduler.submitJob(load, load.flow, nil)
 	}
@@ -208,7 +208,7 @@ func TestBulkJobsOfOneCompanyTakeHalfOfTheWorkers(t *testing.T) {
 	submitJobs := func(member int, class jobClass, count int) *countingJob {
 		submitted := &countingJob{}
 		for range count { // Each has its own identity.
-			server.scheduler.submitJob(submitted, &newAccount("", &server.accounts.companies[member], pki.RoleWorkload).flows[class], nil)
+			server.scheduler.submitJob(submitted, newAccount("", &server.accounts.companies[member], pki.RoleWorkload).getFlow(class), nil)
 		}
 		return submitted
 	}
@@ -234,15 +234,15 @@ func TestJobsBeyondTheirBudgetTakeAThirdOfTheWorkers(t *testing.T) {
 	config.WorkerCount, config.Driver = 3, idleDriver{}
 	server := NewServer(config, now)
 	flooder, neighbor := newAccount("", &server.accounts.companies[0], pki.RoleWorkload), newAccount("", &server.accounts.companies[0], pki.RoleWorkload)
-	flooder.flows[newReads].identityBudget.chargeTime(time.Hour, time.Hour, now)
+	flooder.getFlow(newReads).identityBudget.chargeTime(time.Hour, time.Hour, now)
 	flood, other := &countingJob{}, &countingJob{}
 	for range 3 {
-		server.scheduler.submitJob(flood, &flooder.flows[newReads], nil)
+		server.scheduler.submitJob(flood, flooder.getFlow(newReads), nil)
 	}
 	var workers [2]Worker
 	require.True(t, server.RunNextJob(&workers[0], now))
 	require.False(t, server.RunNextJob(&workers[1], now))
-	server.scheduler.submitJob(other, &neighbor.flows[newReads], nil)
+	server.scheduler.submitJob(other, neighbor.getFlow(newReads), nil)
 	require.True(t, server.RunNextJob(&workers[1], now))
 	require.True(t, server.RunNextJob(&workers[0], now))
 	require.Equal(t, []int{2, 1}, []int{flood.runCount, other.runCount})
