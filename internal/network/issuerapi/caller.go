@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,6 +18,9 @@ import (
 
 // hedgeDelay is how long a call waits for a silent issuer before it also goes to the next one.
 const hedgeDelay = 250 * time.Millisecond
+
+// fallbackLifetime is how long calls avoid an issuer that has failed or was slow.
+const fallbackLifetime = time.Minute
 
 // Bounds of the time between a Caller's retries while no issuer answers.
 const (
@@ -46,8 +48,14 @@ type Config struct {
 type Caller struct {
 	endpoints []*endpoint
 	retries   *retry.Budget
-	// preferredIndex is the endpoint that last completed a call. It starts at random, to spread the load.
-	preferredIndex atomic.Int64
+	// fallback, unless it is nil or has expired, precedes the first endpoint.
+	fallback atomic.Pointer[fallback]
+}
+
+// fallback is an endpoint that completed a call before the preferred one.
+type fallback struct {
+	endpointIndex int
+	expiryTime    time.Time
 }
 
 // pendingCall can be sent to any number of issuers, concurrently.
@@ -77,7 +85,6 @@ func NewCaller(settings Config) *Caller {
 			config: &settings, address: address, retries: c.retries, permits: make(chan struct{}, maxConnectionCount),
 		})
 	}
-	c.preferredIndex.Store(rand.Int64N(int64(len(c.endpoints))))
 	return c
 }
 
@@ -116,6 +123,15 @@ func (c *Caller) startCall(ctx context.Context, endpointIndex int, call pendingC
 	}()
 }
 
+// getPreferredIndex returns 0 unless the first issuer has recently failed. That one should be the nearest: a new
+// connection to another site costs three round trips.
+func (c *Caller) getPreferredIndex() int {
+	if last := c.fallback.Load(); last != nil && time.Now().Before(last.expiryTime) {
+		return last.endpointIndex
+	}
+	return 0
+}
+
 // callAnyIssuer tries the issuers in turn until each entry has a result that no other issuer would improve.
 func (c *Caller) callAnyIssuer(ctx context.Context, call pendingCall) ([]*wire.IssuerResult, error) {
 	endpointCount := len(c.endpoints)
@@ -125,7 +141,7 @@ func (c *Caller) callAnyIssuer(ctx context.Context, call pendingCall) ([]*wire.I
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan endpointAnswer, endpointCount)
-	firstIndex := int(c.preferredIndex.Load())
+	firstIndex := c.getPreferredIndex()
 	results := make([]*wire.IssuerResult, call.resultCount)
 	var errs []error
 	for startedCount, answerCount := 0, 0; answerCount < endpointCount; {
@@ -144,7 +160,9 @@ func (c *Caller) callAnyIssuer(ctx context.Context, call pendingCall) ([]*wire.I
 			} else if answer.err != nil {
 				return nil, answer.err
 			} else if mergeResults(results, answer.results) {
-				c.preferredIndex.Store(int64(answer.endpointIndex))
+				if answer.endpointIndex != firstIndex {
+					c.fallback.Store(&fallback{endpointIndex: answer.endpointIndex, expiryTime: time.Now().Add(fallbackLifetime)})
+				}
 				return results, nil
 			}
 		}
