@@ -41,12 +41,18 @@ type dataKeyCache struct {
 	mutex   sync.RWMutex
 	keys    map[issuerapi.DataKeyName]cachedKey
 	fetches map[issuerapi.DataKeyName]chan struct{}
+	// knownNamespaces have had a key or a prefetch.
+	knownNamespaces map[string]bool
+	prefetches      map[string]*prefetch
 	// missingWrapTime is the last expiry of missingWrapTimeout.
 	missingWrapTime atomic.Pointer[time.Time]
 }
 
 func newDataKeyCache() *dataKeyCache {
-	return &dataKeyCache{keys: map[issuerapi.DataKeyName]cachedKey{}, fetches: map[issuerapi.DataKeyName]chan struct{}{}}
+	return &dataKeyCache{
+		keys: map[issuerapi.DataKeyName]cachedKey{}, fetches: map[issuerapi.DataKeyName]chan struct{}{},
+		knownNamespaces: map[string]bool{}, prefetches: map[string]*prefetch{},
+	}
 }
 
 func (c *dataKeyCache) findKey(name issuerapi.DataKeyName) (key envelope.DataKey, isCached bool) {
@@ -75,13 +81,19 @@ func (c *dataKeyCache) addEntry(name issuerapi.DataKeyName, entry cachedKey) {
 	if c.keys[name].isVerified {
 		return
 	}
-	if len(c.keys) >= maxCachedDataKeyCount {
-		for evicted := range c.keys { // Iteration starts at a random entry.
-			delete(c.keys, evicted)
+	evictIfFull(c.keys)
+	c.keys[name] = entry
+	c.markNamespace(name.Namespace)
+}
+
+// evictIfFull deletes a random one of maxCachedDataKeyCount entries.
+func evictIfFull[Key comparable, Value any](entries map[Key]Value) {
+	if len(entries) >= maxCachedDataKeyCount {
+		for evicted := range entries { // Iteration starts at a random entry.
+			delete(entries, evicted)
 			break
 		}
 	}
-	c.keys[name] = entry
 }
 
 // startFetch registers the caller as the one that asks the issuer for name or installs it, and returns nil. If
@@ -117,6 +129,9 @@ func (s *Session) getDataKey(ctx context.Context, name issuerapi.DataKeyName) (e
 	cache := s.client.dataKeys
 	if key, isCached := cache.findKey(name); isCached {
 		return key, nil
+	}
+	if err := cache.waitForPrefetch(ctx, name.Namespace, s); err != nil {
+		return envelope.DataKey{}, err
 	}
 	if done := cache.startFetch(name); done == nil {
 		defer cache.endFetch(name)

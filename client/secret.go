@@ -42,6 +42,7 @@ func (s *Session) GetVersion(ctx context.Context, key string, version uint64) (S
 	if err != nil {
 		return Secret{}, newInvalidError(err)
 	}
+	s.prefetchDataKeys(ctx, parsed.Namespace)
 	answer, err := s.read(ctx, key, wire.NewGetQuery(key, version))
 	value := answer.Result.GetValue()
 	secret := convertSecret(value, answer.LastChange)

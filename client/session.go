@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
@@ -18,7 +19,7 @@ const prefetchTimeout = 3 * time.Second
 type SessionConfig struct {
 	Credential Credential
 	// IssuerAddress is the issuer of the credential's company. It unwraps data keys and renews the
-	// certificate. It is HOST:PORT, or several separated by commas, of which any one suffices.
+	// certificate. It is HOST:PORT, or several separated by commas, the nearest first. Any one suffices.
 	IssuerAddress string
 	// OnRenew, if set, stores a renewed credential. It runs on a background goroutine. After an
 	// error the session uses the new credential, and renews again soon.
@@ -43,7 +44,8 @@ type Session struct {
 	isOperator  bool
 	ownsClient  bool
 
-	settleTimeout time.Duration
+	settleTimeout       time.Duration
+	prefetchFailureTime atomic.Pointer[time.Time]
 }
 
 // NewSession returns a session on the client's connections. It fails with ErrDenied if the

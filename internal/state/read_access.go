@@ -65,6 +65,9 @@ func (r *recordReader) loadDataKey(namespace string, version uint64) *wire.DataK
 // readCommitments observes the change of a namespace only for a removed version, whose result is the one from before
 // its install. A commitment never changes.
 func (q *queryEvaluator) readCommitments(query *wire.CommitmentsQuery) *wire.QueryResult {
+	if query.GetStoredNamespace() != "" {
+		return q.readStoredCommitments(query.StoredNamespace)
+	}
 	keyCount := len(query.GetNamespaces())
 	if keyCount == 0 || keyCount > wire.MaxPageCount || keyCount != len(query.Versions) {
 		return &wire.QueryResult{Code: wire.Code_CODE_INVALID}
@@ -161,6 +164,9 @@ func (q *queryEvaluator) readWraps(query *wire.WrapsQuery) *wire.QueryResult {
 		return &wire.QueryResult{Code: access.code}
 	}
 	q.observeChange(access.namespace.ChangeSequence)
+	if query.SelectsStoredVersions {
+		return q.readStoredWraps(name.Namespace, access.namespace.DataKeyStatus.GetVersion(), query.IsRecovery)
+	}
 	version := query.DataKeyVersion
 	if version == 0 {
 		version = access.namespace.DataKeyStatus.Version

@@ -173,6 +173,7 @@ type IssuerCall struct {
 	//	*IssuerCall_CertifyChannelKey
 	//	*IssuerCall_CertifySigningKey
 	//	*IssuerCall_ReportPosition
+	//	*IssuerCall_UnwrapStored
 	//	*IssuerCall_Unwrap
 	//	*IssuerCall_Login
 	//	*IssuerCall_ConfirmWrappingKey
@@ -273,6 +274,15 @@ func (x *IssuerCall) GetReportPosition() *WalPosition {
 	return nil
 }
 
+func (x *IssuerCall) GetUnwrapStored() string {
+	if x != nil {
+		if x, ok := x.Kind.(*IssuerCall_UnwrapStored); ok {
+			return x.UnwrapStored
+		}
+	}
+	return ""
+}
+
 func (x *IssuerCall) GetUnwrap() *UnwrapCall {
 	if x != nil {
 		if x, ok := x.Kind.(*IssuerCall_Unwrap); ok {
@@ -339,6 +349,10 @@ type IssuerCall_ReportPosition struct {
 	ReportPosition *WalPosition `protobuf:"bytes,6,opt,name=report_position,json=reportPosition,proto3,oneof"`
 }
 
+type IssuerCall_UnwrapStored struct {
+	UnwrapStored string `protobuf:"bytes,20,opt,name=unwrap_stored,json=unwrapStored,proto3,oneof"` // A namespace. The result is a DataKeySet.
+}
+
 type IssuerCall_Unwrap struct {
 	Unwrap *UnwrapCall `protobuf:"bytes,7,opt,name=unwrap,proto3,oneof"`
 }
@@ -368,6 +382,8 @@ func (*IssuerCall_CertifyChannelKey) isIssuerCall_Kind() {}
 func (*IssuerCall_CertifySigningKey) isIssuerCall_Kind() {}
 
 func (*IssuerCall_ReportPosition) isIssuerCall_Kind() {}
+
+func (*IssuerCall_UnwrapStored) isIssuerCall_Kind() {}
 
 func (*IssuerCall_Unwrap) isIssuerCall_Kind() {}
 
@@ -763,6 +779,7 @@ type IssuerResult struct {
 	//	*IssuerResult_Chain
 	//	*IssuerResult_Position
 	//	*IssuerResult_DataKey
+	//	*IssuerResult_DataKeys
 	Kind          isIssuerResult_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -850,6 +867,15 @@ func (x *IssuerResult) GetDataKey() []byte {
 	return nil
 }
 
+func (x *IssuerResult) GetDataKeys() *DataKeySet {
+	if x != nil {
+		if x, ok := x.Kind.(*IssuerResult_DataKeys); ok {
+			return x.DataKeys
+		}
+	}
+	return nil
+}
+
 type isIssuerResult_Kind interface {
 	isIssuerResult_Kind()
 }
@@ -874,6 +900,10 @@ type IssuerResult_DataKey struct {
 	DataKey []byte `protobuf:"bytes,5,opt,name=data_key,json=dataKey,proto3,oneof"`
 }
 
+type IssuerResult_DataKeys struct {
+	DataKeys *DataKeySet `protobuf:"bytes,20,opt,name=data_keys,json=dataKeys,proto3,oneof"`
+}
+
 func (*IssuerResult_Failure) isIssuerResult_Kind() {}
 
 func (*IssuerResult_Token) isIssuerResult_Kind() {}
@@ -883,6 +913,52 @@ func (*IssuerResult_Chain) isIssuerResult_Kind() {}
 func (*IssuerResult_Position) isIssuerResult_Kind() {}
 
 func (*IssuerResult_DataKey) isIssuerResult_Kind() {}
+
+func (*IssuerResult_DataKeys) isIssuerResult_Kind() {}
+
+type DataKeySet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*DataKeySet_Entry    `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DataKeySet) Reset() {
+	*x = DataKeySet{}
+	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DataKeySet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DataKeySet) ProtoMessage() {}
+
+func (x *DataKeySet) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DataKeySet.ProtoReflect.Descriptor instead.
+func (*DataKeySet) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DataKeySet) GetEntries() []*DataKeySet_Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
 
 // IssuerResponse holds a failure, or one result for each entry of the call.
 type IssuerResponse struct {
@@ -896,7 +972,7 @@ type IssuerResponse struct {
 
 func (x *IssuerResponse) Reset() {
 	*x = IssuerResponse{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +984,7 @@ func (x *IssuerResponse) String() string {
 func (*IssuerResponse) ProtoMessage() {}
 
 func (x *IssuerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +997,7 @@ func (x *IssuerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerResponse.ProtoReflect.Descriptor instead.
 func (*IssuerResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IssuerResponse) GetFailure() *IssuerFailure {
@@ -955,7 +1031,7 @@ type EnrollCall_Entry struct {
 
 func (x *EnrollCall_Entry) Reset() {
 	*x = EnrollCall_Entry{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1043,7 @@ func (x *EnrollCall_Entry) String() string {
 func (*EnrollCall_Entry) ProtoMessage() {}
 
 func (x *EnrollCall_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1083,7 @@ type UnwrapCall_Entry struct {
 
 func (x *UnwrapCall_Entry) Reset() {
 	*x = UnwrapCall_Entry{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[12]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1095,7 @@ func (x *UnwrapCall_Entry) String() string {
 func (*UnwrapCall_Entry) ProtoMessage() {}
 
 func (x *UnwrapCall_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[12]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,6 +1125,58 @@ func (x *UnwrapCall_Entry) GetVersion() uint64 {
 	return 0
 }
 
+type DataKeySet_Entry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	DataKey       []byte                 `protobuf:"bytes,2,opt,name=data_key,json=dataKey,proto3" json:"data_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DataKeySet_Entry) Reset() {
+	*x = DataKeySet_Entry{}
+	mi := &file_heptad_v1_issuer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DataKeySet_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DataKeySet_Entry) ProtoMessage() {}
+
+func (x *DataKeySet_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_issuer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DataKeySet_Entry.ProtoReflect.Descriptor instead.
+func (*DataKeySet_Entry) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *DataKeySet_Entry) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *DataKeySet_Entry) GetDataKey() []byte {
+	if x != nil {
+		return x.DataKey
+	}
+	return nil
+}
+
 var File_heptad_v1_issuer_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_issuer_proto_rawDesc = "" +
@@ -1060,7 +1188,7 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\fcaller_chain\x18\x03 \x01(\v2\x1b.heptad.v1.CertificateChainR\vcallerChain\x12)\n" +
 	"\x10caller_signature\x18\x04 \x01(\fR\x0fcallerSignature\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\fR\tclusterId\"\x84\x05\n" +
+	"cluster_id\x18\x05 \x01(\fR\tclusterId\"\xab\x05\n" +
 	"\n" +
 	"IssuerCall\x12B\n" +
 	"\rcreate_tokens\x18\x01 \x01(\v2\x1b.heptad.v1.CreateTokensCallH\x00R\fcreateTokens\x12/\n" +
@@ -1068,7 +1196,8 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\x05renew\x18\x03 \x01(\v2\x1d.heptad.v1.CertificateRequestH\x00R\x05renew\x12O\n" +
 	"\x13certify_channel_key\x18\x04 \x01(\v2\x1d.heptad.v1.CertificateRequestH\x00R\x11certifyChannelKey\x12O\n" +
 	"\x13certify_signing_key\x18\x05 \x01(\v2\x1d.heptad.v1.CertificateRequestH\x00R\x11certifySigningKey\x12A\n" +
-	"\x0freport_position\x18\x06 \x01(\v2\x16.heptad.v1.WalPositionH\x00R\x0ereportPosition\x12/\n" +
+	"\x0freport_position\x18\x06 \x01(\v2\x16.heptad.v1.WalPositionH\x00R\x0ereportPosition\x12%\n" +
+	"\runwrap_stored\x18\x14 \x01(\tH\x00R\funwrapStored\x12/\n" +
 	"\x06unwrap\x18\a \x01(\v2\x15.heptad.v1.UnwrapCallH\x00R\x06unwrap\x12,\n" +
 	"\x05login\x18\b \x01(\v2\x14.heptad.v1.LoginCallH\x00R\x05login\x122\n" +
 	"\x14confirm_wrapping_key\x18\t \x01(\fH\x00R\x12confirmWrappingKey\x12J\n" +
@@ -1116,14 +1245,21 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\x12REASON_UNAVAILABLE\x10\x04\x12\x17\n" +
 	"\x13REASON_INVALID_WRAP\x10\x05\x12\x18\n" +
 	"\x14REASON_UNKNOWN_TOKEN\x10\x06\x12\x18\n" +
-	"\x14REASON_WRONG_CLUSTER\x10\a\"\xec\x01\n" +
+	"\x14REASON_WRONG_CLUSTER\x10\a\"\xa2\x02\n" +
 	"\fIssuerResult\x124\n" +
 	"\afailure\x18\x01 \x01(\v2\x18.heptad.v1.IssuerFailureH\x00R\afailure\x12\x16\n" +
 	"\x05token\x18\x02 \x01(\tH\x00R\x05token\x123\n" +
 	"\x05chain\x18\x03 \x01(\v2\x1b.heptad.v1.CertificateChainH\x00R\x05chain\x124\n" +
 	"\bposition\x18\x04 \x01(\v2\x16.heptad.v1.WalPositionH\x00R\bposition\x12\x1b\n" +
-	"\bdata_key\x18\x05 \x01(\fH\x00R\adataKeyB\x06\n" +
-	"\x04kind\"\x96\x01\n" +
+	"\bdata_key\x18\x05 \x01(\fH\x00R\adataKey\x124\n" +
+	"\tdata_keys\x18\x14 \x01(\v2\x15.heptad.v1.DataKeySetH\x00R\bdataKeysB\x06\n" +
+	"\x04kind\"\x81\x01\n" +
+	"\n" +
+	"DataKeySet\x125\n" +
+	"\aentries\x18\x01 \x03(\v2\x1b.heptad.v1.DataKeySet.EntryR\aentries\x1a<\n" +
+	"\x05Entry\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
+	"\bdata_key\x18\x02 \x01(\fR\adataKey\"\x96\x01\n" +
 	"\x0eIssuerResponse\x122\n" +
 	"\afailure\x18\x01 \x01(\v2\x18.heptad.v1.IssuerFailureR\afailure\x121\n" +
 	"\aresults\x18\x02 \x03(\v2\x17.heptad.v1.IssuerResultR\aresults\x12\x1d\n" +
@@ -1143,7 +1279,7 @@ func file_heptad_v1_issuer_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_issuer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_heptad_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_heptad_v1_issuer_proto_goTypes = []any{
 	(IssuerFailure_Reason)(0),  // 0: heptad.v1.IssuerFailure.Reason
 	(*IssuerRequest)(nil),      // 1: heptad.v1.IssuerRequest
@@ -1156,15 +1292,17 @@ var file_heptad_v1_issuer_proto_goTypes = []any{
 	(*UnwrapCall)(nil),         // 8: heptad.v1.UnwrapCall
 	(*IssuerFailure)(nil),      // 9: heptad.v1.IssuerFailure
 	(*IssuerResult)(nil),       // 10: heptad.v1.IssuerResult
-	(*IssuerResponse)(nil),     // 11: heptad.v1.IssuerResponse
-	(*EnrollCall_Entry)(nil),   // 12: heptad.v1.EnrollCall.Entry
-	(*UnwrapCall_Entry)(nil),   // 13: heptad.v1.UnwrapCall.Entry
-	(*CertificateChain)(nil),   // 14: heptad.v1.CertificateChain
-	(*JournalEntry)(nil),       // 15: heptad.v1.JournalEntry
-	(*EpochClaim)(nil),         // 16: heptad.v1.EpochClaim
+	(*DataKeySet)(nil),         // 11: heptad.v1.DataKeySet
+	(*IssuerResponse)(nil),     // 12: heptad.v1.IssuerResponse
+	(*EnrollCall_Entry)(nil),   // 13: heptad.v1.EnrollCall.Entry
+	(*UnwrapCall_Entry)(nil),   // 14: heptad.v1.UnwrapCall.Entry
+	(*DataKeySet_Entry)(nil),   // 15: heptad.v1.DataKeySet.Entry
+	(*CertificateChain)(nil),   // 16: heptad.v1.CertificateChain
+	(*JournalEntry)(nil),       // 17: heptad.v1.JournalEntry
+	(*EpochClaim)(nil),         // 18: heptad.v1.EpochClaim
 }
 var file_heptad_v1_issuer_proto_depIdxs = []int32{
-	14, // 0: heptad.v1.IssuerRequest.caller_chain:type_name -> heptad.v1.CertificateChain
+	16, // 0: heptad.v1.IssuerRequest.caller_chain:type_name -> heptad.v1.CertificateChain
 	4,  // 1: heptad.v1.IssuerCall.create_tokens:type_name -> heptad.v1.CreateTokensCall
 	5,  // 2: heptad.v1.IssuerCall.enroll:type_name -> heptad.v1.EnrollCall
 	3,  // 3: heptad.v1.IssuerCall.renew:type_name -> heptad.v1.CertificateRequest
@@ -1173,23 +1311,25 @@ var file_heptad_v1_issuer_proto_depIdxs = []int32{
 	7,  // 6: heptad.v1.IssuerCall.report_position:type_name -> heptad.v1.WalPosition
 	8,  // 7: heptad.v1.IssuerCall.unwrap:type_name -> heptad.v1.UnwrapCall
 	6,  // 8: heptad.v1.IssuerCall.login:type_name -> heptad.v1.LoginCall
-	15, // 9: heptad.v1.IssuerCall.journal_withdrawals:type_name -> heptad.v1.JournalEntry
-	16, // 10: heptad.v1.CertificateRequest.epoch_claim:type_name -> heptad.v1.EpochClaim
-	12, // 11: heptad.v1.EnrollCall.entries:type_name -> heptad.v1.EnrollCall.Entry
+	17, // 9: heptad.v1.IssuerCall.journal_withdrawals:type_name -> heptad.v1.JournalEntry
+	18, // 10: heptad.v1.CertificateRequest.epoch_claim:type_name -> heptad.v1.EpochClaim
+	13, // 11: heptad.v1.EnrollCall.entries:type_name -> heptad.v1.EnrollCall.Entry
 	3,  // 12: heptad.v1.LoginCall.request:type_name -> heptad.v1.CertificateRequest
-	13, // 13: heptad.v1.UnwrapCall.entries:type_name -> heptad.v1.UnwrapCall.Entry
+	14, // 13: heptad.v1.UnwrapCall.entries:type_name -> heptad.v1.UnwrapCall.Entry
 	0,  // 14: heptad.v1.IssuerFailure.reason:type_name -> heptad.v1.IssuerFailure.Reason
 	9,  // 15: heptad.v1.IssuerResult.failure:type_name -> heptad.v1.IssuerFailure
-	14, // 16: heptad.v1.IssuerResult.chain:type_name -> heptad.v1.CertificateChain
+	16, // 16: heptad.v1.IssuerResult.chain:type_name -> heptad.v1.CertificateChain
 	7,  // 17: heptad.v1.IssuerResult.position:type_name -> heptad.v1.WalPosition
-	9,  // 18: heptad.v1.IssuerResponse.failure:type_name -> heptad.v1.IssuerFailure
-	10, // 19: heptad.v1.IssuerResponse.results:type_name -> heptad.v1.IssuerResult
-	3,  // 20: heptad.v1.EnrollCall.Entry.request:type_name -> heptad.v1.CertificateRequest
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	11, // 18: heptad.v1.IssuerResult.data_keys:type_name -> heptad.v1.DataKeySet
+	15, // 19: heptad.v1.DataKeySet.entries:type_name -> heptad.v1.DataKeySet.Entry
+	9,  // 20: heptad.v1.IssuerResponse.failure:type_name -> heptad.v1.IssuerFailure
+	10, // 21: heptad.v1.IssuerResponse.results:type_name -> heptad.v1.IssuerResult
+	3,  // 22: heptad.v1.EnrollCall.Entry.request:type_name -> heptad.v1.CertificateRequest
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_issuer_proto_init() }
@@ -1206,6 +1346,7 @@ func file_heptad_v1_issuer_proto_init() {
 		(*IssuerCall_CertifyChannelKey)(nil),
 		(*IssuerCall_CertifySigningKey)(nil),
 		(*IssuerCall_ReportPosition)(nil),
+		(*IssuerCall_UnwrapStored)(nil),
 		(*IssuerCall_Unwrap)(nil),
 		(*IssuerCall_Login)(nil),
 		(*IssuerCall_ConfirmWrappingKey)(nil),
@@ -1217,6 +1358,7 @@ func file_heptad_v1_issuer_proto_init() {
 		(*IssuerResult_Chain)(nil),
 		(*IssuerResult_Position)(nil),
 		(*IssuerResult_DataKey)(nil),
+		(*IssuerResult_DataKeys)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1224,7 +1366,7 @@ func file_heptad_v1_issuer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_issuer_proto_rawDesc), len(file_heptad_v1_issuer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

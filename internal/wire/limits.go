@@ -106,3 +106,6 @@ const (
 	// MaxQueryResultBytes bounds an encoded QueryResult. It holds 4 MiB of values, with their encryption and versions.
 	MaxQueryResultBytes = 4<<20 + MaxMultiGetCount<<10
 )
+
+// MaxStoredDataKeyCount bounds QueryResult.StoredDataKeys.
+const MaxStoredDataKeyCount = 8

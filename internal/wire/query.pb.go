@@ -576,6 +576,7 @@ type QueryResult struct {
 	Quota              *QuotaStatus           `protobuf:"bytes,40,opt,name=quota,proto3" json:"quota,omitempty"`
 	Audit              *AuditAnchor           `protobuf:"bytes,41,opt,name=audit,proto3" json:"audit,omitempty"`
 	RevocationSequence uint64                 `protobuf:"varint,16,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"` // For admission, on request. It rises with each revocation and new root of the reader's company.
+	StoredDataKeys     []*WrappedDataKey      `protobuf:"bytes,95,rep,name=stored_data_keys,json=storedDataKeys,proto3" json:"stored_data_keys,omitempty"`            // Up to MaxStoredDataKeyCount: the oldest versions, and the current one.
 	WrapDigests        [][]byte               `protobuf:"bytes,17,rep,name=wrap_digests,json=wrapDigests,proto3" json:"wrap_digests,omitempty"`                       // In query order; empty for a version without a wrap.
 	DataKeyVersions    []uint64               `protobuf:"varint,50,rep,packed,name=data_key_versions,json=dataKeyVersions,proto3" json:"data_key_versions,omitempty"` // Ascending. A page of MaxPageCount may have a successor.
 	Workloads          []*Workload            `protobuf:"bytes,42,rep,name=workloads,proto3" json:"workloads,omitempty"`                                              // With list, of which only next_after is set.
@@ -752,6 +753,13 @@ func (x *QueryResult) GetRevocationSequence() uint64 {
 		return x.RevocationSequence
 	}
 	return 0
+}
+
+func (x *QueryResult) GetStoredDataKeys() []*WrappedDataKey {
+	if x != nil {
+		return x.StoredDataKeys
+	}
+	return nil
 }
 
 func (x *QueryResult) GetWrapDigests() [][]byte {
@@ -1979,11 +1987,12 @@ func (x *DataKeyStatus) GetIsStale() bool {
 // CommitmentsQuery reads the commitments of 1 to MaxPageCount data keys. Entry i of each list names one.
 // It has the limit on namespaces of MultiGetQuery.
 type CommitmentsQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespaces    []string               `protobuf:"bytes,1,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
-	Versions      []uint64               `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Namespaces      []string               `protobuf:"bytes,1,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
+	Versions        []uint64               `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	StoredNamespace string                 `protobuf:"bytes,3,opt,name=stored_namespace,json=storedNamespace,proto3" json:"stored_namespace,omitempty"` // In place of the others. The result has stored_data_keys, without wraps.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitmentsQuery) Reset() {
@@ -2028,6 +2037,13 @@ func (x *CommitmentsQuery) GetVersions() []uint64 {
 		return x.Versions
 	}
 	return nil
+}
+
+func (x *CommitmentsQuery) GetStoredNamespace() string {
+	if x != nil {
+		return x.StoredNamespace
+	}
+	return ""
 }
 
 // DataKeyListQuery reads one page of the stored versions of a namespace's data key. The owner's issuer may send it too.
@@ -2500,13 +2516,14 @@ func (x *Subject) GetRootSigned() *RootSigned {
 // and has read or write access. With is_recovery the reader is instead an operator of the owner, and
 // subject is ignored. Without a subject, an issuer reads the wraps of its own company's namespaces.
 type WrapsQuery struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Namespace      string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	DataKeyVersion uint64                 `protobuf:"varint,2,opt,name=data_key_version,json=dataKeyVersion,proto3" json:"data_key_version,omitempty"` // 0 selects the current version.
-	Subject        *Subject               `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
-	IsRecovery     bool                   `protobuf:"varint,4,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Namespace             string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	DataKeyVersion        uint64                 `protobuf:"varint,2,opt,name=data_key_version,json=dataKeyVersion,proto3" json:"data_key_version,omitempty"` // 0 selects the current version.
+	Subject               *Subject               `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	IsRecovery            bool                   `protobuf:"varint,4,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	SelectsStoredVersions bool                   `protobuf:"varint,5,opt,name=selects_stored_versions,json=selectsStoredVersions,proto3" json:"selects_stored_versions,omitempty"` // In place of data_key_version. The result has stored_data_keys.
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *WrapsQuery) Reset() {
@@ -2563,6 +2580,13 @@ func (x *WrapsQuery) GetSubject() *Subject {
 func (x *WrapsQuery) GetIsRecovery() bool {
 	if x != nil {
 		return x.IsRecovery
+	}
+	return false
+}
+
+func (x *WrapsQuery) GetSelectsStoredVersions() bool {
+	if x != nil {
+		return x.SelectsStoredVersions
 	}
 	return false
 }
@@ -3250,7 +3274,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\bLogPoint\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x1b\n" +
-	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\"\xea\b\n" +
+	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\"\xaf\t\n" +
 	"\vQueryResult\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.heptad.v1.KeyValueR\x05value\x12+\n" +
@@ -3274,7 +3298,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\rwatch_results\x18\x14 \x03(\fR\fwatchResults\x12,\n" +
 	"\x05quota\x18( \x01(\v2\x16.heptad.v1.QuotaStatusR\x05quota\x12,\n" +
 	"\x05audit\x18) \x01(\v2\x16.heptad.v1.AuditAnchorR\x05audit\x12/\n" +
-	"\x13revocation_sequence\x18\x10 \x01(\x04R\x12revocationSequence\x12!\n" +
+	"\x13revocation_sequence\x18\x10 \x01(\x04R\x12revocationSequence\x12C\n" +
+	"\x10stored_data_keys\x18_ \x03(\v2\x19.heptad.v1.WrappedDataKeyR\x0estoredDataKeys\x12!\n" +
 	"\fwrap_digests\x18\x11 \x03(\fR\vwrapDigests\x12*\n" +
 	"\x11data_key_versions\x182 \x03(\x04R\x0fdataKeyVersions\x121\n" +
 	"\tworkloads\x18* \x03(\v2\x13.heptad.v1.WorkloadR\tworkloads\x120\n" +
@@ -3383,12 +3408,13 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x02 \x01(\fR\n" +
 	"commitment\x12\x19\n" +
-	"\bis_stale\x18\x03 \x01(\bR\aisStale\"N\n" +
+	"\bis_stale\x18\x03 \x01(\bR\aisStale\"y\n" +
 	"\x10CommitmentsQuery\x12\x1e\n" +
 	"\n" +
 	"namespaces\x18\x01 \x03(\tR\n" +
 	"namespaces\x12\x1a\n" +
-	"\bversions\x18\x02 \x03(\x04R\bversions\"U\n" +
+	"\bversions\x18\x02 \x03(\x04R\bversions\x12)\n" +
+	"\x10stored_namespace\x18\x03 \x01(\tR\x0fstoredNamespace\"U\n" +
 	"\x10DataKeyListQuery\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12#\n" +
 	"\rafter_version\x18\x02 \x01(\x04R\fafterVersion\"f\n" +
@@ -3428,14 +3454,15 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x0efirst_issued_s\x18\n" +
 	" \x01(\x03R\ffirstIssuedS\x126\n" +
 	"\vroot_signed\x18Q \x01(\v2\x15.heptad.v1.RootSignedR\n" +
-	"rootSigned\"\xa3\x01\n" +
+	"rootSigned\"\xdb\x01\n" +
 	"\n" +
 	"WrapsQuery\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12(\n" +
 	"\x10data_key_version\x18\x02 \x01(\x04R\x0edataKeyVersion\x12,\n" +
 	"\asubject\x18\x03 \x01(\v2\x12.heptad.v1.SubjectR\asubject\x12\x1f\n" +
 	"\vis_recovery\x18\x04 \x01(\bR\n" +
-	"isRecovery\"i\n" +
+	"isRecovery\x126\n" +
+	"\x17selects_stored_versions\x18\x05 \x01(\bR\x15selectsStoredVersions\"i\n" +
 	"\x0eWrappedDataKey\x12-\n" +
 	"\bdata_key\x18\x01 \x01(\v2\x12.heptad.v1.DataKeyR\adataKey\x12(\n" +
 	"\x05wraps\x18\x02 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\"~\n" +
@@ -3600,35 +3627,36 @@ var file_heptad_v1_query_proto_depIdxs = []int32{
 	2,  // 34: heptad.v1.QueryResult.head:type_name -> heptad.v1.LogPoint
 	45, // 35: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
 	46, // 36: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
-	40, // 37: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
-	47, // 38: heptad.v1.QueryResult.hold_list:type_name -> heptad.v1.HoldList
-	5,  // 39: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
-	44, // 40: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
-	7,  // 41: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
-	48, // 42: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	48, // 43: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	7,  // 44: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
-	15, // 45: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
-	0,  // 46: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
-	15, // 47: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
-	49, // 48: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
-	19, // 49: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	50, // 50: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
-	24, // 51: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
-	51, // 52: heptad.v1.Subject.root_signed:type_name -> heptad.v1.RootSigned
-	27, // 53: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
-	25, // 54: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
-	52, // 55: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	27, // 56: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
-	33, // 57: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
-	53, // 58: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
-	37, // 59: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
-	54, // 60: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	29, // 37: heptad.v1.QueryResult.stored_data_keys:type_name -> heptad.v1.WrappedDataKey
+	40, // 38: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
+	47, // 39: heptad.v1.QueryResult.hold_list:type_name -> heptad.v1.HoldList
+	5,  // 40: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
+	44, // 41: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
+	7,  // 42: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
+	48, // 43: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	48, // 44: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	7,  // 45: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
+	15, // 46: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
+	0,  // 47: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
+	15, // 48: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
+	49, // 49: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
+	19, // 50: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	50, // 51: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
+	24, // 52: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
+	51, // 53: heptad.v1.Subject.root_signed:type_name -> heptad.v1.RootSigned
+	27, // 54: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
+	25, // 55: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
+	52, // 56: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	27, // 57: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
+	33, // 58: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
+	53, // 59: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
+	37, // 60: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
+	54, // 61: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_query_proto_init() }

@@ -306,6 +306,13 @@ func (m *QueryResult) CloneVT() *QueryResult {
 		}
 		r.WatchResults = tmpContainer
 	}
+	if rhs := m.StoredDataKeys; rhs != nil {
+		tmpContainer := make([]*WrappedDataKey, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.StoredDataKeys = tmpContainer
+	}
 	if rhs := m.WrapDigests; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -736,6 +743,7 @@ func (m *CommitmentsQuery) CloneVT() *CommitmentsQuery {
 		return (*CommitmentsQuery)(nil)
 	}
 	r := new(CommitmentsQuery)
+	r.StoredNamespace = m.StoredNamespace
 	if rhs := m.Namespaces; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -944,6 +952,7 @@ func (m *WrapsQuery) CloneVT() *WrapsQuery {
 	r.DataKeyVersion = m.DataKeyVersion
 	r.Subject = m.Subject.CloneVT()
 	r.IsRecovery = m.IsRecovery
+	r.SelectsStoredVersions = m.SelectsStoredVersions
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1931,6 +1940,23 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 	if !this.HoldList.EqualVT(that.HoldList) {
 		return false
 	}
+	if len(this.StoredDataKeys) != len(that.StoredDataKeys) {
+		return false
+	}
+	for i, vx := range this.StoredDataKeys {
+		vy := that.StoredDataKeys[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &WrappedDataKey{}
+			}
+			if q == nil {
+				q = &WrappedDataKey{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2511,6 +2537,9 @@ func (this *CommitmentsQuery) EqualVT(that *CommitmentsQuery) bool {
 			return false
 		}
 	}
+	if this.StoredNamespace != that.StoredNamespace {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2773,6 +2802,9 @@ func (this *WrapsQuery) EqualVT(that *WrapsQuery) bool {
 		return false
 	}
 	if this.IsRecovery != that.IsRecovery {
+		return false
+	}
+	if this.SelectsStoredVersions != that.SelectsStoredVersions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3658,6 +3690,20 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.StoredDataKeys) > 0 {
+		for iNdEx := len(m.StoredDataKeys) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.StoredDataKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xfa
+		}
 	}
 	if m.HoldList != nil {
 		size, err := m.HoldList.MarshalToSizedBufferVT(dAtA[:i])
@@ -4988,6 +5034,13 @@ func (m *CommitmentsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.StoredNamespace) > 0 {
+		i -= len(m.StoredNamespace)
+		copy(dAtA[i:], m.StoredNamespace)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoredNamespace)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.Versions) > 0 {
 		var pksize2 int
 		for _, num := range m.Versions {
@@ -5501,6 +5554,16 @@ func (m *WrapsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SelectsStoredVersions {
+		i--
+		if m.SelectsStoredVersions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsRecovery {
 		i--
@@ -6557,6 +6620,12 @@ func (m *QueryResult) SizeVT() (n int) {
 		l = m.HoldList.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.StoredDataKeys) > 0 {
+		for _, e := range m.StoredDataKeys {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7000,6 +7069,10 @@ func (m *CommitmentsQuery) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	l = len(m.StoredNamespace)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7200,6 +7273,9 @@ func (m *WrapsQuery) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsRecovery {
+		n += 2
+	}
+	if m.SelectsStoredVersions {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9341,6 +9417,40 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				m.HoldList = &HoldList{}
 			}
 			if err := m.HoldList.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 95:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredDataKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoredDataKeys = append(m.StoredDataKeys, &WrappedDataKey{})
+			if err := m.StoredDataKeys[len(m.StoredDataKeys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -12108,6 +12218,38 @@ func (m *CommitmentsQuery) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Versions", wireType)
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredNamespace", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoredNamespace = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13433,6 +13575,26 @@ func (m *WrapsQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRecovery = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SelectsStoredVersions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SelectsStoredVersions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16675,6 +16837,40 @@ func (m *QueryResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 95:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredDataKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoredDataKeys = append(m.StoredDataKeys, &WrappedDataKey{})
+			if err := m.StoredDataKeys[len(m.StoredDataKeys)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19470,6 +19666,42 @@ func (m *CommitmentsQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Versions", wireType)
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredNamespace", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.StoredNamespace = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20825,6 +21057,26 @@ func (m *WrapsQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRecovery = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SelectsStoredVersions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SelectsStoredVersions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -88,6 +88,8 @@ func (c *call) dispatch(ctx context.Context, frame []byte) ([]*wire.IssuerResult
 		return c.unwrapDataKeys(ctx, kind.Unwrap.GetEntries())
 	case *wire.IssuerCall_JournalWithdrawals:
 		return c.journalWithdrawals(ctx, kind.JournalWithdrawals)
+	case *wire.IssuerCall_UnwrapStored:
+		return c.unwrapStoredKeys(ctx, kind.UnwrapStored)
 	case *wire.IssuerCall_ConfirmWrappingKey:
 		return c.confirmWrappingKey(kind.ConfirmWrappingKey)
 	default:

@@ -138,3 +138,13 @@ func TestPositionQueryAddsUpIssuersThatAnswerInTurn(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 	require.EqualValues(t, 10, position.RecordIndex)
 }
+
+func TestCallsPreferTheFirstListedIssuer(t *testing.T) {
+	first := newFixture(t)
+	second := first.startSecondIssuer()
+	second.setClusterCode(wire.Code_CODE_DENIED)
+	for range 12 {
+		_, err := first.newListCaller(second.settings.ListenAddress).UnwrapStoredKeys(t.Context(), first.operator, "org1/default")
+		require.NoError(t, err)
+	}
+}

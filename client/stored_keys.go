@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/network/connpool"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
+	"github.com/rivenmoor/heptad/internal/protocol/envelope"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// A client's first read in a namespace fetches its data keys meanwhile, which saves a round trip to the quorum.
+// Nothing depends on that: a read whose key is still missing afterwards asks for that version, and reports any error.
+const (
+	// maxPrefetchCount leaves one of the connections to an issuer for other calls.
+	maxPrefetchCount = 3
+	// After a failure, a session starts no prefetch for prefetchBackoff, so its denied reads do not load the issuer.
+	prefetchBackoff = time.Minute
+)
+
+// prefetch is one in progress.
+type prefetch struct {
+	session *Session
+	done    chan struct{}
+}
+
+// prefetchDataKeys returns at once.
+func (s *Session) prefetchDataKeys(ctx context.Context, namespace string) {
+	if last := s.prefetchFailureTime.Load(); last != nil && time.Since(*last) < prefetchBackoff {
+		return
+	}
+	cache := s.client.dataKeys
+	if !cache.startPrefetch(namespace, s) {
+		return
+	}
+	go func() {
+		defer cache.endPrefetch(namespace)
+		if s.fetchStoredKeys(ctx, namespace) != nil {
+			s.prefetchFailureTime.Store(new(time.Now()))
+		}
+	}()
+}
+
+// fetchStoredKeys caches only keys that match their commitments in the log, like unwrapCommittedKeys.
+func (s *Session) fetchStoredKeys(ctx context.Context, namespace string) error {
+	if err := s.replicas.CheckOpen(); err != nil {
+		return err
+	}
+	var keys map[uint64]envelope.DataKey
+	var issuerErr error
+	var issuerCall sync.WaitGroup
+	issuerCall.Go(func() { keys, issuerErr = s.issuer.UnwrapStoredKeys(ctx, s.replicas.GetCredential(), namespace) })
+	query := &wire.CommitmentsQuery{StoredNamespace: namespace}
+	answer, err := s.read(ctx, namespace, &wire.Query{Kind: &wire.Query_Commitments{Commitments: query}})
+	issuerCall.Wait()
+	if err != nil {
+		return err
+	}
+	for _, stored := range answer.Result.StoredDataKeys {
+		name := issuerapi.DataKeyName{Namespace: namespace, Version: stored.GetDataKey().GetVersion()}
+		id, err := buildDataKeyID(answer.Result.OriginClusterId, name)
+		if err != nil {
+			return err
+		}
+		if key, isPresent := keys[name.Version]; isPresent && envelope.CheckCommitment(id, key, stored.DataKey.GetCommitment()) == nil {
+			s.client.dataKeys.addEntry(name, cachedKey{key: key})
+		}
+	}
+	return issuerErr
+}
+
+// startPrefetch reports whether the caller must fetch the namespace's keys, and then call endPrefetch.
+func (c *dataKeyCache) startPrefetch(namespace string, session *Session) bool {
+	c.mutex.RLock()
+	isKnown := c.knownNamespaces[namespace]
+	c.mutex.RUnlock()
+	if isKnown {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.knownNamespaces[namespace] || c.prefetches[namespace] != nil || len(c.prefetches) == maxPrefetchCount {
+		return false
+	}
+	c.markNamespace(namespace)
+	c.prefetches[namespace] = &prefetch{session: session, done: make(chan struct{})}
+	return true
+}
+
+func (c *dataKeyCache) endPrefetch(namespace string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	close(c.prefetches[namespace].done)
+	delete(c.prefetches, namespace)
+}
+
+// markNamespace requires c.mutex.
+func (c *dataKeyCache) markNamespace(namespace string) {
+	if !c.knownNamespaces[namespace] {
+		evictIfFull(c.knownNamespaces)
+		c.knownNamespaces[namespace] = true
+	}
+}
+
+// waitForPrefetch waits for the end of the session's own prefetch, since a second call would only load a slow issuer further.
+func (c *dataKeyCache) waitForPrefetch(ctx context.Context, namespace string, session *Session) error {
+	c.mutex.RLock()
+	running := c.prefetches[namespace]
+	c.mutex.RUnlock()
+	switch {
+	case running == nil:
+	case running.session != session:
+		waitForFetch(ctx, running.done)
+	default:
+		select {
+		case <-running.done:
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w: %w", ErrDataKey, connpool.DescribeContextEnd(ctx), issuerapi.ErrUnavailable)
+		}
+	}
+	return nil
+}

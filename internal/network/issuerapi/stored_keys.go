@@ -1,0 +1,31 @@
+package issuerapi
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/rivenmoor/heptad/internal/protocol/envelope"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// UnwrapStoredKeys is UnwrapDataKeys for a caller that does not yet know which version it needs. It returns up to
+// wire.MaxStoredDataKeyCount keys of a namespace, by version.
+func (c *Caller) UnwrapStoredKeys(
+	ctx context.Context, credential membership.Credential, namespace string,
+) (map[uint64]envelope.DataKey, error) {
+	results, err := c.callAnyIssuer(ctx, pendingCall{credential: &credential, resultCount: 1, buildMessage: func(Channel) *wire.IssuerCall {
+		return &wire.IssuerCall{Kind: &wire.IssuerCall_UnwrapStored{UnwrapStored: namespace}}
+	}})
+	if err != nil {
+		return nil, err
+	}
+	keys := map[uint64]envelope.DataKey{}
+	for _, entry := range results[0].GetDataKeys().GetEntries() {
+		if size := len(entry.GetDataKey()); size != envelope.DataKeySize {
+			return nil, fmt.Errorf("%w: data key has %d bytes, expected %d", ErrUnavailable, size, envelope.DataKeySize)
+		}
+		keys[entry.Version] = envelope.DataKey(entry.DataKey)
+	}
+	return keys, nil
+}
