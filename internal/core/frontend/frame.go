@@ -194,7 +194,7 @@ func (j *frameJob) takeUse() bool {
 		}
 		record.readsDigest = j.readsDigest
 	}
-	if j.hasUse = j.readsDigest == record.readsDigest && record.useCount < wire.MaxFrameUseCount; j.hasUse {
+	if j.hasUse = record.useCount < wire.MaxFrameUseCount && j.readsDigest == record.readsDigest; j.hasUse {
 		record.useCount++
 		j.plansUpdates = record.useCount == 1 && j.frame.AcceptsUpdates && !j.frame.IsBulk()
 		record.lastUseTimeNs = max(record.lastUseTimeNs, j.arrivalTime.UnixNano())

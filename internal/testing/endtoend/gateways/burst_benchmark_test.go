@@ -152,6 +152,7 @@ func measureLogins(b *testing.B, concurrency int) {
 		return map[string]float64{
 			"replica-B/host":   readLiveHeapBytes(b, "replica", observed.MetricsAddress),
 			"gateway-B/host":   readLiveHeapBytes(b, "gateway", gateway.PprofAddress),
+			"handshakes/host":  float64(cluster.GetStatus().Members[observed.Index].HandshakeCount),
 			"replica-fds/host": float64(monitor.SampleResources(observed.Replica.GetPID(), "").FileDescriptorCount),
 		}
 	}
