@@ -15,6 +15,9 @@ import (
 // It is part of the replicated rules.
 const maxChangeEntryBytes = 256 << 10
 
+// AllNamespaces is the entry of Execution.AccessScopes for a change that may concern any namespace.
+const AllNamespaces = ""
+
 // ChangedKey names a key and a block that changed it.
 type ChangedKey struct {
 	Key      string

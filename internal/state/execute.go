@@ -45,6 +45,8 @@ type Execution struct {
 	HasAdmissionChanged bool
 	// ChangedKeys lists the block's entries in the change log, for hints to watchers (R6).
 	ChangedKeys []ChangedKey
+	// AccessScopes lists the namespaces whose readers the block may have changed. It may include AllNamespaces.
+	AccessScopes []string
 	// AuditBatches holds the entries that the block appended to audit chains.
 	AuditBatches []audit.Batch
 }
@@ -68,6 +70,7 @@ type executor struct {
 
 	latestDeadline       int64
 	hasAdmissionChanged  bool
+	accessScopes         []string
 	accounts             []*companyAccount
 	auditChains          []*auditChain
 	expectedChainLength  int
@@ -188,7 +191,9 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	}
 
 	execution := &Execution{Head: head, Results: results, HasAdmissionChanged: e.hasAdmissionChanged, ChangedKeys: e.getChangedKeys()}
-	execution.AuditBatches = auditBatches
+	if execution.AuditBatches, execution.AccessScopes = auditBatches, e.accessScopes; e.hasAdmissionChanged {
+		execution.AccessScopes = []string{AllNamespaces}
+	}
 	if isCheckpoint {
 		execution.Checkpoint, execution.CheckpointRequesters = m.database.Freeze(), e.checkpointRequesters
 	}
@@ -291,4 +296,11 @@ func (e *executor) saveAccessRecord(key []byte, record wire.Encodable) {
 	e.saveRecord(key, record)
 	e.writes.workCount += accessRecordWork
 	e.cache = &accessCache{firstSequence: e.head.Sequence}
+	switch key[0] {
+	case tableSigningKey: // No reader's access depends on it.
+	case tableNamespace:
+		e.accessScopes = append(e.accessScopes, string(key[1:]))
+	default:
+		e.accessScopes = append(e.accessScopes, AllNamespaces)
+	}
 }

@@ -142,6 +142,7 @@ type ClientMessage struct {
 	//	*ClientMessage_Ping
 	//	*ClientMessage_Subscribe
 	//	*ClientMessage_Unsubscribe
+	//	*ClientMessage_WatchCheck
 	//	*ClientMessage_BackupFetch
 	//	*ClientMessage_AuditFetch
 	//	*ClientMessage_IssuerCheck
@@ -266,6 +267,15 @@ func (x *ClientMessage) GetUnsubscribe() uint32 {
 	return 0
 }
 
+func (x *ClientMessage) GetWatchCheck() *WatchCheck {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_WatchCheck); ok {
+			return x.WatchCheck
+		}
+	}
+	return nil
+}
+
 func (x *ClientMessage) GetBackupFetch() *BackupFetch {
 	if x != nil {
 		if x, ok := x.Body.(*ClientMessage_BackupFetch); ok {
@@ -331,6 +341,10 @@ type ClientMessage_Unsubscribe struct {
 	Unsubscribe uint32 `protobuf:"varint,11,opt,name=unsubscribe,proto3,oneof"` // No reply.
 }
 
+type ClientMessage_WatchCheck struct {
+	WatchCheck *WatchCheck `protobuf:"bytes,18,opt,name=watch_check,json=watchCheck,proto3,oneof"` // One watch_status or Refusal.
+}
+
 type ClientMessage_BackupFetch struct {
 	BackupFetch *BackupFetch `protobuf:"bytes,60,opt,name=backup_fetch,json=backupFetch,proto3,oneof"` // One backup_part or Refusal.
 }
@@ -358,6 +372,8 @@ func (*ClientMessage_Ping) isClientMessage_Body() {}
 func (*ClientMessage_Subscribe) isClientMessage_Body() {}
 
 func (*ClientMessage_Unsubscribe) isClientMessage_Body() {}
+
+func (*ClientMessage_WatchCheck) isClientMessage_Body() {}
 
 func (*ClientMessage_BackupFetch) isClientMessage_Body() {}
 
@@ -1216,7 +1232,8 @@ func (x *Subscribe) GetKeyOrPrefix() string {
 type Hints struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Subscriptions []uint32               `protobuf:"varint,1,rep,packed,name=subscriptions,proto3" json:"subscriptions,omitempty"`
-	Sequences     []uint64               `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"` // For each subscription, the last block that changed it.
+	Sequences     []uint64               `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`              // For each subscription, the last block that changed it.
+	IntervalMs    uint32                 `protobuf:"varint,3,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"` // The replica's current interval between hints, which follows its load.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1265,6 +1282,144 @@ func (x *Hints) GetSequences() []uint64 {
 	return nil
 }
 
+func (x *Hints) GetIntervalMs() uint32 {
+	if x != nil {
+		return x.IntervalMs
+	}
+	return 0
+}
+
+// Asks which of the connection's subscriptions may have changed (R6).
+type WatchCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SetDigest     []byte                 `protobuf:"bytes,1,opt,name=set_digest,json=setDigest,proto3" json:"set_digest,omitempty"` // Of the IDs of the subscriptions that the client expects.
+	FromSequence  uint64                 `protobuf:"varint,2,opt,name=from_sequence,json=fromSequence,proto3" json:"from_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchCheck) Reset() {
+	*x = WatchCheck{}
+	mi := &file_heptad_v1_client_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchCheck) ProtoMessage() {}
+
+func (x *WatchCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_client_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchCheck.ProtoReflect.Descriptor instead.
+func (*WatchCheck) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *WatchCheck) GetSetDigest() []byte {
+	if x != nil {
+		return x.SetDigest
+	}
+	return nil
+}
+
+func (x *WatchCheck) GetFromSequence() uint64 {
+	if x != nil {
+		return x.FromSequence
+	}
+	return 0
+}
+
+type WatchStatus struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	EpochDigest []byte                 `protobuf:"bytes,1,opt,name=epoch_digest,json=epochDigest,proto3" json:"epoch_digest,omitempty"`
+	HasEqualSet bool                   `protobuf:"varint,2,opt,name=has_equal_set,json=hasEqualSet,proto3" json:"has_equal_set,omitempty"` // If false, the replica states nothing.
+	// A subscription that is not listed is authorized, and has no change from from_sequence through this block.
+	Sequence      uint64   `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Subscriptions []uint32 `protobuf:"varint,4,rep,packed,name=subscriptions,proto3" json:"subscriptions,omitempty"`
+	// For each listed subscription, a block after which it has no change, or 2^64-1 if it is not authorized.
+	LastChanges   []uint64 `protobuf:"varint,5,rep,packed,name=last_changes,json=lastChanges,proto3" json:"last_changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchStatus) Reset() {
+	*x = WatchStatus{}
+	mi := &file_heptad_v1_client_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchStatus) ProtoMessage() {}
+
+func (x *WatchStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_client_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchStatus.ProtoReflect.Descriptor instead.
+func (*WatchStatus) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *WatchStatus) GetEpochDigest() []byte {
+	if x != nil {
+		return x.EpochDigest
+	}
+	return nil
+}
+
+func (x *WatchStatus) GetHasEqualSet() bool {
+	if x != nil {
+		return x.HasEqualSet
+	}
+	return false
+}
+
+func (x *WatchStatus) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *WatchStatus) GetSubscriptions() []uint32 {
+	if x != nil {
+		return x.Subscriptions
+	}
+	return nil
+}
+
+func (x *WatchStatus) GetLastChanges() []uint64 {
+	if x != nil {
+		return x.LastChanges
+	}
+	return nil
+}
+
 // ReplicaMessage is one frame from a replica to a client.
 type ReplicaMessage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1281,6 +1436,7 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_Pong
 	//	*ReplicaMessage_ResumptionToken
 	//	*ReplicaMessage_Hints
+	//	*ReplicaMessage_WatchStatus
 	//	*ReplicaMessage_ReadUpdate
 	//	*ReplicaMessage_BackupPart
 	//	*ReplicaMessage_AuditPage
@@ -1296,7 +1452,7 @@ type ReplicaMessage struct {
 
 func (x *ReplicaMessage) Reset() {
 	*x = ReplicaMessage{}
-	mi := &file_heptad_v1_client_proto_msgTypes[14]
+	mi := &file_heptad_v1_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1464,7 @@ func (x *ReplicaMessage) String() string {
 func (*ReplicaMessage) ProtoMessage() {}
 
 func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[14]
+	mi := &file_heptad_v1_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1477,7 @@ func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMessage.ProtoReflect.Descriptor instead.
 func (*ReplicaMessage) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaMessage) GetRequestId() uint64 {
@@ -1428,6 +1584,15 @@ func (x *ReplicaMessage) GetHints() *Hints {
 	return nil
 }
 
+func (x *ReplicaMessage) GetWatchStatus() *WatchStatus {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_WatchStatus); ok {
+			return x.WatchStatus
+		}
+	}
+	return nil
+}
+
 func (x *ReplicaMessage) GetReadUpdate() *ReadUpdate {
 	if x != nil {
 		if x, ok := x.Body.(*ReplicaMessage_ReadUpdate); ok {
@@ -1529,6 +1694,10 @@ type ReplicaMessage_Hints struct {
 	Hints *Hints `protobuf:"bytes,10,opt,name=hints,proto3,oneof"`
 }
 
+type ReplicaMessage_WatchStatus struct {
+	WatchStatus *WatchStatus `protobuf:"bytes,18,opt,name=watch_status,json=watchStatus,proto3,oneof"` // A binding and its epoch precede it, as they do a read_reply.
+}
+
 type ReplicaMessage_ReadUpdate struct {
 	ReadUpdate *ReadUpdate `protobuf:"bytes,17,opt,name=read_update,json=readUpdate,proto3,oneof"` // A binding and its epoch precede it, as they do a read_reply.
 }
@@ -1569,6 +1738,8 @@ func (*ReplicaMessage_ResumptionToken) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Hints) isReplicaMessage_Body() {}
 
+func (*ReplicaMessage_WatchStatus) isReplicaMessage_Body() {}
+
 func (*ReplicaMessage_ReadUpdate) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_BackupPart) isReplicaMessage_Body() {}
@@ -1592,7 +1763,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_heptad_v1_client_proto_msgTypes[15]
+	mi := &file_heptad_v1_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1775,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[15]
+	mi := &file_heptad_v1_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1788,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WriteReply) GetProof() *RangeProof {
@@ -1646,7 +1817,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_heptad_v1_client_proto_msgTypes[16]
+	mi := &file_heptad_v1_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1829,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[16]
+	mi := &file_heptad_v1_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1842,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Refusal) GetReason() RefusalReason {
@@ -1733,7 +1904,7 @@ type StatusReport struct {
 
 func (x *StatusReport) Reset() {
 	*x = StatusReport{}
-	mi := &file_heptad_v1_client_proto_msgTypes[17]
+	mi := &file_heptad_v1_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1916,7 @@ func (x *StatusReport) String() string {
 func (*StatusReport) ProtoMessage() {}
 
 func (x *StatusReport) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[17]
+	mi := &file_heptad_v1_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1929,7 @@ func (x *StatusReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReport.ProtoReflect.Descriptor instead.
 func (*StatusReport) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{17}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StatusReport) GetEpoch() uint64 {
@@ -1951,7 +2122,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_heptad_v1_client_proto_msgTypes[18]
+	mi := &file_heptad_v1_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2134,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[18]
+	mi := &file_heptad_v1_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2147,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{18}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MemberReport) GetName() string {
@@ -2024,7 +2195,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_heptad_v1_client_proto_msgTypes[19]
+	mi := &file_heptad_v1_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2207,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[19]
+	mi := &file_heptad_v1_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2220,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{19}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Counter) GetName() string {
@@ -2078,7 +2249,7 @@ type LinkRequest struct {
 
 func (x *LinkRequest) Reset() {
 	*x = LinkRequest{}
-	mi := &file_heptad_v1_client_proto_msgTypes[20]
+	mi := &file_heptad_v1_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2261,7 @@ func (x *LinkRequest) String() string {
 func (*LinkRequest) ProtoMessage() {}
 
 func (x *LinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[20]
+	mi := &file_heptad_v1_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2274,7 @@ func (x *LinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRequest.ProtoReflect.Descriptor instead.
 func (*LinkRequest) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{20}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LinkRequest) GetChain() *CertificateChain {
@@ -2137,7 +2308,7 @@ type LinkResponse struct {
 
 func (x *LinkResponse) Reset() {
 	*x = LinkResponse{}
-	mi := &file_heptad_v1_client_proto_msgTypes[21]
+	mi := &file_heptad_v1_client_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2320,7 @@ func (x *LinkResponse) String() string {
 func (*LinkResponse) ProtoMessage() {}
 
 func (x *LinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[21]
+	mi := &file_heptad_v1_client_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2333,7 @@ func (x *LinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkResponse.ProtoReflect.Descriptor instead.
 func (*LinkResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{21}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LinkResponse) GetIsAccepted() bool {
@@ -2183,7 +2354,7 @@ var File_heptad_v1_client_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_client_proto_rawDesc = "" +
 	"\n" +
-	"\x16heptad/v1/client.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x16heptad/v1/backup.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x14heptad/v1/peer.proto\x1a\x15heptad/v1/query.proto\x1a\x17heptad/v1/request.proto\"\x9c\x04\n" +
+	"\x16heptad/v1/client.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x16heptad/v1/backup.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x14heptad/v1/peer.proto\x1a\x15heptad/v1/query.proto\x1a\x17heptad/v1/request.proto\"\xd6\x04\n" +
 	"\rClientMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12;\n" +
@@ -2195,7 +2366,9 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x04ping\x18\a \x01(\bH\x00R\x04ping\x124\n" +
 	"\tsubscribe\x18\n" +
 	" \x01(\v2\x14.heptad.v1.SubscribeH\x00R\tsubscribe\x12\"\n" +
-	"\vunsubscribe\x18\v \x01(\rH\x00R\vunsubscribe\x12;\n" +
+	"\vunsubscribe\x18\v \x01(\rH\x00R\vunsubscribe\x128\n" +
+	"\vwatch_check\x18\x12 \x01(\v2\x15.heptad.v1.WatchCheckH\x00R\n" +
+	"watchCheck\x12;\n" +
 	"\fbackup_fetch\x18< \x01(\v2\x16.heptad.v1.BackupFetchH\x00R\vbackupFetch\x128\n" +
 	"\vaudit_fetch\x18( \x01(\v2\x15.heptad.v1.AuditFetchH\x00R\n" +
 	"auditFetch\x12;\n" +
@@ -2270,10 +2443,23 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\tSubscribe\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\rR\fsubscription\x12\x18\n" +
 	"\asession\x18\x02 \x01(\rR\asession\x12\"\n" +
-	"\rkey_or_prefix\x18\x03 \x01(\tR\vkeyOrPrefix\"K\n" +
+	"\rkey_or_prefix\x18\x03 \x01(\tR\vkeyOrPrefix\"l\n" +
 	"\x05Hints\x12$\n" +
 	"\rsubscriptions\x18\x01 \x03(\rR\rsubscriptions\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xc4\x06\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\x12\x1f\n" +
+	"\vinterval_ms\x18\x03 \x01(\rR\n" +
+	"intervalMs\"P\n" +
+	"\n" +
+	"WatchCheck\x12\x1d\n" +
+	"\n" +
+	"set_digest\x18\x01 \x01(\fR\tsetDigest\x12#\n" +
+	"\rfrom_sequence\x18\x02 \x01(\x04R\ffromSequence\"\xb9\x01\n" +
+	"\vWatchStatus\x12!\n" +
+	"\fepoch_digest\x18\x01 \x01(\fR\vepochDigest\x12\"\n" +
+	"\rhas_equal_set\x18\x02 \x01(\bR\vhasEqualSet\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12$\n" +
+	"\rsubscriptions\x18\x04 \x03(\rR\rsubscriptions\x12!\n" +
+	"\flast_changes\x18\x05 \x03(\x04R\vlastChanges\"\x81\a\n" +
 	"\x0eReplicaMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -2289,7 +2475,8 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x04pong\x18\b \x01(\bH\x00R\x04pong\x12+\n" +
 	"\x10resumption_token\x18\x0f \x01(\fH\x00R\x0fresumptionToken\x12(\n" +
 	"\x05hints\x18\n" +
-	" \x01(\v2\x10.heptad.v1.HintsH\x00R\x05hints\x128\n" +
+	" \x01(\v2\x10.heptad.v1.HintsH\x00R\x05hints\x12;\n" +
+	"\fwatch_status\x18\x12 \x01(\v2\x16.heptad.v1.WatchStatusH\x00R\vwatchStatus\x128\n" +
 	"\vread_update\x18\x11 \x01(\v2\x15.heptad.v1.ReadUpdateH\x00R\n" +
 	"readUpdate\x128\n" +
 	"\vbackup_part\x18< \x01(\v2\x15.heptad.v1.BackupPartH\x00R\n" +
@@ -2389,7 +2576,7 @@ func file_heptad_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_heptad_v1_client_proto_goTypes = []any{
 	(RefusalReason)(0),        // 0: heptad.v1.RefusalReason
 	(*ClientMessage)(nil),     // 1: heptad.v1.ClientMessage
@@ -2406,67 +2593,71 @@ var file_heptad_v1_client_proto_goTypes = []any{
 	(*WatchRead)(nil),         // 12: heptad.v1.WatchRead
 	(*Subscribe)(nil),         // 13: heptad.v1.Subscribe
 	(*Hints)(nil),             // 14: heptad.v1.Hints
-	(*ReplicaMessage)(nil),    // 15: heptad.v1.ReplicaMessage
-	(*WriteReply)(nil),        // 16: heptad.v1.WriteReply
-	(*Refusal)(nil),           // 17: heptad.v1.Refusal
-	(*StatusReport)(nil),      // 18: heptad.v1.StatusReport
-	(*MemberReport)(nil),      // 19: heptad.v1.MemberReport
-	(*Counter)(nil),           // 20: heptad.v1.Counter
-	(*LinkRequest)(nil),       // 21: heptad.v1.LinkRequest
-	(*LinkResponse)(nil),      // 22: heptad.v1.LinkResponse
-	(*BackupFetch)(nil),       // 23: heptad.v1.BackupFetch
-	(*AuditFetch)(nil),        // 24: heptad.v1.AuditFetch
-	(*CertificateChain)(nil),  // 25: heptad.v1.CertificateChain
-	(*Query)(nil),             // 26: heptad.v1.Query
-	(*ChangeCursor)(nil),      // 27: heptad.v1.ChangeCursor
-	(*Binding)(nil),           // 28: heptad.v1.Binding
-	(*BackupPart)(nil),        // 29: heptad.v1.BackupPart
-	(*AuditPage)(nil),         // 30: heptad.v1.AuditPage
-	(*MemberListUpdate)(nil),  // 31: heptad.v1.MemberListUpdate
-	(*RangeProof)(nil),        // 32: heptad.v1.RangeProof
-	(*EquivocationProof)(nil), // 33: heptad.v1.EquivocationProof
-	(*MemberKeys)(nil),        // 34: heptad.v1.MemberKeys
+	(*WatchCheck)(nil),        // 15: heptad.v1.WatchCheck
+	(*WatchStatus)(nil),       // 16: heptad.v1.WatchStatus
+	(*ReplicaMessage)(nil),    // 17: heptad.v1.ReplicaMessage
+	(*WriteReply)(nil),        // 18: heptad.v1.WriteReply
+	(*Refusal)(nil),           // 19: heptad.v1.Refusal
+	(*StatusReport)(nil),      // 20: heptad.v1.StatusReport
+	(*MemberReport)(nil),      // 21: heptad.v1.MemberReport
+	(*Counter)(nil),           // 22: heptad.v1.Counter
+	(*LinkRequest)(nil),       // 23: heptad.v1.LinkRequest
+	(*LinkResponse)(nil),      // 24: heptad.v1.LinkResponse
+	(*BackupFetch)(nil),       // 25: heptad.v1.BackupFetch
+	(*AuditFetch)(nil),        // 26: heptad.v1.AuditFetch
+	(*CertificateChain)(nil),  // 27: heptad.v1.CertificateChain
+	(*Query)(nil),             // 28: heptad.v1.Query
+	(*ChangeCursor)(nil),      // 29: heptad.v1.ChangeCursor
+	(*Binding)(nil),           // 30: heptad.v1.Binding
+	(*BackupPart)(nil),        // 31: heptad.v1.BackupPart
+	(*AuditPage)(nil),         // 32: heptad.v1.AuditPage
+	(*MemberListUpdate)(nil),  // 33: heptad.v1.MemberListUpdate
+	(*RangeProof)(nil),        // 34: heptad.v1.RangeProof
+	(*EquivocationProof)(nil), // 35: heptad.v1.EquivocationProof
+	(*MemberKeys)(nil),        // 36: heptad.v1.MemberKeys
 }
 var file_heptad_v1_client_proto_depIdxs = []int32{
 	3,  // 0: heptad.v1.ClientMessage.open_session:type_name -> heptad.v1.OpenSession
 	5,  // 1: heptad.v1.ClientMessage.read:type_name -> heptad.v1.ReadFrame
 	13, // 2: heptad.v1.ClientMessage.subscribe:type_name -> heptad.v1.Subscribe
-	23, // 3: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
-	24, // 4: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
-	2,  // 5: heptad.v1.ClientMessage.issuer_check:type_name -> heptad.v1.IssuerCheck
-	25, // 6: heptad.v1.IssuerCheck.chain:type_name -> heptad.v1.CertificateChain
-	25, // 7: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
-	4,  // 8: heptad.v1.OpenSession.host:type_name -> heptad.v1.HostProof
-	26, // 9: heptad.v1.Read.query:type_name -> heptad.v1.Query
-	12, // 10: heptad.v1.Read.watch_reads:type_name -> heptad.v1.WatchRead
-	7,  // 11: heptad.v1.ReadUpdate.answer:type_name -> heptad.v1.FrameAnswer
-	7,  // 12: heptad.v1.ReadReply.answers:type_name -> heptad.v1.FrameAnswer
-	5,  // 13: heptad.v1.RelayRequest.frame:type_name -> heptad.v1.ReadFrame
-	7,  // 14: heptad.v1.RelayResponse.answer:type_name -> heptad.v1.FrameAnswer
-	27, // 15: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
-	28, // 16: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
-	28, // 17: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
-	9,  // 18: heptad.v1.ReplicaMessage.read_reply:type_name -> heptad.v1.ReadReply
-	16, // 19: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
-	17, // 20: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
-	18, // 21: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
-	14, // 22: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
-	8,  // 23: heptad.v1.ReplicaMessage.read_update:type_name -> heptad.v1.ReadUpdate
-	29, // 24: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
-	30, // 25: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
-	31, // 26: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
-	32, // 27: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
-	0,  // 28: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
-	19, // 29: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
-	20, // 30: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
-	33, // 31: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
-	34, // 32: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
-	25, // 33: heptad.v1.LinkRequest.chain:type_name -> heptad.v1.CertificateChain
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	15, // 3: heptad.v1.ClientMessage.watch_check:type_name -> heptad.v1.WatchCheck
+	25, // 4: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
+	26, // 5: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
+	2,  // 6: heptad.v1.ClientMessage.issuer_check:type_name -> heptad.v1.IssuerCheck
+	27, // 7: heptad.v1.IssuerCheck.chain:type_name -> heptad.v1.CertificateChain
+	27, // 8: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
+	4,  // 9: heptad.v1.OpenSession.host:type_name -> heptad.v1.HostProof
+	28, // 10: heptad.v1.Read.query:type_name -> heptad.v1.Query
+	12, // 11: heptad.v1.Read.watch_reads:type_name -> heptad.v1.WatchRead
+	7,  // 12: heptad.v1.ReadUpdate.answer:type_name -> heptad.v1.FrameAnswer
+	7,  // 13: heptad.v1.ReadReply.answers:type_name -> heptad.v1.FrameAnswer
+	5,  // 14: heptad.v1.RelayRequest.frame:type_name -> heptad.v1.ReadFrame
+	7,  // 15: heptad.v1.RelayResponse.answer:type_name -> heptad.v1.FrameAnswer
+	29, // 16: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
+	30, // 17: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
+	30, // 18: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
+	9,  // 19: heptad.v1.ReplicaMessage.read_reply:type_name -> heptad.v1.ReadReply
+	18, // 20: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
+	19, // 21: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
+	20, // 22: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
+	14, // 23: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
+	16, // 24: heptad.v1.ReplicaMessage.watch_status:type_name -> heptad.v1.WatchStatus
+	8,  // 25: heptad.v1.ReplicaMessage.read_update:type_name -> heptad.v1.ReadUpdate
+	31, // 26: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
+	32, // 27: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
+	33, // 28: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
+	34, // 29: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
+	0,  // 30: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
+	21, // 31: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
+	22, // 32: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
+	35, // 33: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
+	36, // 34: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
+	27, // 35: heptad.v1.LinkRequest.chain:type_name -> heptad.v1.CertificateChain
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_client_proto_init() }
@@ -2490,11 +2681,12 @@ func file_heptad_v1_client_proto_init() {
 		(*ClientMessage_Ping)(nil),
 		(*ClientMessage_Subscribe)(nil),
 		(*ClientMessage_Unsubscribe)(nil),
+		(*ClientMessage_WatchCheck)(nil),
 		(*ClientMessage_BackupFetch)(nil),
 		(*ClientMessage_AuditFetch)(nil),
 		(*ClientMessage_IssuerCheck)(nil),
 	}
-	file_heptad_v1_client_proto_msgTypes[14].OneofWrappers = []any{
+	file_heptad_v1_client_proto_msgTypes[16].OneofWrappers = []any{
 		(*ReplicaMessage_Binding)(nil),
 		(*ReplicaMessage_NextBinding)(nil),
 		(*ReplicaMessage_Epoch)(nil),
@@ -2505,6 +2697,7 @@ func file_heptad_v1_client_proto_init() {
 		(*ReplicaMessage_Pong)(nil),
 		(*ReplicaMessage_ResumptionToken)(nil),
 		(*ReplicaMessage_Hints)(nil),
+		(*ReplicaMessage_WatchStatus)(nil),
 		(*ReplicaMessage_ReadUpdate)(nil),
 		(*ReplicaMessage_BackupPart)(nil),
 		(*ReplicaMessage_AuditPage)(nil),
@@ -2517,7 +2710,7 @@ func file_heptad_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_client_proto_rawDesc), len(file_heptad_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

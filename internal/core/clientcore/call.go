@@ -8,7 +8,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// Call is one request to one member: a status, a ping, an issuer check, or a part of an audit log or a
+// Call is one request to one member: a status, a ping, a check of an issuer or of watches, or a part of an audit log or a
 // backup. It is sent once.
 type Call struct {
 	Operation
@@ -16,7 +16,7 @@ type Call struct {
 	Message *wire.ClientMessage
 	// Reply is set at the completion unless Err is. The member chooses its body.
 	Reply *wire.ReplicaMessage
-	// Epoch is set if Reply is an issuer_admission, and the connection is bound to the member's active key in it (R10).
+	// Epoch is set if Reply is an issuer_admission or watch_status, and the connection is bound to the member's active key in it (R6, R10).
 	Epoch *membership.Epoch
 
 	request []sentRequest
@@ -64,8 +64,12 @@ func (c *Call) handleReply(h *Host, l *link, message *wire.ReplicaMessage, err e
 	if c.isDone {
 		return
 	}
-	if c.Reply = message; message.GetIssuerAdmission() != nil {
-		answer := &wire.FrameAnswer{Member: uint32(l.member), EpochDigest: message.GetIssuerAdmission()}
+	epochDigest := message.GetIssuerAdmission()
+	if epochDigest == nil {
+		epochDigest = message.GetWatchStatus().GetEpochDigest()
+	}
+	if c.Reply = message; epochDigest != nil {
+		answer := &wire.FrameAnswer{Member: uint32(l.member), EpochDigest: epochDigest}
 		epoch := l.conn.findEpoch(answer.EpochDigest)
 		if err = quorum.CheckAnswer(h.members, epoch, answer, func() bool { return l.conn.boundKeys.hasKey(epoch, int(answer.Member), h.now) }); err == nil {
 			c.Epoch = epoch

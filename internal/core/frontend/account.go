@@ -102,7 +102,7 @@ func (i *accountIndex) initialize(jobs *scheduler, connectionLimit int) {
 			group.blockedWriteBytes.Limit = 2 * maxBlockedWriteBytesPerIdentity
 			group.relayedBytes.Limit = 2 * maxRelayedBytesPerIdentity
 			group.bufferedBytes.Limit = 2 * maxBufferedBytesPerIdentity
-			group.subscriptionBytes.Limit = 2 * maxSubscriptionBytesPerIdentity
+			group.subscriptionBytes.Limit = 8 * maxSubscriptionBytesPerIdentity
 		}
 		company.refusedBytes = rate.NewLimiter(refusedBytesPerSecond, 2*wire.MaxClientMessageBytes)
 	}

@@ -41,6 +41,17 @@ func (c *Connection) QueueHints(hints *wire.Hints, effects *Effects) {
 	}
 }
 
+// QueueWatchStatus sets the epoch of status and queues it, or a refusal if the replica does not serve (R6).
+func (c *Connection) QueueWatchStatus(requestID uint64, status *wire.WatchStatus, effects *Effects) {
+	serving, err := c.server.node.GetServingState(), node.ErrNotServing
+	if status.EpochDigest = serving.Epoch.Digest[:]; serving.IsMemberListConfirmed {
+		err = c.queueBoundReply(serving.Epoch, &wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_WatchStatus{WatchStatus: status}}, effects)
+	}
+	if err != nil {
+		c.QueueRefusal(requestID, err, effects)
+	}
+}
+
 // AnnounceBinding binds the connection with keys that the replica is about to use (K4).
 func (c *Connection) AnnounceBinding(credentials *Credentials, key *node.SigningKey, effects *Effects) {
 	c.mutex.Lock()

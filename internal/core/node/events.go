@@ -187,8 +187,7 @@ type Effects struct {
 	// HasReadStateChanged reports that held reads may now be answerable, and that
 	// Node.GetServingState may return another value.
 	HasReadStateChanged bool
-	// ChangedKeys lists what the newly executed blocks changed, for hints to watchers (R6).
-	ChangedKeys []state.ChangedKey
+	Changes             Changes
 
 	KeyRequest        *KeyRequest
 	InterimKeyRequest *InterimKeyRequest
@@ -229,6 +228,17 @@ const (
 	NoticeCheckpointSaved   NoticeKind = "checkpoint_saved"
 	NoticeLogSpillFailed    NoticeKind = "log_spill_failed"
 )
+
+// Changes describes the blocks that were executed since the previous Effects, for watches (R6).
+type Changes struct {
+	// Sequence is the last executed block.
+	Sequence uint64
+	// SkippedSequence is the last block that no Effects has described, because it came with a checkpoint or snapshot.
+	SkippedSequence uint64
+	// Keys and AccessScopes concatenate those of each state.Execution.
+	Keys         []state.ChangedKey
+	AccessScopes []string
+}
 
 // ServingState is what the client-facing side of a replica needs to know.
 type ServingState struct {

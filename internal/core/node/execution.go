@@ -18,6 +18,8 @@ const executionBatchBytes = 256 << 10
 type executionState struct {
 	// head is the last block whose execution this goroutine has seen.
 	head state.Head
+	// skippedSequence is Changes.SkippedSequence.
+	skippedSequence uint64
 	// committed holds the blocks that are not executed yet. Those up to releasedSequence can be.
 	committed []*operation.Block
 	// releasedSequence is the last block that the core has released. No later one is exposed (O5).
@@ -95,7 +97,8 @@ func (n *Node) finishBatch(batch []executedBlock) {
 	for _, executed := range batch {
 		isBarrier := executed.Head.Epoch.Number != executed.Head.BlockEpoch
 		n.execution.head = executed.Head
-		n.effects.ChangedKeys = append(n.effects.ChangedKeys, executed.ChangedKeys...)
+		changes := &n.effects.Changes
+		changes.Keys, changes.AccessScopes = append(changes.Keys, executed.ChangedKeys...), append(changes.AccessScopes, executed.AccessScopes...)
 		wasBehind := n.core.IsBehindRestoredLock()
 		n.core.HandleExecution(executed.block, isBarrier)
 		if wasBehind {

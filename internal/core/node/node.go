@@ -134,6 +134,7 @@ func (n *Node) TakeEffects(now time.Time) Effects {
 	effects.Messages, n.outbox.Messages = n.outbox.Messages, nil
 	effects.Notices, n.outbox.Notices = n.outbox.Notices, nil
 	effects.Deadline = n.clock.TakeDeadline()
+	effects.Changes.Sequence, effects.Changes.SkippedSequence = n.execution.head.Sequence, n.execution.skippedSequence
 	return effects
 }
 

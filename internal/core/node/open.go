@@ -103,7 +103,7 @@ func (n *Node) restore(config Config) error {
 
 func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.MemberList) error {
 	head := n.machine.GetHead()
-	n.execution.head, n.execution.progressTime = head, n.clock.Now
+	n.execution.head, n.execution.skippedSequence, n.execution.progressTime = head, head.Sequence, n.clock.Now
 	n.execution.releasedSequence = head.Sequence
 	if n.log.GetLast() != getReference(head) {
 		n.log.Reset(getReference(head))

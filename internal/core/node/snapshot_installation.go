@@ -66,7 +66,7 @@ func (n *Node) finishInstallation(snapshot *mvcc.Snapshot, head state.Head, bloc
 	isBarrier := head.Epoch.Number != head.BlockEpoch
 	n.skipExecution(head.Sequence, isBarrier)
 	n.fetcher.FinishTransfer()
-	n.execution.head = head
+	n.execution.head, n.execution.skippedSequence = head, head.Sequence
 	n.checkpoints.addSnapshot(snapshot)
 	n.backups.recordSnapshot(n.self, snapshot, n.clock.Now)
 	n.releaseCheckpoints(1) // An earlier checkpoint may share no file with this one.

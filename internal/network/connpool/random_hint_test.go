@@ -18,6 +18,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -113,9 +114,9 @@ func TestR6RandomFalseHintsDelayNoChangeBeyondBound(t *testing.T) {
 		replaceLiar func(*memoryLink)
 		maxDelay    time.Duration
 	}{
-		"the same liars":              {maxDelay: watchPollInterval + 2*watchReadInterval},
-		"former liars disconnect":     {replaceLiar: (*memoryLink).Close, maxDelay: watchPollInterval + 2*watchReadInterval},
-		"former liars stay connected": {replaceLiar: func(*memoryLink) {}, maxDelay: watchPollInterval + 2*watchReadInterval + watchReadTimeout},
+		"the same liars":              {maxDelay: watchPollInterval + 2*quorum.MaxWatchReadInterval},
+		"former liars disconnect":     {replaceLiar: (*memoryLink).Close, maxDelay: watchPollInterval + 2*quorum.MaxWatchReadInterval},
+		"former liars stay connected": {replaceLiar: func(*memoryLink) {}, maxDelay: watchPollInterval + 2*quorum.MaxWatchReadInterval + watchReadTimeout},
 	} {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {

@@ -74,7 +74,9 @@ func (s *Session) Watch(ctx context.Context, keyOrPrefix string, from Cursor) (*
 	}
 	now := s.pool.lockHost()
 	defer s.pool.unlockHost(now)
-	s.pool.host.Subscribe(now, s.core, watch.id, keyOrPrefix)
+	if s.pool.watches.isActive(watch) { // Its first read may have ended it, and a surplus subscription fails every check.
+		s.pool.host.Subscribe(now, s.core, watch.id, keyOrPrefix)
+	}
 	return watch, nil
 }
 

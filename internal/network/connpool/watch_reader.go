@@ -3,6 +3,7 @@ package connpool
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -19,85 +20,41 @@ import (
 var errWatchRateLimited = fmt.Errorf("%w: %w", ErrNoQuorum, clientcore.ErrRateLimited)
 
 // checkWork ends the goroutine's ownership if there is no watch.
-func (s *watchSet) checkWork() (hasWatches, hasDueWatches bool) {
+func (s *watchSet) checkWork() (hasWatches, hasDueWatches bool, readInterval time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isRunning = len(s.watches) > 0; !s.isRunning {
 		s.due = nil
 	}
-	return s.isRunning, len(s.due) > 0
+	return s.isRunning, len(s.due) > 0, s.intervals.GetReadInterval(s.pool.GetMembers())
 }
 
 func (s *watchSet) run() {
+	ctx, stopPolls := context.WithCancel(s.pool.lifetime)
+	defer stopPolls()
+	s.pool.goroutines.Go(func() { s.runPolls(ctx) })
 	// Every host hears of a hot key at the same time. Unequal intervals move their reads apart.
-	pacer := quorum.Pacer{Interval: watchReadInterval - rand.N(watchReadInterval/4), BurstCount: watchReadBurstCount}
-	// Hosts that start together must not poll together.
-	pollTime, hasBacklog := time.Now().Add(rand.N(watchPollInterval)), false
-	timer := time.NewTimer(watchPollInterval)
-	defer timer.Stop()
-	for s.pool.lifetime.Err() == nil {
-		hasWatches, hasDueWatches := s.checkWork()
-		if !hasWatches {
+	pacer, intervalFactor := quorum.Pacer{BurstCount: watchReadBurstCount}, 1-rand.Float64()/4
+	for hasBacklog := false; ctx.Err() == nil; {
+		var pacerTimer <-chan time.Time
+		hasWatches, hasDueWatches, interval := s.checkWork()
+		switch now := time.Now(); {
+		case !hasWatches:
 			return
-		}
-		now := time.Now()
-		delay := pollTime.Sub(now)
-		switch {
-		case !now.Before(pollTime):
-			pollTime = now.Add(watchPollInterval)
-			s.pollWatches()
-			continue
 		case hasDueWatches && (hasBacklog || pacer.GetDelay(now) <= 0):
-			if !hasBacklog {
+			if pacer.Interval = time.Duration(float64(interval) * intervalFactor); !hasBacklog {
 				pacer.RecordEvent(now)
 			}
 			hasBacklog = s.readDueWatches()
 			continue
 		case hasDueWatches:
-			delay = min(delay, pacer.GetDelay(now))
+			pacerTimer = time.After(pacer.GetDelay(now))
 		}
-		timer.Reset(delay)
 		select {
-		case <-timer.C:
+		case <-pacerTimer:
 		case <-s.wakeup:
-		case <-s.pool.lifetime.Done():
+		case <-ctx.Done():
 		}
-	}
-}
-
-// pollWatches makes every watch read through the latest block, whatever hints were lost or withheld.
-// That also keeps the cursors of idle watches within the change log.
-func (s *watchSet) pollWatches() {
-	s.forgetHints((*quorum.HintTally).ForgetAll) // The poll covers the true ones, and a false one must not last.
-	limitedGroups := map[string]bool{}
-	for _, candidate := range s.getWatches() {
-		group := candidate.session.core.GetRateGroup()
-		if limitedGroups[group] {
-			continue
-		}
-		sequence, err := candidate.session.readWatchStart(s.pool.lifetime, candidate.keyOrPrefix, true)
-		if errors.Is(err, clientcore.ErrRateLimited) { // Another company may still read.
-			limitedGroups[group] = true
-			continue
-		}
-		if errors.Is(err, ErrNoQuorum) {
-			s.reportOutage(err)
-			return
-		}
-		if err != nil {
-			s.endWatch(candidate, err)
-			continue
-		}
-		s.mutex.Lock()
-		for _, watch := range s.watches {
-			watch.verifiedSequence, watch.outageErr = max(watch.verifiedSequence, sequence), nil
-			s.scheduleRead(watch)
-		}
-		s.mutex.Unlock()
-		return
-	}
-	if len(limitedGroups) > 0 {
-		s.reportOutage(errWatchRateLimited)
 	}
 }
 
@@ -220,7 +177,7 @@ func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64,
 ) (answeredCount int, isTruncated bool, err error) {
 	batch := &clientcore.Read{Message: wire.Read{ThroughSequence: throughSequence, WatchReads: make([]*wire.WatchRead, len(watches))}, WatchSessions: make([]*clientcore.Session, len(watches))}
 	reads, cursors := make([]wire.WatchRead, len(watches)), make([]wire.ChangeCursor, len(watches))
-	for index, watch := range watches { // Only this goroutine changes readCursor.
+	for index, watch := range watches { // Only this goroutine changes the readCursor of a due watch.
 		read, from := &reads[index], &cursors[index]
 		from.Sequence, from.Offset = watch.readCursor.Sequence, watch.readCursor.Offset
 		read.Session, read.KeyOrPrefix, read.From = watch.session.core.GetNumber(), watch.keyOrPrefix, from

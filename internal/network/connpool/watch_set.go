@@ -11,19 +11,18 @@ import (
 )
 
 const (
-	// A host reads for its watches about once per watchReadInterval, after a burst of watchReadBurstCount.
-	// A change waits for at most this interval plus the replicas' hint interval, which together are 1 s.
-	watchReadInterval   = 640 * time.Millisecond
+	// A host reads for its watches about once per interval of quorum.HintIntervals, after a burst of watchReadBurstCount.
 	watchReadBurstCount = 2
-	// watchPollInterval is the period of the read that needs no hint. An outage is reported within it
-	// plus watchReadTimeout.
+	// watchPollInterval is the period of the check that needs no hint. An outage is reported within it
+	// plus watchCheckTimeout and watchReadTimeout.
 	watchPollInterval = 5 * time.Second
+	watchCheckTimeout = 500 * time.Millisecond
 	watchReadTimeout  = 5 * time.Second
 	// maxBufferedChangeCount suspends the reads of a watch whose consumer is slow.
 	maxBufferedChangeCount = wire.MaxPageCount
 )
 
-// watchSet reads for all watches of a Pool, on one goroutine that runs while there are any.
+// watchSet reads for all watches of a Pool, on one goroutine that runs while there are any. Another polls.
 type watchSet struct {
 	pool   *Pool
 	wakeup chan struct{}
@@ -32,6 +31,7 @@ type watchSet struct {
 	watches   map[uint32]*Watch
 	bySession map[*Session]map[uint32]*Watch
 	due       []*Watch
+	intervals quorum.HintIntervals
 	lastID    uint32
 	isRunning bool
 }
@@ -64,6 +64,12 @@ func (s *watchSet) addWatch(watch *Watch) error {
 		s.pool.goroutines.Go(s.run)
 	}
 	return nil
+}
+
+func (s *watchSet) isActive(watch *Watch) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return watch.finalErr == nil
 }
 
 func (s *watchSet) endWatch(watch *Watch, cause error) {
@@ -118,6 +124,7 @@ func (s *watchSet) scheduleRead(watch *Watch) {
 func (s *watchSet) handleHints(member int, hints *wire.Hints) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.intervals.RecordInterval(member, hints.GetIntervalMs())
 	for index := range min(len(hints.GetSubscriptions()), len(hints.GetSequences())) {
 		if watch := s.watches[hints.Subscriptions[index]]; watch != nil {
 			if watch.hints.RecordHint(member, hints.Sequences[index]); hints.Sequences[index] >= watch.readCursor.Sequence {

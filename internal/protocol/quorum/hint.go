@@ -33,11 +33,16 @@ func (t *HintTally) ForgetAll() { clear(t.sequences) }
 
 // GetSequence returns the highest sequence number that f+1 voters have named or exceeded, or zero.
 func (t *HintTally) GetSequence(members *membership.MemberList) uint64 {
+	return findVouchedMaximum(members, t.sequences)
+}
+
+// findVouchedMaximum returns the (f+1)-th highest of the voters' values, which a correct one reaches, or zero.
+func findVouchedMaximum(members *membership.MemberList, values []uint64) uint64 {
 	var buffer [wire.MaxMemberCount]uint64
 	sorted := buffer[:0]
 	for _, member := range members.GetVoters() {
-		if member < len(t.sequences) {
-			sorted = append(sorted, t.sequences[member])
+		if member < len(values) {
+			sorted = append(sorted, values[member])
 		}
 	}
 	if len(sorted) <= members.GetFaultCount() {

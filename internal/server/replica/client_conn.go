@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/core/watching"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/acceptor"
 	"github.com/rivenmoor/heptad/internal/network/transport"
@@ -23,7 +24,7 @@ type clientConn struct {
 	mayResume       wakeup
 	isAuthenticated bool
 
-	subscriber *subscriber // Nil until the first subscription.
+	subscriber *watching.Subscriber // Nil until the first subscription.
 }
 
 func (c *clientConn) Resume() { c.mayResume.signal() }
@@ -40,7 +41,9 @@ func (c *clientConn) EndAuthentication(identity *membership.Identity) {
 }
 
 func (c *clientConn) HandleSessionClosed(session uint32) {
-	c.replica.hints.unsubscribeSession(c, session)
+	if c.subscriber != nil {
+		c.subscriber.UnsubscribeSession(session)
+	}
 }
 
 func (c *clientConn) HandleRequest(message *wire.ClientMessage, effects *frontend.Effects) error {
@@ -52,9 +55,11 @@ func (c *clientConn) HandleRequest(message *wire.ClientMessage, effects *fronten
 		}
 		return err
 	case *wire.ClientMessage_Subscribe:
-		return c.replica.hints.subscribe(c, body.Subscribe)
+		return c.getSubscriber().Subscribe(body.Subscribe, effects.Now)
+	case *wire.ClientMessage_WatchCheck:
+		return c.getSubscriber().HandleCheck(message.RequestId, body.WatchCheck, effects)
 	case *wire.ClientMessage_Unsubscribe:
-		c.replica.hints.unsubscribe(c, body.Unsubscribe)
+		c.getSubscriber().Unsubscribe(body.Unsubscribe)
 		return nil
 	case *wire.ClientMessage_AuditFetch:
 		return c.handleAuditFetch(message.RequestId, body.AuditFetch)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/watching"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -46,6 +47,7 @@ func (r *replica) openFrontend() error {
 	}
 	r.driver = &frontendDriver{replica: r, workerPool: pool, outcomes: make(chan writeOutcomes, maxOutcomeBatches)}
 	connectionLimit, _ := computeConnectionLimits(r.fileLimit)
+	r.watches = watching.NewTracker(r.node, r.hasPendingHints.signal)
 	r.frontend = frontend.NewServer(frontend.Config{
 		Genesis: r.genesis, Self: r.self, Node: r.node, Driver: r.driver, ResumptionKey: r.resumptionKey,
 		WorkerCount: workerCount, RunsJobsInline: true, ConnectionLimit: connectionLimit,

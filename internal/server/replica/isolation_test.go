@@ -29,7 +29,7 @@ func TestSlowAuthorizationDelaysNoHintOfAnotherConnection(t *testing.T) {
 	})))
 	slow.sendSubscription(1, 1, deniedKey)
 	<-started
-	f.emitEffects(node.Effects{ChangedKeys: []state.ChangedKey{{Key: key, Sequence: 1}}})
+	f.emitEffects(node.Effects{Changes: node.Changes{Sequence: 1, Keys: []state.ChangedKey{{Key: key, Sequence: 1}}}})
 	other.requireHints(map[uint32]uint64{1: 1})
 }
 

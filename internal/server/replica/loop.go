@@ -56,8 +56,10 @@ func (r *replica) applyEffects(effects *node.Effects) {
 	for _, job := range effects.Jobs {
 		r.lanes[job.Lane].push(job)
 	}
+	if !r.watches.SubmitChanges(effects.Changes) {
+		r.monitor.incrementCounter("client.dropped_hints")
+	}
 	r.driver.submitOutcomes(effects.SignedBlocks, effects.RefusedRequests)
-	r.hints.submit(effects.ChangedKeys)
 	if effects.HasReadStateChanged {
 		r.followMembers()
 		r.frontend.HandleReadStateChange(time.Now())

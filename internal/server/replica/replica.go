@@ -21,6 +21,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/watching"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/network/transport"
@@ -67,15 +68,16 @@ type replica struct {
 	// unacknowledgedSince is nil unless a report of the position is in progress.
 	unacknowledgedSince atomic.Pointer[time.Time]
 
-	credentials atomic.Pointer[channelCredentials]
-	mustRenew   wakeup
-	links       *peerLinks
-	relayLinks  *peerLinks
-	frontend    *frontend.Server
-	driver      *frontendDriver
-	fileLimit   int
-	hints       *hintSender
-	audit       *auditlog.Recorder
+	credentials     atomic.Pointer[channelCredentials]
+	mustRenew       wakeup
+	links           *peerLinks
+	relayLinks      *peerLinks
+	frontend        *frontend.Server
+	driver          *frontendDriver
+	fileLimit       int
+	watches         *watching.Tracker
+	hasPendingHints wakeup
+	audit           *auditlog.Recorder
 	// announcementMutex lets one announceBinding run at a time.
 	announcementMutex sync.Mutex
 	// backupReadCount counts the parts of a backup that are being read.
@@ -98,6 +100,7 @@ func newReplica(genesis *membership.Genesis, members *membership.MemberList, sel
 		keyRequests:        newWorkQueue[node.KeyRequest](),
 		interimKeyRequests: newWorkQueue[node.InterimKeyRequest](),
 		keyErasures:        newWorkQueue[[]byte](),
+		hasPendingHints:    newWakeup(),
 		mustRenew:          newWakeup(),
 		fileLimit:          transport.GetFileLimit(),
 	}
@@ -106,7 +109,6 @@ func newReplica(genesis *membership.Genesis, members *membership.MemberList, sel
 	}
 	r.links = newPeerLinks(genesis, tracker, self, dialAddresses, &r.credentials, r.monitor)
 	r.proofs = newProofStore(r)
-	r.hints = newHintSender(r)
 	r.relayLinks = newPeerLinks(genesis, tracker, self, dialAddresses, &r.credentials, r.monitor)
 	r.relayLinks.serveRelayLink = r.serveRelayLink
 	return r
@@ -262,6 +264,6 @@ func (r *replica) serveNetwork(ctx context.Context, clientListener, peerListener
 	workers.Go(func() { r.servePeers(ctx, peerListener) })
 	workers.Go(func() { r.serveClients(ctx, clientListener) })
 	workers.Go(func() { r.driver.run(ctx) })
-	workers.Go(func() { r.hints.run(ctx) })
+	workers.Go(func() { r.sendHints(ctx) })
 	return r.runNodeLoop(ctx)
 }

@@ -51,21 +51,18 @@ func TestR6HintsReachOnlyAuthorizedMatchingSubscriptions(t *testing.T) {
 		client.sendSubscription(uint32(id), 1, name)
 	}
 	client.requireHints(map[uint32]uint64{1: 5, 2: 5, 3: 5})
-	f.emitEffects(node.Effects{ChangedKeys: []state.ChangedKey{
+	f.emitEffects(node.Effects{Changes: node.Changes{Sequence: 9, Keys: []state.ChangedKey{
 		{Key: "org1/default/pay/a", Sequence: 6}, {Key: "org1/default/pay/a", Sequence: 7}, {Key: "org1/default/pay2/a", Sequence: 8}, {Key: deniedKey, Sequence: 9},
-	}})
+	}}})
 	client.requireHints(map[uint32]uint64{2: 7, 3: 9})
 
 	client.sendMessage(&wire.ClientMessage{Body: &wire.ClientMessage_Unsubscribe{Unsubscribe: 3}})
 	client.requirePong()
-	f.emitEffects(node.Effects{ChangedKeys: []state.ChangedKey{{Key: "org1/default/pay", Sequence: 10}}})
+	f.emitEffects(node.Effects{Changes: node.Changes{Sequence: 10, Keys: []state.ChangedKey{{Key: "org1/default/pay", Sequence: 10}}}})
 	client.requireHints(map[uint32]uint64{1: 10})
 
 	client.conn.Close()
-	require.Eventually(t, func() bool { return f.hints.subscriptionCount.Load() == 0 }, testTimeout, pollInterval)
-	f.hints.mutex.Lock()
-	defer f.hints.mutex.Unlock()
-	require.Empty(t, f.hints.topics)
+	require.Eventually(t, func() bool { return f.watches.CountTopics() == 0 }, testTimeout, pollInterval)
 }
 
 func TestSubscriptionsAreBounded(t *testing.T) {
@@ -81,7 +78,7 @@ func TestSubscriptionsAreBounded(t *testing.T) {
 	client.requireRefusal(wire.MaxSubscriptionsPerConnection, wire.RefusalReason_REFUSAL_REASON_OVERLOADED)
 	client.openSession(1, f.cluster.Companies[1].Operator)
 	client.requirePong()
-	require.Zero(t, f.hints.subscriptionCount.Load(), "opening a session again ends its subscriptions")
+	require.Zero(t, f.watches.CountTopics(), "opening a session again ends its subscriptions")
 }
 
 func TestWatchReadWaitsForItsBlockAndAnswersEachSession(t *testing.T) {

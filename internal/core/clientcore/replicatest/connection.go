@@ -79,6 +79,10 @@ func (c *Connection) buildReply(request *wire.ClientMessage) *wire.ReplicaMessag
 			return BuildRefusal(0, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED)
 		}
 		return &wire.ReplicaMessage{Body: &wire.ReplicaMessage_AuditPage{AuditPage: &wire.AuditPage{}}}
+	case *wire.ClientMessage_WatchCheck: // It keeps no subscriptions.
+		epoch := c.cluster.Machine.GetHead().Epoch
+		c.sendContext(epoch)
+		return &wire.ReplicaMessage{Body: &wire.ReplicaMessage_WatchStatus{WatchStatus: &wire.WatchStatus{EpochDigest: epoch.Digest[:]}}}
 	case *wire.ClientMessage_Ping:
 		return &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Pong{Pong: true}}
 	case *wire.ClientMessage_Status:

@@ -1,0 +1,195 @@
+package watching
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const maxSubscriptionBytesPerConnection = 16 << 20
+
+// Connection is a part of *frontend.Connection, which documents the methods.
+type Connection interface {
+	GetIdentity(session uint32, now time.Time) *membership.Identity
+	GetSubscriptionQuota() *frontend.Quota
+	SubmitJob(runTurn func(effects *frontend.Effects) (isUnfinished bool))
+	QueueHints(hints *wire.Hints, effects *frontend.Effects)
+	QueueWatchStatus(requestID uint64, status *wire.WatchStatus, effects *frontend.Effects)
+}
+
+// Subscriber holds the subscriptions of one connection. Calls of its methods must not overlap.
+type Subscriber struct {
+	tracker    *Tracker
+	connection Connection
+	quota      frontend.Quota
+	bySession  map[uint32]map[*subscription]struct{}
+	// setDigest is nil after a change of subscriptions.
+	setDigest []byte
+
+	// Tracker.mutex guards the rest. Only the methods change subscriptions, so they may read it without.
+	subscriptions map[uint32]*subscription
+	pending       subscriptionList
+	// unauthorized wait for the job that hasJob reports, as does check.
+	unauthorized subscriptionList
+	check        *pendingCheck
+	hasJob       bool
+	isWaiting    bool // It is in Tracker.waitingSubscribers.
+	pacer        quorum.Pacer
+	summary      checkSummary
+}
+
+// subscription is one watch on one connection. It is either in its topic's idle list or in one of its
+// subscriber's lists, so further changes cost nothing until its hint has been sent.
+type subscription struct {
+	subscriber  *Subscriber
+	topic       *topic
+	id, session uint32
+	reader      *membership.Identity
+
+	// Tracker.mutex guards these.
+	list      *subscriptionList
+	listIndex int
+	// firstSequence was executed at the first successful authorization, so it covers the time before the subscription.
+	firstSequence uint64
+	// nextHintSequence is the lowest sequence number that no hint has covered.
+	nextHintSequence uint64
+	// isAuthorized is the verdict in the state at verdictSequence. Hints rely on it before verdictExpiryNs.
+	isAuthorized    bool
+	verdictSequence uint64
+	verdictExpiryNs int64
+}
+
+// topic is a key or prefix that has subscriptions. Tracker.mutex guards all but keyOrPrefix.
+type topic struct {
+	keyOrPrefix string
+	namespace   *namespace
+	// sequence is that of its last change, or else of the last block before it was tracked.
+	sequence          uint64
+	subscriptionCount int
+	idle              subscriptionList
+}
+
+// namespace is one that has topics.
+type namespace struct {
+	name string
+	// accessSequence is the last block that may have changed who can read it.
+	accessSequence uint64
+	topicCount     int
+}
+
+// subscriptionList is unordered.
+type subscriptionList []*subscription
+
+// moveTo removes the subscription from its list, if any, and adds it to list, unless that is nil.
+func (s *subscription) moveTo(list *subscriptionList) {
+	if previous := s.list; previous != nil {
+		lastIndex := len(*previous) - 1
+		last := (*previous)[lastIndex]
+		(*previous)[s.listIndex], last.listIndex = last, s.listIndex
+		*previous = slices.Delete(*previous, lastIndex, lastIndex+1)
+	}
+	if s.list = list; list != nil {
+		s.listIndex, *list = len(*list), append(*list, s)
+	}
+}
+
+// NewSubscriber takes a connection that has a session.
+func (t *Tracker) NewSubscriber(connection Connection) *Subscriber {
+	return &Subscriber{
+		tracker: t, connection: connection, subscriptions: map[uint32]*subscription{}, bySession: map[uint32]map[*subscription]struct{}{},
+		quota: frontend.Quota{Limit: maxSubscriptionBytesPerConnection, Parent: connection.GetSubscriptionQuota()},
+		pacer: quorum.Pacer{BurstCount: hintBurstCount},
+	}
+}
+
+// Subscribe returns the reason for a refusal.
+func (s *Subscriber) Subscribe(request *wire.Subscribe, now time.Time) error {
+	reader := s.connection.GetIdentity(request.GetSession(), now)
+	if reader == nil {
+		return frontend.ErrNoSession
+	}
+	if len(request.GetKeyOrPrefix()) > wire.MaxKeyBytes+1 {
+		return fmt.Errorf("%w: key_or_prefix has %d bytes, limit %d", frontend.ErrInvalidMessage, len(request.KeyOrPrefix), wire.MaxKeyBytes+1)
+	}
+	s.Unsubscribe(request.GetSubscription())
+	if len(s.subscriptions) >= wire.MaxSubscriptionsPerConnection || !s.quota.Acquire(frontend.SubscriptionOverheadBytes+len(request.GetKeyOrPrefix())) {
+		return fmt.Errorf("%w: too many subscriptions", frontend.ErrOverloaded)
+	}
+	t, entry := s.tracker, &subscription{subscriber: s, id: request.GetSubscription(), session: request.GetSession(), reader: reader}
+	if s.bySession[entry.session] == nil {
+		s.bySession[entry.session] = map[*subscription]struct{}{}
+	}
+	s.bySession[entry.session][entry], s.setDigest = struct{}{}, nil
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entry.topic, s.subscriptions[entry.id] = t.acquireTopic(request.GetKeyOrPrefix()), entry
+	t.markPending(entry) // Its authorization supplies the sequence number.
+	t.requestRound()
+	return nil
+}
+
+// Unsubscribe ignores an unknown id.
+func (s *Subscriber) Unsubscribe(id uint32) {
+	entry := s.subscriptions[id]
+	if entry == nil {
+		return
+	}
+	if delete(s.bySession[entry.session], entry); len(s.bySession[entry.session]) == 0 {
+		delete(s.bySession, entry.session)
+	}
+	s.setDigest = nil
+	s.quota.Release(frontend.SubscriptionOverheadBytes + len(entry.topic.keyOrPrefix))
+	s.tracker.mutex.Lock()
+	defer s.tracker.mutex.Unlock()
+	delete(s.subscriptions, id)
+	entry.moveTo(nil)
+	s.tracker.releaseTopic(entry.topic)
+}
+
+// UnsubscribeSession removes every subscription of session.
+func (s *Subscriber) UnsubscribeSession(session uint32) {
+	for entry := range s.bySession[session] {
+		s.Unsubscribe(entry.id)
+	}
+}
+
+// acquireTopic requires t.mutex.
+func (t *Tracker) acquireTopic(keyOrPrefix string) *topic {
+	acquired := t.topics[keyOrPrefix]
+	if acquired == nil {
+		name := findNamespaceName(keyOrPrefix)
+		parent := t.namespaces[name]
+		if parent == nil {
+			parent = &namespace{name: strings.Clone(name)} // No name may retain the message.
+			t.namespaces[parent.name] = parent
+		}
+		parent.topicCount++
+		acquired = &topic{keyOrPrefix: strings.Clone(keyOrPrefix), namespace: parent, sequence: t.sequence}
+		t.topics[acquired.keyOrPrefix] = acquired
+	}
+	acquired.subscriptionCount++
+	return acquired
+}
+
+// releaseTopic requires t.mutex.
+func (t *Tracker) releaseTopic(released *topic) {
+	if released.subscriptionCount--; released.subscriptionCount > 0 {
+		return
+	}
+	delete(t.topics, released.keyOrPrefix)
+	if released.namespace.topicCount--; released.namespace.topicCount == 0 {
+		delete(t.namespaces, released.namespace.name)
+	}
+}
+
+// findNamespaceName returns the first two segments. A malformed keyOrPrefix is never authorized.
+func findNamespaceName(keyOrPrefix string) string {
+	start := strings.IndexByte(keyOrPrefix, '/') + 1
+	return keyOrPrefix[:start+max(0, strings.IndexByte(keyOrPrefix[start:], '/'))]
+}

@@ -1,0 +1,118 @@
+package connpool
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// runPolls brings every watch to the latest block once per watchPollInterval, whatever hints were lost or withheld.
+// That also keeps the cursors of idle watches within the change log.
+func (s *watchSet) runPolls(ctx context.Context) {
+	timer := time.NewTimer(rand.N(watchPollInterval)) // Hosts that start together must not poll together.
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+		timer.Reset(watchPollInterval)
+		s.forgetHints((*quorum.HintTally).ForgetAll) // The poll covers the true ones, and a false one must not last.
+		s.scheduleLatestReads(s.checkWatches(ctx))
+	}
+}
+
+// checkWatches moves the cursors of the watches that q members state to be unchanged, and returns the others.
+func (s *watchSet) checkWatches(ctx context.Context) (unconfirmed []*Watch) {
+	watches := s.getWatches()
+	if len(watches) == 0 {
+		return nil
+	}
+	checked := make([]quorum.CheckedWatch, len(watches))
+	s.mutex.Lock()
+	for index, watch := range watches {
+		checked[index] = quorum.CheckedWatch{ID: watch.id, FromSequence: watch.readCursor.Sequence}
+	}
+	s.mutex.Unlock()
+	check := s.collectStatuses(ctx, checked)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(watches, func(watch *Watch) bool {
+		sequence, isUnchanged := check.GetUnchangedSequence(watch.id)
+		if isUnchanged && !watch.isDue { // The cursor of a due watch belongs to its read.
+			if watch.outageErr = nil; sequence >= watch.readCursor.Sequence && watch.finalErr == nil {
+				watch.readCursor = Cursor{Sequence: sequence + 1}
+			}
+		}
+		return isUnchanged || watch.finalErr != nil
+	})
+}
+
+func (s *watchSet) collectStatuses(ctx context.Context, watches []quorum.CheckedWatch) *quorum.WatchCheck {
+	members := s.pool.GetMembers()
+	check, request := quorum.StartWatchCheck(members, watches)
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	ctx, cancel := context.WithTimeout(ctx, watchCheckTimeout)
+	defer cancel()
+	calls := make(chan *clientcore.Call, members.GetVoterCount())
+	for _, member := range members.GetVoters() {
+		callers.Go(func() {
+			call := &clientcore.Call{Member: member, Message: &wire.ClientMessage{Body: &wire.ClientMessage_WatchCheck{WatchCheck: request}}}
+			if err := (&Session{pool: s.pool}).runCall(ctx, call); err != nil {
+				call = &clientcore.Call{Member: member}
+			}
+			calls <- call
+		})
+	}
+	for !check.IsSettled() {
+		if call := <-calls; call.Epoch != nil && call.Epoch.MemberList == members {
+			check.AddStatus(call.Member, call.Reply.GetWatchStatus())
+		} else {
+			check.AddStatus(call.Member, nil)
+		}
+	}
+	return check
+}
+
+// scheduleLatestReads makes watches read through a block that no saved write follows.
+func (s *watchSet) scheduleLatestReads(watches []*Watch) {
+	limitedGroups := map[string]bool{}
+	for _, candidate := range watches {
+		group := candidate.session.core.GetRateGroup()
+		if limitedGroups[group] {
+			continue
+		}
+		sequence, err := candidate.session.readWatchStart(s.pool.lifetime, candidate.keyOrPrefix, true)
+		if errors.Is(err, clientcore.ErrRateLimited) { // Another company may still read.
+			limitedGroups[group] = true
+			continue
+		}
+		if errors.Is(err, ErrNoQuorum) {
+			s.reportOutage(err)
+			return
+		}
+		if err != nil {
+			s.endWatch(candidate, err)
+			continue
+		}
+		s.mutex.Lock()
+		for _, watch := range watches {
+			watch.verifiedSequence, watch.outageErr = max(watch.verifiedSequence, sequence), nil
+			s.scheduleRead(watch)
+		}
+		s.mutex.Unlock()
+		return
+	}
+	if len(limitedGroups) > 0 {
+		s.reportOutage(errWatchRateLimited)
+	}
+}
