@@ -493,6 +493,7 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [891-primary-at-the-start-of-a-run](891-primary-at-the-start-of-a-run.md) | An issuer outage without a view change |
 | [900-pacemaker](900-pacemaker.md) | One pacemaker |
 | [901-compact-proposals](901-compact-proposals.md) | Compact proposals, and blocks spaced by the round trip |
+| [902-signature-batches](902-signature-batches.md) | Signatures in batches across hosts |
 | [930-one-fetcher](930-one-fetcher.md) | One fetcher |
 | [920-striped-links](920-striped-links.md) | Striped links with parity |
 | [960-updates-of-open-reads](960-updates-of-open-reads.md) | A key that is being written is read in one round trip |

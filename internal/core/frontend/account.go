@@ -51,6 +51,7 @@ type account struct {
 	pacedTime           *timeBudget
 	subscriptionChanges subscriptionAllowance
 	issuerChecks        *rate.Limiter
+	hasSpoiledBatch     atomic.Bool
 	// accountIndex.mutex guards connectionCount.
 	connectionCount int
 	// writeTracker.mutex guards blockedWrites, which is in order of arrival.
@@ -63,6 +64,7 @@ type companyAccount struct {
 	workloads, operators                 quotas
 	pacedWorkloadTime, pacedOperatorTime timeBudget
 	refusedBytes                         *rate.Limiter
+	unverifiedWrites                     unverifiedWrites
 }
 
 // connectionPool shares out a limit. Half is reserved for the companies in equal parts, and the

@@ -113,10 +113,12 @@ type messageJob struct {
 	connection *Connection
 	message    wire.ClientMessage
 	// refusal, if set, is the whole reply. A refusal waits its turn too, so that it cannot be had faster than an answer.
-	refusal     error
-	weight      int32
-	isPaced     bool
-	arrivalTime time.Time
+	refusal error
+	weight  int32
+	isPaced bool
+	// unverifiedWrites.mutex guards isUnverified.
+	isUnverified bool
+	arrivalTime  time.Time
 	// quota holds byteCount until the job has run, unless the job takes that over.
 	quota     *Quota
 	byteCount int
@@ -181,6 +183,9 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 	if read == nil && write == nil && len(encoded) > bytesPerFrame { // It is padded or undecodable.
 		c.chargeRefusedBytes(len(encoded), effects.Now)
 	}
+	if job.refusal == nil && write != nil {
+		job.offerToBatch()
+	}
 	c.pacing.recordArrival()
 	c.queuedWeight.Add(job.weight)
 	switch flow := c.account.getFlow(class); {
@@ -235,6 +240,7 @@ func (j *messageJob) handleBody(effects *Effects) error {
 		j.byteCount, j.isPaced = 0, false
 		frame.start(effects)
 	case *wire.ClientMessage_Write:
+		j.verifyBatch()
 		return c.handleWrite(writeWaiter{connection: c, requestID: requestID, isBusy: isBusy}, body.Write, effects)
 	case *wire.ClientMessage_OpenSession:
 		sessionCount := len(c.sessions)

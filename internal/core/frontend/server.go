@@ -106,11 +106,13 @@ func (e *Effects) ScheduleFlush(sender Flusher) {
 
 // Config describes a Server.
 type Config struct {
-	Genesis       *membership.Genesis
-	Self          int
-	Node          Node
-	Driver        Driver
-	ResumptionKey *channel.ResumptionKey
+	// RequestVerifier, if not nil, is the one that Node.AdmitRequest uses.
+	RequestVerifier *signature.Verifier
+	Genesis         *membership.Genesis
+	Self            int
+	Node            Node
+	Driver          Driver
+	ResumptionKey   *channel.ResumptionKey
 	// WorkerCount bounds the jobs that run at once. The other processors of the replica are left to consensus.
 	WorkerCount int
 	// RunsJobsInline lets the caller that delivers a message run its job, if a worker is idle and nothing waits.

@@ -96,7 +96,7 @@ func TestBatchFindsExactlyTheInvalidEntries(t *testing.T) {
 	}
 	signers := generateSigners(t)
 	for name, corrupt := range corruptions {
-		for _, entryCount := range []int{2, 2 * minBatchSize, 200} {
+		for _, entryCount := range []int{2, 2 * MinBatchSize, 200} {
 			for invalidIndex := range len(signers) {
 				entries := make([]Entry, entryCount)
 				for index := range entries {

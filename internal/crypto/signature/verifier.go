@@ -18,9 +18,9 @@ const (
 )
 
 const (
-	// minBatchSize is where a batch saves more than its tables cost the garbage collector
+	// MinBatchSize is where a batch saves more than its tables cost the garbage collector
 	// (journal/61-signature-verification.md).
-	minBatchSize = 8
+	MinBatchSize = 8
 	// expandedKeyCount covers the active keys of two epochs of the largest cluster.
 	expandedKeyCount = 2 * wire.MaxMemberCount
 )
@@ -114,7 +114,7 @@ func (v *Verifier) FindInvalid(entries []Entry) (invalidIndexes []int) {
 			uncached = append(uncached, uncachedEntry{index: index, digest: digest})
 		}
 	}
-	isBatchValid := len(uncached) >= minBatchSize && verifyEd25519Batch(entries, uncached)
+	isBatchValid := len(uncached) >= MinBatchSize && verifyEd25519Batch(entries, uncached)
 	for _, candidate := range uncached {
 		entry := &entries[candidate.index]
 		if isBatchValid && len(entry.PublicKey) == Ed25519KeySize || Verify(entry.PublicKey, entry.Message, entry.Signature) {

@@ -49,6 +49,8 @@ func (r *replica) openFrontend() error {
 	connectionLimit, _ := computeConnectionLimits(r.fileLimit)
 	r.watches = watching.NewTracker(r.node, r.hasPendingHints.signal)
 	r.frontend = frontend.NewServer(frontend.Config{
+		RequestVerifier: r.verifier,
+
 		Genesis: r.genesis, Self: r.self, Node: r.node, Driver: r.driver, ResumptionKey: r.resumptionKey,
 		WorkerCount: workerCount, RunsJobsInline: true, ConnectionLimit: connectionLimit,
 	}, time.Now())

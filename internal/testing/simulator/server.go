@@ -59,6 +59,8 @@ func (p *process) openFrontend() {
 	}
 	p.relayLinks, p.clientConnections = make([]*relayLink, len(s.companies)), map[uint64]*clientConnection{}
 	p.frontend = frontend.NewServer(frontend.Config{
+		RequestVerifier: p.simulation.verifier,
+
 		Genesis: s.genesis, Self: p.member, Node: checkedNode{p.node, p}, Driver: p, ResumptionKey: resumptionKey,
 		WorkerCount: 1, RunsJobsInline: s.options.CPUCosts == CPUCosts{}, ConnectionLimit: connectionLimit,
 	}, p.readClock())
