@@ -48,6 +48,8 @@ Four real replicas and their generator shared three cores of a busy machine, wit
 
 Those cores were saturated, and writes exceeded 100 ms during both versions' catch-ups. So these runs show that the spilled log works, and say nothing about the share of a link.
 
+`BenchmarkLimitedLinks` catches up 40 MiB in 3.8, 7.3 and 34.8 s at 100, 50 and 10 Mbit/s. The bytes alone need 3.4, 6.7 and 33.6 s.
+
 ## Tests
 
 The four expected failures pass. `TestC2DistantReplicaFetchesSnapshotThatIsLargerThanLog` required the larger of the two ways, because the log could not close a lag under load.
