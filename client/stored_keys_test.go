@@ -21,6 +21,7 @@ func TestFirstReadFetchesAllStoredDataKeysMeanwhile(t *testing.T) {
 	for index := range wire.MaxStoredDataKeyCount {
 		c.putUnderNewDataKey(owner, fmt.Sprint("org1/default/later", index))
 	}
+	c.requireValue(c.openOperator(0), "oldest") // The issuer now listens.
 	var hasPrefetched, hasFetchedOneVersion atomic.Bool
 	// The get has no answer until the issuer has read.
 	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
@@ -49,17 +50,16 @@ func TestFirstReadFetchesAllStoredDataKeysMeanwhile(t *testing.T) {
 func TestPrefetchedKeyThatDiffersFromItsCommitmentIsNotCached(t *testing.T) {
 	c := startCluster(t)
 	c.requirePut(c.openOperator(0), "value")
+	c.requireValue(c.openOperator(0), "value") // The issuer now listens.
 	c.SetScript(replicatest.EditResults(func(read *wire.Read, result *wire.QueryResult) bool {
-		for _, stored := range result.StoredDataKeys {
-			stored.DataKey.Commitment = make([]byte, len(wire.Digest{}))
-		}
-		for index := range result.Commitments {
-			result.Commitments[index] = make([]byte, len(wire.Digest{}))
-		}
+		otherDigest := make([]byte, len(wire.Digest{}))
+		result.Code, result.OriginClusterId, result.Commitments = wire.Code_CODE_OK, otherDigest, [][]byte{otherDigest}
+		result.StoredDataKeys = []*wire.WrappedDataKey{{DataKey: &wire.DataKey{Version: 1, Commitment: otherDigest}}}
 		return read.Query.GetCommitments() != nil
 	}), allMembers...)
 	_, err := c.openOperator(0).Get(c.ctx, testKey)
 	require.ErrorIs(t, err, client.ErrDataKey)
+	require.ErrorContains(t, err, "commitment")
 }
 
 func TestDeniedReadsStopPrefetching(t *testing.T) {

@@ -37,6 +37,7 @@ const (
 
 var (
 	burstHostCount   = flag.Int("hosts", 10_000, "number of hosts in BenchmarkLoginBurst")
+	hostCPUs         = flag.String("host-cpus", "", "`list` of CPUs, as for taskset, on which the hosts of BenchmarkLoginBurst run")
 	profileDirectory = flag.String("heap-profiles", "", "`directory` for the servers' heap profiles after BenchmarkLoginBurst")
 )
 
@@ -70,7 +71,7 @@ func runFleet() error {
 			if err := startHost(settings, trust, token); err != nil {
 				mutex.Lock()
 				defer mutex.Unlock()
-				errorCounts[fmt.Sprintf("%.200s", err)]++
+				errorCounts[fmt.Sprintf("%.100s", err)]++
 			}
 			return nil
 		})
@@ -185,6 +186,9 @@ func startFleet(b *testing.B, request fleetRequest) *json.Decoder {
 	executable, err := os.Executable()
 	require.NoError(b, err)
 	process := exec.Command(executable, fleetCommand)
+	if *hostCPUs != "" {
+		process = exec.Command("taskset", "-c", *hostCPUs, executable, fleetCommand)
+	}
 	process.Stderr = os.Stderr
 	input, inputErr := process.StdinPipe()
 	output, outputErr := process.StdoutPipe()
