@@ -499,3 +499,6 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [960-updates-of-open-reads](960-updates-of-open-reads.md) | A key that is being written is read in one round trip |
 | [931-spread-checkpoints](931-spread-checkpoints.md) | Spread checkpoints |
 | [932-summaries-in-the-index](932-summaries-in-the-index.md) | Summaries in the index |
+| [950-gateway-process](950-gateway-process.md) | The gateway as a process |
+| [951-new-hosts](951-new-hosts.md) | What a new host costs |
+| [952-dials-and-logs](952-dials-and-logs.md) | Dials and logs that outlast their surroundings |
