@@ -46,6 +46,7 @@ in alternating runs on that machine: no difference above its noise.
 
 The later forwards let the primary of [900](900-pacemaker.md) with 40% retransmissions stay within the inclusion deadline, while writes took 300 to 600 ms. Its replacement had been marginal.
 Lateness now also accrues while the statuses' round trip to the primary exceeds its minimum by the time that makes a forward late.
+Six more seeds showed that a disk of 100 ms was marginal too: in 2 of 24 runs its primary stayed for over 3 s. While a forward waits, the stated disk latency now adds to that delay.
 
 ## Large requests on slow links
 

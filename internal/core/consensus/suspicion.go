@@ -53,7 +53,11 @@ func (c *Core) advancePacemaker() pacemaker.Ticks {
 		wait.HasForward, wait.ForwardStart = true, forwarded[0].forwardStart
 	}
 	if primary := &c.peers[c.getPrimary()]; len(c.queue.entries) > 0 && c.queue.largeRequestBytes == 0 {
-		wait.LinkDelay = primary.linkDelay
+		wait.PrimaryDelay = primary.linkDelay
+		// The reported latency includes execution, which need not delay proposals. A forward shows that something does.
+		if wait.HasForward {
+			wait.PrimaryDelay += min(max(0, time.Duration(primary.status.GetDiskLatencyNs())), pacemaker.MaxTimeout)
+		}
 	}
 	c.pacemaker.Advance(c.Clock.Now, runningTime, wait)
 	return c.pacemaker.GetTicks()

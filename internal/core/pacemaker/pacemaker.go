@@ -50,8 +50,8 @@ type Wait struct {
 	// ForwardStart is when the oldest unproposed request was forwarded, if HasForward.
 	HasForward   bool
 	ForwardStart Ticks
-	// LinkDelay is what loss and queueing add to the round trip to the primary, while small requests wait for it.
-	LinkDelay time.Duration
+	// PrimaryDelay is what loss, queueing and its disk add to a round trip through the primary, while small requests wait for it.
+	PrimaryDelay time.Duration
 	// TransferAllowance is not zero while a large message crosses the link to the primary. It is the time that
 	// the bytes need, for which the clock stops.
 	TransferAllowance time.Duration
@@ -104,7 +104,7 @@ func (p *Pacemaker) Advance(now time.Time, runningTime time.Duration, wait Wait)
 	}
 	var lateStep Ticks
 	switch {
-	case convertToTicks(wait.LinkDelay, deadlineLength) > lateTicks: // Any forward would be late.
+	case convertToTicks(wait.PrimaryDelay, deadlineLength) > lateTicks: // Any forward would be late.
 		lateStep = step
 	case wait.HasForward:
 		lateStep = min(step, max(0, p.ticks-wait.ForwardStart-lateTicks))

@@ -70,6 +70,18 @@ func TestV4TwoPrimariesThatOnlySendStatusesAreReplaced(t *testing.T) {
 	})
 }
 
+// The hosts are at the primary's site, where backups see the least delay. Each start time gives another schedule.
+func TestV5PrimaryWithSlowDiskIsReplacedWithinSecond(t *testing.T) {
+	for startIndex := range 12 {
+		s, writer := startClusterOnSites(t, 0)
+		s.Kill(5)
+		require.NoError(t, s.RunFor(time.Duration(startIndex)*37*time.Millisecond))
+		s.SetDiskLatency(0, 100*time.Millisecond)
+		writer.measureLatencies(t, time.Second)
+		require.Equal(t, 1, s.GetPrimary(), "start_index=%d", startIndex)
+	}
+}
+
 // Member 5 is down throughout.
 func TestV5DegradedPrimaryMakesWritesLateOnlyBriefly(t *testing.T) {
 	for name, degrade := range map[string]func(s *Simulation, primary *process){
