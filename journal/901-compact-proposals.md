@@ -40,7 +40,7 @@ Real processes on emulated sites without loss, 500 writes a second from 112 host
 | And spaced blocks | 700 | 16.0 | 134 / 206 |
 
 On loopback the spacing is unchanged. With 512 writes outstanding, a write cost a replica 55, 79, 62 and 76 µs before, and 67, 70, 66 and 63 µs with compact proposals,
-in alternating runs on that machine: no difference above its noise.
+in alternating runs on that machine: no difference above its noise. Nor for lone writes, whose median was 5.6, 7.5 and 6.2 ms before, and 6.6, 6.8 and 6.5 ms after.
 
 ## A lossy primary, again
 
