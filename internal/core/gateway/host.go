@@ -75,6 +75,9 @@ func (h *Host) HandlePacket(packet channel.Packet, effects *Effects) error {
 	if target == nil { // The host has been told.
 		return nil
 	}
+	if h.routed.Has(member) && packet.Address < h.routes[member].hostAddress { // It was overtaken by its route's successor.
+		return nil
+	}
 	isKnown := h.routed.Has(member) && h.routes[member].hostAddress == packet.Address
 	if packet.Kind == channel.ClosePacket {
 		if isKnown {

@@ -86,6 +86,8 @@ func TestRoutesEndWithSuccessorHostAndLink(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.sendRequest(2, 0, 0))
 	require.Equal(t, channel.Packet{Kind: channel.ClosePacket, Address: f.links[0].flushed[0].Address}, f.links[0].flushed[1])
+	require.NoError(t, f.sendRequest(1, 0, 0))
+	require.Len(t, f.links[0].flushed, 3, "a late packet has replaced the current route")
 	f.sendReply(0, 0, 0)
 	require.Empty(t, f.hostSink.flushed)
 	require.Equal(t, 7, f.GetStatistics().RouteCount)

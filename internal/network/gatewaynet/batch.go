@@ -17,6 +17,11 @@ const (
 	fullBatchBytes = 48 << 10
 	maxBatchBytes  = fullBatchBytes + 2*channel.MaxRoutedBodyBytes
 
+	// A connection is congested above congestedBytes in its own queue, or while many routes wait for their turn.
+	congestedBytes           = 32 << 10
+	maxUncongestedRouteCount = 4
+	maxShortRecordBytes      = 2 << 10
+
 	// After a burst, a link's batches are a 32nd of its round trip apart, within these bounds. So a lone request
 	// never waits, and load makes batches larger and not more numerous.
 	minBatchInterval = 100 * time.Microsecond
@@ -38,6 +43,7 @@ type frameConn interface {
 	Queue(messages ...transport.Message) error
 	SendBulk(encoded []byte) error
 	WaitForBulkSpace(maxBytes int)
+	GetQueuedBytes() int
 	Flush()
 	ReadFrameInto(buffer []byte) ([]byte, error)
 	Close()
@@ -70,7 +76,7 @@ func (c *PacketConn) QueuePacket(packet channel.Packet) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.hasQueued = true
-	if packet.Kind == channel.RecordPacket && len(packet.Body) > channel.MaxFragmentBytes {
+	if packet.Kind == channel.RecordPacket && c.mustTakeTurns(len(packet.Body)) {
 		c.bulk.pushPacket(packet)
 		return
 	}
@@ -83,6 +89,11 @@ func (c *PacketConn) QueuePacket(packet channel.Packet) {
 	if *c.batch = packet.Append(*c.batch); len(*c.batch) >= fullBatchBytes {
 		c.endBatch()
 	}
+}
+
+// mustTakeTurns reports whether a record belongs in the bulk queue. On a congested connection, all but the shortest do.
+func (c *PacketConn) mustTakeTurns(recordBytes int) bool {
+	return recordBytes > channel.MaxFragmentBytes || recordBytes > maxShortRecordBytes && (c.conn.GetQueuedBytes() > congestedBytes || c.bulk.getRouteCount() > maxUncongestedRouteCount)
 }
 
 func (c *PacketConn) endBatch() {

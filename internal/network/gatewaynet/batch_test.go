@@ -27,6 +27,7 @@ func (c *slowConn) SendBulk(encoded []byte) error {
 	return nil
 }
 func (c *slowConn) WaitForBulkSpace(int) { <-c.hasSpace }
+func (c *slowConn) GetQueuedBytes() int  { return c.smallLength }
 func (*slowConn) Flush()                 {}
 
 func TestLongMessagesTakeTurnsAndEndWithTheirRoute(t *testing.T) {
@@ -52,4 +53,13 @@ func TestLongMessagesTakeTurnsAndEndWithTheirRoute(t *testing.T) {
 	conn.Flush()
 	require.Positive(t, slow.smallLength, "a small packet has waited for the long messages")
 	require.Equal(t, []uint64{0, 2, 0}, receiveAddresses())
+}
+
+func TestMediumRecordsDoNotFillCongestedQueue(t *testing.T) {
+	slow := &slowConn{}
+	conn := &PacketConn{conn: slow}
+	for address := range uint64(1000) {
+		conn.QueuePacket(channel.Packet{Kind: channel.RecordPacket, Address: address, Body: make([]byte, 15_000)})
+	}
+	require.Less(t, slow.smallLength, congestedBytes+maxBatchBytes)
 }

@@ -10,7 +10,7 @@ type routeQueue struct {
 	packets [][]byte
 }
 
-// bulkQueue holds the full fragments that wait for a connection's bandwidth. The routes take turns, so every channel
+// bulkQueue holds the long records that wait for a connection's bandwidth. The routes take turns, so every channel
 // sees progress, and a route that ends leaves nothing behind to delay its own retransmission.
 type bulkQueue struct {
 	routes    map[uint64]*routeQueue
@@ -19,6 +19,8 @@ type bulkQueue struct {
 }
 
 func (q *bulkQueue) isEmpty() bool { return q.byteCount == 0 }
+
+func (q *bulkQueue) getRouteCount() int { return len(q.routes) }
 
 // pushPacket drops the packet if the queue is full.
 func (q *bulkQueue) pushPacket(packet channel.Packet) {
