@@ -2,6 +2,7 @@ package connpool
 
 import (
 	"context"
+	"net"
 
 	"github.com/rivenmoor/heptad/internal/core/router"
 	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
@@ -66,7 +67,7 @@ func (p *Pool) serveGateway(ctx context.Context, dial *router.Dial) error {
 }
 
 func (p routerDriver) StartHandshake(handshake *router.Handshake) channel.Pipe {
-	pipe := gatewaynet.NewPipe(p.lifetime, handshakeTimeout, nil, func(sent []byte) {
+	pipe := gatewaynet.NewPipe(p.lifetime, handshakeTimeout, &net.UnixAddr{Name: handshake.Members.Members[handshake.Member].Name}, func(sent []byte) {
 		now := p.lockHost()
 		defer p.unlockHost(now)
 		p.router.SendHandshake(now, handshake, sent)

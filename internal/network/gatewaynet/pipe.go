@@ -79,7 +79,7 @@ func (p *Pipe) Close() error {
 	return nil
 }
 
-// RemoteAddr returns the address of the gateway, or nil.
+// RemoteAddr names the other end, for errors and for the limiter of handshakes.
 func (p *Pipe) RemoteAddr() net.Addr { return p.remote }
 
 // LocalAddr returns nil.
