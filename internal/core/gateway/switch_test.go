@@ -70,6 +70,16 @@ func TestRepliesWithoutQuorumAreReleased(t *testing.T) {
 	}
 }
 
+func TestRepliesDoNotWaitForRoutesThatCarryOnlyProbes(t *testing.T) {
+	f := newFixture(t)
+	for member := 3; member < 7; member++ {
+		probe := channel.Packet{Kind: channel.RecordPacket, Address: channel.BuildHostAddress(2, member), Body: []byte{byte(channel.FlagProbe)}}
+		require.NoError(t, f.host.HandlePacket(probe, &f.effects))
+	}
+	f.sendReply(0, 0x81, 0)
+	require.Len(t, f.hostSink.flushed, 1)
+}
+
 func TestG2StrangerIsLimitedUntilCorrectMemberStatesItsSession(t *testing.T) {
 	for statementCount, expectedErr := range map[int]error{2: ErrStrangerLimit, 3: nil} {
 		f := newFixture(t)

@@ -31,6 +31,8 @@ type routeState struct {
 
 	// awaited is the record whose echo is awaited, unless its number is zero. latest is the last that needs an echo.
 	awaited, latest sentRecord
+	// probeEcho is the number of the latest probe that was answered.
+	probeEcho uint64
 	// roundTrip is the shortest through any gateway, and sampledCount the number of gateways that have answered a probe.
 	roundTrip    time.Duration
 	sampledCount int

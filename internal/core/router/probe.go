@@ -8,7 +8,7 @@ import (
 const (
 	// The probes of one channel through one gateway are at intervals that double within these bounds.
 	minProbeInterval = 250 * time.Millisecond
-	maxProbeInterval = 4 * time.Second
+	maxProbeInterval = 2 * time.Second
 	// A failing channel is replaced once a gateway has refused maxRefusedProbeCount probes. Without a session it takes
 	// one more, because a probe can overtake the end of the handshake.
 	maxRefusedProbeCount = 2
@@ -60,7 +60,7 @@ func (c *memberChannel) sendProbe(p *path) {
 func (c *memberChannel) compareGateways(isLate bool) {
 	r := c.router
 	for _, p := range c.listCandidates() {
-		if r.connectGateway(p.gateway); p == c.current || !p.gateway.canReach(c.member) {
+		if r.connectGateway(p.gateway); !p.gateway.canReach(c.member) || (p == c.current && !c.isSendingLongMessage()) {
 			continue
 		}
 		if p.refusedProbeCount > maxRefusedProbeCount || (p.refusedProbeCount == maxRefusedProbeCount && c.stream.HasSession()) {
@@ -68,7 +68,7 @@ func (c *memberChannel) compareGateways(isLate bool) {
 			c.abandon(errRouteClosed)
 			return
 		}
-		if isLate && c.hasOvertakenEcho(p) {
+		if isLate && p != c.current && c.hasOvertakenEcho(p) {
 			c.failOver(p)
 			return
 		}
@@ -117,6 +117,10 @@ func (c *memberChannel) failOver(p *path) {
 
 func (c *memberChannel) handleProbeReply(p *path, echo uint64) {
 	r := c.router
+	if echo > c.probeEcho { // The replica has the channel, so a new one would only repeat its requests.
+		c.probeEcho = echo
+		r.host.RestartPingTimeout(r.now, c.member)
+	}
 	if echo != p.probeNumber || p.address == 0 {
 		return
 	}

@@ -42,7 +42,7 @@ func (r *Router) sendFragments() {
 func (c *memberChannel) sendNextRecord() (hasSentFragment bool) {
 	g := c.current.gateway
 	if c.stream.SendNextFragment(g.sink, c.current.address, c.windowBytes) {
-		if g.isUnflushed = true; c.stream.GetSentBytes() > channel.MaxFragmentBytes {
+		if g.isUnflushed = true; c.isSendingLongMessage() {
 			g.transferTime = c.router.now
 		}
 		c.awaitEcho()
@@ -78,6 +78,10 @@ func (c *memberChannel) recordProgress(g *gateway) {
 	}
 }
 
+func (c *memberChannel) isSendingLongMessage() bool {
+	return c.stream.GetSentBytes() > channel.MaxFragmentBytes
+}
+
 func (c *memberChannel) isBehindTransfer() bool {
 	return !c.current.gateway.transferTime.Before(c.awaited.sendTime.Add(-targetQueueDelay))
 }
@@ -88,8 +92,11 @@ func (c *memberChannel) getTransferDelay() time.Duration {
 		return 0
 	}
 	progressTime := c.progressTime
-	if c.stream.GetSentBytes() > channel.MaxFragmentBytes { // The channels take turns.
-		progressTime = c.current.gateway.progressTime
+	if c.isSendingLongMessage() {
+		if c.current.hasAnswerSince(c.awaited.sendTime) { // Probes overtake fragments, also at another gateway.
+			return maxTransferDelay
+		}
+		progressTime = c.current.gateway.progressTime // The channels take turns.
 	}
 	return min(max(sharedTransferDelay, progressTime.Add(progressTimeout).Sub(c.awaited.sendTime)), maxTransferDelay)
 }

@@ -1,14 +1,19 @@
 package simulator
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -203,4 +208,74 @@ func TestBindingsAndEpochsThatAGatewayDroppedArriveAfterFailover(t *testing.T) {
 	require.Less(t, measureRequests(t, s, 2*time.Second).recoveryTime, time.Second)
 	require.Zero(t, s.countRejectedReplies())
 	require.EqualValues(t, 7, s.clients[0].host.GetStatistics().HandshakeCount)
+}
+
+func TestReplayedAttachmentDoesNotMoveTheChannelBack(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	var replays []func()
+	s.gateways[1].tamper = func(c *hostConnection, packet channel.Packet, to direction) bool {
+		if to == toReplica && channel.PeekFlags(packet.Body)&channel.FlagAttach != 0 {
+			replays = append(replays, func() { c.injectPacket(0, packet, to) })
+		}
+		return false
+	}
+	s.killGateway(s.gateways[0])
+	measureRequests(t, s, 2*time.Second)
+	require.GreaterOrEqual(t, len(replays), 7)
+	attachmentCount := s.channelCounters.AttachmentCount.Load()
+	for _, replay := range replays {
+		replay()
+	}
+	require.Zero(t, measureRequests(t, s, time.Second).recoveryTime)
+	require.Equal(t, attachmentCount, s.channelCounters.AttachmentCount.Load())
+}
+
+func TestGatewaysThatDropOnlyARevocationCannotStopIt(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions(0, 1))
+	revoked := s.companies[0].IssueFor(pki.RoleWorkload, "revoked", s.GetTime(), pkitest.LongLifetime).Identity
+	corruptGateways(s, func(*Simulation) tamperFunc {
+		return func(_ *hostConnection, packet channel.Packet, _ direction) bool {
+			return !bytes.Contains(packet.Body, revoked.Fingerprints[0][:])
+		}
+	})
+	revocation := s.revokeCertificate(s.companies[0], revoked)
+	require.NoError(t, s.RunUntil(2*time.Second, func() bool { return revocation.IsDone }))
+	require.Equal(t, wire.Code_CODE_OK, revocation.Result.GetCode())
+	require.Positive(t, s.statistics.GatewayLieCount)
+}
+
+// startClusterNearRateQuota returns a cluster whose client reads at 80% of its company's quota.
+func startClusterNearRateQuota(t *testing.T) *Simulation {
+	t.Helper()
+	s := startGatewayCluster(t, buildGatewayOptions(0, 1))
+	quota := &wire.SetQuota{Company: s.companies[0].Name, Quota: &wire.Quota{MaxRequestsPerSecond: 50}}
+	s.approveChange(&wire.ClusterChange{Kind: &wire.ClusterChange_SetQuota{SetQuota: quota}})
+	s.scheduleEvery(time.Second/40, func() { s.Get(0) })
+	require.NoError(t, s.RunFor(5*time.Second))
+	return s
+}
+
+func TestDuplicatesAndForgeriesDoNotSpendTheHostsRateQuota(t *testing.T) {
+	s := startClusterNearRateQuota(t)
+	forge := buildForgery(s)
+	s.gateways[0].tamper = func(c *hostConnection, packet channel.Packet, to direction) bool {
+		c.injectPacket(time.Millisecond, packet, to)
+		packet.Body = bytes.Clone(packet.Body)
+		forge(c, packet, to)
+		return true
+	}
+	require.NoError(t, s.RunFor(5*time.Second))
+	s.scheduleEvery(time.Second/40, func() { s.Get(0) })
+	require.ErrorContains(t, s.RunFor(5*time.Second), clientcore.ErrRateLimited.Error(), "as many authentic reads exceed the quota")
+}
+
+func TestGatewaysThatDelayReadsCannotExhaustTheRateQuota(t *testing.T) {
+	s := startClusterNearRateQuota(t)
+	corruptGateways(s, func(*Simulation) tamperFunc { return dropPackets })
+	require.NoError(t, s.RunFor(5*time.Second))
+
+	s.addClient() // The handshakes of a new host are delayed for longer than the bucket's second.
+	s.clients[0] = s.clients[1]
+	err := s.RunFor(10 * time.Second)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, fmt.Sprint(err), clientcore.ErrRateLimited.Error()) })
 }

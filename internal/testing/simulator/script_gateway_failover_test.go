@@ -132,6 +132,19 @@ func TestHostWithoutSeparateGatewaysSurvivesItsReplica(t *testing.T) {
 	}
 }
 
+func TestHostKeepsServiceWhileItsCompanyIsSilent(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	s.gateways[0].running.pause()
+	s.gateways[1].running.pause()
+	s.Pause(0)
+	require.Less(t, measureRequests(t, s, 40*time.Second).recoveryTime, 2*time.Second, "the penalties end after 30 s")
+
+	s.addClient()
+	duration, err := runPing(t, s, s.clients[1], 2)
+	require.NoError(t, err)
+	require.Less(t, duration, time.Second, "the timeout of a status request")
+}
+
 func TestLostSiteCausesNoFailover(t *testing.T) {
 	s := startGatewayCluster(t, buildGatewayOptions())
 	s.Crash(4)
