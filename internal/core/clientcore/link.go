@@ -59,6 +59,8 @@ type Connection struct {
 	Members *membership.MemberList
 	// RoundTrip is the duration of the TCP handshake. That of the TLS handshake also covers proxies.
 	RoundTrip, HandshakeDuration time.Duration
+	// HasBacklog, if set, reports that earlier messages are known not to have reached the replica yet.
+	HasBacklog func(now time.Time) bool
 }
 
 // replyHandler waits for the reply to one request. It gets either a message or an error.

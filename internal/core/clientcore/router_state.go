@@ -72,7 +72,7 @@ func (h *Host) RequeueCalls(member int) {
 	}
 }
 
-// RestartPingTimeout reports that the member's replies may be queued behind another member's long message.
+// RestartPingTimeout reports that the member's connection works, although its pong may be queued behind long messages.
 func (h *Host) RestartPingTimeout(now time.Time, member int) {
 	if conn := h.links[member].conn; conn != nil && !conn.pingTime.IsZero() {
 		conn.pingTime = now

@@ -124,5 +124,11 @@ func (h *Host) findMembersInTransit(attempts []*writeAttempt) quorum.MemberSet {
 	for _, attempt := range attempts {
 		pending |= attempt.pending
 	}
-	return h.findTransferringMembers(pending, progressLifetime)
+	inTransit := h.findTransferringMembers(pending, progressLifetime)
+	for member := range (pending & h.connected).All() {
+		if hasBacklog := h.links[member].conn.HasBacklog; hasBacklog != nil && hasBacklog(h.now) {
+			inTransit.Add(member)
+		}
+	}
+	return inTransit
 }

@@ -96,6 +96,10 @@ func (c *memberChannel) handleRecord(source *path, encoded []byte) error {
 	if err != nil {
 		return err
 	}
+	if arrival.Number > c.receivedNumber { // The replica has the channel, so a new one would only repeat its requests.
+		c.receivedNumber = arrival.Number
+		r.host.RestartPingTimeout(r.now, c.member)
+	}
 	if arrival.Flags&channel.FlagProbe != 0 {
 		c.handleProbeReply(source, arrival.Echo)
 		return nil

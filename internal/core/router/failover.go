@@ -31,8 +31,8 @@ type routeState struct {
 
 	// awaited is the record whose echo is awaited, unless its number is zero. latest is the last that needs an echo.
 	awaited, latest sentRecord
-	// probeEcho is the number of the latest probe that was answered.
-	probeEcho uint64
+	// receivedNumber is the highest of the replica's records.
+	receivedNumber uint64
 	// roundTrip is the shortest through any gateway, and sampledCount the number of gateways that have answered a probe.
 	roundTrip    time.Duration
 	sampledCount int
@@ -162,6 +162,7 @@ func (c *memberChannel) advanceRoute() {
 		c.pollDelay *= 2
 		c.requestEcho()
 	}
+	c.probeCurrentGateway()
 	isLate := c.awaited.number != 0 && r.isDue(c.awaited.sendTime.Add(c.getRoundTrip()+lateMargin+c.getTransferDelay()))
 	// A gateway with a stolen channel key can end the handshake itself and send echoes, but it cannot bind (K6).
 	c.isFailing = isLate || (!r.host.IsBound(r.now, c.member) && r.isStalled())

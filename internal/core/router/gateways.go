@@ -50,8 +50,10 @@ type gateway struct {
 	isUnflushed bool
 	// useTime is when a channel last needed the gateway.
 	useTime time.Time
-	// progressTime is when a part of a long message last arrived at either end. transferTime also covers sending one.
-	progressTime, transferTime time.Time
+	// transferTime is when a part of a long message last arrived or was sent.
+	transferTime time.Time
+	// congestionTime is when a probe that accompanied such a part was last answered slowly.
+	congestionTime time.Time
 
 	dialTime, redialTime time.Time
 	// failureCount counts the consecutive connections that failed or were short, the last with err.

@@ -60,7 +60,7 @@ func (c *memberChannel) sendProbe(p *path) {
 func (c *memberChannel) compareGateways(isLate bool) {
 	r := c.router
 	for _, p := range c.listCandidates() {
-		if r.connectGateway(p.gateway); !p.gateway.canReach(c.member) || (p == c.current && !c.isSendingLongMessage()) {
+		if r.connectGateway(p.gateway); p == c.current || !p.gateway.canReach(c.member) {
 			continue
 		}
 		if p.refusedProbeCount > maxRefusedProbeCount || (p.refusedProbeCount == maxRefusedProbeCount && c.stream.HasSession()) {
@@ -68,14 +68,18 @@ func (c *memberChannel) compareGateways(isLate bool) {
 			c.abandon(errRouteClosed)
 			return
 		}
-		if isLate && p != c.current && c.hasOvertakenEcho(p) {
+		if isLate && c.hasOvertakenEcho(p) {
 			c.failOver(p)
 			return
 		}
-		if r.isDue(p.getNextProbeTime()) {
-			c.sendProbe(p)
-			r.scheduleDeadline(p.getNextProbeTime())
-		}
+		c.sendProbeIfDue(p)
+	}
+}
+
+func (c *memberChannel) sendProbeIfDue(p *path) {
+	if c.router.isDue(p.getNextProbeTime()) {
+		c.sendProbe(p)
+		c.router.scheduleDeadline(p.getNextProbeTime())
 	}
 }
 
@@ -117,9 +121,8 @@ func (c *memberChannel) failOver(p *path) {
 
 func (c *memberChannel) handleProbeReply(p *path, echo uint64) {
 	r := c.router
-	if echo > c.probeEcho { // The replica has the channel, so a new one would only repeat its requests.
-		c.probeEcho = echo
-		r.host.RestartPingTimeout(r.now, c.member)
+	if isSlowReply := echo != p.probeNumber || r.now.Sub(p.probeTime) > c.roundTrip+slowMargin; isSlowReply && p == c.current && c.isSendingLongMessage() {
+		p.gateway.congestionTime = r.now
 	}
 	if echo != p.probeNumber || p.address == 0 {
 		return

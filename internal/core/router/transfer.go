@@ -17,7 +17,7 @@ const (
 	// maxTransferDelay behind those of its own, as long as a fragment arrives per progressTimeout.
 	sharedTransferDelay = time.Second
 	maxTransferDelay    = 16 * time.Second
-	progressTimeout     = 2500 * time.Millisecond
+	progressTimeout     = 3 * time.Second
 )
 
 // transferState describes a channel's long messages.
@@ -69,7 +69,7 @@ func (c *memberChannel) adjustWindow(delay time.Duration) {
 // recordProgress reports that a part of a long message has crossed g.
 func (c *memberChannel) recordProgress(g *gateway) {
 	r := c.router
-	c.progressTime, g.progressTime, g.transferTime = r.now, r.now, r.now
+	c.progressTime, g.transferTime = r.now, r.now
 	r.host.HandleProgress(r.now, c.member)
 	for _, other := range r.channels {
 		if other.isRoutedThrough(g) {
@@ -78,8 +78,22 @@ func (c *memberChannel) recordProgress(g *gateway) {
 	}
 }
 
+func (c *memberChannel) hasBacklog(now time.Time) bool {
+	isEchoLate := c.awaited.number != 0 && now.Sub(c.awaited.sendTime) > c.roundTrip+lateMargin
+	return c.state == open && (isEchoLate || c.stream.GetUnsentBytes() > 0)
+}
+
 func (c *memberChannel) isSendingLongMessage() bool {
 	return c.stream.GetSentBytes() > channel.MaxFragmentBytes
+}
+
+// probeCurrentGateway tells queued fragments from lost ones. Probes overtake fragments, but a saturated link delays
+// them too. A slow reply therefore counts as progress: a failover would only add copies to that link.
+func (c *memberChannel) probeCurrentGateway() {
+	r := c.router
+	if c.awaited.number != 0 && c.isSendingLongMessage() && r.isDue(c.awaited.sendTime.Add(c.roundTrip+2*targetQueueDelay)) {
+		c.sendProbeIfDue(c.current)
+	}
 }
 
 func (c *memberChannel) isBehindTransfer() bool {
@@ -93,10 +107,7 @@ func (c *memberChannel) getTransferDelay() time.Duration {
 	}
 	progressTime := c.progressTime
 	if c.isSendingLongMessage() {
-		if c.current.hasAnswerSince(c.awaited.sendTime) { // Probes overtake fragments, also at another gateway.
-			return maxTransferDelay
-		}
-		progressTime = c.current.gateway.progressTime // The channels take turns.
+		progressTime = getLaterTime(getLaterTime(progressTime, c.awaited.sendTime), c.current.gateway.congestionTime)
 	}
 	return min(max(sharedTransferDelay, progressTime.Add(progressTimeout).Sub(c.awaited.sendTime)), maxTransferDelay)
 }

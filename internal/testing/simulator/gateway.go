@@ -20,6 +20,8 @@ type gatewayMachine struct {
 	running *gatewayProcess
 	// tamper, if set, makes the gateway Byzantine.
 	tamper tamperFunc
+	// uplink, if not nil, limits the links that are opened from then on.
+	uplink *shaper
 }
 
 // gatewayProcess drives a gateway.Switch, as internal/network/gatewaynet does.
@@ -154,6 +156,7 @@ func (g *gatewayProcess) openLink(target *process) {
 	dialed.isReachable = func() bool { return g.canReach(target.machine) }
 	accepted.isReachable = dialed.isReachable
 	link, effects := g.adoptSocket(dialed), &gateway.Effects{}
+	link.shaper = g.uplink
 	link.receivePackets(func(packet channel.Packet) error {
 		effects.Now = s.GetTime()
 		if g.core.HandleLinkPacket(target.member, packet, effects); packet.Group != 0 {

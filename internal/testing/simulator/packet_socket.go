@@ -51,7 +51,7 @@ func (k *packetSocket) receivePackets(handle func(packet channel.Packet) error, 
 	}
 }
 
-// shaper is one direction of a host's link. Its connections take turns by packet.
+// shaper is one direction of a host's or a site's link. Its connections take turns by batch.
 type shaper struct {
 	// bytesPerSecond is zero without a limit, and sentBytes then stays zero.
 	bytesPerSecond, sentBytes int
@@ -63,21 +63,35 @@ func (l *shaper) addPackets(sender *packetSocket, packets [][]byte) {
 		return
 	}
 	if l.busySockets = append(l.busySockets, sender); len(l.busySockets) == 1 {
-		l.sendNextPacket()
+		l.sendNextBatch()
 	}
 }
 
-func (l *shaper) sendNextPacket() {
+func (l *shaper) sendNextBatch() {
 	sender := l.busySockets[0]
-	packet := sender.shaped[0]
-	l.sentBytes += len(packet)
-	sender.simulation.scheduleAfter(time.Duration(len(packet))*time.Second/time.Duration(l.bytesPerSecond), func() {
-		sender.sendBatch(packet)
-		if sender.shaped, l.busySockets = sender.shaped[1:], l.busySockets[1:]; len(sender.shaped) > 0 && !sender.isClosed {
+	batch := sender.takeShapedBatch()
+	l.sentBytes += len(batch)
+	sender.simulation.scheduleAfter(time.Duration(len(batch))*time.Second/time.Duration(l.bytesPerSecond), func() {
+		sender.sendBatch(batch)
+		if l.busySockets = l.busySockets[1:]; len(sender.shaped) > 0 && !sender.isClosed {
 			l.busySockets = append(l.busySockets, sender)
 		}
 		if len(l.busySockets) > 0 {
-			l.sendNextPacket()
+			l.sendNextBatch()
 		}
 	})
+}
+
+// takeShapedBatch returns the first fragment of a long message and all short packets, which overtake the other fragments.
+func (k *packetSocket) takeShapedBatch() (batch []byte) {
+	hasFragment := false
+	k.shaped = slices.DeleteFunc(k.shaped, func(packet []byte) bool {
+		isFragment := len(packet) > channel.MaxFragmentBytes
+		if isFragment && hasFragment {
+			return false
+		}
+		hasFragment, batch = hasFragment || isFragment, append(batch, packet...)
+		return true
+	})
+	return batch
 }

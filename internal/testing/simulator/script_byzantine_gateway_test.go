@@ -88,6 +88,34 @@ func TestGatewayThatPassesTheEchoAndDropsTheReplyIsLeft(t *testing.T) {
 	require.Positive(t, s.statistics.GatewayLieCount)
 }
 
+func TestGatewayThatDropsOneFragmentOfALongMessageIsLeft(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	var victims quorum.MemberSet
+	s.gateways[0].tamper = func(_ *hostConnection, packet channel.Packet, _ direction) bool {
+		isDropped := len(packet.Body) > channel.MaxFragmentBytes && !victims.Has(packet.GetMember())
+		if isDropped {
+			victims.Add(packet.GetMember())
+		}
+		return !isDropped
+	}
+	s.options.ValuePaddingBytes = 150 << 10
+	write := s.Put(0)
+	require.NoError(t, s.RunUntil(4*time.Second, func() bool { return write.IsDone }))
+	require.Equal(t, 7, victims.GetCount())
+}
+
+func TestGatewayThatImitatesASaturatedLinkIsLeft(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	delay := buildDelay(50*time.Millisecond, 50*time.Millisecond)
+	s.gateways[0].tamper = func(c *hostConnection, packet channel.Packet, to direction) bool {
+		return len(packet.Body) <= channel.MaxFragmentBytes && delay(c, packet, to)
+	}
+	s.options.ValuePaddingBytes = 150 << 10
+	write, startTime := s.Put(0), s.now
+	require.NoError(t, s.RunUntil(18*time.Second, func() bool { return write.IsDone }))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, s.now-startTime, 4*time.Second) })
+}
+
 // A hint is a message that the host does not await.
 func TestDroppedUnsolicitedMessageMakesTheNextEchoLate(t *testing.T) {
 	s := startGatewayCluster(t, buildGatewayOptions())

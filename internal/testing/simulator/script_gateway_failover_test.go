@@ -222,6 +222,32 @@ func TestSlowHostLinkCausesNoFailoverLoop(t *testing.T) {
 	}
 }
 
+func TestSaturatedSiteLinkCarriesFewCopies(t *testing.T) {
+	const hostCount, valueBytes = 20, 60_000
+	s := New(buildGatewayOptions())
+	uplink := &shaper{bytesPerSecond: 4 * bytesPerMegabit}
+	for _, shaped := range s.listGateways() {
+		shaped.uplink = uplink
+	}
+	require.NoError(t, s.RunFor(500*time.Millisecond))
+	requireSavedPut(t, s, 0)
+	for len(s.clients) < hostCount {
+		s.addClient()
+		s.startRead(s.clients[len(s.clients)-1], buildGet(0))
+	}
+	require.NoError(t, s.RunFor(2*time.Second))
+	s.options.ValuePaddingBytes, uplink.sentBytes = valueBytes, 0
+	var writes []*Write
+	for range hostCount {
+		writes = append(writes, s.PutFromIdleClient(0))
+	}
+	for _, write := range writes {
+		require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
+	}
+	t.Logf("time=%v sent_bytes=%d", s.now, uplink.sentBytes)
+	require.Less(t, uplink.sentBytes, 7*hostCount*valueBytes*5/4)
+}
+
 func TestPausesOfHostAndReplicasCauseFewFailovers(t *testing.T) {
 	s := startGatewayCluster(t, buildGatewayOptions())
 	sender := s.clients[0]

@@ -1,6 +1,9 @@
 package simulator
 
 import (
+	"slices"
+	"time"
+
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/terminator"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
@@ -97,6 +100,14 @@ type channelConnection struct{ *clientConnection }
 func (c channelConnection) HandleMessage(encoded []byte, _ *frontend.Effects) {
 	c.socket.simulation.registerWrites(c.host, encoded)
 	c.socket.handleMessage(encoded)
+}
+
+// GetReadDelay is zero in a run with clock steps. The product measures the delay on the monotonic clock, which the simulated front end lacks.
+func (c channelConnection) GetReadDelay(now time.Time) time.Duration {
+	if slices.Contains(c.socket.simulation.options.Faults, "clock_step") {
+		return 0
+	}
+	return c.Connection.GetReadDelay(now)
 }
 
 func (c channelConnection) Close() {
