@@ -32,7 +32,7 @@ fragment of at most 16 KiB, and a tag over all of them.
 members until q have come, or for 50 ms. It tells hosts which members it reaches. A link starts with the gateway's certificate and its signature on the link's exporter value.
 A host counts as authenticated at the gateway once f+1 members state that its channel has a session, which costs no further signature and lets a login start without a certificate.
 
-**Host.** It has a preferred gateway and a standby. Each channel fails over by itself: without an echo for twice its round trip plus 100 ms, it attaches through the other gateway, and the
+**Host** (replaced in 955). It has a preferred gateway and a standby. Each channel fails over by itself: without an echo for twice its round trip plus 100 ms, it attaches through the other gateway, and the
 timeout doubles. No quorum logic is needed, so a gateway that blocks two correct members beside two prompt liars is bypassed too. While requests stall, the
 standby rotates over the company's gateways and all members' embedded ones. An unauthenticated "unknown channel" or "unreachable" moves the channel to the other
 gateway. If both say so, the host starts a new handshake with backoff, as after a TCP reset; reads and writes continue on the new channel.

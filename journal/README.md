@@ -503,3 +503,4 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [951-new-hosts](951-new-hosts.md) | What a new host costs |
 | [952-dials-and-logs](952-dials-and-logs.md) | Dials and logs that outlast their surroundings |
 | [961-checks-of-idle-watches](961-checks-of-idle-watches.md) | Checks of idle watches, and pacing by load |
+| [955-failover-by-probes](955-failover-by-probes.md) | Failover by probes |
