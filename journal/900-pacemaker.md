@@ -53,6 +53,12 @@ If correct clocks differ by more than that half, a Byzantine primary can stall w
 - A lossy primary hid behind two rules: commits arrived in bursts, which looked like a slow quorum, and fetches doubled the commit latency, which raised the timeout. Discounting two round trips in both
   replaced it in 2 runs of 4. Forgetting lateness 24 times more slowly than it accrues, instead of 8, made that 4.
 
+## Cost in an overload
+
+Seven replicas shared five cores of a busy machine, and were offered 20,000 writes a second for 6 s. Five alternating runs of each build had no view change. Single backups raised
+1, 3, 0, 0 and 1 suspicions under V5 with the pacemaker as of [901](901-compact-proposals.md), and none before it. So the margin against a needless view change is smaller, and one run of the eight in
+[902](902-signature-batches.md) had one. Which rule causes that was not isolated.
+
 ## Not changed
 
 A primary that holds log time back within the allowed skew still cuts a work quota ([250](250-stalled-log-time.md)). Suspecting a primary whose log time runs slow would not
