@@ -32,8 +32,12 @@ Not done: `GetMany` and writes still fetch after their read, the login does not 
 | Router with probes, 3 for all | 32 | 0 | 86 |
 | The same | 2,500 | 2,301 | 1.5 |
 | The same, servers on 1 and hosts on 2 | 2,500 | 2,142 | 3.0 |
+| The same, and the issuer repeats a read that its client refuses | 2,500 | 1,391 | 9.2 |
+| Also 90 s for the three timeouts of a connection without a session, and for the issuer's wait for a request | 2,500 | 0 | 26 |
 
 The two routers were not compared on equal cores. I guessed that the first router's handshake timeout of 1.25 s was the cause, but the collapse outlasted it.
-In a repetition of the last row, the issuer held 2,300 connections after 45 s and had received only 467 logins, of which 178 failed; its log shows its own client refusing reads as overloaded.
+In a repetition of the fifth row, the issuer held 2,300 connections after 45 s and had received only 467 logins, of which 178 failed; its log shows its own client refusing reads as overloaded.
 My reading is that a login needs seven channel handshakes, the issuer check and the issuer's answer within the 10 s for which gateways and replicas keep a connection without a session. Each queue
 serves other hosts first, so few finish, and the rest start again. A gateway should admit a bounded number of new hosts before any of that is paid. That was not built.
+
+The last row supports that reading, but was not kept: it lets a stranger hold a channel nine times as long, and a link refuses all new channels once it has 4,096 of those.

@@ -10,7 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/internal/base/admission"
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
@@ -59,7 +61,12 @@ func (c *call) readForSubject(ctx context.Context, subject *wire.Subject, query 
 		return nil, errTooManyReads
 	}
 	defer c.readPermits.Release()
-	result, err := c.readCluster(ctx, query)
+	// The caller would repeat a failed call, which costs more than the read: a login has another issuer check.
+	var result *wire.QueryResult
+	err := connpool.NewRetryGate().RunRequest(ctx, 0, clientcore.ErrOverloaded, func() (err error) {
+		result, err = c.readCluster(ctx, query)
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: read from the cluster: %w", issuerapi.ErrUnavailable, err)
 	}

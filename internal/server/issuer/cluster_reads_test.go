@@ -1,0 +1,25 @@
+package issuer
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+func TestCallOutlastsReadsThatAreRefusedForOverload(t *testing.T) {
+	f := newFixture(t)
+	var readCount atomic.Int32
+	f.setCluster(func(query *wire.Query) (*wire.QueryResult, error) {
+		if query.GetWraps() != nil && readCount.Add(1) < 3 {
+			return nil, clientcore.ErrOverloaded
+		}
+		return &wire.QueryResult{Code: wire.Code_CODE_OK}, nil
+	})
+	_, err := f.caller.UnwrapStoredKeys(t.Context(), f.operator, "org1/default")
+	require.NoError(t, err)
+	require.EqualValues(t, 3, readCount.Load())
+}
