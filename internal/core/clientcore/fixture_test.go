@@ -56,6 +56,8 @@ type fixture struct {
 	isDown     [7]bool
 	dialCount  int
 	sent       []sentMessage
+	// omitsBinding is set for a member whose connections end at a holder of only its channel key.
+	omitsBinding [7]bool
 	// uplink and downlink, if set, limit the bandwidth of the host.
 	uplink, downlink *sharedLink
 }
@@ -262,6 +264,9 @@ func (l *testLink) Close() {
 
 func (l *testLink) deliverReply(message *wire.ReplicaMessage) {
 	f := l.fixture
+	if f.omitsBinding[l.member] && message.GetBinding() != nil {
+		return
+	}
 	if f.isBusy != nil {
 		message.IsBusy = message.IsBusy && f.isBusy()
 	}
