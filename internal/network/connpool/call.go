@@ -15,6 +15,8 @@ import (
 const (
 	fetchRetryInterval  = 20 * time.Millisecond
 	maxDelayAfterQuorum = 250 * time.Millisecond
+	// maxGatewayFailoverDelay is how long a status request allows for replacing unresponsive gateways.
+	maxGatewayFailoverDelay = 4 * time.Second
 )
 
 var (
@@ -88,18 +90,29 @@ type MemberStatus struct {
 }
 
 // GetStatus asks every replica, which also opens the session on all of them. It returns one entry
-// per member once all have answered or failed, or after timeout, or when ctx ends.
+// per member once all have answered or failed, or after timeout, or when ctx ends. With gateways, timeout
+// starts when a quorum has answered, or after maxGatewayFailoverDelay.
 func (s *Session) GetStatus(ctx context.Context, timeout time.Duration) ([]MemberStatus, error) {
 	for {
 		if err := s.CheckOpen(); err != nil {
 			return nil, err
 		}
 		members := s.pool.GetMembers()
-		statuses := s.callEveryMember(ctx, timeout, &wire.ClientMessage{Body: &wire.ClientMessage_Status{Status: true}}, func() {})
+		statuses := s.requestStatuses(ctx, timeout)
 		if members == s.pool.GetMembers() {
 			return statuses, s.CheckOpen()
 		}
 	}
+}
+
+func (s *Session) requestStatuses(ctx context.Context, timeout time.Duration) []MemberStatus {
+	request := &wire.ClientMessage{Body: &wire.ClientMessage_Status{Status: true}}
+	if s.pool.router == nil {
+		return s.callEveryMember(ctx, timeout, request, func() {})
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return s.callEveryMember(ctx, maxGatewayFailoverDelay+timeout, request, func() { time.AfterFunc(timeout, cancel) })
 }
 
 // OpenEverywhere proves the session to every replica ahead of its first request. It returns when all have
@@ -107,23 +120,20 @@ func (s *Session) GetStatus(ctx context.Context, timeout time.Duration) ([]Membe
 func (s *Session) OpenEverywhere(ctx context.Context, timeout time.Duration) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var replyCount atomic.Int64
-	quorumSize := int64(s.pool.GetMembers().GetQuorumSize())
 	s.callEveryMember(ctx, timeout, &wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}}, func() {
-		if replyCount.Add(1) == quorumSize { // A silent member must leave the caller time for its requests.
-			delay := maxDelayAfterQuorum
-			if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-				delay = min(delay, time.Until(deadline)/4)
-			}
-			time.AfterFunc(delay, cancel)
+		delay := maxDelayAfterQuorum // A silent member must leave the caller time for its requests.
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			delay = min(delay, time.Until(deadline)/4)
 		}
+		time.AfterFunc(delay, cancel)
 	})
 }
 
-// callEveryMember calls onReply, concurrently, for each voter that replies.
-func (s *Session) callEveryMember(ctx context.Context, timeout time.Duration, message *wire.ClientMessage, onReply func()) []MemberStatus {
+// callEveryMember calls onQuorum once a quorum of voters has replied.
+func (s *Session) callEveryMember(ctx context.Context, timeout time.Duration, message *wire.ClientMessage, onQuorum func()) []MemberStatus {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	var replyCount atomic.Int64
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	members, startTime := s.pool.GetMembers(), time.Now()
@@ -135,8 +145,8 @@ func (s *Session) callEveryMember(ctx context.Context, timeout time.Duration, me
 		}
 		callers.Go(func() {
 			reply, err := s.callMember(ctx, member, message)
-			if err == nil && members.IsVoter(member) {
-				onReply()
+			if err == nil && members.IsVoter(member) && replyCount.Add(1) == int64(members.GetQuorumSize()) {
+				onQuorum()
 			}
 			status.Report, status.Err, status.ArrivalTime = reply.GetStatusReport(), err, time.Now()
 			switch status.RoundTrip = status.ArrivalTime.Sub(startTime); {
