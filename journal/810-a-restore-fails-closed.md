@@ -35,3 +35,4 @@ that four disks held (triage-6).
 | A second restore admitted a workload that the confirmation of the first had revoked | `restore confirm` reached no journal, and deleted its pending file | It keeps what it has sent in the company's directory. An issuer's journal was no option, because an unconfirmed company's issuer may not run |
 | An approval of a second restore confirmed a company that had never confirmed the first | The second cluster's journal was complete, but says nothing about the first lost history | No automatic confirmation while the source shows the company as unconfirmed |
 | A revoked CA from `openssl` counted as signed after the restore | The signing time was taken to be 30 days after `NotBefore`, which holds only for Heptad's own certificates | Those are recognized by their derived serial number. Any other has no date, and must be named |
+| `restore confirm` made a revoked operator's refused cutoff permanent | It treated journal entries as attested, although an issuer that cannot reach the cluster journals anything | A confirmation now adds holds, as an approval does. Each counts as a revocation, so their number is bounded |

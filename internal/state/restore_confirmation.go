@@ -36,6 +36,11 @@ func (e *executor) executeConfirmTrust(confirm *wire.ConfirmTrust) wire.Code {
 			e.saveAccessRecord(key, &wire.RevocationRecord{Sequence: e.head.Sequence})
 		}
 	}
+	for _, hold := range outcome.Holds { // Each counts as a revocation, which bounds their number.
+		if key := buildHoldKey(hold.Change); e.getBytes(key) == nil && !e.reserveRevocationBytes(company, key) {
+			return wire.Code_CODE_TOO_MANY_REVOCATIONS
+		}
+	}
 	e.applyCompanyOutcome(company, outcome)
 	if len(e.loadCompany(company).GetRestoredTrust().GetAuthorities()) > membership.MaxAuthorityCount {
 		return wire.Code_CODE_LIMIT_EXCEEDED

@@ -154,12 +154,16 @@ func TestConfirmationNeedsRestoreAndOwnRootsSignatureForItsSigner(t *testing.T) 
 	f.requireWrite(wire.Code_CODE_OK, operator, f.Companies[0].SignConfirmation(clusterID, operator, statement))
 }
 
-func TestConfirmationAddsNoHold(t *testing.T) {
+func TestConfirmationHoldsOnlyOwnUnverifiedWithdrawals(t *testing.T) {
 	runForEachWithdrawal(t, func(f *fixture, grantee pkitest.Key, change *wire.TrustChange, owner int) {
 		f.restoreAfter(time.Hour, f.buildConfirmations())
-		f.requireConfirmation(wire.Code_CODE_INVALID, owner, restore.CopyChange(change, basisUnverified))
+		f.requireConfirmation(wire.Code_CODE_INVALID, 3, restore.CopyChange(change, basisUnverified))
 		f.requireConfirmation(wire.Code_CODE_INVALID, 3, change)
 		require.Zero(f, f.countRecords(tableHold))
+		require.True(f, f.canReadTestKey(grantee))
+		f.requireConfirmation(wire.Code_CODE_OK, owner, restore.CopyChange(change, basisUnverified))
+		require.False(f, f.canReadTestKey(grantee))
+		f.requireConfirmation(wire.Code_CODE_OK, owner, restore.CopyChange(change, basisCleared))
 		require.True(f, f.canReadTestKey(grantee))
 	})
 }

@@ -139,7 +139,12 @@ func (c *Confirmer) collectChanges(ctx context.Context, cluster Cluster, options
 	if err != nil {
 		return nil, err
 	}
-	pending = setBasis(slices.DeleteFunc(append(pending, journaled...), restore.IsSuspension), wire.TrustBasis_TRUST_BASIS_ATTESTED)
+	pending = slices.DeleteFunc(append(pending, journaled...), restore.IsSuspension)
+	for _, change := range pending { // An unverified withdrawal becomes a hold, because a revoked operator may have sent it.
+		if !restore.IsRevocation(change) && !restore.IsAccessWithdrawal(change) {
+			change.Basis = wire.TrustBasis_TRUST_BASIS_ATTESTED
+		}
+	}
 	isKnownID := map[string]bool{}
 	isCleared := func(change *wire.TrustChange) bool {
 		isKnownID[restore.ComputeHoldID(change)] = true

@@ -166,7 +166,6 @@ func buildAuthorityTemplate(commonName string, domain spiffeid.TrustDomain, priv
 	return template
 }
 
-
 // hasDerivedSerialNumber reports whether buildTemplate has described the certificate, with this encoding of its key.
 func hasDerivedSerialNumber(certificate *x509.Certificate, publicKey []byte) bool {
 	validity := Validity{NotBefore: certificate.NotBefore, NotAfter: certificate.NotAfter}

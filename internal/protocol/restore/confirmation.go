@@ -10,13 +10,12 @@ import (
 // maxConfirmedChangeCount bounds the changes of one wire.ConfirmTrust, and is part of the replicated rules.
 const maxConfirmedChangeCount = 128
 
-// IsValidConfirmation reports whether company may send statement after the restore. Such a statement adds no hold,
-// and its work is bounded: it has one pair of wrapping keys and one namespace at most.
+// IsValidConfirmation reports whether company may send statement after the restore. Its work is
+// bounded: it has one pair of wrapping keys and one namespace at most.
 func IsValidConfirmation(company string, statement *wire.TrustStatement) bool {
 	keyCount := 0
 	for _, change := range statement.Changes {
-		if change.Company != company || change.Basis == wire.TrustBasis_TRUST_BASIS_UNVERIFIED || IsSuspension(change) ||
-			change.Namespace != statement.Changes[0].Namespace {
+		if change.Company != company || IsSuspension(change) || change.Namespace != statement.Changes[0].Namespace {
 			return false
 		}
 		if change.Key != nil {

@@ -35,6 +35,7 @@ func TestSecondRestoreKeepsWhatTheFirstConfirmationSaved(t *testing.T) {
 	restoreBackup(first, 1, 2, 3, 4, 5)
 	d.RequireCommand(1, "backup", "create", second)
 	d.RequireCommand(0, d.buildRootCommand(0, "confirm")...)
+	require.Contains(t, d.RequireCommand(0, d.buildRootCommand(0, "holds")...), "org1.example/revoked", "a journal's entry has become permanent")
 
 	restoreBackup(second, 0, 1, 2, 3, 4, 5)
 	d.distributeTrust(revoked, kept)

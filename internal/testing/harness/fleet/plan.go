@@ -15,7 +15,7 @@ import (
 const (
 	// A generator process has at most this many hosts and requests per second, which keeps its collections short.
 	maxHostsPerShare = 500
-	maxRatePerShare  = 2000
+	maxRatePerShare  = 500
 	// One namespace in sharedNamespacePeriod is open to all companies. Hosts draw those with the exponent sharedTheta.
 	sharedNamespacePeriod = 10
 	sharedTheta           = 0.99
