@@ -36,3 +36,6 @@ that four disks held (triage-6).
 | An approval of a second restore confirmed a company that had never confirmed the first | The second cluster's journal was complete, but says nothing about the first lost history | No automatic confirmation while the source shows the company as unconfirmed |
 | A revoked CA from `openssl` counted as signed after the restore | The signing time was taken to be 30 days after `NotBefore`, which holds only for Heptad's own certificates | Those are recognized by their derived serial number. Any other has no date, and must be named |
 | `restore confirm` made a revoked operator's refused cutoff permanent | It treated journal entries as attested, although an issuer that cannot reach the cluster journals anything | A confirmation now adds holds, as an approval does. Each counts as a revocation, so their number is bounded |
+
+`TestFixtureAccessAndRemovedMember` failed in 3 of about 25 runs. It waited for the replica of an unconfirmed company to listen, which that does only if its issuer has not yet heard
+that it is not admitted. The test now confirms first, as the drill does, and still requires all six replicas to serve. `TestConfirmationAddsNoHold` pinned the last find's cause, and was replaced.

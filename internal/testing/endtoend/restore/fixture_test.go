@@ -108,8 +108,9 @@ func (d *drill) requireRemovalSurvivesRestore(source string) {
 		d.RequireCommand(member, d.buildApplyCommand(member, source, 0, 1, 2, 3)...)
 	}
 	d.StartIssuers(members...)
-	d.StartReplicas(members...)
+	d.StartReplicas(members[:4]...)
 	for _, member := range members[4:] {
+		require.NoError(t, d.Companies[member].Replica.Start()) // It may not listen before the confirmation.
 		d.RequireCommand(member, d.buildRootCommand(member, "confirm")...)
 	}
 	d.waitUntilServing()
