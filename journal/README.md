@@ -489,6 +489,7 @@ Each file has one bug: who found it, its cause, the attempts, the fix, its cost 
 | [873-epoch-claims-as-vector-clocks](873-epoch-claims-as-vector-clocks.md) | Epoch claims as vector clocks |
 | [880-four-site-harness](880-four-site-harness.md) | The four-site harness |
 | [940-channels-through-gateways](940-channels-through-gateways.md) | Channels through gateways |
+| [941-first-runs-through-gateways](941-first-runs-through-gateways.md) | First runs through gateways |
 | [890-outdated-history-model](890-outdated-history-model.md) | A history checker's outdated model |
 | [891-primary-at-the-start-of-a-run](891-primary-at-the-start-of-a-run.md) | An issuer outage without a view change |
 | [900-pacemaker](900-pacemaker.md) | One pacemaker |

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -222,8 +223,7 @@ func TestSlowHostLinkCausesNoFailoverLoop(t *testing.T) {
 	}
 }
 
-func TestSaturatedSiteLinkCarriesFewCopies(t *testing.T) {
-	const hostCount, valueBytes = 20, 60_000
+func startHostsBehindSlowSiteLink(t *testing.T, hostCount int) (*Simulation, *shaper) {
 	s := New(buildGatewayOptions())
 	uplink := &shaper{bytesPerSecond: 4 * bytesPerMegabit}
 	for _, shaped := range s.listGateways() {
@@ -236,6 +236,28 @@ func TestSaturatedSiteLinkCarriesFewCopies(t *testing.T) {
 		s.startRead(s.clients[len(s.clients)-1], buildGet(0))
 	}
 	require.NoError(t, s.RunFor(2*time.Second))
+	return s, uplink
+}
+
+func TestNewHostReadsBesideSaturatedSiteLink(t *testing.T) {
+	const hostCount, writesPerHost = 20, 4
+	s, _ := startHostsBehindSlowSiteLink(t, hostCount)
+	s.options.ValuePaddingBytes = 15_000
+	for index := range hostCount * writesPerHost {
+		sender := s.clients[index%hostCount]
+		s.queueWrite(sender, s.buildTransaction(s.buildPut(1, nil)), nil, longDeadline)
+		s.flushClient(sender)
+	}
+	require.NoError(t, s.RunFor(time.Second))
+	s.addClient()
+	read, startTime := s.startRead(s.clients[hostCount], buildGet(0)), s.now
+	require.NoError(t, s.RunUntil(time.Minute, func() bool { return read.Result != nil }))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, s.now-startTime, 5*time.Second) })
+}
+
+func TestSaturatedSiteLinkCarriesFewCopies(t *testing.T) {
+	const hostCount, valueBytes = 20, 60_000
+	s, uplink := startHostsBehindSlowSiteLink(t, hostCount)
 	s.options.ValuePaddingBytes, uplink.sentBytes = valueBytes, 0
 	var writes []*Write
 	for range hostCount {
