@@ -167,3 +167,27 @@ func TestConfirmationHoldsOnlyOwnUnverifiedWithdrawals(t *testing.T) {
 		require.True(f, f.canReadTestKey(grantee))
 	})
 }
+
+func TestHoldsOfConfirmationsAreBoundedByQuota(t *testing.T) {
+	f := newGovernanceFixture(t, 4)
+	f.setMaxBytes(1)
+	f.restoreAfter(time.Hour, f.buildConfirmations())
+	operator, acceptedCount := f.issueNewOperator(0), 0
+	for batch := range byte(100) {
+		statement := &wire.TrustStatement{}
+		for index := range byte(100) {
+			statement.Changes = append(statement.Changes, &wire.TrustChange{
+				Kind: wire.TrustKind_TRUST_KIND_REVOKED_CERTIFICATE, Basis: basisUnverified, Company: "org1", Fingerprint: []byte{batch, index, 31: 0},
+			})
+		}
+		result := f.executeBlock(f.signTransaction(operator, f.Companies[0].SignConfirmation(f.Genesis.ClusterID, operator, statement)))[0]
+		if result.Code != wire.Code_CODE_OK {
+			require.Equal(t, wire.Code_CODE_TOO_MANY_REVOCATIONS, result.Code)
+			break
+		}
+		acceptedCount += len(statement.Changes)
+	}
+	require.Positive(t, acceptedCount)
+	require.Less(t, acceptedCount*len(wire.Digest{}), minRevocationQuota)
+	require.Equal(t, acceptedCount, f.countRecords(tableHold))
+}
