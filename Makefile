@@ -49,7 +49,7 @@ test-peers: install-peers
 	PATH="$(PEER_DIRECTORY)/vault/bin:$$PATH" NODE_PATH="$(PEER_DIRECTORY)/node_modules" HVAC_PYTHON="$(HVAC_PYTHON)" \
 		go -C comparisons test ./...
 
-# Each of these variables can be set on the command line; see docs/harness.md.
+# Each of these variables can be set on the command line; see docs/internals/harness.md.
 BENCH_REPEATS ?= 1
 BENCH_CORES ?= 3
 BENCH = bin/heptad-harness-peers bench $(BENCH_WORKLOAD) --targets $(BENCH_TARGETS) --repeats $(BENCH_REPEATS) \

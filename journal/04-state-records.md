@@ -5,7 +5,7 @@
 The state machine must serve 33,000 reads/s, load 2M keys at over 50,000 keys/s, and give every answer a last
 change (R4) that is unambiguous and yet equal across replicas a few blocks apart. A Pebble lookup costs about ten
 times as much as all other work of a read, so the layout is mostly about lookups and records per key.
-`docs/data-model.md` describes the result. Options marked "not built" were judged by counting, not measured.
+`docs/guide/data-model.md` describes the result. Options marked "not built" were judged by counting, not measured.
 
 ## Decisions
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The protocol had only paper review for liveness, snapshots and clusters above seven. Tests on real processes reach few
-interleavings and cannot replay one. [docs/simulator.md](../docs/simulator.md) describes what was built.
+interleavings and cannot replay one. [docs/internals/simulator.md](../docs/internals/simulator.md) describes what was built.
 
 ## Design choices
 

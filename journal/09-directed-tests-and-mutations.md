@@ -4,7 +4,7 @@
 
 Random seeds found stalls, but they needed over a hundred seeds for some deliberate defects and never found one of them (R4). The
 faults that other BFT systems have shipped mostly need one exact schedule. And the consensus core had no test of its own, nor a
-reader other than its author. [docs/verification.md](../docs/verification.md) lists the resulting tests.
+reader other than its author. [docs/internals/verification.md](../docs/internals/verification.md) lists the resulting tests.
 
 ## Choices
 

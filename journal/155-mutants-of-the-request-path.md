@@ -3,7 +3,7 @@
 ## Problem
 
 Random seeds rarely remove a read's safety margin: with f liars, most checks matter only if the adversary does one exact thing. So each check got a
-script that does that thing, and a mutant that shows the script to fail without the check. [verification.md](../docs/verification.md) lists them.
+script that does that thing, and a mutant that shows the script to fail without the check. [verification.md](../docs/internals/verification.md) lists them.
 
 ## Scripts that proved nothing at first
 

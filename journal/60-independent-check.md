@@ -56,10 +56,10 @@ workloads without access.
 |---|---|---|
 | The first run had two writes at one position | The recorder used one variable for a grant removal and a revocation, so the second event replaced the first | Separate events |
 | The first check took 71 s | Probably two things together: a corruption that moved a read to the end of the history, and about 250 deletes of revoked workloads, whose outcome is unknown (W5) and which each search had to place | An early stale read. A write that began after its actor's revocation must have no effect, which is also stricter. 15 s afterwards |
-| No document gave the signed bytes, the digests, the Merkle leaf or the file's fields | They were only in the source, from which the checker's format was therefore taken | `docs/receipts.md` |
+| No document gave the signed bytes, the digests, the Merkle leaf or the file's fields | They were only in the source, from which the checker's format was therefore taken | `docs/internals/receipts.md` |
 | The README said that there are no backups or Vault API | Out of date | Removed |
 | The documents described only direct reads, while relayed reads were the default | The feature preceded its documentation | Reported to its authors |
-| `docs/harness.md` did not say how to switch a Byzantine mode | | Added |
+| `docs/internals/harness.md` did not say how to switch a Byzantine mode | | Added |
 
 ## Repeat after the last fixes
 

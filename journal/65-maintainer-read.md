@@ -40,7 +40,7 @@ reader, subscriptions, the concurrency limit, `kv export` and the member list co
 - The data model and threat model did not say that a destroyed value's ciphertext can stay in a value file indefinitely.
 - The identity page contradicted itself about a revoked operator's tokens.
 - The runbook lacked four environment variables and the host's preparation. The Go client's page lacked the overload errors.
-- There was no [architecture](../docs/architecture.md) page.
+- There was no [architecture](../docs/internals/architecture.md) page.
 
 ## Kept
 

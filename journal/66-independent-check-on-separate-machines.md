@@ -42,7 +42,7 @@ A power loss kills both servers without closing their connections, and drops the
 
 | Source | Promise | Check | Verdict |
 |---|---|---|---|
-| P1 | A saved write has signatures of q distinct members | Every receipt, by `docs/receipts.md` | Held |
+| P1 | A saved write has signatures of q distinct members | Every receipt, by `docs/internals/receipts.md` | Held |
 | P1, O5, storage.md | It survives f Byzantine members and power loss of all others | Every later read, and a final read of every key | Held |
 | P2 | Writes have one total order | Positions against real time; one statement per sequence number | Held |
 | P2, R5, R8, data-model.md | Gets, "not found", lists, swaps and transactions are linearizable, relayed or direct | Porcupine | Held |

@@ -12,4 +12,4 @@ With all three added, the same two histories have no violation, nor has one of 1
 | A delete logs the expiry of a version whose timer has not fired | d5814a46 | 0, 2, 0 |
 
 The other violations followed from these. A read showed a deletion time or last change that the model lacked. A write with an unknown outcome
-matched no simulated one, so the model lacked its keys, and a list differed. `docs/data-model.md` stated only the first feature, and now has all three.
+matched no simulated one, so the model lacked its keys, and a list differed. `docs/guide/data-model.md` stated only the first feature, and now has all three.

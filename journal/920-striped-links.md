@@ -30,7 +30,7 @@ Cutting the stream into packets, instead of striping messages, makes shards equa
 - **A failed stripe closes the link.** Surviving it needs acknowledgments and a retransmission buffer; callers already handle a lost connection.
 - **A local link is the old connection** with one probe every 5 s. Control frames took the unused frame kind, and a plain connection skips them, so the harness's protocol-level attackers work unchanged.
 
-`docs/links.md` has all figures of the link alone.
+`docs/internals/links.md` has all figures of the link alone.
 
 ## Costs and results
 

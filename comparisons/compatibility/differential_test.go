@@ -113,7 +113,7 @@ func generateRequest(random *rand.Rand) request {
 	}
 }
 
-// intendedDifferences has a row in docs/vault-compatibility.md for each entry.
+// intendedDifferences has a row in docs/guide/vault-compatibility.md for each entry.
 var intendedDifferences = []struct {
 	request                  request
 	vaultStatus, agentStatus int

@@ -34,7 +34,7 @@ var parameterTemplates = []string{
 }
 
 // divergentRequests are the requests that the agent accepts with another result than Vault's, by the
-// end of their text. docs/vault-compatibility.md has a row for each.
+// end of their text. docs/guide/vault-compatibility.md has a row for each.
 var divergentRequests = []string{
 	`{"custom_metadata":{"a":""}}`, `{"custom_metadata":{"a":"\n"}}`, `PATCH metadata KEY {"custom_metadata":{"a":1}}`,
 	`{"delete_version_after":"500ms"}`, `{"delete_version_after":"1500ms"}`, `PATCH metadata KEY {"delete_version_after":null}`,

@@ -13,7 +13,7 @@ import (
 
 const searchTimeout = time.Minute
 
-// groupState follows docs/data-model.md: a put adds a version, and a delete keeps the version.
+// groupState follows docs/guide/data-model.md: a put adds a version, and a delete keeps the version.
 type groupState struct {
 	versions [history.GroupKeyCount]uint64
 	values   [history.GroupKeyCount]string

@@ -17,7 +17,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
-// This file implements docs/receipts.md. Field numbers are those of internal/wire/heptad/v1/*.proto.
+// This file implements docs/internals/receipts.md. Field numbers are those of internal/wire/heptad/v1/*.proto.
 
 // receipt is a decoded Receipt. Its messages alias the encoding.
 type receipt struct {

@@ -129,7 +129,7 @@ func newCompanyDirectoryCommand(command *cobra.Command, run func(call *invocatio
 			return newConfigError(err)
 		}
 		if err = run(call, company); errors.Is(err, membership.ErrInvalidRestore) {
-			return addHint(err, "Nothing was restored. docs/backup.md describes the procedure.")
+			return addHint(err, "Nothing was restored. docs/operations/restore.md describes the procedure.")
 		}
 		return classifyProvisioningError(err)
 	}

@@ -1,6 +1,6 @@
 // Package state is Heptad's replicated state machine: keys, namespaces, request outcomes and
 // membership. Execution depends on the blocks alone, and no request can make it fail.
-// docs/data-model.md describes the records.
+// docs/guide/data-model.md describes the records.
 package state
 
 import (

@@ -12,7 +12,7 @@ const MaxProtocolVersion = 1
 // MaxHealthyLag is how many blocks a replica may lag and still be reported as ready.
 const MaxHealthyLag = 256
 
-// Size limits. docs/limits.md lists them for users.
+// Size limits. docs/guide/limits.md lists them for users.
 const (
 	MinMemberCount = 4
 	MaxMemberCount = 64

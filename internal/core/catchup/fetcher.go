@@ -1,6 +1,6 @@
 // Package catchup brings a lagging or damaged replica up to date. One Fetcher requests log ranges, snapshot parts and
 // values from the other members, and a Log retains the committed blocks that those request. Like consensus, it is
-// deterministic and performs no I/O of its own. Rule numbers refer to docs/protocol.md.
+// deterministic and performs no I/O of its own. Rule numbers refer to docs/internals/protocol.md.
 package catchup
 
 import (

@@ -1,6 +1,6 @@
 // Package consensus orders blocks: PBFT's three phases over a hash chain, view changes, and the
 // hand-over between epochs. It is deterministic and performs no I/O. Rule numbers refer to
-// docs/protocol.md.
+// docs/internals/protocol.md.
 package consensus
 
 import (

@@ -31,7 +31,7 @@ type Notice struct {
 	Kind NoticeKind
 	// Member is the member that the notice is about.
 	Member int
-	// Rule is the rule of docs/protocol.md that rejected a message or raised a suspicion.
+	// Rule is the rule of docs/internals/protocol.md that rejected a message or raised a suspicion.
 	Rule   string
 	Detail string
 	// Proof accompanies NoticeEquivocation. The node adds its SignerChain, that of SignerKey.

@@ -1,6 +1,6 @@
 // Package node is one replica's logic. It ties consensus to execution, key rotation, catch-up and
 // recovery, as a deterministic function from events to effects that performs no I/O of its own.
-// Rule numbers refer to docs/protocol.md.
+// Rule numbers refer to docs/internals/protocol.md.
 package node
 
 import (

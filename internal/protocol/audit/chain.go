@@ -1,5 +1,5 @@
 // Package audit defines the formats of the two audit logs: each company's hash chain of changes,
-// whose anchors are replicated state, and a replica's records of reads. docs/audit.md describes both.
+// whose anchors are replicated state, and a replica's records of reads. docs/operations/audit.md describes both.
 package audit
 
 import (

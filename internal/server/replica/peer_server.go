@@ -26,7 +26,7 @@ const (
 	// maxUndecodedLogResponses bounds the catch-up data of one member that waits for verification.
 	maxUndecodedLogResponses = 2
 
-	// malformedRule counts messages that cannot be decoded, beside the rules of docs/protocol.md.
+	// malformedRule counts messages that cannot be decoded, beside the rules of docs/internals/protocol.md.
 	malformedRule = "malformed"
 )
 

@@ -2,7 +2,7 @@
 //
 // A version is a stack of overlays, which hold the changes since the last durable
 // checkpoint, over a snapshot of a Store. Only checkpoints reach the Store; the replica's WAL is the
-// redo log for everything after them. docs/storage.md describes the formats.
+// redo log for everything after them. docs/internals/storage.md describes the formats.
 package mvcc
 
 import (

@@ -1,5 +1,5 @@
 // Package datadir is a replica's data directory: its lock, its owner, its signing keys and the locations
-// of the WAL and the state store. docs/storage.md describes the layout.
+// of the WAL and the state store. docs/internals/storage.md describes the layout.
 package datadir
 
 import (

@@ -1,6 +1,6 @@
 // Package diskfile holds what all files of a replica share: the envelope, durable file operations and the
 // error classes. All I/O goes through Pebble's vfs.FS, so tests can simulate a power loss or fail any
-// operation. docs/storage.md describes the formats.
+// operation. docs/internals/storage.md describes the formats.
 package diskfile
 
 import (

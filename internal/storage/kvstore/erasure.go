@@ -7,7 +7,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 
-// These determine the erasure time in docs/storage.md. A step moves up to minRelocationBytes, so a pass
+// These determine the erasure time in docs/internals/storage.md. A step moves up to minRelocationBytes, so a pass
 // writes at most 1 MiB/s.
 const (
 	erasurePassInterval = 20 * time.Minute

@@ -1,4 +1,4 @@
-// Package kvstore implements mvcc.Store on a disk. docs/storage.md describes the formats.
+// Package kvstore implements mvcc.Store on a disk. docs/internals/storage.md describes the formats.
 package kvstore
 
 import (

@@ -1,4 +1,4 @@
-// Package wal is a replica's write-ahead log. docs/storage.md describes the format.
+// Package wal is a replica's write-ahead log. docs/internals/storage.md describes the format.
 package wal
 
 import (

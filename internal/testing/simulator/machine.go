@@ -188,7 +188,7 @@ func (s *Simulation) replaceDisk(target *machine, replacement *disk) {
 	s.tracef("%s gets another disk position=%+v is_detectable=%t", target.name, replacement.getPosition(), isDetectable)
 }
 
-// isFaulty reports whether a member counts against f (docs/protocol.md, fault model).
+// isFaulty reports whether a member counts against f (docs/internals/protocol.md, fault model).
 func (s *Simulation) isFaulty(owner *company) bool {
 	if running := owner.machine.process; owner.isDamaged && running != nil {
 		serving := running.node.GetServingState()

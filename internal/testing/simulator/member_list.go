@@ -131,7 +131,7 @@ func (p *process) followMembers() {
 		if owner.isApproved && !owner.keepsDiskOnReturn && s.random.drawBool(0.3) && s.canBecomeFaulty(owner) {
 			s.replaceDisk(owner.machine, &disk{store: mvcc.NewMemoryStore()})
 		}
-		// docs/governance.md prescribes a restart on every return. Omitting it where R7 suffices tests R7.
+		// docs/operations/governance.md prescribes a restart on every return. Omitting it where R7 suffices tests R7.
 		if running := owner.machine.process; running != nil && !owner.keepsProcessOnReturn && !s.canAdoptMemberList(running, members) {
 			s.stopMachine(owner.machine, len(owner.machine.disk.records), false)
 		}

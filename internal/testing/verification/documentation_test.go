@@ -48,7 +48,7 @@ func readPage(t *testing.T, name string) string {
 
 func TestEveryDocumentedTestExists(t *testing.T) {
 	testPackages := findTestPackages(t)
-	for _, page := range []string{"verification.md", "threat-model.md"} {
+	for _, page := range []string{"internals/verification.md", "internals/threat-model.md"} {
 		names := regexp.MustCompile(`\b(Test|Fuzz)[A-Z]\w+`).FindAllString(readPage(t, page), -1)
 		require.NotEmpty(t, names, page)
 		for _, name := range names {
@@ -58,7 +58,7 @@ func TestEveryDocumentedTestExists(t *testing.T) {
 }
 
 func TestEveryMutationIsDocumented(t *testing.T) {
-	page := readPage(t, "verification.md")
+	page := readPage(t, "internals/verification.md")
 	for _, mutation := range mutations {
 		row := regexp.MustCompile("(?m)^\\| `" + mutation.name + "` .*").FindString(page)
 		for _, detector := range mutation.detectors {

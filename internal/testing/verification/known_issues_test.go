@@ -1,8 +1,6 @@
 package verification
 
 import (
-	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -20,9 +18,6 @@ func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 			}
 		}
 	})
-	readme, err := os.ReadFile(filepath.Join(repositoryRoot, "README.md"))
-	require.NoError(t, err)
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	require.ElementsMatch(t, expectedNames, regexp.MustCompile(`\b[Tt]est[A-Z]\w+`).FindAllString(section, -1))
+	page := readPage(t, "known-issues.md")
+	require.ElementsMatch(t, expectedNames, regexp.MustCompile(`\b[Tt]est[A-Z]\w+`).FindAllString(page, -1))
 }

@@ -20,7 +20,7 @@ var limitUnits = map[string]int64{
 
 // TestDocumentedLimitsEqualTheirConstants type-checks the sources, because most constants are unexported.
 func TestDocumentedLimitsEqualTheirConstants(t *testing.T) {
-	page := readPage(t, "limits.md")
+	page := readPage(t, "guide/limits.md")
 	rows := regexp.MustCompile("(?m)\\| ([\\d,]+) ?(\\w*) \\| `(\\w+)\\.(\\w+)` \\|$").FindAllStringSubmatch(page, -1)
 	require.Len(t, rows, strings.Count(page, "\n| ")-1, "every row but the heading needs a value and a constant")
 	listed, err := packages.Load(&packages.Config{Dir: repositoryRoot, Mode: packages.NeedName}, "./client", "./internal/...")
@@ -47,7 +47,7 @@ func TestDocumentedLimitsEqualTheirConstants(t *testing.T) {
 	}
 	for _, name := range scopes["client"].Names() {
 		if strings.HasPrefix(name, "Max") {
-			require.True(t, strings.Contains(page, "`client."+name+"`"), "docs/limits.md lacks client.%s", name)
+			require.True(t, strings.Contains(page, "`client."+name+"`"), "docs/guide/limits.md lacks client.%s", name)
 		}
 	}
 }

@@ -35,14 +35,25 @@ func listAnchors(prose string) []string {
 	return anchors
 }
 
-func TestReadmeLinksEveryPageAndLinksResolve(t *testing.T) {
-	root := os.DirFS(repositoryRoot)
-	pagePaths, err := fs.Glob(root, "docs/*.md")
-	require.NoError(t, err)
+// listPages returns the paths of the Markdown files in directory and its subdirectories.
+func listPages(t *testing.T, root fs.FS, directory string) (pagePaths []string) {
+	require.NoError(t, fs.WalkDir(root, directory, func(filePath string, _ fs.DirEntry, err error) error {
+		if path.Ext(filePath) == ".md" {
+			pagePaths = append(pagePaths, filePath)
+		}
+		return err
+	}))
 	require.NotEmpty(t, pagePaths)
-	readme := readProse(t, root, "README.md")
+	return pagePaths
+}
+
+func TestIndexLinksEveryPageAndLinksResolve(t *testing.T) {
+	root := os.DirFS(repositoryRoot)
+	pagePaths := listPages(t, root, "docs")
+	index := readProse(t, root, "docs/README.md")
 	for _, pagePath := range pagePaths {
-		assert.True(t, strings.Contains(readme, "]("+pagePath+")"), "README.md has no link to %s", pagePath)
+		name := strings.TrimPrefix(pagePath, "docs/")
+		assert.True(t, name == "README.md" || strings.Contains(index, "]("+name+")"), "docs/README.md has no link to %s", name)
 	}
 	for _, sourcePath := range append(pagePaths, "README.md", "CHANGELOG.md", "journal/README.md") {
 		for _, link := range relativeLinkPattern.FindAllStringSubmatch(readProse(t, root, sourcePath), -1) {

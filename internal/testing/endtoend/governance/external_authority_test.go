@@ -38,7 +38,7 @@ func testExternalAuthority(c *cluster) {
 		require.NoError(t, err)
 		return c.openCredentialSession(0, credential, c.loadTrust(0), client.Options{})
 	}
-	page, err := os.ReadFile("../../../../docs/identity.md")
+	page, err := os.ReadFile("../../../../docs/operations/identity.md")
 	require.NoError(t, err)
 	recipe := regexp.MustCompile("(?s)## An external CA.*?```sh\n(.*?)```").FindSubmatch(page)
 	require.NotNil(t, recipe)

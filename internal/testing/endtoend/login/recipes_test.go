@@ -25,9 +25,9 @@ const (
 	gitHubIssuer     = "https://token.actions.githubusercontent.com"
 )
 
-// readCodeBlocks returns the code blocks of one section of docs/identity.md.
+// readCodeBlocks returns the code blocks of one section of docs/operations/identity.md.
 func readCodeBlocks(t *testing.T, heading string) (blocks []string) {
-	page, err := os.ReadFile("../../../../docs/identity.md")
+	page, err := os.ReadFile("../../../../docs/operations/identity.md")
 	require.NoError(t, err)
 	_, section, isFound := strings.Cut(string(page), "\n### "+heading+"\n")
 	require.True(t, isFound, heading)

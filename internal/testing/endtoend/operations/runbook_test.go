@@ -1,4 +1,4 @@
-// Package operations_test runs the commands of docs/operations.md and checks the files in deploy/.
+// Package operations_test runs the commands of docs/operations/ and checks the files in deploy/.
 package operations_test
 
 import (
@@ -49,7 +49,11 @@ type runbook struct {
 
 func newRunbook(t *testing.T) *runbook {
 	book := &runbook{t: t, blocks: map[string][]string{}}
-	for _, section := range strings.Split(readRepositoryFile(t, "docs/operations.md"), "\n## ") {
+	var pages strings.Builder
+	for _, name := range []string{"setup", "gateways", "monitoring", "upgrades", "incidents", "restore"} {
+		pages.WriteString(readRepositoryFile(t, "docs/operations/"+name+".md"))
+	}
+	for _, section := range regexp.MustCompile(`(?m)^##? `).Split(pages.String(), -1) {
 		heading, _, _ := strings.Cut(section, "\n")
 		for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)\n```").FindAllStringSubmatch(section, -1) {
 			book.blocks[heading] = append(book.blocks[heading], match[1])

@@ -39,7 +39,7 @@ func TestRunbook(t *testing.T) {
 		t.Log(step.name)
 		step.run(t, book)
 	}
-	require.Empty(t, book.blocks, "blocks of docs/operations.md that no step runs")
+	require.Empty(t, book.blocks, "blocks of docs/operations/ that no step runs")
 }
 
 func startGateway(t *testing.T, book *runbook) {
