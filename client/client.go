@@ -38,7 +38,7 @@ type Options struct {
 	OnTrustChange func(*Trust) error
 	// HasDirectReads sends each read to a quorum of replicas instead of through one of them. On an idle
 	// cluster that saves a hop, but it costs a client several times the CPU, so it is off by default.
-	// Set it on a host with few reads whose latency matters most (journal/23-relayed-reads.md).
+	// Set it on a host with few reads whose latency matters most (journal/request-path/0023-relayed-reads.md).
 	HasDirectReads bool
 	// Logger receives failed renewals and lost connections. Nil discards them.
 	Logger *slog.Logger

@@ -24,7 +24,7 @@ import (
 
 const (
 	defaultEtcdClientCount = 1
-	// etcdHeapReserveBytes makes its collections rare, as a replica's policy does (journal/83-peer-settings.md).
+	// etcdHeapReserveBytes makes its collections rare, as a replica's policy does (journal/performance/0083-peer-settings.md).
 	etcdHeapReserveBytes = 1536 << 20
 )
 

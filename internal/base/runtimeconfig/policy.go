@@ -23,10 +23,10 @@ type Policy struct {
 	maxHeadroomBytes uint64
 	// extraProcessorCount is added to GOMAXPROCS, at most doubling it, or tripling it on one core. The runtime polls the network only on
 	// an idle processor, so a read otherwise waits whenever all run signatures, execution or a sync. The
-	// kernel instead preempts those for the thread that wakes (journal/77-read-latency.md).
+	// kernel instead preempts those for the thread that wakes (journal/request-path/0077-read-latency.md).
 	extraProcessorCount int
 	// maxProcessorCount, if not zero, bounds GOMAXPROCS. A thread that runs out of work searches every processor,
-	// and a collection takes all idle ones (journal/124-runtime-settings.md).
+	// and a collection takes all idle ones (journal/performance/0124-runtime-settings.md).
 	maxProcessorCount int
 }
 

@@ -19,7 +19,7 @@ const (
 
 const (
 	// MinBatchSize is where a batch saves more than its tables cost the garbage collector
-	// (journal/61-signature-verification.md).
+	// (journal/consensus/0061-signature-verification.md).
 	MinBatchSize = 8
 	// expandedKeyCount covers the active keys of two epochs of the largest cluster.
 	expandedKeyCount = 2 * wire.MaxMemberCount

@@ -12,7 +12,7 @@ import (
 
 // A frame is the unit of compression, storage and transfer. It ends with the first record that
 // reaches FullFrameBytes. Its stored form is an S2 block inside a DEFLATE stream with Huffman coding only,
-// which is 15% longer than zstd's fastest level and takes half its time (journal/75-audit-cost.md).
+// which is 15% longer than zstd's fastest level and takes half its time (journal/audit/0075-audit-cost.md).
 const (
 	FullFrameBytes = 256 << 10
 	maxFrameBytes  = 2 * FullFrameBytes

@@ -36,7 +36,7 @@ const (
 	// heapBallastBytes spaces garbage collections out. The live heap is a few megabytes, so without it
 	// the collector runs constantly and takes half of the CPU. A higher GOGC would do the same, but
 	// would also multiply the memory of large lists. The ballast's pages are never touched.
-	// journal/30-vault-agent.md has the measurements.
+	// journal/agent/0030-vault-agent.md has the measurements.
 	heapBallastBytes = 64 << 20
 )
 

@@ -16,7 +16,7 @@ import (
 )
 
 // Each workload has its own budget of requests and bytes in progress, so its backlog waits in the agent,
-// without a body or a value in memory, and in front of no other workload. journal/135-agent-isolation.md
+// without a body or a value in memory, and in front of no other workload. journal/agent/0135-agent-isolation.md
 // has the measurements.
 const (
 	maxWorkloadRequestCount = 256

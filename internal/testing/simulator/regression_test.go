@@ -12,7 +12,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// regressionSeeds have failed before; journal/08-simulator.md gives each cause. A change to the
+// regressionSeeds have failed before; journal/testing/0008-simulator.md gives each cause. A change to the
 // simulator or to the product's timing changes what a seed does, so prefer a script for the cause.
 var regressionSeeds = []uint64{
 	154, 339, 664, 1816, 3306, 4175, 10421, 25450, 2002469, 3000320, 4000575,

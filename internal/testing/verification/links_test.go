@@ -5,6 +5,7 @@ import (
 	"os"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -55,7 +56,10 @@ func TestIndexLinksEveryPageAndLinksResolve(t *testing.T) {
 		name := strings.TrimPrefix(pagePath, "docs/")
 		assert.True(t, name == "README.md" || strings.Contains(index, "]("+name+")"), "docs/README.md has no link to %s", name)
 	}
-	for _, sourcePath := range append(pagePaths, "README.md", "CHANGELOG.md", "journal/README.md") {
+	journalIndexPaths, err := fs.Glob(root, "journal/*/README.md")
+	require.NoError(t, err)
+	sourcePaths := slices.Concat(pagePaths, journalIndexPaths, []string{"README.md", "CHANGELOG.md", "journal/README.md"})
+	for _, sourcePath := range sourcePaths {
 		for _, link := range relativeLinkPattern.FindAllStringSubmatch(readProse(t, root, sourcePath), -1) {
 			targetPath, anchor := sourcePath, link[2]
 			if link[1] != "" {
@@ -66,5 +70,18 @@ func TestIndexLinksEveryPageAndLinksResolve(t *testing.T) {
 				assert.Contains(t, listAnchors(readProse(t, root, targetPath)), anchor, "link in %s to %s", sourcePath, targetPath)
 			}
 		}
+	}
+}
+
+func TestEveryJournalEntryIsInItsSubsystemIndex(t *testing.T) {
+	root := os.DirFS(repositoryRoot)
+	for _, entryPath := range listPages(t, root, "journal") {
+		directory, name := path.Split(entryPath)
+		if name == "README.md" {
+			continue
+		}
+		assert.Regexp(t, `^journal/[a-z-]+/\d{4}-`, entryPath)
+		isListed := strings.Contains(readProse(t, root, directory+"README.md"), "]("+name+")")
+		assert.True(t, isListed, "%sREADME.md has no link to %s", directory, name)
 	}
 }

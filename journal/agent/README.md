@@ -1,0 +1,43 @@
+# Journal: Agent
+
+The Vault API and its tokens. [The main index](../README.md) lists the key decisions.
+
+| Entry | Subject |
+|---|---|
+| [0030-vault-agent](0030-vault-agent.md) | The agent's identities and tokens |
+| [0086-agent-and-feature-timing](0086-agent-and-feature-timing.md) | The agent against Vault, and the slowest commands |
+| [0135-agent-isolation](0135-agent-isolation.md) | Isolating the agent's workloads |
+| [0136-agent-identities](0136-agent-identities.md) | The agent's credential files, logins and health |
+| [0331-patch-inherited-an-imported-expiry](0331-patch-inherited-an-imported-expiry.md) | A patch inherited an imported expiry |
+| [0339-agent-closed-before-answering](0339-agent-closed-before-answering.md) | The agent closed connections before their writes had an outcome |
+| [0341-recreated-subdirectory-kept-tokens](0341-recreated-subdirectory-kept-tokens.md) | A recreated subdirectory kept its tokens |
+| [0345-leaked-connections-locked-the-agent](0345-leaked-connections-locked-the-agent.md) | Leaked connections locked everyone out of the agent |
+| [0346-logins-shared-one-queue](0346-logins-shared-one-queue.md) | All logins shared one queue |
+| [0347-patches-bypassed-the-byte-budget](0347-patches-bypassed-the-byte-budget.md) | Patches bypassed the byte budget |
+| [0349-login-failed-during-a-restore](0349-login-failed-during-a-restore.md) | With `jwt_file`, long-running commands exited during a restore |
+| [0354-unlisted-differences-from-vault](0354-unlisted-differences-from-vault.md) | Unlisted differences from Vault |
+| [0361-login-used-a-leafs-first-chain](0361-login-used-a-leafs-first-chain.md) | Certificate login used a leaf's first chain |
+| [0362-eighth-renewal-ended-a-token](0362-eighth-renewal-ended-a-token.md) | The eighth renewal ended a certificate login's token |
+| [0443-forged-claims-filled-login-queues](0443-forged-claims-filled-login-queues.md) | Forged claims could get the agent's logins refused |
+| [0449-next-certificate-revived-tokens](0449-next-certificate-revived-tokens.md) | A workload's next certificate revived the tokens of its revoked one |
+| [0450-file-returned-to-own-renewal](0450-file-returned-to-own-renewal.md) | The agent ignored a credential file that returned to its own renewal |
+| [0453-mounts-of-a-removed-company](0453-mounts-of-a-removed-company.md) | The agent lost the mounts of a removed company |
+| [0455-later-logins-over-a-slow-link](0455-later-logins-over-a-slow-link.md) | Over a round trip of 1 s, a session never logged in again |
+| [0456-revocation-ended-a-new-login](0456-revocation-ended-a-new-login.md) | The verdict on a revoked certificate ended a login with its successor |
+| [0457-forged-logins-stalled-a-queue](0457-forged-logins-stalled-a-queue.md) | Forged logins stalled the agent's queue by waiting for a key load |
+| [0459-late-revocation-ends-file-tokens](0459-late-revocation-ends-file-tokens.md) | File tokens outlived a revocation that the agent had missed |
+| [0464-agent-started-without-a-quorum](0464-agent-started-without-a-quorum.md) | With `jwt_file`, an agent that started in an outage exited |
+| [0600-file-tokens-keep-verified-fingerprints](0600-file-tokens-keep-verified-fingerprints.md) | File tokens outlived a new root, an untraced series and their 65th certificate |
+| [0601-forged-jwts-and-new-key](0601-forged-jwts-and-new-key.md) | Forged JWTs could get a login under a provider's new key refused |
+| [0602-restore-denied-logins](0602-restore-denied-logins.md) | With `jwt_file`, a restore ended `sync` and `kv watch` as "denied" |
+| [0606-restore-dropped-workloads-with-invalid-files](0606-restore-dropped-workloads-with-invalid-files.md) | At a restore, the agent dropped a workload whose credential file was invalid |
+| [0609-token-file-kept-an-ended-token](0609-token-file-kept-an-ended-token.md) | The token file kept a token that had ended |
+| [0700-briefly-missing-jwt-file](0700-briefly-missing-jwt-file.md) | `sync` and `kv watch` exited if their `jwt_file` was briefly missing |
+| [0701-poll-of-long-lineages](0701-poll-of-long-lineages.md) | The poll skipped an idle token that had outlasted over 64 certificates |
+| [0703-poll-over-a-slow-link](0703-poll-over-a-slow-link.md) | A poll of 1,000 idle tokens took over a minute at a round trip of 100 ms |
+| [0705-child-of-revoked-token-after-restore](0705-child-of-revoked-token-after-restore.md) | After a restore, the child of a revoked token worked again |
+| [0706-native-version-in-a-put-response](0706-native-version-in-a-put-response.md) | The agent answered a put with another write's version number |
+| [0711-empty-jwt-file-at-a-restore](0711-empty-jwt-file-at-a-restore.md) | `sync` and `kv watch` exited if their `jwt_file` was empty during a restore |
+| [0712-bursts-of-a-starved-agent](0712-bursts-of-a-starved-agent.md) | Two tests of the agent failed with 429 on oversubscribed cores |
+| [0714-mass-renewal-at-agent](0714-mass-renewal-at-agent.md) | A renewal of 1,000 certificate files stalled a renewed workload's requests |
+| [0851-agent-versions-and-conditions](0851-agent-versions-and-conditions.md) | The agent's version numbers and conditions |

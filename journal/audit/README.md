@@ -1,0 +1,21 @@
+# Journal: Audit
+
+The logs of changes and reads. [The main index](../README.md) lists the key decisions.
+
+| Entry | Subject |
+|---|---|
+| [0017-audit-and-quotas](0017-audit-and-quotas.md) | Audit logs outside the replicated log, and quotas |
+| [0075-audit-cost](0075-audit-cost.md) | The cost of the audit logs |
+| [0120-audit-entries-on-a-full-disk](0120-audit-entries-on-a-full-disk.md) | Audit entries on a full disk |
+| [0207-full-audit-spool](0207-full-audit-spool.md) | A full disk did not show while checkpoints waited for the audit spool |
+| [0272-audit-exports-after-a-restore](0272-audit-exports-after-a-restore.md) | A restore made audit exports look forged |
+| [0273-endless-read-log](0273-endless-read-log.md) | One liar kept `audit reads` running for ever |
+| [0274-slow-liars-in-an-audit](0274-slow-liars-in-an-audit.md) | Two slow liars made `audit` fail |
+| [0276-restart-marker-of-a-quiet-company](0276-restart-marker-of-a-quiet-company.md) | A crash lost a read without a marker |
+| [0278-deleted-read-records](0278-deleted-read-records.md) | Deleted read records looked like no reads |
+| [0413-audit-directory-outlived-a-restore](0413-audit-directory-outlived-a-restore.md) | A separate audit directory kept the previous cluster's reads |
+| [0454-log-blamed-an-earlier-author](0454-log-blamed-an-earlier-author.md) | The first write after the upgrade logged an invalid wrap |
+| [0520-unmarked-audit-directory](0520-unmarked-audit-directory.md) | Audit logs that an earlier release wrote outlived a restore, or were archived whole |
+| [0523-replay-hid-spooled-entries](0523-replay-hid-spooled-entries.md) | A partial replay hid spooled audit entries |
+| [0622-audit-of-reads-renewed-through-status](0622-audit-of-reads-renewed-through-status.md) | The audit of reads renewed its certificate through a status call |
+| [0841-classes-of-read-records](0841-classes-of-read-records.md) | Classes of read records |

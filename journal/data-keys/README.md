@@ -1,0 +1,33 @@
+# Journal: Data keys
+
+Encryption, wraps and wrapping keys. [The main index](../README.md) lists the key decisions.
+
+| Entry | Subject |
+|---|---|
+| [0117-recipients-and-stale-keys](0117-recipients-and-stale-keys.md) | Who gets a data key, and when a stale one may be used |
+| [0237-wrapping-key-of-a-replaced-issuer](0237-wrapping-key-of-a-replaced-issuer.md) | New data keys went to the wrapping key of a revoked issuer |
+| [0242-wraps-charged-again](0242-wraps-charged-again.md) | A repeated first grant was charged again for its wraps |
+| [0288-damaged-key-kept-by-install-files](0288-damaged-key-kept-by-install-files.md) | `install-files` kept a damaged wrapping key |
+| [0289-wrapping-key-of-a-removed-company](0289-wrapping-key-of-a-removed-company.md) | A restore discarded a removed company's latest wrapping key |
+| [0344-data-keys-one-at-a-time](0344-data-keys-one-at-a-time.md) | A multi-get fetched its data keys one at a time |
+| [0372-verifiable-wraps](0372-verifiable-wraps.md) | A writer could install a data key that others cannot unwrap |
+| [0373-wraps-follow-their-grant](0373-wraps-follow-their-grant.md) | The company of a rejected first grant could decrypt |
+| [0374-grant-beside-a-publication](0374-grant-beside-a-publication.md) | A first grant used a wrapping key that had just been replaced |
+| [0385-rewrap-timeout](0385-rewrap-timeout.md) | `company rewrap` timed out and made no progress |
+| [0391-unusable-wrapping-key](0391-unusable-wrapping-key.md) | A grantee's wrapping key stopped the owner's writes |
+| [0410-rewrap-to-a-replaced-key](0410-rewrap-to-a-replaced-key.md) | The upgrade's rewrap used a replaced wrapping key |
+| [0416-reissue-with-a-damaged-wrapping-key](0416-reissue-with-a-damaged-wrapping-key.md) | A damaged wrapping key file stopped `company reissue` |
+| [0417-appended-key-file-hid-the-current-key](0417-appended-key-file-hid-the-current-key.md) | After an append to the key file, `rewrap` refused the current wrapping key |
+| [0418-damaged-key-file-of-a-new-root](0418-damaged-key-file-of-a-new-root.md) | `company reissue` left a new root's damaged key file in place |
+| [0441-rewrap-to-a-grantees-reinstated-key](0441-rewrap-to-a-grantees-reinstated-key.md) | `rewrap` gave earlier data keys to a grantee's reinstated wrapping key |
+| [0442-order-of-unmarked-wrapping-keys](0442-order-of-unmarked-wrapping-keys.md) | The order of a key file could make a replaced wrapping key current |
+| [0444-exit-status-of-a-partial-rewrap](0444-exit-status-of-a-partial-rewrap.md) | A partial `company rewrap` exited as if it had changed nothing |
+| [0460-unmarked-key-of-a-removed-company](0460-unmarked-key-of-a-removed-company.md) | The upgrade did not mark a removed company's wrapping key |
+| [0462-first-grant-timed-out](0462-first-grant-timed-out.md) | A first grant had one timeout for all data key versions |
+| [0603-wraps-under-a-request-quota](0603-wraps-under-a-request-quota.md) | Under a request quota, a first grant and `rewrap` failed at every run |
+| [0604-rewrap-completed-a-grant-without-wraps](0604-rewrap-completed-a-grant-without-wraps.md) | A rewrap with a wrong recovery key completed an interrupted first grant |
+| [0605-rewrap-did-not-report-saved-wraps](0605-rewrap-did-not-report-saved-wraps.md) | `company rewrap` did not say that it had saved wraps before an error |
+| [0702-found-key-after-two-losses](0702-found-key-after-two-losses.md) | A found wrapping key was current if its replacement was lost too |
+| [0704-first-grant-in-an-overload](0704-first-grant-in-an-overload.md) | A first grant in an overload: already fixed |
+| [0860-a-removed-owner-is-no-recipient](0860-a-removed-owner-is-no-recipient.md) | New values were still encrypted to a removed company |
+| [0862-scoped-staleness-and-pruned-data-keys](0862-scoped-staleness-and-pruned-data-keys.md) | Data key versions filled the owner's quota |

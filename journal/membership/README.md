@@ -1,0 +1,28 @@
+# Journal: Membership and signing keys
+
+Epochs, key rotation, suspension and changes of the member list. [The main index](../README.md) lists the key decisions.
+
+| Entry | Subject |
+|---|---|
+| [0043-governance](0043-governance.md) | How clients and replicas follow a change of the member list |
+| [0080-rotation-under-load](0080-rotation-under-load.md) | Rotating all keys without a latency spike |
+| [0203-list-without-a-committed-block](0203-list-without-a-committed-block.md) | Replicas never caught up on a member list without a committed block |
+| [0209-certificates-on-a-full-disk](0209-certificates-on-a-full-disk.md) | With f+1 full disks, reads stopped when the certificates expired |
+| [0210-requests-of-a-suspended-member](0210-requests-of-a-suspended-member.md) | A suspended member had requests ordered |
+| [0215-rotation-before-a-ca-expires](0215-rotation-before-a-ca-expires.md) | A replica rotated continuously in its CA's last interval |
+| [0227-hand-over-and-return](0227-hand-over-and-return.md) | Open: two halts around a change of the member list |
+| [0233-certificate-that-predates-its-root](0233-certificate-that-predates-its-root.md) | One member could void every receipt that it signed |
+| [0236-replaced-key-after-return](0236-replaced-key-after-return.md) | A company's return reinstated a replaced wrapping key |
+| [0239-signing-keys-of-a-revoked-ca](0239-signing-keys-of-a-revoked-ca.md) | Signing keys of a revoked CA kept completing quorums |
+| [0240-pending-suspensions](0240-pending-suspensions.md) | An approval of a suspension could not be seen or withdrawn |
+| [0241-last-key](0241-last-key.md) | Revoking a member's last key stays deferred |
+| [0253-replaced-key-after-a-new-root](0253-replaced-key-after-a-new-root.md) | A new root reinstated a replaced wrapping key |
+| [0305-member-list-for-idle-clients](0305-member-list-for-idle-clients.md) | A connected client never learned a new member list |
+| [0306-calls-after-member-list-change](0306-calls-after-member-list-change.md) | The first status after a change of members reported healthy replicas as unreachable |
+| [0563-key-from-a-clock-one-minute-ahead](0563-key-from-a-clock-one-minute-ahead.md) | Clients refused a key for 30 s after a small clock correction |
+| [0630-moved-company-returned-at-its-first-addresses](0630-moved-company-returned-at-its-first-addresses.md) | A company that had moved returned at its first addresses |
+| [0742-false-alarm-about-a-replaced-member](0742-false-alarm-about-a-replaced-member.md) | `status` called a replaced member's keys overdue |
+| [0802-interim-keys](0802-interim-keys.md) | A revoked last key ends at once |
+| [0871-epoch-chains-and-pruning](0871-epoch-chains-and-pruning.md) | Epoch chains in files, and pruning of epochs |
+| [0872-epoch-claims-second-attempt](0872-epoch-claims-second-attempt.md) | Epoch claims: the second attempt |
+| [0873-epoch-claims-as-vector-clocks](0873-epoch-claims-as-vector-clocks.md) | Epoch claims as vector clocks |

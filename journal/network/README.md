@@ -1,0 +1,19 @@
+# Journal: Network
+
+Connections, TLS and links between sites. [The main index](../README.md) lists the key decisions.
+
+| Entry | Subject |
+|---|---|
+| [0005-transport](0005-transport.md) | Sending on thousands of TLS connections without blocking |
+| [0079-cost-per-message](0079-cost-per-message.md) | System calls per message, and the heap settings |
+| [0081-reconnect-storms](0081-reconnect-storms.md) | Reconnect storms, resumption tokens and 100,000 sessions |
+| [0088-wide-area-network](0088-wide-area-network.md) | Four sites |
+| [0150-bounded-decoding](0150-bounded-decoding.md) | One bound on the decoded size of a message |
+| [0151-tls-key-usage](0151-tls-key-usage.md) | Ending a connection at its key's usage limit |
+| [0171-reconnecting-fleet](0171-reconnecting-fleet.md) | A fleet that reconnects into an overload |
+| [0220-deadline-of-a-frame](0220-deadline-of-a-frame.md) | A backup dropped a frame at the deadline of its first write |
+| [0225-descriptors-of-unbound-peers](0225-descriptors-of-unbound-peers.md) | Idle connections took the WAL's descriptors |
+| [0420-eviction-of-active-connections](0420-eviction-of-active-connections.md) | At its connection limit the agent closed active connections |
+| [0481-handshake-that-a-proxy-lost](0481-handshake-that-a-proxy-lost.md) | Service resumed 10 s after a repair |
+| [0920-striped-links](0920-striped-links.md) | Striped links with parity |
+| [0952-dials-and-logs](0952-dials-and-logs.md) | Dials and logs that outlast their surroundings |

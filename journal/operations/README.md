@@ -1,0 +1,16 @@
+# Journal: Operations
+
+Set-up, health checks and releases. [The main index](../README.md) lists the key decisions.
+
+| Entry | Subject |
+|---|---|
+| [0044-operations](0044-operations.md) | Genesis signatures, health checks and shutdown |
+| [0087-release](0087-release.md) | Release archives and installation |
+| [0205-health-from-progress](0205-health-from-progress.md) | Health checks passed for replicas with hung disks |
+| [0265-output-that-replaces-a-key](0265-output-that-replaces-a-key.md) | `restore plan` and `restore approve` replaced any file |
+| [0415-install-files-failed-halfway](0415-install-files-failed-halfway.md) | `install-files` renamed the host's wrapping key and then failed |
+| [0458-status-with-a-future-certificate](0458-status-with-a-future-certificate.md) | `status` never replaced a certificate from the future |
+| [0551-install-files-omitted-key-sets](0551-install-files-omitted-key-sets.md) | A rebuilt issuer lacked its `jwks_file` |
+| [0626-copied-trust-file-named-its-sender](0626-copied-trust-file-named-its-sender.md) | A copied trust file named its sender, and JWT logins failed |
+| [0722-killed-writes-left-keys-in-temporary-files](0722-killed-writes-left-keys-in-temporary-files.md) | A killed write left a private key in a hidden file for good |
+| [0870-fixtures-of-v0.3.0](0870-fixtures-of-v0.3.0.md) | Fixtures of v0.3.0 |

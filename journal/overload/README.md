@@ -1,0 +1,25 @@
+# Journal: Overload
+
+Admission, fairness and isolation between companies. [The main index](../README.md) lists the key decisions.
+
+| Entry | Subject |
+|---|---|
+| [0146-overload-and-isolation-baseline](0146-overload-and-isolation-baseline.md) | Overload and isolation as benchmarks, and the results of v0.1.0 |
+| [0154-simulated-overload](0154-simulated-overload.md) | Overload as a seeded test |
+| [0167-isolation](0167-isolation.md) | Isolation from a flood: shares of the pipeline, and revocations beyond quotas |
+| [0174-overload-of-many-hosts](0174-overload-of-many-hosts.md) | An overload of many hosts |
+| [0182-many-hosts-with-large-writes](0182-many-hosts-with-large-writes.md) | Many hosts with large writes |
+| [0193-floods-without-the-client-library](0193-floods-without-the-client-library.md) | Floods without the client library: budgets of time, and paced reading |
+| [0307-revoked-client-during-shortage](0307-revoked-client-during-shortage.md) | A revoked client got "no quorum" instead of "denied" |
+| [0309-blocked-jobs-and-writes](0309-blocked-jobs-and-writes.md) | A blocked job or write stalled other clients |
+| [0310-refusals-of-a-load-that-fits](0310-refusals-of-a-load-that-fits.md) | Hosts refuse a load that the cluster can carry |
+| [0311-floods-without-a-share](0311-floods-without-a-share.md) | Floods of handshakes and keepalives had no share |
+| [0470-pinned-snapshots](0470-pinned-snapshots.md) | Replicas keep a snapshot's state for its reader |
+| [0475-transfers-under-a-request-quota](0475-transfers-under-a-request-quota.md) | An export spent the request quota and then failed |
+| [0476-steady-load-below-half-a-second](0476-steady-load-below-half-a-second.md) | Hosts refused a steady load at 150 ms, and for good after a surge |
+| [0482-loop-refused-beside-a-shed-session](0482-loop-refused-beside-a-shed-session.md) | A loop's read was refused beside a session that was shed |
+| [0641-loop-refused-beside-a-flood](0641-loop-refused-beside-a-flood.md) | A loop was refused beside a session that filled the frames |
+| [0642-list-under-a-request-quota](0642-list-under-a-request-quota.md) | A long list failed at every run under a request quota |
+| [0643-refusals-that-outlast-a-flood](0643-refusals-that-outlast-a-flood.md) | A large loop stayed refused after a flood had ended |
+| [0743-expired-sessions-starved-a-valid-one](0743-expired-sessions-starved-a-valid-one.md) | Expired sessions starved a valid one |
+| [0744-refusals-beside-large-writes](0744-refusals-beside-large-writes.md) | Open: a small loop stays refused beside another session's large writes |

@@ -1,0 +1,19 @@
+# Journal: Performance
+
+Measurements of the whole system. [The main index](../README.md) lists the key decisions.
+
+| Entry | Subject |
+|---|---|
+| [0016-full-size-runs](0016-full-size-runs.md) | The first full-size runs on separate machines |
+| [0024-baseline](0024-baseline.md) | The figures before the speed work |
+| [0041-client-and-cli-latency](0041-client-and-cli-latency.md) | The latency of each client and CLI operation |
+| [0064-final-figures](0064-final-figures.md) | Every target on an idle machine, and the comparison with earlier commits |
+| [0067-missed-targets](0067-missed-targets.md) | The profile, limit and attempts of each missed target |
+| [0083-peer-settings](0083-peer-settings.md) | Tuning etcd, and the transport floor |
+| [0089-separate-machine-runs](0089-separate-machine-runs.md) | The speed work on separate machines |
+| [0124-runtime-settings](0124-runtime-settings.md) | Settings of the Go runtime |
+| [0172-figures-of-the-new-request-path](0172-figures-of-the-new-request-path.md) | Figures of the new request path |
+| [0176-tail-at-the-normal-load](0176-tail-at-the-normal-load.md) | Why reads at the normal load are slower than in v0.1.0 |
+| [0191-thirty-minutes-on-eight-cores](0191-thirty-minutes-on-eight-cores.md) | Thirty minutes without a fault, on 8 cores |
+| [0196-figures-after-the-isolation-work](0196-figures-after-the-isolation-work.md) | Figures after the work on isolation and overload |
+| [0431-cost-of-the-fixes](0431-cost-of-the-fixes.md) | What this round's fixes cost |

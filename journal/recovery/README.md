@@ -1,0 +1,26 @@
+# Journal: Catch-up and recovery
+
+Replicas that are behind, or that start on an old or empty disk. [The main index](../README.md) lists the key decisions.
+
+| Entry | Subject |
+|---|---|
+| [0201-right-disks-put-back](0201-right-disks-put-back.md) | Putting the right disks back halted the cluster |
+| [0202-unsynced-end-of-a-recovery](0202-unsynced-end-of-a-recovery.md) | A recovered replica was healthy before that was durable |
+| [0204-lifted-suspensions-in-a-catch-up](0204-lifted-suspensions-in-a-catch-up.md) | A catch-up stopped at suspensions that had been lifted |
+| [0213-pin-of-an-overtaken-transfer](0213-pin-of-an-overtaken-transfer.md) | A transfer that the log overtook pinned a checkpoint |
+| [0217-block-fetches-on-slow-links](0217-block-fetches-on-slow-links.md) | A lagging replica flooded its link with block fetches |
+| [0218-catch-up-on-slow-links](0218-catch-up-on-slow-links.md) | A catch-up of 40 MiB took minutes on a slow link |
+| [0226-rollback-without-a-witness](0226-rollback-without-a-witness.md) | Open: a rollback that nobody witnessed |
+| [0280-lost-key-directory](0280-lost-key-directory.md) | `company reissue` failed without `keys/` |
+| [0377-copy-with-the-same-inodes](0377-copy-with-the-same-inodes.md) | A file-level copy of an issuer's directory accepted a spent token |
+| [0550-transfer-that-outlasts-the-log](0550-transfer-that-outlasts-the-log.md) | A replica fetched snapshots without end |
+| [0555-reconnection-ended-a-catch-up](0555-reconnection-ended-a-catch-up.md) | A reconnection discarded a catch-up |
+| [0558-second-issuer-vouched-for-an-old-disk](0558-second-issuer-vouched-for-an-old-disk.md) | A second issuer that had been cut off vouched for an old disk |
+| [0564-wrong-directories-ended-an-epoch](0564-wrong-directories-ended-an-epoch.md) | Statements from wrong directories ended an epoch, and one lost disk then halted the cluster |
+| [0566-wrong-directory-certified-a-checkpoint](0566-wrong-directory-certified-a-checkpoint.md) | A statement from a wrong directory certified a checkpoint |
+| [0567-catch-up-under-load-on-a-slow-downlink](0567-catch-up-under-load-on-a-slow-downlink.md) | A replica on a slow downlink fell behind without end |
+| [0568-block-requests-before-the-lag-was-known](0568-block-requests-before-the-lag-was-known.md) | A starting replica requested over a hundred single blocks |
+| [0741-first-catch-up-request-was-lost](0741-first-catch-up-request-was-lost.md) | A starting replica's first catch-up request could be lost |
+| [0803-peer-votes-from-the-wal](0803-peer-votes-from-the-wal.md) | Peers recover each member's highest vote |
+| [0804-first-block-was-never-fetched](0804-first-block-was-never-fetched.md) | A replica never fetched the first block |
+| [0930-one-fetcher](0930-one-fetcher.md) | One fetcher |

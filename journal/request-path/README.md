@@ -1,0 +1,49 @@
+# Journal: Request path
+
+Reads and writes, through relays and gateways. [The main index](../README.md) lists the key decisions.
+
+| Entry | Subject |
+|---|---|
+| [0002-read-path](0002-read-path.md) | Reads from a quorum, without ordering or signatures |
+| [0023-relayed-reads](0023-relayed-reads.md) | Why a read goes through a relay |
+| [0076-cheaper-relayed-reads](0076-cheaper-relayed-reads.md) | Batching in the relay, and avoiding second rounds |
+| [0077-read-latency](0077-read-latency.md) | The tail latency and capacity of reads |
+| [0078-read-faults-and-overload](0078-read-faults-and-overload.md) | Reads under faults, under overload and across sites |
+| [0158-naming-the-liar](0158-naming-the-liar.md) | Naming a lying member |
+| [0170-frames-of-reads-and-writes](0170-frames-of-reads-and-writes.md) | Frames of reads and writes |
+| [0173-poller-and-relay-batches](0173-poller-and-relay-batches.md) | One poller for client connections, and batches in the relay |
+| [0183-filling-frames-of-writes](0183-filling-frames-of-writes.md) | Filling frames of writes |
+| [0184-writes-of-every-size-and-interface](0184-writes-of-every-size-and-interface.md) | Writes of every size and interface |
+| [0186-writes-through-a-relay](0186-writes-through-a-relay.md) | Writes to every replica, or through a relay |
+| [0187-credits-and-rotating-relays](0187-credits-and-rotating-relays.md) | Credits from the replicas, and a rotating relay |
+| [0189-four-sites-and-lone-requests](0189-four-sites-and-lone-requests.md) | Spacing frames on a wide-area network, and lone requests against v0.1.0 |
+| [0290-future-floors](0290-future-floors.md) | Two liars that answer as of future blocks made reads time out |
+| [0291-false-hints](0291-false-hints.md) | A watch remembered false hints for ever |
+| [0292-retained-replies](0292-retained-replies.md) | One liar made a client retain 8 MiB per session |
+| [0293-uncounted-completion](0293-uncounted-completion.md) | A canceled member check corrupted the client |
+| [0294-settle-timeout-before-send](0294-settle-timeout-before-send.md) | With SettleTimeout, a canceled write was sent after the outage |
+| [0295-unsent-write-of-revoked-signer](0295-unsent-write-of-revoked-signer.md) | Queued writes of a revoked workload matched no documented error |
+| [0296-large-result-on-slow-link](0296-large-result-on-slow-link.md) | A large value could never be read over a slow link |
+| [0297-large-write-on-slow-link](0297-large-write-on-slow-link.md) | A large put never got its receipt over a slow uplink |
+| [0298-slow-replies](0298-slow-replies.md) | No get completed once replies took more than 1.1 s |
+| [0299-repeated-tickets](0299-repeated-tickets.md) | A lying relay multiplied a company's request rate |
+| [0300-stored-tickets](0300-stored-tickets.md) | Stored relay tickets emptied a company's bucket |
+| [0301-skipped-reads](0301-skipped-reads.md) | One session's large reads starved the others on its host |
+| [0302-expired-sessions-at-reconnect](0302-expired-sessions-at-reconnect.md) | A host with 16 expired watching sessions could not reconnect |
+| [0308-prefetch-beside-silent-member](0308-prefetch-beside-silent-member.md) | Prefetch failed beside one silent replica |
+| [0313-reads-during-a-split](0313-reads-during-a-split.md) | With replicas split 3 to 4, the last written keys cannot be read |
+| [0314-refusals-in-an-outage](0314-refusals-in-an-outage.md) | An outage after an overload refused requests |
+| [0439-read-as-of-a-state-before-an-overdue-write](0439-read-as-of-a-state-before-an-overdue-write.md) | A held read still missed an overdue write |
+| [0472-transfer-hid-an-outage](0472-transfer-hid-an-outage.md) | A transfer hid an outage from a snapshot's timeout |
+| [0480-transfer-beside-faulty-members](0480-transfer-beside-faulty-members.md) | A result that was arriving counted as an outage |
+| [0553-slow-disks-blocked-lists-of-expiring-values](0553-slow-disks-blocked-lists-of-expiring-values.md) | Slow disks blocked the lists of expiring values |
+| [0557-bulk-read-beside-a-silent-liar](0557-bulk-read-beside-a-silent-liar.md) | A bulk read stayed unanswered after a repair |
+| [0561-outage-restarted-a-transfer](0561-outage-restarted-a-transfer.md) | An outage of over 5 s restarted a snapshot transfer |
+| [0640-slow-member-beside-liars](0640-slow-member-beside-liars.md) | Reads never completed beside f liars and a slow member |
+| [0644-relays-without-a-needed-ticket](0644-relays-without-a-needed-ticket.md) | Every relay was late beside a silent member |
+| [0645-replies-slower-than-the-history](0645-replies-slower-than-the-history.md) | Open: a changing key beside replies that take over 2 s |
+| [0713-write-beside-a-slow-needed-member](0713-write-beside-a-slow-needed-member.md) | A put never got its receipt while the quorum needed a member with a round trip over 3 s |
+| [0940-channels-through-gateways](0940-channels-through-gateways.md) | Channels through gateways |
+| [0941-first-runs-through-gateways](0941-first-runs-through-gateways.md) | First runs through gateways |
+| [0950-gateway-process](0950-gateway-process.md) | The gateway as a process |
+| [0955-failover-by-probes](0955-failover-by-probes.md) | Failover by probes |

@@ -1,0 +1,50 @@
+# Journal: Backup and restore
+
+Backups, and rebuilding a cluster from them. [The main index](../README.md) lists the key decisions.
+
+| Entry | Subject |
+|---|---|
+| [0042-backup-and-restore](0042-backup-and-restore.md) | Certified backups, and a restore as a new cluster |
+| [0125-restore-time](0125-restore-time.md) | The time to restore a wiped replica |
+| [0260-export-of-locked-blocks](0260-export-of-locked-blocks.md) | Two survivors confirmed blocks that never committed |
+| [0261-overwritten-recovery-key](0261-overwritten-recovery-key.md) | A new root's files replaced the only recovery key |
+| [0262-keys-of-a-sent-approval](0262-keys-of-a-sent-approval.md) | A failed approval destroyed the keys of the one that was sent |
+| [0263-genesis-record-above-the-file-limit](0263-genesis-record-above-the-file-limit.md) | A restore wrote a genesis file that no process could load |
+| [0264-wrapping-keys-after-a-restore](0264-wrapping-keys-after-a-restore.md) | A restore brought back an obsolete wrapping key |
+| [0266-removed-company-after-a-restore](0266-removed-company-after-a-restore.md) | A restore brought back a removed company |
+| [0267-withdrawals-of-trust-after-a-restore](0267-withdrawals-of-trust-after-a-restore.md) | A restore lifted a suspension |
+| [0268-revocations-that-no-approver-knows](0268-revocations-that-no-approver-knows.md) | Open: a restore loses what no approver knows |
+| [0269-false-withdrawals-by-one-approver](0269-false-withdrawals-by-one-approver.md) | Open: one approver can list false withdrawals |
+| [0270-revoked-proposed-root-after-a-restore](0270-revoked-proposed-root-after-a-restore.md) | A restore brought back a thief's revocation of the new root |
+| [0271-recovery-wraps-after-a-restore](0271-recovery-wraps-after-a-restore.md) | A restore undid the rewrap to a new recovery key |
+| [0275-mount-points-in-a-restore](0275-mount-points-in-a-restore.md) | `restore apply` failed on a mount point |
+| [0277-backup-and-audit-on-a-slow-link](0277-backup-and-audit-on-a-slow-link.md) | A backup and an audit never finished at 2 Mbit/s |
+| [0279-expiry-of-a-second-plan](0279-expiry-of-a-second-plan.md) | The plan of a second restore expired early |
+| [0281-trust-file-of-an-intermediate-cluster](0281-trust-file-of-an-intermediate-cluster.md) | An intermediate cluster's trust file timed out |
+| [0282-return-after-a-restore](0282-return-after-a-restore.md) | A company that was out during a restore could not return |
+| [0283-added-issuer-after-a-restore](0283-added-issuer-after-a-restore.md) | An added issuer blocked its replica after a restore |
+| [0284-offline-commands-on-a-full-disk](0284-offline-commands-on-a-full-disk.md) | Offline commands waited for ever on a full disk |
+| [0411-going-back-lost-revocations](0411-going-back-lost-revocations.md) | The way back from the upgrade lost revocations |
+| [0521-false-revocations-beyond-denial](0521-false-revocations-beyond-denial.md) | A false revocation could disable a company for good, or bring back a stolen key |
+| [0522-withdrawals-on-a-disk-that-did-not-approve](0522-withdrawals-on-a-disk-that-did-not-approve.md) | A restore lost withdrawals that a surviving disk held |
+| [0524-going-back-after-a-new-root](0524-going-back-after-a-new-root.md) | Going back left a new root's wrapping key off the issuer |
+| [0552-apply-passed-a-disk-that-it-had-not-checked](0552-apply-passed-a-disk-that-it-had-not-checked.md) | `restore apply` passed a disk that it had not checked |
+| [0554-apply-refused-a-lagging-disk](0554-apply-refused-a-lagging-disk.md) | `restore apply` refused a disk with a block that had been lifted |
+| [0570-recovery-beside-moved-data-without-keys](0570-recovery-beside-moved-data-without-keys.md) | Open: a recovery is not recognized beside moved data without keys |
+| [0620-restore-ignored-data-that-was-moved-aside](0620-restore-ignored-data-that-was-moved-aside.md) | A restore ignored data that the replica had moved aside |
+| [0621-abandoned-locks-hid-withdrawals-from-apply](0621-abandoned-locks-hid-withdrawals-from-apply.md) | Abandoned locked blocks hid withdrawals from `restore apply` |
+| [0623-open-false-revocations-in-a-restore](0623-open-false-revocations-in-a-restore.md) | Open: false revocations in a restore, second attempt |
+| [0624-killed-command-left-a-copy-of-the-state](0624-killed-command-left-a-copy-of-the-state.md) | A killed offline command left a copy of the state for good |
+| [0625-wrong-bound-for-the-end-of-the-old-cluster](0625-wrong-bound-for-the-end-of-the-old-cluster.md) | The manual understated how long the old cluster can run after a restore |
+| [0627-restore-applied-an-abandoned-revocation](0627-restore-applied-an-abandoned-revocation.md) | A restore applied a revocation that had never committed |
+| [0628-one-approver-silenced-apply](0628-one-approver-silenced-apply.md) | One approver could make `restore apply` pass a disk with a removed grant |
+| [0629-interrupted-enter-could-not-be-repeated](0629-interrupted-enter-could-not-be-repeated.md) | An interrupted `company enter` could not be repeated |
+| [0631-restore-purged-temporary-keys-at-once](0631-restore-purged-temporary-keys-at-once.md) | A restore purged expired temporary keys at once |
+| [0632-enter-kept-the-previous-clusters-data](0632-enter-kept-the-previous-clusters-data.md) | `company enter` kept the previous cluster's data |
+| [0707-late-apply-with-a-current-trust-file](0707-late-apply-with-a-current-trust-file.md) | A company that missed a removal and a restore could not apply by the documented step |
+| [0709-gaps-in-the-restore-runbook](0709-gaps-in-the-restore-runbook.md) | Two gaps in the runbook's restore |
+| [0710-suspended-member-beside-moved-data](0710-suspended-member-beside-moved-data.md) | `backup export` refused a suspended member's disk beside damaged data from which it had recovered |
+| [0720-export-passed-over-damaged-data](0720-export-passed-over-damaged-data.md) | `backup export` passed over damaged data that was later than its result |
+| [0721-refused-source-in-known-23](0721-refused-source-in-known-23.md) | No bug: `approve` refused the source of `known-23` |
+| [0723-later-approvers-refute-no-lock](0723-later-approvers-refute-no-lock.md) | Open: f+1 later approvers cannot refute a locked revocation |
+| [0810-a-restore-fails-closed](0810-a-restore-fails-closed.md) | A restore fails closed |

@@ -1,0 +1,29 @@
+# Journal: State machine
+
+Execution, quotas, expiry and rules revisions. [The main index](../README.md) lists the key decisions.
+
+| Entry | Subject |
+|---|---|
+| [0004-state-records](0004-state-records.md) | The layout of the state's records |
+| [0111-cost-of-a-chain](0111-cost-of-a-chain.md) | The cost of a chain, and what a CA may certify |
+| [0115-one-point-of-a-prefix](0115-one-point-of-a-prefix.md) | Reading a prefix at one point |
+| [0116-expiry-and-restored-versions](0116-expiry-and-restored-versions.md) | Expiry, expired keys, and version numbers after a restore |
+| [0118-bounded-work](0118-bounded-work.md) | Bounding the work of one request |
+| [0119-put-permission-and-workload-list](0119-put-permission-and-workload-list.md) | The put permission and the workload list |
+| [0230-rules-revision-2](0230-rules-revision-2.md) | Execution rules revision 2 |
+| [0231-oversized-change-record](0231-oversized-change-record.md) | One burst of undeletes broke backups and snapshot transfers |
+| [0232-kind-of-an-expiry](0232-kind-of-an-expiry.md) | A patch inherited a default deadline from v0.1.0 |
+| [0235-blocked-grants-after-removal](0235-blocked-grants-after-removal.md) | A blocked company kept its grants through its removal |
+| [0245-quota-and-separate-install](0245-quota-and-separate-install.md) | The quota refused a transaction that freed bytes |
+| [0246-small-deviations](0246-small-deviations.md) | Six small deviations from the documented results |
+| [0247-four-mebibytes](0247-four-mebibytes.md) | `GetMany` refused values that totaled 4 MiB |
+| [0249-limits-that-stay](0249-limits-that-stay.md) | Versions after a restore, and records outside the quotas |
+| [0252-delete-of-an-expired-version](0252-delete-of-an-expired-version.md) | A delete that changed nothing moved a key's `updated_at` |
+| [0371-rollback-after-destroy](0371-rollback-after-destroy.md) | A rollback brought back a destroyed value |
+| [0434-keys-erased-by-a-reversible-expiry](0434-keys-erased-by-a-reversible-expiry.md) | Correcting a clock step halted the cluster for good |
+| [0435-undelete-after-a-clock-step](0435-undelete-after-a-clock-step.md) | An undelete after a clock step removed an expiry that was still ahead |
+| [0437-expired-values-after-an-outage](0437-expired-values-after-an-outage.md) | Reads returned values that had expired during an outage |
+| [0448-two-limits-read-again](0448-two-limits-read-again.md) | Two open limits, read again |
+| [0560-change-condition-before-the-expiry-timer](0560-change-condition-before-the-expiry-timer.md) | A change condition passed although the key had expired |
+| [0800-integer-rules-revision](0800-integer-rules-revision.md) | The rules revision is an integer with named features |
+| [0861-a-bound-on-revocations](0861-a-bound-on-revocations.md) | Revocations grew the state without a bound |

@@ -1,0 +1,25 @@
+# Journal: Storage
+
+The WAL, the state store and checkpoints. [The main index](../README.md) lists the key decisions.
+
+| Entry | Subject |
+|---|---|
+| [0003-state-store-and-digest](0003-state-store-and-digest.md) | The incremental state digest, and the first store, on Pebble |
+| [0070-state-store](0070-state-store.md) | Replacing Pebble with an index in memory and value files |
+| [0073-overlay-and-checkpoints](0073-overlay-and-checkpoints.md) | The cost of a put: overlay, packed records and checkpoints |
+| [0074-read-evaluation](0074-read-evaluation.md) | The cost of evaluating a read |
+| [0121-erasure-time](0121-erasure-time.md) | A stated time for erasure |
+| [0122-execution-and-checkpoint-cost](0122-execution-and-checkpoint-cost.md) | The cost of a put in execution and checkpoints, again |
+| [0123-checkpoint-pace](0123-checkpoint-pace.md) | The pace of a checkpoint |
+| [0178-page-faults](0178-page-faults.md) | Page faults, and the dips of a saturated run |
+| [0179-checkpoints-by-chunk](0179-checkpoints-by-chunk.md) | The cost of a put in execution and checkpoints, a third time |
+| [0180-parallel-staging](0180-parallel-staging.md) | The time to restore a wiped replica, again |
+| [0200-frame-of-a-failed-sync](0200-frame-of-a-failed-sync.md) | A restart took the frame of a failed sync for durable |
+| [0214-read-errors](0214-read-errors.md) | A bad sector made every start fail |
+| [0221-erasure-across-restarts](0221-erasure-across-restarts.md) | Restarts postponed erasure |
+| [0222-downgrade](0222-downgrade.md) | Going back to an earlier release lost writes |
+| [0412-full-disk-while-a-temporary-store-opens](0412-full-disk-while-a-temporary-store-opens.md) | `restore apply` waited without end if the disk filled while its store opened |
+| [0569-restart-on-full-disks](0569-restart-on-full-disks.md) | Open: replicas that restart on full disks answer no read |
+| [0820-scrub-and-repair](0820-scrub-and-repair.md) | Scrub and repair (C7) |
+| [0931-spread-checkpoints](0931-spread-checkpoints.md) | Spread checkpoints |
+| [0932-summaries-in-the-index](0932-summaries-in-the-index.md) | Summaries in the index |

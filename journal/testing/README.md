@@ -1,0 +1,40 @@
+# Journal: Testing
+
+The simulator, the harness, checkers and fault runs. [The main index](../README.md) lists the key decisions.
+
+| Entry | Subject |
+|---|---|
+| [0006-history-checker](0006-history-checker.md) | Checking millions of operations for linearizability |
+| [0007-end-to-end-failures](0007-end-to-end-failures.md) | Showing that the tests on real processes can fail |
+| [0008-simulator](0008-simulator.md) | The deterministic simulator, and the defects that it found |
+| [0009-directed-tests-and-mutations](0009-directed-tests-and-mutations.md) | Scripted schedules, and mutations that test the tests |
+| [0015-separate-machines](0015-separate-machines.md) | Power loss and clock skew on separate machines |
+| [0021-byzantine-replicas-and-clients](0021-byzantine-replicas-and-clients.md) | Lying replicas and misbehaving clients on a real cluster |
+| [0022-fault-proxy](0022-fault-proxy.md) | A network attacker that holds retired keys |
+| [0050-peer-targets](0050-peer-targets.md) | Driving etcd and Vault with the same generator |
+| [0060-independent-check](0060-independent-check.md) | A second checker that shares no code |
+| [0066-independent-check-on-separate-machines](0066-independent-check-on-separate-machines.md) | The promises under power loss, partitions and Byzantine replicas |
+| [0068-soak](0068-soak.md) | 90 minutes at the normal rate with random faults |
+| [0082-generator-overhead](0082-generator-overhead.md) | The load generator's own cost |
+| [0084-streaming-checker](0084-streaming-checker.md) | Checking a soak in bounded memory |
+| [0145-generator-cost](0145-generator-cost.md) | A generator that is not the limit in an overload |
+| [0153-request-path-in-the-simulator](0153-request-path-in-the-simulator.md) | The real request path in the simulator |
+| [0155-mutants-of-the-request-path](0155-mutants-of-the-request-path.md) | Mutants of the request path |
+| [0156-client-tests-for-frames](0156-client-tests-for-frames.md) | Testing the client's frames |
+| [0157-tests-of-the-second-request-path](0157-tests-of-the-second-request-path.md) | Tests of the replica's side of the second request path |
+| [0169-slow-disks-power-loss-and-partitions](0169-slow-disks-power-loss-and-partitions.md) | Slow disks, power loss and partitions on separate machines |
+| [0190-independent-check-of-the-second-request-path](0190-independent-check-of-the-second-request-path.md) | The independent check of the second request path, on separate machines |
+| [0228-faults-back-in-the-simulator](0228-faults-back-in-the-simulator.md) | Faults that had been removed from the simulator's mix |
+| [0229-tests-that-depended-on-chance](0229-tests-that-depended-on-chance.md) | Two tests depended on chance |
+| [0285-limited-links-in-the-harness](0285-limited-links-in-the-harness.md) | Limited links in the harness |
+| [0414-weakened-replay-test](0414-weakened-replay-test.md) | The replay test of released WALs no longer checked the export |
+| [0501-tests-that-had-not-been-seen-to-fail](0501-tests-that-had-not-been-seen-to-fail.md) | Tests that had not been seen to fail |
+| [0571-soak-after-the-fixes](0571-soak-after-the-fixes.md) | Thirty minutes of random faults after the fixes |
+| [0660-allocation-count-of-read-buffers](0660-allocation-count-of-read-buffers.md) | A test counted one allocation of the runtime |
+| [0661-races-in-byzantine-cases](0661-races-in-byzantine-cases.md) | The harness's Byzantine cases depended on races |
+| [0662-search-for-flaky-tests](0662-search-for-flaky-tests.md) | A search for flaky tests |
+| [0745-split-script-depends-on-timing](0745-split-script-depends-on-timing.md) | The script of known-1 depends on where the split falls |
+| [0806-intermittent-tests](0806-intermittent-tests.md) | Three tests that failed intermittently |
+| [0880-four-site-harness](0880-four-site-harness.md) | The four-site harness |
+| [0890-outdated-history-model](0890-outdated-history-model.md) | A history checker's outdated model |
+| [0891-primary-at-the-start-of-a-run](0891-primary-at-the-start-of-a-run.md) | An issuer outage without a view change |
