@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"os"
 	"os/signal"
 	"syscall"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/base/logqueue"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/server/issuer"
+	"github.com/rivenmoor/heptad/internal/server/reload"
 	"github.com/rivenmoor/heptad/internal/server/replica"
 )
 
@@ -38,15 +40,17 @@ and workloads, stores the replica's WAL position, and unwraps data keys.`,
 	})
 }
 
-// newServerCommand makes command load a configuration file and run a server until it is signalled.
+// newServerCommand makes command load a configuration file and run a server until SIGINT or SIGTERM.
+// SIGHUP reloads the file.
 func newServerCommand[Config any](loadConfig func(path string) (Config, error), runServer func(context.Context, Config, *slog.Logger) error, command *cobra.Command) *cobra.Command {
 	var configPath string
 	var logLevel slog.Level
-	addRequiredFlag(command, &configPath, "config", "configuration `FILE`")
+	addRequiredFlag(command, &configPath, "config", "configuration `FILE`, which SIGHUP reloads")
 	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	logFormat := command.Flags().String("log-format", "json", "`FORMAT` of the log: json or text")
 	command.Args = cobra.NoArgs
 	command.RunE = func(*cobra.Command, []string) error {
+		hangups := subscribeToHangups()
 		serverConfig, err := loadConfig(configPath)
 		if err != nil {
 			return newConfigError(err)
@@ -54,17 +58,23 @@ func newServerCommand[Config any](loadConfig func(path string) (Config, error), 
 		if *logFormat != "json" && *logFormat != "text" {
 			return newUsageError("--log-format is %q, expected json or text", *logFormat)
 		}
-		// systemd takes SIGHUP for a clean exit, and would leave the server down.
-		signal.Ignore(syscall.SIGHUP)
 		logger, stopLog := startServerLog(command, logLevel, *logFormat == "json")
 		defer stopLog()
-		err = runServer(command.Context(), serverConfig, logger)
+		server := reload.Server[Config]{LoadConfig: func() (Config, error) { return loadConfig(configPath) }, Run: runServer, Logger: logger}
+		err = server.Serve(command.Context(), serverConfig, hangups)
 		if errors.Is(err, config.ErrInvalid) {
 			return newConfigError(err)
 		}
 		return err
 	}
 	return command
+}
+
+// subscribeToHangups lasts until the process exits, because systemd takes death by SIGHUP for a clean exit.
+func subscribeToHangups() <-chan os.Signal {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	return hangups
 }
 
 // startServerLog returns a logger on standard error, whose reader may block or exit without stopping the server.

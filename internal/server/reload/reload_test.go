@@ -1,0 +1,94 @@
+package reload_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/server/reload"
+)
+
+var errTest = errors.New("test error")
+
+// fixture is a server whose configuration is a string. It records each start and each applied configuration.
+type fixture struct {
+	fileContent string
+	events      []string
+	signals     chan os.Signal
+	failures    chan error
+	result      chan error
+}
+
+func startFixture(t *testing.T, hasHandler bool) *fixture {
+	f := &fixture{signals: make(chan os.Signal), failures: make(chan error), result: make(chan error, 1)}
+	server := reload.Server[string]{Logger: slog.New(slog.DiscardHandler)}
+	server.LoadConfig = func() (string, error) {
+		return f.fileContent, map[string]error{"invalid": errTest}[f.fileContent]
+	}
+	server.Run = func(ctx context.Context, config string, _ *slog.Logger) error {
+		f.events = append(f.events, "start "+config)
+		if config == "unusable" {
+			return errTest
+		}
+		if hasHandler {
+			reload.SetHandler(ctx, func(next string) error {
+				f.events = append(f.events, "apply "+next)
+				return map[string]error{"refused": errTest, "unusable": reload.ErrRestartRequired}[next]
+			})
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-f.failures:
+			return err
+		}
+	}
+	go func() { f.result <- server.Serve(t.Context(), "first", f.signals) }()
+	synctest.Wait()
+	return f
+}
+
+func (f *fixture) reloadEach(contents ...string) {
+	for _, f.fileContent = range contents {
+		f.signals <- syscall.SIGHUP
+		synctest.Wait()
+	}
+}
+
+func TestOnlyAValidChangeRestartsTheServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, false)
+		f.reloadEach("first", "invalid", "second", "second", "unusable")
+		require.Equal(t, []string{"start first", "start second", "start unusable", "start second"}, f.events)
+		require.Empty(t, f.result)
+	})
+}
+
+func TestFailedRestartReturnsToTheLastAppliedConfiguration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, true)
+		f.reloadEach("first", "second", "refused", "unusable")
+		require.Equal(t, []string{
+			"start first", "apply first", "apply second", "apply refused", "apply unusable", "start unusable", "start second",
+		}, f.events)
+		f.failures <- errTest
+		require.ErrorIs(t, <-f.result, errTest, "a fallback has no fallback")
+	})
+}
+
+func TestFailureLongAfterARestartEndsTheServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, false)
+		f.reloadEach("second")
+		time.Sleep(time.Hour)
+		f.failures <- errTest
+		require.ErrorIs(t, <-f.result, errTest)
+	})
+}
