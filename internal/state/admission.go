@@ -193,7 +193,7 @@ func (e *executor) convertToBlockRules(identity *membership.Identity) *membershi
 	if !e.rules.Has(rules.UntracedSigners) {
 		converted.Identity = identity.WithoutUntracedFingerprints()
 	}
-	converted.FirstIssuedUnix, converted.RootSigned = 0, nil
+	converted.FirstIssuedUnix, converted.RootSigned, converted.Groups = 0, nil, nil
 	return converted
 }
 

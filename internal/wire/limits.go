@@ -100,6 +100,10 @@ const (
 	MaxWrapBytes       = 2 << 10
 	MaxCommitmentBytes = 64
 
+	// MaxScopeBytes bounds the name of a scope inside a namespace, and MaxScopeDepth the segments of a prefix scope.
+	MaxScopeBytes = 512
+	MaxScopeDepth = 8
+
 	MaxMultiGetCount = 256
 	// MaxPageCount bounds the names or changes in one query result, and the wraps in one operation.
 	MaxPageCount = 1000

@@ -53,37 +53,39 @@ const (
 	Code_CODE_TOO_MANY_METADATA_ENTRIES  Code = 46
 	Code_CODE_TOO_MANY_PROPOSALS         Code = 47
 	Code_CODE_TOO_MANY_REVOCATIONS       Code = 60
+	Code_CODE_SCOPE_NOT_EMPTY            Code = 100 // The scope to delete has a key or a grant.
 )
 
 // Enum value maps for Code.
 var (
 	Code_name = map[int32]string{
-		0:  "CODE_UNSPECIFIED",
-		1:  "CODE_OK",
-		2:  "CODE_NOT_FOUND",
-		3:  "CODE_CONFLICT",
-		4:  "CODE_DENIED",
-		5:  "CODE_INVALID",
-		6:  "CODE_NOT_ADMITTED",
-		7:  "CODE_PAST_DEADLINE",
-		8:  "CODE_REQUEST_NUMBER_REUSED",
-		9:  "CODE_STALE_DATA_KEY",
-		10: "CODE_DEFERRED",
-		11: "CODE_RATE_LIMITED",
-		12: "CODE_NAMESPACE_NOT_FOUND",
-		13: "CODE_APPROVAL_PENDING",
-		14: "CODE_CAS_REQUIRED",
-		15: "CODE_LIMIT_EXCEEDED",
-		16: "CODE_CURSOR_TOO_OLD",
-		40: "CODE_QUOTA_EXCEEDED",
-		41: "CODE_PRINCIPAL_REVOKED",
-		42: "CODE_TOO_MUCH_WORK",
-		43: "CODE_TOO_MANY_PRINCIPALS",
-		44: "CODE_TOO_MANY_SELECTED_VERSIONS",
-		45: "CODE_TOO_MANY_RETAINED_VERSIONS",
-		46: "CODE_TOO_MANY_METADATA_ENTRIES",
-		47: "CODE_TOO_MANY_PROPOSALS",
-		60: "CODE_TOO_MANY_REVOCATIONS",
+		0:   "CODE_UNSPECIFIED",
+		1:   "CODE_OK",
+		2:   "CODE_NOT_FOUND",
+		3:   "CODE_CONFLICT",
+		4:   "CODE_DENIED",
+		5:   "CODE_INVALID",
+		6:   "CODE_NOT_ADMITTED",
+		7:   "CODE_PAST_DEADLINE",
+		8:   "CODE_REQUEST_NUMBER_REUSED",
+		9:   "CODE_STALE_DATA_KEY",
+		10:  "CODE_DEFERRED",
+		11:  "CODE_RATE_LIMITED",
+		12:  "CODE_NAMESPACE_NOT_FOUND",
+		13:  "CODE_APPROVAL_PENDING",
+		14:  "CODE_CAS_REQUIRED",
+		15:  "CODE_LIMIT_EXCEEDED",
+		16:  "CODE_CURSOR_TOO_OLD",
+		40:  "CODE_QUOTA_EXCEEDED",
+		41:  "CODE_PRINCIPAL_REVOKED",
+		42:  "CODE_TOO_MUCH_WORK",
+		43:  "CODE_TOO_MANY_PRINCIPALS",
+		44:  "CODE_TOO_MANY_SELECTED_VERSIONS",
+		45:  "CODE_TOO_MANY_RETAINED_VERSIONS",
+		46:  "CODE_TOO_MANY_METADATA_ENTRIES",
+		47:  "CODE_TOO_MANY_PROPOSALS",
+		60:  "CODE_TOO_MANY_REVOCATIONS",
+		100: "CODE_SCOPE_NOT_EMPTY",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":                0,
@@ -112,6 +114,7 @@ var (
 		"CODE_TOO_MANY_METADATA_ENTRIES":  46,
 		"CODE_TOO_MANY_PROPOSALS":         47,
 		"CODE_TOO_MANY_REVOCATIONS":       60,
+		"CODE_SCOPE_NOT_EMPTY":            100,
 	}
 )
 
@@ -201,6 +204,8 @@ type Operation struct {
 	//	*Operation_Condition
 	//	*Operation_InstallDataKey
 	//	*Operation_CreateNamespace
+	//	*Operation_CreateScope
+	//	*Operation_DeleteScope
 	//	*Operation_SetGrant
 	//	*Operation_RemoveGrant
 	//	*Operation_SetBlock
@@ -333,6 +338,24 @@ func (x *Operation) GetCreateNamespace() *CreateNamespace {
 	return nil
 }
 
+func (x *Operation) GetCreateScope() *CreateScope {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_CreateScope); ok {
+			return x.CreateScope
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetDeleteScope() *DeleteScope {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_DeleteScope); ok {
+			return x.DeleteScope
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetSetGrant() *SetGrant {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_SetGrant); ok {
@@ -454,8 +477,16 @@ type Operation_InstallDataKey struct {
 }
 
 type Operation_CreateNamespace struct {
-	// These need an operator of the namespace's owner.
+	// These need an operator of the namespace's owner, or within a namespace the permission admin.
 	CreateNamespace *CreateNamespace `protobuf:"bytes,9,opt,name=create_namespace,json=createNamespace,proto3,oneof"`
+}
+
+type Operation_CreateScope struct {
+	CreateScope *CreateScope `protobuf:"bytes,100,opt,name=create_scope,json=createScope,proto3,oneof"`
+}
+
+type Operation_DeleteScope struct {
+	DeleteScope *DeleteScope `protobuf:"bytes,101,opt,name=delete_scope,json=deleteScope,proto3,oneof"`
 }
 
 type Operation_SetGrant struct {
@@ -513,6 +544,10 @@ func (*Operation_InstallDataKey) isOperation_Kind() {}
 
 func (*Operation_CreateNamespace) isOperation_Kind() {}
 
+func (*Operation_CreateScope) isOperation_Kind() {}
+
+func (*Operation_DeleteScope) isOperation_Kind() {}
+
 func (*Operation_SetGrant) isOperation_Kind() {}
 
 func (*Operation_RemoveGrant) isOperation_Kind() {}
@@ -546,8 +581,11 @@ type Put struct {
 	// expires_at_ns, where 0 then means never, counts as a result of delete_version_after_ns and not as explicit.
 	HasDefaultExpiry bool   `protobuf:"varint,7,opt,name=has_default_expiry,json=hasDefaultExpiry,proto3" json:"has_default_expiry,omitempty"`
 	ImportId         uint64 `protobuf:"varint,8,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"` // Opaque; stored with the version.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in VersionMetadata. It must name the key's innermost scope, or the result is CODE_STALE_DATA_KEY.
+	ScopeLength   uint32 `protobuf:"varint,100,opt,name=scope_length,json=scopeLength,proto3" json:"scope_length,omitempty"`
+	KeepsVersions bool   `protobuf:"varint,101,opt,name=keeps_versions,json=keepsVersions,proto3" json:"keeps_versions,omitempty"` // The put prunes only what exceeds MaxVersionCount.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Put) Reset() {
@@ -634,6 +672,20 @@ func (x *Put) GetImportId() uint64 {
 		return x.ImportId
 	}
 	return 0
+}
+
+func (x *Put) GetScopeLength() uint32 {
+	if x != nil {
+		return x.ScopeLength
+	}
+	return 0
+}
+
+func (x *Put) GetKeepsVersions() bool {
+	if x != nil {
+		return x.KeepsVersions
+	}
+	return false
 }
 
 // VersionSelection names versions of one key. A key or version that does not exist is ignored.
@@ -1082,22 +1134,118 @@ func (x *CreateNamespace) GetNamespace() string {
 	return ""
 }
 
+// CreateScope gives a prefix or a key its own data keys, under which all later puts there must be (S5).
+// It changes nothing if the scope exists.
+type CreateScope struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scope         string                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateScope) Reset() {
+	*x = CreateScope{}
+	mi := &file_heptad_v1_operation_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateScope) ProtoMessage() {}
+
+func (x *CreateScope) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_operation_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateScope.ProtoReflect.Descriptor instead.
+func (*CreateScope) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CreateScope) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
+// DeleteScope deletes a namespace or another scope with the scopes inside it, none of which may have a key or a grant.
+type DeleteScope struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scope         string                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteScope) Reset() {
+	*x = DeleteScope{}
+	mi := &file_heptad_v1_operation_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteScope) ProtoMessage() {}
+
+func (x *DeleteScope) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_operation_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteScope.ProtoReflect.Descriptor instead.
+func (*DeleteScope) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DeleteScope) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
 // Grant gives access to workloads and operators.
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A SPIFFE ID in a member's trust domain. With a trailing "/" it is a prefix that matches every
-	// ID below it: "spiffe://org2.example/" or "spiffe://org2.example/billing/".
-	Principal     string `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
-	CanRead       bool   `protobuf:"varint,2,opt,name=can_read,json=canRead,proto3" json:"can_read,omitempty"`
-	CanWrite      bool   `protobuf:"varint,3,opt,name=can_write,json=canWrite,proto3" json:"can_write,omitempty"`
-	CanPut        bool   `protobuf:"varint,4,opt,name=can_put,json=canPut,proto3" json:"can_put,omitempty"` // Only puts, which then prune no version. can_write includes it.
+	// ID below it: "spiffe://org2.example/" or "spiffe://org2.example/billing/". The path
+	// "/heptad/group/NAME" matches every certificate of that trust domain with the group NAME.
+	Principal string `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
+	CanRead   bool   `protobuf:"varint,2,opt,name=can_read,json=canRead,proto3" json:"can_read,omitempty"`
+	CanWrite  bool   `protobuf:"varint,3,opt,name=can_write,json=canWrite,proto3" json:"can_write,omitempty"`
+	CanPut    bool   `protobuf:"varint,4,opt,name=can_put,json=canPut,proto3" json:"can_put,omitempty"` // Only puts, which then prune no version. can_write includes it.
+	// Further permissions, as in TrustChange. A request states all permissions of an expiring grant here, so that
+	// rules which would ignore the expiry reject the grant.
+	Permissions   uint32 `protobuf:"varint,100,opt,name=permissions,proto3" json:"permissions,omitempty"`
+	ExpiresAtNs   int64  `protobuf:"varint,101,opt,name=expires_at_ns,json=expiresAtNs,proto3" json:"expires_at_ns,omitempty"` // The grant is removed at this time, unless it is 0.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[10]
+	mi := &file_heptad_v1_operation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1257,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[10]
+	mi := &file_heptad_v1_operation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1270,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Grant) GetPrincipal() string {
@@ -1153,6 +1301,20 @@ func (x *Grant) GetCanPut() bool {
 	return false
 }
 
+func (x *Grant) GetPermissions() uint32 {
+	if x != nil {
+		return x.Permissions
+	}
+	return 0
+}
+
+func (x *Grant) GetExpiresAtNs() int64 {
+	if x != nil {
+		return x.ExpiresAtNs
+	}
+	return 0
+}
+
 // SetGrant adds or replaces the grant to one principal and increments the access version.
 // Withdrawing a permission marks the data key stale.
 type SetGrant struct {
@@ -1169,7 +1331,7 @@ type SetGrant struct {
 
 func (x *SetGrant) Reset() {
 	*x = SetGrant{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[11]
+	mi := &file_heptad_v1_operation_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1343,7 @@ func (x *SetGrant) String() string {
 func (*SetGrant) ProtoMessage() {}
 
 func (x *SetGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[11]
+	mi := &file_heptad_v1_operation_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1356,7 @@ func (x *SetGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGrant.ProtoReflect.Descriptor instead.
 func (*SetGrant) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetGrant) GetNamespace() string {
@@ -1230,7 +1392,7 @@ type RemoveGrant struct {
 
 func (x *RemoveGrant) Reset() {
 	*x = RemoveGrant{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[12]
+	mi := &file_heptad_v1_operation_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1404,7 @@ func (x *RemoveGrant) String() string {
 func (*RemoveGrant) ProtoMessage() {}
 
 func (x *RemoveGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[12]
+	mi := &file_heptad_v1_operation_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1417,7 @@ func (x *RemoveGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGrant.ProtoReflect.Descriptor instead.
 func (*RemoveGrant) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveGrant) GetNamespace() string {
@@ -1286,7 +1448,7 @@ type SetBlock struct {
 
 func (x *SetBlock) Reset() {
 	*x = SetBlock{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[13]
+	mi := &file_heptad_v1_operation_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1460,7 @@ func (x *SetBlock) String() string {
 func (*SetBlock) ProtoMessage() {}
 
 func (x *SetBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[13]
+	mi := &file_heptad_v1_operation_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1473,7 @@ func (x *SetBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBlock.ProtoReflect.Descriptor instead.
 func (*SetBlock) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetBlock) GetNamespace() string {
@@ -1356,7 +1518,7 @@ type KeyWrap struct {
 
 func (x *KeyWrap) Reset() {
 	*x = KeyWrap{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[14]
+	mi := &file_heptad_v1_operation_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1530,7 @@ func (x *KeyWrap) String() string {
 func (*KeyWrap) ProtoMessage() {}
 
 func (x *KeyWrap) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[14]
+	mi := &file_heptad_v1_operation_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1543,7 @@ func (x *KeyWrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyWrap.ProtoReflect.Descriptor instead.
 func (*KeyWrap) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeyWrap) GetDataKeyVersion() uint64 {
@@ -1435,7 +1597,7 @@ type InstallDataKey struct {
 
 func (x *InstallDataKey) Reset() {
 	*x = InstallDataKey{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[15]
+	mi := &file_heptad_v1_operation_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1609,7 @@ func (x *InstallDataKey) String() string {
 func (*InstallDataKey) ProtoMessage() {}
 
 func (x *InstallDataKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[15]
+	mi := &file_heptad_v1_operation_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1622,7 @@ func (x *InstallDataKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallDataKey.ProtoReflect.Descriptor instead.
 func (*InstallDataKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InstallDataKey) GetNamespace() string {
@@ -1515,7 +1677,7 @@ type RepairWraps struct {
 
 func (x *RepairWraps) Reset() {
 	*x = RepairWraps{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[16]
+	mi := &file_heptad_v1_operation_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1689,7 @@ func (x *RepairWraps) String() string {
 func (*RepairWraps) ProtoMessage() {}
 
 func (x *RepairWraps) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[16]
+	mi := &file_heptad_v1_operation_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1702,7 @@ func (x *RepairWraps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairWraps.ProtoReflect.Descriptor instead.
 func (*RepairWraps) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RepairWraps) GetNamespace() string {
@@ -1594,7 +1756,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[17]
+	mi := &file_heptad_v1_operation_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1768,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[17]
+	mi := &file_heptad_v1_operation_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1781,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{17}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Revoke) GetTarget() isRevoke_Target {
@@ -1703,7 +1865,7 @@ type PublishWrappingKeys struct {
 
 func (x *PublishWrappingKeys) Reset() {
 	*x = PublishWrappingKeys{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[18]
+	mi := &file_heptad_v1_operation_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1877,7 @@ func (x *PublishWrappingKeys) String() string {
 func (*PublishWrappingKeys) ProtoMessage() {}
 
 func (x *PublishWrappingKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[18]
+	mi := &file_heptad_v1_operation_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1890,7 @@ func (x *PublishWrappingKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishWrappingKeys.ProtoReflect.Descriptor instead.
 func (*PublishWrappingKeys) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{18}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PublishWrappingKeys) GetIssuerKey() *WrappingKey {
@@ -1756,7 +1918,7 @@ type RegisterWorkload struct {
 
 func (x *RegisterWorkload) Reset() {
 	*x = RegisterWorkload{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[19]
+	mi := &file_heptad_v1_operation_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1930,7 @@ func (x *RegisterWorkload) String() string {
 func (*RegisterWorkload) ProtoMessage() {}
 
 func (x *RegisterWorkload) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[19]
+	mi := &file_heptad_v1_operation_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1943,7 @@ func (x *RegisterWorkload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterWorkload.ProtoReflect.Descriptor instead.
 func (*RegisterWorkload) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{19}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RegisterWorkload) GetId() string {
@@ -1803,7 +1965,7 @@ type SpendToken struct {
 
 func (x *SpendToken) Reset() {
 	*x = SpendToken{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[20]
+	mi := &file_heptad_v1_operation_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1977,7 @@ func (x *SpendToken) String() string {
 func (*SpendToken) ProtoMessage() {}
 
 func (x *SpendToken) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[20]
+	mi := &file_heptad_v1_operation_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1990,7 @@ func (x *SpendToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendToken.ProtoReflect.Descriptor instead.
 func (*SpendToken) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{20}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SpendToken) GetTokenId() []byte {
@@ -1860,7 +2022,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[21]
+	mi := &file_heptad_v1_operation_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +2034,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[21]
+	mi := &file_heptad_v1_operation_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +2047,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{21}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OperationResult) GetVersion() uint64 {
@@ -1929,7 +2091,7 @@ type MembershipCommand struct {
 
 func (x *MembershipCommand) Reset() {
 	*x = MembershipCommand{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[22]
+	mi := &file_heptad_v1_operation_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2103,7 @@ func (x *MembershipCommand) String() string {
 func (*MembershipCommand) ProtoMessage() {}
 
 func (x *MembershipCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[22]
+	mi := &file_heptad_v1_operation_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2116,7 @@ func (x *MembershipCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipCommand.ProtoReflect.Descriptor instead.
 func (*MembershipCommand) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{22}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MembershipCommand) GetKind() isMembershipCommand_Kind {
@@ -2086,7 +2248,7 @@ type InstallKeys struct {
 
 func (x *InstallKeys) Reset() {
 	*x = InstallKeys{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[23]
+	mi := &file_heptad_v1_operation_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2260,7 @@ func (x *InstallKeys) String() string {
 func (*InstallKeys) ProtoMessage() {}
 
 func (x *InstallKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[23]
+	mi := &file_heptad_v1_operation_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2273,7 @@ func (x *InstallKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallKeys.ProtoReflect.Descriptor instead.
 func (*InstallKeys) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{23}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *InstallKeys) GetGeneration() uint64 {
@@ -2148,7 +2310,7 @@ type RevokeKey struct {
 
 func (x *RevokeKey) Reset() {
 	*x = RevokeKey{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[24]
+	mi := &file_heptad_v1_operation_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2322,7 @@ func (x *RevokeKey) String() string {
 func (*RevokeKey) ProtoMessage() {}
 
 func (x *RevokeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[24]
+	mi := &file_heptad_v1_operation_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2335,7 @@ func (x *RevokeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKey.ProtoReflect.Descriptor instead.
 func (*RevokeKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{24}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RevokeKey) GetMember() uint32 {
@@ -2211,7 +2373,7 @@ type Suspend struct {
 
 func (x *Suspend) Reset() {
 	*x = Suspend{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[25]
+	mi := &file_heptad_v1_operation_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2385,7 @@ func (x *Suspend) String() string {
 func (*Suspend) ProtoMessage() {}
 
 func (x *Suspend) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[25]
+	mi := &file_heptad_v1_operation_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2398,7 @@ func (x *Suspend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspend.ProtoReflect.Descriptor instead.
 func (*Suspend) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{25}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Suspend) GetMember() uint32 {
@@ -2269,7 +2431,7 @@ type RequestRotation struct {
 
 func (x *RequestRotation) Reset() {
 	*x = RequestRotation{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[26]
+	mi := &file_heptad_v1_operation_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2443,7 @@ func (x *RequestRotation) String() string {
 func (*RequestRotation) ProtoMessage() {}
 
 func (x *RequestRotation) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[26]
+	mi := &file_heptad_v1_operation_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2456,7 @@ func (x *RequestRotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRotation.ProtoReflect.Descriptor instead.
 func (*RequestRotation) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{26}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{28}
 }
 
 var File_heptad_v1_operation_proto protoreflect.FileDescriptor
@@ -2305,7 +2467,7 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\vTransaction\x124\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x14.heptad.v1.OperationR\n" +
-	"operations\"\xc3\b\n" +
+	"operations\"\xbd\t\n" +
 	"\tOperation\x12\"\n" +
 	"\x03put\x18\x01 \x01(\v2\x0e.heptad.v1.PutH\x00R\x03put\x125\n" +
 	"\x06delete\x18\x02 \x01(\v2\x1b.heptad.v1.VersionSelectionH\x00R\x06delete\x129\n" +
@@ -2315,7 +2477,9 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x0fupdate_metadata\x18\x06 \x01(\v2\x19.heptad.v1.UpdateMetadataH\x00R\x0eupdateMetadata\x124\n" +
 	"\tcondition\x18\a \x01(\v2\x14.heptad.v1.ConditionH\x00R\tcondition\x12E\n" +
 	"\x10install_data_key\x18\b \x01(\v2\x19.heptad.v1.InstallDataKeyH\x00R\x0einstallDataKey\x12G\n" +
-	"\x10create_namespace\x18\t \x01(\v2\x1a.heptad.v1.CreateNamespaceH\x00R\x0fcreateNamespace\x122\n" +
+	"\x10create_namespace\x18\t \x01(\v2\x1a.heptad.v1.CreateNamespaceH\x00R\x0fcreateNamespace\x12;\n" +
+	"\fcreate_scope\x18d \x01(\v2\x16.heptad.v1.CreateScopeH\x00R\vcreateScope\x12;\n" +
+	"\fdelete_scope\x18e \x01(\v2\x16.heptad.v1.DeleteScopeH\x00R\vdeleteScope\x122\n" +
 	"\tset_grant\x18\n" +
 	" \x01(\v2\x13.heptad.v1.SetGrantH\x00R\bsetGrant\x12;\n" +
 	"\fremove_grant\x18\v \x01(\v2\x16.heptad.v1.RemoveGrantH\x00R\vremoveGrant\x122\n" +
@@ -2327,7 +2491,7 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\vspend_token\x18\x11 \x01(\v2\x15.heptad.v1.SpendTokenH\x00R\n" +
 	"spendToken\x12>\n" +
 	"\rconfirm_trust\x18Q \x01(\v2\x17.heptad.v1.ConfirmTrustH\x00R\fconfirmTrustB\x06\n" +
-	"\x04kind\"\xc0\x02\n" +
+	"\x04kind\"\x8a\x03\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
 	"\n" +
@@ -2338,7 +2502,9 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\rexpires_at_ns\x18\x05 \x01(\x03R\vexpiresAtNs\x12)\n" +
 	"\x11is_data_key_fresh\x18\x06 \x01(\bR\x0eisDataKeyFresh\x12,\n" +
 	"\x12has_default_expiry\x18\a \x01(\bR\x10hasDefaultExpiry\x12\x1b\n" +
-	"\timport_id\x18\b \x01(\x04R\bimportIdB\x13\n" +
+	"\timport_id\x18\b \x01(\x04R\bimportId\x12!\n" +
+	"\fscope_length\x18d \x01(\rR\vscopeLength\x12%\n" +
+	"\x0ekeeps_versions\x18e \x01(\bR\rkeepsVersionsB\x13\n" +
 	"\x11_expected_version\"\xa4\x01\n" +
 	"\x10VersionSelection\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
@@ -2377,12 +2543,18 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"/\n" +
 	"\x0fCreateNamespace\x12\x1c\n" +
-	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"v\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"#\n" +
+	"\vCreateScope\x12\x14\n" +
+	"\x05scope\x18\x01 \x01(\tR\x05scope\"#\n" +
+	"\vDeleteScope\x12\x14\n" +
+	"\x05scope\x18\x01 \x01(\tR\x05scope\"\xbc\x01\n" +
 	"\x05Grant\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x19\n" +
 	"\bcan_read\x18\x02 \x01(\bR\acanRead\x12\x1b\n" +
 	"\tcan_write\x18\x03 \x01(\bR\bcanWrite\x12\x17\n" +
-	"\acan_put\x18\x04 \x01(\bR\x06canPut\"z\n" +
+	"\acan_put\x18\x04 \x01(\bR\x06canPut\x12 \n" +
+	"\vpermissions\x18d \x01(\rR\vpermissions\x12\"\n" +
+	"\rexpires_at_ns\x18e \x01(\x03R\vexpiresAtNs\"z\n" +
 	"\bSetGrant\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12&\n" +
 	"\x05grant\x18\x02 \x01(\v2\x10.heptad.v1.GrantR\x05grant\x12(\n" +
@@ -2467,7 +2639,7 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x17\n" +
 	"\ais_lift\x18\x02 \x01(\bR\x06isLift\x12)\n" +
 	"\x10decision_counter\x18\x03 \x01(\x04R\x0fdecisionCounter\"\x11\n" +
-	"\x0fRequestRotation*\x9c\x05\n" +
+	"\x0fRequestRotation*\xb6\x05\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aCODE_OK\x10\x01\x12\x12\n" +
@@ -2495,7 +2667,8 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x1fCODE_TOO_MANY_RETAINED_VERSIONS\x10-\x12\"\n" +
 	"\x1eCODE_TOO_MANY_METADATA_ENTRIES\x10.\x12\x1b\n" +
 	"\x17CODE_TOO_MANY_PROPOSALS\x10/\x12\x1d\n" +
-	"\x19CODE_TOO_MANY_REVOCATIONS\x10<B+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
+	"\x19CODE_TOO_MANY_REVOCATIONS\x10<\x12\x18\n" +
+	"\x14CODE_SCOPE_NOT_EMPTY\x10dB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
 	file_heptad_v1_operation_proto_rawDescOnce sync.Once
@@ -2510,7 +2683,7 @@ func file_heptad_v1_operation_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_operation_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_operation_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_heptad_v1_operation_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_heptad_v1_operation_proto_goTypes = []any{
 	(Code)(0),                   // 0: heptad.v1.Code
 	(*Transaction)(nil),         // 1: heptad.v1.Transaction
@@ -2523,28 +2696,30 @@ var file_heptad_v1_operation_proto_goTypes = []any{
 	(*Condition)(nil),           // 8: heptad.v1.Condition
 	(*LastChange)(nil),          // 9: heptad.v1.LastChange
 	(*CreateNamespace)(nil),     // 10: heptad.v1.CreateNamespace
-	(*Grant)(nil),               // 11: heptad.v1.Grant
-	(*SetGrant)(nil),            // 12: heptad.v1.SetGrant
-	(*RemoveGrant)(nil),         // 13: heptad.v1.RemoveGrant
-	(*SetBlock)(nil),            // 14: heptad.v1.SetBlock
-	(*KeyWrap)(nil),             // 15: heptad.v1.KeyWrap
-	(*InstallDataKey)(nil),      // 16: heptad.v1.InstallDataKey
-	(*RepairWraps)(nil),         // 17: heptad.v1.RepairWraps
-	(*Revoke)(nil),              // 18: heptad.v1.Revoke
-	(*PublishWrappingKeys)(nil), // 19: heptad.v1.PublishWrappingKeys
-	(*RegisterWorkload)(nil),    // 20: heptad.v1.RegisterWorkload
-	(*SpendToken)(nil),          // 21: heptad.v1.SpendToken
-	(*OperationResult)(nil),     // 22: heptad.v1.OperationResult
-	(*MembershipCommand)(nil),   // 23: heptad.v1.MembershipCommand
-	(*InstallKeys)(nil),         // 24: heptad.v1.InstallKeys
-	(*RevokeKey)(nil),           // 25: heptad.v1.RevokeKey
-	(*Suspend)(nil),             // 26: heptad.v1.Suspend
-	(*RequestRotation)(nil),     // 27: heptad.v1.RequestRotation
-	(*ConfirmTrust)(nil),        // 28: heptad.v1.ConfirmTrust
-	(*WrappingKey)(nil),         // 29: heptad.v1.WrappingKey
-	(*Approve)(nil),             // 30: heptad.v1.Approve
-	(*PendingApproval)(nil),     // 31: heptad.v1.PendingApproval
-	(*CertificateChain)(nil),    // 32: heptad.v1.CertificateChain
+	(*CreateScope)(nil),         // 11: heptad.v1.CreateScope
+	(*DeleteScope)(nil),         // 12: heptad.v1.DeleteScope
+	(*Grant)(nil),               // 13: heptad.v1.Grant
+	(*SetGrant)(nil),            // 14: heptad.v1.SetGrant
+	(*RemoveGrant)(nil),         // 15: heptad.v1.RemoveGrant
+	(*SetBlock)(nil),            // 16: heptad.v1.SetBlock
+	(*KeyWrap)(nil),             // 17: heptad.v1.KeyWrap
+	(*InstallDataKey)(nil),      // 18: heptad.v1.InstallDataKey
+	(*RepairWraps)(nil),         // 19: heptad.v1.RepairWraps
+	(*Revoke)(nil),              // 20: heptad.v1.Revoke
+	(*PublishWrappingKeys)(nil), // 21: heptad.v1.PublishWrappingKeys
+	(*RegisterWorkload)(nil),    // 22: heptad.v1.RegisterWorkload
+	(*SpendToken)(nil),          // 23: heptad.v1.SpendToken
+	(*OperationResult)(nil),     // 24: heptad.v1.OperationResult
+	(*MembershipCommand)(nil),   // 25: heptad.v1.MembershipCommand
+	(*InstallKeys)(nil),         // 26: heptad.v1.InstallKeys
+	(*RevokeKey)(nil),           // 27: heptad.v1.RevokeKey
+	(*Suspend)(nil),             // 28: heptad.v1.Suspend
+	(*RequestRotation)(nil),     // 29: heptad.v1.RequestRotation
+	(*ConfirmTrust)(nil),        // 30: heptad.v1.ConfirmTrust
+	(*WrappingKey)(nil),         // 31: heptad.v1.WrappingKey
+	(*Approve)(nil),             // 32: heptad.v1.Approve
+	(*PendingApproval)(nil),     // 33: heptad.v1.PendingApproval
+	(*CertificateChain)(nil),    // 34: heptad.v1.CertificateChain
 }
 var file_heptad_v1_operation_proto_depIdxs = []int32{
 	2,  // 0: heptad.v1.Transaction.operations:type_name -> heptad.v1.Operation
@@ -2555,38 +2730,40 @@ var file_heptad_v1_operation_proto_depIdxs = []int32{
 	5,  // 5: heptad.v1.Operation.purge:type_name -> heptad.v1.Purge
 	7,  // 6: heptad.v1.Operation.update_metadata:type_name -> heptad.v1.UpdateMetadata
 	8,  // 7: heptad.v1.Operation.condition:type_name -> heptad.v1.Condition
-	16, // 8: heptad.v1.Operation.install_data_key:type_name -> heptad.v1.InstallDataKey
+	18, // 8: heptad.v1.Operation.install_data_key:type_name -> heptad.v1.InstallDataKey
 	10, // 9: heptad.v1.Operation.create_namespace:type_name -> heptad.v1.CreateNamespace
-	12, // 10: heptad.v1.Operation.set_grant:type_name -> heptad.v1.SetGrant
-	13, // 11: heptad.v1.Operation.remove_grant:type_name -> heptad.v1.RemoveGrant
-	14, // 12: heptad.v1.Operation.set_block:type_name -> heptad.v1.SetBlock
-	17, // 13: heptad.v1.Operation.repair_wraps:type_name -> heptad.v1.RepairWraps
-	18, // 14: heptad.v1.Operation.revoke:type_name -> heptad.v1.Revoke
-	19, // 15: heptad.v1.Operation.publish_wrapping_keys:type_name -> heptad.v1.PublishWrappingKeys
-	20, // 16: heptad.v1.Operation.register_workload:type_name -> heptad.v1.RegisterWorkload
-	21, // 17: heptad.v1.Operation.spend_token:type_name -> heptad.v1.SpendToken
-	28, // 18: heptad.v1.Operation.confirm_trust:type_name -> heptad.v1.ConfirmTrust
-	6,  // 19: heptad.v1.UpdateMetadata.set_custom_metadata:type_name -> heptad.v1.MetadataEntry
-	9,  // 20: heptad.v1.Condition.expected_change:type_name -> heptad.v1.LastChange
-	11, // 21: heptad.v1.SetGrant.grant:type_name -> heptad.v1.Grant
-	15, // 22: heptad.v1.SetGrant.wraps:type_name -> heptad.v1.KeyWrap
-	15, // 23: heptad.v1.SetBlock.wraps:type_name -> heptad.v1.KeyWrap
-	15, // 24: heptad.v1.InstallDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	15, // 25: heptad.v1.RepairWraps.wraps:type_name -> heptad.v1.KeyWrap
-	29, // 26: heptad.v1.PublishWrappingKeys.issuer_key:type_name -> heptad.v1.WrappingKey
-	29, // 27: heptad.v1.PublishWrappingKeys.recovery_key:type_name -> heptad.v1.WrappingKey
-	24, // 28: heptad.v1.MembershipCommand.install_keys:type_name -> heptad.v1.InstallKeys
-	25, // 29: heptad.v1.MembershipCommand.revoke_key:type_name -> heptad.v1.RevokeKey
-	26, // 30: heptad.v1.MembershipCommand.suspend:type_name -> heptad.v1.Suspend
-	27, // 31: heptad.v1.MembershipCommand.request_rotation:type_name -> heptad.v1.RequestRotation
-	30, // 32: heptad.v1.MembershipCommand.approve:type_name -> heptad.v1.Approve
-	31, // 33: heptad.v1.MembershipCommand.withdraw:type_name -> heptad.v1.PendingApproval
-	32, // 34: heptad.v1.InstallKeys.standby_chain:type_name -> heptad.v1.CertificateChain
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	11, // 10: heptad.v1.Operation.create_scope:type_name -> heptad.v1.CreateScope
+	12, // 11: heptad.v1.Operation.delete_scope:type_name -> heptad.v1.DeleteScope
+	14, // 12: heptad.v1.Operation.set_grant:type_name -> heptad.v1.SetGrant
+	15, // 13: heptad.v1.Operation.remove_grant:type_name -> heptad.v1.RemoveGrant
+	16, // 14: heptad.v1.Operation.set_block:type_name -> heptad.v1.SetBlock
+	19, // 15: heptad.v1.Operation.repair_wraps:type_name -> heptad.v1.RepairWraps
+	20, // 16: heptad.v1.Operation.revoke:type_name -> heptad.v1.Revoke
+	21, // 17: heptad.v1.Operation.publish_wrapping_keys:type_name -> heptad.v1.PublishWrappingKeys
+	22, // 18: heptad.v1.Operation.register_workload:type_name -> heptad.v1.RegisterWorkload
+	23, // 19: heptad.v1.Operation.spend_token:type_name -> heptad.v1.SpendToken
+	30, // 20: heptad.v1.Operation.confirm_trust:type_name -> heptad.v1.ConfirmTrust
+	6,  // 21: heptad.v1.UpdateMetadata.set_custom_metadata:type_name -> heptad.v1.MetadataEntry
+	9,  // 22: heptad.v1.Condition.expected_change:type_name -> heptad.v1.LastChange
+	13, // 23: heptad.v1.SetGrant.grant:type_name -> heptad.v1.Grant
+	17, // 24: heptad.v1.SetGrant.wraps:type_name -> heptad.v1.KeyWrap
+	17, // 25: heptad.v1.SetBlock.wraps:type_name -> heptad.v1.KeyWrap
+	17, // 26: heptad.v1.InstallDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	17, // 27: heptad.v1.RepairWraps.wraps:type_name -> heptad.v1.KeyWrap
+	31, // 28: heptad.v1.PublishWrappingKeys.issuer_key:type_name -> heptad.v1.WrappingKey
+	31, // 29: heptad.v1.PublishWrappingKeys.recovery_key:type_name -> heptad.v1.WrappingKey
+	26, // 30: heptad.v1.MembershipCommand.install_keys:type_name -> heptad.v1.InstallKeys
+	27, // 31: heptad.v1.MembershipCommand.revoke_key:type_name -> heptad.v1.RevokeKey
+	28, // 32: heptad.v1.MembershipCommand.suspend:type_name -> heptad.v1.Suspend
+	29, // 33: heptad.v1.MembershipCommand.request_rotation:type_name -> heptad.v1.RequestRotation
+	32, // 34: heptad.v1.MembershipCommand.approve:type_name -> heptad.v1.Approve
+	33, // 35: heptad.v1.MembershipCommand.withdraw:type_name -> heptad.v1.PendingApproval
+	34, // 36: heptad.v1.InstallKeys.standby_chain:type_name -> heptad.v1.CertificateChain
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_operation_proto_init() }
@@ -2607,6 +2784,8 @@ func file_heptad_v1_operation_proto_init() {
 		(*Operation_Condition)(nil),
 		(*Operation_InstallDataKey)(nil),
 		(*Operation_CreateNamespace)(nil),
+		(*Operation_CreateScope)(nil),
+		(*Operation_DeleteScope)(nil),
 		(*Operation_SetGrant)(nil),
 		(*Operation_RemoveGrant)(nil),
 		(*Operation_SetBlock)(nil),
@@ -2621,11 +2800,11 @@ func file_heptad_v1_operation_proto_init() {
 	file_heptad_v1_operation_proto_msgTypes[3].OneofWrappers = []any{}
 	file_heptad_v1_operation_proto_msgTypes[6].OneofWrappers = []any{}
 	file_heptad_v1_operation_proto_msgTypes[7].OneofWrappers = []any{}
-	file_heptad_v1_operation_proto_msgTypes[17].OneofWrappers = []any{
+	file_heptad_v1_operation_proto_msgTypes[19].OneofWrappers = []any{
 		(*Revoke_Fingerprint)(nil),
 		(*Revoke_Id)(nil),
 	}
-	file_heptad_v1_operation_proto_msgTypes[22].OneofWrappers = []any{
+	file_heptad_v1_operation_proto_msgTypes[24].OneofWrappers = []any{
 		(*MembershipCommand_InstallKeys)(nil),
 		(*MembershipCommand_RevokeKey)(nil),
 		(*MembershipCommand_Suspend)(nil),
@@ -2640,7 +2819,7 @@ func file_heptad_v1_operation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_operation_proto_rawDesc), len(file_heptad_v1_operation_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -108,6 +108,8 @@ type Query struct {
 	//	*Query_Membership
 	//	*Query_WrappingKeys
 	//	*Query_Head
+	//	*Query_GrantList
+	//	*Query_Permissions
 	//	*Query_Quota
 	//	*Query_Audit
 	//	*Query_WorkloadList
@@ -309,6 +311,24 @@ func (x *Query) GetHead() *HeadQuery {
 	return nil
 }
 
+func (x *Query) GetGrantList() *GrantListQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_GrantList); ok {
+			return x.GrantList
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetPermissions() *PermissionsQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Permissions); ok {
+			return x.Permissions
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetQuota() *QuotaQuery {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_Quota); ok {
@@ -429,6 +449,14 @@ type Query_Head struct {
 	Head *HeadQuery `protobuf:"bytes,15,opt,name=head,proto3,oneof"`
 }
 
+type Query_GrantList struct {
+	GrantList *GrantListQuery `protobuf:"bytes,100,opt,name=grant_list,json=grantList,proto3,oneof"`
+}
+
+type Query_Permissions struct {
+	Permissions *PermissionsQuery `protobuf:"bytes,101,opt,name=permissions,proto3,oneof"`
+}
+
 type Query_Quota struct {
 	// These concern the reader's own company.
 	Quota *QuotaQuery `protobuf:"bytes,40,opt,name=quota,proto3,oneof"`
@@ -479,6 +507,10 @@ func (*Query_Membership) isQuery_Kind() {}
 func (*Query_WrappingKeys) isQuery_Kind() {}
 
 func (*Query_Head) isQuery_Kind() {}
+
+func (*Query_GrantList) isQuery_Kind() {}
+
+func (*Query_Permissions) isQuery_Kind() {}
 
 func (*Query_Quota) isQuery_Kind() {}
 
@@ -581,8 +613,13 @@ type QueryResult struct {
 	DataKeyVersions    []uint64               `protobuf:"varint,50,rep,packed,name=data_key_versions,json=dataKeyVersions,proto3" json:"data_key_versions,omitempty"` // Ascending. A page of MaxPageCount may have a successor.
 	Workloads          []*Workload            `protobuf:"bytes,42,rep,name=workloads,proto3" json:"workloads,omitempty"`                                              // With list, of which only next_after is set.
 	HoldList           *HoldList              `protobuf:"bytes,81,opt,name=hold_list,json=holdList,proto3" json:"hold_list,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	ScopeGrants        []*ScopeGrants         `protobuf:"bytes,100,rep,name=scope_grants,json=scopeGrants,proto3" json:"scope_grants,omitempty"` // With list, of which only next_after is set.
+	Permissions        uint32                 `protobuf:"varint,101,opt,name=permissions,proto3" json:"permissions,omitempty"`                   // As in TrustChange.
+	// For a query of data keys that names a key: its innermost scope, as in VersionMetadata.
+	ScopeLength   uint32 `protobuf:"varint,102,opt,name=scope_length,json=scopeLength,proto3" json:"scope_length,omitempty"`
+	HasScopes     bool   `protobuf:"varint,103,opt,name=has_scopes,json=hasScopes,proto3" json:"has_scopes,omitempty"` // With data_key_status: other keys of the namespace may have another scope.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
@@ -788,6 +825,34 @@ func (x *QueryResult) GetHoldList() *HoldList {
 		return x.HoldList
 	}
 	return nil
+}
+
+func (x *QueryResult) GetScopeGrants() []*ScopeGrants {
+	if x != nil {
+		return x.ScopeGrants
+	}
+	return nil
+}
+
+func (x *QueryResult) GetPermissions() uint32 {
+	if x != nil {
+		return x.Permissions
+	}
+	return 0
+}
+
+func (x *QueryResult) GetScopeLength() uint32 {
+	if x != nil {
+		return x.ScopeLength
+	}
+	return 0
+}
+
+func (x *QueryResult) GetHasScopes() bool {
+	if x != nil {
+		return x.HasScopes
+	}
+	return false
 }
 
 // ReadAnswer is one replica's answer to a Query (R2).
@@ -1021,8 +1086,10 @@ type VersionMetadata struct {
 	IsDestroyed      bool   `protobuf:"varint,8,opt,name=is_destroyed,json=isDestroyed,proto3" json:"is_destroyed,omitempty"`
 	HasDefaultExpiry bool   `protobuf:"varint,9,opt,name=has_default_expiry,json=hasDefaultExpiry,proto3" json:"has_default_expiry,omitempty"` // The expiry time comes from delete_version_after_ns, and not from the put.
 	ImportId         uint64 `protobuf:"varint,10,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`                          // Of the put, or of the last delete or undelete that changed the version.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The length of the prefix of the key's full name that is the scope of the data key, or 0 for the namespace.
+	ScopeLength   uint32 `protobuf:"varint,11,opt,name=scope_length,json=scopeLength,proto3" json:"scope_length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionMetadata) Reset() {
@@ -1121,6 +1188,13 @@ func (x *VersionMetadata) GetHasDefaultExpiry() bool {
 func (x *VersionMetadata) GetImportId() uint64 {
 	if x != nil {
 		return x.ImportId
+	}
+	return 0
+}
+
+func (x *VersionMetadata) GetScopeLength() uint32 {
+	if x != nil {
+		return x.ScopeLength
 	}
 	return 0
 }
@@ -1476,11 +1550,13 @@ func (x *ListQuery) GetLimit() uint32 {
 
 // NamespaceListQuery lists the namespaces of a company to which the reader has access.
 type NamespaceListQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Company       string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
-	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Company        string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
+	After          string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	IncludesScopes bool                   `protobuf:"varint,100,opt,name=includes_scopes,json=includesScopes,proto3" json:"includes_scopes,omitempty"` // Also list the scopes inside namespaces.
+	Prefix         string                 `protobuf:"bytes,101,opt,name=prefix,proto3" json:"prefix,omitempty"`                                        // If not empty, list only the scopes whose names start with this prefix.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NamespaceListQuery) Reset() {
@@ -1527,6 +1603,188 @@ func (x *NamespaceListQuery) GetAfter() string {
 	return ""
 }
 
+func (x *NamespaceListQuery) GetIncludesScopes() bool {
+	if x != nil {
+		return x.IncludesScopes
+	}
+	return false
+}
+
+func (x *NamespaceListQuery) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+// GrantListQuery reads one page of the grants in a scope and in those inside it. The owner's operators and auditors
+// and a namespace's administrators see all of them, other operators and auditors those to their company, and any
+// reader its own.
+type GrantListQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scope         string                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`         // It need not exist.
+	Principal     string                 `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"` // If not empty, selects the grants to it or to an ID prefix that covers it.
+	After         string                 `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantListQuery) Reset() {
+	*x = GrantListQuery{}
+	mi := &file_heptad_v1_query_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantListQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantListQuery) ProtoMessage() {}
+
+func (x *GrantListQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_query_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantListQuery.ProtoReflect.Descriptor instead.
+func (*GrantListQuery) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GrantListQuery) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
+func (x *GrantListQuery) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *GrantListQuery) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+type ScopeGrants struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scope         string                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	Grants        []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"` // Sorted by principal.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScopeGrants) Reset() {
+	*x = ScopeGrants{}
+	mi := &file_heptad_v1_query_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScopeGrants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScopeGrants) ProtoMessage() {}
+
+func (x *ScopeGrants) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_query_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScopeGrants.ProtoReflect.Descriptor instead.
+func (*ScopeGrants) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ScopeGrants) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
+func (x *ScopeGrants) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+// PermissionsQuery reads the reader's permissions on a key, a prefix, a namespace or a company scope.
+type PermissionsQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Subject       *Subject               `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"` // In place of the reader, if that is the subject's issuer or operator.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PermissionsQuery) Reset() {
+	*x = PermissionsQuery{}
+	mi := &file_heptad_v1_query_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PermissionsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PermissionsQuery) ProtoMessage() {}
+
+func (x *PermissionsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_query_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PermissionsQuery.ProtoReflect.Descriptor instead.
+func (*PermissionsQuery) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PermissionsQuery) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PermissionsQuery) GetSubject() *Subject {
+	if x != nil {
+		return x.Subject
+	}
+	return nil
+}
+
 type ListPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"` // Full names.
@@ -1538,7 +1796,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_heptad_v1_query_proto_msgTypes[12]
+	mi := &file_heptad_v1_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1808,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[12]
+	mi := &file_heptad_v1_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1821,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListPage) GetNames() []string {
@@ -1596,7 +1854,7 @@ type ChangesQuery struct {
 
 func (x *ChangesQuery) Reset() {
 	*x = ChangesQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[13]
+	mi := &file_heptad_v1_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1866,7 @@ func (x *ChangesQuery) String() string {
 func (*ChangesQuery) ProtoMessage() {}
 
 func (x *ChangesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[13]
+	mi := &file_heptad_v1_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1879,7 @@ func (x *ChangesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesQuery.ProtoReflect.Descriptor instead.
 func (*ChangesQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangesQuery) GetKeyOrPrefix() string {
@@ -1677,7 +1935,7 @@ type ChangeCursor struct {
 
 func (x *ChangeCursor) Reset() {
 	*x = ChangeCursor{}
-	mi := &file_heptad_v1_query_proto_msgTypes[14]
+	mi := &file_heptad_v1_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1947,7 @@ func (x *ChangeCursor) String() string {
 func (*ChangeCursor) ProtoMessage() {}
 
 func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[14]
+	mi := &file_heptad_v1_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1960,7 @@ func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCursor.ProtoReflect.Descriptor instead.
 func (*ChangeCursor) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeCursor) GetSequence() uint64 {
@@ -1732,7 +1990,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_heptad_v1_query_proto_msgTypes[15]
+	mi := &file_heptad_v1_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +2002,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[15]
+	mi := &file_heptad_v1_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +2015,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Change) GetKey() string {
@@ -1809,7 +2067,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_heptad_v1_query_proto_msgTypes[16]
+	mi := &file_heptad_v1_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +2079,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[16]
+	mi := &file_heptad_v1_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +2092,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangePage) GetNumbers() []byte {
@@ -1882,6 +2140,7 @@ func (x *ChangePage) GetDueTimerTimeNs() int64 {
 // DataKeyStatusQuery is the check that precedes every write (S4).
 type DataKeyStatusQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,15,opt,name=key,proto3" json:"key,omitempty"` // In place of namespace: selects the innermost scope of this key.
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1889,7 +2148,7 @@ type DataKeyStatusQuery struct {
 
 func (x *DataKeyStatusQuery) Reset() {
 	*x = DataKeyStatusQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[17]
+	mi := &file_heptad_v1_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2160,7 @@ func (x *DataKeyStatusQuery) String() string {
 func (*DataKeyStatusQuery) ProtoMessage() {}
 
 func (x *DataKeyStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[17]
+	mi := &file_heptad_v1_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2173,14 @@ func (x *DataKeyStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKeyStatusQuery.ProtoReflect.Descriptor instead.
 func (*DataKeyStatusQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{17}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *DataKeyStatusQuery) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 func (x *DataKeyStatusQuery) GetNamespace() string {
@@ -1926,16 +2192,16 @@ func (x *DataKeyStatusQuery) GetNamespace() string {
 
 type DataKeyStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // 0 before the first install.
-	Commitment    []byte                 `protobuf:"bytes,2,opt,name=commitment,proto3" json:"commitment,omitempty"`
-	IsStale       bool                   `protobuf:"varint,3,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"` // Also true at version 0. The next write must install a key.
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`                // Before the first install: 0, or the last version of a deleted scope.
+	Commitment    []byte                 `protobuf:"bytes,2,opt,name=commitment,proto3" json:"commitment,omitempty"`           // Empty before the first install.
+	IsStale       bool                   `protobuf:"varint,3,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"` // Also true before the first install. The next write must install a key.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DataKeyStatus) Reset() {
 	*x = DataKeyStatus{}
-	mi := &file_heptad_v1_query_proto_msgTypes[18]
+	mi := &file_heptad_v1_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2213,7 @@ func (x *DataKeyStatus) String() string {
 func (*DataKeyStatus) ProtoMessage() {}
 
 func (x *DataKeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[18]
+	mi := &file_heptad_v1_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2226,7 @@ func (x *DataKeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKeyStatus.ProtoReflect.Descriptor instead.
 func (*DataKeyStatus) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{18}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DataKeyStatus) GetVersion() uint64 {
@@ -1991,13 +2257,14 @@ type CommitmentsQuery struct {
 	Namespaces      []string               `protobuf:"bytes,1,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
 	Versions        []uint64               `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	StoredNamespace string                 `protobuf:"bytes,3,opt,name=stored_namespace,json=storedNamespace,proto3" json:"stored_namespace,omitempty"` // In place of the others. The result has stored_data_keys, without wraps.
+	StoredKey       string                 `protobuf:"bytes,100,opt,name=stored_key,json=storedKey,proto3" json:"stored_key,omitempty"`                 // With stored_namespace: selects the innermost scope of this key instead.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitmentsQuery) Reset() {
 	*x = CommitmentsQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[19]
+	mi := &file_heptad_v1_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2276,7 @@ func (x *CommitmentsQuery) String() string {
 func (*CommitmentsQuery) ProtoMessage() {}
 
 func (x *CommitmentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[19]
+	mi := &file_heptad_v1_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2289,7 @@ func (x *CommitmentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitmentsQuery.ProtoReflect.Descriptor instead.
 func (*CommitmentsQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{19}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommitmentsQuery) GetNamespaces() []string {
@@ -2046,6 +2313,13 @@ func (x *CommitmentsQuery) GetStoredNamespace() string {
 	return ""
 }
 
+func (x *CommitmentsQuery) GetStoredKey() string {
+	if x != nil {
+		return x.StoredKey
+	}
+	return ""
+}
+
 // DataKeyListQuery reads one page of the stored versions of a namespace's data key. The owner's issuer may send it too.
 type DataKeyListQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2057,7 +2331,7 @@ type DataKeyListQuery struct {
 
 func (x *DataKeyListQuery) Reset() {
 	*x = DataKeyListQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[20]
+	mi := &file_heptad_v1_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2343,7 @@ func (x *DataKeyListQuery) String() string {
 func (*DataKeyListQuery) ProtoMessage() {}
 
 func (x *DataKeyListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[20]
+	mi := &file_heptad_v1_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2356,7 @@ func (x *DataKeyListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKeyListQuery.ProtoReflect.Descriptor instead.
 func (*DataKeyListQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{20}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DataKeyListQuery) GetNamespace() string {
@@ -2111,7 +2385,7 @@ type WrapDigestsQuery struct {
 
 func (x *WrapDigestsQuery) Reset() {
 	*x = WrapDigestsQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[21]
+	mi := &file_heptad_v1_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2397,7 @@ func (x *WrapDigestsQuery) String() string {
 func (*WrapDigestsQuery) ProtoMessage() {}
 
 func (x *WrapDigestsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[21]
+	mi := &file_heptad_v1_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2410,7 @@ func (x *WrapDigestsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrapDigestsQuery.ProtoReflect.Descriptor instead.
 func (*WrapDigestsQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{21}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WrapDigestsQuery) GetNamespace() string {
@@ -2169,7 +2443,7 @@ type NamespaceQuery struct {
 
 func (x *NamespaceQuery) Reset() {
 	*x = NamespaceQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[22]
+	mi := &file_heptad_v1_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2455,7 @@ func (x *NamespaceQuery) String() string {
 func (*NamespaceQuery) ProtoMessage() {}
 
 func (x *NamespaceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[22]
+	mi := &file_heptad_v1_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2468,7 @@ func (x *NamespaceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceQuery.ProtoReflect.Descriptor instead.
 func (*NamespaceQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{22}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NamespaceQuery) GetNamespace() string {
@@ -2220,7 +2494,7 @@ type Recipient struct {
 
 func (x *Recipient) Reset() {
 	*x = Recipient{}
-	mi := &file_heptad_v1_query_proto_msgTypes[23]
+	mi := &file_heptad_v1_query_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2506,7 @@ func (x *Recipient) String() string {
 func (*Recipient) ProtoMessage() {}
 
 func (x *Recipient) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[23]
+	mi := &file_heptad_v1_query_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2519,7 @@ func (x *Recipient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recipient.ProtoReflect.Descriptor instead.
 func (*Recipient) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{23}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Recipient) GetCompany() string {
@@ -2301,7 +2575,7 @@ type DataKey struct {
 
 func (x *DataKey) Reset() {
 	*x = DataKey{}
-	mi := &file_heptad_v1_query_proto_msgTypes[24]
+	mi := &file_heptad_v1_query_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2587,7 @@ func (x *DataKey) String() string {
 func (*DataKey) ProtoMessage() {}
 
 func (x *DataKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[24]
+	mi := &file_heptad_v1_query_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2600,7 @@ func (x *DataKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKey.ProtoReflect.Descriptor instead.
 func (*DataKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{24}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DataKey) GetVersion() uint64 {
@@ -2366,7 +2640,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_heptad_v1_query_proto_msgTypes[25]
+	mi := &file_heptad_v1_query_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2652,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[25]
+	mi := &file_heptad_v1_query_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2665,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{25}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Namespace) GetAccessVersion() uint64 {
@@ -2450,13 +2724,14 @@ type Subject struct {
 	Fingerprints  [][]byte               `protobuf:"bytes,2,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`                         // Of the chain and its root.
 	FirstIssuedS  int64                  `protobuf:"varint,10,opt,name=first_issued_s,json=firstIssuedS,proto3" json:"first_issued_s,omitempty"` // pki.Identity.FirstIssuedUnix. For the reader's own ID, 0 selects the reader's.
 	RootSigned    *RootSigned            `protobuf:"bytes,81,opt,name=root_signed,json=rootSigned,proto3" json:"root_signed,omitempty"`
+	Groups        []string               `protobuf:"bytes,100,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subject) Reset() {
 	*x = Subject{}
-	mi := &file_heptad_v1_query_proto_msgTypes[26]
+	mi := &file_heptad_v1_query_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2743,7 @@ func (x *Subject) String() string {
 func (*Subject) ProtoMessage() {}
 
 func (x *Subject) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[26]
+	mi := &file_heptad_v1_query_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2756,7 @@ func (x *Subject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subject.ProtoReflect.Descriptor instead.
 func (*Subject) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{26}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Subject) GetId() string {
@@ -2512,6 +2787,13 @@ func (x *Subject) GetRootSigned() *RootSigned {
 	return nil
 }
 
+func (x *Subject) GetGroups() []string {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // WrapsQuery is the issuer's read before it unwraps (S3): CODE_OK only if the subject is not revoked
 // and has read or write access. With is_recovery the reader is instead an operator of the owner, and
 // subject is ignored. Without a subject, an issuer reads the wraps of its own company's namespaces.
@@ -2522,13 +2804,14 @@ type WrapsQuery struct {
 	Subject               *Subject               `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
 	IsRecovery            bool                   `protobuf:"varint,4,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
 	SelectsStoredVersions bool                   `protobuf:"varint,5,opt,name=selects_stored_versions,json=selectsStoredVersions,proto3" json:"selects_stored_versions,omitempty"` // In place of data_key_version. The result has stored_data_keys.
+	Key                   string                 `protobuf:"bytes,100,opt,name=key,proto3" json:"key,omitempty"`                                                                   // If not empty, a key in namespace, whose innermost scope is selected.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
 
 func (x *WrapsQuery) Reset() {
 	*x = WrapsQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[27]
+	mi := &file_heptad_v1_query_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2823,7 @@ func (x *WrapsQuery) String() string {
 func (*WrapsQuery) ProtoMessage() {}
 
 func (x *WrapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[27]
+	mi := &file_heptad_v1_query_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2836,7 @@ func (x *WrapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrapsQuery.ProtoReflect.Descriptor instead.
 func (*WrapsQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{27}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WrapsQuery) GetNamespace() string {
@@ -2591,6 +2874,13 @@ func (x *WrapsQuery) GetSelectsStoredVersions() bool {
 	return false
 }
 
+func (x *WrapsQuery) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type WrappedDataKey struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DataKey *DataKey               `protobuf:"bytes,1,opt,name=data_key,json=dataKey,proto3" json:"data_key,omitempty"`
@@ -2602,7 +2892,7 @@ type WrappedDataKey struct {
 
 func (x *WrappedDataKey) Reset() {
 	*x = WrappedDataKey{}
-	mi := &file_heptad_v1_query_proto_msgTypes[28]
+	mi := &file_heptad_v1_query_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2904,7 @@ func (x *WrappedDataKey) String() string {
 func (*WrappedDataKey) ProtoMessage() {}
 
 func (x *WrappedDataKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[28]
+	mi := &file_heptad_v1_query_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2917,7 @@ func (x *WrappedDataKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrappedDataKey.ProtoReflect.Descriptor instead.
 func (*WrappedDataKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{28}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WrappedDataKey) GetDataKey() *DataKey {
@@ -2656,7 +2946,7 @@ type AdmissionQuery struct {
 
 func (x *AdmissionQuery) Reset() {
 	*x = AdmissionQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[29]
+	mi := &file_heptad_v1_query_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2958,7 @@ func (x *AdmissionQuery) String() string {
 func (*AdmissionQuery) ProtoMessage() {}
 
 func (x *AdmissionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[29]
+	mi := &file_heptad_v1_query_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2971,7 @@ func (x *AdmissionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmissionQuery.ProtoReflect.Descriptor instead.
 func (*AdmissionQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{29}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AdmissionQuery) GetSubject() *Subject {
@@ -2708,7 +2998,7 @@ type EpochQuery struct {
 
 func (x *EpochQuery) Reset() {
 	*x = EpochQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[30]
+	mi := &file_heptad_v1_query_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +3010,7 @@ func (x *EpochQuery) String() string {
 func (*EpochQuery) ProtoMessage() {}
 
 func (x *EpochQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[30]
+	mi := &file_heptad_v1_query_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +3023,7 @@ func (x *EpochQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochQuery.ProtoReflect.Descriptor instead.
 func (*EpochQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{30}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *EpochQuery) GetNumber() uint64 {
@@ -2761,7 +3051,7 @@ type EpochRecord struct {
 
 func (x *EpochRecord) Reset() {
 	*x = EpochRecord{}
-	mi := &file_heptad_v1_query_proto_msgTypes[31]
+	mi := &file_heptad_v1_query_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +3063,7 @@ func (x *EpochRecord) String() string {
 func (*EpochRecord) ProtoMessage() {}
 
 func (x *EpochRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[31]
+	mi := &file_heptad_v1_query_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +3076,7 @@ func (x *EpochRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRecord.ProtoReflect.Descriptor instead.
 func (*EpochRecord) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{31}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EpochRecord) GetEpoch() []byte {
@@ -2820,7 +3110,7 @@ type MemberCertificates struct {
 
 func (x *MemberCertificates) Reset() {
 	*x = MemberCertificates{}
-	mi := &file_heptad_v1_query_proto_msgTypes[32]
+	mi := &file_heptad_v1_query_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +3122,7 @@ func (x *MemberCertificates) String() string {
 func (*MemberCertificates) ProtoMessage() {}
 
 func (x *MemberCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[32]
+	mi := &file_heptad_v1_query_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +3135,7 @@ func (x *MemberCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberCertificates.ProtoReflect.Descriptor instead.
 func (*MemberCertificates) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{32}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MemberCertificates) GetActiveChain() *CertificateChain {
@@ -2865,7 +3155,7 @@ type HeadQuery struct {
 
 func (x *HeadQuery) Reset() {
 	*x = HeadQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[33]
+	mi := &file_heptad_v1_query_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +3167,7 @@ func (x *HeadQuery) String() string {
 func (*HeadQuery) ProtoMessage() {}
 
 func (x *HeadQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[33]
+	mi := &file_heptad_v1_query_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +3180,7 @@ func (x *HeadQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadQuery.ProtoReflect.Descriptor instead.
 func (*HeadQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{33}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{36}
 }
 
 type MembershipQuery struct {
@@ -2901,7 +3191,7 @@ type MembershipQuery struct {
 
 func (x *MembershipQuery) Reset() {
 	*x = MembershipQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[34]
+	mi := &file_heptad_v1_query_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +3203,7 @@ func (x *MembershipQuery) String() string {
 func (*MembershipQuery) ProtoMessage() {}
 
 func (x *MembershipQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[34]
+	mi := &file_heptad_v1_query_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +3216,7 @@ func (x *MembershipQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipQuery.ProtoReflect.Descriptor instead.
 func (*MembershipQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{34}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{37}
 }
 
 type MembershipState struct {
@@ -2941,7 +3231,7 @@ type MembershipState struct {
 
 func (x *MembershipState) Reset() {
 	*x = MembershipState{}
-	mi := &file_heptad_v1_query_proto_msgTypes[35]
+	mi := &file_heptad_v1_query_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3243,7 @@ func (x *MembershipState) String() string {
 func (*MembershipState) ProtoMessage() {}
 
 func (x *MembershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[35]
+	mi := &file_heptad_v1_query_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3256,7 @@ func (x *MembershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
 func (*MembershipState) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{35}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MembershipState) GetDecisionCounter() uint64 {
@@ -3011,7 +3301,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_heptad_v1_query_proto_msgTypes[36]
+	mi := &file_heptad_v1_query_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3313,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[36]
+	mi := &file_heptad_v1_query_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3326,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{36}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MemberState) GetCheckpointRequestedAtNs() int64 {
@@ -3091,7 +3381,7 @@ type WrappingKeysQuery struct {
 
 func (x *WrappingKeysQuery) Reset() {
 	*x = WrappingKeysQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[37]
+	mi := &file_heptad_v1_query_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3393,7 @@ func (x *WrappingKeysQuery) String() string {
 func (*WrappingKeysQuery) ProtoMessage() {}
 
 func (x *WrappingKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[37]
+	mi := &file_heptad_v1_query_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3406,7 @@ func (x *WrappingKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrappingKeysQuery.ProtoReflect.Descriptor instead.
 func (*WrappingKeysQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{37}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WrappingKeysQuery) GetCompany() string {
@@ -3137,7 +3427,7 @@ type WorkloadListQuery struct {
 
 func (x *WorkloadListQuery) Reset() {
 	*x = WorkloadListQuery{}
-	mi := &file_heptad_v1_query_proto_msgTypes[38]
+	mi := &file_heptad_v1_query_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3439,7 @@ func (x *WorkloadListQuery) String() string {
 func (*WorkloadListQuery) ProtoMessage() {}
 
 func (x *WorkloadListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[38]
+	mi := &file_heptad_v1_query_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3452,7 @@ func (x *WorkloadListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkloadListQuery.ProtoReflect.Descriptor instead.
 func (*WorkloadListQuery) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{38}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WorkloadListQuery) GetIdPrefix() string {
@@ -3190,7 +3480,7 @@ type Workload struct {
 
 func (x *Workload) Reset() {
 	*x = Workload{}
-	mi := &file_heptad_v1_query_proto_msgTypes[39]
+	mi := &file_heptad_v1_query_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3202,7 +3492,7 @@ func (x *Workload) String() string {
 func (*Workload) ProtoMessage() {}
 
 func (x *Workload) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_query_proto_msgTypes[39]
+	mi := &file_heptad_v1_query_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3215,7 +3505,7 @@ func (x *Workload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workload.ProtoReflect.Descriptor instead.
 func (*Workload) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{39}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Workload) GetId() string {
@@ -3243,7 +3533,8 @@ var File_heptad_v1_query_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\x1a\x15heptad/v1/trust.proto\"\xeb\t\n" +
+	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\x1a\x15heptad/v1/trust.proto\"\xe8\n" +
+	"\n" +
 	"\x05Query\x12'\n" +
 	"\x03get\x18\x01 \x01(\v2\x13.heptad.v1.GetQueryH\x00R\x03get\x127\n" +
 	"\tmulti_get\x18\x02 \x01(\v2\x18.heptad.v1.MultiGetQueryH\x00R\bmultiGet\x126\n" +
@@ -3264,7 +3555,10 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"membership\x18\f \x01(\v2\x1a.heptad.v1.MembershipQueryH\x00R\n" +
 	"membership\x12C\n" +
 	"\rwrapping_keys\x18\r \x01(\v2\x1c.heptad.v1.WrappingKeysQueryH\x00R\fwrappingKeys\x12*\n" +
-	"\x04head\x18\x0f \x01(\v2\x14.heptad.v1.HeadQueryH\x00R\x04head\x12-\n" +
+	"\x04head\x18\x0f \x01(\v2\x14.heptad.v1.HeadQueryH\x00R\x04head\x12:\n" +
+	"\n" +
+	"grant_list\x18d \x01(\v2\x19.heptad.v1.GrantListQueryH\x00R\tgrantList\x12?\n" +
+	"\vpermissions\x18e \x01(\v2\x1b.heptad.v1.PermissionsQueryH\x00R\vpermissions\x12-\n" +
 	"\x05quota\x18( \x01(\v2\x15.heptad.v1.QuotaQueryH\x00R\x05quota\x12-\n" +
 	"\x05audit\x18) \x01(\v2\x15.heptad.v1.AuditQueryH\x00R\x05audit\x12C\n" +
 	"\rworkload_list\x18* \x01(\v2\x1c.heptad.v1.WorkloadListQueryH\x00R\fworkloadList\x127\n" +
@@ -3274,7 +3568,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\bLogPoint\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x1b\n" +
-	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\"\xaf\t\n" +
+	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\"\xce\n" +
+	"\n" +
 	"\vQueryResult\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.heptad.v1.KeyValueR\x05value\x12+\n" +
@@ -3303,7 +3598,12 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\fwrap_digests\x18\x11 \x03(\fR\vwrapDigests\x12*\n" +
 	"\x11data_key_versions\x182 \x03(\x04R\x0fdataKeyVersions\x121\n" +
 	"\tworkloads\x18* \x03(\v2\x13.heptad.v1.WorkloadR\tworkloads\x120\n" +
-	"\thold_list\x18Q \x01(\v2\x13.heptad.v1.HoldListR\bholdList\"\xfc\x02\n" +
+	"\thold_list\x18Q \x01(\v2\x13.heptad.v1.HoldListR\bholdList\x129\n" +
+	"\fscope_grants\x18d \x03(\v2\x16.heptad.v1.ScopeGrantsR\vscopeGrants\x12 \n" +
+	"\vpermissions\x18e \x01(\rR\vpermissions\x12!\n" +
+	"\fscope_length\x18f \x01(\rR\vscopeLength\x12\x1d\n" +
+	"\n" +
+	"has_scopes\x18g \x01(\bR\thasScopes\"\xfc\x02\n" +
 	"\n" +
 	"ReadAnswer\x12!\n" +
 	"\fepoch_digest\x18\x01 \x01(\fR\vepochDigest\x12+\n" +
@@ -3323,7 +3623,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"8\n" +
 	"\rMultiGetQuery\x12'\n" +
-	"\x04gets\x18\x01 \x03(\v2\x13.heptad.v1.GetQueryR\x04gets\"\xe2\x02\n" +
+	"\x04gets\x18\x01 \x03(\v2\x13.heptad.v1.GetQueryR\x04gets\"\x85\x03\n" +
 	"\x0fVersionMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -3336,7 +3636,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\fis_destroyed\x18\b \x01(\bR\visDestroyed\x12,\n" +
 	"\x12has_default_expiry\x18\t \x01(\bR\x10hasDefaultExpiry\x12\x1b\n" +
 	"\timport_id\x18\n" +
-	" \x01(\x04R\bimportId\"\xe0\x02\n" +
+	" \x01(\x04R\bimportId\x12!\n" +
+	"\fscope_length\x18\v \x01(\rR\vscopeLength\"\xe0\x02\n" +
 	"\bKeyValue\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x124\n" +
 	"\aversion\x18\x02 \x01(\v2\x1a.heptad.v1.VersionMetadataR\aversion\x12\x1e\n" +
@@ -3368,10 +3669,22 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\fis_recursive\x18\x02 \x01(\bR\visRecursive\x12'\n" +
 	"\x0finclude_deleted\x18\x03 \x01(\bR\x0eincludeDeleted\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"D\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"\x85\x01\n" +
 	"\x12NamespaceListQuery\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"?\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12'\n" +
+	"\x0fincludes_scopes\x18d \x01(\bR\x0eincludesScopes\x12\x16\n" +
+	"\x06prefix\x18e \x01(\tR\x06prefix\"Z\n" +
+	"\x0eGrantListQuery\x12\x14\n" +
+	"\x05scope\x18\x01 \x01(\tR\x05scope\x12\x1c\n" +
+	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\"M\n" +
+	"\vScopeGrants\x12\x14\n" +
+	"\x05scope\x18\x01 \x01(\tR\x05scope\x12(\n" +
+	"\x06grants\x18\x02 \x03(\v2\x10.heptad.v1.GrantR\x06grants\"T\n" +
+	"\x10PermissionsQuery\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
+	"\asubject\x18\x02 \x01(\v2\x12.heptad.v1.SubjectR\asubject\"?\n" +
 	"\bListPage\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1d\n" +
 	"\n" +
@@ -3400,21 +3713,24 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\bsuffixes\x18\x03 \x03(\tR\bsuffixes\x12+\n" +
 	"\x04next\x18\x02 \x01(\v2\x17.heptad.v1.ChangeCursorR\x04next\x12\"\n" +
 	"\rstart_time_ns\x18\x05 \x01(\x03R\vstartTimeNs\x12)\n" +
-	"\x11due_timer_time_ns\x18\x06 \x01(\x03R\x0edueTimerTimeNs\"2\n" +
-	"\x12DataKeyStatusQuery\x12\x1c\n" +
+	"\x11due_timer_time_ns\x18\x06 \x01(\x03R\x0edueTimerTimeNs\"D\n" +
+	"\x12DataKeyStatusQuery\x12\x10\n" +
+	"\x03key\x18\x0f \x01(\tR\x03key\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"d\n" +
 	"\rDataKeyStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x02 \x01(\fR\n" +
 	"commitment\x12\x19\n" +
-	"\bis_stale\x18\x03 \x01(\bR\aisStale\"y\n" +
+	"\bis_stale\x18\x03 \x01(\bR\aisStale\"\x98\x01\n" +
 	"\x10CommitmentsQuery\x12\x1e\n" +
 	"\n" +
 	"namespaces\x18\x01 \x03(\tR\n" +
 	"namespaces\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12)\n" +
-	"\x10stored_namespace\x18\x03 \x01(\tR\x0fstoredNamespace\"U\n" +
+	"\x10stored_namespace\x18\x03 \x01(\tR\x0fstoredNamespace\x12\x1d\n" +
+	"\n" +
+	"stored_key\x18d \x01(\tR\tstoredKey\"U\n" +
 	"\x10DataKeyListQuery\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12#\n" +
 	"\rafter_version\x18\x02 \x01(\x04R\fafterVersion\"f\n" +
@@ -3447,14 +3763,15 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"recipients\x18\x05 \x03(\v2\x14.heptad.v1.RecipientR\n" +
 	"recipients\x12*\n" +
 	"\x11origin_cluster_id\x18\x06 \x01(\fR\x0foriginClusterId\x12&\n" +
-	"\x0fdata_key_author\x18\a \x01(\tR\rdataKeyAuthor\"\x9b\x01\n" +
+	"\x0fdata_key_author\x18\a \x01(\tR\rdataKeyAuthor\"\xb3\x01\n" +
 	"\aSubject\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\ffingerprints\x18\x02 \x03(\fR\ffingerprints\x12$\n" +
 	"\x0efirst_issued_s\x18\n" +
 	" \x01(\x03R\ffirstIssuedS\x126\n" +
 	"\vroot_signed\x18Q \x01(\v2\x15.heptad.v1.RootSignedR\n" +
-	"rootSigned\"\xdb\x01\n" +
+	"rootSigned\x12\x16\n" +
+	"\x06groups\x18d \x03(\tR\x06groups\"\xed\x01\n" +
 	"\n" +
 	"WrapsQuery\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12(\n" +
@@ -3462,7 +3779,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\asubject\x18\x03 \x01(\v2\x12.heptad.v1.SubjectR\asubject\x12\x1f\n" +
 	"\vis_recovery\x18\x04 \x01(\bR\n" +
 	"isRecovery\x126\n" +
-	"\x17selects_stored_versions\x18\x05 \x01(\bR\x15selectsStoredVersions\"i\n" +
+	"\x17selects_stored_versions\x18\x05 \x01(\bR\x15selectsStoredVersions\x12\x10\n" +
+	"\x03key\x18d \x01(\tR\x03key\"i\n" +
 	"\x0eWrappedDataKey\x12-\n" +
 	"\bdata_key\x18\x01 \x01(\v2\x12.heptad.v1.DataKeyR\adataKey\x12(\n" +
 	"\x05wraps\x18\x02 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\"~\n" +
@@ -3531,7 +3849,7 @@ func file_heptad_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_heptad_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_heptad_v1_query_proto_goTypes = []any{
 	(ChangeKind)(0),            // 0: heptad.v1.ChangeKind
 	(*Query)(nil),              // 1: heptad.v1.Query
@@ -3546,117 +3864,125 @@ var file_heptad_v1_query_proto_goTypes = []any{
 	(*KeyMetadata)(nil),        // 10: heptad.v1.KeyMetadata
 	(*ListQuery)(nil),          // 11: heptad.v1.ListQuery
 	(*NamespaceListQuery)(nil), // 12: heptad.v1.NamespaceListQuery
-	(*ListPage)(nil),           // 13: heptad.v1.ListPage
-	(*ChangesQuery)(nil),       // 14: heptad.v1.ChangesQuery
-	(*ChangeCursor)(nil),       // 15: heptad.v1.ChangeCursor
-	(*Change)(nil),             // 16: heptad.v1.Change
-	(*ChangePage)(nil),         // 17: heptad.v1.ChangePage
-	(*DataKeyStatusQuery)(nil), // 18: heptad.v1.DataKeyStatusQuery
-	(*DataKeyStatus)(nil),      // 19: heptad.v1.DataKeyStatus
-	(*CommitmentsQuery)(nil),   // 20: heptad.v1.CommitmentsQuery
-	(*DataKeyListQuery)(nil),   // 21: heptad.v1.DataKeyListQuery
-	(*WrapDigestsQuery)(nil),   // 22: heptad.v1.WrapDigestsQuery
-	(*NamespaceQuery)(nil),     // 23: heptad.v1.NamespaceQuery
-	(*Recipient)(nil),          // 24: heptad.v1.Recipient
-	(*DataKey)(nil),            // 25: heptad.v1.DataKey
-	(*Namespace)(nil),          // 26: heptad.v1.Namespace
-	(*Subject)(nil),            // 27: heptad.v1.Subject
-	(*WrapsQuery)(nil),         // 28: heptad.v1.WrapsQuery
-	(*WrappedDataKey)(nil),     // 29: heptad.v1.WrappedDataKey
-	(*AdmissionQuery)(nil),     // 30: heptad.v1.AdmissionQuery
-	(*EpochQuery)(nil),         // 31: heptad.v1.EpochQuery
-	(*EpochRecord)(nil),        // 32: heptad.v1.EpochRecord
-	(*MemberCertificates)(nil), // 33: heptad.v1.MemberCertificates
-	(*HeadQuery)(nil),          // 34: heptad.v1.HeadQuery
-	(*MembershipQuery)(nil),    // 35: heptad.v1.MembershipQuery
-	(*MembershipState)(nil),    // 36: heptad.v1.MembershipState
-	(*MemberState)(nil),        // 37: heptad.v1.MemberState
-	(*WrappingKeysQuery)(nil),  // 38: heptad.v1.WrappingKeysQuery
-	(*WorkloadListQuery)(nil),  // 39: heptad.v1.WorkloadListQuery
-	(*Workload)(nil),           // 40: heptad.v1.Workload
-	(*QuotaQuery)(nil),         // 41: heptad.v1.QuotaQuery
-	(*AuditQuery)(nil),         // 42: heptad.v1.AuditQuery
-	(*HoldListQuery)(nil),      // 43: heptad.v1.HoldListQuery
-	(Code)(0),                  // 44: heptad.v1.Code
-	(*QuotaStatus)(nil),        // 45: heptad.v1.QuotaStatus
-	(*AuditAnchor)(nil),        // 46: heptad.v1.AuditAnchor
-	(*HoldList)(nil),           // 47: heptad.v1.HoldList
-	(*MetadataEntry)(nil),      // 48: heptad.v1.MetadataEntry
-	(*WrappingKey)(nil),        // 49: heptad.v1.WrappingKey
-	(*Grant)(nil),              // 50: heptad.v1.Grant
-	(*RootSigned)(nil),         // 51: heptad.v1.RootSigned
-	(*KeyWrap)(nil),            // 52: heptad.v1.KeyWrap
-	(*CertificateChain)(nil),   // 53: heptad.v1.CertificateChain
-	(*PendingApproval)(nil),    // 54: heptad.v1.PendingApproval
+	(*GrantListQuery)(nil),     // 13: heptad.v1.GrantListQuery
+	(*ScopeGrants)(nil),        // 14: heptad.v1.ScopeGrants
+	(*PermissionsQuery)(nil),   // 15: heptad.v1.PermissionsQuery
+	(*ListPage)(nil),           // 16: heptad.v1.ListPage
+	(*ChangesQuery)(nil),       // 17: heptad.v1.ChangesQuery
+	(*ChangeCursor)(nil),       // 18: heptad.v1.ChangeCursor
+	(*Change)(nil),             // 19: heptad.v1.Change
+	(*ChangePage)(nil),         // 20: heptad.v1.ChangePage
+	(*DataKeyStatusQuery)(nil), // 21: heptad.v1.DataKeyStatusQuery
+	(*DataKeyStatus)(nil),      // 22: heptad.v1.DataKeyStatus
+	(*CommitmentsQuery)(nil),   // 23: heptad.v1.CommitmentsQuery
+	(*DataKeyListQuery)(nil),   // 24: heptad.v1.DataKeyListQuery
+	(*WrapDigestsQuery)(nil),   // 25: heptad.v1.WrapDigestsQuery
+	(*NamespaceQuery)(nil),     // 26: heptad.v1.NamespaceQuery
+	(*Recipient)(nil),          // 27: heptad.v1.Recipient
+	(*DataKey)(nil),            // 28: heptad.v1.DataKey
+	(*Namespace)(nil),          // 29: heptad.v1.Namespace
+	(*Subject)(nil),            // 30: heptad.v1.Subject
+	(*WrapsQuery)(nil),         // 31: heptad.v1.WrapsQuery
+	(*WrappedDataKey)(nil),     // 32: heptad.v1.WrappedDataKey
+	(*AdmissionQuery)(nil),     // 33: heptad.v1.AdmissionQuery
+	(*EpochQuery)(nil),         // 34: heptad.v1.EpochQuery
+	(*EpochRecord)(nil),        // 35: heptad.v1.EpochRecord
+	(*MemberCertificates)(nil), // 36: heptad.v1.MemberCertificates
+	(*HeadQuery)(nil),          // 37: heptad.v1.HeadQuery
+	(*MembershipQuery)(nil),    // 38: heptad.v1.MembershipQuery
+	(*MembershipState)(nil),    // 39: heptad.v1.MembershipState
+	(*MemberState)(nil),        // 40: heptad.v1.MemberState
+	(*WrappingKeysQuery)(nil),  // 41: heptad.v1.WrappingKeysQuery
+	(*WorkloadListQuery)(nil),  // 42: heptad.v1.WorkloadListQuery
+	(*Workload)(nil),           // 43: heptad.v1.Workload
+	(*QuotaQuery)(nil),         // 44: heptad.v1.QuotaQuery
+	(*AuditQuery)(nil),         // 45: heptad.v1.AuditQuery
+	(*HoldListQuery)(nil),      // 46: heptad.v1.HoldListQuery
+	(Code)(0),                  // 47: heptad.v1.Code
+	(*QuotaStatus)(nil),        // 48: heptad.v1.QuotaStatus
+	(*AuditAnchor)(nil),        // 49: heptad.v1.AuditAnchor
+	(*HoldList)(nil),           // 50: heptad.v1.HoldList
+	(*MetadataEntry)(nil),      // 51: heptad.v1.MetadataEntry
+	(*Grant)(nil),              // 52: heptad.v1.Grant
+	(*WrappingKey)(nil),        // 53: heptad.v1.WrappingKey
+	(*RootSigned)(nil),         // 54: heptad.v1.RootSigned
+	(*KeyWrap)(nil),            // 55: heptad.v1.KeyWrap
+	(*CertificateChain)(nil),   // 56: heptad.v1.CertificateChain
+	(*PendingApproval)(nil),    // 57: heptad.v1.PendingApproval
 }
 var file_heptad_v1_query_proto_depIdxs = []int32{
 	5,  // 0: heptad.v1.Query.get:type_name -> heptad.v1.GetQuery
 	6,  // 1: heptad.v1.Query.multi_get:type_name -> heptad.v1.MultiGetQuery
 	9,  // 2: heptad.v1.Query.metadata:type_name -> heptad.v1.MetadataQuery
 	11, // 3: heptad.v1.Query.list:type_name -> heptad.v1.ListQuery
-	14, // 4: heptad.v1.Query.changes:type_name -> heptad.v1.ChangesQuery
-	18, // 5: heptad.v1.Query.data_key_status:type_name -> heptad.v1.DataKeyStatusQuery
-	23, // 6: heptad.v1.Query.namespace:type_name -> heptad.v1.NamespaceQuery
+	17, // 4: heptad.v1.Query.changes:type_name -> heptad.v1.ChangesQuery
+	21, // 5: heptad.v1.Query.data_key_status:type_name -> heptad.v1.DataKeyStatusQuery
+	26, // 6: heptad.v1.Query.namespace:type_name -> heptad.v1.NamespaceQuery
 	12, // 7: heptad.v1.Query.namespace_list:type_name -> heptad.v1.NamespaceListQuery
-	20, // 8: heptad.v1.Query.commitments:type_name -> heptad.v1.CommitmentsQuery
-	21, // 9: heptad.v1.Query.data_key_list:type_name -> heptad.v1.DataKeyListQuery
-	22, // 10: heptad.v1.Query.wrap_digests:type_name -> heptad.v1.WrapDigestsQuery
-	28, // 11: heptad.v1.Query.wraps:type_name -> heptad.v1.WrapsQuery
-	30, // 12: heptad.v1.Query.admission:type_name -> heptad.v1.AdmissionQuery
-	31, // 13: heptad.v1.Query.epoch:type_name -> heptad.v1.EpochQuery
-	35, // 14: heptad.v1.Query.membership:type_name -> heptad.v1.MembershipQuery
-	38, // 15: heptad.v1.Query.wrapping_keys:type_name -> heptad.v1.WrappingKeysQuery
-	34, // 16: heptad.v1.Query.head:type_name -> heptad.v1.HeadQuery
-	41, // 17: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
-	42, // 18: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
-	39, // 19: heptad.v1.Query.workload_list:type_name -> heptad.v1.WorkloadListQuery
-	43, // 20: heptad.v1.Query.hold_list:type_name -> heptad.v1.HoldListQuery
-	2,  // 21: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
-	44, // 22: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
-	8,  // 23: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
-	8,  // 24: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
-	10, // 25: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
-	13, // 26: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
-	17, // 27: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
-	19, // 28: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	26, // 29: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
-	29, // 30: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
-	32, // 31: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
-	36, // 32: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
-	24, // 33: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
-	2,  // 34: heptad.v1.QueryResult.head:type_name -> heptad.v1.LogPoint
-	45, // 35: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
-	46, // 36: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
-	29, // 37: heptad.v1.QueryResult.stored_data_keys:type_name -> heptad.v1.WrappedDataKey
-	40, // 38: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
-	47, // 39: heptad.v1.QueryResult.hold_list:type_name -> heptad.v1.HoldList
-	5,  // 40: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
-	44, // 41: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
-	7,  // 42: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
-	48, // 43: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	48, // 44: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	7,  // 45: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
-	15, // 46: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
-	0,  // 47: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
-	15, // 48: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
-	49, // 49: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
-	19, // 50: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	50, // 51: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
-	24, // 52: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
-	51, // 53: heptad.v1.Subject.root_signed:type_name -> heptad.v1.RootSigned
-	27, // 54: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
-	25, // 55: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
-	52, // 56: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	27, // 57: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
-	33, // 58: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
-	53, // 59: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
-	37, // 60: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
-	54, // 61: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	23, // 8: heptad.v1.Query.commitments:type_name -> heptad.v1.CommitmentsQuery
+	24, // 9: heptad.v1.Query.data_key_list:type_name -> heptad.v1.DataKeyListQuery
+	25, // 10: heptad.v1.Query.wrap_digests:type_name -> heptad.v1.WrapDigestsQuery
+	31, // 11: heptad.v1.Query.wraps:type_name -> heptad.v1.WrapsQuery
+	33, // 12: heptad.v1.Query.admission:type_name -> heptad.v1.AdmissionQuery
+	34, // 13: heptad.v1.Query.epoch:type_name -> heptad.v1.EpochQuery
+	38, // 14: heptad.v1.Query.membership:type_name -> heptad.v1.MembershipQuery
+	41, // 15: heptad.v1.Query.wrapping_keys:type_name -> heptad.v1.WrappingKeysQuery
+	37, // 16: heptad.v1.Query.head:type_name -> heptad.v1.HeadQuery
+	13, // 17: heptad.v1.Query.grant_list:type_name -> heptad.v1.GrantListQuery
+	15, // 18: heptad.v1.Query.permissions:type_name -> heptad.v1.PermissionsQuery
+	44, // 19: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
+	45, // 20: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
+	42, // 21: heptad.v1.Query.workload_list:type_name -> heptad.v1.WorkloadListQuery
+	46, // 22: heptad.v1.Query.hold_list:type_name -> heptad.v1.HoldListQuery
+	2,  // 23: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
+	47, // 24: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
+	8,  // 25: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
+	8,  // 26: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
+	10, // 27: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
+	16, // 28: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
+	20, // 29: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
+	22, // 30: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	29, // 31: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
+	32, // 32: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
+	35, // 33: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
+	39, // 34: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
+	27, // 35: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
+	2,  // 36: heptad.v1.QueryResult.head:type_name -> heptad.v1.LogPoint
+	48, // 37: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
+	49, // 38: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
+	32, // 39: heptad.v1.QueryResult.stored_data_keys:type_name -> heptad.v1.WrappedDataKey
+	43, // 40: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
+	50, // 41: heptad.v1.QueryResult.hold_list:type_name -> heptad.v1.HoldList
+	14, // 42: heptad.v1.QueryResult.scope_grants:type_name -> heptad.v1.ScopeGrants
+	5,  // 43: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
+	47, // 44: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
+	7,  // 45: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
+	51, // 46: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	51, // 47: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	7,  // 48: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
+	52, // 49: heptad.v1.ScopeGrants.grants:type_name -> heptad.v1.Grant
+	30, // 50: heptad.v1.PermissionsQuery.subject:type_name -> heptad.v1.Subject
+	18, // 51: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
+	0,  // 52: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
+	18, // 53: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
+	53, // 54: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
+	22, // 55: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	52, // 56: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
+	27, // 57: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
+	54, // 58: heptad.v1.Subject.root_signed:type_name -> heptad.v1.RootSigned
+	30, // 59: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
+	28, // 60: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
+	55, // 61: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	30, // 62: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
+	36, // 63: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
+	56, // 64: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
+	40, // 65: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
+	57, // 66: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_query_proto_init() }
@@ -3688,20 +4014,22 @@ func file_heptad_v1_query_proto_init() {
 		(*Query_Membership)(nil),
 		(*Query_WrappingKeys)(nil),
 		(*Query_Head)(nil),
+		(*Query_GrantList)(nil),
+		(*Query_Permissions)(nil),
 		(*Query_Quota)(nil),
 		(*Query_Audit)(nil),
 		(*Query_WorkloadList)(nil),
 		(*Query_HoldList)(nil),
 	}
-	file_heptad_v1_query_proto_msgTypes[13].OneofWrappers = []any{}
-	file_heptad_v1_query_proto_msgTypes[30].OneofWrappers = []any{}
+	file_heptad_v1_query_proto_msgTypes[16].OneofWrappers = []any{}
+	file_heptad_v1_query_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_query_proto_rawDesc), len(file_heptad_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

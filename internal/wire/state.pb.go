@@ -720,11 +720,12 @@ func (x *VersionRecord) GetBlobBytes() uint32 {
 
 // PurgeRecord summarizes removed tombstones, for a namespace or for one hash bucket of its keys.
 type PurgeRecord struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Sequence       uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	HighestVersion uint64                 `protobuf:"varint,2,opt,name=highest_version,json=highestVersion,proto3" json:"highest_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Sequence              uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	HighestVersion        uint64                 `protobuf:"varint,2,opt,name=highest_version,json=highestVersion,proto3" json:"highest_version,omitempty"`
+	HighestDataKeyVersion uint64                 `protobuf:"varint,100,opt,name=highest_data_key_version,json=highestDataKeyVersion,proto3" json:"highest_data_key_version,omitempty"` // Only in the record of a namespace's deleted scopes.
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PurgeRecord) Reset() {
@@ -767,6 +768,13 @@ func (x *PurgeRecord) GetSequence() uint64 {
 func (x *PurgeRecord) GetHighestVersion() uint64 {
 	if x != nil {
 		return x.HighestVersion
+	}
+	return 0
+}
+
+func (x *PurgeRecord) GetHighestDataKeyVersion() uint64 {
+	if x != nil {
+		return x.HighestDataKeyVersion
 	}
 	return 0
 }
@@ -877,6 +885,7 @@ func (x *GrantRecord) GetHeldPermissions() uint32 {
 	return 0
 }
 
+// NamespaceRecord describes a namespace or another scope.
 type NamespaceRecord struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	CreatedSequence    uint64                 `protobuf:"varint,1,opt,name=created_sequence,json=createdSequence,proto3" json:"created_sequence,omitempty"`
@@ -897,8 +906,14 @@ type NamespaceRecord struct {
 	RevocationNumber     uint64         `protobuf:"varint,30,opt,name=revocation_number,json=revocationNumber,proto3" json:"revocation_number,omitempty"`            // HeadRecord.revocation_number when the current data key was installed.
 	HeldPrincipals       []string       `protobuf:"bytes,81,rep,name=held_principals,json=heldPrincipals,proto3" json:"held_principals,omitempty"`                   // Sorted. A hold blocks each.
 	AreAllGrantsHeld     bool           `protobuf:"varint,82,opt,name=are_all_grants_held,json=areAllGrantsHeld,proto3" json:"are_all_grants_held,omitempty"`        // The namespace has more holds than it can list.
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// In a namespace: a bit for the length, modulo 64, of each prefix scope and of each key scope that it has had.
+	PrefixScopeLengths uint64 `protobuf:"fixed64,100,opt,name=prefix_scope_lengths,json=prefixScopeLengths,proto3" json:"prefix_scope_lengths,omitempty"`
+	KeyScopeLengths    uint64 `protobuf:"fixed64,101,opt,name=key_scope_lengths,json=keyScopeLengths,proto3" json:"key_scope_lengths,omitempty"`
+	// Counts the changes that make the data keys of inner scopes stale. 0 until the namespace has a scope.
+	StalenessCount    uint64 `protobuf:"varint,102,opt,name=staleness_count,json=stalenessCount,proto3" json:"staleness_count,omitempty"`
+	OuterStalenessSum uint64 `protobuf:"varint,103,opt,name=outer_staleness_sum,json=outerStalenessSum,proto3" json:"outer_staleness_sum,omitempty"` // Of the outer scopes' staleness_count when the current data key was installed.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NamespaceRecord) Reset() {
@@ -1041,6 +1056,34 @@ func (x *NamespaceRecord) GetAreAllGrantsHeld() bool {
 		return x.AreAllGrantsHeld
 	}
 	return false
+}
+
+func (x *NamespaceRecord) GetPrefixScopeLengths() uint64 {
+	if x != nil {
+		return x.PrefixScopeLengths
+	}
+	return 0
+}
+
+func (x *NamespaceRecord) GetKeyScopeLengths() uint64 {
+	if x != nil {
+		return x.KeyScopeLengths
+	}
+	return 0
+}
+
+func (x *NamespaceRecord) GetStalenessCount() uint64 {
+	if x != nil {
+		return x.StalenessCount
+	}
+	return 0
+}
+
+func (x *NamespaceRecord) GetOuterStalenessSum() uint64 {
+	if x != nil {
+		return x.OuterStalenessSum
+	}
+	return 0
 }
 
 // DataKeyUseRecord counts the stored ciphertexts under one data key version. An absent record counts none.
@@ -1353,6 +1396,7 @@ type SignerRecord struct {
 	Fingerprints  [][]byte               `protobuf:"bytes,6,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	FirstIssuedS  int64                  `protobuf:"varint,10,opt,name=first_issued_s,json=firstIssuedS,proto3" json:"first_issued_s,omitempty"` // pki.Identity.FirstIssuedUnix.
 	RootSigned    *RootSigned            `protobuf:"bytes,81,opt,name=root_signed,json=rootSigned,proto3" json:"root_signed,omitempty"`          // The state holds it only in a restored cluster.
+	Groups        []string               `protobuf:"bytes,100,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,6 +1483,13 @@ func (x *SignerRecord) GetFirstIssuedS() int64 {
 func (x *SignerRecord) GetRootSigned() *RootSigned {
 	if x != nil {
 		return x.RootSigned
+	}
+	return nil
+}
+
+func (x *SignerRecord) GetGroups() []string {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -1823,16 +1874,17 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"is_expired\x18\x06 \x01(\bR\tisExpired\x12\x1d\n" +
 	"\n" +
 	"blob_bytes\x18\n" +
-	" \x01(\rR\tblobBytes\"R\n" +
+	" \x01(\rR\tblobBytes\"\x8b\x01\n" +
 	"\vPurgeRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fhighest_version\x18\x02 \x01(\x04R\x0ehighestVersion\";\n" +
+	"\x0fhighest_version\x18\x02 \x01(\x04R\x0ehighestVersion\x127\n" +
+	"\x18highest_data_key_version\x18d \x01(\x04R\x15highestDataKeyVersion\";\n" +
 	"\fChangeRecord\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.heptad.v1.ChangeR\achanges\"|\n" +
 	"\vGrantRecord\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.heptad.v1.GrantR\x05grant\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12)\n" +
-	"\x10held_permissions\x18Q \x01(\rR\x0fheldPermissions\"\xf2\x05\n" +
+	"\x10held_permissions\x18Q \x01(\rR\x0fheldPermissions\"\xa9\a\n" +
 	"\x0fNamespaceRecord\x12)\n" +
 	"\x10created_sequence\x18\x01 \x01(\x04R\x0fcreatedSequence\x12'\n" +
 	"\x0fchange_sequence\x18\x02 \x01(\x04R\x0echangeSequence\x12/\n" +
@@ -1850,7 +1902,11 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x15incomplete_recipients\x18\r \x03(\tR\x14incompleteRecipients\x12+\n" +
 	"\x11revocation_number\x18\x1e \x01(\x04R\x10revocationNumber\x12'\n" +
 	"\x0fheld_principals\x18Q \x03(\tR\x0eheldPrincipals\x12-\n" +
-	"\x13are_all_grants_held\x18R \x01(\bR\x10areAllGrantsHeld\"\x89\x01\n" +
+	"\x13are_all_grants_held\x18R \x01(\bR\x10areAllGrantsHeld\x120\n" +
+	"\x14prefix_scope_lengths\x18d \x01(\x06R\x12prefixScopeLengths\x12*\n" +
+	"\x11key_scope_lengths\x18e \x01(\x06R\x0fkeyScopeLengths\x12'\n" +
+	"\x0fstaleness_count\x18f \x01(\x04R\x0estalenessCount\x12.\n" +
+	"\x13outer_staleness_sum\x18g \x01(\x04R\x11outerStalenessSum\"\x89\x01\n" +
 	"\x10DataKeyUseRecord\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x03R\n" +
 	"valueCount\x12&\n" +
@@ -1877,7 +1933,7 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x06number\x18\n" +
 	" \x01(\x04R\x06number\x12\x19\n" +
 	"\bbefore_s\x18\v \x01(\x03R\abeforeS\x12\x17\n" +
-	"\ais_leaf\x18\x0f \x01(\bR\x06isLeaf\"\x90\x02\n" +
+	"\ais_leaf\x18\x0f \x01(\bR\x06isLeaf\"\xa8\x02\n" +
 	"\fSignerRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -1889,7 +1945,8 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x0efirst_issued_s\x18\n" +
 	" \x01(\x03R\ffirstIssuedS\x126\n" +
 	"\vroot_signed\x18Q \x01(\v2\x15.heptad.v1.RootSignedR\n" +
-	"rootSigned\"`\n" +
+	"rootSigned\x12\x16\n" +
+	"\x06groups\x18d \x03(\tR\x06groups\"`\n" +
 	"\x0eResumedSession\x12/\n" +
 	"\x06signer\x18\x01 \x01(\v2\x17.heptad.v1.SignerRecordR\x06signer\x12\x1d\n" +
 	"\n" +

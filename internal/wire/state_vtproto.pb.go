@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -234,6 +235,7 @@ func (m *PurgeRecord) CloneVT() *PurgeRecord {
 	r := new(PurgeRecord)
 	r.Sequence = m.Sequence
 	r.HighestVersion = m.HighestVersion
+	r.HighestDataKeyVersion = m.HighestDataKeyVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -303,6 +305,10 @@ func (m *NamespaceRecord) CloneVT() *NamespaceRecord {
 	r.HasPurgeRecords = m.HasPurgeRecords
 	r.RevocationNumber = m.RevocationNumber
 	r.AreAllGrantsHeld = m.AreAllGrantsHeld
+	r.PrefixScopeLengths = m.PrefixScopeLengths
+	r.KeyScopeLengths = m.KeyScopeLengths
+	r.StalenessCount = m.StalenessCount
+	r.OuterStalenessSum = m.OuterStalenessSum
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*GrantRecord, len(rhs))
 		for k, v := range rhs {
@@ -454,6 +460,11 @@ func (m *SignerRecord) CloneVT() *SignerRecord {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Fingerprints = tmpContainer
+	}
+	if rhs := m.Groups; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Groups = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -901,6 +912,9 @@ func (this *PurgeRecord) EqualVT(that *PurgeRecord) bool {
 	if this.HighestVersion != that.HighestVersion {
 		return false
 	}
+	if this.HighestDataKeyVersion != that.HighestDataKeyVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1059,6 +1073,18 @@ func (this *NamespaceRecord) EqualVT(that *NamespaceRecord) bool {
 		}
 	}
 	if this.AreAllGrantsHeld != that.AreAllGrantsHeld {
+		return false
+	}
+	if this.PrefixScopeLengths != that.PrefixScopeLengths {
+		return false
+	}
+	if this.KeyScopeLengths != that.KeyScopeLengths {
+		return false
+	}
+	if this.StalenessCount != that.StalenessCount {
+		return false
+	}
+	if this.OuterStalenessSum != that.OuterStalenessSum {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1247,6 +1273,15 @@ func (this *SignerRecord) EqualVT(that *SignerRecord) bool {
 	}
 	if !this.RootSigned.EqualVT(that.RootSigned) {
 		return false
+	}
+	if len(this.Groups) != len(that.Groups) {
+		return false
+	}
+	for i, vx := range this.Groups {
+		vy := that.Groups[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2051,6 +2086,13 @@ func (m *PurgeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HighestDataKeyVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestDataKeyVersion))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.HighestVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestVersion))
 		i--
@@ -2193,6 +2235,36 @@ func (m *NamespaceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OuterStalenessSum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OuterStalenessSum))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.StalenessCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalenessCount))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.KeyScopeLengths != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyScopeLengths))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa9
+	}
+	if m.PrefixScopeLengths != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PrefixScopeLengths))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.AreAllGrantsHeld {
 		i--
@@ -2624,6 +2696,17 @@ func (m *SignerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Groups) > 0 {
+		for iNdEx := len(m.Groups) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Groups[iNdEx])
+			copy(dAtA[i:], m.Groups[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Groups[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.RootSigned != nil {
 		size, err := m.RootSigned.MarshalToSizedBufferVT(dAtA[:i])
@@ -3250,6 +3333,9 @@ func (m *PurgeRecord) SizeVT() (n int) {
 	if m.HighestVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestVersion))
 	}
+	if m.HighestDataKeyVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighestDataKeyVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3359,6 +3445,18 @@ func (m *NamespaceRecord) SizeVT() (n int) {
 	}
 	if m.AreAllGrantsHeld {
 		n += 3
+	}
+	if m.PrefixScopeLengths != 0 {
+		n += 10
+	}
+	if m.KeyScopeLengths != 0 {
+		n += 10
+	}
+	if m.StalenessCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalenessCount))
+	}
+	if m.OuterStalenessSum != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OuterStalenessSum))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3506,6 +3604,12 @@ func (m *SignerRecord) SizeVT() (n int) {
 	if m.RootSigned != nil {
 		l = m.RootSigned.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Groups) > 0 {
+		for _, s := range m.Groups {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5337,6 +5441,25 @@ func (m *PurgeRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestDataKeyVersion", wireType)
+			}
+			m.HighestDataKeyVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestDataKeyVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5988,6 +6111,64 @@ func (m *NamespaceRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AreAllGrantsHeld = bool(v != 0)
+		case 100:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrefixScopeLengths", wireType)
+			}
+			m.PrefixScopeLengths = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrefixScopeLengths = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 101:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyScopeLengths", wireType)
+			}
+			m.KeyScopeLengths = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyScopeLengths = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalenessCount", wireType)
+			}
+			m.StalenessCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalenessCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OuterStalenessSum", wireType)
+			}
+			m.OuterStalenessSum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OuterStalenessSum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6906,6 +7087,38 @@ func (m *SignerRecord) UnmarshalVT(dAtA []byte) error {
 			if err := m.RootSigned.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Groups", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Groups = append(m.Groups, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -9347,6 +9560,25 @@ func (m *PurgeRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestDataKeyVersion", wireType)
+			}
+			m.HighestDataKeyVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestDataKeyVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10014,6 +10246,64 @@ func (m *NamespaceRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AreAllGrantsHeld = bool(v != 0)
+		case 100:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrefixScopeLengths", wireType)
+			}
+			m.PrefixScopeLengths = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrefixScopeLengths = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 101:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyScopeLengths", wireType)
+			}
+			m.KeyScopeLengths = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyScopeLengths = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalenessCount", wireType)
+			}
+			m.StalenessCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalenessCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OuterStalenessSum", wireType)
+			}
+			m.OuterStalenessSum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OuterStalenessSum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10947,6 +11237,42 @@ func (m *SignerRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.RootSigned.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Groups", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Groups = append(m.Groups, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

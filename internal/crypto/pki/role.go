@@ -43,6 +43,14 @@ func BuildPath(role Role, name string) string {
 	}
 }
 
+// GroupPath starts the SPIFFE path of a group. It names no role, so no certificate has a group's ID.
+const GroupPath = reservedPath + "/group/"
+
+// BuildGroupID returns the grantee that stands for every identity of trustDomain with name in Identity.Groups.
+func BuildGroupID(trustDomain, name string) string {
+	return "spiffe://" + trustDomain + GroupPath + name
+}
+
 // ParseRole returns the role of a SPIFFE path, and false for a reserved path that names no role.
 func ParseRole(path string) (Role, bool) {
 	if path == "" || path == reservedPath {

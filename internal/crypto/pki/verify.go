@@ -39,6 +39,8 @@ type Identity struct {
 	// Fingerprints identifies each certificate of the chain, leaf first, and then what the leaf was renewed
 	// from, for revocation (M10).
 	Fingerprints []wire.Digest
+	// Groups holds the names of the groups of a workload, which match grants to BuildGroupID.
+	Groups []string
 	// Interim is nil unless the leaf certifies an interim signing key.
 	Interim *InterimClaim
 	// EpochClaim is nil unless the leaf certifies a signing key and is from a release after v0.3.0.

@@ -18,6 +18,7 @@ func (l *MemberList) EncodeIdentity(identity *Identity) *wire.SignerRecord {
 		NotAfterS:    identity.NotAfter.Unix(),
 		RootSigned:   identity.RootSigned,
 		FirstIssuedS: identity.FirstIssuedUnix,
+		Groups:       identity.Groups,
 	}
 	for _, fingerprint := range identity.Fingerprints {
 		record.Fingerprints = append(record.Fingerprints, fingerprint[:])
@@ -41,6 +42,7 @@ func (l *MemberList) DecodeIdentity(record *wire.SignerRecord, publicKey []byte)
 		FirstIssuedUnix: record.FirstIssuedS,
 		Fingerprints:    fingerprints,
 		RootSigned:      record.RootSigned,
+		Groups:          record.Groups,
 	}}
 }
 
