@@ -60,17 +60,30 @@ func NewJWTFileReader(path string) func() (string, error) {
 // A refused JWT yields ErrDenied. The session logs in again before its certificate expires, or at its
 // next request if it could not. Its private key stays in memory.
 func (c *Client) LogIn(ctx context.Context, loginConfig LoginConfig) (*Session, error) {
+	credential, err := c.ObtainCredential(ctx, loginConfig)
+	if err != nil {
+		return nil, err
+	}
+	return c.addSession(SessionConfig{
+		Credential: credential, IssuerAddress: loginConfig.IssuerAddress,
+		IsRenewalDisabled: loginConfig.IsRenewalDisabled, SettleTimeout: loginConfig.SettleTimeout,
+	}, loginConfig)
+}
+
+// ObtainCredential is LogIn without a session: it returns the new key and its certificate, which cannot be
+// renewed. NewSession accepts them, also on another Client.
+func (c *Client) ObtainCredential(ctx context.Context, loginConfig LoginConfig) (Credential, error) {
 	// Accepting any member's issuer would let that company intercept the JWT, and log in with it.
 	company := cmp.Or(loginConfig.Company, c.trust.company)
 	if company == "" {
-		return nil, fmt.Errorf("%w: a login needs the issuer's company: set company in the client configuration or the trust file", ErrInvalid)
+		return Credential{}, fmt.Errorf("%w: a login needs the issuer's company: set company in the client configuration or the trust file", ErrInvalid)
 	}
 	if loginConfig.GetJWT == nil {
-		return nil, fmt.Errorf("%w: GetJWT is nil", ErrInvalid)
+		return Credential{}, fmt.Errorf("%w: GetJWT is nil", ErrInvalid)
 	}
 	issuer, err := c.getIssuerCaller(company, loginConfig.IssuerAddress)
 	if err != nil {
-		return nil, err
+		return Credential{}, err
 	}
 	privateKey, signer := generateKey()
 	logIn := func() (issuerapi.Certified, error) {
@@ -88,12 +101,9 @@ func (c *Client) LogIn(ctx context.Context, loginConfig LoginConfig) (*Session, 
 		certified, err = callIssuer(ctx, issuer, logIn)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("log in at the issuer of %s: %w", company, err)
+		return Credential{}, fmt.Errorf("log in at the issuer of %s: %w", company, err)
 	}
-	return c.addSession(SessionConfig{
-		Credential:    Credential{PrivateKey: privateKey, Chain: certified.Chain.GetCertificates()},
-		IssuerAddress: loginConfig.IssuerAddress, IsRenewalDisabled: loginConfig.IsRenewalDisabled, SettleTimeout: loginConfig.SettleTimeout,
-	}, loginConfig)
+	return Credential{PrivateKey: privateKey, Chain: certified.Chain.GetCertificates()}, nil
 }
 
 func readJWT(getJWT func() (string, error)) (string, error) {
