@@ -1,6 +1,6 @@
 // Package pacemaker decides when a primary is too slow. It keeps two deadlines on one clock: one for progress
 // (V4) and one for the inclusion of requests (V5). It is deterministic and performs no I/O. Rule numbers refer
-// to docs/internals/protocol.md.
+// to docs/internals/progress.md.
 package pacemaker
 
 import "time"
