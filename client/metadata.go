@@ -38,9 +38,12 @@ type KeyMetadata struct {
 	OldestVersion  uint64 `json:"oldest_version"`
 	// BaseVersion is the last version number that predates a purge. Subtract it for numbers that
 	// restart at 1. It is 0 for a key that is created after a restore, except by an import.
-	BaseVersion uint64    `json:"base_version"`
-	CreatedAt   time.Time `json:"created_at"`
-	UpdatedAt   time.Time `json:"updated_at"`
+	BaseVersion uint64 `json:"base_version"`
+	// LastOffsetVersion, unless it is 0, is the last version to which BaseVersion applies. The first put after a
+	// restore that is not an import's sets it.
+	LastOffsetVersion uint64    `json:"last_offset_version,omitzero"`
+	CreatedAt         time.Time `json:"created_at"`
+	UpdatedAt         time.Time `json:"updated_at"`
 	// MaxVersions is how many versions the key retains; 0 means 10.
 	MaxVersions uint32 `json:"max_versions"`
 	CASRequired bool   `json:"cas_required"`
@@ -52,6 +55,14 @@ type KeyMetadata struct {
 	ImportID uint64 `json:"import_id,omitzero"`
 	// Versions holds the retained versions, oldest first.
 	Versions []VersionInfo `json:"versions"`
+}
+
+// GetVaultVersion returns the number by which the agent's callers know a native version of the key, or 0 for 0.
+func (m *KeyMetadata) GetVaultVersion(version uint64) uint64 {
+	if version == 0 {
+		return 0
+	}
+	return version - operation.GetBaseVersion(version, m.BaseVersion, m.LastOffsetVersion)
 }
 
 // MetadataUpdate changes the fields of KeyMetadata that are not nil.
@@ -82,7 +93,7 @@ func (s *Session) GetMetadata(ctx context.Context, key string) (KeyMetadata, err
 		CreatedAt: convertLogTime(record.GetCreatedAtNs()), UpdatedAt: convertLogTime(record.GetUpdatedAtNs()),
 		MaxVersions: record.GetMaxVersions(), CASRequired: record.GetCasRequired(), DeleteVersionAfter: time.Duration(record.GetDeleteVersionAfterNs()),
 		CustomMetadata: convertCustomMetadata(record.GetCustomMetadata()), ImportID: record.GetImportId(),
-		Versions: make([]VersionInfo, len(record.GetVersions())),
+		Versions: make([]VersionInfo, len(record.GetVersions())), LastOffsetVersion: record.GetLastOffsetVersion(),
 	}
 	for index, version := range record.GetVersions() {
 		metadata.Versions[index] = convertVersion(version)

@@ -20,7 +20,7 @@ type Secret struct {
 	VersionInfo
 	// CurrentVersion is what CompareAndSwap must expect. A deleted key keeps its version.
 	CurrentVersion uint64
-	// BaseVersion and CustomMetadata are as in KeyMetadata.
+	// BaseVersion and CustomMetadata are as in KeyMetadata. BaseVersion is 0 for a version above LastOffsetVersion.
 	BaseVersion    uint64
 	CustomMetadata map[string]string
 	// ChangeSequence and ChangeIndex identify the write that last changed the key, such as a delete.

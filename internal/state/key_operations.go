@@ -7,6 +7,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -45,6 +46,9 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 	if record.Current == nil && e.rules.Has(rules.BaseVersions) {
 		record.BaseVersion = e.selectBaseVersion(put, number)
 	}
+	if record.BaseVersion > 0 && record.LastOffsetVersion == 0 && e.needsNativeNumber(put) {
+		record.LastOffsetVersion = result.Version
+	}
 	version := e.scratch.allocateVersion()
 	version.Ciphertext = put.Ciphertext
 	*version.Metadata = wire.VersionMetadata{
@@ -81,18 +85,23 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 	e.addChange(key, wire.ChangeKind_CHANGE_KIND_PUT, number)
 	result.Version = number
 	if e.rules.Has(rules.BaseVersions) {
-		result.BaseVersion = record.BaseVersion
+		result.BaseVersion = operation.GetBaseVersion(number, record.BaseVersion, record.LastOffsetVersion)
 	}
 	return wire.Code_CODE_OK
 }
 
-// selectBaseVersion returns the base version of a key whose first version is number. The agent subtracts it. After
-// a restore it is 0, because a client may hold any low number from the lost history. An import keeps its source's.
+// selectBaseVersion returns the base version of a key whose first version is number. The agent subtracts it.
 func (e *executor) selectBaseVersion(put *wire.Put, number uint64) uint64 {
-	if e.versionFloor > 0 && put.ImportId == 0 && e.rules.Has(rules.UniqueVersions) {
+	if e.needsNativeNumber(put) {
 		return 0
 	}
 	return number - 1
+}
+
+// needsNativeNumber reports whether the version of put must have the base version 0. After a restore, a client may
+// hold any low number from the lost history. An import keeps its source's numbers.
+func (e *executor) needsNativeNumber(put *wire.Put) bool {
+	return e.versionFloor > 0 && put.ImportId == 0 && e.rules.Has(rules.UniqueVersions)
 }
 
 func (e *executor) setImportID(version *wire.VersionRecord, importID uint64) {

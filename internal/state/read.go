@@ -258,7 +258,8 @@ func setChangePosition(value *wire.KeyValue, record *wire.KeyRecord) {
 
 func setVersionMetadata(value *wire.KeyValue, record *wire.KeyRecord, version *wire.VersionRecord) {
 	value.Version, value.CurrentVersion = version.GetMetadata(), getCurrentVersion(record)
-	value.BaseVersion, value.CustomMetadata = record.BaseVersion, record.CustomMetadata
+	value.BaseVersion = operation.GetBaseVersion(value.Version.GetVersion(), record.BaseVersion, record.LastOffsetVersion)
+	value.CustomMetadata = record.CustomMetadata
 }
 
 // readValue fills value, which is empty. A change of its result needs a new keySummaryVersion.
@@ -315,6 +316,7 @@ func (q *queryEvaluator) readMetadata(query *wire.MetadataQuery) *wire.QueryResu
 		CurrentVersion:       getCurrentVersion(record),
 		OldestVersion:        record.OldestVersion,
 		BaseVersion:          record.BaseVersion,
+		LastOffsetVersion:    record.LastOffsetVersion,
 		CreatedAtNs:          record.CreatedAtNs,
 		UpdatedAtNs:          record.UpdatedAtNs,
 		MaxVersions:          record.MaxVersions,

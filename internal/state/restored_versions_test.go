@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -37,5 +36,7 @@ func TestWriteToKeyImportedAfterRestoreReusesNoAgentVersion(t *testing.T) {
 	f := newFixtureWithVersionFloor(t)
 	require.Equal(t, uint64(1), f.putForAgentVersion(7), "an import keeps Vault's numbers")
 	version := f.putForAgentVersion(0)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, version, uint64(1)<<40) })
+	require.Greater(t, version, uint64(1)<<40)
+	require.Equal(t, version+1, f.putForAgentVersion(0))
+	require.Equal(t, version+2, f.putForAgentVersion(8), "numbers never decrease")
 }

@@ -1206,7 +1206,7 @@ type KeyValue struct {
 	Version        *VersionMetadata       `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"` // Also with CODE_NOT_FOUND, for a deleted or destroyed version.
 	Ciphertext     []byte                 `protobuf:"bytes,3,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
 	CurrentVersion uint64                 `protobuf:"varint,4,opt,name=current_version,json=currentVersion,proto3" json:"current_version,omitempty"` // What a compare-and-swap must expect; 0 if the key has no version.
-	BaseVersion    uint64                 `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`          // As in KeyMetadata.
+	BaseVersion    uint64                 `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`          // Of this version, as KeyMetadata defines it.
 	CustomMetadata []*MetadataEntry       `protobuf:"bytes,6,rep,name=custom_metadata,json=customMetadata,proto3" json:"custom_metadata,omitempty"`
 	// The request that last changed the key in any way, a delete or a recent purge included. An expiry
 	// has index 0 and precedes its block's requests.
@@ -1357,9 +1357,10 @@ type KeyMetadata struct {
 	MaxVersions          uint32             `protobuf:"varint,6,opt,name=max_versions,json=maxVersions,proto3" json:"max_versions,omitempty"` // 0 means DefaultMaxVersions.
 	CasRequired          bool               `protobuf:"varint,7,opt,name=cas_required,json=casRequired,proto3" json:"cas_required,omitempty"`
 	DeleteVersionAfterNs int64              `protobuf:"varint,8,opt,name=delete_version_after_ns,json=deleteVersionAfterNs,proto3" json:"delete_version_after_ns,omitempty"`
-	CustomMetadata       []*MetadataEntry   `protobuf:"bytes,9,rep,name=custom_metadata,json=customMetadata,proto3" json:"custom_metadata,omitempty"` // Sorted by name.
-	Versions             []*VersionMetadata `protobuf:"bytes,10,rep,name=versions,proto3" json:"versions,omitempty"`                                  // Oldest first.
-	ImportId             uint64             `protobuf:"varint,11,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`                 // Of the last UpdateMetadata.
+	CustomMetadata       []*MetadataEntry   `protobuf:"bytes,9,rep,name=custom_metadata,json=customMetadata,proto3" json:"custom_metadata,omitempty"`              // Sorted by name.
+	Versions             []*VersionMetadata `protobuf:"bytes,10,rep,name=versions,proto3" json:"versions,omitempty"`                                               // Oldest first.
+	ImportId             uint64             `protobuf:"varint,11,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`                              // Of the last UpdateMetadata.
+	LastOffsetVersion    uint64             `protobuf:"varint,12,opt,name=last_offset_version,json=lastOffsetVersion,proto3" json:"last_offset_version,omitempty"` // Unless it is 0, later versions have the base version 0.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1467,6 +1468,13 @@ func (x *KeyMetadata) GetVersions() []*VersionMetadata {
 func (x *KeyMetadata) GetImportId() uint64 {
 	if x != nil {
 		return x.ImportId
+	}
+	return 0
+}
+
+func (x *KeyMetadata) GetLastOffsetVersion() uint64 {
+	if x != nil {
+		return x.LastOffsetVersion
 	}
 	return 0
 }
@@ -3650,7 +3658,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x0fchange_sequence\x18\a \x01(\x04R\x0echangeSequence\x12!\n" +
 	"\fchange_index\x18\b \x01(\rR\vchangeIndex\"!\n" +
 	"\rMetadataQuery\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"\xdd\x03\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\x8d\x04\n" +
 	"\vKeyMetadata\x12'\n" +
 	"\x0fcurrent_version\x18\x01 \x01(\x04R\x0ecurrentVersion\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\x04R\roldestVersion\x12!\n" +
@@ -3663,7 +3671,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x0fcustom_metadata\x18\t \x03(\v2\x18.heptad.v1.MetadataEntryR\x0ecustomMetadata\x126\n" +
 	"\bversions\x18\n" +
 	" \x03(\v2\x1a.heptad.v1.VersionMetadataR\bversions\x12\x1b\n" +
-	"\timport_id\x18\v \x01(\x04R\bimportId\"\x9b\x01\n" +
+	"\timport_id\x18\v \x01(\x04R\bimportId\x12.\n" +
+	"\x13last_offset_version\x18\f \x01(\x04R\x11lastOffsetVersion\"\x9b\x01\n" +
 	"\tListQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12!\n" +
 	"\fis_recursive\x18\x02 \x01(\bR\visRecursive\x12'\n" +

@@ -548,6 +548,7 @@ func (m *KeyMetadata) CloneVT() *KeyMetadata {
 	r.CasRequired = m.CasRequired
 	r.DeleteVersionAfterNs = m.DeleteVersionAfterNs
 	r.ImportId = m.ImportId
+	r.LastOffsetVersion = m.LastOffsetVersion
 	if rhs := m.CustomMetadata; rhs != nil {
 		tmpContainer := make([]*MetadataEntry, len(rhs))
 		for k, v := range rhs {
@@ -2431,6 +2432,9 @@ func (this *KeyMetadata) EqualVT(that *KeyMetadata) bool {
 		}
 	}
 	if this.ImportId != that.ImportId {
+		return false
+	}
+	if this.LastOffsetVersion != that.LastOffsetVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4784,6 +4788,11 @@ func (m *KeyMetadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastOffsetVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastOffsetVersion))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.ImportId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportId))
@@ -7472,6 +7481,9 @@ func (m *KeyMetadata) SizeVT() (n int) {
 	}
 	if m.ImportId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ImportId))
+	}
+	if m.LastOffsetVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastOffsetVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11713,6 +11725,25 @@ func (m *KeyMetadata) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ImportId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastOffsetVersion", wireType)
+			}
+			m.LastOffsetVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastOffsetVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19879,6 +19910,25 @@ func (m *KeyMetadata) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ImportId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastOffsetVersion", wireType)
+			}
+			m.LastOffsetVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastOffsetVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

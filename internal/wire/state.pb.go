@@ -288,10 +288,11 @@ type KeyRecord struct {
 	Gaps                   []*VersionGap          `protobuf:"bytes,15,rep,name=gaps,proto3" json:"gaps,omitempty"`                                                                      // Between retained versions, oldest first.
 	// Two bytes, big-endian, for each of the newest earlier versions, oldest first: the length of its ciphertext,
 	// or 0 if its record must be read before it is removed.
-	VersionLengths   []byte `protobuf:"bytes,16,opt,name=version_lengths,json=versionLengths,proto3" json:"version_lengths,omitempty"`
-	PurgeTimeNs      int64  `protobuf:"varint,17,opt,name=purge_time_ns,json=purgeTimeNs,proto3" json:"purge_time_ns,omitempty"`          // Set while the key has no settings and each of its puts had an explicit expiry.
-	PurgeSkippedNs   int64  `protobuf:"varint,18,opt,name=purge_skipped_ns,json=purgeSkippedNs,proto3" json:"purge_skipped_ns,omitempty"` // TimerRecord.skipped_ns of that purge.
-	MetadataImportId uint64 `protobuf:"varint,19,opt,name=metadata_import_id,json=metadataImportId,proto3" json:"metadata_import_id,omitempty"`
+	VersionLengths    []byte `protobuf:"bytes,16,opt,name=version_lengths,json=versionLengths,proto3" json:"version_lengths,omitempty"`
+	PurgeTimeNs       int64  `protobuf:"varint,17,opt,name=purge_time_ns,json=purgeTimeNs,proto3" json:"purge_time_ns,omitempty"`          // Set while the key has no settings and each of its puts had an explicit expiry.
+	PurgeSkippedNs    int64  `protobuf:"varint,18,opt,name=purge_skipped_ns,json=purgeSkippedNs,proto3" json:"purge_skipped_ns,omitempty"` // TimerRecord.skipped_ns of that purge.
+	MetadataImportId  uint64 `protobuf:"varint,19,opt,name=metadata_import_id,json=metadataImportId,proto3" json:"metadata_import_id,omitempty"`
+	LastOffsetVersion uint64 `protobuf:"varint,20,opt,name=last_offset_version,json=lastOffsetVersion,proto3" json:"last_offset_version,omitempty"` // As in KeyMetadata.
 	// A varint for each of the newest entries of version_lengths, oldest first: its data key version.
 	VersionDataKeys []byte `protobuf:"bytes,30,opt,name=version_data_keys,json=versionDataKeys,proto3" json:"version_data_keys,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -457,6 +458,13 @@ func (x *KeyRecord) GetPurgeSkippedNs() int64 {
 func (x *KeyRecord) GetMetadataImportId() uint64 {
 	if x != nil {
 		return x.MetadataImportId
+	}
+	return 0
+}
+
+func (x *KeyRecord) GetLastOffsetVersion() uint64 {
+	if x != nil {
+		return x.LastOffsetVersion
 	}
 	return 0
 }
@@ -1829,7 +1837,7 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x0freversal_end_ns\x18& \x01(\x03R\rreversalEndNs\x12+\n" +
 	"\x11revocation_number\x18< \x01(\x04R\x10revocationNumber\x12-\n" +
 	"\x13has_data_key_counts\x18= \x01(\bR\x10hasDataKeyCounts\x121\n" +
-	"\x15data_key_count_cursor\x18> \x01(\fR\x12dataKeyCountCursor\"\xe3\x06\n" +
+	"\x15data_key_count_cursor\x18> \x01(\fR\x12dataKeyCountCursor\"\x93\a\n" +
 	"\tKeyRecord\x122\n" +
 	"\acurrent\x18\x01 \x01(\v2\x18.heptad.v1.VersionRecordR\acurrent\x12'\n" +
 	"\x0fchange_sequence\x18\x02 \x01(\x04R\x0echangeSequence\x12!\n" +
@@ -1850,7 +1858,8 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x0fversion_lengths\x18\x10 \x01(\fR\x0eversionLengths\x12\"\n" +
 	"\rpurge_time_ns\x18\x11 \x01(\x03R\vpurgeTimeNs\x12(\n" +
 	"\x10purge_skipped_ns\x18\x12 \x01(\x03R\x0epurgeSkippedNs\x12,\n" +
-	"\x12metadata_import_id\x18\x13 \x01(\x04R\x10metadataImportId\x12*\n" +
+	"\x12metadata_import_id\x18\x13 \x01(\x04R\x10metadataImportId\x12.\n" +
+	"\x13last_offset_version\x18\x14 \x01(\x04R\x11lastOffsetVersion\x12*\n" +
 	"\x11version_data_keys\x18\x1e \x01(\fR\x0fversionDataKeys\"W\n" +
 	"\rDiscardRecord\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12!\n" +

@@ -112,6 +112,7 @@ func (m *KeyRecord) CloneVT() *KeyRecord {
 	r.PurgeTimeNs = m.PurgeTimeNs
 	r.PurgeSkippedNs = m.PurgeSkippedNs
 	r.MetadataImportId = m.MetadataImportId
+	r.LastOffsetVersion = m.LastOffsetVersion
 	if rhs := m.CustomMetadata; rhs != nil {
 		tmpContainer := make([]*MetadataEntry, len(rhs))
 		for k, v := range rhs {
@@ -782,6 +783,9 @@ func (this *KeyRecord) EqualVT(that *KeyRecord) bool {
 		return false
 	}
 	if this.MetadataImportId != that.MetadataImportId {
+		return false
+	}
+	if this.LastOffsetVersion != that.LastOffsetVersion {
 		return false
 	}
 	if string(this.VersionDataKeys) != string(that.VersionDataKeys) {
@@ -1699,6 +1703,13 @@ func (m *KeyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.LastOffsetVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastOffsetVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.MetadataImportId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetadataImportId))
@@ -3231,6 +3242,9 @@ func (m *KeyRecord) SizeVT() (n int) {
 	}
 	if m.MetadataImportId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MetadataImportId))
+	}
+	if m.LastOffsetVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastOffsetVersion))
 	}
 	l = len(m.VersionDataKeys)
 	if l > 0 {
@@ -4828,6 +4842,25 @@ func (m *KeyRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MetadataImportId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastOffsetVersion", wireType)
+			}
+			m.LastOffsetVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastOffsetVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8953,6 +8986,25 @@ func (m *KeyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MetadataImportId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastOffsetVersion", wireType)
+			}
+			m.LastOffsetVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastOffsetVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -48,3 +48,4 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [0721-refused-source-in-known-23](0721-refused-source-in-known-23.md) | No bug: `approve` refused the source of `known-23` |
 | [0723-later-approvers-refute-no-lock](0723-later-approvers-refute-no-lock.md) | Open: f+1 later approvers cannot refute a locked revocation |
 | [0810-a-restore-fails-closed](0810-a-restore-fails-closed.md) | A restore fails closed |
+| [1060-writes-after-an-import](1060-writes-after-an-import.md) | A write that follows an import after a restore gets its native number |

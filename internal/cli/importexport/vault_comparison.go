@@ -15,7 +15,7 @@ func (k *keyImport) getVaultVersion(version client.VersionInfo) (number uint64, 
 	if version.ImportID > k.baseImportID && version.ImportID-k.baseImportID <= maxVaultVersion {
 		return version.ImportID - k.baseImportID, true
 	}
-	return version.Version - k.existing.BaseVersion, false
+	return k.existing.GetVaultVersion(version.Version), false
 }
 
 // compareVersions returns the operations that repeat Vault's later changes of the existing versions. It fails

@@ -46,7 +46,7 @@ func (c *call) resolveExpectedVersion(version uint64) (uint64, error) {
 		return 0, errCASMismatch
 	case err != nil:
 		return 0, err
-	case metadata.CurrentVersion != metadata.BaseVersion+version:
+	case metadata.GetVaultVersion(metadata.CurrentVersion) != version:
 		return absentVersion, nil // The replicas still check write access first.
 	default:
 		return metadata.CurrentVersion, nil
@@ -62,7 +62,7 @@ func (c *call) resolveVersions(versions []int64) (nativeVersions []uint64, condi
 	}
 	var lastVersion int64
 	for _, info := range metadata.Versions {
-		lastVersion = int64(info.Version - metadata.BaseVersion)
+		lastVersion = int64(metadata.GetVaultVersion(info.Version))
 		if slices.Contains(versions, lastVersion) {
 			nativeVersions = append(nativeVersions, info.Version)
 		}

@@ -51,6 +51,9 @@ func (c *call) readSecret(version int64) (secret client.Secret, hasValue bool, e
 	for baseVersion := uint64(0); version > 0 && secret.BaseVersion != baseVersion; {
 		baseVersion = secret.BaseVersion
 		secret, err = c.session.GetVersion(c.ctx, c.key, baseVersion+uint64(version))
+		if secret.Version != 0 && secret.BaseVersion == 0 { // Callers know that version by its native number.
+			return client.Secret{}, false, convertNotFound(client.ErrNotFound)
+		}
 	}
 	c.token.workload.budget.recordValueSize(len(secret.Value))
 	if errors.Is(err, client.ErrNotFound) && secret.Version != 0 {

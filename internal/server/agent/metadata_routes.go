@@ -15,14 +15,11 @@ func readMetadata(c *call) error {
 	}
 	versions := make(map[string]versionState, len(metadata.Versions))
 	for _, info := range metadata.Versions {
-		versions[strconv.FormatUint(info.Version-metadata.BaseVersion, 10)] = buildVersionState(info)
+		versions[strconv.FormatUint(metadata.GetVaultVersion(info.Version), 10)] = buildVersionState(info)
 	}
-	var currentVersion, oldestVersion uint64
-	if metadata.CurrentVersion > 0 {
-		currentVersion = metadata.CurrentVersion - metadata.BaseVersion
-	}
-	if metadata.OldestVersion > metadata.BaseVersion+1 { // Vault reports 0 for a new key's version 1.
-		oldestVersion = metadata.OldestVersion - metadata.BaseVersion
+	currentVersion, oldestVersion := metadata.GetVaultVersion(metadata.CurrentVersion), metadata.GetVaultVersion(metadata.OldestVersion)
+	if oldestVersion == 1 { // Vault reports 0 for a new key's version 1.
+		oldestVersion = 0
 	}
 	return c.sendData(map[string]any{
 		"cas_required": metadata.CASRequired, "max_versions": metadata.MaxVersions, "delete_version_after": metadata.DeleteVersionAfter.String(),

@@ -184,6 +184,7 @@ func TestRestoreAfterFiveDisksAreDestroyed(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrNotFound)
 	d.requireRefusal("cursor", 0, "kv", "watch", versionedKey, "--from", fmt.Sprintf("%d.0", info.Sequence+1))
 	d.requireVersionsAboveFloor(session, lost[0].Key, first.NumberFloor)
+	d.requireOnlyImportedVersionsAreLow(session, first.NumberFloor)
 	followers.requireChangeAndStop("after")
 	require.Contains(t, d.RequireCommand(0, "audit"), versionedKey)
 
