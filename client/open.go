@@ -49,7 +49,9 @@ func OpenContext(ctx context.Context, configPath string) (*Session, error) {
 
 func (c *Client) openConfiguredSession(ctx context.Context, file *config.Client) (*Session, error) {
 	if file.JWTFile != "" {
-		session, err := c.LogIn(ctx, LoginConfig{Company: file.Company, IssuerAddress: file.IssuerAddress.String(), GetJWT: NewJWTFileReader(file.JWTFile)})
+		session, err := c.LogIn(ctx, LoginConfig{
+			Company: file.Company, IssuerAddress: file.IssuerAddress.String(), GetJWT: NewJWTFileReader(file.JWTFile), Role: file.JWTRole,
+		})
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", file.JWTFile, err)
 		}

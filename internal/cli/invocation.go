@@ -88,6 +88,15 @@ func (i *invocation) runSessionInContext(ctx context.Context, action sessionActi
 	ctx, cancel := context.WithTimeout(ctx, i.timeout)
 	defer cancel()
 	session, err := client.OpenContext(ctx, i.configPath)
+	if err != nil {
+		return cmp.Or(checkLoggedIn(i.configPath), describeOpenError(err))
+	}
+	defer session.Close()
+	return action(ctx, session, i)
+}
+
+// describeOpenError adds the next step to the error of a login or of client.OpenContext.
+func describeOpenError(err error) error {
 	switch {
 	case errors.Is(err, client.ErrHistoryChanged), errors.Is(err, client.ErrNoQuorum):
 		return err
@@ -97,11 +106,9 @@ func (i *invocation) runSessionInContext(ctx context.Context, action sessionActi
 		return addHint(err, "Obtain a new credential: see `heptad workload enroll --help`.")
 	case errors.Is(err, issuerapi.ErrUnavailable):
 		return addHint(err, "Check that your company's issuer is running, and that it reaches the cluster and the JWT's provider.")
-	case err != nil:
+	default:
 		return newConfigError(err)
 	}
-	defer session.Close()
-	return action(ctx, session, i)
 }
 
 func newConfigError(err error) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 )
 
 const spiffePrefix = "spiffe://"
@@ -50,7 +51,7 @@ func expandIdentity(session *client.Session, identity string) (string, error) {
 	if err != nil {
 		return "", newUsageError("identity %q: %w", identity, err)
 	}
-	return spiffePrefix + trustDomain + "/" + path, nil
+	return spiffePrefix + trustDomain + "/" + pki.EscapeName(path), nil
 }
 
 func newCreateNamespaceCommand() *cobra.Command {

@@ -32,6 +32,8 @@ type Client struct {
 	CredentialFile string `toml:"credential_file,omitempty"`
 	// JWTFile, in place of CredentialFile, holds a platform's JWT. It is read at each login.
 	JWTFile string `toml:"jwt_file,omitempty"`
+	// JWTRole, if set, selects the jwt_login rules with that role, for JWTFile and for OIDC.
+	JWTRole string `toml:"jwt_role,omitempty"`
 	// Company is the one whose issuer may see that JWT, by default the company of TrustFile.
 	Company       string      `toml:"company,omitempty"`
 	IssuerAddress AddressList `toml:"issuer_address"`
@@ -39,6 +41,8 @@ type Client struct {
 	GatewayAddress AddressList `toml:"gateway_address,omitempty"`
 	// DialAddresses overrides the client addresses of the member list, by company name.
 	DialAddresses map[string]string `toml:"dial_addresses,omitempty"`
+	// OIDC, if set, lets `heptad login` write CredentialFile.
+	OIDC *OIDC `toml:"oidc,omitempty"`
 }
 
 // LoadClient reads a client's configuration file.
@@ -46,6 +50,10 @@ func LoadClient(path string) (*Client, error) { return loadDocument(path, &Clien
 
 func (c *Client) validate(fields *validator) {
 	fields.resolvePath("trust_file", &c.TrustFile)
+	if c.OIDC != nil {
+		c.OIDC.validate(fields)
+		fields.requireCondition("jwt_file", c.JWTFile == "", "cannot be set together with the table oidc")
+	}
 	if c.JWTFile == "" {
 		fields.resolvePath("credential_file", &c.CredentialFile)
 	} else {

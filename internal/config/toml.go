@@ -133,6 +133,12 @@ func (v *validator) resolvePath(field string, path *string) {
 	}
 }
 
+func (v *validator) resolveOptionalPath(path *string) {
+	if *path != "" {
+		v.resolvePath("", path)
+	}
+}
+
 func (v *validator) requireAddress(field, address string) {
 	if v.requireText(field, address) {
 		if err := CheckAddress(address); err != nil {

@@ -21,8 +21,12 @@ var ErrNotRenewable = errors.New("the certificate cannot be renewed")
 
 // IssueLogin is Issue for a workload that has shown a JWT. The certificate fails CheckRenewable, so
 // the workload's access ends soon after its platform stops giving it JWTs.
-func (a *Authority) IssueLogin(name string, publicKey []byte, validity Validity) (*wire.CertificateChain, error) {
-	return a.issueLeaf(RoleWorkload, name, publicKey, validity, pkix.Name{OrganizationalUnit: []string{loginUnitName}})
+func (a *Authority) IssueLogin(name string, publicKey []byte, validity Validity, groups ...string) (*wire.CertificateChain, error) {
+	if err := CheckGroups(groups); err != nil {
+		return nil, err
+	}
+	subject := pkix.Name{Organization: groups, OrganizationalUnit: []string{loginUnitName}}
+	return a.issueLeaf(RoleWorkload, name, publicKey, validity, subject)
 }
 
 // CheckRenewable returns nil for a leaf from an issuer's Issue, and for an operator directly under the

@@ -122,6 +122,7 @@ func (c *Chain) parseLeaf() error {
 	}
 	c.identity.Fingerprints = append(c.identity.Fingerprints, c.listInheritedFingerprints()...)
 	c.identity.FirstIssuedUnix = c.parseFirstIssuance()
+	c.identity.Groups = c.parseGroups()
 	c.identity.Interim = c.parseInterimClaim()
 	c.identity.EpochClaim = c.parseEpochClaim()
 	return nil

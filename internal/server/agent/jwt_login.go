@@ -76,6 +76,7 @@ func newLoginSet(tokens *tokenStore) *loginSet {
 func (a *Agent) buildLoginConfig(clientConfig *config.Client, getJWT func() (string, error)) client.LoginConfig {
 	return client.LoginConfig{
 		Company: clientConfig.Company, IssuerAddress: clientConfig.IssuerAddress.String(), SettleTimeout: a.config.SettleTimeout, GetJWT: getJWT,
+		Role: clientConfig.JWTRole,
 	}
 }
 

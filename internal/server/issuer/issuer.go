@@ -35,6 +35,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/server/jwtlogin"
 	"github.com/rivenmoor/heptad/internal/server/monitoring"
+	"github.com/rivenmoor/heptad/internal/server/reload"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -78,7 +79,7 @@ type service struct {
 	journal *Journal
 	// firstKeyDigests holds what this process first sent to the cluster for each token. No copy of the disk has it.
 	firstKeyDigests *lru.Cache[tokenID, wire.Digest]
-	logins          *jwtlogin.Verifier
+	logins          atomic.Pointer[jwtlogin.Verifier]
 	// recentLogins is keyed by the digest of the encoded chain.
 	recentLogins *lru.Cache[wire.Digest, *membership.Identity]
 	// registeredIDs also holds those in queuedRegistrations.
@@ -107,6 +108,7 @@ func Run(ctx context.Context, settings *config.Issuer, logger *slog.Logger) (err
 	if err != nil {
 		return err
 	}
+	reload.SetHandler(ctx, s.reloadLoginRules)
 	credential, err := s.renewOwnCertificate(time.Now())
 	if err != nil {
 		return fmt.Errorf("%w: authority_file: %w", config.ErrInvalid, err)
@@ -210,9 +212,11 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 	if s.registeredIDs, err = lru.New[string, struct{}](maxRegisteredIDCount); err != nil {
 		return nil, err
 	}
-	if s.logins, err = jwtlogin.NewVerifier(settings.JWTLogins, logger); err != nil {
+	verifier, err := jwtlogin.NewVerifier(settings.JWTLogins, logger)
+	if err != nil {
 		return nil, err
 	}
+	s.logins.Store(verifier)
 	enrollment, err := config.LoadFile(settings.EnrollmentCertificateFile, func(content []byte) (*membership.Identity, error) {
 		chain, err := pki.DecodeChain(content)
 		if err != nil {

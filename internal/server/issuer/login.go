@@ -38,15 +38,15 @@ func (c *call) logInWorkload(ctx context.Context, message *wire.LoginCall) ([]*w
 	if err := c.checkPossession(message.GetRequest()); err != nil {
 		return nil, err
 	}
-	login, err := c.logins.VerifyToken(ctx, string(message.Jwt), string(message.Role))
-	if errors.Is(err, jwtlogin.ErrKeysUnavailable) {
+	login, err := c.logins.Load().VerifyToken(ctx, string(message.Jwt), string(message.Role))
+	if errors.Is(err, jwtlogin.ErrKeysUnavailable) || errors.Is(err, jwtlogin.ErrReviewUnavailable) {
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrUnavailable, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrDenied, err)
 	}
 	validity := pki.NewValidity(c.now, c.settings.GetLoginCertificateLifetime(login.Rule), c.clockSkew)
-	chain, err := c.authority.IssueLogin(login.WorkloadName, message.Request.PublicKey, validity)
+	chain, err := c.authority.IssueLogin(login.WorkloadName, message.Request.PublicKey, validity, login.Groups...)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)
 	}
@@ -62,6 +62,7 @@ func (c *call) logInWorkload(ctx context.Context, message *wire.LoginCall) ([]*w
 	c.recentLogins.Add(sha256.Sum256(wire.Encode(chain)), identity)
 	c.queueRegistration(identity.ID)
 	c.isAuthenticated = true
-	c.logger.Info("workload logged in", "workload", login.WorkloadName, "jwt_issuer", login.Rule.Issuer, "jwt_subject", login.Subject)
+	c.logger.Info("workload logged in", "workload", login.WorkloadName, "groups", login.Groups,
+		"jwt_issuer", login.Rule.Issuer, "jwt_subject", login.Subject)
 	return []*wire.IssuerResult{{Kind: &wire.IssuerResult_Chain{Chain: chain}}}, nil
 }

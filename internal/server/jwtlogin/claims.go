@@ -3,9 +3,13 @@ package jwtlogin
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 )
 
 var pointerUnescaper = strings.NewReplacer("~1", "/", "~0", "~")
@@ -35,31 +39,56 @@ func (c claimSet) findClaim(name string) any {
 	return value
 }
 
-// checkClaim requires the type and value of expected. Its error does not reveal expected.
-func (c claimSet) checkClaim(name string, expected any) error {
-	if integer, isInteger := expected.(int64); isInteger {
-		expected = json.Number(strconv.FormatInt(integer, 10))
+// listElements returns the elements of an array, or else value alone.
+func listElements(value any) []any {
+	if elements, isArray := value.([]any); isArray {
+		return elements
 	}
-	switch value := c.findClaim(name); value {
-	case expected:
-		return nil
-	case nil:
-		return fmt.Errorf("the JWT lacks the bound claim %q", name)
-	default:
-		encoded, _ := json.Marshal(value) // It was decoded from JSON.
-		return fmt.Errorf("the bound claim %q is %.200s, which differs from bound_claims in value or type", name, encoded)
-	}
+	return []any{value}
 }
 
-// getClaimText returns a claim that is a number or a non-empty string.
-func (c claimSet) getClaimText(name string) (string, error) {
-	switch value := c.findClaim(name).(type) {
-	case json.Number:
-		return value.String(), nil
-	case string:
-		if value != "" {
-			return value, nil
+// checkClaim requires that an element of the claim has the type and value of an element of expected. Its error does
+// not reveal expected.
+func (c claimSet) checkClaim(name string, expected any) error {
+	value := c.findClaim(name)
+	if value == nil {
+		return fmt.Errorf("the JWT lacks the bound claim %q", name)
+	}
+	for _, alternative := range listElements(expected) {
+		if integer, isInteger := alternative.(int64); isInteger {
+			alternative = json.Number(strconv.FormatInt(integer, 10))
+		}
+		if slices.Contains(listElements(value), alternative) {
+			return c.checkEmailVerified(name)
 		}
 	}
-	return "", fmt.Errorf("the workload name needs the claim %q as a number or a non-empty string", name)
+	encoded, _ := json.Marshal(value) // It was decoded from JSON.
+	return fmt.Errorf("the bound claim %q is %.200s, which differs from bound_claims in value or type", name, encoded)
+}
+
+// checkEmailVerified refuses the claim email if the provider reports that it has not verified the address: its
+// holder may have entered another person's. As in Kubernetes, an absent email_verified is accepted.
+func (c claimSet) checkEmailVerified(claimName string) error {
+	verification, isPresent := c["email_verified"]
+	if strings.TrimPrefix(claimName, "/") == "email" && isPresent && verification != true && verification != "true" {
+		return errors.New("the rule uses the claim email, but the JWT's email_verified is not true")
+	}
+	return nil
+}
+
+// escapeValue returns value, which is from the claim claimName, as part of a name. It requires a number or a non-empty
+// string. Different texts have different results.
+func (c claimSet) escapeValue(claimName string, value any) (string, error) {
+	text, _ := value.(string)
+	if number, isNumber := value.(json.Number); isNumber {
+		text = number.String()
+	}
+	if text == "" {
+		return "", fmt.Errorf("the workload name needs the claim %q as a number or a non-empty string", claimName)
+	}
+	escaped := pki.EscapeName(text)
+	if pki.UnescapeName(escaped) != text {
+		return "", fmt.Errorf("the claim %q is %.200q, which contains a reserved escape sequence", claimName, text)
+	}
+	return escaped, c.checkEmailVerified(claimName)
 }

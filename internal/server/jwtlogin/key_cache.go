@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/network/providerhttp"
 )
 
 const (
@@ -73,12 +74,11 @@ type keyState struct {
 func newKeyCache(settings *config.JWTLogin, logger *slog.Logger) (*keyCache, error) {
 	logger = logger.With("jwt_issuer", settings.Issuer)
 	if settings.JWKSFile == "" {
-		if err := checkProviderURL(settings.Issuer); err != nil {
+		if err := providerhttp.CheckURL(settings.Issuer); err != nil {
 			return nil, fmt.Errorf("issuer: without jwks_file: %w", err)
 		}
-		transport := newProviderTransport()
 		return newKeyCacheWith(discoveryPolicy, logger, func(ctx context.Context) ([]jose.JSONWebKey, error) {
-			return discoverKeys(ctx, transport, settings.Issuer)
+			return discoverKeys(ctx, settings.Issuer, settings.CAFile)
 		}), nil
 	}
 	loadKeys := func(context.Context) ([]jose.JSONWebKey, error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/rivenmoor/heptad/internal/network/providerhttp"
 	"github.com/rivenmoor/heptad/internal/server/jwtlogin/jwtlogintest"
 )
 
@@ -62,10 +63,10 @@ func TestKeyCacheBoundsLoadsAndKeyAge(t *testing.T) {
 
 func TestDiscoveryRefusesOversizedDocument(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		fmt.Fprintf(writer, `{"issuer": "http://%s"%s}`, request.Host, strings.Repeat(" ", maxDocumentBytes))
+		fmt.Fprintf(writer, `{"issuer": "http://%s"%s}`, request.Host, strings.Repeat(" ", providerhttp.MaxResponseBytes))
 	}))
 	defer server.Close()
-	_, err := discoverKeys(t.Context(), newProviderTransport(), server.URL)
+	_, err := discoverKeys(t.Context(), server.URL, "")
 	require.ErrorContains(t, err, "too large")
 }
 

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/netip"
-	"net/url"
 	"reflect"
 	"slices"
 
@@ -17,10 +15,10 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/network/providerhttp"
 )
 
 const (
-	maxDocumentBytes = 1 << 20
 	// These bound the work for a token that names no key.
 	maxKeyCount   = 128
 	maxRSAKeyBits = 8192
@@ -28,45 +26,13 @@ const (
 	minRSAKeyBits = 2048
 )
 
-// checkProviderURL refuses plain HTTP beyond loopback, where the network could substitute its own keys.
-func checkProviderURL(text string) error {
-	parsed, err := url.Parse(text)
+// discoverKeys repeats the discovery on new connections at each load, so it follows a change of jwks_uri or caFile too.
+func discoverKeys(ctx context.Context, issuerURL, caFile string) ([]jose.JSONWebKey, error) {
+	httpClient, err := providerhttp.NewClient(caFile)
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("ca_file: %s", err.Error())
 	}
-	address, _ := netip.ParseAddr(parsed.Hostname())
-	isLoopback := address.IsLoopback() || parsed.Hostname() == "localhost"
-	if parsed.Host == "" || parsed.Scheme != "https" && (parsed.Scheme != "http" || !isLoopback) {
-		return fmt.Errorf("got %q, expected an https URL, or an http URL on loopback", text)
-	}
-	return nil
-}
-
-// providerTransport applies checkProviderURL and maxDocumentBytes to every request, redirects included.
-type providerTransport struct{ *http.Transport }
-
-// newProviderTransport returns a transport that reuses no connection. A timeout resets only an HTTP/2 stream, so a
-// half-open connection would fail every later load, and a removed key would stay valid as in an outage.
-func newProviderTransport() providerTransport {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.DisableKeepAlives = true
-	return providerTransport{transport}
-}
-
-func (t providerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if err := checkProviderURL(request.URL.String()); err != nil {
-		return nil, err
-	}
-	response, err := t.Transport.RoundTrip(request)
-	if err == nil {
-		response.Body = http.MaxBytesReader(nil, response.Body, maxDocumentBytes)
-	}
-	return response, err
-}
-
-// discoverKeys repeats the discovery at each load, so it follows a change of jwks_uri too.
-func discoverKeys(ctx context.Context, transport providerTransport, issuerURL string) ([]jose.JSONWebKey, error) {
-	httpClient := &http.Client{Transport: transport}
+	defer httpClient.CloseIdleConnections()
 	var metadata struct {
 		KeySetURL string `json:"jwks_uri"`
 	}

@@ -33,11 +33,10 @@ func TestLoadAfterUnansweredOneUsesNewConnection(t *testing.T) {
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	defer server.Close()
-	transport := newProviderTransport()
-	transport.TLSClientConfig = server.Client().Transport.(*http.Transport).TLSClientConfig
-	_, err := discoverKeys(firstContext, transport, server.URL)
+	caFile := jwtlogintest.SaveCAFile(t, server)
+	_, err := discoverKeys(firstContext, server.URL, caFile)
 	require.Error(t, err)
-	_, err = discoverKeys(t.Context(), transport, server.URL)
+	_, err = discoverKeys(t.Context(), server.URL, caFile)
 	require.NoError(t, err)
 }
 

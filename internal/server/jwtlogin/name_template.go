@@ -45,7 +45,7 @@ func parseNameTemplate(text string) (*nameTemplate, error) {
 func (t *nameTemplate) buildName(claims claimSet) (string, error) {
 	name := t.literals[0]
 	for index, claimName := range t.claimNames {
-		value, err := claims.getClaimText(claimName)
+		value, err := claims.escapeValue(claimName, claims.findClaim(claimName))
 		if err != nil {
 			return "", err
 		}

@@ -1,5 +1,5 @@
 // Package jwtlogin verifies a platform's JWT against an issuer's jwt_login rules, and derives a
-// workload name from its claims.
+// workload name and groups from its claims.
 package jwtlogin
 
 import (
@@ -18,13 +18,14 @@ import (
 	"github.com/go-jose/go-jose/v4/jwt"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/network/providerhttp"
 )
 
 // notBeforeLeeway is that of package oidc.
 const notBeforeLeeway = 5 * time.Minute
 
-// ErrKeysUnavailable reports that a provider's keys could not be loaded. Any other error of
-// VerifyToken is a refusal.
+// ErrKeysUnavailable reports that a provider's keys could not be loaded. Any error of VerifyToken
+// besides it and ErrReviewUnavailable is a refusal.
 var ErrKeysUnavailable = errors.New("the JWT provider's keys are unavailable")
 
 // signatureAlgorithms has no HMAC, with which a public key could be used as the secret, and not "none".
@@ -36,8 +37,12 @@ var signatureAlgorithms = []jose.SignatureAlgorithm{
 type Login struct {
 	Rule         *config.JWTLogin
 	WorkloadName string
+	// Groups is sorted.
+	Groups []string
 	// Subject is the claim sub.
 	Subject string
+
+	claims claimSet
 }
 
 // Verifier holds an issuer's rules. It is safe for concurrent use.
@@ -46,27 +51,55 @@ type Verifier struct{ rules []*rule }
 type rule struct {
 	settings *config.JWTLogin
 	// label is how errors name the rule.
-	label    string
-	template *nameTemplate
-	keys     *keyCache
+	label          string
+	template       *nameTemplate
+	keys           *keyCache
+	groupTemplates []groupTemplate
+	// reviewer is nil unless the rule has token_review.
+	reviewer *tokenReviewer
 }
 
 // NewVerifier checks the rules and their jwks_file. It contacts no provider, so an issuer starts while
 // one is down. Its errors match config.ErrInvalid.
 func NewVerifier(settings []config.JWTLogin, logger *slog.Logger) (*Verifier, error) {
-	v := &Verifier{}
+	return (&Verifier{}).WithRules(settings, logger)
+}
+
+// WithRules is NewVerifier, except that the result shares the keys that v has cached. So a reload during
+// a provider's outage fails no login. v is not changed.
+func (v *Verifier) WithRules(settings []config.JWTLogin, logger *slog.Logger) (*Verifier, error) {
+	next := &Verifier{}
 	for index := range settings {
 		added := &rule{settings: &settings[index], label: fmt.Sprintf("jwt_login[%d]", index)}
-		if err := v.addRule(added, logger); err != nil {
+		// A new cache checks its jwks_file, so that an unusable one refuses the reload.
+		if previous := slices.IndexFunc(v.rules, added.hasSameProvider); previous >= 0 && added.settings.JWKSFile == "" {
+			added.keys = v.rules[previous].keys
+		}
+		if err := next.addRule(added, logger); err != nil {
 			return nil, config.NewFieldError(added.label, err)
 		}
 	}
-	return v, nil
+	return next, nil
 }
 
 func (v *Verifier) addRule(added *rule, logger *slog.Logger) (err error) {
 	if added.template, err = parseNameTemplate(added.settings.Workload); err != nil {
 		return fmt.Errorf("workload: %w", err)
+	}
+	for _, text := range added.settings.Groups {
+		template, err := parseGroupTemplate(text)
+		if err != nil {
+			return fmt.Errorf("groups: %w", err)
+		}
+		added.groupTemplates = append(added.groupTemplates, template)
+	}
+	if _, err := providerhttp.NewClient(added.settings.CAFile); err != nil {
+		return fmt.Errorf("ca_file: %w", err)
+	}
+	if added.settings.TokenReview != nil {
+		if added.reviewer, err = newTokenReviewer(added.settings.TokenReview); err != nil {
+			return fmt.Errorf("token_review.%w", err)
+		}
 	}
 	for _, earlier := range v.rules {
 		if added.hasSameProvider(earlier) {
@@ -107,7 +140,8 @@ func (r *rule) canShareNames(other *rule) bool {
 
 // hasSameProvider also compares the source of the keys: Kubernetes clusters share one default issuer.
 func (r *rule) hasSameProvider(other *rule) bool {
-	return r.settings.Issuer == other.settings.Issuer && r.settings.JWKSFile == other.settings.JWKSFile
+	return r.settings.Issuer == other.settings.Issuer && r.settings.JWKSFile == other.settings.JWKSFile &&
+		r.settings.CAFile == other.settings.CAFile
 }
 
 // signatureVerdict is a result of keyCache.verifySignature.
@@ -153,6 +187,10 @@ func (v *Verifier) VerifyToken(ctx context.Context, token, role string) (Login, 
 		}
 		login, err := v.applyRule(rule, verdict, &unverified)
 		if err == nil {
+			// The rule has matched. No later one may accept a token that fails from here on.
+			if err := rule.completeLogin(ctx, token, &login); err != nil {
+				return Login{}, fmt.Errorf("%s: %w", rule.label, err)
+			}
 			return login, nil
 		}
 		// A later rule must not name the workload just because this one cannot be evaluated now. But another
@@ -207,5 +245,13 @@ func (v *Verifier) applyRule(applied *rule, verdict signatureVerdict, registered
 			return Login{}, fmt.Errorf("the workload name %q belongs to %s", name, other.label)
 		}
 	}
-	return Login{Rule: applied.settings, WorkloadName: name, Subject: registered.Subject}, nil
+	return Login{Rule: applied.settings, WorkloadName: name, Subject: registered.Subject, claims: claims}, nil
+}
+
+// completeLogin adds the groups to a login that matches the rule, and has token reviewed.
+func (r *rule) completeLogin(ctx context.Context, token string, login *Login) (err error) {
+	if login.Groups, err = r.buildGroups(login.claims); err != nil || r.reviewer == nil {
+		return err
+	}
+	return r.reviewer.reviewToken(ctx, token, r.settings.Audience)
 }

@@ -75,7 +75,7 @@ func TestInvalidTokensAreRefusedWithTheirCause(t *testing.T) {
 		"no expiry":        {provider.SignToken(buildClaims("exp", nil)), "lacks the claim exp"},
 		"not yet valid":    {provider.SignToken(buildClaims("nbf", time.Now().Add(time.Hour).Unix())), "not valid before"},
 		"bound value":      {provider.SignToken(buildClaims("owner", "Acme")), `bound claim "owner" is "Acme"`},
-		"bound array":      {provider.SignToken(buildClaims("owner", []string{"acme"})), `bound claim "owner"`},
+		"bound array":      {provider.SignToken(buildClaims("owner", []any{"other", []string{"acme"}})), `bound claim "owner"`},
 		"bound type":       {provider.SignToken(buildClaims("is_protected", "true")), `bound claim "is_protected"`},
 		"bound large ID":   {provider.SignToken(buildClaims("run", claimMap{"id": 1 << 53})), `bound claim "/run/id"`},
 		"bound but absent": {provider.SignToken(buildClaims("run", "id")), `lacks the bound claim "/run/id"`},

@@ -28,21 +28,38 @@ type Provider struct {
 	URL string
 	// KeyRequestCount counts the requests for the JWK Set.
 	KeyRequestCount atomic.Int64
+	// TokenRequestCount counts the requests to the token endpoint, which requires ClientSecret.
+	TokenRequestCount atomic.Int64
+	ClientSecret      string
+	// CAFile is empty unless the provider is from NewTLSProvider.
+	CAFile string
 
-	t   testing.TB
-	key atomic.Pointer[jose.JSONWebKey]
+	t             testing.TB
+	authorization *authorizationServer
+	key           atomic.Pointer[jose.JSONWebKey]
 }
 
 // NewProvider starts a provider.
-func NewProvider(t testing.TB) *Provider {
+func NewProvider(t testing.TB) *Provider { return startProvider(t, httptest.NewServer) }
+
+// NewTLSProvider starts a provider that serves HTTPS under a private CA.
+func NewTLSProvider(t testing.TB) *Provider { return startProvider(t, httptest.NewTLSServer) }
+
+func startProvider(t testing.TB, startServer func(http.Handler) *httptest.Server) *Provider {
 	p := &Provider{t: t}
 	p.RotateKey()
 	mux := http.NewServeMux()
-	server := httptest.NewServer(mux)
+	server := startServer(mux)
 	t.Cleanup(server.Close)
-	p.URL = server.URL
+	p.URL, p.authorization = server.URL, newAuthorizationServer(p, mux)
+	if server.TLS != nil {
+		p.CAFile = SaveCAFile(t, server)
+	}
 	mux.HandleFunc("GET /.well-known/openid-configuration", func(writer http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(writer).Encode(map[string]string{"issuer": p.URL, "jwks_uri": p.URL + "/keys"})
+		writeJSON(writer, http.StatusOK, map[string]any{
+			"issuer": p.URL, "jwks_uri": p.URL + "/keys", "authorization_endpoint": p.URL + "/authorize",
+			"token_endpoint": p.URL + "/token", "device_authorization_endpoint": p.URL + "/device",
+		})
 	})
 	mux.HandleFunc("GET /keys", func(writer http.ResponseWriter, _ *http.Request) {
 		p.KeyRequestCount.Add(1)
@@ -67,7 +84,7 @@ func (p *Provider) EncodeKeySet() []byte {
 
 // BuildRule returns a rule that accepts the provider's tokens, and finds its keys by discovery.
 func (p *Provider) BuildRule(workload string) config.JWTLogin {
-	return config.JWTLogin{Issuer: p.URL, Audience: Audience, Workload: workload, AllowsAnySubject: true}
+	return config.JWTLogin{Issuer: p.URL, Audience: Audience, Workload: workload, AllowsAnySubject: true, CAFile: p.CAFile}
 }
 
 // SignToken returns a JWT that is valid for an hour, unless claims override iss, aud or exp.

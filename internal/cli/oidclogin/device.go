@@ -1,0 +1,51 @@
+package oidclogin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
+
+	"github.com/rivenmoor/heptad/internal/network/providerhttp"
+)
+
+const maxPollIntervalSeconds = 60
+
+// RunDeviceFlow returns an ID token once the person has entered the code that showCode receives.
+func (f *Flow) RunDeviceFlow(ctx context.Context, showCode func(verificationURL, userCode string)) (string, error) {
+	if f.oauth.Endpoint.DeviceAuthURL == "" {
+		return "", errors.New("the OIDC provider has no device_authorization_endpoint")
+	}
+	ctx = oidc.ClientContext(ctx, f.httpClient)
+	authorization, err := f.requestDeviceCode(ctx)
+	if err != nil {
+		return "", describeRequestError("request a device code", err)
+	}
+	verificationURL := cmp.Or(authorization.VerificationURIComplete, authorization.VerificationURI)
+	if err := providerhttp.CheckURL(verificationURL); err != nil {
+		return "", fmt.Errorf("the OIDC provider's verification_uri: %w", err)
+	}
+	showCode(verificationURL, authorization.UserCode)
+	authorization.Interval = min(max(authorization.Interval, 0), maxPollIntervalSeconds) // The library panics below 0.
+	response, err := f.oauth.DeviceAccessToken(ctx, authorization)
+	if err != nil {
+		return "", describeRequestError("wait for the device code's approval", err)
+	}
+	return f.verifyIDToken(ctx, response, "")
+}
+
+func (f *Flow) requestDeviceCode(ctx context.Context) (authorization *oauth2.DeviceAuthResponse, err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // oauth2 v0.37.0 dereferences nil if the response is JSON's null.
+			err = fmt.Errorf("the response is malformed: %v", cause)
+		}
+	}()
+	var options []oauth2.AuthCodeOption
+	if f.oauth.ClientSecret != "" { // The library omits it from this request.
+		options = append(options, oauth2.SetAuthURLParam("client_secret", f.oauth.ClientSecret))
+	}
+	return f.oauth.DeviceAuth(ctx, options...)
+}
