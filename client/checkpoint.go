@@ -14,7 +14,7 @@ const checkpointRetryInterval = 500 * time.Millisecond
 
 // Checkpoint is a state that a quorum has certified, and that the replica of the session's company
 // holds until a minute after the last read, or until the company requests another. `heptad backup
-// create` verifies its parts and writes them to a file; docs/operations/backup.md gives their formats.
+// create` verifies its parts and writes them to a file; docs/internals/backup-format.md gives their formats.
 type Checkpoint struct {
 	Sequence uint64
 	// Certificate holds the quorum's signatures.

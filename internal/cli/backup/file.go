@@ -1,5 +1,5 @@
 // Package backup writes and verifies backup files, and restores a cluster from one (C5).
-// docs/operations/backup.md describes the procedure and the formats.
+// docs/operations/restore.md describes the procedure, and docs/internals/backup-format.md the formats.
 package backup
 
 import (

@@ -22,6 +22,8 @@ const (
 	companyCount   = 7
 )
 
+var shellBlockPattern = regexp.MustCompile("(?s)```sh\n(.*?)\n```")
+
 func TestMain(m *testing.M) { endtoend.RunTests(m) }
 
 func readRepositoryFile(t *testing.T, name string) string {
@@ -47,15 +49,15 @@ type runbook struct {
 	companies []*company
 }
 
-func newRunbook(t *testing.T) *runbook {
+func newRunbook(t *testing.T, pageNames ...string) *runbook {
 	book := &runbook{t: t, blocks: map[string][]string{}}
 	var pages strings.Builder
-	for _, name := range []string{"setup", "gateways", "monitoring", "upgrades", "incidents", "restore"} {
+	for _, name := range pageNames {
 		pages.WriteString(readRepositoryFile(t, "docs/operations/"+name+".md"))
 	}
 	for _, section := range regexp.MustCompile(`(?m)^##? `).Split(pages.String(), -1) {
 		heading, _, _ := strings.Cut(section, "\n")
-		for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)\n```").FindAllStringSubmatch(section, -1) {
+		for _, match := range shellBlockPattern.FindAllStringSubmatch(section, -1) {
 			book.blocks[heading] = append(book.blocks[heading], match[1])
 		}
 	}
@@ -194,7 +196,10 @@ func (b *runbook) waitUntilHealthy() client.ClusterStatus {
 	b.t.Helper()
 	return b.waitForStatus(func(status client.ClusterStatus) error {
 		for _, member := range status.Members {
-			if err := member.CheckHealthy(); err != nil || !member.IsIssuerReachable || len(member.ConnectedPeers) < companyCount-1 {
+			if member.Standing == client.StandingRemoved {
+				continue
+			}
+			if err := member.CheckHealthy(); err != nil || !member.IsIssuerReachable || len(member.ConnectedPeers) < len(b.companies)-1 {
 				return fmt.Errorf("%s: error=%v is_issuer_reachable=%t connected_peers=%v", member.Company, err, member.IsIssuerReachable, member.ConnectedPeers)
 			}
 		}

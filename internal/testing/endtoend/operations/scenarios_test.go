@@ -18,7 +18,7 @@ import (
 
 // TestRunbook shares one cluster among its steps, and each depends on the previous one's success.
 func TestRunbook(t *testing.T) {
-	book := newRunbook(t)
+	book := newRunbook(t, "setup", "gateways", "monitoring", "upgrades", "incidents", "backup", "restore")
 	for _, step := range []struct {
 		name string
 		run  func(*testing.T, *runbook)
@@ -165,9 +165,9 @@ func runLostIssuer(t *testing.T, book *runbook) {
 func runRestore(t *testing.T, book *runbook) {
 	const heading = "Restore"
 	planner, approvers := book.companies[0], book.companies[1:6]
-	planner.runBlock(book.blocks[heading][0])
+	planner.runBlock(book.blocks["Backups"][0])
 	planner.requireCommand(`heptad kv put "$COMPANY/default/after-first-backup" saved`)
-	book.runNextBlock(heading, planner)
+	book.runNextBlock("Backups", planner)
 	planner.requireCommand(`heptad kv put "$COMPANY/default/after-last-backup" saved`)
 	book.waitUntilHealthy()
 	planner.requireCommand(`mkdir approvals; echo "of an earlier restore" > approvals/org7.approval`)
@@ -193,8 +193,10 @@ func runRestore(t *testing.T, book *runbook) {
 	for _, c := range approvers {
 		book.sendFile(c, "approvals/"+c.name+".approval")
 	}
+	book.runNextBlock(heading, book.companies...) // With --dry-run.
 	book.runNextBlock(heading, book.companies...)
 	book.runNextBlock(heading, planner, book.companies[6])
+	book.runNextBlock(heading, planner)
 	book.waitUntilHealthy()
 	require.Equal(t, "saved", planner.requireCommand(`heptad kv get "$COMPANY/default/after-last-backup"`))
 	require.Equal(t, "saved", planner.requireCommand(`heptad kv get "$COMPANY/default/after-first-backup"`))

@@ -1,28 +1,29 @@
 package operations_test
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestChangelogListsDependentStepsInOrder(t *testing.T) {
-	content, err := os.ReadFile(filepath.Join(repositoryRoot, "CHANGELOG.md"))
-	require.NoError(t, err)
-	for heading, steps := range map[string][]string{
-		"### Upgrade to this release": {"company reissue", "backup create", "Stop all replicas", "company publish-keys", "company rewrap"},
-		"### Going back":              {"restore approve", "install-files", "--skip-own-disk", "--revoke", "recovery-wrapping-key"},
-	} {
-		_, section, _ := strings.Cut(string(content), heading)
-		section, _, _ = strings.Cut(section, "\n#")
-		previousIndex := -1
-		for _, step := range steps {
-			index := strings.Index(section, step)
-			require.Greater(t, index, previousIndex, "section=%q step=%q", heading, step)
-			previousIndex = index
-		}
+func requireStepOrder(t *testing.T, text string, steps ...string) {
+	t.Helper()
+	previousIndex := -1
+	for _, step := range steps {
+		index := strings.Index(text, step)
+		require.Greater(t, index, previousIndex, "step=%q", step)
+		previousIndex = index
 	}
+}
+
+func TestUpgradeGuideListsDependentStepsInOrder(t *testing.T) {
+	requireStepOrder(t, readRepositoryFile(t, "docs/operations/earlier-releases.md"),
+		"company reissue", "backup create", "Stop all replicas", "company publish-keys", "company rewrap")
+}
+
+func TestChangelogListsDowngradeStepsInOrder(t *testing.T) {
+	_, section, _ := strings.Cut(readRepositoryFile(t, "CHANGELOG.md"), "### Going back")
+	section, _, _ = strings.Cut(section, "\n#")
+	requireStepOrder(t, section, "restore approve", "install-files", "--skip-own-disk", "--revoke", "recovery-wrapping-key")
 }
