@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -44,6 +47,11 @@ type dataKeyCache struct {
 	// knownNamespaces have had a key or a prefetch.
 	knownNamespaces map[string]bool
 	prefetches      map[string]*prefetch
+	// writeVersions holds, by namespace, the highest version under which a session may encrypt.
+	writeVersions map[string]uint64
+	// hints is by namespace, and hintFailureTimes by member.
+	hints            map[string]keyHint
+	hintFailureTimes map[int]time.Time
 	// missingWrapTime is the last expiry of missingWrapTimeout.
 	missingWrapTime atomic.Pointer[time.Time]
 }
@@ -52,6 +60,7 @@ func newDataKeyCache() *dataKeyCache {
 	return &dataKeyCache{
 		keys: map[issuerapi.DataKeyName]cachedKey{}, fetches: map[issuerapi.DataKeyName]chan struct{}{},
 		knownNamespaces: map[string]bool{}, prefetches: map[string]*prefetch{},
+		writeVersions: map[string]uint64{}, hints: map[string]keyHint{}, hintFailureTimes: map[int]time.Time{},
 	}
 }
 
@@ -70,6 +79,13 @@ func (c *dataKeyCache) findWriteKey(name issuerapi.DataKeyName, writerID string)
 	return entry.key, entry.isVerified || entry.author == writerID
 }
 
+// getWriteVersion returns the highest version that findWriteKey may find, or 0.
+func (c *dataKeyCache) getWriteVersion(namespace string) uint64 {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.writeVersions[namespace]
+}
+
 // addKey adds a key that every recipient can unwrap, such as one that this process has installed.
 func (c *dataKeyCache) addKey(name issuerapi.DataKeyName, key envelope.DataKey) {
 	c.addEntry(name, cachedKey{key: key, isVerified: true})
@@ -84,6 +100,10 @@ func (c *dataKeyCache) addEntry(name issuerapi.DataKeyName, entry cachedKey) {
 	evictIfFull(c.keys)
 	c.keys[name] = entry
 	c.markNamespace(name.Namespace)
+	if entry.isVerified || entry.author != "" {
+		evictIfFull(c.writeVersions)
+		c.writeVersions[name.Namespace] = max(c.writeVersions[name.Namespace], name.Version)
+	}
 }
 
 // evictIfFull deletes a random one of maxCachedDataKeyCount entries.
@@ -262,18 +282,31 @@ func (t *Trust) wrapDataKeys(recipient *wire.Recipient, ids []envelope.DataKeyID
 	return wraps, nil
 }
 
+// verifiedWrappingKey identifies the inputs of a successful verifyWrappingKey.
+type verifiedWrappingKey struct {
+	members   *membership.MemberList
+	keyDigest [sha256.Size]byte
+}
+
 // verifyWrappingKey verifies the certificate as of its issuance. The log decides which key is
 // current; otherwise a grantee could stop an owner's writes by letting its certificate expire.
 func (t *Trust) verifyWrappingKey(holder envelope.Recipient, key *wire.WrappingKey) error {
+	members := t.getMembers()
+	verified := verifiedWrappingKey{members: members, keyDigest: sha256.Sum256(wire.Encode(key))}
+	if previous, _ := t.verifiedKeys.Load(holder); previous == verified {
+		return nil
+	}
 	chain, err := pki.ParseChain(key.GetChain())
 	if err != nil {
 		return err
 	}
-	members := t.getMembers()
 	member := members.FindMember(holder.Company)
 	if _, err = envelope.VerifyWrappingKey(members, member, holder.Role, key, chain.GetNotBefore()); err != nil {
 		// The log may have accepted the key under the original rules.
 		_, err = envelope.VerifyWrappingKey(members.WithOriginalRules(), member, holder.Role, key, chain.GetNotBefore())
+	}
+	if err == nil {
+		t.verifiedKeys.Store(envelope.Recipient{Company: strings.Clone(holder.Company), Role: holder.Role}, verified)
 	}
 	return err
 }

@@ -123,8 +123,8 @@ func TestFirstGrantFollowsConcurrentPublication(t *testing.T) {
 	publish := &wire.PublishWrappingKeys{IssuerKey: envelope.SignWrappingKey(credential, publishedKey.GetPublicKey())}
 
 	// The owner has a data key to fetch while it holds the grantee's earlier wrapping key.
+	c.putUnderNewDataKey(c.openOperator(0), testKey)
 	owner := c.openOperator(0)
-	c.putUnderNewDataKey(owner, testKey)
 	isFirstVersion := func(query *wire.Query) bool { return query.GetWraps().GetDataKeyVersion() == 1 }
 	c.runBeforeReply(isFirstVersion, func() {
 		c.executeOperation(grantee.Operator, &wire.Operation{Kind: &wire.Operation_PublishWrappingKeys{PublishWrappingKeys: publish}})

@@ -29,6 +29,7 @@ type prefetch struct {
 
 // prefetchDataKeys returns at once.
 func (s *Session) prefetchDataKeys(ctx context.Context, namespace string) {
+	s.startHintedFetch(ctx, namespace)
 	if last := s.prefetchFailureTime.Load(); last != nil && time.Since(*last) < prefetchBackoff {
 		return
 	}

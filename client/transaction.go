@@ -221,7 +221,7 @@ func (s *Session) encryptOperations(ctx context.Context, transaction *encryptedT
 		key := transaction.findKey(namespaces[index])
 		if key.name.Version == 0 {
 			var err error
-			if *key, err = s.prepareWriteKey(ctx, namespaces[index], key.status, initial, transaction); err != nil {
+			if *key, err = s.prepareWriteKey(ctx, *key, initial, transaction); err != nil {
 				return err
 			}
 			if key.install != nil {
@@ -234,7 +234,7 @@ func (s *Session) encryptOperations(ctx context.Context, transaction *encryptedT
 		}
 		transaction.appendStep(index, &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{
 			Key: step.key, Ciphertext: ciphertext, DataKeyVersion: key.name.Version, ExpectedVersion: step.expectedVersion, ExpiresAtNs: step.getExpiryNs(),
-			IsDataKeyFresh: key.isFresh, HasDefaultExpiry: step.hasDefaultExpiry, ImportId: step.importID,
+			IsDataKeyFresh: true, HasDefaultExpiry: step.hasDefaultExpiry, ImportId: step.importID,
 		}}})
 	}
 	return nil

@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
@@ -15,6 +16,8 @@ type Trust struct {
 	clusterID  wire.Digest
 	company    string // The default of LoginConfig.Company.
 	getMembers func() *membership.MemberList
+	// verifiedKeys holds the latest verifiedWrappingKey of each envelope.Recipient.
+	verifiedKeys sync.Map
 }
 
 // LoadTrust reads a trust file.

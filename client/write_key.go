@@ -45,7 +45,11 @@ func (s *Session) checkWriteKeys(ctx context.Context, keys []writeKey) error {
 func (s *Session) readWriteKeys(ctx context.Context, keys []writeKey) error {
 	queries := make([]*wire.Query, len(keys))
 	for index := range keys {
-		queries[index] = buildDataKeyStatusQuery(keys[index].name.Namespace)
+		namespace := keys[index].name.Namespace
+		s.prefetchDataKeys(ctx, namespace)
+		queries[index] = buildDataKeyStatusQuery(namespace)
+		query := queries[index].GetDataKeyStatus()
+		query.IncludesRecipients, query.UsableVersion = true, s.client.dataKeys.getWriteVersion(namespace)
 	}
 	answers, err := s.replicas.ReadAll(ctx, queries)
 	if err != nil {
@@ -56,6 +60,7 @@ func (s *Session) readWriteKeys(ctx context.Context, keys []writeKey) error {
 			return err
 		}
 		keys[index].status = answer.Result.GetDataKeyStatus()
+		keys[index].record = answer.Result.GetNamespace()
 	}
 	return nil
 }
@@ -64,12 +69,11 @@ func (s *Session) readWriteKeys(ctx context.Context, keys []writeKey) error {
 type writeKey struct {
 	name issuerapi.DataKeyName
 	key  envelope.DataKey
-	// status is the result of checkWriteKeys.
+	// status and record are the result of checkWriteKeys. record is nil if the cache had the current key.
 	status *wire.DataKeyStatus
+	record *wire.Namespace
 	// install is set for a fresh key, which is valid only if the transaction succeeds.
 	install *wire.InstallDataKey
-	// isFresh reports that the key was installed after the write began.
-	isFresh bool
 }
 
 // initialVersions holds, for one write, the data key version that its first read showed in each namespace.
@@ -85,9 +89,10 @@ func (v initialVersions) observeStatus(namespace string, status *wire.DataKeySta
 	return isKnown && status.GetVersion() > initial
 }
 
-// prepareWriteKey returns the key that status shows to be current, or a fresh one if that is stale or some
+// prepareWriteKey returns the key that checked shows to be current, or a fresh one if that is stale or some
 // recipient cannot unwrap it.
-func (s *Session) prepareWriteKey(ctx context.Context, namespace string, status *wire.DataKeyStatus, initial initialVersions, attempt *encryptedTransaction) (writeKey, error) {
+func (s *Session) prepareWriteKey(ctx context.Context, checked writeKey, initial initialVersions, attempt *encryptedTransaction) (writeKey, error) {
+	namespace, status, record := checked.name.Namespace, checked.status, checked.record
 	if key, isFound := s.findWriteKey(namespace, status, initial); isFound {
 		return key, nil
 	}
@@ -101,10 +106,16 @@ func (s *Session) prepareWriteKey(ctx context.Context, namespace string, status 
 		if key, isFound := s.findWriteKey(namespace, status, initial); isFound {
 			return key, nil
 		}
+		if key, isUsable := s.client.dataKeys.findWriteKey(next, s.id); isUsable { // It was installed after the check.
+			return writeKey{name: next, key: key}, nil
+		}
+		record = nil
 	}
-	record, err := s.readNamespace(ctx, namespace)
-	if err != nil {
-		return writeKey{}, err
+	if record == nil {
+		var err error
+		if record, err = s.readNamespace(ctx, namespace); err != nil {
+			return writeKey{}, err
+		}
 	}
 	if err := s.checkUnconfirmedKeys(ctx, namespace, record); err != nil {
 		return writeKey{}, err
@@ -122,12 +133,13 @@ func (s *Session) prepareWriteKey(ctx context.Context, namespace string, status 
 		return s.replaceWriteKey(namespace, record, initial[namespace], err)
 	}
 	attempt.endFetches(s.client.dataKeys)
-	return writeKey{name: issuerapi.DataKeyName{Namespace: namespace, Version: status.GetVersion()}, key: key, isFresh: isFresh}, err
+	return writeKey{name: issuerapi.DataKeyName{Namespace: namespace, Version: status.GetVersion()}, key: key}, err
 }
 
 func (s *Session) findWriteKey(namespace string, status *wire.DataKeyStatus, initial initialVersions) (key writeKey, isFound bool) {
-	key = writeKey{name: issuerapi.DataKeyName{Namespace: namespace, Version: status.GetVersion()}, isFresh: initial.observeStatus(namespace, status)}
-	if !status.GetIsStale() || key.isFresh {
+	key = writeKey{name: issuerapi.DataKeyName{Namespace: namespace, Version: status.GetVersion()}}
+	isFresh := initial.observeStatus(namespace, status)
+	if isFresh || !status.GetIsStale() {
 		key.key, isFound = s.client.dataKeys.findWriteKey(key.name, s.id)
 	}
 	return key, isFound
@@ -183,7 +195,7 @@ func (s *Session) replaceWriteKey(namespace string, record *wire.Namespace, init
 	for version := current - 1; version > initialVersion; version-- {
 		name := issuerapi.DataKeyName{Namespace: namespace, Version: version}
 		if key, isUsable := s.client.dataKeys.findWriteKey(name, s.id); isUsable {
-			return writeKey{name: name, key: key, isFresh: true}, nil
+			return writeKey{name: name, key: key}, nil
 		}
 	}
 	s.client.logger.Warn("replacing a data key", "namespace", namespace, "data_key_version", current, "author", record.DataKeyAuthor, "error", cause)

@@ -40,11 +40,12 @@ func (e *executor) executeInstallDataKey(install *wire.InstallDataKey, result *w
 	if status.Version > 0 && e.head.HasDataKeyCounts {
 		e.updateDataKeyUse(name.Namespace, status.Version, 0)
 	}
+	e.installedKeys = append(e.installedKeys, &wire.DataKeyHint{Namespace: install.Namespace, Version: version})
 	result.Version = version
 	return wire.Code_CODE_OK
 }
 
-// isDataKeyUsable accepts a key that was installed after the write began, although it is stale by now.
+// isDataKeyUsable accepts a key that was current after the write began, although it is stale or superseded by now.
 // Whoever lost access before the write began never had that key. A rejection would hide the ciphertext
 // from no replica, and would let a grantee that keeps revoking starve every writer (S4).
 func (e *executor) isDataKeyUsable(put *wire.Put, namespace string, status *wire.DataKeyStatus) bool {

@@ -47,6 +47,8 @@ type Execution struct {
 	ChangedKeys []ChangedKey
 	// AccessScopes lists the namespaces whose readers the block may have changed. It may include AllNamespaces.
 	AccessScopes []string
+	// InstalledKeys lists the data keys that the block has installed.
+	InstalledKeys []*wire.DataKeyHint
 	// AuditBatches holds the entries that the block appended to audit chains.
 	AuditBatches []audit.Batch
 }
@@ -71,6 +73,7 @@ type executor struct {
 	latestDeadline       int64
 	hasAdmissionChanged  bool
 	accessScopes         []string
+	installedKeys        []*wire.DataKeyHint
 	accounts             []*companyAccount
 	auditChains          []*auditChain
 	expectedChainLength  int
@@ -191,6 +194,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	}
 
 	execution := &Execution{Head: head, Results: results, HasAdmissionChanged: e.hasAdmissionChanged, ChangedKeys: e.getChangedKeys()}
+	execution.InstalledKeys = e.installedKeys
 	if execution.AuditBatches, execution.AccessScopes = auditBatches, e.accessScopes; e.hasAdmissionChanged {
 		execution.AccessScopes = []string{AllNamespaces}
 	}

@@ -11,9 +11,14 @@ import (
 )
 
 func (q *queryEvaluator) readDataKeyStatus(query *wire.DataKeyStatusQuery) *wire.QueryResult {
-	_, access := q.authorizeReader(operation.ParseNamespace, query.GetNamespace(), permissionAny)
+	name, access := q.authorizeReader(operation.ParseNamespace, query.GetNamespace(), permissionAny)
 	q.observeChange(access.namespace.GetChangeSequence())
-	q.result.Code, q.result.DataKeyStatus = access.code, access.namespace.GetDataKeyStatus()
+	status := access.namespace.GetDataKeyStatus()
+	q.result.Code, q.result.DataKeyStatus = access.code, status
+	isUsable := !status.GetIsStale() && status.GetVersion() == query.GetUsableVersion()
+	if query.GetIncludesRecipients() && access.code == wire.Code_CODE_OK && !isUsable {
+		q.result.Namespace = q.buildKeyRecord(name, access.namespace)
+	}
 	q.result.RewindSequence = q.getHeadRecord().RewindSequence
 	q.observeChange(q.result.RewindSequence)
 	return &q.result
@@ -26,8 +31,18 @@ func (q *queryEvaluator) readNamespace(query *wire.NamespaceQuery) *wire.QueryRe
 	}
 	record := access.namespace
 	q.observeChange(record.ChangeSequence)
-	namespace := &wire.Namespace{AccessVersion: record.AccessVersion, DataKeyStatus: record.DataKeyStatus}
+	namespace := q.buildKeyRecord(name, record)
 	namespace.Grants, namespace.BlockedPrincipals = listUnheldGrants(record), listDeniedPrincipals(record)
+	result := &wire.QueryResult{Code: wire.Code_CODE_OK, Namespace: namespace}
+	if result.SizeVT() > wire.MaxQueryResultBytes {
+		return &wire.QueryResult{Code: wire.Code_CODE_LIMIT_EXCEEDED}
+	}
+	return result
+}
+
+// buildKeyRecord returns what a writer needs to verify the current data key, or to install the next one.
+func (q *queryEvaluator) buildKeyRecord(name operation.Key, record *wire.NamespaceRecord) *wire.Namespace {
+	namespace := &wire.Namespace{AccessVersion: record.AccessVersion, DataKeyStatus: record.DataKeyStatus}
 	for _, company := range q.listRecipients(record) {
 		namespace.Recipients = append(namespace.Recipients, q.buildRecipient(company, false))
 	}
@@ -44,11 +59,7 @@ func (q *queryEvaluator) readNamespace(query *wire.NamespaceQuery) *wire.QueryRe
 			recipient.IsIncomplete = slices.Contains(record.IncompleteRecipients, recipient.Company)
 		}
 	}
-	result := &wire.QueryResult{Code: wire.Code_CODE_OK, Namespace: namespace}
-	if result.SizeVT() > wire.MaxQueryResultBytes {
-		return &wire.QueryResult{Code: wire.Code_CODE_LIMIT_EXCEEDED}
-	}
-	return result
+	return namespace
 }
 
 func (q *queryEvaluator) getOriginID() []byte {

@@ -49,6 +49,7 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 	}
 	cache, changeCount, hasAdmissionChanged := e.cache, len(e.changes), e.hasAdmissionChanged
 	e.transactionState = transactionState{initialUseCount: len(e.dataKeyUses)}
+	installCount := len(e.installedKeys)
 	savepoint := e.writes.batch.GetSavepoint()
 	for len(e.operationResults) < len(operations) {
 		e.operationResults = append(e.operationResults, &wire.OperationResult{})
@@ -69,6 +70,7 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 		if code != wire.Code_CODE_OK {
 			meter.restoreUsage()
 			e.dataKeyUses = e.dataKeyUses[:e.initialUseCount]
+			e.installedKeys = e.installedKeys[:installCount]
 			e.writes.batch.RollBack(savepoint)
 			if e.memoBeforeRevocation != nil {
 				e.namespaces.entries = e.memoBeforeRevocation

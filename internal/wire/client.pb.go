@@ -1436,6 +1436,7 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_Pong
 	//	*ReplicaMessage_ResumptionToken
 	//	*ReplicaMessage_Hints
+	//	*ReplicaMessage_DataKeyHint
 	//	*ReplicaMessage_WatchStatus
 	//	*ReplicaMessage_ReadUpdate
 	//	*ReplicaMessage_BackupPart
@@ -1584,6 +1585,15 @@ func (x *ReplicaMessage) GetHints() *Hints {
 	return nil
 }
 
+func (x *ReplicaMessage) GetDataKeyHint() *DataKeyHint {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_DataKeyHint); ok {
+			return x.DataKeyHint
+		}
+	}
+	return nil
+}
+
 func (x *ReplicaMessage) GetWatchStatus() *WatchStatus {
 	if x != nil {
 		if x, ok := x.Body.(*ReplicaMessage_WatchStatus); ok {
@@ -1694,6 +1704,10 @@ type ReplicaMessage_Hints struct {
 	Hints *Hints `protobuf:"bytes,10,opt,name=hints,proto3,oneof"`
 }
 
+type ReplicaMessage_DataKeyHint struct {
+	DataKeyHint *DataKeyHint `protobuf:"bytes,30,opt,name=data_key_hint,json=dataKeyHint,proto3,oneof"` // Needs no binding: it only starts a fetch (S5).
+}
+
 type ReplicaMessage_WatchStatus struct {
 	WatchStatus *WatchStatus `protobuf:"bytes,18,opt,name=watch_status,json=watchStatus,proto3,oneof"` // A binding and its epoch precede it, as they do a read_reply.
 }
@@ -1737,6 +1751,8 @@ func (*ReplicaMessage_Pong) isReplicaMessage_Body() {}
 func (*ReplicaMessage_ResumptionToken) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Hints) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_DataKeyHint) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_WatchStatus) isReplicaMessage_Body() {}
 
@@ -2350,6 +2366,59 @@ func (x *LinkResponse) GetRefusal() string {
 	return ""
 }
 
+// DataKeyHint names a data key that a block has installed.
+type DataKeyHint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DataKeyHint) Reset() {
+	*x = DataKeyHint{}
+	mi := &file_heptad_v1_client_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DataKeyHint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DataKeyHint) ProtoMessage() {}
+
+func (x *DataKeyHint) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_client_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DataKeyHint.ProtoReflect.Descriptor instead.
+func (*DataKeyHint) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *DataKeyHint) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *DataKeyHint) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 var File_heptad_v1_client_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_client_proto_rawDesc = "" +
@@ -2459,7 +2528,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\rhas_equal_set\x18\x02 \x01(\bR\vhasEqualSet\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12$\n" +
 	"\rsubscriptions\x18\x04 \x03(\rR\rsubscriptions\x12!\n" +
-	"\flast_changes\x18\x05 \x03(\x04R\vlastChanges\"\x81\a\n" +
+	"\flast_changes\x18\x05 \x03(\x04R\vlastChanges\"\xbf\a\n" +
 	"\x0eReplicaMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -2475,7 +2544,8 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x04pong\x18\b \x01(\bH\x00R\x04pong\x12+\n" +
 	"\x10resumption_token\x18\x0f \x01(\fH\x00R\x0fresumptionToken\x12(\n" +
 	"\x05hints\x18\n" +
-	" \x01(\v2\x10.heptad.v1.HintsH\x00R\x05hints\x12;\n" +
+	" \x01(\v2\x10.heptad.v1.HintsH\x00R\x05hints\x12<\n" +
+	"\rdata_key_hint\x18\x1e \x01(\v2\x16.heptad.v1.DataKeyHintH\x00R\vdataKeyHint\x12;\n" +
 	"\fwatch_status\x18\x12 \x01(\v2\x16.heptad.v1.WatchStatusH\x00R\vwatchStatus\x128\n" +
 	"\vread_update\x18\x11 \x01(\v2\x15.heptad.v1.ReadUpdateH\x00R\n" +
 	"readUpdate\x128\n" +
@@ -2544,7 +2614,10 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\fLinkResponse\x12\x1f\n" +
 	"\vis_accepted\x18\x01 \x01(\bR\n" +
 	"isAccepted\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal*\x80\x04\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\"E\n" +
+	"\vDataKeyHint\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion*\x80\x04\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REFUSAL_REASON_INVALID\x10\x01\x12\x1d\n" +
@@ -2576,7 +2649,7 @@ func file_heptad_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_heptad_v1_client_proto_goTypes = []any{
 	(RefusalReason)(0),        // 0: heptad.v1.RefusalReason
 	(*ClientMessage)(nil),     // 1: heptad.v1.ClientMessage
@@ -2603,61 +2676,63 @@ var file_heptad_v1_client_proto_goTypes = []any{
 	(*Counter)(nil),           // 22: heptad.v1.Counter
 	(*LinkRequest)(nil),       // 23: heptad.v1.LinkRequest
 	(*LinkResponse)(nil),      // 24: heptad.v1.LinkResponse
-	(*BackupFetch)(nil),       // 25: heptad.v1.BackupFetch
-	(*AuditFetch)(nil),        // 26: heptad.v1.AuditFetch
-	(*CertificateChain)(nil),  // 27: heptad.v1.CertificateChain
-	(*Query)(nil),             // 28: heptad.v1.Query
-	(*ChangeCursor)(nil),      // 29: heptad.v1.ChangeCursor
-	(*Binding)(nil),           // 30: heptad.v1.Binding
-	(*BackupPart)(nil),        // 31: heptad.v1.BackupPart
-	(*AuditPage)(nil),         // 32: heptad.v1.AuditPage
-	(*MemberListUpdate)(nil),  // 33: heptad.v1.MemberListUpdate
-	(*RangeProof)(nil),        // 34: heptad.v1.RangeProof
-	(*EquivocationProof)(nil), // 35: heptad.v1.EquivocationProof
-	(*MemberKeys)(nil),        // 36: heptad.v1.MemberKeys
+	(*DataKeyHint)(nil),       // 25: heptad.v1.DataKeyHint
+	(*BackupFetch)(nil),       // 26: heptad.v1.BackupFetch
+	(*AuditFetch)(nil),        // 27: heptad.v1.AuditFetch
+	(*CertificateChain)(nil),  // 28: heptad.v1.CertificateChain
+	(*Query)(nil),             // 29: heptad.v1.Query
+	(*ChangeCursor)(nil),      // 30: heptad.v1.ChangeCursor
+	(*Binding)(nil),           // 31: heptad.v1.Binding
+	(*BackupPart)(nil),        // 32: heptad.v1.BackupPart
+	(*AuditPage)(nil),         // 33: heptad.v1.AuditPage
+	(*MemberListUpdate)(nil),  // 34: heptad.v1.MemberListUpdate
+	(*RangeProof)(nil),        // 35: heptad.v1.RangeProof
+	(*EquivocationProof)(nil), // 36: heptad.v1.EquivocationProof
+	(*MemberKeys)(nil),        // 37: heptad.v1.MemberKeys
 }
 var file_heptad_v1_client_proto_depIdxs = []int32{
 	3,  // 0: heptad.v1.ClientMessage.open_session:type_name -> heptad.v1.OpenSession
 	5,  // 1: heptad.v1.ClientMessage.read:type_name -> heptad.v1.ReadFrame
 	13, // 2: heptad.v1.ClientMessage.subscribe:type_name -> heptad.v1.Subscribe
 	15, // 3: heptad.v1.ClientMessage.watch_check:type_name -> heptad.v1.WatchCheck
-	25, // 4: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
-	26, // 5: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
+	26, // 4: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
+	27, // 5: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
 	2,  // 6: heptad.v1.ClientMessage.issuer_check:type_name -> heptad.v1.IssuerCheck
-	27, // 7: heptad.v1.IssuerCheck.chain:type_name -> heptad.v1.CertificateChain
-	27, // 8: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
+	28, // 7: heptad.v1.IssuerCheck.chain:type_name -> heptad.v1.CertificateChain
+	28, // 8: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
 	4,  // 9: heptad.v1.OpenSession.host:type_name -> heptad.v1.HostProof
-	28, // 10: heptad.v1.Read.query:type_name -> heptad.v1.Query
+	29, // 10: heptad.v1.Read.query:type_name -> heptad.v1.Query
 	12, // 11: heptad.v1.Read.watch_reads:type_name -> heptad.v1.WatchRead
 	7,  // 12: heptad.v1.ReadUpdate.answer:type_name -> heptad.v1.FrameAnswer
 	7,  // 13: heptad.v1.ReadReply.answers:type_name -> heptad.v1.FrameAnswer
 	5,  // 14: heptad.v1.RelayRequest.frame:type_name -> heptad.v1.ReadFrame
 	7,  // 15: heptad.v1.RelayResponse.answer:type_name -> heptad.v1.FrameAnswer
-	29, // 16: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
-	30, // 17: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
-	30, // 18: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
+	30, // 16: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
+	31, // 17: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
+	31, // 18: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
 	9,  // 19: heptad.v1.ReplicaMessage.read_reply:type_name -> heptad.v1.ReadReply
 	18, // 20: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
 	19, // 21: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
 	20, // 22: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
 	14, // 23: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
-	16, // 24: heptad.v1.ReplicaMessage.watch_status:type_name -> heptad.v1.WatchStatus
-	8,  // 25: heptad.v1.ReplicaMessage.read_update:type_name -> heptad.v1.ReadUpdate
-	31, // 26: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
-	32, // 27: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
-	33, // 28: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
-	34, // 29: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
-	0,  // 30: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
-	21, // 31: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
-	22, // 32: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
-	35, // 33: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
-	36, // 34: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
-	27, // 35: heptad.v1.LinkRequest.chain:type_name -> heptad.v1.CertificateChain
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	25, // 24: heptad.v1.ReplicaMessage.data_key_hint:type_name -> heptad.v1.DataKeyHint
+	16, // 25: heptad.v1.ReplicaMessage.watch_status:type_name -> heptad.v1.WatchStatus
+	8,  // 26: heptad.v1.ReplicaMessage.read_update:type_name -> heptad.v1.ReadUpdate
+	32, // 27: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
+	33, // 28: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
+	34, // 29: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
+	35, // 30: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
+	0,  // 31: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
+	21, // 32: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
+	22, // 33: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
+	36, // 34: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
+	37, // 35: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
+	28, // 36: heptad.v1.LinkRequest.chain:type_name -> heptad.v1.CertificateChain
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_client_proto_init() }
@@ -2697,6 +2772,7 @@ func file_heptad_v1_client_proto_init() {
 		(*ReplicaMessage_Pong)(nil),
 		(*ReplicaMessage_ResumptionToken)(nil),
 		(*ReplicaMessage_Hints)(nil),
+		(*ReplicaMessage_DataKeyHint)(nil),
 		(*ReplicaMessage_WatchStatus)(nil),
 		(*ReplicaMessage_ReadUpdate)(nil),
 		(*ReplicaMessage_BackupPart)(nil),
@@ -2710,7 +2786,7 @@ func file_heptad_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_client_proto_rawDesc), len(file_heptad_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

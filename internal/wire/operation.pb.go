@@ -576,7 +576,7 @@ type Put struct {
 	ExpectedVersion *uint64 `protobuf:"varint,4,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
 	// The version is soft-deleted at this time. 0 applies the key's delete_version_after_ns.
 	ExpiresAtNs int64 `protobuf:"varint,5,opt,name=expires_at_ns,json=expiresAtNs,proto3" json:"expires_at_ns,omitempty"`
-	// The data key was installed after the write began, so whatever made it stale since is concurrent (S4).
+	// The data key was current and not stale at some time after the write began, so whatever made it stale is concurrent (S4).
 	IsDataKeyFresh bool `protobuf:"varint,6,opt,name=is_data_key_fresh,json=isDataKeyFresh,proto3" json:"is_data_key_fresh,omitempty"`
 	// expires_at_ns, where 0 then means never, counts as a result of delete_version_after_ns and not as explicit.
 	HasDefaultExpiry bool   `protobuf:"varint,7,opt,name=has_default_expiry,json=hasDefaultExpiry,proto3" json:"has_default_expiry,omitempty"`

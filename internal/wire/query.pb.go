@@ -2147,11 +2147,14 @@ func (x *ChangePage) GetDueTimerTimeNs() int64 {
 
 // DataKeyStatusQuery is the check that precedes every write (S4).
 type DataKeyStatusQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,15,opt,name=key,proto3" json:"key,omitempty"` // In place of namespace: selects the innermost scope of this key.
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Key       string                 `protobuf:"bytes,15,opt,name=key,proto3" json:"key,omitempty"` // In place of namespace: selects the innermost scope of this key.
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// The result also has the namespace, without grants and blocks, unless usable_version is current and not stale.
+	IncludesRecipients bool   `protobuf:"varint,10,opt,name=includes_recipients,json=includesRecipients,proto3" json:"includes_recipients,omitempty"`
+	UsableVersion      uint64 `protobuf:"varint,11,opt,name=usable_version,json=usableVersion,proto3" json:"usable_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DataKeyStatusQuery) Reset() {
@@ -2196,6 +2199,20 @@ func (x *DataKeyStatusQuery) GetNamespace() string {
 		return x.Namespace
 	}
 	return ""
+}
+
+func (x *DataKeyStatusQuery) GetIncludesRecipients() bool {
+	if x != nil {
+		return x.IncludesRecipients
+	}
+	return false
+}
+
+func (x *DataKeyStatusQuery) GetUsableVersion() uint64 {
+	if x != nil {
+		return x.UsableVersion
+	}
+	return 0
 }
 
 type DataKeyStatus struct {
@@ -3722,10 +3739,13 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\bsuffixes\x18\x03 \x03(\tR\bsuffixes\x12+\n" +
 	"\x04next\x18\x02 \x01(\v2\x17.heptad.v1.ChangeCursorR\x04next\x12\"\n" +
 	"\rstart_time_ns\x18\x05 \x01(\x03R\vstartTimeNs\x12)\n" +
-	"\x11due_timer_time_ns\x18\x06 \x01(\x03R\x0edueTimerTimeNs\"D\n" +
+	"\x11due_timer_time_ns\x18\x06 \x01(\x03R\x0edueTimerTimeNs\"\x9c\x01\n" +
 	"\x12DataKeyStatusQuery\x12\x10\n" +
 	"\x03key\x18\x0f \x01(\tR\x03key\x12\x1c\n" +
-	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"d\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12/\n" +
+	"\x13includes_recipients\x18\n" +
+	" \x01(\bR\x12includesRecipients\x12%\n" +
+	"\x0eusable_version\x18\v \x01(\x04R\rusableVersion\"d\n" +
 	"\rDataKeyStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1e\n" +
 	"\n" +

@@ -798,6 +798,8 @@ func (m *DataKeyStatusQuery) CloneVT() *DataKeyStatusQuery {
 	r := new(DataKeyStatusQuery)
 	r.Key = m.Key
 	r.Namespace = m.Namespace
+	r.IncludesRecipients = m.IncludesRecipients
+	r.UsableVersion = m.UsableVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2748,6 +2750,12 @@ func (this *DataKeyStatusQuery) EqualVT(that *DataKeyStatusQuery) bool {
 		return false
 	}
 	if this.Namespace != that.Namespace {
+		return false
+	}
+	if this.IncludesRecipients != that.IncludesRecipients {
+		return false
+	}
+	if this.UsableVersion != that.UsableVersion {
 		return false
 	}
 	if this.Key != that.Key {
@@ -5505,6 +5513,21 @@ func (m *DataKeyStatusQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.UsableVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsableVersion))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.IncludesRecipients {
+		i--
+		if m.IncludesRecipients {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Namespace) > 0 {
 		i -= len(m.Namespace)
 		copy(dAtA[i:], m.Namespace)
@@ -7732,6 +7755,12 @@ func (m *DataKeyStatusQuery) SizeVT() (n int) {
 	l = len(m.Namespace)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IncludesRecipients {
+		n += 2
+	}
+	if m.UsableVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsableVersion))
 	}
 	l = len(m.Key)
 	if l > 0 {
@@ -13307,6 +13336,45 @@ func (m *DataKeyStatusQuery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Namespace = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesRecipients", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesRecipients = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsableVersion", wireType)
+			}
+			m.UsableVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsableVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
@@ -21553,6 +21621,45 @@ func (m *DataKeyStatusQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Namespace = stringValue
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesRecipients", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesRecipients = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsableVersion", wireType)
+			}
+			m.UsableVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsableVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)

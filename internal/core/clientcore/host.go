@@ -90,6 +90,12 @@ type Hints struct {
 	*wire.Hints
 }
 
+// DataKeyHint is a member's unverified statement that a data key was installed (S5).
+type DataKeyHint struct {
+	Member int
+	*wire.DataKeyHint
+}
+
 // Effects lists what the driver must do.
 type Effects struct {
 	// Completed operations have their result or error.
@@ -98,6 +104,8 @@ type Effects struct {
 	Unflushed []Sender
 	Dials     []Dial
 	Hints     []Hints
+	// DataKeyHints need no action for correctness.
+	DataKeyHints []DataKeyHint
 	// AdoptedMembers, if not nil, is a later member list to store (R7).
 	AdoptedMembers *membership.MemberList
 	// Deadline, if not zero, is the latest time for the next TakeEffects.

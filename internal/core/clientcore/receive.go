@@ -72,6 +72,8 @@ func (h *Host) HandleMessage(now time.Time, member int, message *wire.ReplicaMes
 		if conn.boundKeys.hasAnyKey(now) { // A channel key alone is not the member (K3).
 			h.effects.Hints = append(h.effects.Hints, Hints{Member: member, Hints: body.Hints})
 		}
+	case *wire.ReplicaMessage_DataKeyHint:
+		h.effects.DataKeyHints = append(h.effects.DataKeyHints, DataKeyHint{Member: member, DataKeyHint: body.DataKeyHint})
 	case *wire.ReplicaMessage_Refusal:
 		// Each session keeps its last refusal, which therefore must not retain the message.
 		detail := body.Refusal.GetDetail()

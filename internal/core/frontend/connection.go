@@ -88,6 +88,9 @@ type Connection struct {
 	sentEpochs    [wire.RetainedEpochCount]wire.Digest     // Newest first.
 	// recentFrames is indexed by the parity of a frame's number.
 	recentFrames [2]frameTable
+
+	// hintedNamespaces belongs to keyHints. The oldest is first.
+	hintedNamespaces []*namespaceReaders
 }
 
 // Accept returns a connection without a session.
@@ -287,6 +290,7 @@ func (c *Connection) Close() {
 	for _, session := range slices.Sorted(maps.Keys(c.sessions)) {
 		c.closeSession(session)
 	}
+	s.keyHints.removeConnection(c)
 	s.accounts.releaseConnection(c.pool, c.account, c.isReserved)
 }
 

@@ -172,6 +172,9 @@ func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
 			e.chargeReader(reader, computeRateCost(read.Query))
 		}
 		e.connection.server.config.Driver.RecordRead(e.now, reader, read.Query, answer)
+		if e.frame.IncludesResults && !isRejected(answer) {
+			e.connection.server.keyHints.recordRead(e.connection, read.Query)
+		}
 		// An update would tell a reader without access when the key is written.
 		if get := read.Query.GetGet(); e.updates != nil && get != nil && !isRejected(answer) {
 			e.updates.addGet(e.connection.server.node.GetServingState().PreparedWrites, e.sequence, e.readIndex, get.Key)

@@ -141,6 +141,7 @@ type Server struct {
 	rates             requestRates
 	held              heldFrames
 	writes            writeTracker
+	keyHints          keyHints
 	relay             relayState
 	// announcedStepCount belongs to HandleTick.
 	announcedStepCount int
@@ -157,6 +158,7 @@ func NewServer(config Config, now time.Time) *Server {
 	s.scheduler.initialize(config)
 	s.accounts.initialize(&s.scheduler, config.ConnectionLimit)
 	s.writes.initialize()
+	s.keyHints.byNamespace = map[string]*namespaceReaders{}
 	s.relay.core, s.relay.pacer = relay.New(config.Self, now), newRelayPacer()
 	return s
 }

@@ -171,6 +171,7 @@ func (s *Server) HandleOutcomes(blocks []*node.SignedBlock, refused []*operation
 		t.mutex.Lock()
 		t.recent.add(block)
 		t.mutex.Unlock()
+		s.keyHints.queueHints(block.InstalledKeys, effects)
 		for index, request := range block.Results.Requests {
 			for _, waiter := range t.takeWaiters(request.Digest) {
 				waiter.finish(waiter.queueReply(executedRequest{block: block, index: index}, effects), effects)
