@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/server/agent"
+	"github.com/rivenmoor/heptad/internal/server/reload"
 )
 
 func newAgentCommand() *cobra.Command {
@@ -25,7 +26,10 @@ path secret/a is the key org1/secret/a. Every answer is verified against a quoru
 subdirectory of --credentials-dir with credential.pem (which the agent renews), or with svid.pem and
 svid_key.pem, or tls.crt and tls.key (which another PKI renews). Each gets a token in --token-dir, or
 logs in with its certificate if the agent has --tls-cert. A workload without any file logs in at
-auth/jwt/login or auth/kubernetes/login, under the jwt_login rules of the issuer.`,
+auth/jwt/login or auth/kubernetes/login, under the jwt_login rules of the issuer.
+
+To serve other hosts, add --allow-remote and --tls-cert. Agents behind one load balancer need the same
+--token-key-file, such as the output of "openssl rand -hex 32". SIGHUP reloads --config.`,
 		Example: `  heptad agent --listen 127.0.0.1:8200 --token-file agent.token
   VAULT_ADDR=http://127.0.0.1:8200 VAULT_TOKEN=$(cat agent.token) vault kv get -mount=org1 default/database-password
   heptad agent --listen unix:/run/heptad/agent.sock --credentials-dir workloads --token-dir tokens`,
@@ -34,7 +38,9 @@ auth/jwt/login or auth/kubernetes/login, under the jwt_login rules of the issuer
 	var agentConfig agent.Config
 	var logLevel slog.Level
 	flags := command.Flags()
-	addRequiredFlag(command, &agentConfig.ListenAddress, "listen", "loopback `HOST:PORT`, or unix:PATH")
+	addRequiredFlag(command, &agentConfig.ListenAddress, "listen", "`HOST:PORT`, or unix:PATH")
+	flags.BoolVar(&agentConfig.AllowsRemote, "allow-remote", false, "permit a --listen address other than loopback; needs --tls-cert")
+	flags.StringVar(&agentConfig.TokenKeyPath, "token-key-file", "", "return batch tokens, which all agents with the keys in `FILE` accept")
 	flags.StringVar(&agentConfig.TokenPath, "token-file", "", "write a token for the configuration's identity to `FILE`")
 	flags.StringVar(&agentConfig.CredentialsDirectory, "credentials-dir", "", "serve each workload that has a subdirectory of `DIR`")
 	flags.StringVar(&agentConfig.TokenDirectory, "token-dir", "", "write a token for each of those workloads to `DIR`")
@@ -46,25 +52,46 @@ auth/jwt/login or auth/kubernetes/login, under the jwt_login rules of the issuer
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	newClientCommand(command, func(call *invocation) error {
 		agentConfig.ClientConfigPath, agentConfig.Timeout = call.configPath, call.timeout
+		hangups := subscribeToHangups()
+		loadConfig := func() (*config.Client, error) { return config.LoadClient(call.configPath) }
+		clientConfig, err := loadConfig()
+		if err != nil {
+			return newConfigError(err)
+		}
 		logger, stopLog := startServerLog(command, logLevel, false)
 		defer stopLog()
-		var previous *agent.Agent
-		return call.runForEachCluster(command.Context(), func(ctx context.Context) error {
-			server, err := agent.ListenAfter(ctx, previous, agentConfig, logger)
-			switch {
-			case errors.Is(err, client.ErrDenied):
-				return addHint(err, "Obtain a new credential: see `heptad workload enroll --help`.")
-			case errors.Is(err, config.ErrInvalid) || errors.Is(err, fs.ErrNotExist):
-				return newUsageError("%w", err)
-			case err != nil:
-				return err
-			}
-			if previous = server; server.GetAddress().Network() == "tcp" { // Port 0 must not select another port.
-				agentConfig.ListenAddress = server.GetAddress().String()
-			}
-			return server.Serve(ctx)
-		})
+		runner := &agentRunner{call: call, config: agentConfig}
+		server := reload.Server[*config.Client]{LoadConfig: loadConfig, Run: runner.runAgent, Logger: logger}
+		return server.Serve(command.Context(), clientConfig, hangups)
 	})
 	_ = flags.MarkHidden("json") // The agent prints no record. This fails only for an undefined flag.
 	return command
+}
+
+// agentRunner runs one agent for each configuration and cluster ID. Each inherits the tokens of the token files.
+type agentRunner struct {
+	call     *invocation
+	config   agent.Config
+	previous *agent.Agent
+}
+
+func (r *agentRunner) runAgent(ctx context.Context, clientConfig *config.Client, logger *slog.Logger) error {
+	r.config.ClientConfig = clientConfig
+	return r.call.runForEachCluster(ctx, clientConfig, func(ctx context.Context) error {
+		server, err := agent.ListenAfter(ctx, r.previous, r.config, logger)
+		switch {
+		case errors.Is(err, client.ErrDenied):
+			return addHint(err, "Obtain a new credential: see `heptad workload enroll --help`.")
+		case errors.Is(err, config.ErrInvalid) || errors.Is(err, fs.ErrNotExist):
+			return newUsageError("%w", err)
+		case err != nil:
+			return err
+		}
+		r.previous = server
+		r.config.ClientConfig = nil                 // A restore may change the addresses, so the next cluster's agent reads the file.
+		if server.GetAddress().Network() == "tcp" { // Port 0 must not select another port.
+			r.config.ListenAddress = server.GetAddress().String()
+		}
+		return server.Serve(ctx)
+	})
 }

@@ -23,7 +23,7 @@ func (i *invocation) runLongSession(ctx context.Context, action sessionAction) e
 		return newConfigError(err)
 	}
 	hasStarted := false
-	return i.runForEachCluster(ctx, func(ctx context.Context) error {
+	return i.runForEachCluster(ctx, file, func(ctx context.Context) error {
 		for {
 			// This read precedes the session's, so no replacement is missed. runSession reports a failure.
 			content, _ := config.ReadFile(file.CredentialFile)

@@ -14,11 +14,7 @@ var errClusterChanged = errors.New("the trust file names a new cluster ID")
 // runForEachCluster calls run, which loads the trust file. When that file names another cluster ID, as
 // after a restore, it cancels run's context and calls it again: connections, cursors and caches all belong
 // to one cluster ID. A client follows any other change of the member list by itself.
-func (i *invocation) runForEachCluster(ctx context.Context, run func(context.Context) error) error {
-	file, err := config.LoadClient(i.configPath)
-	if err != nil {
-		return newConfigError(err)
-	}
+func (i *invocation) runForEachCluster(ctx context.Context, file *config.Client, run func(context.Context) error) error {
 	for {
 		// This read precedes that of run, so no replacement is missed.
 		trust, err := client.LoadTrust(file.TrustFile)

@@ -1,4 +1,4 @@
-// Package agent serves Vault's KV version 2 HTTP API to the workloads of one host. Each request runs
+// Package agent serves Vault's KV version 2 HTTP API to workloads. Each request runs
 // on a client session with its workload's own certificate, so the replicas authorize it and a quorum
 // verifies its answer. The agent caches no answer.
 package agent
@@ -44,8 +44,14 @@ const (
 type Config struct {
 	// ClientConfigPath names the trust file, the issuer, and the credential of TokenPath.
 	ClientConfigPath string
-	// ListenAddress is a loopback HOST:PORT, or unix:PATH.
+	// ClientConfig, unless nil, replaces the content of ClientConfigPath.
+	ClientConfig *config.Client
+	// ListenAddress is HOST:PORT or unix:PATH.
 	ListenAddress string
+	// AllowsRemote permits a ListenAddress other than loopback. It needs TLS.
+	AllowsRemote bool
+	// TokenKeyPath, if not empty, makes a JWT login return a batch token under the keys in that file.
+	TokenKeyPath string
 	// MetricsAddress, if not empty, is a HOST:PORT that serves metrics and health checks without authentication.
 	MetricsAddress string
 	// TokenPath receives a fresh token for the client configuration's own credential.
@@ -58,6 +64,8 @@ type Config struct {
 	TLSCertificatePath, TLSKeyPath string
 	// Mounts holds definitions of the form PATH=COMPANY[/NAMESPACE[/PREFIX]].
 	Mounts []string
+	// LoginLimit bounds the logged-in workloads, or the cached sessions of batch tokens. 0 selects the maximum.
+	LoginLimit int
 	// Timeout bounds a read, one page of a list, and a write until it is sent.
 	Timeout time.Duration
 	// SettleTimeout is how long a write that was sent waits for its outcome.
@@ -81,7 +89,9 @@ type Agent struct {
 	// keyLocks orders the patches of each key.
 	keyLocks *keyedQueues
 	logins   *loginSet
-	health   healthCache
+	// batchTokens is nil without Config.TokenKeyPath.
+	batchTokens *batchTokens
+	health      healthCache
 	// lastCheckTimeNs is when the members' answers were last compared.
 	lastCheckTimeNs atomic.Int64
 	stopMonitoring  func()
@@ -107,20 +117,33 @@ func ListenAfter(ctx context.Context, previous *Agent, agentConfig Config, logge
 	}
 	agentConfig.Timeout = cmp.Or(agentConfig.Timeout, DefaultTimeout)
 	agentConfig.SettleTimeout = cmp.Or(agentConfig.SettleTimeout, DefaultSettleTimeout)
-	clientConfig, err := config.LoadClient(agentConfig.ClientConfigPath)
-	if err != nil {
-		return nil, err
+	agentConfig.LoginLimit = cmp.Or(agentConfig.LoginLimit, maxLoginWorkloadCount)
+	clientConfig := agentConfig.ClientConfig
+	if clientConfig == nil {
+		var err error
+		if clientConfig, err = config.LoadClient(agentConfig.ClientConfigPath); err != nil {
+			return nil, err
+		}
 	}
 	trust, err := client.LoadTrust(clientConfig.TrustFile)
 	if err != nil {
 		return nil, err
 	}
 	a := &Agent{config: agentConfig, logger: logger, tokens: newTokenStore(), bytes: newFairQueue(maxAgentBytes), keyLocks: newKeyedQueues(newFairQueue, 1)}
-	a.logins, a.backgroundChecks = newLoginSet(a.tokens), newFairQueue(maxBackgroundCheckCount)
+	a.logins, a.backgroundChecks = newLoginSet(a.tokens, agentConfig.LoginLimit), newFairQueue(maxBackgroundCheckCount)
 	if previous != nil { // A restore may have lost a company that had joined, which must not end the other mounts.
 		a.configuredMounts = previous.configuredMounts
 	} else if a.configuredMounts, err = parseMounts(agentConfig.Mounts, trust.GetAllCompanies()); err != nil {
 		return nil, fmt.Errorf("%w: %w", config.ErrInvalid, err)
+	}
+	if agentConfig.TokenKeyPath != "" {
+		a.batchTokens = &batchTokens{
+			keyPath: agentConfig.TokenKeyPath, clusterID: trust.GetClusterID(),
+			sessions: newBatchSessionCache(agentConfig.LoginLimit, a.openLoginSession),
+		}
+		if err := a.batchTokens.loadKeys(); err != nil {
+			return nil, err
+		}
 	}
 	if a.host, err = client.New(trust, client.Options{
 		ReplicaAddresses: clientConfig.DialAddresses, GatewayAddresses: clientConfig.GatewayAddress, Logger: logger,
@@ -128,7 +151,7 @@ func ListenAfter(ctx context.Context, previous *Agent, agentConfig Config, logge
 	}); err != nil {
 		return nil, err
 	}
-	if a.listener, err = openListener(agentConfig.ListenAddress); err != nil {
+	if a.listener, err = openListener(agentConfig.ListenAddress, agentConfig.AllowsRemote); err != nil {
 		return nil, errors.Join(err, a.host.Close())
 	}
 	a.connections = newConnectionLimiter(a.listener, computeConnectionLimit(), logger)
@@ -156,6 +179,8 @@ func (c *Config) validate() error {
 		return errors.New("a credentials directory needs a token directory, or a TLS certificate for certificate login")
 	case (c.TLSCertificatePath == "") != (c.TLSKeyPath == ""):
 		return errors.New("expected both a TLS certificate and its key, or neither")
+	case c.AllowsRemote && c.TLSCertificatePath == "":
+		return errors.New("--allow-remote needs --tls-cert and --tls-key, because tokens and secrets would cross the network")
 	case c.Timeout < 0 || c.SettleTimeout < 0:
 		return fmt.Errorf("timeout=%s settle_timeout=%s, expected positive durations", c.Timeout, c.SettleTimeout)
 	case c.TLSCertificatePath != "":
@@ -203,6 +228,10 @@ func (a *Agent) Serve(ctx context.Context) error {
 		case <-ticker.C:
 			a.workloads.reloadAll()
 			a.logins.removeExpired()
+			if a.batchTokens != nil {
+				a.batchTokens.reloadKeys(a.logger)
+				a.batchTokens.sessions.removeIdleSessions(time.Now())
+			}
 		case err := <-serveErrors:
 			return errors.Join(err, a.shutDown(server, cancelRequests))
 		case <-ctx.Done():

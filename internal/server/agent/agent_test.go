@@ -77,6 +77,10 @@ func TestAgent(t *testing.T) {
 			})
 		}
 	})
+	t.Run("BatchTokens", f.testBatchTokens)
+	t.Run("BatchSessionEviction", f.testBatchSessionEviction)
+	t.Run("RemoteListener", f.testRemoteListener)
+	t.Run("Hangup", f.testHangup)
 	t.Run("VaultHeaders", f.testVaultHeaders)
 	t.Run("ConditionalWrites", f.testConditionalWrites)
 	// These saturate a small machine, which would expire the short certificates above.

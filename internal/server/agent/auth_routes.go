@@ -38,7 +38,7 @@ func lookUpToken(c *call) error {
 	}
 	t := c.token
 	return c.sendData(map[string]any{
-		"id": getBearerToken(c.request), "accessor": t.accessor, "type": "service", "display_name": c.session.GetID(),
+		"id": getBearerToken(c.request), "accessor": t.accessor, "type": t.getType(), "display_name": c.session.GetID(),
 		"entity_id": "", "path": "auth/token/create", "policies": tokenPolicies, "meta": buildTokenMetadata(t),
 		"creation_time": t.creationTime.Unix(), "issue_time": t.creationTime.UTC(), "creation_ttl": int64(t.lifetime / time.Second),
 		"ttl": t.getRemainingSeconds(), "expire_time": t.expiryTime.Load(), "explicit_max_ttl": 0,
@@ -62,6 +62,9 @@ func renewToken(c *call) error {
 }
 
 func revokeToken(c *call) error {
+	if c.token.batch != nil {
+		return newBadRequestError("batch tokens cannot be revoked")
+	}
 	c.agent.tokens.revokeToken(c.token)
 	return c.sendNoContent()
 }
@@ -98,6 +101,9 @@ func createToken(c *call) error {
 	if err := c.session.CheckAdmission(c.ctx); err != nil {
 		return err
 	}
+	if parent.batch != nil {
+		return c.sendBatchToken(parent.batch.credential, selectEarlierTime(time.Now().Add(min(lifetime, maxLifetime)), parent.maxExpiryTime))
+	}
 	child := &token{
 		workload: parent.workload, session: parent.session, parent: parent, depth: parent.depth + 1,
 		maxExpiryTime: selectEarlierTime(time.Now().Add(maxLifetime), parent.maxExpiryTime), isRenewable: isRenewable == nil || *isRenewable,
@@ -113,7 +119,7 @@ func (c *call) sendAuth(t *token, secret string) error {
 	auth := appendJSON(nil, map[string]any{
 		"client_token": secret, "accessor": t.accessor, "policies": tokenPolicies, "token_policies": tokenPolicies,
 		"metadata": buildTokenMetadata(t), "lease_duration": t.getRemainingSeconds(), "renewable": t.isRenewable,
-		"entity_id": "", "token_type": "service", "orphan": t.parent == nil, "mfa_requirement": nil, "num_uses": 0,
+		"entity_id": "", "token_type": t.getType(), "orphan": t.parent == nil, "mfa_requirement": nil, "num_uses": 0,
 	})
 	return c.sendBody(http.StatusOK, c.finishEnvelope(append(startEnvelope(0), jsonNull...), auth))
 }

@@ -50,6 +50,9 @@ func (a *Agent) checkHealth() error {
 
 // findAnySession returns nil if the agent holds no credential.
 func (a *Agent) findAnySession() *client.Session {
+	if a.batchTokens != nil {
+		return cmp.Or(a.workloads.findAnySession(), a.batchTokens.sessions.findAnySession())
+	}
 	return cmp.Or(a.workloads.findAnySession(), a.logins.findAnySession())
 }
 

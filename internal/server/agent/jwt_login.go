@@ -16,6 +16,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 )
 
@@ -27,7 +28,8 @@ const (
 	maxProviderLoginCount = 24
 	maxSubjectLoginCount  = 16
 	maxJWTLoginCount      = 8
-	maxLoginWorkloadCount = 1024
+	// maxLoginWorkloadCount keeps two sessions of each workload within wire.MaxSessionsPerConnection.
+	maxLoginWorkloadCount = 12_000
 	// maxLoginSessionCount bounds a workload's sessions, each of which also takes memory on every replica.
 	maxLoginSessionCount = 4
 	// excessLoginTimeout is the queue timeout of a login beyond the shares of loginShares.
@@ -46,7 +48,7 @@ func isLoginPath(path string) bool {
 	return isAuth && strings.HasSuffix(rest, "/login")
 }
 
-// loginWorkload is a SPIFFE ID that exists on this agent only while it has a valid token.
+// loginWorkload is a SPIFFE ID with a set of groups, which exists on this agent only while it has a valid token.
 type loginWorkload struct {
 	workload
 	// sessions is ordered from oldest to newest, and is never empty. None is renewed, so access
@@ -60,16 +62,18 @@ type loginSet struct {
 	jwtQueues, subjectQueues, providerQueues *keyedQueues
 	tokens                                   *tokenStore
 	shares                                   loginShares
+	workloadLimit                            int
 
 	mutex sync.Mutex
-	byID  map[string]*loginWorkload
+	// byPrincipal is indexed by the results of buildPrincipalKey.
+	byPrincipal map[string]*loginWorkload
 }
 
-func newLoginSet(tokens *tokenStore) *loginSet {
+func newLoginSet(tokens *tokenStore, workloadLimit int) *loginSet {
 	return &loginSet{
 		queue: newAnonymousQueue(maxConcurrentLoginCount), jwtQueues: newKeyedQueues(newFairQueue, maxJWTLoginCount),
 		subjectQueues: newKeyedQueues(newAnonymousQueue, maxSubjectLoginCount), providerQueues: newKeyedQueues(newAnonymousQueue, maxProviderLoginCount),
-		tokens: tokens, byID: map[string]*loginWorkload{},
+		tokens: tokens, workloadLimit: workloadLimit, byPrincipal: map[string]*loginWorkload{},
 	}
 }
 
@@ -91,13 +95,21 @@ func logInWithJWT(c *call) error {
 	if c.parameters.err != nil {
 		return c.parameters.err
 	}
+	var certificate *heldCertificate
 	var t *token
 	var secret string
 	if err := c.runInLoginQueues(jwt, func() (err error) {
-		t, secret, err = c.createLoginToken(jwt, role)
+		certificate, err = c.obtainLoginCertificate(jwt, role)
+		if err == nil && c.agent.batchTokens == nil {
+			t, secret, err = c.createLoginToken(certificate)
+		}
 		return err
 	}); err != nil {
 		return err
+	}
+	if c.agent.batchTokens != nil {
+		expiryTime := selectEarlierTime(time.Now().Add(defaultTokenLifetime), certificate.identity.NotAfter)
+		return c.sendBatchToken(encodeLoginCredential(certificate.credential), expiryTime)
 	}
 	return c.sendAuth(t, secret)
 }
@@ -152,11 +164,28 @@ func getUnverifiedClaims(encoded string) (issuer, subject string) {
 	return claims.Issuer, claims.Subject
 }
 
-func (c *call) createLoginToken(jwt, role string) (t *token, secret string, err error) {
+func (c *call) obtainLoginCertificate(jwt, role string) (*heldCertificate, error) {
 	loginConfig := c.agent.buildLoginConfig(c.agent.workloads.clientConfig, func() (string, error) { return jwt, nil })
-	loginConfig.Role = role
-	loginConfig.IsRenewalDisabled, loginConfig.IsRetryDisabled = true, true
-	session, err := c.agent.host.LogIn(c.ctx, loginConfig)
+	loginConfig.Role, loginConfig.IsRetryDisabled = role, true
+	credential, err := c.agent.host.ObtainCredential(c.ctx, loginConfig)
+	if err != nil {
+		return nil, err
+	}
+	return newHeldCertificate(credential, nil)
+}
+
+func (a *Agent) openLoginSession(credential client.Credential) (*client.Session, error) {
+	return a.host.NewSession(a.workloads.buildSessionConfig(&heldCertificate{credential: credential}))
+}
+
+// buildPrincipalKey is equal for two identities only if the same grants apply to both.
+func buildPrincipalKey(identity pki.Identity) string {
+	return identity.ID + " " + strings.Join(identity.Groups, " ")
+}
+
+func (c *call) createLoginToken(certificate *heldCertificate) (t *token, secret string, err error) {
+	principal := buildPrincipalKey(certificate.identity)
+	session, err := c.agent.openLoginSession(certificate.credential)
 	if err != nil {
 		return nil, "", err
 	}
@@ -168,10 +197,10 @@ func (c *call) createLoginToken(jwt, role string) (t *token, secret string, err 
 	// Many Vault clients log in for each request, so logins share a session that has enough time left.
 	var refused *client.Session
 	for {
-		selected := c.agent.logins.selectSession(session, refused)
+		selected := c.agent.logins.selectSession(principal, session, refused)
 		switch err := selected.CheckAdmission(c.ctx); {
 		case err == nil:
-			if t, secret, err = c.agent.logins.addToken(session, selected, refused); t != nil || err != nil {
+			if t, secret, err = c.agent.logins.addToken(principal, session, selected, refused); t != nil || err != nil {
 				return t, secret, err
 			}
 		case selected != session && (errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrClosed)):
@@ -186,17 +215,17 @@ func (c *call) createLoginToken(jwt, role string) (t *token, secret string, err 
 func (s *loginSet) findAnySession() *client.Session {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, w := range s.byID {
+	for _, w := range s.byPrincipal {
 		return w.sessions[len(w.sessions)-1]
 	}
 	return nil
 }
 
 // selectSession returns the session that a login should use: its workload's newest, or else its own.
-func (s *loginSet) selectSession(own, refused *client.Session) *client.Session {
+func (s *loginSet) selectSession(principal string, own, refused *client.Session) *client.Session {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.byID[own.GetID()].selectSession(own, refused)
+	return s.byPrincipal[principal].selectSession(own, refused)
 }
 
 // selectSession accepts a nil w.
@@ -211,18 +240,18 @@ func (w *loginWorkload) selectSession(own, refused *client.Session) *client.Sess
 
 // addToken returns a token that ends with both sessions' certificates and uses selected. It returns nil
 // if selectSession would now choose another session.
-func (s *loginSet) addToken(own, selected, refused *client.Session) (t *token, secret string, err error) {
+func (s *loginSet) addToken(principal string, own, selected, refused *client.Session) (t *token, secret string, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	w := s.byID[own.GetID()]
+	w := s.byPrincipal[principal]
 	switch {
 	case w.selectSession(own, refused) != selected:
 		return nil, "", nil
-	case w == nil && len(s.byID) >= maxLoginWorkloadCount:
-		return nil, "", newStatusError(http.StatusTooManyRequests, "the agent already holds tokens of %d logged-in workloads, its limit", maxLoginWorkloadCount)
+	case w == nil && len(s.byPrincipal) >= s.workloadLimit:
+		return nil, "", newStatusError(http.StatusTooManyRequests, "the agent already holds tokens of %d logged-in workloads, its limit", s.workloadLimit)
 	case w == nil:
 		w = &loginWorkload{workload: workload{budget: newWorkloadBudget()}}
-		s.byID[own.GetID()] = w
+		s.byPrincipal[principal] = w
 	}
 	if selected == own {
 		if w.sessions = append(w.sessions, own); len(w.sessions) > maxLoginSessionCount {
@@ -242,14 +271,14 @@ func (w *loginWorkload) removeOldestSession() {
 func (s *loginSet) removeExpired() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for id, w := range s.byID {
+	for principal, w := range s.byPrincipal {
 		hasToken := s.tokens.hasValidToken(&w.workload)
 		for len(w.sessions) > 0 && (!hasToken || time.Now().After(w.sessions[0].GetExpiryTime())) {
 			w.removeOldestSession()
 		}
 		if len(w.sessions) == 0 {
 			s.tokens.revokeWorkloadTokens(&w.workload)
-			delete(s.byID, id)
+			delete(s.byPrincipal, principal)
 		}
 	}
 }

@@ -88,7 +88,9 @@ func (f *fixture) testJWTLogin(t *testing.T) {
 
 func (f *fixture) testJWTLoginLimit(t *testing.T) {
 	const workloadLimit = 1024
-	anonymous := agenttest.StartConfiguredAgent(t, f.config)
+	agentConfig := f.config
+	agentConfig.LoginLimit = workloadLimit
+	anonymous := agenttest.StartConfiguredAgent(t, agentConfig)
 	first := anonymous.WithToken(anonymous.Require(t, 200, "PUT", jwtLoginPath, f.buildLastingLoginBody("first")).GetString(t, "auth.client_token"))
 	require.NoError(t, sendConcurrently(workloadLimit-1, func(index int) (agenttest.Response, error) {
 		return anonymous.Send(t.Context(), "PUT", jwtLoginPath, f.buildLastingLoginBody(strconv.Itoa(index)))

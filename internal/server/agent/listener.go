@@ -2,70 +2,37 @@ package agent
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"net/http"
 	"net/netip"
 	"os"
 	"strings"
-	"syscall"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/network/unixsocket"
 )
 
 // socketMode lets every local user connect, as a loopback port does. Tokens authorize, and the
 // socket's directory can restrict further.
 const socketMode os.FileMode = 0o666
 
-func openListener(address string) (net.Listener, error) {
+func openListener(address string, allowsRemote bool) (net.Listener, error) {
 	if path, isUnix := strings.CutPrefix(address, "unix:"); isUnix {
-		return listenOnUnixSocket(strings.TrimPrefix(path, "//"))
+		return unixsocket.Listen(strings.TrimPrefix(path, "//"), socketMode)
 	}
-	return listenOnLoopback(address)
-}
-
-func listenOnLoopback(address string) (net.Listener, error) {
 	host, port, err := net.SplitHostPort(address)
-	if err != nil || !isLoopbackHost(host) {
-		return nil, fmt.Errorf("%w: listen address %q, expected a loopback address such as 127.0.0.1:8200, or unix:PATH", config.ErrInvalid, address)
+	if err != nil {
+		return nil, fmt.Errorf("%w: listen address %q, expected HOST:PORT such as 127.0.0.1:8200, or unix:PATH", config.ErrInvalid, address)
+	}
+	if !allowsRemote && !isLoopbackHost(host) {
+		return nil, fmt.Errorf("%w: listen address %q is not a loopback address, so it needs --allow-remote, --tls-cert and --tls-key",
+			config.ErrInvalid, address)
 	}
 	if strings.EqualFold(host, "localhost") {
 		host = "127.0.0.1" // A resolver could name any address.
 	}
 	return net.Listen("tcp", net.JoinHostPort(host, port))
-}
-
-func listenOnUnixSocket(path string) (net.Listener, error) {
-	if path == "" {
-		return nil, fmt.Errorf("%w: the listen address has an empty socket path", config.ErrInvalid)
-	}
-	if err := removeStaleSocket(path); err != nil {
-		return nil, err
-	}
-	listener, err := net.Listen("unix", path)
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Chmod(path, socketMode); err != nil {
-		return nil, errors.Join(err, listener.Close())
-	}
-	return listener, nil
-}
-
-// removeStaleSocket removes a socket that a killed process left. Anything else makes Listen fail.
-func removeStaleSocket(path string) error {
-	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
-		connection, err := net.Dial("unix", path)
-		if err == nil {
-			return connection.Close()
-		}
-		if errors.Is(err, syscall.ECONNREFUSED) {
-			return os.Remove(path)
-		}
-	}
-	return nil
 }
 
 func isLoopbackHost(host string) bool {

@@ -18,7 +18,7 @@ import (
 func TestStalledLoginsHoldAtMostQuarterOfConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const connectionLimit, loginCount = 512, 1000
-		a := &Agent{config: Config{Timeout: 10 * time.Second}, logins: newLoginSet(nil), connections: &connectionLimiter{limit: connectionLimit}}
+		a := &Agent{config: Config{Timeout: 10 * time.Second}, logins: newLoginSet(nil, maxLoginWorkloadCount), connections: &connectionLimiter{limit: connectionLimit}}
 		var logins sync.WaitGroup
 		defer logins.Wait()
 		var pendingCount, successCount atomic.Int64

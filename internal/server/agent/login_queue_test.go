@@ -81,7 +81,7 @@ func buildJWT(issuer, subject string, number int) string {
 }
 
 func newLoginAgent(connectionLimit int) *Agent {
-	return &Agent{config: Config{Timeout: time.Minute}, logins: newLoginSet(nil), connections: &connectionLimiter{limit: connectionLimit}}
+	return &Agent{config: Config{Timeout: time.Minute}, logins: newLoginSet(nil, maxLoginWorkloadCount), connections: &connectionLimiter{limit: connectionLimit}}
 }
 
 // runLogin holds the login queues for duration, and then returns result.

@@ -115,6 +115,7 @@ func (c *call) dispatchRequest() error {
 		if c.token, err = c.agent.authenticateToken(getBearerToken(request)); err != nil {
 			return err
 		}
+		defer c.token.batch.releaseSession()
 		c.session, maxBodyBytes = c.token.session, maxAuthenticatedBodyBytes
 	}
 	method, err := c.parseQuery()

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -110,8 +111,12 @@ func (a *Agent) logInAsSuccessor(ctx context.Context) {
 	}
 }
 
-// authenticateToken does not call a token invalid that logInAsSuccessor is yet to inherit.
+// authenticateToken does not call a token invalid that logInAsSuccessor is yet to inherit. The caller must release
+// the session of a batch token.
 func (a *Agent) authenticateToken(secret string) (*token, error) {
+	if a.batchTokens != nil && strings.HasPrefix(secret, batchTokenPrefix) {
+		return a.batchTokens.openToken(secret)
+	}
 	previous := a.predecessor.Load()
 	if t := a.tokens.findToken(secret); t != nil {
 		return t, nil

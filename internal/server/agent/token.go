@@ -25,10 +25,12 @@ const (
 	maxTokenDepth         = 8
 )
 
-// token is a bearer's right to use a session. Tokens exist only in memory.
+// token is a bearer's right to use a session. Tokens exist only in memory, and a batch token only during a request.
 type token struct {
 	workload *workload
 	session  *client.Session
+	// batch is nil unless this is a batch token.
+	batch *batchSession
 	// parent created this token, which is valid only while parent is.
 	parent *token
 	depth  int
@@ -54,6 +56,14 @@ func (t *token) isValid(now time.Time) bool {
 		}
 	}
 	return true
+}
+
+// getType returns Vault's name for the kind of token.
+func (t *token) getType() string {
+	if t.batch != nil {
+		return "batch"
+	}
+	return "service"
 }
 
 // setLifetime makes the token expire after lifetime, or at maxExpiryTime if that is earlier.
