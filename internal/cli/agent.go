@@ -53,15 +53,14 @@ To serve other hosts, add --allow-remote and --tls-cert. Agents behind one load 
 	newClientCommand(command, func(call *invocation) error {
 		agentConfig.ClientConfigPath, agentConfig.Timeout = call.configPath, call.timeout
 		hangups := subscribeToHangups()
-		loadConfig := func() (*config.Client, error) { return config.LoadClient(call.configPath) }
-		clientConfig, err := loadConfig()
+		clientConfig, err := agentConfig.LoadClientConfig()
 		if err != nil {
 			return newConfigError(err)
 		}
 		logger, stopLog := startServerLog(command, logLevel, false)
 		defer stopLog()
 		runner := &agentRunner{call: call, config: agentConfig}
-		server := reload.Server[*config.Client]{LoadConfig: loadConfig, Run: runner.runAgent, Logger: logger}
+		server := reload.Server[*config.Client]{LoadConfig: agentConfig.LoadClientConfig, Run: runner.runAgent, Logger: logger}
 		return server.Serve(command.Context(), clientConfig, hangups)
 	})
 	_ = flags.MarkHidden("json") // The agent prints no record. This fails only for an undefined flag.

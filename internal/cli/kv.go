@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/cli/secretfile"
 	"github.com/rivenmoor/heptad/internal/server/vaultdata"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -255,26 +253,15 @@ func explainMissingVersion(err error, key string, secret client.Secret) error {
 	}
 }
 
-// selectField also offers the field that a Vault client sees. For that client, any text but a JSON object
-// from its first byte to its last is the content of the field "value".
+// selectField is vaultdata.SelectField with the exit statuses of its errors.
 func selectField(value []byte, name string) ([]byte, error) {
-	fields, isObject := secretfile.ParseFields(value)
-	isPadded := isObject && (value[0] != '{' || value[len(value)-1] != '}')
-	hasField := slices.ContainsFunc(fields, func(field secretfile.Entry) bool { return field.Name == name })
 	const hint = "Run the command without --field to see the whole value."
-	switch {
-	case secretfile.HasDuplicateFields(value):
-		return nil, addHint(newUsageError("the value is a JSON object with a duplicate name"), hint)
-	case isPadded && hasField && name == vaultdata.TextField:
-		return nil, addHint(newUsageError(`the value is a JSON file with a member "value", and to a Vault client the whole file is the field "value"`), hint)
-	case !isObject || isPadded && !hasField:
-		fields, _ = secretfile.ParseFields(vaultdata.AppendObject(nil, value))
+	switch field, err := vaultdata.SelectField(value, name); {
+	case errors.Is(err, vaultdata.ErrNoField):
+		return nil, addHint(fmt.Errorf("%w: %w", client.ErrNotFound, err), hint)
+	case err != nil:
+		return nil, addHint(newUsageError("%w", err), hint)
+	default:
+		return field, nil
 	}
-	for _, field := range fields {
-		if field.Name == name {
-			return field.Value, nil
-		}
-	}
-	// The names of the other fields are part of the secret.
-	return nil, addHint(fmt.Errorf("%w: the value has no field %q", client.ErrNotFound, name), hint)
 }

@@ -51,7 +51,7 @@ func Run(arguments []string) int {
 func newRootCommand() *cobra.Command {
 	root := newGroupCommand("heptad", "A Byzantine fault-tolerant secrets store",
 		newDevCommand(), runtimeconfig.Replica.AttachTo(newReplicaCommand()), newIssuerCommand(),
-		runtimeconfig.Gateway.AttachTo(newGatewayCommand()), newAgentCommand(), newStatusCommand(),
+		runtimeconfig.Gateway.AttachTo(newGatewayCommand()), newAgentCommand(), newCSIProviderCommand(), newStatusCommand(),
 		runtimeconfig.ShortCommand.AttachTo(newKVCommand()), newExecCommand(), newSyncCommand(),
 		newNamespaceCommand(), newWorkloadCommand(), newMemberCommand(), newProposalCommand(), newReceiptCommand(), newAuditCommand(), newQuotaCommand(), newCompanyCommand(),
 		newLoginCommand(), newLogoutCommand(),

@@ -55,7 +55,9 @@ func (c *Client) validate(fields *validator) {
 		fields.requireCondition("jwt_file", c.JWTFile == "", "cannot be set together with the table oidc")
 	}
 	if c.JWTFile == "" {
-		fields.resolvePath("credential_file", &c.CredentialFile)
+		if c.CredentialFile != "" || !fields.isIdentityOptional {
+			fields.resolvePath("credential_file", &c.CredentialFile)
+		}
 	} else {
 		fields.resolvePath("jwt_file", &c.JWTFile)
 		fields.requireCondition("jwt_file", c.CredentialFile == "", "cannot be set together with credential_file")
@@ -63,6 +65,23 @@ func (c *Client) validate(fields *validator) {
 	fields.requireAddressList("issuer_address", c.IssuerAddress)
 	fields.checkGatewayAddress(c.GatewayAddress)
 	fields.requireDialAddresses(c.DialAddresses)
+}
+
+// hostClient configures a process that acts only for the workloads that log in through it.
+type hostClient struct{ Client }
+
+// LoadHostClient is LoadClient for a file that needs no identity.
+func LoadHostClient(path string) (*Client, error) {
+	host, err := loadDocument(path, &hostClient{})
+	if err != nil {
+		return nil, err
+	}
+	return &host.Client, nil
+}
+
+func (h *hostClient) validate(fields *validator) {
+	fields.isIdentityOptional = true
+	h.Client.validate(fields)
 }
 
 // Replica configures `heptad replica`.

@@ -98,6 +98,8 @@ func describeDecodeError(err error) error {
 type validator struct {
 	directory string
 	errs      []error
+	// isIdentityOptional lets a client configuration have neither credential_file nor jwt_file.
+	isIdentityOptional bool
 }
 
 // loadDocument decodes a file into document and validates it.

@@ -101,27 +101,13 @@ func unwrapObject(object jsontext.Value) ([]byte, error) {
 	return object, nil
 }
 
-// ParseFields returns the members of a value that is a JSON object, as a secret from Vault is, in name
-// order. A string becomes its text, and any other member stays JSON.
-func ParseFields(value []byte) (fields []Entry, isObject bool) {
-	var members map[string]jsontext.Value
-	if json.Unmarshal(removeByteOrderMark(value), &members) != nil || members == nil {
-		return nil, false
+// parseFields is vaultdata.ParseFields in name order.
+func parseFields(value []byte) (entries []Entry, isObject bool) {
+	fields := vaultdata.ParseFields(value)
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		entries = append(entries, Entry{Name: name, Value: fields[name]})
 	}
-	for _, name := range slices.Sorted(maps.Keys(members)) {
-		field := Entry{Name: name, Value: members[name]}
-		if members[name].Kind() == '"' {
-			field.Value, _ = jsontext.AppendUnquote(nil, field.Value) // Unmarshal has validated it.
-		}
-		fields = append(fields, field)
-	}
-	return fields, true
-}
-
-// HasDuplicateFields reports a value that would be a JSON object if no name in it were repeated.
-func HasDuplicateFields(value []byte) bool {
-	text := jsontext.Value(removeByteOrderMark(value))
-	return text.Kind() == '{' && text.IsValid(jsontext.AllowDuplicateNames(true)) && !text.IsValid()
+	return entries, fields != nil
 }
 
 // EncodeJSON returns an object from which Parse reads exactly the entries. A value is a string, or

@@ -82,7 +82,7 @@ func ConvertToVariables(entries []Entry, options VariableOptions) ([]Variable, e
 
 func splitFields(entries []Entry) (split []Entry) {
 	for _, entry := range entries {
-		fields, isObject := ParseFields(entry.Value)
+		fields, isObject := parseFields(entry.Value)
 		if !isObject {
 			split = append(split, entry)
 		}

@@ -121,7 +121,7 @@ func ListenAfter(ctx context.Context, previous *Agent, agentConfig Config, logge
 	clientConfig := agentConfig.ClientConfig
 	if clientConfig == nil {
 		var err error
-		if clientConfig, err = config.LoadClient(agentConfig.ClientConfigPath); err != nil {
+		if clientConfig, err = agentConfig.LoadClientConfig(); err != nil {
 			return nil, err
 		}
 	}
@@ -169,6 +169,14 @@ func ListenAfter(ctx context.Context, previous *Agent, agentConfig Config, logge
 		return nil, errors.Join(err, a.listener.Close(), a.host.Close())
 	}
 	return a, nil
+}
+
+// LoadClientConfig reads ClientConfigPath, which needs an identity only for TokenPath.
+func (c *Config) LoadClientConfig() (*config.Client, error) {
+	if c.TokenPath == "" {
+		return config.LoadHostClient(c.ClientConfigPath)
+	}
+	return config.LoadClient(c.ClientConfigPath)
 }
 
 func (c *Config) validate() error {

@@ -71,13 +71,13 @@ func (f *fixture) testBatchTokens(t *testing.T) {
 		second.WithToken(damaged).Require(t, 403, "GET", path, "")
 	}
 
-	longChild := caller.Require(t, 200, "PUT", "auth/token/create", `{"ttl":"24h"}`)
+	longChild := first.WithToken(oldToken).Require(t, 200, "PUT", "auth/token/create", `{"ttl":"24h"}`)
 	seconds, err := strconv.Atoi(longChild.GetJSON(t, "auth.lease_duration"))
 	require.NoError(t, err)
 	require.LessOrEqual(t, seconds, 3600)
-	first.WithToken(longChild.GetString(t, "auth.client_token")).Require(t, 200, "GET", path, "")
-	shortChild := caller.Require(t, 200, "PUT", "auth/token/create", `{"ttl":"1s"}`)
-	waitForStatus(t, first.WithToken(shortChild.GetString(t, "auth.client_token")), 403, path)
+	second.WithToken(longChild.GetString(t, "auth.client_token")).Require(t, 200, "GET", path, "")
+	shortChild := first.WithToken(oldToken).Require(t, 200, "PUT", "auth/token/create", `{"ttl":"3s"}`)
+	waitForStatus(t, second.WithToken(shortChild.GetString(t, "auth.client_token")), 403, path)
 
 	writeTokenKeys(t, secondKeyPath, newKey)
 	waitForStatus(t, caller, 403, path)
