@@ -16,21 +16,27 @@ func newSyncCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "sync PREFIX DIRECTORY",
 		Short: "Keep one file per key current",
-		Long: `Write the value of each key PREFIX/NAME to DIRECTORY/NAME with mode 0600, and replace the file
+		Long: `Write the value of each key PREFIX/NAME to DIRECTORY/NAME, by default with mode 0600, and replace the file
 atomically when the key changes, until SIGINT or SIGTERM. Prints one line per changed file.
 
 A file is removed when its key is deleted. Files that this command did not write are never replaced or
 removed. During an outage, and after the command exits, the files stay. If a quorum denies access, they are
 removed. --timeout applies to each request.`,
 		Example: `  heptad sync org1/default/billing /run/secrets/billing
-  heptad sync org1/default/billing secrets --once`,
+  heptad sync org1/default/billing secrets --once --group billing`,
 		Args: cobra.ExactArgs(2),
 	}
 	isOnce := command.Flags().Bool("once", false, "exit when the files are current")
+	mode := command.Flags().String("mode", "", "octal `MODE` of the files (default 0600, or 0640 with --group)")
+	group := command.Flags().String("group", "", "`GROUP` of the files and of new directories, as a name or a number")
 	return newClientCommand(command, func(call *invocation) error {
 		store, err := call.parseStore()
 		if err != nil {
 			return err
+		}
+		access, err := delivery.ParseFileAccess(*mode, *group)
+		if err != nil {
+			return newUsageError("--%w", err)
 		}
 		call.retriesFirstLogin = true
 		runSession := call.runLongSession
@@ -39,11 +45,14 @@ removed. --timeout applies to each request.`,
 		}
 		return runSession(command.Context(), func(ctx context.Context, session *client.Session, call *invocation) error {
 			store.Session = session
-			directory, err := delivery.OpenDirectory(call.arguments[1], store.Prefix)
+			directory, err := delivery.OpenDirectory(call.arguments[1], store.Prefix, access)
 			if err != nil {
 				return addHint(newUsageError("%w", err), "Give each prefix a writable directory of its own, and run one `heptad sync` on it.")
 			}
 			defer directory.Close()
+			for _, path := range directory.ListBlockingDirectories() {
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: the directory %s keeps out readers of its files; change its mode or group.\n", path)
+			}
 			printer := &fileEventPrinter{call: call}
 			applyUpdate := func(update delivery.Update) { printer.printEvents(directory.Apply(update)) }
 			if !*isOnce {

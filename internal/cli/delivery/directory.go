@@ -68,6 +68,7 @@ type Directory struct {
 	root   *os.Root
 	lock   *os.File
 	prefix string
+	access FileAccess
 	// values is the expected content of each file, as of the last update.
 	values         map[string][]byte
 	inspectionTime time.Time
@@ -83,8 +84,9 @@ type Directory struct {
 }
 
 // OpenDirectory creates or resumes the output directory for prefix, and locks it until Close.
-func OpenDirectory(directoryPath, prefix string) (*Directory, error) {
-	if err := os.MkdirAll(directoryPath, directoryMode); err != nil {
+func OpenDirectory(directoryPath, prefix string, access FileAccess) (*Directory, error) {
+	creator := directoryCreator{mkdir: os.Mkdir, chmod: os.Chmod, chown: os.Chown, stat: os.Stat}
+	if err := creator.createDirectories(directoryPath, access); err != nil {
 		return nil, err
 	}
 	root, err := os.OpenRoot(directoryPath)
@@ -92,7 +94,7 @@ func OpenDirectory(directoryPath, prefix string) (*Directory, error) {
 		return nil, err
 	}
 	d := &Directory{
-		path: directoryPath, root: root, prefix: prefix, values: map[string][]byte{}, syncFile: (*os.File).Sync,
+		path: directoryPath, root: root, prefix: prefix, access: access, values: map[string][]byte{}, syncFile: (*os.File).Sync,
 		ownedNames: map[string]bool{}, pendingWrites: map[string][]byte{}, pendingRemovals: map[string]bool{},
 	}
 	if d.lock, err = root.Open("."); err != nil {
@@ -126,7 +128,26 @@ func (d *Directory) loadState() error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return errors.Join(d.root.RemoveAll(temporaryDirectory), d.root.MkdirAll(temporaryDirectory, directoryMode))
+	if err := errors.Join(d.root.RemoveAll(temporaryDirectory), d.root.MkdirAll(temporaryDirectory, directoryMode)); err != nil {
+		return err
+	}
+	if d.access.groupID == unchangedID {
+		return nil
+	}
+	if err := d.root.Chown(temporaryDirectory, unchangedID, d.access.groupID); err != nil {
+		return fmt.Errorf("cannot assign group %d, of which this user must be a member: %w", d.access.groupID, err)
+	}
+	return nil
+}
+
+// ListBlockingDirectories returns the existing directories that keep out users who may read the files.
+func (d *Directory) ListBlockingDirectories() (paths []string) {
+	for _, name := range append([]string{"."}, slices.Sorted(maps.Keys(d.listOwnedParents()))...) {
+		if info, err := d.root.Stat(name); err == nil && d.access.isBlockedBy(info) {
+			paths = append(paths, path.Join(d.path, name))
+		}
+	}
+	return paths
 }
 
 // Close releases the lock and leaves the files.
@@ -177,7 +198,7 @@ func (d *Directory) repairDirectories() error {
 		return err
 	}
 	if current, err := os.Stat(d.path); err != nil || !os.SameFile(opened, current) {
-		replacement, err := OpenDirectory(d.path, d.prefix)
+		replacement, err := OpenDirectory(d.path, d.prefix, d.access)
 		if err != nil {
 			return err
 		}
@@ -390,7 +411,8 @@ func (d *Directory) writeBatch(names []string) []FileEvent {
 }
 
 func (d *Directory) hasContent(name string, value []byte) bool {
-	if info, err := d.root.Lstat(name); err != nil || info.Mode() != fileMode || info.Size() != int64(len(value)) {
+	info, err := d.root.Lstat(name)
+	if err != nil || info.Mode() != d.access.mode || !d.access.matchesGroup(info) || info.Size() != int64(len(value)) {
 		return false
 	}
 	content, err := d.root.ReadFile(name)
@@ -406,8 +428,8 @@ func (d *Directory) replaceFiles(names []string, contents map[string][]byte) []e
 		paths[index] = temporaryDirectory + "/" + rand.Text()
 		if files[index], errs[index] = d.root.OpenFile(paths[index], os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode); errs[index] == nil {
 			_, err := files[index].Write(contents[name])
-			errs[index] = errors.Join(err, files[index].Chmod(fileMode))
 			d.copyOwner(name, files[index])
+			errs[index] = errors.Join(err, d.applyAccess(files[index]))
 			startWriteback(files[index])
 		}
 	}
@@ -435,9 +457,20 @@ func (d *Directory) copyOwner(name string, replacement *os.File) {
 	}
 }
 
+// applyAccess sets the group first, so that the mode never opens the file to another one.
+func (d *Directory) applyAccess(file *os.File) error {
+	if d.access.groupID != unchangedID {
+		if err := file.Chown(unchangedID, d.access.groupID); err != nil {
+			return err
+		}
+	}
+	return file.Chmod(d.access.mode)
+}
+
 func (d *Directory) renameFile(temporaryPath, name string) error {
 	if parent := path.Dir(name); parent != "." {
-		if err := d.root.MkdirAll(parent, directoryMode); err != nil {
+		creator := directoryCreator{mkdir: d.root.Mkdir, chmod: d.root.Chmod, chown: d.root.Chown, stat: d.root.Stat}
+		if err := creator.createDirectories(parent, d.access); err != nil {
 			return err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 func openTestDirectory(t *testing.T) *Directory {
-	directory, err := OpenDirectory(t.TempDir(), testPrefix)
+	directory, err := OpenDirectory(t.TempDir(), testPrefix, PrivateAccess)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, directory.Close()) })
 	return directory

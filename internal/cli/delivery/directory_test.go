@@ -35,7 +35,7 @@ func applyUpdate(directory *Directory, update Update) map[string]FileAction {
 func TestDirectoryChangesOnlyItsOwnFiles(t *testing.T) {
 	parent := t.TempDir()
 	output := filepath.Join(parent, "output")
-	directory, err := OpenDirectory(output, testPrefix)
+	directory, err := OpenDirectory(output, testPrefix, PrivateAccess)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(output, "foreign"), []byte("original"), 0o644))
 	require.NoError(t, os.Symlink(parent, filepath.Join(output, "link")))
@@ -51,13 +51,13 @@ func TestDirectoryChangesOnlyItsOwnFiles(t *testing.T) {
 	// The write of "a/x" is still pending.
 	require.Equal(t, map[string]FileAction{"a": FileRemoved, "a/x": FileWritten},
 		applyUpdate(directory, Update{RemovedNames: []string{"a", "foreign", "link/x", "../x", manifestPath}}))
-	_, err = OpenDirectory(output, testPrefix)
+	_, err = OpenDirectory(output, testPrefix, PrivateAccess)
 	require.ErrorContains(t, err, "another process")
 	require.NoError(t, directory.Close())
 
-	_, err = OpenDirectory(output, "org1/other/")
+	_, err = OpenDirectory(output, "org1/other/", PrivateAccess)
 	require.ErrorContains(t, err, "holds the keys of org1/default/")
-	directory, err = OpenDirectory(output, testPrefix)
+	directory, err = OpenDirectory(output, testPrefix, PrivateAccess)
 	require.NoError(t, err)
 	defer directory.Close()
 	require.Equal(t, map[string]FileAction{"b/c": FileRemoved}, applyUpdate(directory, buildUpdate(true, "a/x")))
@@ -69,7 +69,7 @@ func TestDirectoryChangesOnlyItsOwnFiles(t *testing.T) {
 
 func TestReplacementLeavesAnOpenFileIntact(t *testing.T) {
 	output := t.TempDir()
-	directory, err := OpenDirectory(output, testPrefix)
+	directory, err := OpenDirectory(output, testPrefix, PrivateAccess)
 	require.NoError(t, err)
 	defer directory.Close()
 	directory.Apply(buildUpdate(true, "a"))
@@ -92,7 +92,7 @@ func buildNames(count int) (names []string) {
 
 func TestFailedFileDoesNotAffectItsBatch(t *testing.T) {
 	output, names := t.TempDir(), buildNames(100)
-	directory, err := OpenDirectory(output, testPrefix)
+	directory, err := OpenDirectory(output, testPrefix, PrivateAccess)
 	require.NoError(t, err)
 	defer directory.Close()
 	require.Len(t, directory.Apply(buildUpdate(true, names[50])), 1)
@@ -115,7 +115,7 @@ func TestFailedFileDoesNotAffectItsBatch(t *testing.T) {
 func BenchmarkFirstUpdate(b *testing.B) {
 	update := buildUpdate(true, buildNames(10_000)...)
 	for b.Loop() {
-		directory, err := OpenDirectory(b.TempDir(), testPrefix)
+		directory, err := OpenDirectory(b.TempDir(), testPrefix, PrivateAccess)
 		require.NoError(b, err)
 		require.Len(b, directory.Apply(update), len(update.Entries))
 		require.NoError(b, directory.Close())
@@ -125,7 +125,7 @@ func BenchmarkFirstUpdate(b *testing.B) {
 func TestUpdateRepairsTheDirectory(t *testing.T) {
 	for _, removedPath := range []string{temporaryDirectory, StateDirectory, "b", "."} {
 		output := filepath.Join(t.TempDir(), "output")
-		directory, err := OpenDirectory(output, testPrefix)
+		directory, err := OpenDirectory(output, testPrefix, PrivateAccess)
 		require.NoError(t, err)
 		directory.Apply(buildUpdate(true, "a", "b/c"))
 		require.NoError(t, os.RemoveAll(filepath.Join(output, removedPath)))
@@ -133,11 +133,11 @@ func TestUpdateRepairsTheDirectory(t *testing.T) {
 		requireContent(t, filepath.Join(output, "a"), "new")
 		directory.Apply(Update{})
 		requireContent(t, filepath.Join(output, "b/c"), "secret")
-		_, err = OpenDirectory(output, testPrefix)
+		_, err = OpenDirectory(output, testPrefix, PrivateAccess)
 		require.ErrorContains(t, err, "another process")
 		require.NoError(t, directory.Close())
 
-		directory, err = OpenDirectory(output, testPrefix)
+		directory, err = OpenDirectory(output, testPrefix, PrivateAccess)
 		require.NoError(t, err)
 		require.Equal(t, map[string]FileAction{"a": FileRemoved, "b/c": FileRemoved}, applyUpdate(directory, buildUpdate(true)), removedPath)
 		require.NoError(t, directory.Close())
@@ -146,7 +146,7 @@ func TestUpdateRepairsTheDirectory(t *testing.T) {
 
 func TestIdleUpdateUndoesALocalEdit(t *testing.T) {
 	output := t.TempDir()
-	directory, err := OpenDirectory(output, testPrefix)
+	directory, err := OpenDirectory(output, testPrefix, PrivateAccess)
 	require.NoError(t, err)
 	defer directory.Close()
 	directory.Apply(buildUpdate(true, "a", "b"))
@@ -157,7 +157,7 @@ func TestIdleUpdateUndoesALocalEdit(t *testing.T) {
 
 func TestReplacedFileKeepsItsOwner(t *testing.T) {
 	output := t.TempDir()
-	directory, err := OpenDirectory(output, testPrefix)
+	directory, err := OpenDirectory(output, testPrefix, PrivateAccess)
 	require.NoError(t, err)
 	defer directory.Close()
 	directory.Apply(buildUpdate(true, "a"))
@@ -179,7 +179,7 @@ func requireContent(t *testing.T, path, expected string) {
 // After a crash, a file that the manifest no longer lists would never be removed.
 func TestManifestListsAFileUntilItsRemovalIsDurable(t *testing.T) {
 	output := t.TempDir()
-	directory, err := OpenDirectory(output, testPrefix)
+	directory, err := OpenDirectory(output, testPrefix, PrivateAccess)
 	require.NoError(t, err)
 	defer directory.Close()
 	directory.Apply(buildUpdate(true, "a/b/c", "a/d", "e"))
