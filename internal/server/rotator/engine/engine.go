@@ -1,0 +1,82 @@
+// Package engine changes and tests passwords in PostgreSQL, MySQL, MariaDB and Redis, or through a program.
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/base/redact"
+	"github.com/rivenmoor/heptad/internal/config"
+)
+
+var (
+	// ErrLoginRefused reports that a server has refused a username and password.
+	ErrLoginRefused = errors.New("login refused")
+	// ErrUnknownUser reports a user that the server does not have.
+	ErrUnknownUser = errors.New("the user does not exist")
+	// errInvalidParameters replaces a driver's error, which may quote the URL.
+	errInvalidParameters = errors.New("the URL has an invalid port, path or query parameter")
+)
+
+// Request names a password to set or test.
+type Request struct {
+	redact.Marker
+	Username, Password string
+	// Rotation is the configuration of the credential.
+	Rotation *config.Rotation
+	// FencingToken rises with each attempt on the credential.
+	FencingToken uint64
+}
+
+// Engine is an administrator's access to one server. It is safe for concurrent use.
+type Engine interface {
+	// CheckUser logs in as the administrator, and returns ErrUnknownUser if it can tell that username is missing.
+	CheckUser(ctx context.Context, username string) error
+	// OpenFence prepares a change without making it. The change takes effect before that of any fence that is
+	// opened later for the same user, or never. An abandoned fence delays others by at most the rotation's timeout.
+	OpenFence(ctx context.Context, request Request) (Fence, error)
+	// CheckLogin logs in as the request's user on a new connection.
+	CheckLogin(ctx context.Context, request Request) error
+	// Close waits for open fences, and closes idle connections.
+	Close()
+}
+
+// Fence is a prepared change. It is bound to one connection, and never reconnects.
+type Fence interface {
+	// ApplyChange makes the change durable. It returns the password in effect, which only a program can choose.
+	ApplyChange(ctx context.Context) (password string, err error)
+	// Close abandons the change unless it was applied.
+	Close()
+}
+
+// New returns an engine for connection, the value of a connection_key. It does not connect.
+func New(name, connection string, maxConnections int) (Engine, error) {
+	switch name {
+	case config.EnginePostgreSQL:
+		return newPostgreSQL(connection, maxConnections)
+	case config.EngineMySQL:
+		return newMySQL(connection)
+	case config.EngineRedis:
+		return newRedis(connection)
+	default:
+		return &commandEngine{connection: connection}, nil
+	}
+}
+
+// parseURL returns an error that quotes no part of connection.
+func parseURL(connection string, schemes ...string) (*url.URL, error) {
+	parsed, err := url.Parse(connection)
+	if err != nil || parsed.Opaque != "" || !slices.Contains(schemes, parsed.Scheme) {
+		return nil, fmt.Errorf("expected a URL like %s://USER:PASSWORD@HOST:PORT, with special characters percent-encoded", schemes[0])
+	}
+	return parsed, nil
+}
+
+// getTimeoutSeconds returns the rotation's timeout, rounded up.
+func (r Request) getTimeoutSeconds() int64 {
+	return int64((r.Rotation.GetTimeout() + time.Second - 1) / time.Second)
+}
