@@ -5,15 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/base/runtimeconfig"
@@ -107,7 +103,7 @@ type importOptions struct{ isDryRun, showsProgress bool }
 func addImportFlags(command *cobra.Command) *importOptions {
 	options := &importOptions{}
 	command.Flags().BoolVar(&options.isDryRun, "dry-run", false, "list the keys that would change, and write nothing")
-	command.Flags().BoolVar(&options.showsProgress, "progress", term.IsTerminal(int(os.Stderr.Fd())), "show a progress bar on standard error; the default on a terminal")
+	addProgressFlag(command, &options.showsProgress)
 	return options
 }
 
@@ -155,8 +151,7 @@ func (o *importOptions) runImport(call *invocation, store importexport.Store, ke
 		store.Session = session
 		record, finishedCount := importRecord{IsDryRun: o.isDryRun}, 0
 		isBarVisible := o.showsProgress && keyCount > 0
-		bar := progressbar.NewOptions(keyCount, progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetVisibility(isBarVisible),
-			progressbar.OptionShowCount(), progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetDescription("Keys"))
+		bar := newProgressBar("Keys", keyCount, isBarVisible)
 		importer := &importexport.Importer{Store: store, IsDryRun: o.isDryRun, OnOutcome: func(outcome importexport.Outcome) {
 			record.addOutcome(outcome)
 			finishedCount++

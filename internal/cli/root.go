@@ -52,7 +52,7 @@ func newRootCommand() *cobra.Command {
 	root := newGroupCommand("heptad", "A Byzantine fault-tolerant secrets store",
 		newDevCommand(), runtimeconfig.Replica.AttachTo(newReplicaCommand()), newIssuerCommand(),
 		runtimeconfig.Gateway.AttachTo(newGatewayCommand()), newAgentCommand(), newCSIProviderCommand(), newStatusCommand(),
-		runtimeconfig.ShortCommand.AttachTo(newKVCommand()), newExecCommand(), newSyncCommand(),
+		runtimeconfig.ShortCommand.AttachTo(newKVCommand()), newExecCommand(), newSyncCommand(), newRotatorCommand(),
 		newNamespaceCommand(), newWorkloadCommand(), newMemberCommand(), newProposalCommand(), newReceiptCommand(), newAuditCommand(), newQuotaCommand(), newCompanyCommand(),
 		newLoginCommand(), newLogoutCommand(),
 		newBackupCommand(), newRestoreCommand(), newBuildVersionCommand())

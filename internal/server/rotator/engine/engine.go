@@ -4,9 +4,6 @@ package engine
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net/url"
-	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/base/redact"
@@ -18,8 +15,6 @@ var (
 	ErrLoginRefused = errors.New("login refused")
 	// ErrUnknownUser reports a user that the server does not have.
 	ErrUnknownUser = errors.New("the user does not exist")
-	// errInvalidParameters replaces a driver's error, which may quote the URL.
-	errInvalidParameters = errors.New("the URL has an invalid port, path or query parameter")
 )
 
 // Request names a password to set or test.
@@ -65,15 +60,6 @@ func New(name, connection string, maxConnections int) (Engine, error) {
 	default:
 		return &commandEngine{connection: connection}, nil
 	}
-}
-
-// parseURL returns an error that quotes no part of connection.
-func parseURL(connection string, schemes ...string) (*url.URL, error) {
-	parsed, err := url.Parse(connection)
-	if err != nil || parsed.Opaque != "" || !slices.Contains(schemes, parsed.Scheme) {
-		return nil, fmt.Errorf("expected a URL like %s://USER:PASSWORD@HOST:PORT, with special characters percent-encoded", schemes[0])
-	}
-	return parsed, nil
 }
 
 // getTimeoutSeconds returns the rotation's timeout, rounded up.

@@ -22,7 +22,7 @@ const (
 type mySQLEngine struct{ settings *mysql.Config }
 
 func newMySQL(connection string) (Engine, error) {
-	parsed, err := parseURL(connection, "mysql", "mariadb")
+	parsed, err := parseURL(connection, mySQLSchemes)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -30,10 +31,10 @@ const (
 type postgreSQLEngine struct{ pool *pgxpool.Pool }
 
 func newPostgreSQL(connection string, maxConnections int) (Engine, error) {
-	if _, err := parseURL(connection, "postgresql", "postgres"); err != nil {
+	if _, err := parseURL(connection, postgreSQLSchemes); err != nil {
 		return nil, err
 	}
-	settings, err := pgxpool.ParseConfig(connection)
+	settings, err := pgxpool.ParseConfig(strings.TrimSpace(connection))
 	if err != nil {
 		return nil, errInvalidParameters
 	}

@@ -21,10 +21,10 @@ type redisEngine struct{ options redis.Options }
 
 func newRedis(connection string) (Engine, error) {
 	disableRedisLog()
-	if _, err := parseURL(connection, "redis", "rediss"); err != nil {
+	if _, err := parseURL(connection, redisSchemes); err != nil {
 		return nil, err
 	}
-	options, err := redis.ParseURL(connection)
+	options, err := redis.ParseURL(strings.TrimSpace(connection))
 	if err != nil {
 		return nil, errInvalidParameters
 	}

@@ -1,0 +1,143 @@
+package rotator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os/exec"
+	"path"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/base/retry"
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/server/rotator/engine"
+)
+
+const (
+	maxStartRetryDelay = 5 * time.Second
+	// userCheckTimeout is how long a database that does not answer delays the start.
+	userCheckTimeout = 5 * time.Second
+)
+
+// checkConfiguration returns config.ErrInvalid if the store or a database contradicts the configuration.
+// It waits for a quorum, but not for a database, whose outage must not stop the rotations in others.
+func (r *Rotator) checkConfiguration(ctx context.Context) error {
+	for _, c := range r.credentials {
+		if c.Engine == config.EngineCommand {
+			if _, err := exec.LookPath(c.Command[0]); err != nil {
+				return c.newFieldError("command", err)
+			}
+		}
+	}
+	backoff := retry.Backoff{MinDelay: minRetryDelay, MaxDelay: maxStartRetryDelay}
+	for {
+		err := runConcurrently(ctx, r.databases, maxConcurrentReads, checkDatabase)
+		if err == nil {
+			err = r.checkWriteAccess(ctx)
+		}
+		if err == nil || errors.Is(err, config.ErrInvalid) || ctx.Err() != nil {
+			return err
+		}
+		r.logger.Warn("cannot check the configuration; retrying", "error", err)
+		waitForDelay(ctx, backoff.DrawDelay())
+	}
+}
+
+// checkWriteAccess tests one key per prefix by an undelete of a version that cannot exist, which changes nothing.
+func (r *Rotator) checkWriteAccess(ctx context.Context) error {
+	type probe struct{ field, key string }
+	var probes []probe
+	hasProbe := map[string]bool{}
+	for _, c := range r.credentials {
+		for _, candidate := range []probe{{config.FormatRotationField(c.index, "key"), c.Key}, {"state_prefix", c.stateKey}} {
+			if prefix := path.Dir(candidate.key); !hasProbe[prefix] {
+				probes, hasProbe[prefix] = append(probes, candidate), true
+			}
+		}
+	}
+	return runConcurrently(ctx, probes, maxConcurrentReads, func(ctx context.Context, _ int, p probe) error {
+		ctx, cancel := context.WithTimeout(ctx, r.readTimeout)
+		defer cancel()
+		_, err := r.session.Get(ctx, p.key)
+		if err == nil || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDataKey) {
+			_, err = r.session.Commit(ctx, client.NewUndelete(p.key, math.MaxInt64))
+		}
+		if isMisconfigured(err) {
+			return config.NewFieldError(p.field, fmt.Errorf("the rotator needs read-write access to %s in an existing namespace: %w", p.key, err))
+		}
+		return err
+	})
+}
+
+func checkDatabase(ctx context.Context, _ int, d *database) error {
+	first := d.credentials[0]
+	if first.ConnectionKey == "" {
+		return nil
+	}
+	readContext, cancel := context.WithTimeout(ctx, first.rotator.readTimeout)
+	defer cancel()
+	connection, err := first.rotator.session.Get(readContext, first.ConnectionKey)
+	if err != nil && !isMisconfigured(err) {
+		return err
+	}
+	databaseEngine, err := first.getEngine(client.GetResult{Secret: connection, Err: err})
+	if err != nil {
+		return err
+	}
+	rotatesAdministrator := false
+	for _, c := range d.credentials {
+		if c.IsAdministrator() {
+			rotatesAdministrator = true
+			if _, err := engine.ReplaceURLCredential(string(connection.Value), "", ""); err != nil {
+				return c.newFieldError("connection_key", err)
+			}
+		} else if username := engine.GetURLUsername(string(connection.Value)); slices.Contains(c.Usernames, username) {
+			return c.newFieldError("usernames", fmt.Errorf("%q is the administrator, whose rotation must have connection_key as its key", username))
+		}
+	}
+	err = runConcurrently(ctx, d.credentials, d.maxConnections, func(ctx context.Context, _ int, c *Credential) error {
+		return c.checkUsers(ctx, databaseEngine)
+	})
+	switch {
+	case err == nil || errors.Is(err, config.ErrInvalid):
+		return err
+	case errors.Is(err, engine.ErrLoginRefused) && !rotatesAdministrator: // Otherwise a pending password may be in effect.
+		return first.newFieldError("connection_key", err)
+	default:
+		first.rotator.logger.Warn("cannot check the database's users", "connection_key", first.ConnectionKey, "error", err)
+		return nil
+	}
+}
+
+func (c *Credential) checkUsers(ctx context.Context, databaseEngine engine.Engine) error {
+	ctx, cancel := context.WithTimeout(ctx, userCheckTimeout)
+	defer cancel()
+	for _, username := range c.Usernames {
+		if err := databaseEngine.CheckUser(ctx, username); errors.Is(err, engine.ErrUnknownUser) {
+			return c.newFieldError("usernames", fmt.Errorf("%q: %w", username, err))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runConcurrently calls run for each item, at most limit at a time, until the first error.
+func runConcurrently[T any](ctx context.Context, items []T, limit int, run func(ctx context.Context, index int, item T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for index, item := range items {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return run(ctx, index, item)
+		})
+	}
+	return group.Wait()
+}
