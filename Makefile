@@ -49,6 +49,15 @@ test-peers: install-peers
 	PATH="$(PEER_DIRECTORY)/vault/bin:$$PATH" NODE_PATH="$(PEER_DIRECTORY)/node_modules" HVAC_PYTHON="$(HVAC_PYTHON)" \
 		go -C comparisons test ./...
 
+# Needs jq, the programs of these servers, and as root setpriv. The tests start their own servers. `mysql` is a further choice.
+DATABASE_SERVERS ?= postgresql,mariadb,redis
+DATABASE_TEST = PATH="$$PATH:$(lastword /usr/bin $(wildcard /usr/lib/postgresql/*/bin)):/usr/sbin" go test -count=1 ./internal/testing/endtoend/databases
+.PHONY: test-databases bench-rotator
+test-databases:
+	$(DATABASE_TEST) -skip TestCommandEngine -servers $(DATABASE_SERVERS)
+bench-rotator:
+	$(DATABASE_TEST) -timeout 1h -run '^$$' -bench RotateAll -benchtime 3x
+
 # Each of these variables can be set on the command line; see docs/internals/harness.md.
 BENCH_REPEATS ?= 1
 BENCH_CORES ?= 3

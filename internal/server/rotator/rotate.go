@@ -101,7 +101,7 @@ func (c *Credential) runAttempt(parent context.Context, s snapshot) error {
 	}
 	if attempt.Err == nil {
 		c.rotator.metrics.rotations.WithLabelValues(c.Engine).Inc()
-		c.rotator.logger.Info("published a new password", "key", c.Key, "username", attempt.request.Username)
+		c.rotator.logger.Info("published a new password", "key", c.Key, "username", attempt.request.Username, "was_interrupted", s.Record.PendingPassword != "")
 		return nil
 	}
 	if !errors.Is(attempt.Err, client.ErrConflict) {

@@ -1,0 +1,45 @@
+package engine
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/config"
+)
+
+func TestURLErrorsQuoteNoPassword(t *testing.T) {
+	for _, name := range []string{config.EnginePostgreSQL, config.EngineMySQL, config.EngineRedis} {
+		for _, connection := range []string{
+			"hunter2", "https://admin:hunter2@db", name + ":admin:hunter2@db", name + "://admin:hunter2%@db",
+			name + "://admin:12/hunter2@db", name + "://admin:12#hunter2@db", name + "://admin:hunter2@db?sslmode=hunter2&timeout=hunter2",
+		} {
+			_, err := New(name, connection, 1)
+			require.Error(t, err, connection)
+			require.NotContains(t, err.Error(), "hunter2")
+		}
+	}
+}
+
+func TestReplaceURLCredential(t *testing.T) {
+	for connection, expected := range map[string]string{
+		"postgres://old:x@db/app?sslmode=verify-full\n": "postgres://new:y@db/app?sslmode=verify-full",
+		"postgresql://old:x@db:5432":                    "postgresql://new:y@db:5432/old",
+		"rediss://:x@db":                                "rediss://new:y@db",
+		"postgresql://old@db?password=x":                "",
+		"mysql://db":                                    "",
+	} {
+		replaced, err := ReplaceURLCredential(connection, "new", "y")
+		require.Equal(t, expected, replaced)
+		require.Equal(t, expected == "", err != nil, connection)
+	}
+}
+
+func FuzzReplaceURLCredential(f *testing.F) {
+	f.Add("mysql://admin:secret@db:3306/app?tls=true", "a@b:/")
+	f.Fuzz(func(t *testing.T, connection, username string) {
+		if replaced, err := ReplaceURLCredential(connection, username, "password"); err == nil && username != "" {
+			require.Equal(t, username, GetURLUsername(replaced))
+		}
+	})
+}
