@@ -165,3 +165,4 @@ The simulator, the harness, checkers and fault runs.
 Reviews of code, tests and docs, and the layout of the tree.
 
 - [0801](reviews/0801-layered-directories.md): One directory per layer
+- [1110](reviews/1110-a-manual-by-reader.md): Organizing the manual by reader and task
