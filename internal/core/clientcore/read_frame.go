@@ -249,6 +249,7 @@ func (h *Host) advanceDirectFrame(frame *readFrame, isLate bool) {
 		h.advanceDirectFrame(frame, true)
 		return
 	}
+	h.limitWaitForSource(frame)
 	// After a barrier, or a refusal of a repeated request, correct members may match only in a new frame.
 	isExhausted := isLate && hasQuorum && len(frame.requests) == requestCount && h.findSenders(frame) == 0
 	// A member that failed may serve again by now, and those that are awaited may all be liars.

@@ -35,8 +35,10 @@ type ReadRound struct {
 	ReadTally
 	members []roundMember
 	// unasked is in order of preference.
-	unasked  []int
-	requests []ReadRequest
+	unasked []int
+	// answerOrder lists the members by their first answers, so the nearest one is first.
+	answerOrder []int
+	requests    []ReadRequest
 	// withResults are asked for results, and only canSendResults may be.
 	withResults, canSendResults MemberSet
 	failed, pending             MemberSet
@@ -58,7 +60,7 @@ func (r *ReadRound) Start(memberList *membership.MemberList, readCount int, cand
 	r.ReadTally.Start(memberList, readCount)
 	*r = ReadRound{
 		ReadTally: r.ReadTally, members: resizeAndClear(r.members, memberList.GetMemberCount()), unasked: append(r.unasked[:0], candidates...),
-		requests: r.requests[:0], withResults: 1 << candidates[0], canSendResults: canSendResults,
+		answerOrder: r.answerOrder[:0], requests: r.requests[:0], withResults: 1 << candidates[0], canSendResults: canSendResults,
 	}
 }
 
@@ -139,6 +141,9 @@ func (r *ReadRound) HandleAnswer(answer *wire.FrameAnswer) error {
 		}
 		if state.sequence = answer.Sequence; isFirst || answer.Sequence > state.requestedSequence && state.pendingCount == 1 {
 			state.floor = answer.Sequence
+		}
+		if isFirst {
+			r.answerOrder = append(r.answerOrder, member)
 		}
 		if isFirst && answer.UpdateSequence != 0 {
 			state.updateSequence = answer.UpdateSequence
@@ -263,7 +268,7 @@ func (r *ReadRound) agreesWithAll(member int, others MemberSet) bool {
 	return others != 0
 }
 
-// requestResults asks one member of each quorum that lacks only the result, and reports whether every open read
+// requestResults asks the nearest member of each quorum that lacks only the result, and reports whether every open read
 // then awaits only that. Results may be large, so it asks a further member only when the others are overdue, and
 // at most f+1 at once.
 func (r *ReadRound) requestResults(isLate bool) (awaitsOnlyResults bool) {
@@ -280,7 +285,11 @@ func (r *ReadRound) requestResults(isLate bool) (awaitsOnlyResults bool) {
 			awaitedCount++
 			continue
 		}
-		for member := range (matching & r.canSendResults &^ r.withResults &^ r.failed).All() {
+		sources := matching & r.canSendResults &^ r.withResults &^ r.failed
+		for _, member := range r.answerOrder {
+			if !sources.Has(member) {
+				continue
+			}
 			// A statement that is about to be replaced is of no use, unless a liar's floor holds up its successor.
 			state := &r.members[member]
 			isBeingReplaced := r.pending.Has(member) && state.sequence < state.requestedSequence
@@ -293,6 +302,16 @@ func (r *ReadRound) requestResults(isLate bool) (awaitsOnlyResults bool) {
 		}
 	}
 	return awaitedCount == r.openCount
+}
+
+// LacksOnlyResults reports that reads are open, and that q members agree on each.
+func (r *ReadRound) LacksOnlyResults() bool {
+	for index, read := range r.reads {
+		if read.state == ReadOpen && r.findQuorum(index) == 0 {
+			return false
+		}
+	}
+	return r.openCount > 0
 }
 
 // IsAskedForResults reports whether any request to the member has included the results.
