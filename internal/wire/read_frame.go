@@ -91,6 +91,17 @@ func (f *ReadFrame) ComputeReadsDigest() Digest { return ComputeDigest(readsDoma
 // IsBulk reports whether the frame may hold expensive reads.
 func (f *ReadFrame) IsBulk() bool { return f.Number%2 == 1 }
 
+// IsPrerequisite reports a query of bounded cost on which a get, put or login waits. It needs no bulk frame.
+func (q *Query) IsPrerequisite() bool {
+	switch kind := q.GetKind().(type) {
+	case *Query_DataKeyStatus, *Query_Wraps, *Query_Admission:
+		return true
+	case *Query_Commitments:
+		return len(kind.Commitments.GetNamespaces()) <= 1
+	}
+	return false
+}
+
 // AppendPacked appends a message to a packed field.
 func AppendPacked(output []byte, message Encodable) []byte {
 	size := message.SizeVT()

@@ -14,7 +14,7 @@ const (
 	smallReads laneKind = iota
 	// bulkReads are all but gets and key checks, and the gets of a session whose last value was large.
 	bulkReads
-	// keyChecks confirm the data keys of writes (S4). A write would otherwise wait in two queues in turn.
+	// keyChecks confirm and fetch data keys (S3, S4), and admit logins. A request would otherwise wait in two queues in turn.
 	keyChecks
 	// commands are the writes that change access or membership. They are never refused.
 	commands

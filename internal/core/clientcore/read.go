@@ -72,7 +72,7 @@ type readState struct {
 func (h *Host) StartRead(now time.Time, session *Session, read *Read, isExempt bool) error {
 	h.now = now
 	kind, query := bulkReads, read.Message.Query
-	if query.GetDataKeyStatus() != nil {
+	if query.IsPrerequisite() {
 		kind = keyChecks
 	} else if query.GetGet() != nil && !session.hasLargeValues {
 		kind = smallReads
@@ -158,6 +158,9 @@ func (h *Host) sendReadFrame(source *lane, first *Operation) bool {
 	}
 	isProbe := source.kind == smallReads && !source.overload.hasRecentlyRefused(h.now) && (!h.now.Before(state.probeTime) || state.relayedFrameCount >= probeFrameCount)
 	frame.round.Start(h.members, len(frame.reads), order, ^quorum.MemberSet(0))
+	if h.isSmallWideAreaFrame(frame) {
+		frame.round.AllowSpareSource()
+	}
 	// A session that a quorum has not accepted yet follows its proofs on the members' own connections.
 	if isDirect || needsDirect || isProbe || !h.hasQuorum(open) || !open.Has(order[0]) {
 		if source.kind == smallReads { // Hosts that start together must not probe together.

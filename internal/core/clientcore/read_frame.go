@@ -314,6 +314,7 @@ func (h *Host) settleReads(frame *readFrame) (isComplete bool) {
 	if frame.relay == noRelay && frame.wasLate && (decidedCount == 0 || frame.round.FindUnhelpfulMembers().Has(frame.firstSource)) {
 		frame.selector.Penalize(h.now, frame.firstSource)
 	}
+	h.penalizeLaggingSource(frame)
 	h.completeDecidedReads(frame)
 	for index, read := range slices.Backward(frame.reads) {
 		switch {

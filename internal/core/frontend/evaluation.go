@@ -147,7 +147,7 @@ func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidMessage, err)
 	case (read.Query == nil) == (len(read.WatchReads) == 0):
 		return nil, fmt.Errorf("%w: expected either a query or watch_reads", ErrInvalidMessage)
-	case !e.isBulk && read.Query.GetGet() == nil && read.Query.GetDataKeyStatus() == nil && read.Query.GetHead() == nil:
+	case !e.isBulk && read.Query.GetGet() == nil && !read.Query.IsPrerequisite() && read.Query.GetHead() == nil:
 		e.isBulk = true
 		return nil, errNeedsBulkClass
 	}

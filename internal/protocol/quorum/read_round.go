@@ -52,6 +52,8 @@ type ReadRound struct {
 	updating, awaited MemberSet
 	// wasLate ends all waiting for updates.
 	wasLate bool
+	// hasSpareSource lets the next alignment ask one further member for results.
+	hasSpareSource bool
 }
 
 // Start resets the round. candidates are the members to ask, most preferred first, and the first one is
@@ -66,6 +68,10 @@ func (r *ReadRound) Start(memberList *membership.MemberList, readCount int, cand
 
 // RequestAllResults has every member that is asked from now on send the results.
 func (r *ReadRound) RequestAllResults() { r.withResults = r.canSendResults }
+
+// AllowSpareSource has an alignment also ask the nearest other member for results, because the first source may be
+// the one that lags. It suits small results on a network where a third round would be late.
+func (r *ReadRound) AllowSpareSource() { r.hasSpareSource = true }
 
 // AddCandidate adds a member that has become reachable, unless it was asked.
 func (r *ReadRound) AddCandidate(member int) {
@@ -252,10 +258,22 @@ func (r *ReadRound) alignMembers() {
 		covered = 0
 	}
 	selection := r.selectOpenReads()
+	var unaligned MemberSet
 	for member := range (usable &^ atTarget &^ covered).All() {
 		if state := &r.members[member]; state.floor <= r.target && state.requestedSequence != r.target && !r.agreesWithAll(member, atTarget) {
-			r.askMember(member, r.target, selection)
+			unaligned.Add(member)
 		}
+	}
+	spareSources := usable & r.canSendResults &^ r.withResults
+	for _, member := range r.answerOrder {
+		if r.hasSpareSource && unaligned != 0 && spareSources.Has(member) && r.members[member].floor <= r.target {
+			r.hasSpareSource = false
+			r.withResults.Add(member)
+			unaligned.Add(member)
+		}
+	}
+	for member := range unaligned.All() {
+		r.askMember(member, r.target, selection)
 	}
 }
 
