@@ -106,10 +106,10 @@ func (s *Session) prepareWriteKey(ctx context.Context, checked writeKey, initial
 		if key, isFound := s.findWriteKey(namespace, status, initial); isFound {
 			return key, nil
 		}
-		if key, isUsable := s.client.dataKeys.findWriteKey(next, s.id); isUsable { // It was installed after the check.
-			return writeKey{name: next, key: key}, nil
-		}
 		record = nil
+	}
+	if key, isUsable := s.client.dataKeys.findWriteKey(next, s.id); isUsable { // It was installed after the check.
+		return writeKey{name: next, key: key}, nil
 	}
 	if record == nil {
 		var err error
