@@ -121,7 +121,7 @@ func TestS4TransactionChecksEachKeyInOneFrame(t *testing.T) {
 	c.requireWritten(writer.Commit(c.ctx, puts...))
 	c.requireWritten(owner.RevokeGrant(c.ctx, "org1/c", grant.Grantee))
 	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
-		if request.GetRead().GetIsKeyCheck() {
+		if replicatest.HasQuery(request, func(query *wire.Query) bool { return query.GetDataKeyStatus() != nil }) {
 			assert.Len(t, replicatest.DecodeReads(request.GetRead()), len(puts))
 		}
 		return reply
