@@ -55,6 +55,8 @@ type KeyMetadata struct {
 	ImportID uint64 `json:"import_id,omitzero"`
 	// Versions holds the retained versions, oldest first.
 	Versions []VersionInfo `json:"versions"`
+	// DeletedVersionExpiries maps each expired version, and each soft-deleted one with an explicit expiry, to that time.
+	DeletedVersionExpiries map[uint64]time.Time `json:"deleted_version_expiries,omitempty"`
 }
 
 // GetVaultVersion returns the number by which the agent's callers know a native version of the key, or 0 for 0.
@@ -97,6 +99,12 @@ func (s *Session) GetMetadata(ctx context.Context, key string) (KeyMetadata, err
 	}
 	for index, version := range record.GetVersions() {
 		metadata.Versions[index] = convertVersion(version)
+	}
+	for _, expiry := range record.GetDeletedVersionExpiries() {
+		if metadata.DeletedVersionExpiries == nil {
+			metadata.DeletedVersionExpiries = map[uint64]time.Time{}
+		}
+		metadata.DeletedVersionExpiries[expiry.Version] = convertLogTime(expiry.TimeNs)
 	}
 	return metadata, nil
 }

@@ -85,29 +85,15 @@ func newVerifyBackupCommand() *cobra.Command {
 	trustPath := command.Flags().String("trust", "", "the cluster's trust `FILE`, in place of --config")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		call.arguments = arguments
-		if *trustPath == "" {
-			configPath := cmp.Or(call.configPath, os.Getenv(configVariable))
-			if configPath == "" {
-				return newUsageError("no trust file: pass --trust FILE or --config FILE, or set %s", configVariable)
-			}
-			settings, err := config.LoadClient(configPath)
-			if err != nil {
-				return newConfigError(err)
-			}
-			*trustPath = settings.TrustFile
+		configPath := cmp.Or(call.configPath, os.Getenv(configVariable))
+		if *trustPath == "" && configPath == "" {
+			return newUsageError("no trust file: pass --trust FILE or --config FILE, or set %s", configVariable)
 		}
-		trust, err := config.LoadTrust(*trustPath)
+		file, err := openCertifiedBackup(arguments[0], configPath, *trustPath)
 		if err != nil {
-			return newConfigError(err)
-		}
-		file, err := backup.Open(arguments[0], trust)
-		if err != nil {
-			return classifyProvisioningError(err)
+			return err
 		}
 		defer file.Close()
-		if len(file.Signers) == 0 {
-			return addHint(fmt.Errorf("%w: %s has no certificate", backup.ErrInvalidBackup, arguments[0]), "An export rests on one replica's word. `heptad restore approve` checks its content.")
-		}
 		if err := file.VerifyChunks(command.Context(), newByteProgress("verifying")); err != nil {
 			return err
 		}

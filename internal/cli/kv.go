@@ -18,6 +18,7 @@ import (
 func newKVCommand() *cobra.Command {
 	return newGroupCommand("kv", "Read and write secrets", newPutCommand(), newGetCommand(), newListCommand(),
 		newDeleteCommand(), newUndeleteCommand(), newDestroyCommand(), newPurgeCommand(), newRollbackCommand(),
+		newRestoreKeysCommand(),
 		newMetadataCommand(), newTransactionCommand(), newWatchCommand(), newImportCommand(), newImportVaultCommand(), newExportCommand())
 }
 

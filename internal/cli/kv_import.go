@@ -97,11 +97,17 @@ is not written, so an interrupted import can be run again. --timeout applies to 
 	})
 }
 
-// importOptions holds the flags of both import commands.
-type importOptions struct{ isDryRun, showsProgress bool }
+// importOptions holds the flags of the commands that use an importexport.Importer.
+type importOptions struct {
+	isDryRun, showsProgress bool
+	// skipHint is the next step after skipped keys.
+	skipHint string
+}
 
 func addImportFlags(command *cobra.Command) *importOptions {
-	options := &importOptions{}
+	options := &importOptions{
+		skipHint: "The output gives each reason. To replace a key's history with Vault's, run `heptad kv purge KEY`, then import again.",
+	}
 	command.Flags().BoolVar(&options.isDryRun, "dry-run", false, "list the keys that would change, and write nothing")
 	addProgressFlag(command, &options.showsProgress)
 	return options
@@ -116,7 +122,9 @@ type importRecord struct {
 	SkippedCount        int  `json:"skipped_count"`
 	VersionCount        int  `json:"version_count"`
 	DeletedVersionCount int  `json:"deleted_version_count,omitempty"`
-	// Keys lists the skipped keys and, in a dry run, those that would change.
+	DeletedCount        int  `json:"deleted_count,omitempty"`
+	KeptCount           int  `json:"kept_count,omitempty"`
+	// Keys lists the skipped keys and, in a dry run, those that would change or be kept.
 	Keys []importKeyRecord `json:"keys,omitempty"`
 }
 
@@ -133,6 +141,10 @@ func (r *importRecord) addOutcome(outcome importexport.Outcome) {
 		r.CreatedCount++
 	case importexport.ActionUpdate:
 		r.UpdatedCount++
+	case importexport.ActionDelete:
+		r.DeletedCount++
+	case importexport.ActionKeep:
+		r.KeptCount++
 	case importexport.ActionUnchanged:
 		r.UnchangedCount++
 		return
@@ -152,7 +164,11 @@ func (o *importOptions) runImport(call *invocation, store importexport.Store, ke
 		record, finishedCount := importRecord{IsDryRun: o.isDryRun}, 0
 		isBarVisible := o.showsProgress && keyCount > 0
 		bar := newProgressBar("Keys", keyCount, isBarVisible)
-		importer := &importexport.Importer{Store: store, IsDryRun: o.isDryRun, OnOutcome: func(outcome importexport.Outcome) {
+		setKeyCount := func(totalCount int) {
+			keyCount, isBarVisible = totalCount, o.showsProgress
+			bar = newProgressBar("Keys", keyCount, isBarVisible)
+		}
+		importer := &importexport.Importer{Store: store, IsDryRun: o.isDryRun, OnKeyCount: setKeyCount, OnOutcome: func(outcome importexport.Outcome) {
 			record.addOutcome(outcome)
 			finishedCount++
 			_ = bar.Add(1) // A failed write to the terminal must not stop the import.
@@ -166,20 +182,23 @@ func (o *importOptions) runImport(call *invocation, store importexport.Store, ke
 				err = fmt.Errorf("interrupted: %w", err)
 			}
 			_, hint := classifyError(explainVaultError(err), call.command)
+			if keyCount == 0 {
+				return addHint(err, "%s", hint)
+			}
 			if !o.isDryRun {
 				// Other transactions were in flight, so more keys than finishedCount may be saved.
-				hint = strings.TrimPrefix(hint, unchangedNotice) + " The keys imported so far stay saved. Running the import again continues it and adds no duplicate version."
+				hint = strings.TrimPrefix(hint, unchangedNotice) + " The keys written so far stay saved. Running the command again continues it and adds no duplicate version."
 			}
 			if importer.MayHaveWritten() {
 				err = markPartialWrite(err, call.command)
 			}
 			return addHint(fmt.Errorf("after %d of %d keys: %w", finishedCount, keyCount, err), "%s", hint)
 		}
-		return printImport(call, record)
+		return o.printImport(call, record)
 	})
 }
 
-func printImport(call *invocation, record importRecord) error {
+func (o *importOptions) printImport(call *invocation, record importRecord) error {
 	slices.SortFunc(record.Keys, func(left, right importKeyRecord) int { return cmp.Compare(left.Key, right.Key) })
 	var text strings.Builder
 	for _, key := range record.Keys {
@@ -191,10 +210,14 @@ func printImport(call *invocation, record importRecord) error {
 	if record.IsDryRun {
 		text.WriteString("Dry run, nothing was written. ")
 	}
-	err := call.printResult(record, "%sKeys: %d created, %d updated, %d unchanged, %d skipped. Versions: %d",
-		text.String(), record.CreatedCount, record.UpdatedCount, record.UnchangedCount, record.SkippedCount, record.VersionCount)
+	fmt.Fprintf(&text, "Keys: %d created, %d updated, %d unchanged, %d skipped",
+		record.CreatedCount, record.UpdatedCount, record.UnchangedCount, record.SkippedCount)
+	if record.DeletedCount+record.KeptCount > 0 {
+		fmt.Fprintf(&text, ", %d deleted, %d kept", record.DeletedCount, record.KeptCount)
+	}
+	err := call.printResult(record, "%s. Versions: %d", text.String(), record.VersionCount)
 	if err == nil && record.SkippedCount > 0 {
-		return addHint(fmt.Errorf("keys skipped: %d", record.SkippedCount), "The output gives each reason. To replace a key's history with Vault's, run `heptad kv purge KEY`, then import again.")
+		return addHint(fmt.Errorf("keys skipped: %d", record.SkippedCount), "%s", o.skipHint)
 	}
 	return err
 }

@@ -20,6 +20,8 @@ type versionAction struct {
 	hasVersionsFlag            bool
 	// prefixOptions, if not nil, adds --recursive and selects its keys.
 	prefixOptions *client.ListOptions
+	// confirmPrefix, if not nil, precedes --recursive on a terminal unless --yes is given.
+	confirmPrefix func(session *client.Session, call *invocation, prefix string) error
 }
 
 func newDeleteCommand() *cobra.Command {
@@ -65,7 +67,7 @@ func newPurgeCommand() *cobra.Command {
 	}, versionAction{
 		newOperation: func(key string, _ ...uint64) client.Operation { return client.NewPurge(key) },
 		pastTense:    "Purged", unchangedReason: "did not exist",
-		prefixOptions: &client.ListOptions{IsRecursive: true, IncludesDeleted: true},
+		prefixOptions: &client.ListOptions{IsRecursive: true, IncludesDeleted: true}, confirmPrefix: confirmPurge,
 	})
 }
 
@@ -73,7 +75,10 @@ func newVersionCommand(command *cobra.Command, action versionAction) *cobra.Comm
 	command.Args = cobra.ExactArgs(1)
 	options, flags := addWriteFlags(command), command.Flags()
 	var selected []uint
-	var isRecursive bool
+	var isRecursive, isConfirmed bool
+	if action.confirmPrefix != nil {
+		flags.BoolVarP(&isConfirmed, "yes", "y", false, "with --recursive on a terminal, do not ask for confirmation")
+	}
 	if action.hasVersionsFlag {
 		flags.UintSliceVar(&selected, "versions", nil, "the versions `N,...`")
 	}
@@ -85,6 +90,11 @@ func newVersionCommand(command *cobra.Command, action versionAction) *cobra.Comm
 		if isRecursive {
 			if flags.Changed("versions") || flags.Changed("cas") || flags.Changed("receipt") {
 				return newUsageError("--recursive excludes --versions, --cas and --receipt")
+			}
+			if action.confirmPrefix != nil && !isConfirmed && isInteractive() {
+				if err := action.confirmPrefix(session, call, key); err != nil {
+					return err
+				}
 			}
 			return action.applyToPrefix(session, call, key)
 		}
@@ -142,27 +152,4 @@ func (a versionAction) applyToPrefix(session *client.Session, call *invocation, 
 		}
 	}
 	return call.printResult(map[string]int{"key_count": keyCount}, "%s %d keys under %s", a.pastTense, keyCount, prefix)
-}
-
-func newRollbackCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:               "rollback KEY --version N",
-		Short:             "Save an earlier version's value and expiry as a new version",
-		Example:           "  heptad kv rollback org1/default/database-password --version 1",
-		Args:              cobra.ExactArgs(1),
-		ValidArgsFunction: completeFirstKey,
-	}
-	version := command.Flags().Uint64("version", 0, "the version `N` whose value becomes current (required)")
-	_ = command.MarkFlagRequired("version") // Fails only for an undefined flag.
-	return newSessionCommand(command, func(ctx context.Context, session *client.Session, call *invocation) error {
-		key := call.arguments[0]
-		result, err := session.Rollback(ctx, key, *version)
-		if errors.Is(err, client.ErrNotFound) {
-			return addHint(err, "`heptad kv metadata get %s` lists the versions. A deleted one must be undeleted first.", quoteForShell(key))
-		}
-		if err != nil {
-			return err
-		}
-		return call.printWrite(result, "Saved version %d of %s as version %d", *version, key, result.Version)
-	})
 }

@@ -49,6 +49,19 @@ func applyExpiry(version *wire.VersionRecord, nowNs int64) bool {
 	return true
 }
 
+// getDeletedVersionExpiry returns when a deleted version expired or would have, or 0. It follows applyExpiry, before
+// which hasValue returned hadValue.
+func getDeletedVersionExpiry(version *wire.VersionRecord, hadValue bool) int64 {
+	switch {
+	case !version.GetMetadata().GetIsDeleted():
+		return 0
+	case hadValue || version.IsExpired:
+		return version.Metadata.DeletionTimeNs
+	default:
+		return version.SuspendedExpiryNs
+	}
+}
+
 // loadKeyRecord returns a record in scratch memory, which is empty unless isStored.
 func (r *recordReader) loadKeyRecord(name string) (record *wire.KeyRecord, isStored bool) {
 	key, record := r.scratch.buildKey(tableKey, name), r.scratch.allocateKeyRecord()

@@ -327,7 +327,12 @@ func (q *queryEvaluator) readMetadata(query *wire.MetadataQuery) *wire.QueryResu
 	}
 	for number := max(record.OldestVersion, 1); number <= metadata.CurrentVersion; number = getNextVersion(record, number) {
 		version := q.loadVersion(query.Key, record, number)
+		hadValue := hasValue(version)
 		q.applyExpiry(version)
+		if expiryNs := getDeletedVersionExpiry(version, hadValue); expiryNs != 0 {
+			expiry := &wire.KeyMetadata_Expiry{Version: number, TimeNs: expiryNs}
+			metadata.DeletedVersionExpiries = append(metadata.DeletedVersionExpiries, expiry)
+		}
 		metadata.Versions = append(metadata.Versions, version.GetMetadata())
 	}
 	return &wire.QueryResult{Code: wire.Code_CODE_OK, Metadata: metadata}

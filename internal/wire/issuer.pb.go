@@ -82,7 +82,7 @@ func (x IssuerFailure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use IssuerFailure_Reason.Descriptor instead.
 func (IssuerFailure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{8, 0}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // IssuerRequest is one call on a TLS connection to an issuer. The connection has no client
@@ -176,6 +176,7 @@ type IssuerCall struct {
 	//	*IssuerCall_UnwrapStored
 	//	*IssuerCall_Unwrap
 	//	*IssuerCall_Login
+	//	*IssuerCall_UnwrapBackup
 	//	*IssuerCall_ConfirmWrappingKey
 	//	*IssuerCall_JournalWithdrawals
 	Kind          isIssuerCall_Kind `protobuf_oneof:"kind"`
@@ -301,6 +302,15 @@ func (x *IssuerCall) GetLogin() *LoginCall {
 	return nil
 }
 
+func (x *IssuerCall) GetUnwrapBackup() *UnwrapBackupCall {
+	if x != nil {
+		if x, ok := x.Kind.(*IssuerCall_UnwrapBackup); ok {
+			return x.UnwrapBackup
+		}
+	}
+	return nil
+}
+
 func (x *IssuerCall) GetConfirmWrappingKey() []byte {
 	if x != nil {
 		if x, ok := x.Kind.(*IssuerCall_ConfirmWrappingKey); ok {
@@ -361,6 +371,10 @@ type IssuerCall_Login struct {
 	Login *LoginCall `protobuf:"bytes,8,opt,name=login,proto3,oneof"`
 }
 
+type IssuerCall_UnwrapBackup struct {
+	UnwrapBackup *UnwrapBackupCall `protobuf:"bytes,60,opt,name=unwrap_backup,json=unwrapBackup,proto3,oneof"` // The result is a data key.
+}
+
 type IssuerCall_ConfirmWrappingKey struct {
 	// Fails unless this public key is the issuer's current wrapping key. The result is empty.
 	ConfirmWrappingKey []byte `protobuf:"bytes,9,opt,name=confirm_wrapping_key,json=confirmWrappingKey,proto3,oneof"`
@@ -388,6 +402,8 @@ func (*IssuerCall_UnwrapStored) isIssuerCall_Kind() {}
 func (*IssuerCall_Unwrap) isIssuerCall_Kind() {}
 
 func (*IssuerCall_Login) isIssuerCall_Kind() {}
+
+func (*IssuerCall_UnwrapBackup) isIssuerCall_Kind() {}
 
 func (*IssuerCall_ConfirmWrappingKey) isIssuerCall_Kind() {}
 
@@ -716,6 +732,75 @@ func (x *UnwrapCall) GetEntries() []*UnwrapCall_Entry {
 	return nil
 }
 
+// UnwrapBackupCall supplies a data key's record from a backup.
+type UnwrapBackupCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scope         string                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Commitment    []byte                 `protobuf:"bytes,3,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	Wrap          []byte                 `protobuf:"bytes,4,opt,name=wrap,proto3" json:"wrap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnwrapBackupCall) Reset() {
+	*x = UnwrapBackupCall{}
+	mi := &file_heptad_v1_issuer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnwrapBackupCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnwrapBackupCall) ProtoMessage() {}
+
+func (x *UnwrapBackupCall) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_issuer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnwrapBackupCall.ProtoReflect.Descriptor instead.
+func (*UnwrapBackupCall) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *UnwrapBackupCall) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
+func (x *UnwrapBackupCall) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *UnwrapBackupCall) GetCommitment() []byte {
+	if x != nil {
+		return x.Commitment
+	}
+	return nil
+}
+
+func (x *UnwrapBackupCall) GetWrap() []byte {
+	if x != nil {
+		return x.Wrap
+	}
+	return nil
+}
+
 // IssuerFailure says why a call, or one entry of it, failed.
 type IssuerFailure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -727,7 +812,7 @@ type IssuerFailure struct {
 
 func (x *IssuerFailure) Reset() {
 	*x = IssuerFailure{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[8]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +824,7 @@ func (x *IssuerFailure) String() string {
 func (*IssuerFailure) ProtoMessage() {}
 
 func (x *IssuerFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[8]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +837,7 @@ func (x *IssuerFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerFailure.ProtoReflect.Descriptor instead.
 func (*IssuerFailure) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IssuerFailure) GetReason() IssuerFailure_Reason {
@@ -787,7 +872,7 @@ type IssuerResult struct {
 
 func (x *IssuerResult) Reset() {
 	*x = IssuerResult{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[9]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +884,7 @@ func (x *IssuerResult) String() string {
 func (*IssuerResult) ProtoMessage() {}
 
 func (x *IssuerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[9]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +897,7 @@ func (x *IssuerResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerResult.ProtoReflect.Descriptor instead.
 func (*IssuerResult) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IssuerResult) GetKind() isIssuerResult_Kind {
@@ -925,7 +1010,7 @@ type DataKeySet struct {
 
 func (x *DataKeySet) Reset() {
 	*x = DataKeySet{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1022,7 @@ func (x *DataKeySet) String() string {
 func (*DataKeySet) ProtoMessage() {}
 
 func (x *DataKeySet) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1035,7 @@ func (x *DataKeySet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKeySet.ProtoReflect.Descriptor instead.
 func (*DataKeySet) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DataKeySet) GetEntries() []*DataKeySet_Entry {
@@ -972,7 +1057,7 @@ type IssuerResponse struct {
 
 func (x *IssuerResponse) Reset() {
 	*x = IssuerResponse{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1069,7 @@ func (x *IssuerResponse) String() string {
 func (*IssuerResponse) ProtoMessage() {}
 
 func (x *IssuerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1082,7 @@ func (x *IssuerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerResponse.ProtoReflect.Descriptor instead.
 func (*IssuerResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IssuerResponse) GetFailure() *IssuerFailure {
@@ -1031,7 +1116,7 @@ type EnrollCall_Entry struct {
 
 func (x *EnrollCall_Entry) Reset() {
 	*x = EnrollCall_Entry{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[12]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1128,7 @@ func (x *EnrollCall_Entry) String() string {
 func (*EnrollCall_Entry) ProtoMessage() {}
 
 func (x *EnrollCall_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[12]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1168,7 @@ type UnwrapCall_Entry struct {
 
 func (x *UnwrapCall_Entry) Reset() {
 	*x = UnwrapCall_Entry{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[13]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1180,7 @@ func (x *UnwrapCall_Entry) String() string {
 func (*UnwrapCall_Entry) ProtoMessage() {}
 
 func (x *UnwrapCall_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[13]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1220,7 @@ type DataKeySet_Entry struct {
 
 func (x *DataKeySet_Entry) Reset() {
 	*x = DataKeySet_Entry{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[14]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1232,7 @@ func (x *DataKeySet_Entry) String() string {
 func (*DataKeySet_Entry) ProtoMessage() {}
 
 func (x *DataKeySet_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[14]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1245,7 @@ func (x *DataKeySet_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKeySet_Entry.ProtoReflect.Descriptor instead.
 func (*DataKeySet_Entry) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{10, 0}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *DataKeySet_Entry) GetVersion() uint64 {
@@ -1188,7 +1273,7 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\fcaller_chain\x18\x03 \x01(\v2\x1b.heptad.v1.CertificateChainR\vcallerChain\x12)\n" +
 	"\x10caller_signature\x18\x04 \x01(\fR\x0fcallerSignature\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\fR\tclusterId\"\xab\x05\n" +
+	"cluster_id\x18\x05 \x01(\fR\tclusterId\"\xef\x05\n" +
 	"\n" +
 	"IssuerCall\x12B\n" +
 	"\rcreate_tokens\x18\x01 \x01(\v2\x1b.heptad.v1.CreateTokensCallH\x00R\fcreateTokens\x12/\n" +
@@ -1199,7 +1284,8 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\x0freport_position\x18\x06 \x01(\v2\x16.heptad.v1.WalPositionH\x00R\x0ereportPosition\x12%\n" +
 	"\runwrap_stored\x18\x14 \x01(\tH\x00R\funwrapStored\x12/\n" +
 	"\x06unwrap\x18\a \x01(\v2\x15.heptad.v1.UnwrapCallH\x00R\x06unwrap\x12,\n" +
-	"\x05login\x18\b \x01(\v2\x14.heptad.v1.LoginCallH\x00R\x05login\x122\n" +
+	"\x05login\x18\b \x01(\v2\x14.heptad.v1.LoginCallH\x00R\x05login\x12B\n" +
+	"\runwrap_backup\x18< \x01(\v2\x1b.heptad.v1.UnwrapBackupCallH\x00R\funwrapBackup\x122\n" +
 	"\x14confirm_wrapping_key\x18\t \x01(\fH\x00R\x12confirmWrappingKey\x12J\n" +
 	"\x13journal_withdrawals\x18Q \x01(\v2\x17.heptad.v1.JournalEntryH\x00R\x12journalWithdrawalsB\x06\n" +
 	"\x04kind\"\xbd\x01\n" +
@@ -1233,7 +1319,14 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x1b.heptad.v1.UnwrapCall.EntryR\aentries\x1a?\n" +
 	"\x05Entry\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa7\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"v\n" +
+	"\x10UnwrapBackupCall\x12\x14\n" +
+	"\x05scope\x18\x01 \x01(\tR\x05scope\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1e\n" +
+	"\n" +
+	"commitment\x18\x03 \x01(\fR\n" +
+	"commitment\x12\x12\n" +
+	"\x04wrap\x18\x04 \x01(\fR\x04wrap\"\xa7\x02\n" +
 	"\rIssuerFailure\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.heptad.v1.IssuerFailure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"\xc2\x01\n" +
@@ -1279,7 +1372,7 @@ func file_heptad_v1_issuer_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_issuer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_heptad_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_heptad_v1_issuer_proto_goTypes = []any{
 	(IssuerFailure_Reason)(0),  // 0: heptad.v1.IssuerFailure.Reason
 	(*IssuerRequest)(nil),      // 1: heptad.v1.IssuerRequest
@@ -1290,19 +1383,20 @@ var file_heptad_v1_issuer_proto_goTypes = []any{
 	(*LoginCall)(nil),          // 6: heptad.v1.LoginCall
 	(*WalPosition)(nil),        // 7: heptad.v1.WalPosition
 	(*UnwrapCall)(nil),         // 8: heptad.v1.UnwrapCall
-	(*IssuerFailure)(nil),      // 9: heptad.v1.IssuerFailure
-	(*IssuerResult)(nil),       // 10: heptad.v1.IssuerResult
-	(*DataKeySet)(nil),         // 11: heptad.v1.DataKeySet
-	(*IssuerResponse)(nil),     // 12: heptad.v1.IssuerResponse
-	(*EnrollCall_Entry)(nil),   // 13: heptad.v1.EnrollCall.Entry
-	(*UnwrapCall_Entry)(nil),   // 14: heptad.v1.UnwrapCall.Entry
-	(*DataKeySet_Entry)(nil),   // 15: heptad.v1.DataKeySet.Entry
-	(*CertificateChain)(nil),   // 16: heptad.v1.CertificateChain
-	(*JournalEntry)(nil),       // 17: heptad.v1.JournalEntry
-	(*EpochClaim)(nil),         // 18: heptad.v1.EpochClaim
+	(*UnwrapBackupCall)(nil),   // 9: heptad.v1.UnwrapBackupCall
+	(*IssuerFailure)(nil),      // 10: heptad.v1.IssuerFailure
+	(*IssuerResult)(nil),       // 11: heptad.v1.IssuerResult
+	(*DataKeySet)(nil),         // 12: heptad.v1.DataKeySet
+	(*IssuerResponse)(nil),     // 13: heptad.v1.IssuerResponse
+	(*EnrollCall_Entry)(nil),   // 14: heptad.v1.EnrollCall.Entry
+	(*UnwrapCall_Entry)(nil),   // 15: heptad.v1.UnwrapCall.Entry
+	(*DataKeySet_Entry)(nil),   // 16: heptad.v1.DataKeySet.Entry
+	(*CertificateChain)(nil),   // 17: heptad.v1.CertificateChain
+	(*JournalEntry)(nil),       // 18: heptad.v1.JournalEntry
+	(*EpochClaim)(nil),         // 19: heptad.v1.EpochClaim
 }
 var file_heptad_v1_issuer_proto_depIdxs = []int32{
-	16, // 0: heptad.v1.IssuerRequest.caller_chain:type_name -> heptad.v1.CertificateChain
+	17, // 0: heptad.v1.IssuerRequest.caller_chain:type_name -> heptad.v1.CertificateChain
 	4,  // 1: heptad.v1.IssuerCall.create_tokens:type_name -> heptad.v1.CreateTokensCall
 	5,  // 2: heptad.v1.IssuerCall.enroll:type_name -> heptad.v1.EnrollCall
 	3,  // 3: heptad.v1.IssuerCall.renew:type_name -> heptad.v1.CertificateRequest
@@ -1311,25 +1405,26 @@ var file_heptad_v1_issuer_proto_depIdxs = []int32{
 	7,  // 6: heptad.v1.IssuerCall.report_position:type_name -> heptad.v1.WalPosition
 	8,  // 7: heptad.v1.IssuerCall.unwrap:type_name -> heptad.v1.UnwrapCall
 	6,  // 8: heptad.v1.IssuerCall.login:type_name -> heptad.v1.LoginCall
-	17, // 9: heptad.v1.IssuerCall.journal_withdrawals:type_name -> heptad.v1.JournalEntry
-	18, // 10: heptad.v1.CertificateRequest.epoch_claim:type_name -> heptad.v1.EpochClaim
-	13, // 11: heptad.v1.EnrollCall.entries:type_name -> heptad.v1.EnrollCall.Entry
-	3,  // 12: heptad.v1.LoginCall.request:type_name -> heptad.v1.CertificateRequest
-	14, // 13: heptad.v1.UnwrapCall.entries:type_name -> heptad.v1.UnwrapCall.Entry
-	0,  // 14: heptad.v1.IssuerFailure.reason:type_name -> heptad.v1.IssuerFailure.Reason
-	9,  // 15: heptad.v1.IssuerResult.failure:type_name -> heptad.v1.IssuerFailure
-	16, // 16: heptad.v1.IssuerResult.chain:type_name -> heptad.v1.CertificateChain
-	7,  // 17: heptad.v1.IssuerResult.position:type_name -> heptad.v1.WalPosition
-	11, // 18: heptad.v1.IssuerResult.data_keys:type_name -> heptad.v1.DataKeySet
-	15, // 19: heptad.v1.DataKeySet.entries:type_name -> heptad.v1.DataKeySet.Entry
-	9,  // 20: heptad.v1.IssuerResponse.failure:type_name -> heptad.v1.IssuerFailure
-	10, // 21: heptad.v1.IssuerResponse.results:type_name -> heptad.v1.IssuerResult
-	3,  // 22: heptad.v1.EnrollCall.Entry.request:type_name -> heptad.v1.CertificateRequest
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	9,  // 9: heptad.v1.IssuerCall.unwrap_backup:type_name -> heptad.v1.UnwrapBackupCall
+	18, // 10: heptad.v1.IssuerCall.journal_withdrawals:type_name -> heptad.v1.JournalEntry
+	19, // 11: heptad.v1.CertificateRequest.epoch_claim:type_name -> heptad.v1.EpochClaim
+	14, // 12: heptad.v1.EnrollCall.entries:type_name -> heptad.v1.EnrollCall.Entry
+	3,  // 13: heptad.v1.LoginCall.request:type_name -> heptad.v1.CertificateRequest
+	15, // 14: heptad.v1.UnwrapCall.entries:type_name -> heptad.v1.UnwrapCall.Entry
+	0,  // 15: heptad.v1.IssuerFailure.reason:type_name -> heptad.v1.IssuerFailure.Reason
+	10, // 16: heptad.v1.IssuerResult.failure:type_name -> heptad.v1.IssuerFailure
+	17, // 17: heptad.v1.IssuerResult.chain:type_name -> heptad.v1.CertificateChain
+	7,  // 18: heptad.v1.IssuerResult.position:type_name -> heptad.v1.WalPosition
+	12, // 19: heptad.v1.IssuerResult.data_keys:type_name -> heptad.v1.DataKeySet
+	16, // 20: heptad.v1.DataKeySet.entries:type_name -> heptad.v1.DataKeySet.Entry
+	10, // 21: heptad.v1.IssuerResponse.failure:type_name -> heptad.v1.IssuerFailure
+	11, // 22: heptad.v1.IssuerResponse.results:type_name -> heptad.v1.IssuerResult
+	3,  // 23: heptad.v1.EnrollCall.Entry.request:type_name -> heptad.v1.CertificateRequest
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_issuer_proto_init() }
@@ -1349,10 +1444,11 @@ func file_heptad_v1_issuer_proto_init() {
 		(*IssuerCall_UnwrapStored)(nil),
 		(*IssuerCall_Unwrap)(nil),
 		(*IssuerCall_Login)(nil),
+		(*IssuerCall_UnwrapBackup)(nil),
 		(*IssuerCall_ConfirmWrappingKey)(nil),
 		(*IssuerCall_JournalWithdrawals)(nil),
 	}
-	file_heptad_v1_issuer_proto_msgTypes[9].OneofWrappers = []any{
+	file_heptad_v1_issuer_proto_msgTypes[10].OneofWrappers = []any{
 		(*IssuerResult_Failure)(nil),
 		(*IssuerResult_Token)(nil),
 		(*IssuerResult_Chain)(nil),
@@ -1366,7 +1462,7 @@ func file_heptad_v1_issuer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_issuer_proto_rawDesc), len(file_heptad_v1_issuer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1361,8 +1361,10 @@ type KeyMetadata struct {
 	Versions             []*VersionMetadata `protobuf:"bytes,10,rep,name=versions,proto3" json:"versions,omitempty"`                                               // Oldest first.
 	ImportId             uint64             `protobuf:"varint,11,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`                              // Of the last UpdateMetadata.
 	LastOffsetVersion    uint64             `protobuf:"varint,12,opt,name=last_offset_version,json=lastOffsetVersion,proto3" json:"last_offset_version,omitempty"` // Unless it is 0, later versions have the base version 0.
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Of each expired version, and of each soft-deleted one with an explicit expiry.
+	DeletedVersionExpiries []*KeyMetadata_Expiry `protobuf:"bytes,13,rep,name=deleted_version_expiries,json=deletedVersionExpiries,proto3" json:"deleted_version_expiries,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *KeyMetadata) Reset() {
@@ -1477,6 +1479,13 @@ func (x *KeyMetadata) GetLastOffsetVersion() uint64 {
 		return x.LastOffsetVersion
 	}
 	return 0
+}
+
+func (x *KeyMetadata) GetDeletedVersionExpiries() []*KeyMetadata_Expiry {
+	if x != nil {
+		return x.DeletedVersionExpiries
+	}
+	return nil
 }
 
 // ListQuery reads one page of the names under a prefix, in byte order.
@@ -3554,6 +3563,58 @@ func (x *Workload) GetIsRevoked() bool {
 	return false
 }
 
+type KeyMetadata_Expiry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	TimeNs        int64                  `protobuf:"varint,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyMetadata_Expiry) Reset() {
+	*x = KeyMetadata_Expiry{}
+	mi := &file_heptad_v1_query_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyMetadata_Expiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyMetadata_Expiry) ProtoMessage() {}
+
+func (x *KeyMetadata_Expiry) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_query_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyMetadata_Expiry.ProtoReflect.Descriptor instead.
+func (*KeyMetadata_Expiry) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *KeyMetadata_Expiry) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *KeyMetadata_Expiry) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
 var File_heptad_v1_query_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_query_proto_rawDesc = "" +
@@ -3675,7 +3736,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x0fchange_sequence\x18\a \x01(\x04R\x0echangeSequence\x12!\n" +
 	"\fchange_index\x18\b \x01(\rR\vchangeIndex\"!\n" +
 	"\rMetadataQuery\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"\x8d\x04\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\xa3\x05\n" +
 	"\vKeyMetadata\x12'\n" +
 	"\x0fcurrent_version\x18\x01 \x01(\x04R\x0ecurrentVersion\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\x04R\roldestVersion\x12!\n" +
@@ -3689,7 +3750,11 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\bversions\x18\n" +
 	" \x03(\v2\x1a.heptad.v1.VersionMetadataR\bversions\x12\x1b\n" +
 	"\timport_id\x18\v \x01(\x04R\bimportId\x12.\n" +
-	"\x13last_offset_version\x18\f \x01(\x04R\x11lastOffsetVersion\"\x9b\x01\n" +
+	"\x13last_offset_version\x18\f \x01(\x04R\x11lastOffsetVersion\x12W\n" +
+	"\x18deleted_version_expiries\x18\r \x03(\v2\x1d.heptad.v1.KeyMetadata.ExpiryR\x16deletedVersionExpiries\x1a;\n" +
+	"\x06Expiry\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\x9b\x01\n" +
 	"\tListQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12!\n" +
 	"\fis_recursive\x18\x02 \x01(\bR\visRecursive\x12'\n" +
@@ -3878,7 +3943,7 @@ func file_heptad_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_heptad_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_heptad_v1_query_proto_goTypes = []any{
 	(ChangeKind)(0),            // 0: heptad.v1.ChangeKind
 	(*Query)(nil),              // 1: heptad.v1.Query
@@ -3924,20 +3989,21 @@ var file_heptad_v1_query_proto_goTypes = []any{
 	(*WrappingKeysQuery)(nil),  // 41: heptad.v1.WrappingKeysQuery
 	(*WorkloadListQuery)(nil),  // 42: heptad.v1.WorkloadListQuery
 	(*Workload)(nil),           // 43: heptad.v1.Workload
-	(*QuotaQuery)(nil),         // 44: heptad.v1.QuotaQuery
-	(*AuditQuery)(nil),         // 45: heptad.v1.AuditQuery
-	(*HoldListQuery)(nil),      // 46: heptad.v1.HoldListQuery
-	(Code)(0),                  // 47: heptad.v1.Code
-	(*QuotaStatus)(nil),        // 48: heptad.v1.QuotaStatus
-	(*AuditAnchor)(nil),        // 49: heptad.v1.AuditAnchor
-	(*HoldList)(nil),           // 50: heptad.v1.HoldList
-	(*MetadataEntry)(nil),      // 51: heptad.v1.MetadataEntry
-	(*Grant)(nil),              // 52: heptad.v1.Grant
-	(*WrappingKey)(nil),        // 53: heptad.v1.WrappingKey
-	(*RootSigned)(nil),         // 54: heptad.v1.RootSigned
-	(*KeyWrap)(nil),            // 55: heptad.v1.KeyWrap
-	(*CertificateChain)(nil),   // 56: heptad.v1.CertificateChain
-	(*PendingApproval)(nil),    // 57: heptad.v1.PendingApproval
+	(*KeyMetadata_Expiry)(nil), // 44: heptad.v1.KeyMetadata.Expiry
+	(*QuotaQuery)(nil),         // 45: heptad.v1.QuotaQuery
+	(*AuditQuery)(nil),         // 46: heptad.v1.AuditQuery
+	(*HoldListQuery)(nil),      // 47: heptad.v1.HoldListQuery
+	(Code)(0),                  // 48: heptad.v1.Code
+	(*QuotaStatus)(nil),        // 49: heptad.v1.QuotaStatus
+	(*AuditAnchor)(nil),        // 50: heptad.v1.AuditAnchor
+	(*HoldList)(nil),           // 51: heptad.v1.HoldList
+	(*MetadataEntry)(nil),      // 52: heptad.v1.MetadataEntry
+	(*Grant)(nil),              // 53: heptad.v1.Grant
+	(*WrappingKey)(nil),        // 54: heptad.v1.WrappingKey
+	(*RootSigned)(nil),         // 55: heptad.v1.RootSigned
+	(*KeyWrap)(nil),            // 56: heptad.v1.KeyWrap
+	(*CertificateChain)(nil),   // 57: heptad.v1.CertificateChain
+	(*PendingApproval)(nil),    // 58: heptad.v1.PendingApproval
 }
 var file_heptad_v1_query_proto_depIdxs = []int32{
 	5,  // 0: heptad.v1.Query.get:type_name -> heptad.v1.GetQuery
@@ -3959,12 +4025,12 @@ var file_heptad_v1_query_proto_depIdxs = []int32{
 	37, // 16: heptad.v1.Query.head:type_name -> heptad.v1.HeadQuery
 	13, // 17: heptad.v1.Query.grant_list:type_name -> heptad.v1.GrantListQuery
 	15, // 18: heptad.v1.Query.permissions:type_name -> heptad.v1.PermissionsQuery
-	44, // 19: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
-	45, // 20: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
+	45, // 19: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
+	46, // 20: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
 	42, // 21: heptad.v1.Query.workload_list:type_name -> heptad.v1.WorkloadListQuery
-	46, // 22: heptad.v1.Query.hold_list:type_name -> heptad.v1.HoldListQuery
+	47, // 22: heptad.v1.Query.hold_list:type_name -> heptad.v1.HoldListQuery
 	2,  // 23: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
-	47, // 24: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
+	48, // 24: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
 	8,  // 25: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
 	8,  // 26: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
 	10, // 27: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
@@ -3977,41 +4043,42 @@ var file_heptad_v1_query_proto_depIdxs = []int32{
 	39, // 34: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
 	27, // 35: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
 	2,  // 36: heptad.v1.QueryResult.head:type_name -> heptad.v1.LogPoint
-	48, // 37: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
-	49, // 38: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
+	49, // 37: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
+	50, // 38: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
 	32, // 39: heptad.v1.QueryResult.stored_data_keys:type_name -> heptad.v1.WrappedDataKey
 	43, // 40: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
-	50, // 41: heptad.v1.QueryResult.hold_list:type_name -> heptad.v1.HoldList
+	51, // 41: heptad.v1.QueryResult.hold_list:type_name -> heptad.v1.HoldList
 	14, // 42: heptad.v1.QueryResult.scope_grants:type_name -> heptad.v1.ScopeGrants
 	5,  // 43: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
-	47, // 44: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
+	48, // 44: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
 	7,  // 45: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
-	51, // 46: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	51, // 47: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	52, // 46: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	52, // 47: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
 	7,  // 48: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
-	52, // 49: heptad.v1.ScopeGrants.grants:type_name -> heptad.v1.Grant
-	30, // 50: heptad.v1.PermissionsQuery.subject:type_name -> heptad.v1.Subject
-	18, // 51: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
-	0,  // 52: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
-	18, // 53: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
-	53, // 54: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
-	22, // 55: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	52, // 56: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
-	27, // 57: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
-	54, // 58: heptad.v1.Subject.root_signed:type_name -> heptad.v1.RootSigned
-	30, // 59: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
-	28, // 60: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
-	55, // 61: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	30, // 62: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
-	36, // 63: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
-	56, // 64: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
-	40, // 65: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
-	57, // 66: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	44, // 49: heptad.v1.KeyMetadata.deleted_version_expiries:type_name -> heptad.v1.KeyMetadata.Expiry
+	53, // 50: heptad.v1.ScopeGrants.grants:type_name -> heptad.v1.Grant
+	30, // 51: heptad.v1.PermissionsQuery.subject:type_name -> heptad.v1.Subject
+	18, // 52: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
+	0,  // 53: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
+	18, // 54: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
+	54, // 55: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
+	22, // 56: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	53, // 57: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
+	27, // 58: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
+	55, // 59: heptad.v1.Subject.root_signed:type_name -> heptad.v1.RootSigned
+	30, // 60: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
+	28, // 61: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
+	56, // 62: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	30, // 63: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
+	36, // 64: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
+	57, // 65: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
+	40, // 66: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
+	58, // 67: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_query_proto_init() }
@@ -4058,7 +4125,7 @@ func file_heptad_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_query_proto_rawDesc), len(file_heptad_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,3 +49,4 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [0723-later-approvers-refute-no-lock](0723-later-approvers-refute-no-lock.md) | Open: f+1 later approvers cannot refute a locked revocation |
 | [0810-a-restore-fails-closed](0810-a-restore-fails-closed.md) | A restore fails closed |
 | [1060-writes-after-an-import](1060-writes-after-an-import.md) | A write that follows an import after a restore gets its native number |
+| [1062-one-company-undoes-its-mistake](1062-one-company-undoes-its-mistake.md) | `kv restore` and `kv rollback --at` write new versions |

@@ -135,7 +135,7 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 			return err
 		}
 		defer source.Close()
-		if c.sourceSuspensions, err = state.ListSuspensions(source.getReader()); err != nil {
+		if c.sourceSuspensions, err = state.ListSuspensions(source.GetReader()); err != nil {
 			return err
 		}
 	}

@@ -239,7 +239,7 @@ func (c *Company) useLockedDisk(disk *diskState, use func(mvcc.Reader) error) er
 // useLockedState passes the file's state after its locked blocks, for which it may need a temporary copy.
 func (c *Company) useLockedState(ctx context.Context, file *File, use func(mvcc.Reader) error) error {
 	if file.history.findLastLockedWrite() == nil {
-		return use(file.getReader())
+		return use(file.GetReader())
 	}
 	return datadir.UseTemporaryDirectory(c.directory, datadir.ReplayPrefix, func(path string) error {
 		return c.useStore(path, c.genesis, func(_ *datadir.Directory, store *kvstore.Store) error {

@@ -160,7 +160,7 @@ func (f *File) acceptHeader(header *wire.BackupHeader, headerBytes int, trust *c
 }
 
 func (f *File) verifySummary(header *wire.BackupHeader, trust *config.Trust) error {
-	summary, err := state.ReadSummary(f.getReader())
+	summary, err := state.ReadSummary(f.GetReader())
 	switch {
 	case err != nil:
 		return err
@@ -178,7 +178,8 @@ func (f *File) verifySummary(header *wire.BackupHeader, trust *config.Trust) err
 	return err
 }
 
-func (f *File) getReader() mvcc.Reader { return f.manifest.NewReader(f.readChunk) }
+// GetReader returns the backup's state. It verifies each chunk that it reads.
+func (f *File) GetReader() mvcc.Reader { return f.manifest.NewReader(f.readChunk) }
 
 func (f *File) readChunk(index int) ([]byte, error) {
 	data := make([]byte, f.manifest.GetChunkBytes(index))

@@ -60,7 +60,7 @@ func TestEveryFormatsFixtureOpens(t *testing.T) {
 		expected := f.expected["backup"]
 		expected.UndatedSigners = expected.Signers
 		require.Equal(t, expected, file.Info)
-		revocations, err := state.ListRevocations(file.getReader())
+		revocations, err := state.ListRevocations(file.GetReader())
 		require.NoError(t, err)
 		require.Len(t, revocations, 1)
 		require.Equal(t, "spiffe://org1.example/revoked", FormatRevocation(revocations[0]))

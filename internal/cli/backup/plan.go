@@ -23,7 +23,7 @@ func (c *Company) OpenSource(path string) (*File, error) {
 		return nil, err
 	}
 	if source.history.Members.Includes(c.trust.Members) {
-		members, err := state.FollowMemberListSteps(source.getReader(), c.trust.ClusterID, c.trust.Members)
+		members, err := state.FollowMemberListSteps(source.GetReader(), c.trust.ClusterID, c.trust.Members)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("%w: %s: its member list: %w", ErrInvalidBackup, path, err), source.Close())
 		}

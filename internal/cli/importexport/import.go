@@ -21,12 +21,15 @@ const maxConflictCount = 3
 // Action is what an import does to a key.
 type Action string
 
-// The actions. Only a Vault import skips keys.
+// The actions. Only a Vault import and a rollback skip keys. Only a Revert deletes or keeps one, if it has no earlier
+// value or that has expired.
 const (
 	ActionCreate    Action = "create"
 	ActionUpdate    Action = "update"
 	ActionUnchanged Action = "unchanged"
 	ActionSkip      Action = "skip"
+	ActionDelete    Action = "delete"
+	ActionKeep      Action = "keep"
 )
 
 // Outcome is the result of importing one key.
@@ -49,6 +52,8 @@ type Importer struct {
 	IsDryRun bool
 	// OnOutcome is called once per finished key, and never concurrently.
 	OnOutcome func(Outcome)
+	// OnKeyCount is called once by a Revert, before its first outcome.
+	OnKeyCount func(keyCount int)
 
 	mutex          sync.Mutex
 	retries        connpool.RetryGate

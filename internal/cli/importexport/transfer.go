@@ -1,6 +1,7 @@
 // Package importexport reads and writes many keys at once through the public client: it exports a prefix,
-// and imports a file's entries or a Vault mount. Every import compares before it writes, and writes
-// conditionally, so repeating one adds no version, except to renew an entry that would expire.
+// imports a file's entries or a Vault mount, and reverts keys to a backup or to an earlier time.
+// Every import compares before it writes, and writes conditionally,
+// so repeating one adds no version, except to renew an entry that would expire.
 package importexport
 
 import (

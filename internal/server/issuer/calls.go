@@ -91,6 +91,8 @@ func (c *call) dispatch(ctx context.Context, frame []byte) ([]*wire.IssuerResult
 	case *wire.IssuerCall_UnwrapStored:
 		c.kind = "unwrap" // One series counts all fetches of data keys.
 		return c.unwrapStoredKeys(ctx, kind.UnwrapStored)
+	case *wire.IssuerCall_UnwrapBackup:
+		return c.unwrapBackupKey(ctx, kind.UnwrapBackup)
 	case *wire.IssuerCall_ConfirmWrappingKey:
 		return c.confirmWrappingKey(kind.ConfirmWrappingKey)
 	default:

@@ -36,7 +36,7 @@ func TestQuotas(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "input.env")
 	require.NoError(t, os.WriteFile(path, []byte("A=1\n"), 0o600))
 	result = cluster.RunCommand(0, "kv", "import", "org1/default", path)
-	require.Contains(t, result.Stderr, "The keys imported so far stay saved")
+	require.Contains(t, result.Stderr, "The keys written so far stay saved")
 	require.NotContains(t, result.Stderr, "Nothing was changed")
 	PutValue(t, neighbor, "org2/default/large", make([]byte, 100_000))
 	RequireValue(t, operator, "org1/default/second", []byte("value"))

@@ -41,6 +41,7 @@ func TestCommands(t *testing.T) {
 			"SyncRemovesFilesAfterDenial":   f.testSyncRemovesFilesAfterDenial,
 			"ImportReplacesAnExpiringValue": f.testImportReplacesAnExpiringValue, "ImportOverLargeMetadata": f.testImportOverLargeMetadata,
 			"ReimportKeepsAConcurrentDelete": f.testReimportKeepsAConcurrentDelete, "IdleSyncRestoresFile": f.testIdleSyncRestoresFile,
+			"RestoreFromBackup": f.testRestoreFromBackup, "RollbackToTime": f.testRollbackToTime, "PurgeAsksOnTerminal": f.testPurgeAsksOnTerminal,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

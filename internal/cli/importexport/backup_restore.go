@@ -1,0 +1,137 @@
+package importexport
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/state"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// backupKey is a key with a value in a backup.
+type backupKey struct {
+	record *wire.KeyRecord
+	// openDataKey calls the issuer once for all keys under one data key.
+	openDataKey func() (client.DecryptFunc, error)
+}
+
+// RestoreBackup gives each selected key the value that it has in source, the state in a verified backup.
+func (i *Importer) RestoreBackup(ctx context.Context, revert Revert, source mvcc.Reader) error {
+	keys, err := i.listCurrentKeys(ctx, revert)
+	if err != nil {
+		return err
+	}
+	backupKeys, err := i.readBackupKeys(ctx, revert, source)
+	if err != nil {
+		return err
+	}
+	for key := range backupKeys {
+		keys = append(keys, key)
+	}
+	slices.Sort(keys)
+	return i.revertKeys(ctx, slices.Compact(keys), func(_ context.Context, current client.GetResult) (keyChange, error) {
+		if stored, isStored := backupKeys[current.Key]; isStored {
+			return stored.planChange(current)
+		}
+		return revert.planAbsence(current), nil
+	})
+}
+
+func (i *Importer) readBackupKeys(ctx context.Context, revert Revert, source mvcc.Reader) (map[string]backupKey, error) {
+	storedKeys, err := state.ReadStoredKeys(source, revert.Name, revert.selectsKey)
+	if err != nil {
+		return nil, fmt.Errorf("read the backup: %w", err)
+	}
+	if len(storedKeys) == 0 {
+		return nil, fmt.Errorf("%w: the backup has no value under %s", client.ErrNotFound, revert.Name)
+	}
+	keys := make(map[string]backupKey, len(storedKeys))
+	openers := map[issuerapi.DataKeyName]func() (client.DecryptFunc, error){}
+	for _, stored := range storedKeys {
+		parsed, err := operation.ParseKey(stored.Name)
+		if err != nil {
+			return nil, err
+		}
+		version := stored.Record.Current.Metadata
+		name := issuerapi.DataKeyName{Namespace: parsed.Namespace, Version: version.DataKeyVersion}
+		if version.ScopeLength > 0 {
+			name.Namespace = stored.Name[:min(len(stored.Name), int(version.ScopeLength))]
+		}
+		if openers[name] == nil {
+			openers[name] = sync.OnceValues(func() (client.DecryptFunc, error) {
+				return i.openDataKey(ctx, source, name, parsed.Company)
+			})
+		}
+		keys[stored.Name] = backupKey{record: stored.Record, openDataKey: openers[name]}
+	}
+	// A caller that cannot decrypt the backup must not delete new keys either.
+	_, err = keys[storedKeys[0].Name].openDataKey()
+	return keys, err
+}
+
+func (i *Importer) openDataKey(
+	ctx context.Context, source mvcc.Reader, name issuerapi.DataKeyName, company string,
+) (client.DecryptFunc, error) {
+	wrapped, err := state.ReadStoredDataKey(source, name.Namespace, name.Version, company)
+	if err != nil {
+		return nil, fmt.Errorf("read the backup: %w", err)
+	}
+	stored := client.BackupDataKey{Scope: name.Namespace, Version: name.Version, Commitment: wrapped.DataKey.Commitment}
+	for _, wrap := range wrapped.Wraps {
+		stored.Wraps = append(stored.Wraps, wrap.Ciphertext)
+	}
+	return sendRequest(ctx, i, func(ctx context.Context) (client.DecryptFunc, error) {
+		return i.Session.OpenBackupDataKey(ctx, stored)
+	})
+}
+
+func (k backupKey) planChange(current client.GetResult) (keyChange, error) {
+	var earlier client.Secret
+	if version := k.record.Current.Metadata; version.DeletionTimeNs != 0 {
+		expiryTime := time.Unix(0, version.DeletionTimeNs)
+		if expiryTime.Before(time.Now()) {
+			return keyChange{Outcome: Outcome{Action: ActionKeep}}, nil
+		}
+		if !version.HasDefaultExpiry {
+			earlier.ExplicitExpiry = expiryTime
+		}
+	}
+	decrypt, err := k.openDataKey()
+	if err == nil {
+		earlier.Value, err = decrypt(current.Key, k.record.Current.Ciphertext)
+	}
+	if err != nil {
+		return keyChange{}, fmt.Errorf("%s: %w", current.Key, err)
+	}
+	change := planPut(current, earlier)
+	if isPurged := current.CurrentVersion == 0; isPurged && k.hasMetadata() {
+		update, byteCount := k.buildMetadataUpdate()
+		change.operations = slices.Insert(change.operations, 0, client.NewUpdateMetadata(current.Key, update))
+		change.byteCount += byteCount
+	}
+	return change, nil
+}
+
+func (k backupKey) hasMetadata() bool {
+	return k.record.MaxVersions != 0 || k.record.CasRequired || k.record.DeleteVersionAfterNs != 0 || len(k.record.CustomMetadata) > 0
+}
+
+func (k backupKey) buildMetadataUpdate() (update client.MetadataUpdate, byteCount int) {
+	const entryFramingBytes = 4
+	update = client.MetadataUpdate{
+		MaxVersions: &k.record.MaxVersions, CASRequired: &k.record.CasRequired,
+		DeleteVersionAfter: new(time.Duration(k.record.DeleteVersionAfterNs)), SetCustomMetadata: map[string]string{},
+	}
+	for _, entry := range k.record.CustomMetadata {
+		update.SetCustomMetadata[entry.Name] = entry.Value
+		byteCount += entry.SizeVT() + entryFramingBytes
+	}
+	return update, byteCount
+}

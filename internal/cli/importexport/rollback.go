@@ -1,0 +1,90 @@
+package importexport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/client"
+)
+
+// RollBack gives each selected key the value that its retained versions show for targetTime, which is log time.
+func (i *Importer) RollBack(ctx context.Context, revert Revert, targetTime time.Time) error {
+	keys, err := i.listCurrentKeys(ctx, revert)
+	if err != nil {
+		return err
+	}
+	if len(keys) == 0 {
+		return fmt.Errorf("%w: no key matches %s, and a purged one needs a backup", client.ErrNotFound, revert.Name)
+	}
+	return i.revertKeys(ctx, keys, rollback{Revert: revert, importer: i, targetTime: targetTime}.planChange)
+}
+
+type rollback struct {
+	Revert
+	importer   *Importer
+	targetTime time.Time
+}
+
+func planSkip(format string, arguments ...any) keyChange {
+	return keyChange{Outcome: Outcome{Action: ActionSkip, Err: fmt.Errorf(format, arguments...)}}
+}
+
+func (r rollback) planChange(ctx context.Context, current client.GetResult) (change keyChange, err error) {
+	if current.CurrentVersion == 0 || (current.Err == nil && !current.CreatedAt.After(r.targetTime)) {
+		return keyChange{Outcome: Outcome{Action: ActionUnchanged}}, nil
+	}
+	metadata, err := r.importer.readMetadata(ctx, current.Key)
+	if err == nil {
+		change, err = r.planFromHistory(ctx, current, &metadata)
+	}
+	if errors.Is(err, client.ErrNotFound) {
+		return keyChange{}, fmt.Errorf("%w: %s has changed during the rollback", client.ErrConflict, current.Key)
+	}
+	return change, err
+}
+
+func (r rollback) planFromHistory(ctx context.Context, current client.GetResult, metadata *client.KeyMetadata) (keyChange, error) {
+	for _, version := range slices.Backward(metadata.Versions) {
+		if !version.CreatedAt.After(r.targetTime) {
+			return r.planVersion(ctx, current, version, metadata.DeletedVersionExpiries[version.Version])
+		}
+	}
+	if !metadata.CreatedAt.After(r.targetTime) && metadata.GetVaultVersion(metadata.OldestVersion) > 1 {
+		return planSkip("its oldest retained version, %d, is from a later time", metadata.OldestVersion), nil
+	}
+	return r.planAbsence(current), nil
+}
+
+// planVersion takes the version that was current at the target time. expiryTime is zero unless it is deleted.
+func (r rollback) planVersion(
+	ctx context.Context, current client.GetResult, version client.VersionInfo, expiryTime time.Time,
+) (keyChange, error) {
+	switch {
+	case version.IsDeleted && !version.DeletionTime.After(r.targetTime):
+		return r.planAbsence(current), nil
+	case !expiryTime.IsZero() && (expiryTime.Equal(version.DeletionTime) || expiryTime.Before(time.Now())):
+		return keyChange{Outcome: Outcome{Action: ActionKeep}}, nil
+	case version.IsDestroyed:
+		return planSkip("version %d is destroyed", version.Version), nil
+	case version.IsDeleted: // Its value cannot be read before the undelete.
+		change := keyChange{
+			Outcome:       Outcome{Action: ActionUpdate},
+			operations:    []client.Operation{client.NewUndelete(current.Key, version.Version)},
+			isPreparation: version.Version != current.CurrentVersion,
+		}
+		if current.Err != nil {
+			change.Action = ActionCreate
+		}
+		if change.isPreparation {
+			change.VersionCount = 1
+		}
+		return change, nil
+	}
+	earlier, err := sendRequest(ctx, r.importer, func(ctx context.Context) (client.Secret, error) {
+		return r.importer.Session.GetVersion(ctx, current.Key, version.Version)
+	})
+	return planPut(current, earlier), err
+}
