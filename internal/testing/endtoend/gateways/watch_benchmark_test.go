@@ -1,0 +1,52 @@
+package gateways
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var watchesPerHost = flag.Int("watches", 100, "number of watches of each host in BenchmarkFleetWatches")
+
+// BenchmarkFleetWatches measures what idle watches cost, and the time from the receipt of a change until each host
+// has its value. The times are the medians over the changes.
+func BenchmarkFleetWatches(b *testing.B) {
+	const idleDuration, changeCount = 15 * time.Second, 7
+	f := startFleet(b)
+	f.prepareHosts(actionLogIn, 0)
+	f.prepareHosts(actionWatch, *watchesPerHost)
+	time.Sleep(5 * time.Second) // The first check of a host authorizes its watches.
+	initialSeconds := f.sampleCPUSeconds()
+	time.Sleep(idleDuration)
+	f.reportCPUTime(initialSeconds, 1/idleDuration.Seconds(), "idle-cores")
+
+	writer, changeSeconds := f.OpenSession(0), map[string]float64{}
+	var medianDelays, lastDelays []time.Duration
+	for index := range changeCount {
+		value := fmt.Sprintf("%0620d", index)
+		f.startStep(fleetStep{Action: actionAwaitChange, Concurrency: hostsPerProcess, Key: fleetKey, ExpectedValue: value})
+		time.Sleep(2 * time.Second)
+		initialSeconds = f.sampleCPUSeconds()
+		_, err := writer.Put(b.Context(), fleetKey, []byte(value))
+		require.NoError(b, err)
+		receiptTime, endTimes := time.Now(), f.waitForStep()
+		require.Equal(b, *fleetHostCount, len(endTimes))
+		medianDelays = append(medianDelays, endTimes[len(endTimes)/2].Sub(receiptTime))
+		lastDelays = append(lastDelays, endTimes[len(endTimes)-1].Sub(receiptTime))
+		for role, seconds := range f.sampleCPUSeconds() {
+			changeSeconds[role] += seconds - initialSeconds[role]
+		}
+	}
+	b.Logf("delays of the last host: %v", lastDelays)
+	slices.Sort(medianDelays)
+	slices.Sort(lastDelays)
+	b.ReportMetric(medianDelays[changeCount/2].Seconds()*1e3, "median-host-ms")
+	b.ReportMetric(lastDelays[changeCount/2].Seconds()*1e3, "last-host-ms")
+	for role, seconds := range changeSeconds {
+		b.ReportMetric(seconds*1e6/changeCount/float64(*fleetHostCount), role+"-µs/host")
+	}
+}
