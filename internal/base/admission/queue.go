@@ -20,7 +20,11 @@ const oldestTurnPeriod = 8
 // Queue is a semaphore whose waiters' sources take turns. It is safe for concurrent use. Each waiter is a goroutine
 // of the caller, which bounds their number.
 type Queue[Source comparable] struct {
-	mutex         sync.Mutex
+	// keepsOrder disables the preference for the newest waiter.
+	keepsOrder bool
+
+	mutex sync.Mutex
+	// freeSlotCount is negative while takeSlot has exceeded the capacity.
 	freeSlotCount int
 	// continuing holds the waiters of AcquireFirst.
 	continuing flow[Source]
@@ -120,13 +124,27 @@ func (q *Queue[Source]) CountFreeSlots() int {
 	return q.freeSlotCount
 }
 
+// CountWaiters returns the number of callers that wait for a slot.
+func (q *Queue[Source]) CountWaiters() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.arrivals.Len()
+}
+
+// takeSlot takes a free slot, or else the next one that is released.
+func (q *Queue[Source]) takeSlot() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.freeSlotCount--
+}
+
 func (q *Queue[Source]) isOverloaded() bool {
 	oldest := q.arrivals.Front()
-	return oldest != nil && time.Since(oldest.Value.(*waiter[Source]).arrivalTime) > overloadDelay
+	return !q.keepsOrder && oldest != nil && time.Since(oldest.Value.(*waiter[Source]).arrivalTime) > overloadDelay
 }
 
 func (q *Queue[Source]) passSlot() {
-	if q.arrivals.Len() == 0 {
+	if q.arrivals.Len() == 0 || q.freeSlotCount < 0 {
 		q.freeSlotCount++
 		return
 	}

@@ -68,6 +68,8 @@ type pendingCall struct {
 	admissionTime time.Time
 	// isDenialLocal reports that a denial depends on one issuer's files, so that another may serve the call.
 	isDenialLocal bool
+	// onQueued is set by each endpoint, and called for each of its queue notices.
+	onQueued func()
 }
 
 // endpointAnswer is the outcome of a call at one issuer.
@@ -102,7 +104,7 @@ func (c *Caller) WaitForRetry(ctx context.Context) error { return c.retries.Acqu
 func (c *Caller) FetchCertificates(ctx context.Context) (certificates []*x509.Certificate, err error) {
 	for _, endpoint := range c.endpoints {
 		dialContext, cancel := context.WithTimeout(ctx, 2*stallTimeout)
-		dialed, dialErr := endpoint.dialIssuer(dialContext, nil)
+		dialed, dialErr := endpoint.dialIssuer(dialContext, false, nil)
 		if cancel(); dialErr == nil {
 			certificates = append(certificates, dialed.certificates...)
 			dialed.Close()

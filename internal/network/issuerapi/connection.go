@@ -14,23 +14,23 @@ import (
 	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
 	maxConnectionCount = 4
-	// Most hosts call their issuer in rare bursts, so connections are not kept between bursts.
-	idleTimeout = 2 * time.Second
-	// maxConnectionAge bounds how long a connection outlives the issuer's certificate.
-	maxConnectionAge = time.Minute
-	// exchangeTimeout bounds a call whose context has no earlier deadline.
+	// IdleTimeout is how long a caller keeps one idle connection to an issuer. It keeps more for spareIdleTimeout.
+	IdleTimeout      = 10 * time.Minute
+	spareIdleTimeout = 2 * time.Second
+	// exchangeTimeout bounds a call whose context has no earlier deadline. It counts from the last queue notice.
 	exchangeTimeout = 30 * time.Second
 	// A firewall or load balancer that has lost its state drops a connection's bytes without closing it. So a call
 	// whose issuer is silent for stallTimeout is also made on a new connection, which has twice that time.
 	stallTimeout = 2 * time.Second
 	// queuedTimeout replaces stallTimeout for a handshake that waits in the issuer's queue. If it fails there, the
 	// issuer is overloaded, and the next retry is postponed by up to that time.
-	queuedTimeout = 16 * time.Second
+	queuedTimeout = 4 * transport.QueueNoticeInterval
 	// PendingNoticeInterval is how often an issuer states that a call is still in progress.
 	PendingNoticeInterval = stallTimeout / 2
 )
@@ -52,9 +52,9 @@ type endpoint struct {
 
 type connection struct {
 	*transport.Conn
-	// certificates is the issuer's verified chain.
+	// certificates is the issuer's chain, which was verified under members.
 	certificates []*x509.Certificate
-	dialTime     time.Time
+	members      *membership.MemberList
 	idleTimer    *time.Timer
 }
 
@@ -95,8 +95,11 @@ func (e *endpoint) exchangeOnAnyConnection(ctx context.Context, call pendingCall
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := startStallTimer(exchangeTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timeout.Stop()
+	call.onQueued = timeout.restart
 	type outcome struct {
 		response *wire.IssuerResponse
 		err      error
@@ -113,6 +116,9 @@ func (e *endpoint) exchangeOnAnyConnection(ctx context.Context, call pendingCall
 		outcomes <- outcome{response, err}
 	}()
 	first := <-outcomes
+	if errors.Is(first.err, context.Canceled) && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
+		return nil, fmt.Errorf("no response within %s: %w", exchangeTimeout, context.DeadlineExceeded)
+	}
 	return first.response, first.err
 }
 
@@ -159,12 +165,13 @@ func (e *endpoint) exchangeOnNewConnection(
 	ctx context.Context, call pendingCall, stall stallTimer,
 ) (*wire.IssuerResponse, error) {
 	wasQueued := false
-	dialed, err := e.dialIssuer(ctx, func() {
+	dialed, err := e.dialIssuer(ctx, !call.admissionTime.IsZero(), func() {
 		wasQueued = true
+		call.onQueued()
 		stall.Reset(queuedTimeout)
 	})
 	if err != nil {
-		if wasQueued && !errors.Is(err, context.Canceled) {
+		if wasQueued && !errors.Is(context.Cause(ctx), context.Canceled) {
 			e.retries.Postpone(queuedTimeout)
 		}
 		return nil, err
@@ -223,11 +230,15 @@ func (e *endpoint) buildRequest(call pendingCall, channel Channel) *wire.IssuerR
 	return request
 }
 
-func (e *endpoint) dialIssuer(ctx context.Context, onQueued func()) (*connection, error) {
-	members := e.config.Members
+func (e *endpoint) getMembers() *membership.MemberList {
 	if e.config.GetMembers != nil {
-		members = e.config.GetMembers()
+		return e.config.GetMembers()
 	}
+	return e.config.Members
+}
+
+func (e *endpoint) dialIssuer(ctx context.Context, isLogin bool, onQueued func()) (*connection, error) {
+	members := e.getMembers()
 	member := members.FindMember(e.config.Company)
 	if member < 0 {
 		return nil, fmt.Errorf("%w: company %q is not in the member list", ErrInvalid, e.config.Company)
@@ -235,6 +246,9 @@ func (e *endpoint) dialIssuer(ctx context.Context, onQueued func()) (*connection
 	tlsConfig := transport.NewClientConfig(transport.IssuerProtocol, members, member)
 	if e.config.Enrollment != nil {
 		transport.AddTicket(tlsConfig, CreateTicket(e.config.ClusterID, e.config.Enrollment, time.Now()))
+	}
+	if isLogin {
+		transport.MarkLogin(tlsConfig)
 	}
 	var certificates []*x509.Certificate
 	verifyConnection := tlsConfig.VerifyConnection
@@ -250,7 +264,7 @@ func (e *endpoint) dialIssuer(ctx context.Context, onQueued func()) (*connection
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: dialed, certificates: certificates, dialTime: time.Now()}, nil
+	return &connection{Conn: dialed, certificates: certificates, members: members}, nil
 }
 
 func (e *endpoint) takeIdleConnection() *connection {
@@ -263,7 +277,8 @@ func (e *endpoint) takeIdleConnection() *connection {
 	idle := e.idleConnections[last]
 	e.idleConnections = slices.Delete(e.idleConnections, last, last+1)
 	idle.idleTimer.Stop()
-	if time.Since(idle.dialTime) > maxConnectionAge {
+	isExpired := func(certificate *x509.Certificate) bool { return time.Now().After(certificate.NotAfter) }
+	if idle.members.Version != e.getMembers().Version || slices.ContainsFunc(idle.certificates, isExpired) {
 		idle.Close()
 		return nil
 	}
@@ -278,10 +293,15 @@ func (e *endpoint) releaseConnection(idle *connection) {
 		return
 	}
 	e.idleConnections = append(e.idleConnections, idle)
-	idle.idleTimer = time.AfterFunc(idleTimeout, func() {
+	expiryTime := time.Now().Add(IdleTimeout)
+	idle.idleTimer = time.AfterFunc(spareIdleTimeout, func() {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
-		if index := slices.Index(e.idleConnections, idle); index >= 0 {
+		switch index := slices.Index(e.idleConnections, idle); {
+		case index < 0:
+		case len(e.idleConnections) == 1 && time.Now().Before(expiryTime):
+			idle.idleTimer.Reset(time.Until(expiryTime))
+		default:
 			e.idleConnections = slices.Delete(e.idleConnections, index, index+1)
 			idle.Close()
 		}

@@ -43,9 +43,11 @@ type Options struct {
 	OnProgress func(byteCount int)
 	// RedeemTicket, if set, reports whether a ticket from AddTicket exempts Accept from its limiter.
 	RedeemTicket func(ticket []byte) bool
+	// AdmitLogin, if set, is called by Accept before its limiter for a client that has used MarkLogin. It may block.
+	AdmitLogin func() error
 	// OnAdmission, if set, is called by Accept when its limiter admits the handshake.
 	OnAdmission func()
-	// SendsQueueNotice makes Accept tell a client that its handshake waits. Connect then calls OnQueued, if set.
+	// SendsQueueNotice makes Accept tell a client that its handshake waits. Connect calls OnQueued, if set, for each notice.
 	SendsQueueNotice bool
 	OnQueued         func()
 }

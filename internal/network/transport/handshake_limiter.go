@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"golang.org/x/time/rate"
@@ -23,6 +24,9 @@ const (
 
 // ticketPrefix marks the ALPN entry that carries a ticket. A server reads it before it computes anything.
 const ticketPrefix = "heptad-ticket:"
+
+// loginMarker is the ALPN entry of a connection that is dialed for a login.
+const loginMarker = "heptad-login"
 
 var errHandshakeAbandoned = errors.New("the client closed the connection before its handshake was admitted")
 
@@ -55,6 +59,9 @@ func AddTicket(config *tls.Config, ticket []byte) {
 	config.NextProtos = append(config.NextProtos, ticketPrefix+string(ticket))
 }
 
+// MarkLogin makes a client's handshake wait for the server's Options.AdmitLogin.
+func MarkLogin(config *tls.Config) { config.NextProtos = append(config.NextProtos, loginMarker) }
+
 func findTicket(hello *tls.ClientHelloInfo) []byte {
 	for _, name := range hello.SupportedProtos {
 		if ticket, isTicket := strings.CutPrefix(name, ticketPrefix); isTicket {
@@ -81,7 +88,12 @@ func (h *limitedHandshake) waitForAdmission(hello *tls.ClientHelloInfo) error {
 		return nil
 	}
 	if h.options.SendsQueueNotice {
-		defer scheduleQueueNotice(h.tcp)()
+		defer scheduleQueueNotices(h.tcp)()
+	}
+	if h.options.AdmitLogin != nil && slices.Contains(hello.SupportedProtos, loginMarker) {
+		if err := h.options.AdmitLogin(); err != nil {
+			return err
+		}
 	}
 	slots := h.limiter.slots
 	if h.limiter.burst.Allow() {

@@ -149,7 +149,7 @@ func (c *call) unwrapDataKeys(ctx context.Context, entries []*wire.UnwrapCall_En
 }
 
 // unwrapDataKey opens only a wrap that the cluster returned together with its verdict on the subject
-// (S3). Nothing is cached, so a revocation applies to the next call.
+// (S3), so a revocation applies to the next call.
 func (c *call) unwrapDataKey(ctx context.Context, subject *wire.Subject, id envelope.DataKeyID) (envelope.DataKey, error) {
 	if _, err := operation.ParseNamespace(id.Namespace); err != nil {
 		return envelope.DataKey{}, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)
@@ -162,8 +162,7 @@ func (c *call) unwrapDataKey(ctx context.Context, subject *wire.Subject, id enve
 	if err != nil {
 		return envelope.DataKey{}, fmt.Errorf("%w: namespace=%s version=%d", err, id.Namespace, id.Version)
 	}
-	recipient := envelope.Recipient{Company: c.settings.Company, Role: pki.RoleIssuer}
-	key, err := c.wrappingKeys.UnwrapAny(id, recipient, result.GetWraps())
+	key, err := c.openWraps(id, result.GetWraps())
 	if err != nil {
 		if err := c.checkWrappingKey(ctx); err != nil {
 			return envelope.DataKey{}, err

@@ -7,7 +7,9 @@ import (
 )
 
 const (
-	maxConnectionCount = 8192
+	// Each host keeps one connection. reservedFileCount descriptors remain for the store, the cluster and monitoring.
+	maxConnectionCount = 1 << 15
+	reservedFileCount  = 2048
 	// maxReservedConnectionCount covers a replica's concurrent calls and their repetitions.
 	maxReservedConnectionCount = 16
 )

@@ -61,8 +61,9 @@ type service struct {
 	member                      int
 	rotationInterval, clockSkew time.Duration
 
-	authority    *pki.Authority
-	wrappingKeys envelope.PrivateWrappingKeys
+	authority     *pki.Authority
+	wrappingKeys  envelope.PrivateWrappingKeys
+	unwrappedKeys *lru.Cache[unwrapInput, envelope.DataKey]
 	// wrappingKeyErr, unless it is nil, says why wrappingKeys may be the wrong keys.
 	wrappingKeyErr atomic.Pointer[error]
 	// isRevoked is set if the cluster has answered that it does not admit this issuer, although its company votes.
@@ -94,6 +95,7 @@ type service struct {
 	// readPermits has SPIFFE IDs as its sources.
 	readPermits     *admission.Queue[string]
 	callStarts      *admission.Queue[netip.Prefix]
+	loginStarts     *admission.Window[netip.Prefix]
 	redeemedTickets *lru.Cache[issuerapi.TicketID, struct{}]
 	// subjectPermits is keyed by SPIFFE ID.
 	subjectPermits    *lru.Cache[string, *admission.Queue[string]]
@@ -169,6 +171,7 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 	if err != nil {
 		return nil, config.NewFieldError("genesis_file", err)
 	}
+	fileLimit := transport.GetFileLimit()
 	s := &service{
 		settings:          settings,
 		logger:            logger,
@@ -178,7 +181,8 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 		clockSkew:         time.Duration(genesis.Message.Parameters.MaxClockSkewNs),
 		readPermits:       admission.NewQueue[string](maxReadCount),
 		callStarts:        admission.NewQueue[netip.Prefix](runtime.GOMAXPROCS(0)),
-		connections:       connectionTable{capacity: min(maxConnectionCount, transport.GetFileLimit()/2)},
+		loginStarts:       admission.NewWindow[netip.Prefix](loginWindow),
+		connections:       connectionTable{capacity: min(maxConnectionCount, max(fileLimit/2, fileLimit-reservedFileCount))},
 		metrics:           newCallMetrics(),
 		failureLogLimiter: rate.Sometimes{Interval: time.Second},
 	}
@@ -196,6 +200,9 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 		return nil, config.NewFieldError("wrapping_key_file", err)
 	}
 	s.checkWrappingKeyOffline(genesis)
+	if s.unwrappedKeys, err = lru.New[unwrapInput, envelope.DataKey](maxUnwrappedKeyCount); err != nil {
+		return nil, err
+	}
 	if s.recentLogins, err = lru.New[wire.Digest, *membership.Identity](maxRecentLoginCount); err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // maxRecentLoginCount covers the time from a login to the workload's first unwrap.
-const maxRecentLoginCount = maxConnectionCount
+const maxRecentLoginCount = 1 << 13
 
 // verifyCallerChain skips the signatures of a chain that this process has just issued.
 func (c *call) verifyCallerChain(roles []pki.Role) (*membership.Identity, error) {

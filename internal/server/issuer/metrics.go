@@ -59,6 +59,7 @@ func (s *service) buildMonitoredProcess() monitoring.Process {
 		Collectors: []prometheus.Collector{
 			s.metrics.counts, s.metrics.durations,
 			newGauge("connections", "Open connections.", func() float64 { return float64(s.connections.countEntries()) }),
+			newGauge("waiting_logins", "Logins that wait for admission.", func() float64 { return float64(s.loginStarts.CountWaiters()) }),
 			newGauge("authority_expiry_timestamp_seconds", "When the CA or the enrollment certificate expires.", func() float64 { return float64(s.longLivedNotAfter.Unix()) }),
 		},
 		// The issuer exits on any failure that it cannot repair, so answering shows that it is alive.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/admission"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -21,6 +22,13 @@ const (
 	requestTimeout   = 15 * time.Second
 	acceptRetryDelay = 50 * time.Millisecond
 )
+
+// loginWindow bounds the logins between their handshake and their response. A new host opens its channels to all
+// replicas in that time (R10), so this also paces its gateway and the replicas. TargetDuration exceeds three round
+// trips between sites, and is below the delay after which a host repeats its handshakes through another gateway.
+var loginWindow = admission.WindowConfig{
+	MinSize: 32, InitialSize: 128, MaxSize: 1024, TargetDuration: 500 * time.Millisecond, MaxDuration: 5 * time.Second,
+}
 
 // serveListener closes listener when ctx ends, and returns once every connection has ended.
 func (s *service) serveListener(ctx context.Context, listener net.Listener) {
@@ -62,13 +70,23 @@ func (s *service) redeemTicket(ticket []byte) bool {
 func (s *service) serveConnection(ctx context.Context, entry *connectionEntry, socket net.Conn, tlsConfig *tls.Config, limiter transport.HandshakeLimiter) {
 	timeout := time.AfterFunc(requestTimeout, entry.cancel)
 	defer timeout.Stop()
-	isReserved := false
+	isReserved, idleTimeout, endLogin := false, requestTimeout, func() {}
+	defer func() { endLogin() }()
 	connection, err := transport.Accept(ctx, socket, tlsConfig, limiter, transport.Options{
 		MaxFrameBytes: issuerapi.MaxRequestBytes,
 		// A caller waits for each response, so the send queue needs room for one message only.
 		MaxQueuedBytes:   1,
 		SendsQueueNotice: true,
 		OnAdmission:      func() { s.connections.setClass(entry, classAnonymous) },
+		AdmitLogin: func() error {
+			timeout.Stop()
+			defer timeout.Reset(requestTimeout)
+			release, err := s.loginStarts.Acquire(ctx, transport.GetSource(socket.RemoteAddr()))
+			if err == nil {
+				endLogin = release
+			}
+			return err
+		},
 		RedeemTicket: func(ticket []byte) bool {
 			isReserved = s.redeemTicket(ticket)
 			if isReserved {
@@ -93,14 +111,16 @@ func (s *service) serveConnection(ctx context.Context, entry *connectionEntry, s
 		}
 		response, isAuthenticated := s.handleRequest(ctx, channel, frame)
 		stopNotices()
+		endLogin()
 		if isAuthenticated {
+			idleTimeout = issuerapi.IdleTimeout + requestTimeout
 			s.connections.setClass(entry, classAuthenticated)
 		}
 		connection.WaitForSpace(0)
 		if connection.Send(response) != nil {
 			return
 		}
-		timeout.Reset(requestTimeout)
+		timeout.Reset(idleTimeout)
 	}
 }
 

@@ -27,10 +27,10 @@ func (c *call) unwrapStoredKeys(ctx context.Context, namespace string) ([]*wire.
 	if err != nil {
 		return nil, fmt.Errorf("%w: namespace=%s", err, namespace)
 	}
-	recipient, keys := envelope.Recipient{Company: c.settings.Company, Role: pki.RoleIssuer}, &wire.DataKeySet{}
+	keys := &wire.DataKeySet{}
 	for _, wrapped := range result.StoredDataKeys {
 		id := envelope.DataKeyID{ClusterID: c.originID, Namespace: namespace, Version: wrapped.GetDataKey().GetVersion()}
-		if key, err := c.wrappingKeys.UnwrapAny(id, recipient, wrapped); err == nil {
+		if key, err := c.openWraps(id, wrapped); err == nil {
 			keys.Entries = append(keys.Entries, &wire.DataKeySet_Entry{Version: id.Version, DataKey: key[:]})
 		}
 	}
