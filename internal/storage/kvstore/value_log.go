@@ -21,6 +21,8 @@ const (
 	valueFileHeaderBytes = diskfile.EnvelopeHeaderBytes + diskfile.ChecksumBytes
 
 	defaultValueFileBytes = 64 << 20
+	// The sweep empties a file of which less than minLivePercent is live.
+	minLivePercent = 55
 	// maxInlineValueBytes is the longest value that the index holds itself.
 	maxInlineValueBytes = 64
 )
@@ -290,7 +292,7 @@ func (l *valueLog) sumLiveBytes() (byteCount int64) {
 // each restart leaves, counts as one of the target length.
 func (l *valueLog) isSparse(number uint64) bool {
 	file := l.files[number]
-	return file.isExpired || file.appender == nil && 2*(file.liveBytes+file.stagedBytes) < max(file.length, l.targetFileBytes)
+	return file.isExpired || file.appender == nil && 100*(file.liveBytes+file.stagedBytes) < minLivePercent*max(file.length, l.targetFileBytes)
 }
 
 // expireFilesWithDeadBytes also completes the file of commits if that is one of them.

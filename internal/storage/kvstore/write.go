@@ -14,6 +14,8 @@ const (
 	// number of index files.
 	minSweepBytes     = 32 << 10
 	maxSweepStepCount = 256
+	// cyclesPerTurnover sweep cycles pass while as many bytes are freed as are live.
+	cyclesPerTurnover = 4
 	// minRelocationBytes is how many bytes of values even an empty commit may move.
 	minRelocationBytes = 4 << 20
 	// These estimates of CPU time only determine when a sweep pauses. A relocation adds one nanosecond per byte.
@@ -72,9 +74,9 @@ func (s *Store) runCommit(commit mvcc.Commit) error {
 	addedBytes, freedBytes := peakLiveBytes-oldLiveBytes, peakLiveBytes-s.values.sumLiveBytes()
 
 	// A cycle ends before the changes outgrow the index, which bounds the time to open, and before
-	// the freed values outgrow the live ones, which bounds the disk use.
+	// the freed values outgrow their share of the live ones, which bounds the disk use.
 	sweepBytes := max(minSweepBytes, index.GetByteCount()/maxSweepStepCount, changeBytes,
-		int(float64(index.GetByteCount())*float64(freedBytes)/float64(max(1, peakLiveBytes-freedBytes))))
+		int(float64(index.GetByteCount())*float64(cyclesPerTurnover*freedBytes)/float64(max(1, peakLiveBytes-freedBytes))))
 	relocationBytes := max(minRelocationBytes, addedBytes+freedBytes)
 	if s.unloaded != nil { // No earlier index file is readable.
 		sweepBytes, relocationBytes = math.MaxInt, math.MaxInt64
