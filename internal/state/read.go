@@ -39,23 +39,31 @@ func (m *Machine) GetExecutedSequence() uint64 { return m.latest.Load().head.Seq
 // reader's certificate; Read checks revocations and grants. A malformed query is an Answer with
 // CODE_INVALID, not an error.
 func (m *Machine) Read(reader *membership.Identity, query *wire.Query, sequence uint64) (Answer, error) {
-	return m.answerQuery(reader, query, sequence, true)
+	return m.AnswerQuery(reader, query, sequence, ReadOptions{IncludesResult: true})
 }
 
 // ReadDigest is Read without Answer.Result. It does not allocate for a get or a data key status.
 func (m *Machine) ReadDigest(reader *membership.Identity, query *wire.Query, sequence uint64) (Answer, error) {
-	return m.answerQuery(reader, query, sequence, false)
+	return m.AnswerQuery(reader, query, sequence, ReadOptions{})
 }
 
-func (m *Machine) answerQuery(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (Answer, error) {
+// ReadOptions select how a query is evaluated.
+type ReadOptions struct {
+	IncludesResult bool
+	// FailsOnCacheMiss lets the query return mvcc.ErrNotCached instead of waiting for the disk. A scan still waits.
+	FailsOnCacheMiss bool
+}
+
+// AnswerQuery is Read or ReadDigest.
+func (m *Machine) AnswerQuery(reader *membership.Identity, query *wire.Query, sequence uint64, options ReadOptions) (Answer, error) {
 	if query.GetPoint() != nil {
-		return m.answerAtPoint(reader, query, sequence, includesResult)
+		return m.answerAtPoint(reader, query, sequence, options)
 	}
-	return m.answerInState(reader, query, sequence, nil, includesResult)
+	return m.answerInState(reader, query, sequence, nil, options)
 }
 
 // answerInState fails with errAccessEnded if later, which may be nil, denies what the state at sequence allows.
-func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, sequence uint64, later *recordReader, includesResult bool) (Answer, error) {
+func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, sequence uint64, later *recordReader, options ReadOptions) (Answer, error) {
 	var owner mvcc.PinOwner
 	isPinned := query.UsesPin()
 	if isPinned {
@@ -66,6 +74,7 @@ func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, 
 		return Answer{}, err
 	}
 	defer state.release()
+	state.view.FailsOnCacheMiss = options.FailsOnCacheMiss
 	head, evaluator := &state.latest.head, &state.evaluator
 	if state.view.Sequence > head.Sequence {
 		return Answer{}, fmt.Errorf("%w: a snapshot is being installed", mvcc.ErrHistoryUnavailable)
@@ -77,7 +86,7 @@ func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, 
 		evaluator.headRecord = state.latest.record
 	}
 	answer, get := Answer{Epoch: head.Epoch, ExecutedSequence: head.Sequence}, query.GetGet()
-	isCacheable := !includesResult && get != nil && get.Version == 0
+	isCacheable := !options.IncludesResult && get != nil && get.Version == 0
 	if isCacheable {
 		if digest, isCached := evaluator.findCachedDigest(state.latest.digests, get.Key); isCached && state.err == nil {
 			answer.ResultDigest, answer.LastChange, answer.NamespaceWork = digest, evaluator.lastChange, evaluator.getNamespaceWork()
@@ -94,14 +103,14 @@ func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, 
 	answer.LastChange, answer.Rejections, answer.NamespaceWork = evaluator.lastChange, listRejections(query, result), evaluator.getNamespaceWork()
 	answer.NextExpiryNs = evaluator.nextExpiryNs
 	var encoded []byte
-	if byteCount := result.SizeVT(); includesResult || byteCount > len(state.resultBuffer) {
+	if byteCount := result.SizeVT(); options.IncludesResult || byteCount > len(state.resultBuffer) {
 		encoded = make([]byte, byteCount)
 	} else {
 		encoded = state.resultBuffer[:byteCount]
 	}
 	wire.EncodeInto(encoded, result)
 	answer.EvaluatedBytes, answer.IsReaderRevoked = max(len(encoded), evaluator.loadedValueBytes), evaluator.isReaderRevoked
-	if answer.ResultDigest = operation.ComputeResultDigest(encoded); includesResult {
+	if answer.ResultDigest = operation.ComputeResultDigest(encoded); options.IncludesResult {
 		answer.Result = encoded
 	}
 	// A version that will expire changes without a write.

@@ -18,7 +18,7 @@ var errAccessEnded = errors.New("the reader's access has ended since the point")
 // answerAtPoint serves R9. The state at sequence decides whether the point can be read, so that replicas
 // agree on that whatever history each has. One that has lost the point early returns an error until then.
 // So does one that lacks the pin of a pinned point, because each replica has its own pins.
-func (m *Machine) answerAtPoint(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (Answer, error) {
+func (m *Machine) answerAtPoint(reader *membership.Identity, query *wire.Query, sequence uint64, options ReadOptions) (Answer, error) {
 	state, err := m.acquireView(sequence)
 	if err != nil {
 		return Answer{}, err
@@ -29,7 +29,7 @@ func (m *Machine) answerAtPoint(reader *membership.Identity, query *wire.Query, 
 	if query.Point.Sequence > head.Sequence {
 		result.Code = wire.Code_CODE_INVALID
 	} else if !isReaderRevoked && (query.UsesPin() || time.Duration(head.TimeNs-query.Point.TimeNs).Abs() <= pointLifetime) {
-		answer, err := m.answerInState(reader, query, query.Point.Sequence, &state.recordReader, includesResult)
+		answer, err := m.answerInState(reader, query, query.Point.Sequence, &state.recordReader, options)
 		if state.err == nil && !errors.Is(err, errAccessEnded) {
 			return answer, err
 		}
@@ -43,7 +43,7 @@ func (m *Machine) answerAtPoint(reader *membership.Identity, query *wire.Query, 
 		Epoch: state.latest.head.Epoch, ExecutedSequence: state.latest.head.Sequence, EvaluatedBytes: discarded.EvaluatedBytes, NamespaceWork: discarded.NamespaceWork,
 		ResultDigest: operation.ComputeResultDigest(encoded), Rejections: listRejections(query, result), IsReaderRevoked: isReaderRevoked,
 	}
-	if includesResult {
+	if options.IncludesResult {
 		answer.Result = encoded
 	}
 	return answer, nil

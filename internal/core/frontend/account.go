@@ -65,6 +65,7 @@ type companyAccount struct {
 	pacedWorkloadTime, pacedOperatorTime timeBudget
 	refusedBytes                         *rate.Limiter
 	unverifiedWrites                     unverifiedWrites
+	diskReadCount                        atomic.Int64
 }
 
 // connectionPool shares out a limit. Half is reserved for the companies in equal parts, and the

@@ -50,6 +50,8 @@ type evaluator struct {
 	readIndex int
 	// watches is the read in progress, if it is one of watches.
 	watches *watchProgress
+	// diskRead, if not nil, belongs to the read in progress.
+	diskRead *diskRead
 	// updates is nil unless updates may follow the answer.
 	updates *updatePlan
 
@@ -105,7 +107,7 @@ func (e *evaluator) runTurn(now time.Time) (*wire.FrameAnswer, error) {
 				s.config.Driver.RecordRefusal(statement.GetRefusal(), err)
 			}
 		}
-		*answer.GetStatement(position), e.results, e.watches = statement, append(e.results, result), nil
+		*answer.GetStatement(position), e.results, e.watches, e.diskRead = statement, append(e.results, result), nil, nil
 	}
 	if e.frame.IncludesResults {
 		answer.Results = packResults(e.results)
@@ -129,6 +131,7 @@ func packResults(results [][]byte) []byte {
 func (e *evaluator) release() {
 	clear(e.reads)
 	clear(e.results)
+	e.diskRead = nil
 	e.connection, e.frame, e.epoch, e.answer, e.watches, e.admittedReader, e.updates = nil, nil, nil, nil, nil, nil, nil
 	e.usedBytes, e.workCount, e.hasWatches, e.reads, e.results = 0, 0, false, e.reads[:0], e.results[:0]
 	evaluators.Put(e)
@@ -164,6 +167,10 @@ func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
 		return nil, err
 	}
 	answer, err := e.runQuery(reader, read.Query, e.frame.IncludesResults)
+	if errors.Is(err, errNeedsDisk) {
+		e.usedBytes = initialBytes
+		return nil, err
+	}
 	if read.Query.GetGet() == nil {
 		e.workCount += int64(e.usedBytes-initialBytes) / queryBytesPerWork
 	}
@@ -201,7 +208,7 @@ func (e *evaluator) runQuery(reader *membership.Identity, query *wire.Query, inc
 	if err := s.node.GetServingState().PreparedWrites.CheckRead(reader, query, e.sequence, e.now); err != nil {
 		return nil, err
 	}
-	answer, err := s.node.Read(reader, query, e.sequence, includesResult)
+	answer, err := e.readState(reader, query, includesResult)
 	e.workCount += answer.GetNamespaceWork()
 	if e.usedBytes += int(answer.GetEvaluatedBytes()); err != nil {
 		return nil, err

@@ -41,6 +41,8 @@ type machineNode struct {
 	serving   *node.ServingState
 	// beforeAdmission, if not nil, runs at the start of the next AdmitRequest.
 	beforeAdmission func()
+	// isCold makes ReadCached fail for each result of a get.
+	isCold bool
 }
 
 func (n *machineNode) GetServingState() *node.ServingState { return n.serving }
@@ -72,6 +74,13 @@ func (n *machineNode) Read(reader *membership.Identity, query *wire.Query, seque
 	}, nil
 }
 
+func (n *machineNode) ReadCached(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
+	if n.isCold && includesResult && query.GetGet() != nil {
+		return nil, mvcc.ErrNotCached
+	}
+	return n.Read(reader, query, sequence, includesResult)
+}
+
 // fixture drives the Server of member 0 of 4, with one worker. The state holds testKey.
 type fixture struct {
 	*pkitest.Cluster
@@ -82,6 +91,7 @@ type fixture struct {
 	now         time.Time
 	// lastNumber makes exporter values and requests unique.
 	lastNumber uint64
+	diskReads  []func()
 
 	isWorkerStarted, isQueueFull bool
 	timerDeadline                time.Time
@@ -92,6 +102,8 @@ type fixture struct {
 func (f *fixture) GetCredentials() *Credentials            { return f.credentials }
 func (f *fixture) ScheduleTimer(deadline time.Time)        { f.timerDeadline = deadline }
 func (f *fixture) RecordRefusal(wire.RefusalReason, error) {}
+
+func (f *fixture) StartDiskRead(read func()) { f.diskReads = append(f.diskReads, read) }
 
 func (f *fixture) StartWorker() {
 	require.False(f.t, f.isWorkerStarted, "more workers than WorkerCount")

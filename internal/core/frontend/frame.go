@@ -114,6 +114,10 @@ func (j *frameJob) run(effects *Effects) {
 		j.moveToBulkClass()
 		return
 	}
+	if errors.Is(err, errNeedsDisk) {
+		j.startDiskRead()
+		return
+	}
 	if errors.Is(err, errTurnEnded) {
 		effects.unfinishedJob = j
 		return

@@ -28,6 +28,7 @@ type Node interface {
 	GetServingState() *node.ServingState
 	GetExecutedSequence() uint64
 	Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error)
+	ReadCached(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error)
 }
 
 // Credentials are the keys that bind connections, apart from the active signing key.
@@ -45,6 +46,8 @@ type Driver interface {
 	SubmitRequest(event node.RequestReceived) bool
 	// StartWorker has a worker call RunNextJob until it returns false.
 	StartWorker()
+	// StartDiskRead calls read, which waits for the disk, apart from the workers.
+	StartDiskRead(read func())
 	// ScheduleTimer asks for a call of HandleTimer, in place of any earlier request.
 	ScheduleTimer(deadline time.Time)
 	RecordRead(now time.Time, reader *membership.Identity, query *wire.Query, answer *wire.ReadAnswer)
@@ -123,6 +126,9 @@ type Config struct {
 
 // Counters count from the creation of a Server, except SessionCount, which is the number of open sessions.
 type Counters struct {
+	// DiskReadCount counts the queries that have waited for the disk apart from the workers.
+	DiskReadCount atomic.Uint64
+
 	ReadCount, WriteCount, RelayedReadCount, ResumedSessionCount, InvalidTicketCount atomic.Uint64
 	SessionCount                                                                     atomic.Int64
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -26,15 +27,20 @@ func (n *Node) GetServingState() *ServingState { return n.serving.Load() }
 // Read answers a query as of sequence, which may be mvcc.Latest (R2, R5). It is safe for
 // concurrent use and never waits for the node's goroutine.
 func (n *Node) Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
+	return n.answerQuery(reader, query, sequence, state.ReadOptions{IncludesResult: includesResult})
+}
+
+// ReadCached is Read, but returns mvcc.ErrNotCached instead of waiting for the disk.
+func (n *Node) ReadCached(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
+	return n.answerQuery(reader, query, sequence, state.ReadOptions{IncludesResult: includesResult, FailsOnCacheMiss: true})
+}
+
+func (n *Node) answerQuery(reader *membership.Identity, query *wire.Query, sequence uint64, options state.ReadOptions) (*wire.ReadAnswer, error) {
 	serving := n.serving.Load()
 	if serving.ActiveKey == nil {
 		return nil, ErrNotServing
 	}
-	read := n.machine.ReadDigest
-	if includesResult {
-		read = n.machine.Read
-	}
-	answer, err := read(reader, query, sequence)
+	answer, err := n.machine.AnswerQuery(reader, query, sequence, options)
 	switch {
 	case errors.Is(err, mvcc.ErrNotExecuted), errors.Is(err, mvcc.ErrCorrupt):
 		return nil, ErrReadHeld

@@ -315,3 +315,7 @@ func (c *testClient) requireRefusal(requestID uint64, reason wire.RefusalReason)
 	require.Equal(c.t, reason, message.GetRefusal().GetReason(), message)
 	require.Equal(c.t, requestID, message.RequestId)
 }
+
+func (n *scriptedNode) ReadCached(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
+	return n.Read(reader, query, sequence, includesResult)
+}

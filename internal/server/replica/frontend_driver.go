@@ -66,6 +66,9 @@ func (d *frontendDriver) SubmitRequest(event node.RequestReceived) bool {
 	return d.inbox.pushRequest(event)
 }
 
+// StartDiskRead leaves the goroutine to end by itself: it fails at once on a closed store.
+func (d *frontendDriver) StartDiskRead(read func()) { go read() }
+
 func (d *frontendDriver) RecordRead(now time.Time, reader *membership.Identity, query *wire.Query, answer *wire.ReadAnswer) {
 	d.audit.RecordRead(now, reader, query, answer)
 }

@@ -240,7 +240,7 @@ func (b *checkpointBuilder) readOldValue(change Write) ([]byte, error) {
 		return nil, nil
 	}
 	b.addWork(readRecordNs)
-	return b.previous.appendValue(b.oldValueBuffer, hashKey(change.Key[1:]), change.Key[1:])
+	return b.previous.appendValue(b.oldValueBuffer, hashKey(change.Key[1:]), change.Key[1:], false)
 }
 
 // recordMove takes a replaced record under its Store key.

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -145,6 +146,15 @@ func (s memorySnapshot) Get(key []byte) ([]byte, error) {
 }
 
 func (s memorySnapshot) AppendValue(_, key []byte) ([]byte, error) { return s.Get(key) }
+
+// AppendCachedValue fails for a quarter of the long values, so that tests cover both outcomes.
+func (s memorySnapshot) AppendCachedValue(_, key []byte) ([]byte, error) {
+	value, err := s.Get(key)
+	if len(value) > 64 && crc32.ChecksumIEEE(value)%4 == 0 {
+		return nil, ErrNotCached
+	}
+	return value, err
+}
 
 func (s memorySnapshot) Scan(start, end []byte, visit func(key, value []byte) bool) (err error) {
 	ascendRange(s.records, start, end, func(name string, stored *memoryValue) bool {

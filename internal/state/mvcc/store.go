@@ -15,6 +15,9 @@ import (
 // ErrCorrupt reports stored data that fails a checksum or contradicts its own digest.
 var ErrCorrupt = errors.New("stored data is corrupt")
 
+// ErrNotCached reports a value that cannot be read without waiting for the disk.
+var ErrNotCached = errors.New("the value is not in the page cache")
+
 // DamageError reports that a Store cannot return the value of Key. Cause is an ErrCorrupt.
 type DamageError struct {
 	Key   []byte
@@ -84,13 +87,15 @@ type Range struct {
 // A read of a damaged value returns a *DamageError, and affects no other value.
 type StoreSnapshot interface {
 	Reader
+	// AppendCachedValue is AppendValue, but may return ErrNotCached.
+	AppendCachedValue(buffer, key []byte) (value []byte, err error)
 	// ScanBorrowed is Scan without allocations: each key and value is valid only during its visit.
 	ScanBorrowed(start, end []byte, visit func(key, value []byte) (shouldContinue bool)) error
 	// ScanSummaries is ScanBorrowed, but does not read a value whose summary it has.
 	ScanSummaries(start, end []byte, visit func(key, content []byte, isSummary bool) (shouldContinue bool)) error
 	// FindSummary returns the summary of the value of key, or nothing. It does no I/O.
 	FindSummary(key []byte) []byte
-	// Prefetch makes reads of keys that follow at once faster. It does no I/O and retains nothing.
+	// Prefetch makes reads of keys that follow at once faster. It waits for no I/O and retains nothing.
 	Prefetch(keys [][]byte)
 	// ScanKeys visits the keys in [start, end) in ascending order, and reads no value. visit may retain them.
 	ScanKeys(start, end []byte, visit func(key []byte))

@@ -33,12 +33,16 @@ func (b *base) findLastChange(keyHash uint64, key []byte) (value []byte, isChang
 }
 
 // appendValue is Reader.AppendValue. It also keeps the store's form of key in buffer.
-func (b *base) appendValue(buffer []byte, keyHash uint64, key []byte) ([]byte, error) {
+func (b *base) appendValue(buffer []byte, keyHash uint64, key []byte, failsOnCacheMiss bool) (value []byte, err error) {
 	if value, isChanged := b.findLastChange(keyHash, key); isChanged {
 		return value, nil
 	}
 	extended := append(append(slices.Grow(buffer, 1+len(key)), dataPrefix), key...)
-	value, err := b.snapshot.AppendValue(extended, extended[len(buffer):])
+	if failsOnCacheMiss {
+		value, err = b.snapshot.AppendCachedValue(extended, extended[len(buffer):])
+	} else {
+		value, err = b.snapshot.AppendValue(extended, extended[len(buffer):])
+	}
 	if err != nil {
 		b.recordDamage(err)
 	}
@@ -72,6 +76,8 @@ type version struct {
 	// limit applies to the first overlay. The others are frozen.
 	limit position
 	base  *base
+	// FailsOnCacheMiss lets Get and AppendValue return ErrNotCached.
+	FailsOnCacheMiss bool
 }
 
 func (v version) getLimit(overlayIndex int) position {
@@ -92,7 +98,7 @@ func (v version) AppendValue(buffer, key []byte) ([]byte, error) {
 			return value, nil
 		}
 	}
-	return v.base.appendValue(buffer, keyHash, key)
+	return v.base.appendValue(buffer, keyHash, key, v.FailsOnCacheMiss)
 }
 
 // Scan implements Reader.

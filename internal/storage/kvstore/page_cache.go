@@ -1,11 +1,14 @@
 package kvstore
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 
 // Together these bound the bytes behind which a WAL sync or a get can queue at the disk.
@@ -13,6 +16,9 @@ const (
 	preloadReadBytes   = 1 << 20
 	preloadReaderCount = 4
 )
+
+// readaheadsPerMiss cost about as much CPU time as a few misses take.
+const readaheadsPerMiss = 1024
 
 // PreloadValues reads up to maxBytes of the value files into the kernel's page cache, the newest first. After
 // a reboot each get and each executed write would otherwise wait for a random read, for minutes. It returns
@@ -44,4 +50,45 @@ func (s *Store) PreloadValues(maxBytes uint64) {
 		})
 	}
 	_ = readers.Wait() // Each file ends in io.EOF. A get reports any other error, if it affects a live value.
+}
+
+// readCachedValue is readValue, but returns mvcc.ErrNotCached instead of waiting for the disk.
+func (f *valueFile) readCachedValue(buffer []byte, location valueLocation) ([]byte, error) {
+	if f.file != nil {
+		value := takeSpareBytes(buffer, location.length)
+		switch err := readCachedBytes(f.file, value, int64(location.offset)); {
+		case errors.Is(err, mvcc.ErrNotCached):
+			return nil, err
+		case err == nil && location.verifyValue(value) == nil:
+			return value, nil
+		}
+	}
+	return f.readValue(buffer, location)
+}
+
+// prefetchValues starts the disk reads of all keys at once. That costs a system call per key, so it only follows a
+// miss of the page cache, for which it tests one value per call.
+func (v *storeVersion) prefetchValues(keys [][]byte) {
+	remainingCount, isTested := &v.store.readaheadCount, false
+	for _, key := range keys {
+		reference := v.index.Get(key)
+		if reference == nil && remainingCount.Load() <= 0 {
+			return
+		} else if reference == nil {
+			continue
+		}
+		location, isInFile := decodeLocation(reference)
+		if !isInFile || v.files[location.fileNumber].file == nil {
+			continue
+		}
+		file := v.files[location.fileNumber].file
+		if !isTested && errors.Is(readCachedBytes(file, make([]byte, 1), int64(location.offset)), mvcc.ErrNotCached) {
+			remainingCount.Store(readaheadsPerMiss)
+		}
+		isTested = true
+		if remainingCount.Add(-1) < 0 {
+			return
+		}
+		startReadahead(file, int64(location.offset), int64(location.length))
+	}
 }

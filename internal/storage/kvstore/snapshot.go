@@ -43,7 +43,17 @@ func (s *Store) runRead(read func() error) error {
 
 func (v *storeVersion) Get(key []byte) ([]byte, error) { return v.AppendValue(nil, key) }
 
-func (v *storeVersion) AppendValue(buffer, key []byte) (value []byte, err error) {
+func (v *storeVersion) AppendValue(buffer, key []byte) ([]byte, error) {
+	return v.findValue(buffer, key, (*valueFile).readValue)
+}
+
+func (v *storeVersion) AppendCachedValue(buffer, key []byte) ([]byte, error) {
+	return v.findValue(buffer, key, (*valueFile).readCachedValue)
+}
+
+type valueReader func(file *valueFile, buffer []byte, location valueLocation) ([]byte, error)
+
+func (v *storeVersion) findValue(buffer, key []byte, readValue valueReader) (value []byte, err error) {
 	if v.store.isClosed.Load() {
 		return nil, diskfile.ErrClosed
 	}
@@ -56,10 +66,18 @@ func (v *storeVersion) AppendValue(buffer, key []byte) (value []byte, err error)
 		return reference[1:], nil
 	}
 	err = v.store.runRead(func() (err error) {
-		value, err = v.files[location.fileNumber].readValue(buffer, location)
+		value, err = readValue(v.files[location.fileNumber], buffer, location)
 		return err
 	})
 	return value, attributeDamage(key, err)
 }
 
-func (v *storeVersion) Prefetch(keys [][]byte) { v.index.Prefetch(keys) }
+func (v *storeVersion) Prefetch(keys [][]byte) {
+	v.index.Prefetch(keys)
+	if len(keys) > 1 {
+		_ = v.store.runRead(func() error { // The reads report a closed store.
+			v.prefetchValues(keys)
+			return nil
+		})
+	}
+}

@@ -60,6 +60,8 @@ type Store struct {
 	isClosed  atomic.Bool
 
 	indexRepairCount atomic.Uint64
+	// readaheadCount, if positive, is how many more values prefetchValues assumes to be on the disk.
+	readaheadCount atomic.Int64
 }
 
 var _ mvcc.Store = (*Store)(nil)

@@ -101,16 +101,20 @@ type valueFile struct {
 	isExpired bool
 }
 
+// takeSpareBytes returns length bytes of buffer's spare capacity, or new ones if they do not fit.
+func takeSpareBytes(buffer []byte, length uint64) []byte {
+	if uint64(cap(buffer)-len(buffer)) < length {
+		return make([]byte, length)
+	}
+	return buffer[len(buffer):][:length]
+}
+
 // readSpan reads into buffer's spare capacity if the span fits. It ignores the checksum.
 func (f *valueFile) readSpan(buffer []byte, span valueLocation) ([]byte, error) {
 	if f.file == nil {
 		return nil, fmt.Errorf("%w: value file %d is missing", diskfile.ErrCorrupt, f.number)
 	}
-	data := buffer[len(buffer):cap(buffer)]
-	if uint64(len(data)) < span.length {
-		data = make([]byte, span.length)
-	}
-	data = data[:span.length]
+	data := takeSpareBytes(buffer, span.length)
 	if err := diskfile.ReadAt(f.file, data, int64(span.offset)); errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%w: value file %d is truncated: offset=%d length=%d", diskfile.ErrCorrupt, span.fileNumber, span.offset, span.length)
 	} else if err != nil {

@@ -111,6 +111,8 @@ func (p *process) ScheduleTimer(deadline time.Time) {
 	})
 }
 
+func (p *process) StartDiskRead(read func()) { p.scheduleAfter(200*time.Microsecond, read) }
+
 func (p *process) RecordRead(time.Time, *membership.Identity, *wire.Query, *wire.ReadAnswer) {}
 
 func (p *process) RecordRefusal(reason wire.RefusalReason, cause error) {
