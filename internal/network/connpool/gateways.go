@@ -75,7 +75,7 @@ func (p routerDriver) StartHandshake(handshake *router.Handshake) channel.Pipe {
 	p.startGoroutine(func() {
 		defer pipe.Abort()
 		var exporter channel.Exporter
-		conn, err := transport.Connect(pipe.Context, pipe, transport.NewClientConfig(transport.ClientProtocol, handshake.Chains, handshake.Member), transport.Options{})
+		conn, err := transport.Connect(pipe.Context, pipe, gatewaynet.NewChannelConfig(handshake.Chains, handshake.Member), transport.Options{})
 		if err == nil {
 			exporter = conn.GetExporterValue()
 		}

@@ -2,13 +2,25 @@ package gatewaynet
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"sync"
 	"time"
+
+	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 )
 
 // maxUnreadHandshakeBytes is several times a handshake with the longest chain.
 const maxUnreadHandshakeBytes = 128 << 10
+
+// NewChannelConfig returns the TLS configuration of a host's channel to member. The handshake yields only MAC keys,
+// so it omits ML-KEM, which protects recorded ciphertext and would add 2.3 kB.
+func NewChannelConfig(chains membership.ChainVerifier, member int) *tls.Config {
+	config := transport.NewClientConfig(transport.ClientProtocol, chains, member)
+	config.CurvePreferences = []tls.CurveID{tls.X25519}
+	return config
+}
 
 // Pipe is the net.Conn of a TLS handshake that travels in packets. It implements channel.Pipe.
 type Pipe struct {
