@@ -57,6 +57,7 @@ func TestCompatibility(t *testing.T) {
 
 	for name, test := range map[string]func(*testing.T){
 		"CLI": f.testCLI, "VaultAgentWithToken": f.testVaultAgentWithToken, "VaultAgentWithCertificate": f.testVaultAgentWithCertificate,
+		"VaultAgentFollowsRotation": f.testVaultAgentFollowsRotation, "EventsCommand": f.testEventsCommand,
 		"Go": f.testGoClient, "Node": f.testNodeVault, "Python": f.testHvac, "Differential": f.testDifferential, "Import": f.testVaultImport,
 		"JWTLogin": f.testJWTLogin,
 	} {

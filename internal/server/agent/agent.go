@@ -64,6 +64,10 @@ type Config struct {
 	TLSCertificatePath, TLSKeyPath string
 	// Mounts holds definitions of the form PATH=COMPANY[/NAMESPACE[/PREFIX]].
 	Mounts []string
+	// DatabaseMounts is like Mounts, for paths of Vault's database engine.
+	DatabaseMounts []string
+	// PollInterval, unless zero, is after how long polling clients are told to read a secret again.
+	PollInterval time.Duration
 	// LoginLimit bounds the logged-in workloads, or the cached sessions of batch tokens. 0 selects the maximum.
 	LoginLimit int
 	// Timeout bounds a read, one page of a list, and a write until it is sent.
@@ -86,6 +90,8 @@ type Agent struct {
 	bytes *fairQueue
 	// backgroundChecks bounds the revocation and lineage checks that reloads start.
 	backgroundChecks *fairQueue
+	// subscriptionCount counts the open event streams.
+	subscriptionCount atomic.Int64
 	// keyLocks orders the patches of each key.
 	keyLocks *keyedQueues
 	logins   *loginSet
@@ -133,7 +139,7 @@ func ListenAfter(ctx context.Context, previous *Agent, agentConfig Config, logge
 	a.logins, a.backgroundChecks = newLoginSet(a.tokens, agentConfig.LoginLimit), newFairQueue(maxBackgroundCheckCount)
 	if previous != nil { // A restore may have lost a company that had joined, which must not end the other mounts.
 		a.configuredMounts = previous.configuredMounts
-	} else if a.configuredMounts, err = parseMounts(agentConfig.Mounts, trust.GetAllCompanies()); err != nil {
+	} else if a.configuredMounts, err = parseMounts(agentConfig.Mounts, agentConfig.DatabaseMounts, trust.GetAllCompanies()); err != nil {
 		return nil, fmt.Errorf("%w: %w", config.ErrInvalid, err)
 	}
 	if agentConfig.TokenKeyPath != "" {
@@ -189,6 +195,8 @@ func (c *Config) validate() error {
 		return errors.New("expected both a TLS certificate and its key, or neither")
 	case c.AllowsRemote && c.TLSCertificatePath == "":
 		return errors.New("--allow-remote needs --tls-cert and --tls-key, because tokens and secrets would cross the network")
+	case c.PollInterval != 0 && c.PollInterval < time.Second:
+		return fmt.Errorf("poll_interval=%s, expected 0 or at least 1s", c.PollInterval)
 	case c.Timeout < 0 || c.SettleTimeout < 0:
 		return fmt.Errorf("timeout=%s settle_timeout=%s, expected positive durations", c.Timeout, c.SettleTimeout)
 	case c.TLSCertificatePath != "":

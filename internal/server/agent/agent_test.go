@@ -69,7 +69,8 @@ func TestAgent(t *testing.T) {
 			"RevokedCertificateEndsFileTokens": f.testRevokedCertificateEndsFileTokens, "LateRevocationEndsFileTokens": f.testLateRevocationEndsFileTokens,
 			"RevocationAfterReplacementEndsFileTokens": f.testRevocationAfterReplacementEndsFileTokens,
 			"WrittenVersionNeedsNoRead":                f.testWrittenVersionNeedsNoRead,
-			"IdleTokenFileFollowsRevocation":           f.testIdleTokenFileFollowsRevocation,
+			"Events":                                   f.testEvents, "EventsFollowAccess": f.testEventsFollowAccess, "StaticCredentials": f.testStaticCredentials,
+			"IdleTokenFileFollowsRevocation": f.testIdleTokenFileFollowsRevocation,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -86,6 +87,7 @@ func TestAgent(t *testing.T) {
 	// These saturate a small machine, which would expire the short certificates above.
 	t.Run("ConcurrentPatches", f.testConcurrentPatches)
 	t.Run("JWTLoginLimit", f.testJWTLoginLimit)
+	t.Run("RefusedSubscriptions", f.testRefusedSubscriptions)
 	t.Run("LargeReadBacklog", f.testLargeReadBacklog)
 	t.Run("PausedPrimaries", f.testPausedPrimaries)
 	t.Run("NoQuorum", f.testNoQuorum)

@@ -121,5 +121,5 @@ func (c *call) sendAuth(t *token, secret string) error {
 		"metadata": buildTokenMetadata(t), "lease_duration": t.getRemainingSeconds(), "renewable": t.isRenewable,
 		"entity_id": "", "token_type": t.getType(), "orphan": t.parent == nil, "mfa_requirement": nil, "num_uses": 0,
 	})
-	return c.sendBody(http.StatusOK, c.finishEnvelope(append(startEnvelope(0), jsonNull...), auth))
+	return c.sendBody(http.StatusOK, c.finishEnvelope(append(startEnvelope(0, 0), jsonNull...), auth))
 }

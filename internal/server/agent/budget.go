@@ -93,6 +93,7 @@ type workloadBudget struct {
 	// expectedValueBytes is a decaying maximum of the values that the workload has read. A read reserves
 	// it, because the size of a value is unknown until it has arrived.
 	expectedValueBytes atomic.Int64
+	subscriptionCount  atomic.Int64
 }
 
 func newWorkloadBudget() *workloadBudget {

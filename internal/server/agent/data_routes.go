@@ -85,7 +85,7 @@ func (c *call) sendSecret(field string, appendValue func(body, value []byte) []b
 		if err != nil {
 			return err
 		}
-		status, body := http.StatusOK, startEnvelope(len(secret.Value)*4/3)
+		status, body := http.StatusOK, startEnvelope(len(secret.Value)*4/3, c.agent.getPollSeconds(secret))
 		body = append(append(append(body, `{"`...), field...), `":`...)
 		if hasValue {
 			body = appendValue(body, secret.Value)
@@ -203,7 +203,7 @@ func patchData(c *call) error {
 		return err
 	}
 	if writtenVersion == 0 {
-		return c.sendEnvelope(http.StatusNotFound, appendJSON(startEnvelope(0), buildVersionMetadata(secret.VersionInfo, secret.BaseVersion, secret.CustomMetadata)))
+		return c.sendEnvelope(http.StatusNotFound, appendJSON(startEnvelope(0, 0), buildVersionMetadata(secret.VersionInfo, secret.BaseVersion, secret.CustomMetadata)))
 	}
 	return c.sendWrittenVersion(writtenVersion, secret.BaseVersion)
 }

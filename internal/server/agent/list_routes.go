@@ -57,7 +57,7 @@ func (c *call) buildNameList(prefix string, options client.ListOptions, limit in
 	if c.path == "" && !strings.Contains(c.mount.target, "/") {
 		names = c.iterateCompany(options)
 	}
-	body, nameCount := append(startEnvelope(0), `{"keys":[`...), int64(0)
+	body, nameCount := append(startEnvelope(0, 0), `{"keys":[`...), int64(0)
 	for name, err := range names {
 		if err != nil {
 			return nil, convertNotFound(err)

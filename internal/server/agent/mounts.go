@@ -14,6 +14,8 @@ type mount struct {
 	path string
 	// target is COMPANY, COMPANY/NAMESPACE or a longer prefix.
 	target string
+	// isDatabase makes clients treat the mount as a database engine, and not insert data/ into its paths.
+	isDatabase bool
 }
 
 func isWithinPath(name, parent string) bool {
@@ -22,11 +24,11 @@ func isWithinPath(name, parent string) bool {
 }
 
 // parseMounts parses definitions of the form PATH=TARGET.
-func parseMounts(definitions, companies []string) ([]mount, error) {
+func parseMounts(definitions, databaseDefinitions, companies []string) ([]mount, error) {
 	var mounts []mount
-	for _, definition := range definitions {
+	for index, definition := range slices.Concat(definitions, databaseDefinitions) {
 		mountPath, target, hasTarget := strings.Cut(definition, "=")
-		m := mount{path: strings.Trim(mountPath, "/"), target: strings.TrimSuffix(target, "/")}
+		m := mount{path: strings.Trim(mountPath, "/"), target: strings.TrimSuffix(target, "/"), isDatabase: index >= len(definitions)}
 		company, _, hasNamespace := strings.Cut(m.target, "/")
 		var err error
 		switch {

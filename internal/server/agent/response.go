@@ -107,11 +107,11 @@ func appendJSON(destination []byte, value any) []byte {
 
 // startEnvelope returns a response up to the value of "data", with room for dataBytes more.
 // Responses are appended rather than marshaled, so that a stored object is copied once and unchanged.
-func startEnvelope(dataBytes int) []byte {
+func startEnvelope(dataBytes int, leaseSeconds int64) []byte {
 	high, low := rand.Uint64(), rand.Uint64()
 	return fmt.Appendf(make([]byte, 0, envelopeBytes+dataBytes),
-		`{"request_id":"%08x-%04x-%04x-%04x-%012x","lease_id":"","renewable":false,"lease_duration":0,"data":`,
-		high>>32, uint16(high>>16), uint16(high), low>>48, low<<16>>16)
+		`{"request_id":"%08x-%04x-%04x-%04x-%012x","lease_id":"","renewable":false,"lease_duration":%d,"data":`,
+		high>>32, uint16(high>>16), uint16(high), low>>48, low<<16>>16, leaseSeconds)
 }
 
 func (c *call) finishEnvelope(body, auth []byte) []byte {
@@ -135,7 +135,7 @@ func (c *call) sendEnvelope(status int, body []byte) error {
 }
 
 func (c *call) sendData(data any) error {
-	return c.sendEnvelope(http.StatusOK, appendJSON(startEnvelope(0), data))
+	return c.sendEnvelope(http.StatusOK, appendJSON(startEnvelope(0, 0), data))
 }
 
 func (c *call) sendBareJSON(value any) error {

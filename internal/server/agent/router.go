@@ -81,6 +81,8 @@ var keyRoutes = map[string]methodTable{
 	"delete":   {http.MethodPut: newVersionsHandler(client.NewDelete)},
 	"undelete": {http.MethodPut: newVersionsHandler(client.NewUndelete)},
 	"destroy":  {http.MethodPut: newVersionsHandler(client.NewDestroy)},
+
+	staticCredentialsSection: {http.MethodGet: readStaticCredentials},
 }
 
 // handleRequest uses no http.ServeMux, which would redirect an invalid name such as a//b to another key.
@@ -185,6 +187,10 @@ func (c *call) findRoute(path, method string) (methodTable, error) {
 	if route := tokenRoutes[path]; route != nil {
 		return route, nil
 	}
+	if eventType, isSubscription := strings.CutPrefix(path, subscribePrefix); isSubscription {
+		c.path = eventType
+		return subscribeRoute, nil
+	}
 	for _, prefix := range mountPrefixes {
 		if rest, hasPrefix := strings.CutPrefix(path, prefix); hasPrefix {
 			c.path = rest
@@ -192,15 +198,17 @@ func (c *call) findRoute(path, method string) (methodTable, error) {
 		}
 	}
 	var err error
-	if c.mount, err = c.agent.findMount(path, http.StatusNotFound, "no handler for route"); err != nil {
+	if c.mount, err = c.findMount(path, http.StatusNotFound, "no handler for route"); err != nil {
 		return nil, err
 	}
 	rest := strings.TrimPrefix(path[len(c.mount.path):], "/")
 	section, name, _ := strings.Cut(rest, "/")
 	c.path, c.key = name, c.mount.target+"/"+name
-	c.readsValue = (section == "data" || section == "subkeys") && (method == http.MethodGet || method == http.MethodPatch)
+	c.readsValue = (section == "data" || section == "subkeys" || section == staticCredentialsSection) && (method == http.MethodGet || method == http.MethodPatch)
 	isList := method == methodList || method == methodScan
 	switch {
+	case c.mount.isDatabase && section != staticCredentialsSection:
+		return nil, newStatusError(http.StatusNotFound, "unsupported path for a database mount: expected %s/static-creds/NAME", c.mount.path)
 	case rest == "config":
 		return configRoute, nil
 	case isList && section == "metadata":

@@ -26,8 +26,12 @@ func getLeader(c *call) error {
 func getInitStatus(c *call) error { return c.sendBareJSON(map[string]any{"initialized": true}) }
 
 func describeMount(m mount) map[string]any {
+	engine, options := "kv", map[string]string{"version": "2"}
+	if m.isDatabase {
+		engine, options = "database", nil
+	}
 	return map[string]any{
-		"type": "kv", "options": map[string]string{"version": "2"}, "accessor": "kv_" + m.path,
+		"type": engine, "options": options, "accessor": engine + "_" + m.path,
 		"description": "Heptad keys under " + m.target + "/", "local": false, "seal_wrap": false, "external_entropy_access": false,
 		"config": map[string]any{"default_lease_ttl": 0, "max_lease_ttl": 0, "force_no_cache": false},
 	}
@@ -49,7 +53,7 @@ func listVisibleMounts(c *call) error {
 
 // getMount answers the preflight with which clients find the mount of a path and its KV version.
 func getMount(c *call) error {
-	m, err := c.agent.findMount(c.path, http.StatusForbidden, "permission denied: no mount exists for")
+	m, err := c.findMount(c.path, http.StatusForbidden, "permission denied: no mount exists for")
 	if err != nil {
 		return err
 	}
