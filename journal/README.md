@@ -150,6 +150,12 @@ Measurements of the whole system.
 - [0124](performance/0124-runtime-settings.md): Settings of the Go runtime
 - [0196](performance/0196-figures-after-the-isolation-work.md): Figures after the work on isolation and overload
 
+## [Rotation](rotation/README.md)
+
+Replacing database passwords.
+
+- [1080](rotation/1080-fencing-a-paused-rotator.md): Making the late statement of a paused rotator harmless
+
 ## [Testing](testing/README.md)
 
 The simulator, the harness, checkers and fault runs.
